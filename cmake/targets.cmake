@@ -1,0 +1,54 @@
+# Compiler settings and the functions that declare every library and program.
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+
+function(seqlink_set_compile_options target)
+  target_compile_options(${target} PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers
+                                           -fno-semantic-interposition)
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tools)
+  target_include_directories(${target} SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/generated)
+endfunction()
+
+# seqlink_add_library(NAME SOURCES ... PUBLIC ... PRIVATE ...) declares seqlink_NAME, alias seqlink::NAME.
+function(seqlink_add_library name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;PUBLIC;PRIVATE" ${ARGN})
+  add_library(seqlink_${name} STATIC ${ARG_SOURCES})
+  add_library(seqlink::${name} ALIAS seqlink_${name})
+  set_target_properties(seqlink_${name} PROPERTIES EXPORT_NAME ${name})
+  seqlink_set_compile_options(seqlink_${name})
+  target_compile_features(seqlink_${name} PUBLIC cxx_std_20)
+  target_include_directories(seqlink_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+  target_link_libraries(seqlink_${name} PUBLIC ${ARG_PUBLIC} PRIVATE ${ARG_PRIVATE})
+endfunction()
+
+# seqlink_add_executable(NAME SOURCES ... LIBRARIES ...)
+function(seqlink_add_executable name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;LIBRARIES" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  seqlink_set_compile_options(${name})
+  target_link_libraries(${name} PRIVATE ${ARG_LIBRARIES})
+endfunction()
+
+# seqlink_add_proto_library(NAME FILE.proto PUBLIC ...) compiles src/DIR/FILE.proto, which C++ includes as
+# "DIR/FILE.pb.h" and another .proto file imports as "DIR/FILE.proto".
+function(seqlink_add_proto_library name proto_file)
+  cmake_parse_arguments(ARG "" "" "PUBLIC" ${ARGN})
+  set(source ${CMAKE_CURRENT_SOURCE_DIR}/${proto_file})
+  cmake_path(RELATIVE_PATH source BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src OUTPUT_VARIABLE stem)
+  cmake_path(REMOVE_EXTENSION stem)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  add_custom_command(OUTPUT ${output_directory}/${stem}.pb.cc ${output_directory}/${stem}.pb.h
+                     COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out=${output_directory} ${source}
+                     DEPENDS ${source})
+  seqlink_add_library(${name} SOURCES ${output_directory}/${stem}.pb.cc
+                      PUBLIC protobuf::libprotobuf-lite ${ARG_PUBLIC})
+  target_compile_options(seqlink_${name} PRIVATE -w)
+endfunction()

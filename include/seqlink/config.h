@@ -1,0 +1,55 @@
+// Messenger configuration.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "seqlink/credentials.h"
+#include "seqlink/types.h"
+
+namespace seqlink {
+
+enum class Security {
+  encrypted,
+  crc,  // Authenticates by TLS, then sends plain frames with CRC32C. Applies only if both sides choose it.
+};
+
+// When a process counts as joined. Until then, being superseded makes it continue with a higher incarnation.
+enum class JoinPolicy {
+  first_session,  // When its first session opens.
+  manual,         // At Messenger::mark_joined.
+};
+
+struct MessengerConfig {
+  std::string name;  // Must equal the common name of credentials.certificate_pem.
+  Credentials credentials;
+  // Created if missing, and locked. Holds the file `incarnation`. A client needs none.
+  std::filesystem::path data_directory;
+  // Port 0 picks a free port. Outgoing connections use the same IP address as their source, unless it is
+  // 0.0.0.0 or ::.
+  Address listen_address{"0.0.0.0", 0};
+  std::map<std::string, Address> peer_addresses;  // See also Messenger::update_peer.
+
+  // A client only dials. Any number of clients may share a name: peers see NAME#INSTANCE, with a new
+  // random instance for each session, and forget it when the session ends.
+  bool is_client = false;
+  Security security = Security::encrypted;
+  JoinPolicy join_policy = JoinPolicy::first_session;
+  // Until it has joined, the process connects only to names with this prefix.
+  std::string peer_prefix_before_join;
+
+  std::size_t dispatch_threads = 1;  // Peers are sharded over this many event loops.
+  std::size_t send_queue_limit_bytes = std::size_t{256} << 20;
+  std::size_t inbox_limit_bytes = std::size_t{256} << 20;
+  // The effective maximum is also at most half of the smaller queue limit.
+  std::size_t max_message_bytes = std::size_t{64} << 20;
+
+  Duration handshake_timeout = std::chrono::seconds(5);
+  Duration connection_timeout = std::chrono::seconds(6);  // Keepalives are sent at a third of this.
+  Duration session_timeout = std::chrono::seconds(300);
+};
+
+}  // namespace seqlink

@@ -1,0 +1,101 @@
+// Messages: a small header that is copied, and an immutable payload that is shared.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstring>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+#include "seqlink/types.h"
+
+namespace seqlink {
+
+// Immutable, reference-counted bytes. Copying a Payload copies no bytes. Safe to share between threads.
+class Payload {
+ public:
+  Payload() = default;
+
+  [[nodiscard]] static Payload copy_from(std::span<const std::byte> bytes);
+  [[nodiscard]] static Payload copy_from(std::string_view text);
+  // Takes over the string's buffer.
+  [[nodiscard]] static Payload adopt_string(std::string text);
+
+  // Shares `size` bytes from `offset`, which must lie inside this payload. The slice keeps the whole
+  // buffer alive, while a queue limit counts only `size`.
+  [[nodiscard]] Payload make_slice(std::size_t offset, std::size_t size) const;
+
+  [[nodiscard]] const std::byte* data() const { return data_.get(); }
+  [[nodiscard]] std::size_t size() const { return data_ ? size_ : 0; }
+  [[nodiscard]] bool empty() const { return size() == 0; }
+  [[nodiscard]] std::span<const std::byte> get_bytes() const { return {data(), size()}; }
+  [[nodiscard]] std::string_view get_text() const { return {reinterpret_cast<const char*>(data()), size()}; }
+
+ private:
+  friend class PayloadBuffer;
+  Payload(std::shared_ptr<const std::byte> data, std::size_t size) : data_(std::move(data)), size_(size) {}
+
+  std::shared_ptr<const std::byte> data_;
+  std::size_t size_ = 0;
+};
+
+// Uninitialized bytes with one owner, to be filled and then turned into a Payload without a copy.
+class PayloadBuffer {
+ public:
+  explicit PayloadBuffer(std::size_t size = 0);
+  PayloadBuffer(PayloadBuffer&&) noexcept = default;
+  PayloadBuffer& operator=(PayloadBuffer&&) noexcept = default;
+
+  [[nodiscard]] std::span<std::byte> get_bytes() { return {data_.get(), data_ ? size_ : 0}; }
+  [[nodiscard]] Payload to_payload() &&;
+
+ private:
+  std::shared_ptr<std::byte[]> data_;
+  std::size_t size_ = 0;
+};
+
+// Up to 64 application-defined bytes, so that each recipient of a shared payload can get its own metadata.
+class MessageHeader {
+ public:
+  static constexpr std::size_t kMaxBytes = 64;
+
+  MessageHeader() = default;
+  // Precondition: bytes.size() <= kMaxBytes.
+  explicit MessageHeader(std::span<const std::byte> bytes);
+
+  // Copies the object representation of `value`, in host byte order.
+  template <typename T>
+    requires(std::is_trivially_copyable_v<T> && sizeof(T) <= kMaxBytes)
+  [[nodiscard]] static MessageHeader copy_from(const T& value) {
+    return MessageHeader(std::as_bytes(std::span(&value, 1)));
+  }
+
+  // Returns false, and leaves `value` unchanged, unless the header has exactly sizeof(T) bytes.
+  template <typename T>
+    requires(std::is_trivially_copyable_v<T> && sizeof(T) <= kMaxBytes)
+  [[nodiscard]] bool copy_to(T& value) const {
+    if (size_ != sizeof(T)) return false;
+    std::memcpy(&value, bytes_.data(), sizeof(T));
+    return true;
+  }
+
+  [[nodiscard]] std::span<const std::byte> get_bytes() const { return {bytes_.data(), size_}; }
+
+ private:
+  std::array<std::byte, kMaxBytes> bytes_{};
+  std::uint8_t size_ = 0;
+};
+
+struct Message {
+  Payload payload;
+  MessageHeader header;
+  Channel channel = 0;
+};
+
+// What a message counts against a queue limit, in addition to its payload.
+inline constexpr std::size_t kMessageOverheadBytes = 256;
+
+}  // namespace seqlink

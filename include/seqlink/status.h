@@ -1,0 +1,107 @@
+// What a messenger reports: reset notices, connection changes, session status and counters.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "seqlink/message.h"
+
+namespace seqlink {
+
+enum class ResetReason {
+  peer_restarted,       // The peer has a higher incarnation.
+  peer_retired,         // The peer's incarnation was retired.
+  peer_closed,          // The peer closed the session, or its session_timeout expired.
+  local_close,          // Session::close.
+  session_timeout,      // No connection for session_timeout.
+  incarnation_changed,  // This process took a new incarnation.
+  superseded,           // A peer knows a higher incarnation of this process's name.
+  message_too_large,    // A message exceeds the receiver's maximum.
+  shutdown,             // Messenger::shutdown.
+};
+[[nodiscard]] std::string_view to_string(ResetReason reason);
+
+enum class DeliveryState { never_sent, maybe_delivered };
+
+struct UnconfirmedMessage {
+  SequenceNumber sequence;
+  DeliveryState state;
+  Message message;
+};
+
+struct ResetNotice {
+  struct ChannelNotice {
+    SequenceNumber last_confirmed;                // Every message up to this one was delivered.
+    std::vector<UnconfirmedMessage> unconfirmed;  // Every later accepted message, in send order.
+  };
+
+  ResetReason reason;
+  std::array<ChannelNotice, kChannelCount> channels;
+};
+
+enum class ConnectionState {
+  disconnected,
+  replaying,  // A connection is active, and messages that were queued before it are still being written.
+  connected,
+};
+[[nodiscard]] std::string_view to_string(ConnectionState state);
+
+struct ConnectionChange {
+  ConnectionState state = ConnectionState::disconnected;
+  TimePoint changed_at;                // When `state` was entered.
+  TimePoint established_at;            // When the latest connection completed its handshake.
+  std::uint64_t connection_count = 0;  // Connections that this session has had.
+};
+
+struct SessionStatus {
+  std::string peer_name;
+  std::optional<Address> peer_address;
+  Incarnation peer_incarnation;  // 0 until the session has opened.
+  ConnectionChange connection;
+  bool is_paused = false;
+  std::uint64_t queued_messages = 0;  // Accepted and not confirmed, over all channels.
+  std::uint64_t queued_bytes = 0;
+  std::uint64_t inbox_bytes = 0;        // Received and not yet released by the application.
+  std::uint64_t send_credit_bytes = 0;  // What the peer allows this side to send now.
+  Duration round_trip_time{};           // The kernel's estimate for the active connection.
+  // Time without a frame from the peer, across sessions, less any time that this process was paused.
+  // It counts from the opening of the session if that is later.
+  Duration silence{};
+  Duration peer_dispatch_stall{};  // How long the peer's running handler had run, at its last report.
+  std::optional<ResetReason> last_reset_reason;  // Of the previous session with this peer.
+  std::string last_connection_error;             // Why the latest connection or attempt ended.
+};
+
+// Counters since Messenger::create, and gauges.
+struct MessengerMetrics {
+  std::uint64_t messages_accepted = 0;
+  std::uint64_t messages_delivered = 0;
+  std::uint64_t messages_replayed = 0;
+  std::uint64_t payload_bytes_accepted = 0;
+  std::uint64_t payload_bytes_delivered = 0;
+  std::uint64_t would_block_count = 0;
+  std::uint64_t session_resets = 0;
+  std::uint64_t handshakes = 0;  // Connections that became active. Both ends count each one.
+  std::uint64_t handshakes_during_handler_stall = 0;  // Those that did so while a handler was blocked.
+  std::uint64_t resumed_tls_handshakes = 0;
+  std::uint64_t failed_handshakes = 0;
+  std::uint64_t protocol_errors = 0;
+  std::uint64_t accept_errors = 0;  // For example, at the descriptor limit.
+  std::uint64_t socket_writes = 0;
+  Duration max_handshake_duration{};  // Longest attempt, finished or failed, less pauses of this process.
+
+  std::uint64_t session_count = 0;
+  std::uint64_t connected_session_count = 0;
+  std::uint64_t send_queue_bytes = 0;
+  std::uint64_t peak_send_queue_bytes = 0;
+  std::uint64_t inbox_bytes = 0;
+  std::uint64_t peak_inbox_bytes = 0;
+  Duration dispatch_stall{};  // How long the longest running handler has run.
+  TimePoint last_pause_end;   // When this process last resumed after a pause of over 1 s.
+};
+
+}  // namespace seqlink

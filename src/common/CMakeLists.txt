@@ -1,0 +1,7 @@
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(tl-expected REQUIRED)
+
+seqlink_add_library(common
+  SOURCES assert.cc enum_names.cc file.cc log.cc message.cc types.cc
+  PUBLIC tl::expected fmt::fmt spdlog::spdlog Threads::Threads)

@@ -1,0 +1,61 @@
+#include "common/file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <array>
+#include <system_error>
+
+namespace seqlink {
+
+void FileDescriptor::close() {
+  if (descriptor_ >= 0) ::close(std::exchange(descriptor_, -1));
+}
+
+tl::unexpected<Error> make_system_error(std::string_view operation, int error_number) {
+  return make_error(error_number == ENOENT ? ErrorCode::not_found : ErrorCode::io_error,
+                    fmt::format("{}: {}", operation, std::generic_category().message(error_number)));
+}
+
+Result<std::string> read_file(const std::filesystem::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return make_system_error("open " + path.string());
+  std::string contents;
+  std::array<char, 16384> buffer;
+  while (true) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::read(file.get(), buffer.data(), buffer.size()));
+    if (size < 0) return make_system_error("read " + path.string());
+    if (size == 0) return contents;
+    contents.append(buffer.data(), static_cast<std::size_t>(size));
+  }
+}
+
+Result<void> write_file_atomically(const std::filesystem::path& path, std::string_view contents,
+                                   mode_t mode) {
+  const std::filesystem::path directory = path.has_parent_path() ? path.parent_path() : ".";
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) return make_system_error("create directory " + directory.string(), error.value());
+
+  const std::string temporary_path = path.string() + ".tmp";
+  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
+  if (!file) return make_system_error("create " + temporary_path);
+  while (!contents.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
+    if (size < 0) return make_system_error("write " + temporary_path);
+    contents.remove_prefix(static_cast<std::size_t>(size));
+  }
+  if (::fsync(file.get()) != 0) return make_system_error("fsync " + temporary_path);
+  if (::rename(temporary_path.c_str(), path.c_str()) != 0)
+    return make_system_error("rename " + temporary_path);
+  return sync_directory(directory);
+}
+
+Result<void> sync_directory(const std::filesystem::path& directory) {
+  const FileDescriptor file(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!file || ::fsync(file.get()) != 0) return make_system_error("fsync " + directory.string());
+  return {};
+}
+
+}  // namespace seqlink

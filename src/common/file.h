@@ -1,0 +1,50 @@
+// File descriptors, whole-file reads and crash-atomic writes.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "seqlink/error.h"
+
+namespace seqlink {
+
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
+    if (this != &other) {
+      close();
+      descriptor_ = std::exchange(other.descriptor_, -1);
+    }
+    return *this;
+  }
+  ~FileDescriptor() { close(); }
+
+  void close();
+  [[nodiscard]] int get() const { return descriptor_; }
+  explicit operator bool() const { return descriptor_ >= 0; }
+
+ private:
+  int descriptor_ = -1;
+};
+
+// "OPERATION: strerror(error_number)", as not_found for ENOENT and io_error otherwise.
+[[nodiscard]] tl::unexpected<Error> make_system_error(std::string_view operation, int error_number = errno);
+
+[[nodiscard]] Result<std::string> read_file(const std::filesystem::path& path);
+
+// Creates the parent directories and replaces `path` durably. A crash leaves the old or the new contents.
+[[nodiscard]] Result<void> write_file_atomically(const std::filesystem::path& path, std::string_view contents,
+                                                 mode_t mode = 0644);
+
+// Makes the directory's entries durable.
+[[nodiscard]] Result<void> sync_directory(const std::filesystem::path& directory);
+
+}  // namespace seqlink

@@ -1,0 +1,44 @@
+// Rate-limited logging. Each call site writes at most 10 lines a second, and its next line after that says
+// how many were suppressed. Control characters are escaped, so a line from a peer's text stays one line.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <string_view>
+
+#include "seqlink/log.h"
+#include "seqlink/types.h"
+
+namespace seqlink {
+
+[[nodiscard]] bool is_log_level_enabled(LogLevel level);
+void write_log_line(LogLevel level, std::string_view text, std::uint64_t suppressed_count);
+
+class LogRateLimiter {
+ public:
+  static constexpr int kLinesPerSecond = 10;
+
+  // Returns the number of lines suppressed since the last admitted one, or nothing to suppress this one.
+  [[nodiscard]] std::optional<std::uint64_t> admit_line(TimePoint now);
+
+ private:
+  std::mutex mutex_;
+  TimePoint window_end_;
+  int line_count_ = 0;
+  std::uint64_t suppressed_count_ = 0;
+};
+
+}  // namespace seqlink
+
+// SEQLINK_LOG(warning, "session with {} reset", peer_name)
+#define SEQLINK_LOG(level, ...)                                                                           \
+  do {                                                                                                    \
+    static ::seqlink::LogRateLimiter log_rate_limiter;                                                    \
+    if (!::seqlink::is_log_level_enabled(::seqlink::LogLevel::level)) break;                              \
+    if (const auto log_suppressed = log_rate_limiter.admit_line(::seqlink::Clock::now())) {               \
+      ::seqlink::write_log_line(::seqlink::LogLevel::level, ::fmt::format(__VA_ARGS__), *log_suppressed); \
+    }                                                                                                     \
+  } while (false)

@@ -1,0 +1,43 @@
+#include "seqlink/message.h"
+
+#include <algorithm>
+
+#include "common/assert.h"
+
+namespace seqlink {
+
+Payload Payload::copy_from(std::span<const std::byte> bytes) {
+  PayloadBuffer buffer(bytes.size());
+  std::copy(bytes.begin(), bytes.end(), buffer.get_bytes().begin());
+  return std::move(buffer).to_payload();
+}
+
+Payload Payload::copy_from(std::string_view text) { return copy_from(std::as_bytes(std::span(text))); }
+
+Payload Payload::adopt_string(std::string text) {
+  const auto owner = std::make_shared<const std::string>(std::move(text));
+  return {{owner, reinterpret_cast<const std::byte*>(owner->data())}, owner->size()};
+}
+
+Payload Payload::make_slice(std::size_t offset, std::size_t size) const {
+  SEQLINK_ASSERT(offset <= this->size(), "offset {} payload size {}", offset, this->size());
+  SEQLINK_ASSERT(size <= this->size() - offset, "offset {} size {} payload size {}", offset, size,
+                 this->size());
+  return {{data_, data() + offset}, size};
+}
+
+PayloadBuffer::PayloadBuffer(std::size_t size)
+    : data_(size > 0 ? std::make_shared_for_overwrite<std::byte[]>(size) : nullptr), size_(size) {}
+
+Payload PayloadBuffer::to_payload() && {
+  const std::byte* data = data_.get();
+  return {{std::move(data_), data}, size_};
+}
+
+MessageHeader::MessageHeader(std::span<const std::byte> bytes)
+    : size_(static_cast<std::uint8_t>(bytes.size())) {
+  SEQLINK_ASSERT(bytes.size() <= kMaxBytes, "header size {}", bytes.size());
+  std::copy(bytes.begin(), bytes.end(), bytes_.begin());
+}
+
+}  // namespace seqlink
