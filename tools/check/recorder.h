@@ -1,0 +1,84 @@
+// Records what one process sent, delivered and was told, in a memory-mapped file that survives SIGKILL.
+//
+// The recorder derives message identity and order from stamps alone. It stores runs of consecutive
+// counters, so a correct stream takes one record however long it is. Every function is safe from any
+// thread, under the preconditions that it states.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "check/stamp.h"
+#include "seqlink/status.h"
+
+namespace seqlink::check {
+
+// The sending side of one session. The recorder owns it, and it stays valid as long as the recorder.
+struct HandleState;
+
+enum class OperationOutcome { completed, refused, reset };
+
+using ChannelCounters = std::array<std::uint64_t, kChannelCount>;
+
+class Recorder {
+ public:
+  static constexpr std::uint32_t kMaxDaemonCount = 65535;
+
+  // Adds a file for the next process of `daemon_index` to `history_directory`, which is created if missing.
+  [[nodiscard]] static Result<std::unique_ptr<Recorder>> create(
+      const std::filesystem::path& history_directory, std::uint32_t daemon_index);
+  ~Recorder();
+
+  // Call once for each session with `peer_index`, in the order of the sessions.
+  [[nodiscard]] HandleState* open_handle(std::uint32_t peer_index);
+
+  // Returns the stamp of the stream's next message. If send accepts the message, call record_accepted;
+  // otherwise discard the stamp. Precondition: make_stamp, send and record_accepted form one critical
+  // section for each handle and channel.
+  [[nodiscard]] Stamp make_stamp(HandleState* handle, Channel channel, std::uint32_t payload_checksum,
+                                 const ApplicationData& application_data);
+  void record_accepted(HandleState* handle, const Stamp& stamp);
+
+  // Verifies a message and folds it into its stream's hash chain. Returns its stamp, or nothing if it is
+  // corrupt or misrouted. Precondition: calls for one `peer_index` do not overlap.
+  [[nodiscard]] std::optional<Stamp> record_delivery(std::uint32_t peer_index, Channel channel,
+                                                     std::span<const std::byte> header,
+                                                     std::span<const std::byte> payload);
+
+  // Call about once a second for each handle that has_unconfirmed_messages, with the confirmed sequence of
+  // each channel. Detects stalls. A transport without confirmations omits both.
+  [[nodiscard]] static bool has_unconfirmed_messages(const HandleState* handle);
+  void record_confirmed(HandleState* handle, const ChannelCounters& confirmed, TimePoint now);
+
+  // `is_final_close`: the session was closed, by either side, because the run is over.
+  void record_reset(HandleState* handle, const ResetNotice& notice, bool is_final_close);
+
+  void record_connection_change(std::uint32_t peer_index, const ConnectionChange& change);
+
+  // Call when the cluster map first shows this daemon up, and at each later change.
+  void record_map_state(bool is_up, TimePoint now);
+
+  // `scheduled_offset` counts from the start of the measured interval; a negative one is ignored.
+  // `latency` is ignored for a refused operation, which counts as 60 s.
+  void record_operation(std::size_t traffic_index, Duration scheduled_offset, Duration latency,
+                        OperationOutcome outcome, bool is_healthy);
+
+  // Stores `metrics` with the process's CPU time, peak resident memory and delivery totals. Call at every
+  // whole second of the run, at both ends of the measured interval, and before mark_clean_exit.
+  void record_sample(const MessengerMetrics& metrics, TimePoint now);
+
+  // Call after the last on_reset. A process without this mark counts as killed.
+  void mark_clean_exit();
+
+ private:
+  struct State;
+  explicit Recorder(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace seqlink::check
