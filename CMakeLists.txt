@@ -6,6 +6,8 @@ option(SEQLINK_BUILD_MONITOR "Build the monitor and the cluster library (needs R
 option(SEQLINK_BUILD_TOOLS "Build the programs (needs SEQLINK_BUILD_MONITOR)" ${PROJECT_IS_TOP_LEVEL})
 option(SEQLINK_BUILD_PYTHON "Build the Python module (needs SEQLINK_BUILD_MONITOR)" OFF)
 option(SEQLINK_BUILD_TESTS "Build the tests and examples (needs SEQLINK_BUILD_TOOLS)" OFF)
+option(SEQLINK_BUILD_FUZZERS "Build the libFuzzer targets (needs SEQLINK_BUILD_TESTS and clang)" OFF)
+set(SEQLINK_SANITIZERS "" CACHE STRING "Value of -fsanitize for every target, such as address,undefined")
 
 include(cmake/targets.cmake)
 
@@ -31,6 +33,8 @@ if(SEQLINK_BUILD_TOOLS)
   add_subdirectory(tools/monitor)
   add_subdirectory(tools/check)
   add_subdirectory(tools/bench)
+  get_property(programs GLOBAL PROPERTY SEQLINK_PROGRAMS)
+  add_custom_target(programs DEPENDS ${programs})
 endif()
 
 if(SEQLINK_BUILD_PYTHON)

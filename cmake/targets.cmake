@@ -5,6 +5,12 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set(SEQLINK_TOOLS_DIRECTORY ${PROJECT_SOURCE_DIR}/tools)
+
+if(SEQLINK_SANITIZERS)
+  add_compile_options(-fsanitize=${SEQLINK_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${SEQLINK_SANITIZERS})
+endif()
 
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
@@ -34,6 +40,11 @@ function(seqlink_add_executable name)
   add_executable(${name} ${ARG_SOURCES})
   seqlink_set_compile_options(${name})
   target_link_libraries(${name} PRIVATE ${ARG_LIBRARIES})
+  # Every executable under tools/ is built by the target `programs` and installed.
+  cmake_path(IS_PREFIX SEQLINK_TOOLS_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR} is_program)
+  if(is_program)
+    set_property(GLOBAL APPEND PROPERTY SEQLINK_PROGRAMS ${name})
+  endif()
 endfunction()
 
 # seqlink_add_proto_library(NAME FILE.proto PUBLIC ...) compiles src/DIR/FILE.proto, which C++ includes as

@@ -1,17 +1,41 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
-# seqlink_add_test(NAME LABEL unit|simulation|integration SOURCES ... LIBRARIES ...)
-# Builds one GoogleTest program and registers each of its cases with CTest.
+# seqlink_add_test(NAME LABEL unit|simulation|integration [PROCESSORS N] SOURCES ... LIBRARIES ...)
+# Builds one GoogleTest program and registers each of its cases with CTest. PROCESSORS is the number of
+# cores that one case keeps busy (default 1), which CTest reserves for it.
 function(seqlink_add_test name)
-  cmake_parse_arguments(ARG "" "LABEL" "SOURCES;LIBRARIES" ${ARGN})
+  cmake_parse_arguments(ARG "" "LABEL;PROCESSORS" "SOURCES;LIBRARIES" ${ARGN})
   seqlink_add_executable(${name} SOURCES ${ARG_SOURCES}
                          LIBRARIES ${ARG_LIBRARIES} GTest::gmock GTest::gtest_main)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name} PRIVATE SEQLINK_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                                              SEQLINK_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+  if(NOT ARG_PROCESSORS)
+    set(ARG_PROCESSORS 1)
+  endif()
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${ARG_LABEL} TIMEOUT 600)
+                       PROPERTIES LABELS ${ARG_LABEL} TIMEOUT 600 PROCESSORS ${ARG_PROCESSORS})
+endfunction()
+
+# seqlink_add_fuzzer(NAME SOURCES ... LIBRARIES ... [ARGUMENTS ...])
+# With the `fuzz` preset, builds one libFuzzer program and registers a short seeded run, which ARGUMENTS
+# extend or override. Other presets only compile the sources, so that the linter sees them.
+add_custom_target(fuzzers)
+function(seqlink_add_fuzzer name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;LIBRARIES;ARGUMENTS" ${ARGN})
+  if(SEQLINK_BUILD_FUZZERS)
+    add_executable(${name} ${ARG_SOURCES})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${name})
+    add_test(NAME ${name} COMMAND ${name} -seed=1 -runs=200000 -max_total_time=20 ${ARG_ARGUMENTS})
+    set_tests_properties(${name} PROPERTIES LABELS fuzz TIMEOUT 600)
+  else()
+    add_library(${name} OBJECT ${ARG_SOURCES})
+  endif()
+  seqlink_set_compile_options(${name})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE ${ARG_LIBRARIES})
 endfunction()
 
 # One directory for each kind of test and component, such as unit/consensus.

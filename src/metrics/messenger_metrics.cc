@@ -1,0 +1,55 @@
+#include "metrics/messenger_metrics.h"
+
+#include <chrono>
+
+namespace seqlink::metrics {
+namespace {
+
+Metric make_counter(const char* name, const char* help, std::uint64_t value) {
+  return {std::string("seqlink_") + name + "_total", help, MetricType::counter, static_cast<double>(value)};
+}
+
+Metric make_gauge(const char* name, const char* help, std::uint64_t value) {
+  return {std::string("seqlink_") + name, help, MetricType::gauge, static_cast<double>(value)};
+}
+
+Metric make_duration_gauge(const char* name, const char* help, Duration value) {
+  return {std::string("seqlink_") + name + "_seconds", help, MetricType::gauge,
+          std::chrono::duration<double>(value).count()};
+}
+
+}  // namespace
+
+std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
+  return {
+      make_counter("messages_accepted", "Messages accepted by send.", values.messages_accepted),
+      make_counter("messages_delivered", "Messages passed to on_message.", values.messages_delivered),
+      make_counter("messages_replayed", "Messages sent again after a reconnect.", values.messages_replayed),
+      make_counter("accepted_payload_bytes", "Payload bytes accepted by send.", values.payload_bytes_accepted),
+      make_counter("delivered_payload_bytes", "Payload bytes passed to on_message.",
+                   values.payload_bytes_delivered),
+      make_counter("would_block", "Sends refused because a queue was full.", values.would_block_count),
+      make_counter("session_resets", "Sessions that ended.", values.session_resets),
+      make_counter("handshakes", "Connections that became active.", values.handshakes),
+      make_counter("handshakes_during_handler_stall", "Handshakes completed while a handler was blocked.",
+                   values.handshakes_during_handler_stall),
+      make_counter("resumed_tls_handshakes", "Handshakes that resumed a TLS session.",
+                   values.resumed_tls_handshakes),
+      make_counter("failed_handshakes", "Connection attempts that failed.", values.failed_handshakes),
+      make_counter("protocol_errors", "Connections closed for invalid input.", values.protocol_errors),
+      make_counter("accept_errors", "Failed accept system calls.", values.accept_errors),
+      make_counter("socket_writes", "Socket write system calls.", values.socket_writes),
+      make_duration_gauge("max_handshake_duration", "Longest connection attempt since the process started.",
+                          values.max_handshake_duration),
+      make_gauge("sessions", "Sessions that have not ended.", values.session_count),
+      make_gauge("connected_sessions", "Sessions with an active connection.", values.connected_session_count),
+      make_gauge("send_queue_bytes", "Bytes accepted and not confirmed.", values.send_queue_bytes),
+      make_gauge("peak_send_queue_bytes", "Maximum of seqlink_send_queue_bytes.", values.peak_send_queue_bytes),
+      make_gauge("inbox_bytes", "Bytes received and not released.", values.inbox_bytes),
+      make_gauge("peak_inbox_bytes", "Maximum of seqlink_inbox_bytes.", values.peak_inbox_bytes),
+      make_duration_gauge("dispatch_stall", "Elapsed time of the longest running handler.",
+                          values.dispatch_stall),
+  };
+}
+
+}  // namespace seqlink::metrics
