@@ -1,0 +1,56 @@
+// Messages between replicas, and their encoding. They may be lost, delayed, duplicated or reordered.
+// docs/internals/consensus.md gives the meaning of each field for each type.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "consensus/types.h"
+#include "seqlink/error.h"
+
+namespace seqlink::consensus {
+
+enum class MessageType : std::uint8_t {
+  // Handled in every role.
+  probe,
+  probe_reply,
+  copy,
+  copy_reply,
+  retain_log,
+  confirm,
+  confirm_reply,
+  // Raft. A recovering monitor ignores these.
+  pre_vote,
+  pre_vote_reply,
+  vote,
+  vote_reply,
+  append,
+  append_reply,
+};
+
+struct PeerMessage {
+  MessageType type = MessageType::probe;
+  bool is_accepted = false;
+  bool is_initialized = false;
+  bool is_recovering = false;
+  bool is_trusted = false;
+  bool is_reply_requested = false;  // An append without entries is acknowledged only if this is set.
+  bool is_trimmed = false;          // The sender's log starts at `position`, after what the receiver needs.
+  Term term;
+  RunId run_id{};
+  RunId echoed_run_id{};    // Zero in a request.
+  std::uint64_t round = 0;  // Of a confirmation or of a copy request.
+  Position position;
+  LogIndex index;
+  std::vector<Entry> entries;  // They follow `position`.
+};
+
+[[nodiscard]] Payload encode_message(const PeerMessage& message);
+// Returns protocol_error for malformed bytes. The entries share `payload`'s buffer.
+[[nodiscard]] Result<PeerMessage> decode_message(const Payload& payload);
+
+// One line, for traces.
+[[nodiscard]] std::string to_string(const PeerMessage& message);
+
+}  // namespace seqlink::consensus

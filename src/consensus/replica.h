@@ -1,0 +1,121 @@
+// One monitor's part of the replicated log: Raft, and the recovery that follows every start.
+//
+// Sans-I/O: the host supplies messages, time and randomness, and performs the work in each Ready.
+// One thread owns a Replica. No method blocks, except inside LogReader, or calls back into the host.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "consensus/message.h"
+#include "consensus/storage.h"
+#include "consensus/types.h"
+#include "seqlink/error.h"
+
+namespace seqlink::consensus {
+
+enum class Role { recovering, follower, pre_candidate, candidate, leader };
+[[nodiscard]] std::string_view to_string(Role role);
+
+struct OutgoingMessage {
+  MonitorId recipient = 0;
+  PeerMessage message;
+};
+
+// Every read up to last_id may be answered from a store that has applied `index`.
+struct ConfirmedReads {
+  ReadId last_id;
+  LogIndex index;
+};
+
+// The entries that this replica needs have been trimmed, so the host must copy a store.
+struct SyncRequest {
+  MonitorId provider = 0;  // Has a recent enough store: the leader, or the peer that recovery chose.
+  LogIndex minimum_index;  // A store below this index leads to another request.
+};
+
+// A batch of work. Its parts need no order among themselves, because the replica holds back each message that
+// reports a term, a vote or an entry until the write that covers it has completed.
+struct Ready {
+  // Make it durable, then call handle_write_completed. No other write is returned before that call, so all
+  // changes meanwhile form the next write. If the write fails, stop the process.
+  std::optional<LogWrite> write;
+  // Send now. The transport may drop any of them.
+  std::vector<OutgoingMessage> messages;
+  // Apply in order, after those of earlier batches, then call handle_applied. They need not be durable.
+  std::vector<Entry> committed_entries;
+  std::optional<ConfirmedReads> confirmed_reads;
+  // Copy a store, then call finish_sync. No entry is returned as committed before that call.
+  std::optional<SyncRequest> sync_request;
+};
+
+struct ReplicaStatus {
+  Role role = Role::recovering;
+  Term term;
+  std::optional<MonitorId> leader;
+  bool is_initialized = false;
+  bool is_syncing = false;
+  std::optional<MonitorId> copy_provider;  // The peer whose log a recovering monitor is copying.
+  Position base;
+  Position last_position;
+  LogIndex commit_index;
+  std::uint64_t log_bytes = 0;
+};
+
+struct FollowerStatus {
+  MonitorId id = 0;
+  LogIndex match_index;
+  bool is_active = false;  // Answered as a voter within election_timeout.
+};
+
+class Replica {
+ public:
+  // Starts in Role::recovering. `applied` is the position of the host's store. Reads the whole log once.
+  // `reader` must outlive the replica. `draw_random` must not repeat across starts of the process.
+  // Returns invalid_argument for a bad `config`, and corrupt_data if the log has a gap or starts after
+  // `applied`; the host then sets the disk aside and starts on an empty one.
+  [[nodiscard]] static Result<std::unique_ptr<Replica>> create(const Config& config,
+                                                               const LogMetadata& metadata, Position applied,
+                                                               LogReader& reader,
+                                                               std::function<std::uint64_t()> draw_random,
+                                                               TimePoint now);
+  virtual ~Replica() = default;
+
+  virtual void handle_message(MonitorId sender, const PeerMessage& message, TimePoint now) = 0;
+  // Call about every 10 ms. A long gap counts as a pause of this process, not as silence of its peers.
+  virtual void handle_tick(TimePoint now) = 0;
+  // The connection to `peer` closed. If it is the leader, an election starts without election_timeout.
+  // A false report is harmless: the pre-vote fails while a majority still hears the leader.
+  virtual void handle_disconnect(MonitorId peer, TimePoint now) = 0;
+  virtual void handle_write_completed(TimePoint now) = 0;
+  virtual void handle_applied(LogIndex index) = 0;
+  // No crash can take the store below `index` once a later LogWrite is durable. Permits trimming up to it.
+  virtual void handle_store_durable(LogIndex index) = 0;
+  // Ends the SyncRequest. `applied` is the position of the live store, which must be durable if it was
+  // replaced. If no peer provides a store, pass the old position: the replica then reconsiders.
+  virtual void finish_sync(Position applied, TimePoint now) = 0;
+
+  // Returns the new entry's position. The entry is committed if and only if that position appears in
+  // committed_entries. Returns unavailable if this is not the leader, and would_block at max_pending_bytes.
+  [[nodiscard]] virtual Result<Position> propose_entry(Payload data) = 0;
+  // Returns unavailable if this is not the leader. A read that is unconfirmed when the role or the term
+  // changes is void: the host must fail it before it looks at a later ConfirmedReads.
+  [[nodiscard]] virtual Result<ReadId> request_read() = 0;
+
+  // Call after each batch of inputs. Returns the error of a failed LogReader call; the host must then stop.
+  [[nodiscard]] virtual Result<Ready> take_ready(TimePoint now) = 0;
+
+  // Whether the disk is initialized and this monitor is neither copying a log nor syncing.
+  [[nodiscard]] virtual bool can_provide_copy() const = 0;
+  [[nodiscard]] virtual ReplicaStatus get_status() const = 0;
+  // Empty unless this is the leader.
+  [[nodiscard]] virtual std::vector<FollowerStatus> get_followers(TimePoint now) const = 0;
+  // While recovery lacks a quorum of probe replies: the peers that are silent, or that have an empty disk.
+  [[nodiscard]] virtual std::vector<MonitorId> get_awaited_monitors(TimePoint now) const = 0;
+};
+
+}  // namespace seqlink::consensus

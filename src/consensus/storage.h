@@ -1,0 +1,52 @@
+// What a replica keeps on disk: one metadata record and the entries of its log. The host performs the I/O.
+//
+// The log and the store need no common atomic write. If the store's applied position is not in the log at a
+// start, the replica restarts the log at that position.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "consensus/types.h"
+#include "seqlink/error.h"
+
+namespace seqlink::consensus {
+
+// An empty disk has the default values. A disk from `cluster init` differs only in is_initialized.
+struct LogMetadata {
+  bool is_initialized = false;
+  // Set only by the operator's offline command: this disk alone satisfies the probe rule, for every monitor.
+  // The replica clears it once a leader has committed an entry.
+  bool is_trusted = false;
+  Term term;
+  MonitorId voted_for = kNoVote;
+  Position base;        // The last trimmed entry. The log holds the indexes in (base.index, last_index].
+  LogIndex last_index;  // base.index if the log holds no entry.
+
+  friend bool operator==(const LogMetadata&, const LogMetadata&) = default;
+};
+
+// Both ends are included.
+struct IndexRange {
+  LogIndex first;
+  LogIndex last;
+};
+
+// One atomic, durable write: delete `removed`, then put `entries`, then replace the metadata record.
+struct LogWrite {
+  std::vector<IndexRange> removed;  // Empty, except after a trim, a conflict or a sync.
+  std::vector<Entry> entries;       // Consecutive indexes.
+  LogMetadata metadata;
+};
+
+class LogReader {
+ public:
+  virtual ~LogReader() = default;
+
+  // Returns consecutive entries from range.first: at least one, and no more once get_charged_bytes sums to
+  // max_bytes. Called on the replica's thread, only for durable entries that no outstanding LogWrite changes,
+  // and only at a start or for entries that have left the replica's cache.
+  [[nodiscard]] virtual Result<std::vector<Entry>> read_entries(IndexRange range, std::size_t max_bytes) = 0;
+};
+
+}  // namespace seqlink::consensus
