@@ -1,0 +1,127 @@
+// What a storage daemon links: a Messenger whose peers come from the cluster map.
+//
+//   auto config = seqlink::load_cluster_config("daemon.7.toml");
+//   auto member = seqlink::ClusterMember::create(*config, {.on_message = handle_message});
+//   auto session = (*member)->get_messenger().open_session("daemon.8");
+//   auto sequence = session->send({.payload = seqlink::Payload::copy_from("hello")});
+//
+// Every function is safe from any thread. The member talks to the monitors on a thread of its own, so the
+// daemon stays up and follows the map while its handlers block.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "seqlink/cluster_map.h"
+#include "seqlink/messenger.h"
+
+namespace seqlink {
+
+namespace cluster {
+class MemberRuntime;
+}  // namespace cluster
+
+// Both ends are inclusive. {0, 0} means any free port.
+struct PortRange {
+  std::uint16_t first = 0;
+  std::uint16_t last = 0;
+};
+
+struct ClusterConfig {
+  // Set name, credentials, data_directory and listen_address. The member sets join_policy and
+  // peer_prefix_before_join. The name must not start with "monitor." or "admin.".
+  MessengerConfig messenger;
+  std::map<std::string, Address> monitors;
+  // The failure domain: 1 to 255 printable ASCII characters. The default is the machine's host name.
+  std::string host;
+  // The IP address that peers dial. The default is that of messenger.listen_address or, if that is a
+  // wildcard, the source address of the route to the first monitor.
+  std::string advertised_ip;
+  PortRange rebind_ports;  // Where to listen after a mark-down.
+  // Boots a new incarnation after a retirement with StateCause::down_timeout. After any other end of an
+  // incarnation, the application decides with ClusterMember::boot_again.
+  bool boot_after_down_timeout = true;
+  Duration stall_threshold = std::chrono::seconds(10);  // A handler that runs longer shows as `stalled`.
+  std::optional<Address> metrics_address;               // Serves Prometheus metrics at /metrics.
+};
+
+// Reads a daemon's TOML file, as `seqlink cluster init` writes it, and the credentials that it names.
+[[nodiscard]] Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
+
+enum class MemberState {
+  booting,  // Sessions may be opened, and their messages queue until the boot is committed.
+  up,
+  down,     // Marked down. Sessions keep delivering while the member rebinds and asks to be marked up.
+  retired,  // Waits for boot_again.
+};
+[[nodiscard]] std::string_view to_string(MemberState state);
+
+struct RetirementNotice {
+  Incarnation incarnation;  // The one that ended.
+  // down_timeout, administrator, or boot if another process has booted under this name.
+  StateCause cause = StateCause::down_timeout;
+  bool is_booting_again = false;  // See ClusterConfig::boot_after_down_timeout.
+};
+
+// Each handler is optional. They run on the messenger's first dispatch thread, under the rules for its
+// handlers, and may run before ClusterMember::create returns. The member does not wait for them.
+struct ClusterHandlers {
+  // The latest entry of each daemon that changed since the previous call; the whole map in the first call.
+  // Changes that occur before the handler runs are merged. The messenger already knows the addresses.
+  std::function<void(const DaemonList&)> on_map_change;
+  // The boot of this incarnation is committed.
+  std::function<void(Incarnation)> on_joined;
+  // The map shows this daemon down. The member recovers by itself, and no session is reset.
+  std::function<void(StateCause)> on_marked_down;
+  // This incarnation has ended. Every session has been reset.
+  std::function<void(const RetirementNotice&)> on_retired;
+};
+
+class ClusterMember {
+ public:
+  // Creates the messenger and starts the boot, which is retried until it is committed. Does not wait.
+  [[nodiscard]] static Result<std::unique_ptr<ClusterMember>> create(ClusterConfig config, Handlers handlers,
+                                                                     ClusterHandlers cluster_handlers = {});
+
+  ClusterMember(const ClusterMember&) = delete;
+  ClusterMember& operator=(const ClusterMember&) = delete;
+  // Calls shutdown. Must not run in a handler.
+  ~ClusterMember();
+
+  // Waits until the member is up or down in the map. Must not run in a handler.
+  // Errors: timed_out (the message says what the boot waits for), shutting_down, unavailable (retired).
+  [[nodiscard]] Result<void> wait_until_joined(Duration timeout) const;
+
+  // Valid for the life of the member, which calls its rebind, mark_joined and advance_incarnation.
+  [[nodiscard]] Messenger& get_messenger() const;
+
+  [[nodiscard]] MemberState get_state() const;
+  [[nodiscard]] MapEpoch get_map_epoch() const;
+  [[nodiscard]] std::optional<DaemonInfo> find_daemon(std::string_view name) const;
+  // Copies the whole map.
+  [[nodiscard]] DaemonList list_daemons() const;
+
+  // Starts the boot of a new incarnation if the state is `retired`. Does not wait. If another process runs
+  // under this name, that process is retired in turn.
+  void boot_again();
+
+  // Uses `credentials` for later handshakes, with peers and with monitors. No session is reset.
+  [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
+
+  // Asks the monitors to mark this daemon down, waiting at most 500 ms, and shuts the messenger down.
+  void shutdown();
+
+ private:
+  explicit ClusterMember(std::unique_ptr<cluster::MemberRuntime> runtime);
+
+  std::unique_ptr<cluster::MemberRuntime> runtime_;
+};
+
+}  // namespace seqlink

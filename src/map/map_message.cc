@@ -1,0 +1,137 @@
+#include "map/map_message.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "common/result.h"
+
+namespace seqlink::map {
+namespace {
+
+constexpr std::string_view kHeaderText = "seqlink.map";
+constexpr std::size_t kMaxHostBytes = 255;
+
+static_assert(static_cast<int>(DaemonState::retired) == proto::DaemonState_MAX);
+static_assert(static_cast<int>(StateCause::down_timeout) == proto::StateCause_MAX);
+
+bool parse_message(std::string_view encoded, google::protobuf::MessageLite& message) {
+  return message.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()));
+}
+
+Result<void> validate_record(const proto::DaemonRecord& record) {
+  SEQLINK_RETURN_IF_ERROR(validate_daemon_name(record.name()));
+  SEQLINK_RETURN_IF_ERROR(validate_host(record.host()));
+  SEQLINK_RETURN_IF_ERROR(validate_daemon_address(record.ip(), record.port()));
+  if (proto::DaemonState_IsValid(record.state()) && proto::StateCause_IsValid(record.cause())) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    fmt::format("state {} or cause {} of {} is unknown", static_cast<int>(record.state()),
+                                static_cast<int>(record.cause()), record.name()));
+}
+
+}  // namespace
+
+bool is_map_message(const Message& message) {
+  return std::ranges::equal(message.header.get_bytes(), std::as_bytes(std::span(kHeaderText)));
+}
+
+Message make_map_message(Payload encoded) {
+  return {.payload = std::move(encoded), .header = MessageHeader(std::as_bytes(std::span(kHeaderText)))};
+}
+
+Message encode_map_message(proto::MapMessage body) {
+  body.set_version(kFormatVersion);
+  return make_map_message(Payload::adopt_string(body.SerializeAsString()));
+}
+
+Result<proto::MapMessage> decode_map_message(std::string_view encoded) {
+  proto::MapMessage body;
+  if (!parse_message(encoded, body)) {
+    return make_error(ErrorCode::protocol_error,
+                      fmt::format("map message of {} bytes is malformed", encoded.size()));
+  }
+  if (body.version() != kFormatVersion) {
+    return make_error(ErrorCode::protocol_error,
+                      fmt::format("map message has version {}, expected {}", body.version(), kFormatVersion));
+  }
+  return body;
+}
+
+Result<void> validate_daemon_name(std::string_view name) {
+  SEQLINK_RETURN_IF_ERROR(validate_name(name));
+  if (!name.starts_with(kMonitorPrefix) && !name.starts_with(kAdminPrefix)) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    fmt::format(R"(daemon name "{}" must not start with "{}" or "{}")", name, kMonitorPrefix,
+                                kAdminPrefix));
+}
+
+Result<void> validate_host(std::string_view host) {
+  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
+  if (!host.empty() && host.size() <= kMaxHostBytes && std::ranges::all_of(host, is_printable)) return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      fmt::format("host \"{:.80}\" must have 1 to {} printable ASCII characters", host, kMaxHostBytes));
+}
+
+Result<void> validate_daemon_address(const std::string& ip, std::uint32_t port) {
+  in6_addr binary{};
+  const bool is_literal =
+      ip.find('\0') == std::string::npos &&
+      (::inet_pton(AF_INET, ip.c_str(), &binary) == 1 || ::inet_pton(AF_INET6, ip.c_str(), &binary) == 1);
+  if (is_literal && port != 0 && port <= std::numeric_limits<std::uint16_t>::max()) return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      fmt::format("daemon address needs an IP literal and a port from 1 to 65535, got \"{:.80}\" and {}", ip,
+                  port));
+}
+
+std::string encode_record(const MapEntry& entry) {
+  proto::DaemonRecord record;
+  record.set_name(entry.name);
+  record.set_host(entry.host);
+  record.set_ip(entry.address.ip);
+  record.set_port(entry.address.port);
+  record.set_incarnation(entry.incarnation.value);
+  record.set_boot_nonce(entry.boot_nonce);
+  record.set_state(static_cast<proto::DaemonState>(entry.state));
+  record.set_cause(static_cast<proto::StateCause>(entry.cause));
+  record.set_is_stalled(entry.is_stalled);
+  record.set_state_epoch(entry.state_epoch.value);
+  record.set_changed_epoch(entry.changed_epoch.value);
+  return record.SerializeAsString();
+}
+
+Result<MapEntry> decode_record(std::string_view encoded) {
+  proto::DaemonRecord record;
+  if (!parse_message(encoded, record)) {
+    return make_error(ErrorCode::corrupt_data,
+                      fmt::format("daemon record of {} bytes is malformed", encoded.size()));
+  }
+  if (const auto validation = validate_record(record); !validation) {
+    return make_error(ErrorCode::corrupt_data, "daemon record: " + validation.error().message);
+  }
+  return MapEntry{{.name = record.name(),
+                   .host = record.host(),
+                   .address = {record.ip(), static_cast<std::uint16_t>(record.port())},
+                   .incarnation = {record.incarnation()},
+                   .state = static_cast<DaemonState>(record.state()),
+                   .cause = static_cast<StateCause>(record.cause()),
+                   .is_stalled = record.is_stalled(),
+                   .state_epoch = {record.state_epoch()}},
+                  record.boot_nonce(),
+                  MapEpoch{record.changed_epoch()}};
+}
+
+Result<DaemonList> decode_admin_reply(const proto::AdminReply& reply) {
+  DaemonList list{.epoch = {reply.epoch()}};
+  for (const std::string& encoded : reply.records()) {
+    auto entry = decode_record(encoded);
+    SEQLINK_RETURN_IF_ERROR(entry);
+    list.daemons.push_back(static_cast<const DaemonInfo&>(*entry));
+  }
+  return list;
+}
+
+}  // namespace seqlink::map

@@ -1,0 +1,54 @@
+// Encoding and validation of map messages and records. Stateless.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "map/map.pb.h"
+#include "seqlink/cluster_map.h"
+#include "seqlink/message.h"
+
+namespace seqlink::map {
+
+inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::string_view kMonitorPrefix = "monitor.";
+inline constexpr std::string_view kAdminPrefix = "admin.";
+
+struct MapSummary {
+  MapEpoch epoch;
+  std::size_t up_count = 0;  // Includes stalled_count.
+  std::size_t stalled_count = 0;
+  std::size_t down_count = 0;
+  std::size_t retired_count = 0;
+  std::size_t subscriber_count = 0;  // Daemons that follow the map through this monitor.
+};
+
+// A map message travels on channel 0 with the header "seqlink.map", and its payload is a proto::MapMessage.
+[[nodiscard]] bool is_map_message(const Message& message);
+[[nodiscard]] Message make_map_message(Payload encoded);
+// Sets the version of `body`.
+[[nodiscard]] Message encode_map_message(proto::MapMessage body);
+// Errors: protocol_error.
+[[nodiscard]] Result<proto::MapMessage> decode_map_message(std::string_view encoded);
+
+// Errors: invalid_argument.
+[[nodiscard]] Result<void> validate_daemon_name(std::string_view name);
+[[nodiscard]] Result<void> validate_host(std::string_view host);
+[[nodiscard]] Result<void> validate_daemon_address(const std::string& ip, std::uint32_t port);
+
+// A DaemonRecord in memory.
+struct MapEntry : DaemonInfo {
+  std::uint64_t boot_nonce = 0;
+  MapEpoch changed_epoch;
+
+  friend bool operator==(const MapEntry&, const MapEntry&) = default;
+};
+
+[[nodiscard]] std::string encode_record(const MapEntry& entry);
+// Errors: corrupt_data.
+[[nodiscard]] Result<MapEntry> decode_record(std::string_view encoded);
+[[nodiscard]] Result<DaemonList> decode_admin_reply(const proto::AdminReply& reply);
+
+}  // namespace seqlink::map

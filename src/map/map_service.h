@@ -1,0 +1,60 @@
+// The cluster map on one monitor: applies committed epochs, serves subscriptions and, on the leader, turns
+// daemon statuses and administrative requests into new epochs.
+//
+// Sans-I/O, and owned by one thread. `now` is monotonic time.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "map/map.pb.h"
+#include "map/map_host.h"
+#include "map/map_message.h"
+
+namespace seqlink::map {
+
+using AdminCallback = std::function<void(Result<proto::AdminReply>)>;
+
+class MapService {
+ public:
+  // `host` must outlive the service.
+  MapService(std::string monitor_name, MapHost& host);
+  ~MapService();
+
+  // Replaces the in-memory map with the store's. Call it at start and after a sync has been installed.
+  // Errors: those of `scan_store`, corrupt_data.
+  [[nodiscard]] Result<void> load_map(const StoreScanner& scan_store, TimePoint now);
+
+  // Call for each committed command, in log order, and write the result in the same batch as the applied
+  // index. The result depends only on the commands so far. A stale or malformed command changes nothing.
+  [[nodiscard]] std::vector<StoreWrite> apply_command(std::string_view command, TimePoint now);
+
+  // Names the current leader, which may be this monitor. Pass an empty name while there is none, and while
+  // this monitor is recovering, syncing or diverged. A call with unchanged values does nothing.
+  void set_leader(std::string_view leader_name, std::uint64_t term, TimePoint now);
+
+  // Takes a message for which is_map_message holds, from a daemon or a monitor, and checks the sender's role.
+  void handle_message(const std::string& peer_name, const Message& message, TimePoint now);
+  void handle_session_reset(const std::string& peer_name);
+
+  // Calls `callback` exactly once, possibly before it returns. LIST and READ_EPOCH are served from this
+  // monitor's applied map. MARK_DOWN and RETIRE need the leader and a peer_name "admin.*", and change all
+  // the named daemons in one epoch, or none.
+  // Errors: permission_denied, invalid_argument, not_found, unavailable (not the leader), outcome_unknown.
+  void handle_admin_request(std::string_view peer_name, const proto::AdminRequest& request, TimePoint now,
+                            AdminCallback callback);
+
+  // Call every 10 ms or so. It takes constant time when nothing is due.
+  void handle_tick(TimePoint now);
+
+  [[nodiscard]] MapSummary get_summary() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace seqlink::map
