@@ -1,0 +1,27 @@
+// The configuration file of one process of a cluster: a monitor, a daemon or a client.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "seqlink/config.h"
+
+namespace seqlink {
+
+struct ProcessConfig {
+  std::filesystem::path path;  // The file that this was loaded from. Empty if it was built in code.
+  std::string cluster_id;
+  std::string host;  // A daemon's failure domain.
+  std::filesystem::path credentials_directory;
+  std::optional<Address> metrics_address;
+  // Ready for Messenger::create: the credentials are loaded, peer_addresses holds exactly the monitors, and
+  // is_client is set for admin.* and client.* names.
+  MessengerConfig messenger;
+};
+
+// Reads the file and the credentials that it names. Relative paths count from the file's directory. An
+// error names the file, line and key.
+[[nodiscard]] Result<ProcessConfig> load_process_config(const std::filesystem::path& path);
+
+}  // namespace seqlink

@@ -1,0 +1,30 @@
+// Loads a process's configuration file with the table of its role, and applies later edits of the file.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "client/toml_reader.h"
+#include "seqlink/messenger.h"
+#include "seqlink/process_config.h"
+
+namespace seqlink::client {
+
+// The part of a certificate name before the first '.': monitor, daemon, admin or client.
+[[nodiscard]] std::string_view get_role(std::string_view name);
+
+// Like seqlink::load_process_config, and calls `read_role_table` with the file's [monitor] or [daemon]
+// table, whichever matches the name. Keys that it leaves unread are errors.
+[[nodiscard]] Result<ProcessConfig> load_process_config(
+    const std::filesystem::path& path, const std::function<void(const TomlTable&)>& read_role_table);
+
+using MonitorAddressHandler = std::function<void(const std::map<std::string, Address>&)>;
+
+// Until `messenger` shuts down, checks config.path and the credential files once a second on its first
+// dispatch thread. New credentials go to replace_credentials, and new monitor addresses to update_peer and
+// `on_address_change`. An invalid edit is logged and changes nothing. Does nothing if config.path is empty.
+void start_config_reload(Messenger& messenger, const ProcessConfig& config,
+                         MonitorAddressHandler on_address_change = {});
+
+}  // namespace seqlink::client

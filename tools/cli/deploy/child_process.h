@@ -1,0 +1,59 @@
+// Starts and stops programs. One thread at a time uses a ChildProcess.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "seqlink/types.h"
+
+namespace seqlink::deploy {
+
+class ChildProcess {
+ public:
+  // Runs arguments[0], searched in PATH, and appends its standard output and error to `log_path`. A
+  // detached process gets its own session.
+  [[nodiscard]] static Result<ChildProcess> start_program(const std::vector<std::string>& arguments,
+                                                          const std::filesystem::path& log_path,
+                                                          bool is_detached = false);
+
+  ChildProcess() = default;
+  ChildProcess(ChildProcess&& other) noexcept { *this = std::move(other); }
+  ChildProcess& operator=(ChildProcess&& other) noexcept;
+  // Kills the process if it is still running.
+  ~ChildProcess() { kill_process(); }
+
+  [[nodiscard]] pid_t get_pid() const { return pid_; }
+  [[nodiscard]] bool is_running() { return pid_ > 0 && !wait_for_exit({}); }
+  void send_signal(int signal_number) const;
+  // Sends SIGSTOP and waits until every thread has stopped.
+  void pause_process() const;
+  // Sends SIGKILL and waits for the exit.
+  void kill_process();
+  // Returns the exit status, or 128 plus the signal number, or nothing if `timeout` expires.
+  std::optional<int> wait_for_exit(Duration timeout);
+  // Leaves the process running after this object is destroyed.
+  void release_process() { pid_ = 0; }
+
+ private:
+  pid_t pid_ = 0;
+  std::optional<int> exit_status_;
+};
+
+struct ProgramResult {
+  int exit_status = 0;
+  std::string standard_output;
+  std::string standard_error;
+};
+
+// Runs a program to its end.
+[[nodiscard]] Result<ProgramResult> run_program(const std::vector<std::string>& arguments,
+                                                std::string_view standard_input = {});
+
+// The path of `name` in the directory of the running program.
+[[nodiscard]] std::filesystem::path get_sibling_program_path(std::string_view name);
+
+}  // namespace seqlink::deploy

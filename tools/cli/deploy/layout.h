@@ -1,0 +1,74 @@
+// Creates a cluster's files. Each process gets a self-contained directory that can be copied to its machine:
+//
+//   DIRECTORY/authority/{ca.crt,ca.key}
+//   DIRECTORY/NAME/{seqlink.toml,credentials/,data/}
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "seqlink/config.h"
+
+namespace seqlink::deploy {
+
+inline constexpr std::string_view kAdminName = "admin.0";
+
+struct ProcessSpec {
+  std::string name;
+  Address address;   // Where a monitor or daemon listens. A daemon's port may be 0.
+  std::string host;  // A daemon's failure domain. Empty: its IP address.
+  std::string extra_toml;  // Inserted after the top-level keys: more keys, then tables such as [monitor].
+};
+
+struct ClusterSpec {
+  std::vector<ProcessSpec> monitors;
+  std::vector<ProcessSpec> daemons;
+  Security security = Security::encrypted;
+  std::filesystem::path monitor_program;  // Empty: seqlink-monitor beside the running program.
+  std::filesystem::path backup_file;      // If set, the monitors' disks are restored from it.
+};
+
+struct ClusterLayout {
+  std::filesystem::path directory;
+
+  [[nodiscard]] std::filesystem::path get_authority_directory() const { return directory / "authority"; }
+  [[nodiscard]] std::filesystem::path get_config_path(std::string_view name) const {
+    return directory / name / "seqlink.toml";
+  }
+  [[nodiscard]] std::filesystem::path get_credentials_directory(std::string_view name) const {
+    return directory / name / "credentials";
+  }
+  [[nodiscard]] std::filesystem::path get_data_directory(std::string_view name) const {
+    return directory / name / "data";
+  }
+  [[nodiscard]] std::filesystem::path get_log_path(std::string_view name) const {
+    return directory / name / "log";
+  }
+  // The processes of one role, in numeric order.
+  [[nodiscard]] std::vector<std::string> list_names(std::string_view role) const;
+};
+
+// Writes the authority, every process and kAdminName. `directory` must be missing or empty, and is left so
+// on failure.
+[[nodiscard]] Result<ClusterLayout> create_cluster_layout(const std::filesystem::path& directory,
+                                                          const ClusterSpec& spec);
+
+// Adds a daemon.*, admin.* or client.* process to an existing layout.
+[[nodiscard]] Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process);
+
+// Replaces the process's certificate with a new one from the layout's authority.
+[[nodiscard]] Result<void> renew_certificate(const ClusterLayout& layout, std::string_view name,
+                                             CertificateValidity validity = {});
+
+// Changes the monitor's address in every configuration file of the layout.
+[[nodiscard]] Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name,
+                                               const Address& address);
+
+// monitor.0, monitor.1, ... and daemon.0, daemon.1, ... on loopback. The monitors get free ports on a random
+// address in 127.0.0.0/8, so that clusters on one machine do not collide.
+[[nodiscard]] Result<ClusterSpec> make_local_cluster_spec(std::size_t monitor_count, std::size_t daemon_count,
+                                                          std::size_t daemons_per_host = 1);
+
+}  // namespace seqlink::deploy
