@@ -1,0 +1,51 @@
+# Entry points. Each installs the Debian packages that it needs and are missing, as root or through sudo.
+#
+#   make build      build/release/bin/seqlink and the other programs
+#   make demo       the smoke workload on a local cluster
+#   make test       all tests, linters, sanitizers and fuzzers; STAGES="release lint" selects some
+#   make lint       formatter checks and linters
+#   make audit      the independent check of the guarantees
+#   make benchmark  the benchmarks behind the documented figures
+#   make package    build/release/seqlink_VERSION_ARCHITECTURE.deb
+#   make clean      removes build/
+
+JOBS ?= $(shell nproc)
+export JOBS
+BUILD := cmake --build --preset release --parallel $(JOBS)
+RUFF := build/tools/bin/ruff
+
+.PHONY: build demo test lint audit benchmark package clean build-all test-packages
+.NOTPARALLEL:
+
+build:
+	@scripts/install-packages.sh build
+	cmake --preset release --log-level WARNING -DSEQLINK_BUILD_TESTS=OFF
+	$(BUILD) --target programs
+
+demo: build
+	build/release/bin/seqlink bench workloads/smoke.toml
+
+test: test-packages $(RUFF)
+	scripts/test.sh $(STAGES)
+
+lint: build-all $(RUFF)
+	scripts/lint.sh
+
+audit benchmark: build-all
+	scripts/$@.sh
+
+package: build
+	$(BUILD) --target package
+
+clean:
+	rm -rf build
+
+build-all: test-packages
+	cmake --preset release --log-level WARNING
+	$(BUILD)
+
+test-packages:
+	@scripts/install-packages.sh build test
+
+$(RUFF):
+	scripts/install-ruff.sh build/tools

@@ -1,0 +1,43 @@
+#!/bin/bash
+# Usage: test.sh [STAGE...]      STAGE: release, lint, tsan, asan or fuzz (default: all, in this order)
+# Runs every stage even if one fails, then prints each step's result and duration. Steps run one at a time,
+# so that no compiler competes with a test's processes for a core.
+set -uo pipefail
+cd "$(dirname "$0")/.." || exit 1
+
+export JOBS=${JOBS:-$(nproc)}
+summary=()
+exit_status=0
+
+run_step() {
+  local name=$1 start_time=$SECONDS result=passed
+  shift
+  echo "=== $name"
+  "$@" || { result=FAILED; exit_status=1; }
+  summary+=("$(printf '%-14s %-6s %5d s' "$name" "$result" $((SECONDS - start_time)))")
+  [[ $result == passed ]]
+}
+
+# shellcheck disable=SC2317  # Called through run_step.
+build_preset() {
+  cmake --preset "$1" --log-level WARNING && cmake --build --preset "$1" --parallel "$JOBS" -- --quiet -k 0
+}
+
+(($# > 0)) || set -- release lint tsan asan fuzz
+for stage in "$@"; do
+  case $stage in
+    lint) run_step lint scripts/lint.sh ;;
+    release | tsan | asan | fuzz)
+      run_step "$stage build" build_preset "$stage" &&
+        run_step "$stage tests" ctest --preset "$stage" --parallel "$JOBS"
+      ;;
+    *)
+      echo "unknown stage '$stage': expected release, lint, tsan, asan or fuzz" >&2
+      exit 2
+      ;;
+  esac
+done
+
+echo "=== Summary ($SECONDS s)"
+printf '%s\n' "${summary[@]}"
+exit "$exit_status"
