@@ -21,8 +21,8 @@
 #include <variant>
 #include <vector>
 
+#include "seqlink/cluster_map.h"
 #include "seqlink/process_config.h"
-#include "seqlink/status.h"
 
 namespace seqlink {
 
@@ -103,20 +103,6 @@ struct MonitorStatus {
   std::uint64_t max_sync_us = 0;
 };
 
-struct DaemonStatus {
-  std::string name;
-  std::string host;
-  Address address;
-  Incarnation incarnation;
-  std::string state;   // up, stalled, down or retired.
-  std::string reason;  // Why it is not up, if known.
-};
-
-struct DaemonList {
-  std::uint64_t epoch = 0;
-  std::vector<DaemonStatus> daemons;
-};
-
 struct MonitorClientOptions {
   Duration request_timeout = std::chrono::seconds(10);  // At most kMaxRequestTimeout.
   // A request that would take the pending requests past this size fails at once with would_block.
@@ -155,14 +141,13 @@ class MonitorClient {
   // Asks every monitor about itself, so it needs no quorum. One entry for each monitor, sorted by name.
   [[nodiscard]] Result<std::vector<MonitorStatus>> get_monitor_statuses(
       Duration timeout = std::chrono::seconds(1));
-  [[nodiscard]] Result<DaemonList> list_daemons();
+  // Lists the named daemons, or all if `names` is empty. Fails with not_found on an unknown name.
+  [[nodiscard]] Result<DaemonList> list_daemons(const std::vector<std::string>& names = {});
 
-  // These need an admin.* certificate, and fail with not_found on an unknown name. The first two return
+  // These need an admin.* certificate. They change all of `names` or, if one is not_found, none, and return
   // the map epoch that holds the change.
-  [[nodiscard]] Result<std::uint64_t> mark_daemons_down(const std::vector<std::string>& names);
-  [[nodiscard]] Result<std::uint64_t> retire_daemons(const std::vector<std::string>& names);
-  // Asks the daemon or monitor `name` itself. Of `connection`, only state and connection_count are set.
-  [[nodiscard]] Result<std::vector<SessionStatus>> list_sessions(const std::string& name);
+  [[nodiscard]] Result<MapEpoch> mark_daemons_down(const std::vector<std::string>& names);
+  [[nodiscard]] Result<MapEpoch> retire_daemons(const std::vector<std::string>& names);
 
  private:
   struct State;

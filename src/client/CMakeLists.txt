@@ -1,9 +1,9 @@
 find_package(tomlplusplus REQUIRED)
 
-seqlink_add_proto_library(client_proto protocol.proto)
+seqlink_add_proto_library(client_proto protocol.proto PUBLIC seqlink::map_proto)
 
 seqlink_add_library(toml_reader SOURCES toml_reader.cc PUBLIC seqlink::common tomlplusplus::tomlplusplus)
 
 seqlink_add_library(client
   SOURCES monitor_selector.cc
-  PUBLIC seqlink::messenger seqlink::client_proto seqlink::toml_reader)
+  PUBLIC seqlink::messenger seqlink::map seqlink::client_proto seqlink::toml_reader)

@@ -19,12 +19,16 @@ namespace seqlink::client {
 [[nodiscard]] Result<ProcessConfig> load_process_config(
     const std::filesystem::path& path, const std::function<void(const TomlTable&)>& read_role_table);
 
-using MonitorAddressHandler = std::function<void(const std::map<std::string, Address>&)>;
+struct ReloadHandlers {
+  // For example, the credentials of a second messenger.
+  std::function<void(const Credentials&)> on_credentials_change;
+  std::function<void(const std::map<std::string, Address>&)> on_monitor_address_change;
+};
 
 // Until `messenger` shuts down, checks config.path and the credential files once a second on its first
-// dispatch thread. New credentials go to replace_credentials, and new monitor addresses to update_peer and
-// `on_address_change`. An invalid edit is logged and changes nothing. Does nothing if config.path is empty.
-void start_config_reload(Messenger& messenger, const ProcessConfig& config,
-                         MonitorAddressHandler on_address_change = {});
+// dispatch thread. New credentials go to its replace_credentials, and new monitor addresses to its
+// update_peer, before the handlers. An invalid edit is logged and changes nothing. Does nothing if
+// config.path is empty.
+void start_config_reload(Messenger& messenger, const ProcessConfig& config, ReloadHandlers handlers = {});
 
 }  // namespace seqlink::client

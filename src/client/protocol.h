@@ -1,4 +1,4 @@
-// The envelope of every message between a monitor and a client or daemon, and the checks on a request.
+// The envelope of the messages between a monitor and a client, and the checks on a request.
 //
 // The message header has two bytes: kProtocolVersion and a MessageType. The payload is a protobuf message.
 // All functions are safe from any thread.
@@ -27,8 +27,6 @@ enum class MessageType : std::uint8_t {
   request = 1,            // proto::Request
   response = 2,           // proto::Response
   monitor_addresses = 3,  // proto::MonitorAddresses
-  daemon_to_monitor = 4,  // The cluster map's messages, defined in src/map.
-  monitor_to_daemon = 5,
 };
 
 [[nodiscard]] Message encode_message(MessageType type, const google::protobuf::MessageLite& body);
@@ -40,15 +38,12 @@ enum class MessageType : std::uint8_t {
 
 // Checks the key and value limits and the request's identity. Clients and monitors both call it.
 [[nodiscard]] Result<void> validate_request(const proto::Request& request);
-// admin.* may do everything. client.* and daemon.* may not change daemons or list sessions.
+// Marking daemons down and retiring them needs an admin.* name.
 [[nodiscard]] Result<void> authorize_request(const proto::Request& request, std::string_view peer_name);
 
 // An OK response with the request's number and attempt.
 [[nodiscard]] proto::Response make_response(const proto::Request& request);
 [[nodiscard]] proto::Response make_error_response(const proto::Request& request, const Error& error);
-
-// Answers a ListSessions request from an admin.* peer. Returns false, with no effect, on any other message.
-bool answer_session_query(const Messenger& messenger, const Delivery& delivery);
 
 [[nodiscard]] Message encode_monitor_addresses(const std::map<std::string, Address>& addresses);
 // Passes the addresses in a monitor_addresses message to Messenger::update_peer.
