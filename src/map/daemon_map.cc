@@ -1,0 +1,63 @@
+#include "map/daemon_map.h"
+
+#include <fmt/core.h>
+
+#include "common/result.h"
+
+namespace seqlink::map {
+
+Result<std::vector<const MapEntry*>> DaemonMap::apply_update(const proto::MapUpdate& update) {
+  if (update.base_epoch() > epoch_.value || update.epoch() <= epoch_.value) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("update from epoch {} to {} does not apply to epoch {}",
+                                  update.base_epoch(), update.epoch(), epoch_.value));
+  }
+  std::vector<MapEntry> decoded;
+  decoded.reserve(static_cast<std::size_t>(update.records_size()));
+  for (const std::string& record : update.records()) {
+    auto entry = decode_record(record);
+    SEQLINK_RETURN_IF_ERROR(entry);
+    if (entry->changed_epoch.value <= update.base_epoch() || entry->changed_epoch.value > update.epoch()) {
+      return make_error(
+          ErrorCode::corrupt_data,
+          fmt::format("changed_epoch {} of {} is outside the update from epoch {} to {}",
+                      entry->changed_epoch.value, entry->name, update.base_epoch(), update.epoch()));
+    }
+    if (entry->changed_epoch > epoch_) decoded.push_back(std::move(*entry));
+  }
+
+  std::vector<const MapEntry*> changed;
+  changed.reserve(decoded.size());
+  for (MapEntry& entry : decoded) {
+    MapEntry& stored = entries_[entry.name];
+    stored = std::move(entry);
+    changed.push_back(&stored);
+  }
+  epoch_ = {update.epoch()};
+  return changed;
+}
+
+proto::MapUpdate DaemonMap::make_update(MapEpoch base_epoch) const {
+  proto::MapUpdate update;
+  update.set_base_epoch(base_epoch.value);
+  update.set_epoch(epoch_.value);
+  for (const auto& [name, entry] : entries_) {
+    if (entry.changed_epoch > base_epoch) update.add_records(encode_record(entry));
+  }
+  return update;
+}
+
+const MapEntry* DaemonMap::find_entry(std::string_view name) const {
+  const auto found = entries_.find(name);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+Incarnation get_boot_floor(const DaemonInfo& daemon) {
+  return daemon.state == DaemonState::retired ? daemon.incarnation.get_next() : daemon.incarnation;
+}
+
+bool is_status_of_entry(const proto::DaemonStatus& status, const MapEntry& entry) {
+  return status.incarnation() == entry.incarnation.value && status.boot_nonce() == entry.boot_nonce;
+}
+
+}  // namespace seqlink::map

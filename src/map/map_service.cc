@@ -1,0 +1,244 @@
+#include "map/map_service.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <optional>
+
+#include "common/log.h"
+#include "common/result.h"
+#include "map/map_leader.h"
+#include "map/map_store.h"
+#include "map/subscriptions.h"
+#include "map/timing.h"
+
+namespace seqlink::map {
+namespace {
+
+constexpr int kMaxAdminNames = 10'000;
+constexpr std::size_t kMaxStatusBytes = std::size_t{1} << 20;
+// Leaves room to count on from any accepted incarnation.
+constexpr std::uint64_t kMaxIncarnation = std::numeric_limits<std::int64_t>::max();
+
+Result<void> validate_status(const proto::DaemonStatus& status) {
+  SEQLINK_RETURN_IF_ERROR(validate_daemon_name(status.name()));
+  if (status.incarnation() == 0 || status.incarnation() > kMaxIncarnation) {
+    return make_error(ErrorCode::invalid_argument, fmt::format("incarnation {} must be from 1 to {}",
+                                                               status.incarnation(), kMaxIncarnation));
+  }
+  const bool is_boot = status.request() == proto::DaemonStatus::BOOT;
+  if (is_boot) SEQLINK_RETURN_IF_ERROR(validate_host(status.host()));
+  if (!is_boot && status.request() != proto::DaemonStatus::MARK_UP) return {};
+  return validate_daemon_address(status.ip(), status.port());
+}
+
+Result<void> validate_admin_change(std::string_view peer_name, const proto::AdminRequest& request) {
+  if (!peer_name.starts_with(kAdminPrefix)) {
+    return make_error(ErrorCode::permission_denied,
+                      fmt::format("{} may not mark down or retire a daemon: the name must start with \"{}\"",
+                                  get_certificate_name(peer_name), kAdminPrefix));
+  }
+  if (request.names().empty() || request.names_size() > kMaxAdminNames) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("the request names {} daemons, expected 1 to {}", request.names_size(), kMaxAdminNames));
+  }
+  return {};
+}
+
+}  // namespace
+
+class MapService::State {
+ public:
+  State(std::string monitor_name, MapHost& host)
+      : monitor_name_(std::move(monitor_name)), host_(host), subscriptions_(store_.get_map(), host) {}
+
+ private:
+  friend class MapService;
+
+  void restart_role(TimePoint now) {
+    if (leader_) leader_->fail_admin_requests();
+    leader_.reset();
+    if (leader_name_ == monitor_name_) leader_.emplace(store_.get_map(), host_, now);
+    unforwarded_statuses_.clear();
+    next_forward_time_ = now;
+    leader_contact_time_ = now;
+    leader_epoch_ = {};
+    set_unheard_daemons({});
+  }
+
+  // A monitor that cannot pass statuses on, or that lags, stays silent, so that its daemons choose another.
+  [[nodiscard]] bool is_serving(TimePoint now) const {
+    return leader_ || (!leader_name_.empty() && now - leader_contact_time_ < kLeaderContactTimeout);
+  }
+
+  void set_unheard_daemons(std::vector<std::string> names) {
+    unheard_daemons_ = std::move(names);
+    heartbeat_.reset();
+  }
+
+  void send_heartbeat(const std::string& peer_name) {
+    if (!heartbeat_ || heartbeat_epoch_ != store_.get_map().get_epoch()) {
+      heartbeat_epoch_ = store_.get_map().get_epoch();
+      proto::MapMessage body;
+      body.mutable_heartbeat()->set_epoch(heartbeat_epoch_.value);
+      body.mutable_heartbeat()->mutable_unheard_daemons()->Assign(unheard_daemons_.begin(),
+                                                                  unheard_daemons_.end());
+      heartbeat_ = encode_map_message(std::move(body));
+    }
+    host_.send_map_message(peer_name, *heartbeat_);
+  }
+
+  Result<void> handle_daemon_message(const std::string& peer_name, const Message& message, TimePoint now) {
+    if (message.payload.size() > kMaxStatusBytes) {
+      return make_error(ErrorCode::message_too_large, fmt::format("{} bytes exceed the limit of {}",
+                                                                  message.payload.size(), kMaxStatusBytes));
+    }
+    auto body = decode_map_message(message.payload.get_text());
+    SEQLINK_RETURN_IF_ERROR(body);
+    proto::DaemonStatus& status = *body->mutable_status();
+    if (status.name() != get_certificate_name(peer_name)) {
+      return make_error(ErrorCode::permission_denied,
+                        fmt::format("expected its own status, got that of \"{:.80}\"", status.name()));
+    }
+    SEQLINK_RETURN_IF_ERROR(validate_status(status));
+    if (!is_serving(now)) return {};
+
+    subscriptions_.renew_subscription(peer_name, {status.map_epoch()}, now);
+    send_heartbeat(peer_name);
+    if (leader_) {
+      leader_->handle_status(status, now);
+    } else {
+      if (status.request() != proto::DaemonStatus::NONE) next_forward_time_ = now;
+      unforwarded_statuses_[peer_name] = std::move(status);
+    }
+    return {};
+  }
+
+  Result<void> handle_monitor_message(const std::string& peer_name, const Message& message, TimePoint now) {
+    const auto body = decode_map_message(message.payload.get_text());
+    SEQLINK_RETURN_IF_ERROR(body);
+    if (body->has_batch() && leader_) {
+      for (const proto::DaemonStatus& status : body->batch().statuses()) {
+        SEQLINK_RETURN_IF_ERROR(validate_status(status));
+        leader_->handle_status(status, now);
+      }
+      send_heartbeat(peer_name);
+    } else if (body->has_heartbeat() && peer_name == leader_name_) {
+      // The comparison is with the previous heartbeat, because the leader applies each epoch first.
+      if (store_.get_map().get_epoch() >= leader_epoch_) leader_contact_time_ = now;
+      leader_epoch_ = {body->heartbeat().epoch()};
+      const auto& names = body->heartbeat().unheard_daemons();
+      if (!std::ranges::equal(names, unheard_daemons_)) set_unheard_daemons({names.begin(), names.end()});
+    }
+    return {};
+  }
+
+  void forward_statuses(TimePoint now) {
+    next_forward_time_ = now + kForwardInterval;
+    proto::MapMessage body;
+    proto::StatusBatch& batch = *body.mutable_batch();
+    for (auto& [peer_name, status] : unforwarded_statuses_) *batch.add_statuses() = std::move(status);
+    unforwarded_statuses_.clear();
+    host_.send_map_message(leader_name_, encode_map_message(std::move(body)));
+  }
+
+  std::string monitor_name_;
+  MapHost& host_;
+  MapStore store_;
+  Subscriptions subscriptions_;
+
+  std::string leader_name_;
+  std::uint64_t term_ = 0;
+  std::optional<MapLeader> leader_;
+
+  std::map<std::string, proto::DaemonStatus> unforwarded_statuses_;
+  TimePoint next_forward_time_;
+  TimePoint leader_contact_time_;
+  MapEpoch leader_epoch_;
+
+  std::vector<std::string> unheard_daemons_;
+  std::optional<Message> heartbeat_;
+  MapEpoch heartbeat_epoch_;
+};
+
+MapService::MapService(std::string monitor_name, MapHost& host)
+    : state_(std::make_unique<State>(std::move(monitor_name), host)) {}
+
+MapService::~MapService() = default;
+
+Result<void> MapService::load_map(const StoreScanner& scan_store, TimePoint now) {
+  SEQLINK_RETURN_IF_ERROR(state_->store_.load_map(scan_store));
+  state_->subscriptions_.clear_cache();
+  state_->restart_role(now);
+  return {};
+}
+
+std::vector<StoreWrite> MapService::apply_command(std::string_view command, TimePoint /*now*/) {
+  auto writes = state_->store_.apply_command(command);
+  if (state_->leader_) state_->leader_->handle_applied_command(command);
+  return writes;
+}
+
+void MapService::set_leader(std::string_view leader_name, std::uint64_t term, TimePoint now) {
+  if (leader_name == state_->leader_name_ && term == state_->term_) return;
+  state_->leader_name_ = leader_name;
+  state_->term_ = term;
+  state_->restart_role(now);
+}
+
+void MapService::handle_message(const std::string& peer_name, const Message& message, TimePoint now) {
+  const auto result = peer_name.starts_with(kMonitorPrefix)
+                          ? state_->handle_monitor_message(peer_name, message, now)
+                          : state_->handle_daemon_message(peer_name, message, now);
+  if (!result) SEQLINK_LOG(warning, "refused a map message from {}: {}", peer_name, result.error().message);
+}
+
+void MapService::handle_session_reset(const std::string& peer_name) {
+  state_->subscriptions_.cancel_subscription(peer_name);
+}
+
+void MapService::handle_admin_request(std::string_view peer_name, const proto::AdminRequest& request,
+                                      TimePoint /*now*/, AdminCallback callback) {
+  if (!proto::AdminRequest::Operation_IsValid(request.operation())) {
+    callback(make_error(ErrorCode::invalid_argument,
+                        fmt::format("map operation {} is unknown", static_cast<int>(request.operation()))));
+  } else if (request.operation() == proto::AdminRequest::LIST) {
+    callback(list_records(state_->store_.get_map(), request));
+  } else if (request.operation() == proto::AdminRequest::READ_EPOCH) {
+    callback(state_->store_.read_epoch({request.epoch()}));
+  } else if (const auto validation = validate_admin_change(peer_name, request); !validation) {
+    callback(tl::make_unexpected(validation.error()));
+  } else if (!state_->leader_) {
+    callback(make_error(ErrorCode::unavailable, state_->monitor_name_ + " is not the leader"));
+  } else {
+    state_->leader_->enqueue_admin_request(peer_name, request, std::move(callback));
+  }
+}
+
+void MapService::handle_tick(TimePoint now) {
+  State& state = *state_;
+  if (state.leader_) {
+    state.leader_->handle_tick(now);
+    const auto& unheard_daemons = state.leader_->get_unheard_daemons();
+    if (unheard_daemons != state.unheard_daemons_) state.set_unheard_daemons(unheard_daemons);
+  } else if (!state.leader_name_.empty() && now >= state.next_forward_time_) {
+    state.forward_statuses(now);
+  }
+  if (!state.leader_name_.empty()) state.subscriptions_.publish_epoch(now);
+}
+
+MapSummary MapService::get_summary() const {
+  const DaemonMap& map = state_->store_.get_map();
+  MapSummary summary{.epoch = map.get_epoch(),
+                     .subscriber_count = state_->subscriptions_.get_subscriber_count()};
+  for (const auto& [name, entry] : map.get_entries()) {
+    summary.up_count += entry.state == DaemonState::up ? 1 : 0;
+    summary.stalled_count += entry.is_stalled ? 1 : 0;
+    summary.down_count += entry.state == DaemonState::down ? 1 : 0;
+    summary.retired_count += entry.state == DaemonState::retired ? 1 : 0;
+  }
+  return summary;
+}
+
+}  // namespace seqlink::map

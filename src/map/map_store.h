@@ -1,0 +1,39 @@
+// The map, its recent epochs, and their keys in the replicated store:
+//
+//   daemon/NAME   a proto::DaemonRecord
+//   epoch/NUMBER  the command that created the epoch, for the last kRetainedEpochCount; NUMBER has 20 digits
+//
+// Stored values are bytes of the committed command and are never re-encoded, so the stores of monitors with
+// different protobuf versions have equal digests. Sans-I/O, and owned by the map service's thread.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "map/daemon_map.h"
+#include "map/map_host.h"
+
+namespace seqlink::map {
+
+inline constexpr std::uint64_t kRetainedEpochCount = 500;
+
+class MapStore {
+ public:
+  // An error leaves the object unchanged. Success invalidates pointers to the map's entries.
+  [[nodiscard]] Result<void> load_map(const StoreScanner& scan_store);
+  // See MapService::apply_command.
+  [[nodiscard]] std::vector<StoreWrite> apply_command(std::string_view command);
+  // The records that changed in `epoch`. Errors: not_found.
+  [[nodiscard]] Result<proto::AdminReply> read_epoch(MapEpoch epoch) const;
+
+  [[nodiscard]] const DaemonMap& get_map() const { return map_; }
+
+ private:
+  DaemonMap map_;
+  std::map<MapEpoch, std::string> commands_;
+};
+
+}  // namespace seqlink::map

@@ -1,0 +1,44 @@
+#include "map/subscriptions.h"
+
+#include <algorithm>
+
+namespace seqlink::map {
+namespace {
+
+// Nothing more is queued for a paused or dead daemon. It gets one merged update if it returns.
+constexpr Duration kSubscriptionLifetime = std::chrono::seconds(5);
+constexpr std::size_t kMaxCachedUpdates = 16;
+
+}  // namespace
+
+void Subscriptions::renew_subscription(const std::string& peer_name, MapEpoch known_epoch, TimePoint now) {
+  Subscriber& subscriber = subscribers_[peer_name];
+  subscriber.sent_epoch = std::max(subscriber.sent_epoch, known_epoch);
+  subscriber.renewal_time = now;
+  send_update(peer_name, subscriber);
+}
+
+void Subscriptions::publish_epoch(TimePoint now) {
+  if (published_epoch_ == map_.get_epoch()) return;
+  published_epoch_ = map_.get_epoch();
+  std::erase_if(subscribers_, [&](const auto& subscriber) {
+    return now - subscriber.second.renewal_time > kSubscriptionLifetime;
+  });
+  for (auto& [peer_name, subscriber] : subscribers_) send_update(peer_name, subscriber);
+}
+
+void Subscriptions::send_update(const std::string& peer_name, Subscriber& subscriber) {
+  if (subscriber.sent_epoch >= map_.get_epoch()) return;
+  if (cached_epoch_ != map_.get_epoch() || updates_by_base_epoch_.size() > kMaxCachedUpdates) clear_cache();
+  cached_epoch_ = map_.get_epoch();
+  const auto [cached, is_new] = updates_by_base_epoch_.try_emplace(subscriber.sent_epoch);
+  if (is_new) {
+    proto::MapMessage body;
+    *body.mutable_update() = map_.make_update(subscriber.sent_epoch);
+    cached->second = encode_map_message(std::move(body));
+  }
+  // After a refusal, the daemon's next status causes another attempt.
+  if (host_.send_map_message(peer_name, cached->second)) subscriber.sent_epoch = map_.get_epoch();
+}
+
+}  // namespace seqlink::map

@@ -1,0 +1,46 @@
+// Sends the map to the daemons that follow it through one monitor.
+//
+// A subscriber gets one update from its last epoch to the current one, however many epochs lie between, and
+// subscribers at the same epoch share one encoded payload. Sans-I/O, and owned by the map service's thread.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "map/daemon_map.h"
+#include "map/map_host.h"
+
+namespace seqlink::map {
+
+class Subscriptions {
+ public:
+  // `map` and `host` must outlive the object.
+  Subscriptions(const DaemonMap& map, MapHost& host) : map_(map), host_(host) {}
+
+  // Starts or renews the subscription, and sends what the daemon lacks.
+  void renew_subscription(const std::string& peer_name, MapEpoch known_epoch, TimePoint now);
+  void cancel_subscription(const std::string& peer_name) { subscribers_.erase(peer_name); }
+  // Takes constant time unless the map's epoch has changed since the last call.
+  void publish_epoch(TimePoint now);
+  // Call when the map has been replaced.
+  void clear_cache() { updates_by_base_epoch_.clear(); }
+
+  [[nodiscard]] std::size_t get_subscriber_count() const { return subscribers_.size(); }
+
+ private:
+  struct Subscriber {
+    MapEpoch sent_epoch;
+    TimePoint renewal_time;
+  };
+
+  void send_update(const std::string& peer_name, Subscriber& subscriber);
+
+  const DaemonMap& map_;
+  MapHost& host_;
+  std::map<std::string, Subscriber> subscribers_;
+  MapEpoch published_epoch_;
+  MapEpoch cached_epoch_;
+  std::map<MapEpoch, Message> updates_by_base_epoch_;  // Each ends at cached_epoch_.
+};
+
+}  // namespace seqlink::map
