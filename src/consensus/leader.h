@@ -1,0 +1,76 @@
+// The leader of one term: pipelined replication, confirmed commits, read index and check-quorum.
+//
+// Appends leave before the leader's own write completes; the leader counts only its durable entries toward a
+// quorum. Owned by the replica's thread.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <vector>
+
+#include "consensus/confirmation.h"
+
+namespace seqlink::consensus {
+
+class Leader {
+ public:
+  // Appends the term's first entry.
+  explicit Leader(State& state);
+
+  Position append_entry(Payload data);
+  void add_read(ReadId id) { last_read_id_ = id; }
+  void handle_append_reply(MonitorId sender, const PeerMessage& reply);
+  void handle_confirm_reply(MonitorId sender, const PeerMessage& answer);
+  // Sends appends and heartbeats, and starts at most one round. Call once after each batch of inputs.
+  void advance_replication();
+
+  // Whether a majority has answered as voters within 2 * election_timeout.
+  [[nodiscard]] bool has_quorum_contact() const;
+  [[nodiscard]] std::vector<FollowerStatus> get_followers() const;
+  // The lowest match index of an active follower, or else the last index.
+  [[nodiscard]] LogIndex get_lowest_active_match() const;
+
+ private:
+  struct InflightAppend {
+    LogIndex last_index;
+    std::size_t byte_count;
+  };
+
+  // Invariant: next_index is above the match index, which acknowledgements_ holds.
+  struct Follower {
+    LogIndex next_index;
+    // The follower's log is not known to contain next_index - 1, so only empty appends are sent.
+    bool is_probing = false;
+    bool is_probe_due = false;
+    std::deque<InflightAppend> inflight;
+    std::size_t inflight_bytes = 0;
+    LogIndex sent_commit_index;
+    TimePoint contact_time;
+
+    void restart_at(LogIndex index, bool should_probe);
+  };
+
+  [[nodiscard]] bool is_active(MonitorId peer) const;
+  [[nodiscard]] LogIndex get_match_index(MonitorId peer) const;
+  // The highest index of this term that a majority in `replies` holds, or else 0.
+  [[nodiscard]] LogIndex get_quorum_index(const Replies& replies) const;
+  void handle_acknowledgement(MonitorId sender, LogIndex index);
+  void handle_rejection(MonitorId sender, const PeerMessage& reply);
+  void replicate_to(MonitorId peer, bool is_heartbeat);
+  void send_append(MonitorId peer, std::vector<Entry> entries, bool is_reply_requested);
+  void start_round(bool is_heartbeat);
+  void evaluate_round(const Round& round);
+
+  State& state_;
+  LogIndex first_index_;  // Of this term.
+  std::array<Follower, kMaxMonitors> followers_;
+  Replies acknowledgements_;
+  Confirmation confirmation_;
+  TimePoint heartbeat_time_;
+  LogIndex round_index_;  // The highest quorum index for which a round has started.
+  ReadId last_read_id_;
+  ReadId round_read_id_;  // The last read for which a round has started.
+  ReadId confirmed_read_id_;
+};
+
+}  // namespace seqlink::consensus

@@ -1,0 +1,153 @@
+#include "consensus/message.h"
+
+#include <fmt/core.h>
+
+#include <bit>
+#include <cstring>
+
+namespace seqlink::consensus {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
+
+constexpr std::uint8_t kWireVersion = 1;
+// Leaves room for arithmetic on a peer's terms and indexes.
+constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
+
+struct WireHeader {
+  std::uint8_t version;
+  std::uint8_t type;
+  std::uint16_t flags;
+  std::uint32_t entry_count;
+  Term term;
+  RunId run_id;
+  RunId echoed_run_id;
+  std::uint64_t round;
+  Position position;
+  LogIndex index;
+};
+static_assert(sizeof(WireHeader) == 80);
+
+struct WireEntryHeader {
+  Term term;
+  std::uint64_t size;
+};
+static_assert(sizeof(WireEntryHeader) == 16);
+
+// In the order of their bits.
+constexpr std::array kFlags = {&PeerMessage::is_accepted,        &PeerMessage::is_initialized,
+                               &PeerMessage::is_recovering,      &PeerMessage::is_trusted,
+                               &PeerMessage::is_reply_requested, &PeerMessage::is_trimmed};
+
+constexpr std::array kTypeNames = {
+    "probe",    "probe_reply",    "copy", "copy_reply", "retain_log", "confirm",     "confirm_reply",
+    "pre_vote", "pre_vote_reply", "vote", "vote_reply", "append",     "append_reply"};
+static_assert(kTypeNames.size() == static_cast<std::size_t>(MessageType::append_reply) + 1);
+
+std::uint16_t encode_flags(const PeerMessage& message) {
+  std::uint16_t flags = 0;
+  for (std::size_t bit = 0; bit < kFlags.size(); ++bit) {
+    if (message.*kFlags[bit]) flags |= 1U << bit;
+  }
+  return flags;
+}
+
+tl::unexpected<Error> make_decode_error(const std::string& reason) {
+  return make_error(ErrorCode::protocol_error, "consensus message: " + reason);
+}
+
+Result<void> decode_entries(const Payload& payload, std::uint32_t entry_count, PeerMessage& message) {
+  std::size_t offset = sizeof(WireHeader);
+  Position previous = message.position;
+  for (std::uint32_t number = 0; number < entry_count; ++number) {
+    WireEntryHeader header{};
+    if (payload.size() - offset < sizeof(header)) {
+      return make_decode_error(fmt::format("entry {} of {} is truncated", number, entry_count));
+    }
+    std::memcpy(&header, payload.data() + offset, sizeof(header));
+    offset += sizeof(header);
+    if (payload.size() - offset < header.size) {
+      return make_decode_error(
+          fmt::format("entry size {} exceeds the {} remaining bytes", header.size, payload.size() - offset));
+    }
+    if (header.term < previous.term || header.term > message.term) {
+      return make_decode_error(fmt::format("entry term {} is outside {} to {}", header.term.value,
+                                           previous.term.value, message.term.value));
+    }
+    previous = {header.term, previous.index.get_next()};
+    message.entries.push_back({previous.term, previous.index, payload.make_slice(offset, header.size)});
+    offset += header.size;
+  }
+  if (offset != payload.size()) {
+    return make_decode_error(fmt::format("{} bytes follow the last entry", payload.size() - offset));
+  }
+  return {};
+}
+
+}  // namespace
+
+Payload encode_message(const PeerMessage& message) {
+  std::size_t size = sizeof(WireHeader);
+  for (const Entry& entry : message.entries) size += sizeof(WireEntryHeader) + entry.data.size();
+  PayloadBuffer buffer(size);
+  std::byte* output = buffer.get_bytes().data();
+  const auto append_bytes = [&output](const void* bytes, std::size_t byte_count) {
+    std::memcpy(output, bytes, byte_count);
+    output += byte_count;
+  };
+  const WireHeader header{kWireVersion,          static_cast<std::uint8_t>(message.type),
+                          encode_flags(message), static_cast<std::uint32_t>(message.entries.size()),
+                          message.term,          message.run_id,
+                          message.echoed_run_id, message.round,
+                          message.position,      message.index};
+  append_bytes(&header, sizeof(header));
+  for (const Entry& entry : message.entries) {
+    const WireEntryHeader entry_header{entry.term, entry.data.size()};
+    append_bytes(&entry_header, sizeof(entry_header));
+    if (!entry.data.empty()) append_bytes(entry.data.data(), entry.data.size());
+  }
+  return std::move(buffer).to_payload();
+}
+
+Result<PeerMessage> decode_message(const Payload& payload) {
+  WireHeader header{};
+  if (payload.size() < sizeof(header)) {
+    return make_decode_error(
+        fmt::format("size {} is below the header size {}", payload.size(), sizeof(header)));
+  }
+  std::memcpy(&header, payload.data(), sizeof(header));
+  if (header.version != kWireVersion) {
+    return make_decode_error(fmt::format("version {} is not the supported {}", header.version, kWireVersion));
+  }
+  if (header.type >= kTypeNames.size()) return make_decode_error(fmt::format("unknown type {}", header.type));
+  if (header.flags >> kFlags.size() != 0) {
+    return make_decode_error(fmt::format("unknown flags {:#x}", header.flags));
+  }
+  if (header.run_id == RunId{}) return make_decode_error("run_id is zero");
+  for (const std::uint64_t counter :
+       {header.term.value, header.position.term.value, header.position.index.value, header.index.value}) {
+    if (counter > kMaxCounter) {
+      return make_decode_error(fmt::format("term or index {} exceeds {}", counter, kMaxCounter));
+    }
+  }
+  PeerMessage message{.type = static_cast<MessageType>(header.type),
+                      .term = header.term,
+                      .run_id = header.run_id,
+                      .echoed_run_id = header.echoed_run_id,
+                      .round = header.round,
+                      .position = header.position,
+                      .index = header.index};
+  for (std::size_t bit = 0; bit < kFlags.size(); ++bit) message.*kFlags[bit] = (header.flags >> bit & 1) != 0;
+  return decode_entries(payload, header.entry_count, message).map([&message] { return std::move(message); });
+}
+
+std::string to_string(const PeerMessage& message) {
+  return fmt::format(
+      "{} term={} run_id={:04x} echoed={:04x} round={} position=({},{}) index={} entries={} "
+      "flags={:06b}",
+      kTypeNames[static_cast<std::size_t>(message.type)], message.term.value, message.run_id[0] >> 48,
+      message.echoed_run_id[0] >> 48, message.round, message.position.term.value,
+      message.position.index.value, message.index.value, message.entries.size(), encode_flags(message));
+}
+
+}  // namespace seqlink::consensus

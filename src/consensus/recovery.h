@@ -1,0 +1,72 @@
+// Restart rules 3 to 6: how a monitor whose disk may be empty or stale becomes a voter again.
+//
+// The confirmed probe replies include a majority of undamaged monitors, which intersects every majority that
+// committed an entry or elected a leader. So a log at their highest position holds every committed entry, and
+// abstaining in their highest term keeps every forgotten vote. docs/internals/consensus.md has the argument.
+//
+// Committed entries of a copy go straight to the log, since every log may hold them. The uncommitted rest is
+// staged in memory until the install. Owned by the replica's thread.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "consensus/confirmation.h"
+
+namespace seqlink::consensus {
+
+// Every role answers these two requests.
+void answer_probe(State& state, MonitorId sender, const PeerMessage& request, bool is_recovering);
+void answer_copy(State& state, MonitorId sender, const PeerMessage& request, bool can_provide_copy);
+
+class Recovery {
+ public:
+  explicit Recovery(State& state);
+
+  void handle_probe_reply(MonitorId sender, const PeerMessage& reply);
+  void handle_confirm_reply(MonitorId sender, const PeerMessage& answer);
+  void handle_copy_reply(MonitorId sender, const PeerMessage& reply);
+  // Abandons any copy and probes again after heartbeat_interval.
+  void restart_probing();
+  // Sends what is due. Call once after each batch of inputs.
+  void advance_recovery();
+
+  // Whether the install is durable.
+  [[nodiscard]] bool is_complete() const {
+    return install_write_ && state_.is_write_completed(*install_write_);
+  }
+  [[nodiscard]] std::optional<MonitorId> get_copy_provider() const;
+  [[nodiscard]] std::vector<MonitorId> get_awaited_monitors() const;
+
+ private:
+  struct Copy {
+    MonitorId provider = 0;
+    Position target;
+    Term term;  // The highest in the counted replies.
+    std::vector<Entry> staged_entries;
+    std::optional<std::uint64_t> request;  // The round number of the unanswered request.
+    TimePoint deadline;
+  };
+
+  [[nodiscard]] bool is_probing() const { return !copy_ && !install_write_; }
+  [[nodiscard]] bool has_recovery_quorum(const Replies& replies) const;
+  [[nodiscard]] Position get_copy_end() const;
+  void evaluate_round(const Round& round);
+  void advance_copy();
+  // Moves the staged entries up to `index` to the log. Returns false if one contradicts a committed entry.
+  [[nodiscard]] bool merge_staged_entries(LogIndex index);
+  void install_copy(Term term);
+
+  State& state_;
+  TimePoint strict_end_time_;
+  TimePoint broadcast_time_;
+  Replies replies_;
+  std::array<TimePoint, kMaxMonitors> reply_times_{};
+  bool has_new_reply_ = false;
+  Confirmation confirmation_;
+  std::optional<Copy> copy_;
+  std::optional<std::uint64_t> install_write_;
+};
+
+}  // namespace seqlink::consensus

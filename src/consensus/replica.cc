@@ -1,0 +1,438 @@
+#include "consensus/replica.h"
+
+#include <algorithm>
+#include <utility>
+#include <variant>
+
+#include "common/assert.h"
+#include "common/result.h"
+#include "consensus/election.h"
+#include "consensus/leader.h"
+#include "consensus/recovery.h"
+
+namespace seqlink::consensus {
+namespace {
+
+// In a failover, a vote gets this many times the timeout of a pre-vote, because it waits for two fsyncs.
+constexpr int kVoteTimeoutFactor = 4;
+
+struct Follower {};
+
+// What a peer that is catching up still needs of this monitor's log.
+struct Retention {
+  LogIndex index;
+  TimePoint expiry_time;
+};
+
+// Routes inputs to the current role, and implements the follower, the changes of role and log trimming.
+class RaftReplica final : public Replica {
+ public:
+  RaftReplica(const Config& config, const LogMetadata& metadata, Log log, Position applied,
+              std::function<std::uint64_t()> draw_random, TimePoint now)
+      : state_(config, metadata, std::move(log), std::move(draw_random)),
+        host_time_(now),
+        returned_index_(applied.index),
+        applied_index_(applied.index) {
+    state_.adopt_store_position(applied);
+    role_.emplace<Recovery>(state_);
+  }
+
+  void handle_message(MonitorId sender, const PeerMessage& message, TimePoint now) override {
+    advance_time(now);
+    if (sender >= state_.config.monitor_count || sender == state_.config.id) return;
+    if (message.echoed_run_id != RunId{} && message.echoed_run_id != state_.get_run_id()) return;
+    if (message.type < MessageType::pre_vote) return handle_restart_message(sender, message);
+    if (get_role() == Role::recovering) return;
+    if (message.term > state_.get_term()) {
+      state_.raise_term(message.term);
+      become_follower();
+    }
+    handle_raft_message(sender, message);
+  }
+
+  void handle_tick(TimePoint now) override {
+    advance_time(now);
+    if (const auto* leader = std::get_if<Leader>(&role_)) {
+      if (!leader->has_quorum_contact()) become_follower();
+    } else if (get_role() != Role::recovering && state_.now >= election_deadline_) {
+      leader_.reset();
+      election_timeout_ = std::min(2 * election_timeout_, state_.config.election_timeout);
+      reset_election_timer();
+      // A monitor that lacks committed entries cannot win.
+      if (!state_.is_syncing()) role_.emplace<Election>(state_);
+    }
+  }
+
+  void handle_disconnect(MonitorId peer, TimePoint now) override {
+    advance_time(now);
+    suspect_leader(peer);
+  }
+
+  void handle_write_completed(TimePoint now) override {
+    advance_time(now);
+    state_.complete_write();
+  }
+
+  void handle_applied(LogIndex index) override {
+    SEQLINK_ASSERT(index <= returned_index_, "applied {} returned {}", index.value, returned_index_.value);
+    applied_index_ = std::max(applied_index_, index);
+  }
+
+  void handle_store_durable(LogIndex index) override {
+    store_durable_index_ = std::max(store_durable_index_, index);
+  }
+
+  void finish_sync(Position applied, TimePoint now) override {
+    SEQLINK_ASSERT(state_.is_syncing());
+    advance_time(now);
+    state_.end_sync();
+    if (applied.index > returned_index_) {
+      if (applied.term > state_.get_term()) leader_.reset();
+      state_.adopt_store_position(applied);
+      returned_index_ = applied_index_ = store_durable_index_ = applied.index;
+    }
+    if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->restart_probing();
+  }
+
+  Result<Position> propose_entry(Payload data) override {
+    auto* leader = std::get_if<Leader>(&role_);
+    if (leader == nullptr) return make_role_error();
+    const std::uint64_t pending_bytes =
+        state_.log.get_bytes_after(std::min(applied_index_, state_.log.get_durable_index()));
+    if (pending_bytes >= state_.config.max_pending_bytes) {
+      return make_error(ErrorCode::would_block, fmt::format("{} pending bytes reach max_pending_bytes {}",
+                                                            pending_bytes, state_.config.max_pending_bytes));
+    }
+    return leader->append_entry(std::move(data));
+  }
+
+  Result<ReadId> request_read() override {
+    auto* leader = std::get_if<Leader>(&role_);
+    if (leader == nullptr) return make_role_error();
+    last_read_id_ = last_read_id_.get_next();
+    leader->add_read(last_read_id_);
+    return last_read_id_;
+  }
+
+  Result<Ready> take_ready(TimePoint now) override {
+    advance_time(now);
+    advance_role();
+    if (const auto& error = state_.get_read_error()) return tl::make_unexpected(*error);
+    SEQLINK_RETURN_IF_ERROR(collect_committed_entries());
+    trim_log();
+    state_.start_write();
+    return std::exchange(state_.ready, {});
+  }
+
+  [[nodiscard]] bool can_provide_copy() const override {
+    return state_.get_metadata().is_initialized && !state_.is_syncing() && !get_copy_provider();
+  }
+
+  [[nodiscard]] ReplicaStatus get_status() const override {
+    return {.role = get_role(),
+            .term = state_.get_term(),
+            .leader = leader_,
+            .is_initialized = state_.get_metadata().is_initialized,
+            .is_syncing = state_.is_syncing(),
+            .copy_provider = get_copy_provider(),
+            .base = state_.log.get_base(),
+            .last_position = state_.log.get_last_position(),
+            .commit_index = state_.get_commit_index(),
+            .log_bytes = state_.log.get_bytes_after({})};
+  }
+
+  [[nodiscard]] std::vector<FollowerStatus> get_followers(TimePoint /*now*/) const override {
+    const auto* leader = std::get_if<Leader>(&role_);
+    return leader != nullptr ? leader->get_followers() : std::vector<FollowerStatus>();
+  }
+
+  [[nodiscard]] std::vector<MonitorId> get_awaited_monitors(TimePoint /*now*/) const override {
+    const auto* recovery = std::get_if<Recovery>(&role_);
+    return recovery != nullptr ? recovery->get_awaited_monitors() : std::vector<MonitorId>();
+  }
+
+ private:
+  // A gap counts as one heartbeat_interval at most, so a process that was paused or starved of CPU reads its
+  // queued messages before it judges a peer silent.
+  void advance_time(TimePoint now) {
+    state_.now += std::clamp(now - host_time_, Duration::zero(), state_.config.heartbeat_interval);
+    host_time_ = now;
+  }
+
+  [[nodiscard]] Role get_role() const {
+    if (const auto* election = std::get_if<Election>(&role_)) {
+      return election->is_candidate() ? Role::candidate : Role::pre_candidate;
+    }
+    if (std::holds_alternative<Recovery>(role_)) return Role::recovering;
+    return std::holds_alternative<Leader>(role_) ? Role::leader : Role::follower;
+  }
+
+  [[nodiscard]] std::optional<MonitorId> get_copy_provider() const {
+    const auto* recovery = std::get_if<Recovery>(&role_);
+    return recovery != nullptr ? recovery->get_copy_provider() : std::nullopt;
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_role_error() const {
+    return make_error(ErrorCode::unavailable, fmt::format("monitor {} has role {}, not leader",
+                                                          state_.config.id, to_string(get_role())));
+  }
+
+  void reset_election_timer(int factor = 1) {
+    const Duration timeout = std::min(factor * election_timeout_, state_.config.election_timeout);
+    election_deadline_ = state_.now + timeout + state_.draw_duration(timeout);
+  }
+
+  void become_follower() {
+    if (get_role() == Role::leader) {
+      election_timeout_ = state_.config.election_timeout;
+      reset_election_timer();
+    }
+    role_.emplace<Follower>();
+    leader_.reset();
+  }
+
+  // The followers learn of a dead leader together, so they take turns, starting after the leader's ID.
+  void suspect_leader(MonitorId peer) {
+    const Config& config = state_.config;
+    if (leader_ != peer || peer == config.id) return;
+    leader_.reset();
+    election_timeout_ = config.failover_timeout;
+    const MonitorId rank = (config.id + config.monitor_count - peer) % config.monitor_count;
+    election_deadline_ = state_.now + rank * config.failover_timeout;
+  }
+
+  void advance_role() {
+    if (auto* recovery = std::get_if<Recovery>(&role_)) {
+      recovery->advance_recovery();
+      if (!recovery->is_complete()) return;
+      become_follower();
+      // A leader, if there is one, is heard within heartbeat_interval.
+      election_timeout_ = state_.config.heartbeat_interval;
+      reset_election_timer();
+    }
+    if (auto* election = std::get_if<Election>(&role_)) {
+      const bool was_candidate = election->is_candidate();
+      election->advance_election();
+      if (election->is_candidate() && !was_candidate) reset_election_timer(kVoteTimeoutFactor);
+      if (!election->has_won()) return;
+      role_.emplace<Leader>(state_);
+      leader_ = state_.config.id;
+    }
+    if (auto* leader = std::get_if<Leader>(&role_)) leader->advance_replication();
+  }
+
+  void handle_restart_message(MonitorId sender, const PeerMessage& message) {
+    auto* recovery = std::get_if<Recovery>(&role_);
+    if (message.type == MessageType::probe || message.type == MessageType::retain_log) {
+      retentions_[sender] = {message.index, state_.now + state_.config.copy_timeout};
+    }
+    switch (message.type) {
+      case MessageType::probe:
+        if (message.run_id != leader_run_id_) suspect_leader(sender);
+        return answer_probe(state_, sender, message, recovery != nullptr);
+      case MessageType::copy:
+        return answer_copy(state_, sender, message, can_provide_copy());
+      case MessageType::confirm:
+        // The term need not be durable: it can only exclude this answer from a read.
+        return state_.send_now(sender, {.type = MessageType::confirm_reply,
+                                        .is_recovering = recovery != nullptr,
+                                        .term = state_.get_term(),
+                                        .echoed_run_id = message.run_id,
+                                        .round = message.round});
+      case MessageType::confirm_reply:
+        return std::visit(
+            [&](auto& role) {
+              if constexpr (!std::is_same_v<decltype(role), Follower&>)
+                role.handle_confirm_reply(sender, message);
+            },
+            role_);
+      case MessageType::probe_reply:
+        if (recovery != nullptr) recovery->handle_probe_reply(sender, message);
+        return;
+      case MessageType::copy_reply:
+        if (recovery != nullptr) recovery->handle_copy_reply(sender, message);
+        return;
+      default:
+        return;
+    }
+  }
+
+  void handle_raft_message(MonitorId sender, const PeerMessage& message) {
+    if (message.type == MessageType::pre_vote) return handle_pre_vote(sender, message);
+    if (message.type == MessageType::vote) return handle_vote(sender, message);
+    if (message.type == MessageType::append) return handle_append(sender, message);
+    if (message.term != state_.get_term()) return;
+    if (auto* election = std::get_if<Election>(&role_)) {
+      if (message.type == MessageType::pre_vote_reply) election->handle_pre_vote_reply(sender, message);
+      if (message.type == MessageType::vote_reply) election->handle_vote_reply(sender, message);
+    } else if (auto* leader = std::get_if<Leader>(&role_)) {
+      if (message.type == MessageType::append_reply) leader->handle_append_reply(sender, message);
+    }
+  }
+
+  void send_reply(MonitorId sender, const PeerMessage& request, PeerMessage reply) {
+    reply.echoed_run_id = request.run_id;
+    reply.round = request.round;
+    state_.send_when_durable(sender, std::move(reply));
+  }
+
+  [[nodiscard]] bool is_eligible_candidate(const PeerMessage& request) const {
+    return request.term == state_.get_term() && request.position >= state_.log.get_last_position();
+  }
+
+  void handle_pre_vote(MonitorId sender, const PeerMessage& request) {
+    const bool has_leader = get_role() == Role::leader ||
+                            (leader_ && state_.now - leader_contact_time_ < state_.config.election_timeout);
+    const bool is_granted = !has_leader && is_eligible_candidate(request);
+    // In a failover, leave time for the sender's vote request instead of competing with it.
+    if (is_granted && election_timeout_ < state_.config.election_timeout) reset_election_timer(2);
+    send_reply(sender, request, {.type = MessageType::pre_vote_reply, .is_accepted = is_granted});
+  }
+
+  void handle_vote(MonitorId sender, const PeerMessage& request) {
+    const MonitorId voted_for = state_.get_metadata().voted_for;
+    const bool is_granted = is_eligible_candidate(request) && (voted_for == kNoVote || voted_for == sender);
+    if (is_granted) {
+      state_.set_vote(sender);
+      reset_election_timer(kVoteTimeoutFactor);
+    }
+    send_reply(sender, request, {.type = MessageType::vote_reply, .is_accepted = is_granted});
+  }
+
+  void handle_append(MonitorId sender, const PeerMessage& request) {
+    if (request.term < state_.get_term())
+      return send_reply(sender, request, {.type = MessageType::append_reply});
+    if (get_role() == Role::leader) return;
+    become_follower();
+    leader_ = sender;
+    leader_run_id_ = request.run_id;
+    leader_contact_time_ = state_.now;
+    election_timeout_ = state_.config.election_timeout;
+    reset_election_timer();
+    if (state_.is_syncing()) return;
+
+    const Position previous = request.position;
+    if (previous.index >= state_.log.get_base().index && !state_.log.contains_position(previous)) {
+      return reject_append(sender, request);
+    }
+    if (!state_.merge_entries(request.entries)) return;
+    // Entries beyond this index have not passed the log matching check.
+    const LogIndex match_index{previous.index.value + request.entries.size()};
+    state_.raise_commit_index(std::min(request.index, match_index));
+    if (state_.log.get_position(state_.get_commit_index()).term == request.term) state_.clear_trusted();
+    if (!request.is_reply_requested) return;
+    send_reply(sender, request,
+               {.type = MessageType::append_reply,
+                .is_accepted = true,
+                .index = std::max(match_index, state_.get_commit_index())});
+  }
+
+  void reject_append(MonitorId sender, const PeerMessage& request) {
+    const Position previous = request.position;
+    if (request.is_trimmed && previous.index > state_.get_commit_index()) {
+      state_.request_sync({sender, previous.index});
+    }
+    send_reply(sender, request,
+               {.type = MessageType::append_reply,
+                .position = state_.log.find_position_within(previous),
+                .index = previous.index});
+  }
+
+  Result<void> collect_committed_entries() {
+    const Log& log = state_.log;
+    if (state_.is_syncing() || returned_index_ >= state_.get_commit_index()) return {};
+    const std::uint64_t applying_bytes =
+        log.get_bytes_after(applied_index_) - log.get_bytes_after(returned_index_);
+    if (applying_bytes >= state_.config.max_apply_bytes) return {};
+    auto entries = log.read_entries({returned_index_.get_next(), state_.get_commit_index()},
+                                    state_.config.max_apply_bytes - applying_bytes);
+    SEQLINK_RETURN_IF_ERROR(entries);
+    returned_index_ = entries->back().index;
+    state_.ready.committed_entries = std::move(*entries);
+    return {};
+  }
+
+  // The lowest index after which an active peer needs the log.
+  [[nodiscard]] LogIndex get_needed_index() const {
+    const auto* leader = std::get_if<Leader>(&role_);
+    LogIndex index = leader != nullptr ? leader->get_lowest_active_match() : state_.log.get_last_index();
+    for (const Retention& retention : retentions_) {
+      if (state_.now < retention.expiry_time) index = std::min(index, retention.index);
+    }
+    return index;
+  }
+
+  void trim_log() {
+    Log& log = state_.log;
+    const Config& config = state_.config;
+    const std::uint64_t log_bytes = log.get_bytes_after({});
+    const std::uint64_t step_bytes = config.retained_log_bytes / 4;
+    if (log_bytes <= config.retained_log_bytes + step_bytes) return;
+    const LogIndex forced_index = log.find_index_retaining(config.max_retained_log_bytes);
+    const LogIndex index = std::min({log.find_index_retaining(config.retained_log_bytes),
+                                     std::max(get_needed_index(), forced_index), store_durable_index_,
+                                     applied_index_, log.get_durable_index()});
+    if (log_bytes - log.get_bytes_after(index) > step_bytes) log.trim_through(index);
+  }
+
+  State state_;
+  std::variant<Follower, Recovery, Election, Leader> role_;
+  TimePoint host_time_;
+
+  std::optional<MonitorId> leader_;
+  RunId leader_run_id_{};
+  TimePoint leader_contact_time_;
+  Duration election_timeout_{};  // Below config.election_timeout only in a failover.
+  TimePoint election_deadline_;
+
+  ReadId last_read_id_;
+  LogIndex returned_index_;  // The last entry that a Ready has returned as committed.
+  LogIndex applied_index_;
+  LogIndex store_durable_index_;
+  std::array<Retention, kMaxMonitors> retentions_{};
+};
+
+Result<void> validate_config(const Config& config) {
+  if (config.id >= config.monitor_count || config.monitor_count > kMaxMonitors) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("id {} and monitor_count {} must satisfy id < monitor_count <= {}",
+                                  config.id, config.monitor_count, kMaxMonitors));
+  }
+  if (config.failover_timeout <= Duration::zero() || config.heartbeat_interval <= Duration::zero() ||
+      config.election_timeout <= config.heartbeat_interval) {
+    return make_error(ErrorCode::invalid_argument,
+                      "failover_timeout and heartbeat_interval must be positive, and election_timeout must "
+                      "exceed heartbeat_interval");
+  }
+  if (config.max_inflight_bytes == 0 || config.max_pending_bytes == 0 || config.max_apply_bytes == 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "max_inflight_bytes, max_pending_bytes and max_apply_bytes must be positive");
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string_view to_string(Role role) {
+  constexpr std::array kNames = {"recovering", "follower", "pre_candidate", "candidate", "leader"};
+  return kNames[static_cast<std::size_t>(role)];
+}
+
+Result<std::unique_ptr<Replica>> Replica::create(const Config& config, const LogMetadata& metadata,
+                                                 Position applied, LogReader& reader,
+                                                 std::function<std::uint64_t()> draw_random, TimePoint now) {
+  SEQLINK_RETURN_IF_ERROR(validate_config(config));
+  if (applied.index <= metadata.base.index && applied != metadata.base) {
+    return make_error(
+        ErrorCode::corrupt_data,
+        fmt::format("the store is at term {} index {}, but the log starts after term {} index {}",
+                    applied.term.value, applied.index.value, metadata.base.term.value,
+                    metadata.base.index.value));
+  }
+  auto log = Log::load_entries(metadata, reader, config);
+  SEQLINK_RETURN_IF_ERROR(log);
+  return std::make_unique<RaftReplica>(config, metadata, std::move(*log), applied, std::move(draw_random),
+                                       now);
+}
+
+}  // namespace seqlink::consensus

@@ -1,0 +1,101 @@
+// What all roles of a replica share: the term and vote, the log, the commit index, the run ID and the output.
+// It implements restart rule 1 of docs/internals/consensus.md. Owned by the replica's thread.
+//
+// Invariants: log base <= commit index <= last log index; no entry has a term above the current term; a
+// message sent with send_when_durable leaves only after every earlier change is durable.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "consensus/log.h"
+#include "consensus/replica.h"
+
+namespace seqlink::consensus {
+
+class State {
+ public:
+  State(const Config& initial_config, const LogMetadata& metadata, Log initial_log,
+        std::function<std::uint64_t()> draw_random);
+
+  const Config config;
+  Log log;
+  // Advances with the host's clock, less any pause of this process.
+  TimePoint now;
+  Ready ready;
+
+  [[nodiscard]] const LogMetadata& get_metadata() const { return metadata_; }
+  [[nodiscard]] Term get_term() const { return metadata_.term; }
+  // Does nothing unless `term` is above the current term. Clears the vote.
+  void raise_term(Term term);
+  void set_vote(MonitorId candidate) { metadata_.voted_for = candidate; }
+  void set_initialized() { metadata_.is_initialized = true; }
+  void clear_trusted() { metadata_.is_trusted = false; }
+
+  [[nodiscard]] const RunId& get_run_id() const { return run_id_; }
+  void draw_run_id();
+  // Uniform in [0, limit].
+  [[nodiscard]] Duration draw_duration(Duration limit);
+  // Never returns the same number twice.
+  [[nodiscard]] std::uint64_t allocate_round() { return ++last_round_; }
+
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  void raise_commit_index(LogIndex index);
+  // Makes the log and the commit index agree with a store that has applied `position`.
+  void adopt_store_position(Position position);
+  // Puts each entry that the log lacks. Returns false, and changes nothing, if one of them contradicts a
+  // committed entry. Precondition: the entry before the first one is in the log or is trimmed.
+  [[nodiscard]] bool merge_entries(std::span<const Entry> entries);
+  // Entries above `previous`, for one message. Returns none, and records the error, if the read fails.
+  [[nodiscard]] std::vector<Entry> read_message_entries(LogIndex previous);
+  [[nodiscard]] const std::optional<Error>& get_read_error() const { return read_error_; }
+
+  [[nodiscard]] bool is_syncing() const { return is_syncing_; }
+  void request_sync(const SyncRequest& request);
+  void end_sync() { is_syncing_ = false; }
+
+  // For messages that make no promise about the disk. Sets run_id.
+  void send_now(MonitorId recipient, PeerMessage message);
+  // Sets run_id and term.
+  void send_when_durable(MonitorId recipient, PeerMessage message);
+  template <typename Function>
+  void for_each_peer(Function function) const {
+    for (MonitorId peer = 0; peer < config.monitor_count; ++peer) {
+      if (peer != config.id) function(peer);
+    }
+  }
+
+  // The number of the write that makes every change so far durable.
+  [[nodiscard]] std::uint64_t get_covering_write() const;
+  [[nodiscard]] bool is_write_completed(std::uint64_t number) const {
+    return number <= completed_write_count_;
+  }
+  // Sets ready.write, if something has changed and no write is outstanding.
+  void start_write();
+  void complete_write();
+
+ private:
+  struct HeldMessage {
+    std::uint64_t write_number;
+    OutgoingMessage outgoing;
+  };
+
+  [[nodiscard]] bool has_unwritten_changes() const;
+
+  std::function<std::uint64_t()> draw_random_;
+  RunId run_id_{};
+  std::uint64_t last_round_ = 0;
+  LogMetadata metadata_;  // Its base and last_index are those of the latest write.
+  LogMetadata written_metadata_;
+  LogIndex commit_index_;
+  bool is_syncing_ = false;
+  std::optional<Error> read_error_;
+  std::uint64_t started_write_count_ = 0;
+  std::uint64_t completed_write_count_ = 0;
+  std::deque<HeldMessage> held_messages_;
+};
+
+}  // namespace seqlink::consensus
