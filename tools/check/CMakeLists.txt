@@ -1,4 +1,18 @@
+find_package(absl REQUIRED)
+find_package(nlohmann_json REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 # What a load daemon links.
-seqlink_add_library(recorder SOURCES stamp.cc PUBLIC seqlink::common PRIVATE PkgConfig::isal)
+seqlink_add_library(recorder SOURCES record_file.cc recorder.cc stamp.cc
+                    PUBLIC seqlink::common PRIVATE PkgConfig::isal)
+
+seqlink_add_library(check
+  SOURCES external_faults.cc history.cc liveness_check.cc process_history.cc report.cc report_html.cc
+          report_sections.cc statistics.cc store_check.cc store_values.cc stream_check.cc
+  PUBLIC seqlink::recorder nlohmann_json::nlohmann_json
+  PRIVATE absl::strings PkgConfig::xxhash PkgConfig::zstd)
+
+target_sources(seqlink_cli PRIVATE commands.cc)
+target_link_libraries(seqlink_cli PRIVATE seqlink::check)

@@ -1,0 +1,318 @@
+#include "check/liveness_check.h"
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "seqlink/status.h"
+
+namespace seqlink::check {
+namespace {
+
+constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max() / 2;
+constexpr std::int64_t kStallLimitUs = 5'000'000;
+constexpr std::int64_t kReconnectLimitUs = 10'000'000;
+constexpr std::uint64_t kResidentAllowanceBytes = std::uint64_t{128} << 20;
+
+struct Interval {
+  std::int64_t start_us;
+  std::int64_t end_us;
+};
+
+bool ends_process(const Fault& fault) {
+  return std::ranges::count(
+             std::array<std::string_view, 6>{"kill", "restart", "wipe", "rollback", "power_loss", "destroy"},
+             fault.kind) > 0;
+}
+
+bool replaces_connections(const Fault& fault) {
+  return ends_process(fault) || fault.kind.starts_with("mark_down") || fault.kind == "drop_connections";
+}
+
+// These faults excuse no stall, slow reconnect or mark-down.
+bool is_transparent(const Fault& fault) { return fault.kind == "clock_step" || fault.kind == "slow_network"; }
+
+Interval get_interval(const Fault& fault) {
+  return {to_microseconds(fault.start_unix_s), to_microseconds(fault.end_unix_s)};
+}
+
+bool is_connection_event(const EventRecord& event) { return event.kind <= EventKind::reset; }
+std::int64_t get_established_us(const EventRecord& event) { return event.time_us - event.value; }
+
+// The length of the longest part of `interval` that lies outside all of `left` and `right`.
+std::int64_t measure_longest_gap(Interval interval, std::vector<Interval> left,
+                                 const std::vector<Interval>& right) {
+  left.insert(left.end(), right.begin(), right.end());
+  std::ranges::sort(left, {}, &Interval::start_us);
+  std::int64_t longest_us = 0;
+  for (const Interval& excluded : left) {
+    longest_us = std::max(longest_us, std::min(excluded.start_us, interval.end_us) - interval.start_us);
+    interval.start_us = std::max(interval.start_us, excluded.end_us);
+  }
+  return std::max(longest_us, interval.end_us - interval.start_us);
+}
+
+struct DaemonTimeline {
+  std::vector<EventRecord> connection_events;  // By peer, then in recorded order.
+  std::vector<EventRecord> map_events;
+  std::vector<const Fault*> faults;
+  std::vector<Interval> unreachable;  // No process runs, or a fault is in effect.
+  std::vector<Interval> unhealthy;    // The same, and recovery from a fault.
+  std::int64_t end_us = 0;
+
+  [[nodiscard]] std::span<const EventRecord> get_events(std::uint32_t peer) const {
+    return std::ranges::equal_range(connection_events, peer, {}, &EventRecord::peer);
+  }
+
+  // Calls `visit` with each peer and its events.
+  void visit_peers(const auto& visit) const {
+    for (std::size_t index = 0; index < connection_events.size();) {
+      const auto events = get_events(connection_events[index].peer);
+      visit(events[0].peer, events);
+      index += events.size();
+    }
+  }
+
+  // Effects after this time are attributed to a later fault, or to none.
+  [[nodiscard]] std::int64_t get_horizon_us(Interval fault_interval) const {
+    std::int64_t horizon_us = fault_interval.end_us + kMaxRecoveryUs;
+    for (const Fault* fault : faults) {
+      const std::int64_t start_us = get_interval(*fault).start_us;
+      if (start_us > fault_interval.end_us) horizon_us = std::min(horizon_us, start_us);
+    }
+    return horizon_us;
+  }
+};
+
+std::vector<DaemonTimeline> build_timelines(const History& history) {
+  std::vector<DaemonTimeline> timelines(history.daemons.size());
+  for (std::size_t daemon = 0; daemon < timelines.size(); ++daemon) {
+    DaemonTimeline& timeline = timelines[daemon];
+    for (const ProcessHistory& process : history.daemons[daemon]) {
+      timeline.unreachable.push_back({timeline.end_us, process.record.start_us});
+      timeline.end_us = process.get_end_us();
+      for (const EventRecord& event : process.events) {
+        if (is_connection_event(event) && event.peer < timelines.size())
+          timeline.connection_events.push_back(event);
+        if (event.kind >= EventKind::marked_down) timeline.map_events.push_back(event);
+      }
+    }
+    timeline.unreachable.push_back({timeline.end_us, kNever});
+    timeline.unhealthy = timeline.unreachable;
+    std::ranges::stable_sort(timeline.connection_events, {}, &EventRecord::peer);
+  }
+  for (const Fault& fault : history.faults) {
+    if (is_transparent(fault)) continue;
+    const Interval interval = get_interval(fault);
+    for (const std::uint32_t daemon : fault.daemons) {
+      timelines[daemon].faults.push_back(&fault);
+      if (interval.end_us > interval.start_us) timelines[daemon].unreachable.push_back(interval);
+    }
+  }
+  return timelines;
+}
+
+// When one side of a session had replayed its backlog after `fault`, or kNever.
+std::int64_t find_session_recovery_us(std::span<const EventRecord> events, const Fault& fault,
+                                      std::int64_t horizon_us) {
+  const Interval interval = get_interval(fault);
+  const bool needs_new_connection = replaces_connections(fault);
+  std::size_t first =
+      0;  // The event that gives the state at the end of the fault, or a reset that it caused.
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    const EventRecord& event = events[index];
+    if (event.time_us <= interval.end_us || (event.kind == EventKind::reset && event.time_us < horizon_us)) {
+      first = index;
+    }
+  }
+  for (const EventRecord& event : events.subspan(first)) {
+    if (event.kind == EventKind::connected &&
+        (!needs_new_connection || get_established_us(event) >= interval.start_us)) {
+      return event.time_us;
+    }
+  }
+  return events.empty() ? interval.end_us : kNever;
+}
+
+// When `target` was up in the map after `fault`, or kNever.
+std::int64_t find_map_recovery_us(const DaemonTimeline& target, const Fault& fault) {
+  const Interval interval = get_interval(fault);
+  const std::int64_t horizon_us = target.get_horizon_us(interval);
+  std::int64_t up_us = ends_process(fault) && !target.map_events.empty() ? kNever : interval.end_us;
+  for (const EventRecord& event : target.map_events) {
+    if (event.time_us < interval.start_us) continue;
+    if (event.kind == EventKind::marked_down && event.time_us < horizon_us) up_us = kNever;
+    if (event.kind == EventKind::marked_up && up_us == kNever) up_us = event.time_us;
+  }
+  return up_us;
+}
+
+FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, const Fault& fault) {
+  const Interval interval = get_interval(fault);
+  FaultRecovery recovery;
+  // Ignores a wait that another fault or a dead process can explain. A wait that lasts until the end of
+  // the run counts up to that end.
+  const auto add_wait = [&](std::int64_t recovered_us, const DaemonTimeline& left,
+                            const DaemonTimeline& right) {
+    const std::int64_t end_us = std::min({recovered_us, left.end_us, right.end_us});
+    for (const DaemonTimeline* timeline : {&left, &right}) {
+      for (const Fault* other : timeline->faults) {
+        const Interval other_interval = get_interval(*other);
+        if (other == &fault || other_interval.start_us >= recovered_us) continue;
+        const bool is_final = ends_process(*other) && timeline->end_us <= other_interval.start_us;
+        if (is_final || other_interval.end_us > std::max(interval.end_us, other_interval.start_us)) return;
+      }
+    }
+    if (end_us <= interval.end_us) return;
+    recovery.duration_us = std::max(recovery.duration_us, end_us - interval.end_us);
+    recovery.is_complete &= recovered_us != kNever;
+  };
+  for (const std::uint32_t daemon : fault.daemons) {
+    const DaemonTimeline& target = timelines[daemon];
+    add_wait(find_map_recovery_us(target, fault), target, target);
+    target.visit_peers([&](std::uint32_t peer_index, std::span<const EventRecord> events) {
+      const DaemonTimeline& peer = timelines[peer_index];
+      const std::int64_t horizon_us =
+          std::min(target.get_horizon_us(interval), peer.get_horizon_us(interval));
+      add_wait(std::max(find_session_recovery_us(events, fault, horizon_us),
+                        find_session_recovery_us(peer.get_events(daemon), fault, horizon_us)),
+               target, peer);
+    });
+  }
+  return recovery;
+}
+
+// The longest time that one side saw its session down while both ends could reach each other.
+std::int64_t measure_longest_outage(std::span<const EventRecord> events, const DaemonTimeline& daemon,
+                                    const DaemonTimeline& peer) {
+  std::int64_t longest_us = 0;
+  std::int64_t down_us = kNever;
+  const auto end_outage = [&](std::int64_t up_us) {
+    if (down_us >= up_us) return;
+    longest_us =
+        std::max(longest_us, measure_longest_gap({down_us, up_us}, daemon.unreachable, peer.unreachable));
+  };
+  for (const EventRecord& event : events) {
+    if (event.kind == EventKind::disconnected || event.kind == EventKind::reset) {
+      down_us = std::min(down_us, event.time_us);
+    } else {
+      end_outage(get_established_us(event));
+      down_us = kNever;
+    }
+  }
+  end_outage(kNever);
+  return longest_us;
+}
+
+std::int64_t check_reconnects(const std::vector<DaemonTimeline>& timelines, Findings& findings) {
+  std::int64_t max_outage_us = 0;
+  std::set<std::pair<std::uint32_t, std::uint32_t>> slow_pairs;
+  for (std::uint32_t daemon = 0; daemon < timelines.size(); ++daemon) {
+    timelines[daemon].visit_peers([&](std::uint32_t peer, std::span<const EventRecord> events) {
+      const std::int64_t outage_us = measure_longest_outage(events, timelines[daemon], timelines[peer]);
+      max_outage_us = std::max(max_outage_us, outage_us);
+      if (outage_us <= kReconnectLimitUs || !slow_pairs.insert(std::minmax(daemon, peer)).second) return;
+      findings.add_violation(Violation::slow_reconnect, 1,
+                             "daemon {} had no connection to the reachable daemon {} for {} ms", daemon, peer,
+                             outage_us / 1000);
+    });
+  }
+  return max_outage_us;
+}
+
+void check_process_events(const History& history, const ProcessHistory& process,
+                          const std::vector<DaemonTimeline>& timelines, LivenessSummary& summary,
+                          Findings& findings) {
+  const std::uint32_t daemon = process.record.daemon_index;
+  const DaemonTimeline& timeline = timelines[daemon];
+  findings.add_violation(
+      Violation::slow_reconnect, process.record.max_handshake_us > kReconnectLimitUs ? 1 : 0,
+      "a handshake of daemon {} took {} ms", daemon, process.record.max_handshake_us / 1000);
+  std::set<std::uint32_t> stalled_peers;
+  for (const EventRecord& event : process.events) {
+    if (event.kind == EventKind::reset) {
+      const bool is_known =
+          event.value >= 0 && event.value <= static_cast<std::int64_t>(ResetReason::shutdown);
+      ++summary.reset_counts[std::string(is_known ? to_string(static_cast<ResetReason>(event.value))
+                                                  : "unknown")];
+    } else if (event.kind == EventKind::marked_down && event.time_us < process.get_end_us()) {
+      summary.false_mark_down_count += std::ranges::none_of(timeline.faults, [&](const Fault* fault) {
+        const Interval interval = get_interval(*fault);
+        return event.time_us >= interval.start_us && event.time_us <= interval.end_us + kMaxRecoveryUs;
+      });
+    } else if (event.kind == EventKind::stall && event.peer < timelines.size()) {
+      const std::int64_t stall_us = measure_longest_gap({event.time_us, event.time_us + event.value},
+                                                        timeline.unhealthy, timelines[event.peer].unhealthy);
+      if (stall_us < kStallLimitUs || !stalled_peers.insert(event.peer).second) continue;
+      findings.add_violation(
+          Violation::stalled, 1,
+          "daemon {} had no confirmation from the healthy daemon {} for {} ms (pending since {} ms)", daemon,
+          event.peer, stall_us / 1000, (event.time_us - history.get_start_us()) / 1000);
+    }
+  }
+}
+
+}  // namespace
+
+LivenessSummary check_liveness(const History& history, Findings& findings) {
+  std::vector<DaemonTimeline> timelines = build_timelines(history);
+  LivenessSummary summary;
+  for (const Fault& fault : history.faults) {
+    FaultRecovery& recovery = summary.recoveries.emplace_back();
+    if (is_transparent(fault)) continue;
+    recovery = measure_recovery(timelines, fault);
+    Interval interval = get_interval(fault);
+    interval.end_us += std::min(recovery.duration_us, kMaxRecoveryUs);
+    for (const std::uint32_t daemon : fault.daemons) timelines[daemon].unhealthy.push_back(interval);
+  }
+  summary.max_reconnect_us = check_reconnects(timelines, findings);
+  for (const auto& processes : history.daemons) {
+    for (const ProcessHistory& process : processes) {
+      check_process_events(history, process, timelines, summary, findings);
+    }
+  }
+  return summary;
+}
+
+void check_memory(const History& history, Findings& findings) {
+  const RunManifest& run = history.run;
+  const std::uint64_t rss_limit_bytes =
+      run.send_queue_limit_bytes + run.inbox_limit_bytes + kResidentAllowanceBytes;
+  for (const auto& processes : history.daemons) {
+    const auto process = std::ranges::find_if(processes, [&](const ProcessHistory& candidate) {
+      return candidate.record.peak_send_queue_bytes > run.send_queue_limit_bytes ||
+             candidate.record.peak_inbox_bytes > run.inbox_limit_bytes ||
+             candidate.record.max_rss_bytes > rss_limit_bytes;
+    });
+    if (process == processes.end()) continue;
+    const ProcessRecord& record = process->record;
+    findings.add_violation(
+        Violation::memory, 1, "daemon {}: send queues {} of {} bytes, inboxes {} of {}, resident {} of {}",
+        record.daemon_index, record.peak_send_queue_bytes, run.send_queue_limit_bytes,
+        record.peak_inbox_bytes, run.inbox_limit_bytes, record.max_rss_bytes, rss_limit_bytes);
+  }
+}
+
+void check_completeness(const History& history, Findings& findings) {
+  std::vector<std::size_t> kill_counts(history.daemons.size());
+  bool has_destroyed_host = false;
+  for (const Fault& fault : history.faults) {
+    has_destroyed_host |= fault.kind == "destroy";
+    for (const std::uint32_t daemon : fault.daemons) kill_counts[daemon] += ends_process(fault) ? 1 : 0;
+  }
+  for (std::uint32_t daemon = 0; daemon < history.daemons.size(); ++daemon) {
+    const auto& processes = history.daemons[daemon];
+    if (processes.empty() &&
+        !(has_destroyed_host && std::ranges::count(history.run.local_daemons, daemon) == 0)) {
+      findings.add_error(fmt::format("daemon {} has no records", daemon));
+    }
+    const auto killed_count = static_cast<std::size_t>(std::ranges::count_if(
+        processes, [](const ProcessHistory& process) { return process.record.has_clean_exit == 0; }));
+    if (killed_count > kill_counts[daemon]) {
+      findings.add_error(fmt::format("{} processes of daemon {} had no clean exit, but faults killed only {}",
+                                     killed_count, daemon, kill_counts[daemon]));
+    }
+  }
+}
+
+}  // namespace seqlink::check

@@ -1,0 +1,153 @@
+// The fixed-layout records of a process file; see docs/reference/reports.md. Times are Unix microseconds,
+// derived from the monotonic clock. No record has padding, so its bytes are deterministic.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+#include <type_traits>
+
+namespace seqlink::check {
+
+inline constexpr std::string_view kProcessFileMagic = "SQLHIST1";
+inline constexpr std::string_view kProcessFileExtension = ".records";
+// The daemon_index of the process that runs the key-value clients.
+inline constexpr std::uint32_t kClientIndex = 65535;
+
+// Precedes each record. Type 0 marks the end of the file.
+struct RecordPrefix {
+  std::uint32_t type;
+  std::uint32_t size;
+};
+
+// The first record of a file, updated in place.
+struct ProcessRecord {
+  static constexpr std::uint32_t kType = 1;
+  std::uint32_t daemon_index;
+  std::uint32_t process;
+  std::int64_t start_us;
+  std::int64_t final_close_us;  // First reset of the final close, or 0.
+  std::uint64_t has_clean_exit;
+  std::uint64_t invalid_stamp_count;
+  std::uint64_t max_rss_bytes;
+  std::uint64_t peak_send_queue_bytes;
+  std::uint64_t peak_inbox_bytes;
+  std::uint64_t handshakes;
+  std::uint64_t handshakes_during_handler_stall;
+  std::uint64_t would_block_count;
+  std::uint64_t max_handshake_us;
+};
+
+// The sender's side of a stream, updated in place.
+struct OutboundRecord {
+  static constexpr std::uint32_t kType = 2;
+  std::uint16_t peer;
+  std::uint16_t channel;
+  std::uint32_t handle;
+  std::uint64_t accepted;
+  std::uint64_t confirmed;  // The highest confirmation seen before a reset.
+  std::uint32_t chain;
+  std::uint16_t has_notice;
+  std::uint16_t is_final_close;
+  std::uint64_t notice_confirmed;
+  std::uint64_t first_never_sent;  // 0 if the notice marks no message never_sent.
+  std::uint32_t returned_count;    // Messages in the notice that continue the stream intact.
+  std::uint32_t invalid_returned_count;
+};
+
+// Consecutive deliveries of one stream. A correct stream has one run. The file has runs in start order.
+struct RunRecord {
+  static constexpr std::uint32_t kType = 3;
+  std::uint16_t sender;
+  std::uint16_t process;
+  std::uint32_t handle;
+  std::uint64_t first;
+  std::uint64_t last;
+  std::uint32_t chain;
+  std::uint16_t channel;
+  std::uint16_t has_diverged;
+  std::uint64_t corrupted_count;
+};
+
+enum class EventKind : std::uint16_t {
+  disconnected,
+  replaying,  // value: microseconds since the connection was established.
+  connected,  // value: the same.
+  reset,      // value: the ResetReason. The final close has no event.
+  stall,      // value: microseconds, from time_us, with a message pending and no confirmation.
+  marked_down,
+  marked_up,
+};
+
+struct EventRecord {
+  static constexpr std::uint32_t kType = 4;
+  std::int64_t time_us;
+  std::int64_t value;
+  std::uint32_t peer;
+  EventKind kind;
+  std::uint16_t reserved;
+};
+
+// Totals since the process started.
+struct SampleRecord {
+  static constexpr std::uint32_t kType = 5;
+  std::int64_t time_us;
+  std::uint64_t message_count;
+  std::uint64_t payload_bytes;
+  std::uint64_t cpu_us;
+};
+
+// One power of two of a latency histogram: [2^octave, 2^(octave + 1)) nanoseconds in equal buckets.
+struct LatencyRecord {
+  static constexpr std::uint32_t kType = 6;
+  static constexpr unsigned kBucketBits = 5;
+  static constexpr unsigned kMinOctave = 10;
+  static constexpr unsigned kMaxOctave = 45;
+  std::uint32_t second;  // In which the operations were scheduled.
+  std::uint16_t traffic_index;
+  std::uint8_t is_healthy;
+  std::uint8_t octave;
+  std::uint64_t max_ns;
+  std::uint32_t refused_count;
+  std::uint32_t reset_count;
+  std::array<std::uint32_t, 1U << kBucketBits> counts;
+
+  [[nodiscard]] std::uint64_t get_key() const {
+    return std::uint64_t{second} << 32 | std::uint64_t{traffic_index} << 16 | std::uint64_t{is_healthy} << 8 |
+           octave;
+  }
+};
+
+enum class RequestOutcome : std::uint16_t {
+  unknown,    // No result, or a write that may have been applied.
+  succeeded,  // For a read of a missing key, version is 0.
+  failed,     // Had no effect.
+  corrupt,    // A read returned bytes that no client can have written.
+};
+
+// One key-value request, written before it is sent and completed in place.
+struct RequestRecord {
+  static constexpr std::uint32_t kType = 7;
+  static constexpr std::uint64_t kFirstPreloadKey = std::uint64_t{1} << 62;
+  std::int64_t invoke_us;
+  std::int64_t latency_us;
+  std::uint64_t key;
+  std::uint64_t value_id;  // Written or read. See store_values.h.
+  std::uint64_t version;   // The log index of the write.
+  std::uint32_t value_bytes;
+  std::uint16_t is_write;
+  RequestOutcome outcome;
+};
+
+// A completed monitor sync.
+struct SyncRecord {
+  static constexpr std::uint32_t kType = 8;
+  std::int64_t time_us;
+  std::uint64_t duration_us;
+  std::uint64_t byte_count;
+};
+
+template <typename T>
+concept Record = std::has_unique_object_representations_v<T> && sizeof(T) % 8 == 0 && T::kType != 0;
+
+}  // namespace seqlink::check

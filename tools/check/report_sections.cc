@@ -1,0 +1,153 @@
+#include "check/report_sections.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace seqlink::check {
+namespace {
+
+std::string format_field(const Report& object, const char* key) { return format_number(object.at(key)); }
+
+std::string format_mib(const Report& object, const char* key) {
+  return format_number(object.at(key).get<double>() / (1 << 20)) + " MiB";
+}
+
+ReportSection make_totals_section(const Report& report) {
+  const auto field = [&](const char* key) { return format_field(report, key); };
+  return {"Totals",
+          false,
+          {{"messages/s", field("messages_per_s")},
+           {"payload/s", format_mib(report, "payload_bytes_per_s")},
+           {"CPU per message", field("cpu_us_per_message") + " us"},
+           {"hottest daemon, messages/s delivered", field("hottest_daemon_messages_per_s")},
+           {"hottest daemon, cores", field("hottest_daemon_cores")},
+           {"peak resident memory", format_mib(report, "max_rss_bytes")},
+           {"peak queue memory", format_mib(report, "max_queue_bytes")},
+           {"queue limit", format_mib(report, "queue_limit_bytes")},
+           {"backpressure (would_block)", field("would_block_count")},
+           {"handshakes", field("handshakes")},
+           {"connections replaced while blocked", field("connections_replaced_while_blocked")},
+           {"session resets", field("session_resets")},
+           {"longest reconnect", field("max_reconnect_ms") + " ms"},
+           {"false mark-downs", field("false_mark_downs")}}};
+}
+
+ReportSection make_traffic_section(const Report& report) {
+  ReportSection section{"Traffic (latency in ms)",
+                        true,
+                        {{"name", "completed", "refused", "reset", "p50", "p99", "p99.9", "max",
+                          "worst 1 s p99", "healthy p99", "healthy max"}}};
+  for (const auto& traffic : report.at("traffic").items()) {
+    auto& row = section.rows.emplace_back(1, traffic.key());
+    for (const char* key : {"completed", "refused", "reset", "p50_ms", "p99_ms", "p999_ms", "max_ms",
+                            "worst_second_p99_ms", "healthy_p99_ms", "healthy_max_ms"}) {
+      row.push_back(format_field(traffic.value(), key));
+    }
+  }
+  return section;
+}
+
+ReportSection make_fault_section(const Report& report) {
+  ReportSection section{"Faults", true, {{"kind", "at (s)", "duration (s)", "targets", "recovery (ms)"}}};
+  for (const Report& fault : report.at("faults")) {
+    section.rows.push_back({fault.at("kind").get<std::string>() + (fault.at("external") ? " (external)" : ""),
+                            format_field(fault, "at_s"), format_field(fault, "duration_s"),
+                            format_field(fault, "targets"),
+                            (fault.at("recovered") ? "" : "over ") + format_field(fault, "recovery_ms")});
+  }
+  return section;
+}
+
+ReportSection make_monitor_section(const Report& monitor) {
+  const auto field = [&](const char* key) { return format_field(monitor, key); };
+  return {"Monitors",
+          false,
+          {{"commits", field("commits")},
+           {"commit p99", field("commit_p99_ms") + " ms"},
+           {"longest unavailability", field("max_unavailable_ms") + " ms"},
+           {"reads", field("reads")},
+           {"writes with unknown outcome", field("unknown_writes")},
+           {"syncs", field("syncs")},
+           {"longest sync", field("max_sync_ms") + " ms"},
+           {"synced/s", format_mib(monitor, "sync_bytes_per_s")},
+           {"stores compared", field("checked_dumps")}}};
+}
+
+// Escapes control characters, so that a name cannot add a line or a terminal command.
+std::string escape_for_terminal(const std::string& text) {
+  const bool has_control =
+      std::ranges::any_of(text, [](unsigned char byte) { return byte < 32 || byte == 127; });
+  return has_control ? absl::Utf8SafeCHexEscape(text) : text;
+}
+
+std::string format_section(ReportSection section) {
+  std::vector<std::size_t> widths(section.rows[0].size());
+  for (auto& row : section.rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      row[column] = escape_for_terminal(row[column]);
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text = fmt::format("\n{}\n", section.title);
+  for (const auto& row : section.rows) {
+    text += fmt::format("  {:<{}}", row[0], widths[0]);
+    for (std::size_t column = 1; column < row.size(); ++column) {
+      text += fmt::format("  {:>{}}", row[column], widths[column]);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_number(double value) {
+  if (std::abs(value) < 99.95) return fmt::format("{:.3g}", value);
+  return fmt::format("{}", fmt::group_digits(static_cast<std::uint64_t>(std::round(std::abs(value)))))
+      .insert(0, value < 0 ? "-" : "");
+}
+
+std::vector<ReportSection> list_report_sections(const Report& report) {
+  std::vector<ReportSection> sections{make_totals_section(report)};
+  if (!report.at("traffic").empty()) sections.push_back(make_traffic_section(report));
+  if (!report.at("faults").empty()) sections.push_back(make_fault_section(report));
+  if (report.at("monitors") != 0) sections.push_back(make_monitor_section(report.at("monitor")));
+  ReportSection& violations = sections.emplace_back(ReportSection{"Violations"});
+  for (const auto& violation : report.at("violations").items()) {
+    violations.rows.push_back({violation.key(), format_number(violation.value())});
+  }
+  return sections;
+}
+
+std::string describe_run(const Report& report) {
+  return fmt::format(
+      "{} daemons, {} sessions, {} monitors, {} cores, {} s; transport {}, security {}, rate scale {}",
+      format_field(report, "daemons"), format_field(report, "sessions"), format_field(report, "monitors"),
+      format_field(report, "cores"), format_field(report, "duration_s"),
+      report.at("transport").get<std::string>(), report.at("security").get<std::string>(),
+      format_field(report, "rate_scale"));
+}
+
+std::vector<std::string> describe_verdict(const Report& report) {
+  constexpr std::array kResults = {"PASS: every promise held", "FAIL: a promise was violated",
+                                   "INCOMPLETE: no violation found, but the run has errors"};
+  std::vector<std::string> lines{fmt::format("{} ({} messages checked)", kResults.at(get_exit_status(report)),
+                                             format_field(report, "checked_messages"))};
+  for (const Report& detail : report.at("violation_details")) lines.push_back(detail);
+  for (const Report& error : report.at("errors")) lines.push_back("error: " + error.get<std::string>());
+  return lines;
+}
+
+std::string format_report_table(const Report& report) {
+  std::string text =
+      escape_for_terminal(report.at("workload").get<std::string>() + ": " + describe_run(report)) + "\n";
+  for (ReportSection& section : list_report_sections(report)) text += format_section(std::move(section));
+  text += '\n';
+  for (const std::string& line : describe_verdict(report)) text += escape_for_terminal(line) + "\n";
+  return text;
+}
+
+}  // namespace seqlink::check

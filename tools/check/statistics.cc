@@ -1,0 +1,184 @@
+#include "check/statistics.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace seqlink::check {
+namespace {
+
+constexpr std::int64_t kSecondUs = 1'000'000;
+
+struct Usage {
+  double message_count = 0;
+  double payload_bytes = 0;
+  double cpu_us = 0;
+
+  void add_scaled(const SampleRecord& sample, double factor) {
+    message_count += factor * static_cast<double>(sample.message_count);
+    payload_bytes += factor * static_cast<double>(sample.payload_bytes);
+    cpu_us += factor * static_cast<double>(sample.cpu_us);
+  }
+};
+
+// Adds `sign` times the totals of `process` at `time_us`, interpolated between its samples.
+void add_totals(Usage& usage, const ProcessHistory& process, std::int64_t time_us, double sign) {
+  const auto next = std::ranges::upper_bound(process.samples, time_us, {}, &SampleRecord::time_us);
+  const SampleRecord previous =
+      next == process.samples.begin() ? SampleRecord{.time_us = process.record.start_us} : *std::prev(next);
+  double fraction = 0;
+  if (next != process.samples.end() && time_us > previous.time_us) {
+    fraction = static_cast<double>(time_us - previous.time_us) /
+               static_cast<double>(next->time_us - previous.time_us);
+    usage.add_scaled(*next, sign * fraction);
+  }
+  usage.add_scaled(previous, sign * (1 - fraction));
+}
+
+void add_usage(Usage& usage, const std::vector<ProcessHistory>& processes, std::int64_t start_us,
+               std::int64_t end_us) {
+  for (const ProcessHistory& process : processes) {
+    add_totals(usage, process, end_us, 1);
+    add_totals(usage, process, start_us, -1);
+  }
+}
+
+std::size_t count_seconds(const History& history) {
+  return static_cast<std::size_t>(std::ceil(history.run.duration_s));
+}
+
+// A daemon cannot know about an external fault, so no operation of the affected seconds counts as healthy.
+std::vector<bool> find_externally_faulted_seconds(const History& history, const LivenessSummary& liveness) {
+  std::vector<bool> is_faulted(count_seconds(history));
+  for (std::size_t index = 0; index < history.faults.size(); ++index) {
+    const Fault& fault = history.faults[index];
+    if (!fault.is_external || fault.daemons.empty() || fault.kind == "clock_step") continue;
+    const double end_s =
+        fault.end_unix_s - history.run.start_unix_s +
+        static_cast<double>(std::min(liveness.recoveries[index].duration_us, kMaxRecoveryUs)) / 1e6;
+    for (std::size_t second = 0; second < is_faulted.size(); ++second) {
+      const auto start_s = static_cast<double>(second);
+      if (start_s + 1 >= fault.at_s && start_s <= end_s) is_faulted[second] = true;
+    }
+  }
+  return is_faulted;
+}
+
+struct TrafficHistograms {
+  LatencyHistogram all;
+  LatencyHistogram healthy;
+  std::vector<LatencyHistogram> all_by_second;
+  std::vector<LatencyHistogram> healthy_by_second;
+};
+
+std::vector<double> list_percentiles(const std::vector<LatencyHistogram>& histograms, double fraction) {
+  std::vector<double> percentiles;
+  percentiles.reserve(histograms.size());
+  for (const LatencyHistogram& histogram : histograms)
+    percentiles.push_back(histogram.compute_percentile_ms(fraction));
+  return percentiles;
+}
+
+}  // namespace
+
+double round_figure(double value) { return std::round(value * 1000) / 1000; }
+
+void LatencyHistogram::add_record(const LatencyRecord& record) {
+  Octave& octave = octaves_[record.octave];
+  octave.max_ns = std::max(octave.max_ns, record.max_ns);
+  for (std::size_t index = 0; index < record.counts.size(); ++index) {
+    octave.counts[index] += record.counts[index];
+    count_ += record.counts[index];
+  }
+  refused_count_ += record.refused_count;
+  reset_count_ += record.reset_count;
+}
+
+double LatencyHistogram::compute_percentile_ms(double fraction) const {
+  // The subtraction keeps a product such as 0.99 * 100 from being rounded up to the next rank.
+  const double rank = std::max(1.0, std::ceil(fraction * static_cast<double>(count_) - 1e-6));
+  std::uint64_t cumulative_count = 0;
+  for (const auto& [exponent, octave] : octaves_) {
+    for (std::size_t index = 0; index < octave.counts.size(); ++index) {
+      cumulative_count += octave.counts[index];
+      if (static_cast<double>(cumulative_count) < rank) continue;
+      const std::uint64_t bound_ns = (octave.counts.size() + index + 1)
+                                     << (exponent - LatencyRecord::kBucketBits);
+      return round_figure(static_cast<double>(std::min(bound_ns, octave.max_ns)) / 1e6);
+    }
+  }
+  return 0;
+}
+
+void add_throughput(const History& history, Report& report, Report& timeline) {
+  Usage total;
+  Usage hottest;
+  std::vector<Usage> seconds(count_seconds(history));
+  const auto get_boundary_us = [&](std::size_t second) {
+    return std::min(history.get_start_us() + static_cast<std::int64_t>(second) * kSecondUs,
+                    history.get_end_us());
+  };
+  for (const auto& processes : history.daemons) {
+    Usage usage;
+    add_usage(usage, processes, history.get_start_us(), history.get_end_us());
+    add_usage(total, processes, history.get_start_us(), history.get_end_us());
+    if (usage.message_count > hottest.message_count) hottest = usage;
+    for (std::size_t second = 0; second < seconds.size(); ++second) {
+      add_usage(seconds[second], processes, get_boundary_us(second), get_boundary_us(second + 1));
+    }
+  }
+  const double duration_s = history.run.duration_s;
+  report["messages_per_s"] = std::llround(total.message_count / duration_s);
+  report["payload_bytes_per_s"] = std::llround(total.payload_bytes / duration_s);
+  report["hottest_daemon_messages_per_s"] = std::llround(hottest.message_count / duration_s);
+  report["cpu_us_per_message"] =
+      round_figure(total.message_count >= 1 ? total.cpu_us / total.message_count : 0);
+  report["hottest_daemon_cores"] = round_figure(hottest.cpu_us / 1e6 / duration_s);
+  report["total_daemon_cores"] = round_figure(total.cpu_us / 1e6 / duration_s);
+  for (std::size_t second = 0; second < seconds.size(); ++second) {
+    const double length_s = std::min(1.0, duration_s - static_cast<double>(second));
+    timeline["messages_per_s"].push_back(std::llround(seconds[second].message_count / length_s));
+    timeline["daemon_cores"].push_back(round_figure(seconds[second].cpu_us / 1e6 / length_s));
+  }
+}
+
+void add_traffic(const History& history, const LivenessSummary& liveness, Report& report, Report& timeline) {
+  const std::vector<bool> is_faulted = find_externally_faulted_seconds(history, liveness);
+  const std::vector<LatencyHistogram> empty_seconds(is_faulted.size());
+  std::vector<TrafficHistograms> traffics(history.run.traffic_names.size(),
+                                          {{}, {}, empty_seconds, empty_seconds});
+  for (const auto& processes : history.daemons) {
+    for (const ProcessHistory& process : processes) {
+      for (const LatencyRecord& record : process.latencies) {
+        if (record.traffic_index >= traffics.size() || record.second >= is_faulted.size()) continue;
+        TrafficHistograms& traffic = traffics[record.traffic_index];
+        traffic.all.add_record(record);
+        traffic.all_by_second[record.second].add_record(record);
+        if (record.is_healthy == 0 || is_faulted[record.second]) continue;
+        traffic.healthy.add_record(record);
+        traffic.healthy_by_second[record.second].add_record(record);
+      }
+    }
+  }
+  report["traffic"] = timeline["traffic"] = Report::object();
+  for (std::size_t index = 0; index < traffics.size(); ++index) {
+    const auto& [all, healthy, all_by_second, healthy_by_second] = traffics[index];
+    const std::vector<double> p99_by_second = list_percentiles(all_by_second, 0.99);
+    const std::string& name = history.run.traffic_names[index];
+    report["traffic"][name] = {
+        {"completed", all.get_count() - all.get_refused_count() - all.get_reset_count()},
+        {"refused", all.get_refused_count()},
+        {"reset", all.get_reset_count()},
+        {"p50_ms", all.compute_percentile_ms(0.5)},
+        {"p99_ms", all.compute_percentile_ms(0.99)},
+        {"p999_ms", all.compute_percentile_ms(0.999)},
+        {"max_ms", all.compute_percentile_ms(1)},
+        {"worst_second_p99_ms", std::ranges::max(p99_by_second)},
+        {"healthy_p99_ms", healthy.compute_percentile_ms(0.99)},
+        {"healthy_max_ms", healthy.compute_percentile_ms(1)}};
+    timeline["traffic"][name] = {{"p50_ms", list_percentiles(all_by_second, 0.5)},
+                                 {"p99_ms", p99_by_second},
+                                 {"healthy_p99_ms", list_percentiles(healthy_by_second, 0.99)}};
+  }
+}
+
+}  // namespace seqlink::check

@@ -1,0 +1,43 @@
+// Rates, CPU cost and latency percentiles of a run, for the measured interval and for each of its seconds.
+#pragma once
+
+#include <map>
+
+#include "check/findings.h"
+#include "check/history.h"
+#include "check/liveness_check.h"
+#include "check/report.h"
+
+namespace seqlink::check {
+
+// Merges latency records. A percentile is the upper bound of its bucket: at most 3.2% above the true value.
+class LatencyHistogram {
+ public:
+  void add_record(const LatencyRecord& record);
+  // `fraction` is in (0, 1]. Returns 0 for an empty histogram.
+  [[nodiscard]] double compute_percentile_ms(double fraction) const;
+
+  [[nodiscard]] std::uint64_t get_count() const { return count_; }
+  [[nodiscard]] std::uint64_t get_refused_count() const { return refused_count_; }
+  [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_; }
+
+ private:
+  struct Octave {
+    std::uint64_t max_ns = 0;
+    std::array<std::uint64_t, 1U << LatencyRecord::kBucketBits> counts{};
+  };
+
+  std::map<unsigned, Octave> octaves_;
+  std::uint64_t count_ = 0;
+  std::uint64_t refused_count_ = 0;
+  std::uint64_t reset_count_ = 0;
+};
+
+// Rounds to three decimal places.
+[[nodiscard]] double round_figure(double value);
+
+// Each adds its keys to `report`, and its series to `timeline`.
+void add_throughput(const History& history, Report& report, Report& timeline);
+void add_traffic(const History& history, const LivenessSummary& liveness, Report& report, Report& timeline);
+
+}  // namespace seqlink::check

@@ -1,0 +1,237 @@
+#include "check/stream_check.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <unordered_map>
+
+namespace seqlink::check {
+namespace {
+
+struct StreamId {
+  std::uint32_t sender;
+  std::uint32_t process;
+  std::uint32_t receiver;
+  std::uint32_t handle;
+  std::uint32_t channel;
+
+  friend auto operator<=>(const StreamId&, const StreamId&) = default;
+};
+
+}  // namespace
+}  // namespace seqlink::check
+
+template <>
+struct fmt::formatter<seqlink::check::StreamId> : fmt::formatter<std::string_view> {
+  auto format(const seqlink::check::StreamId& id, fmt::format_context& context) const {
+    return fmt::format_to(context.out(), "daemon {} process {} to daemon {}, handle {} channel {}", id.sender,
+                          id.process, id.receiver, id.handle, id.channel);
+  }
+};
+
+namespace seqlink::check {
+namespace {
+
+// One side of a stream: exactly one of `outbound` and `run` is set.
+struct StreamPart {
+  StreamId id;
+  const ProcessRecord* process;
+  const OutboundRecord* outbound;
+  const RunRecord* run;
+};
+
+std::uint64_t subtract_or_zero(std::uint64_t left, std::uint64_t right) {
+  return left - std::min(left, right);
+}
+
+// The counters of one stream that were delivered, as disjoint ranges.
+class CounterSet {
+ public:
+  // Returns how many counters from `first` to `last` are in the set.
+  [[nodiscard]] std::uint64_t count_range(std::uint64_t first, std::uint64_t last) const {
+    std::uint64_t count = 0;
+    auto range = ranges_.upper_bound(first);
+    if (range != ranges_.begin()) --range;
+    for (; range != ranges_.end() && range->first <= last; ++range) {
+      count += subtract_or_zero(std::min(range->second, last) + 1, std::max(range->first, first));
+    }
+    return count;
+  }
+
+  void insert_range(std::uint64_t first, std::uint64_t last) {
+    auto range = ranges_.upper_bound(first);
+    if (range != ranges_.begin() && std::prev(range)->second >= first) --range;
+    for (; range != ranges_.end() && range->first <= last; range = ranges_.erase(range)) {
+      first = std::min(first, range->first);
+      last = std::max(last, range->second);
+    }
+    ranges_.emplace(first, last);
+  }
+
+  [[nodiscard]] std::uint64_t get_highest() const { return ranges_.empty() ? 0 : ranges_.rbegin()->second; }
+
+ private:
+  std::map<std::uint64_t, std::uint64_t> ranges_;
+};
+
+bool is_alive_at_end(const History& history, std::uint32_t daemon) {
+  return daemon < history.daemons.size() && !history.daemons[daemon].empty() &&
+         history.daemons[daemon].back().record.has_clean_exit != 0;
+}
+
+// P2. A handle's messages must also all precede those of the same process's next handle.
+void check_sender_order(const std::vector<ProcessHistory>& receiver_processes, Findings& findings) {
+  std::unordered_map<std::uint32_t, std::pair<std::uint32_t, std::uint32_t>> newest_by_sender;
+  for (const ProcessHistory& process : receiver_processes) {
+    findings.add_violation(Violation::corrupted, process.record.invalid_stamp_count,
+                           "daemon {} was delivered a message with a damaged or misrouted stamp",
+                           process.record.daemon_index);
+    for (const RunRecord& run : process.runs) {
+      auto& newest = newest_by_sender[run.sender];
+      const std::pair<std::uint32_t, std::uint32_t> current(run.process, run.handle);
+      if (current >= newest) {
+        newest = current;
+        continue;
+      }
+      findings.add_violation(
+          Violation::stale_incarnation, run.last - run.first + 1,
+          "{}: delivered after a message of process {} handle {}",
+          StreamId{run.sender, run.process, process.record.daemon_index, run.handle, run.channel},
+          newest.first, newest.second);
+    }
+  }
+}
+
+CounterSet check_runs(std::span<const StreamPart> parts, Findings& findings) {
+  CounterSet delivered;
+  for (const StreamPart& part : parts) {
+    const RunRecord& run = *part.run;
+    const std::uint64_t highest = delivered.get_highest();
+    const std::uint64_t duplicate_count = delivered.count_range(run.first, run.last);
+    const std::uint64_t late_count =
+        subtract_or_zero(std::min(run.last, highest) + 1, run.first) - duplicate_count;
+    findings.add_violation(Violation::duplicated, duplicate_count,
+                           "{}: {} of counters {} to {} delivered again", part.id, duplicate_count, run.first,
+                           run.last);
+    findings.add_violation(Violation::reordered, late_count, "{}: counter {} delivered after counter {}",
+                           part.id, run.first, highest);
+    findings.add_violation(Violation::corrupted, run.corrupted_count, "{}: payload checksum mismatch",
+                           part.id);
+    delivered.insert_range(run.first, run.last);
+  }
+  return delivered;
+}
+
+// Returns the number of accepted messages above `required_count` that the sender was not properly told about.
+std::uint64_t check_notice(const StreamPart& sender, const CounterSet& delivered,
+                           std::uint64_t required_count, bool is_receiver_alive, Findings& findings) {
+  const OutboundRecord& stream = *sender.outbound;
+  const std::uint64_t undelivered_count = subtract_or_zero(stream.accepted, required_count);
+  // A killed sender cannot be told. One that exited cleanly has seen every notice.
+  if (stream.has_notice == 0) return sender.process->has_clean_exit != 0 ? undelivered_count : 0;
+
+  findings.add_violation(Violation::corrupted, stream.invalid_returned_count,
+                         "{}: the reset notice returned a damaged or out-of-order message", sender.id);
+  if (stream.first_never_sent != 0) {
+    findings.add_violation(Violation::duplicated,
+                           delivered.count_range(stream.first_never_sent, delivered.get_highest()),
+                           "{}: counter {} was reported never_sent, but counter {} was delivered", sender.id,
+                           stream.first_never_sent, delivered.get_highest());
+  }
+  const std::uint64_t unconfirmed_count = subtract_or_zero(stream.accepted, stream.notice_confirmed);
+  if (stream.is_final_close != 0 && is_receiver_alive) return unconfirmed_count;
+  return subtract_or_zero(unconfirmed_count, stream.returned_count + stream.invalid_returned_count);
+}
+
+// `parts` holds the sender's record, if there is one, and then the runs in delivery order.
+std::uint64_t check_stream(const History& history, std::span<const StreamPart> parts, Findings& findings) {
+  const StreamPart& first_part = parts.front();
+  const StreamId& id = first_part.id;
+  const OutboundRecord* stream = first_part.outbound;
+  const auto run_parts = parts.subspan(stream != nullptr ? 1 : 0);
+  const CounterSet delivered = check_runs(run_parts, findings);
+  const std::uint64_t highest = delivered.get_highest();
+  // A daemon without records is reported by check_completeness.
+  const auto has_records = [&](std::uint32_t daemon) {
+    return daemon >= history.daemons.size() || !history.daemons[daemon].empty();
+  };
+  if (!has_records(id.receiver)) return 0;
+
+  const std::uint64_t confirmed =
+      stream != nullptr ? std::max(stream->confirmed, stream->notice_confirmed) : 0;
+  const std::uint64_t required_count = std::max(highest, confirmed);
+  const std::uint64_t missing_count = required_count - delivered.count_range(1, required_count);
+  findings.add_violation(Violation::lost, missing_count,
+                         "{}: {} messages not delivered (confirmed {}, highest delivered {})", id,
+                         missing_count, confirmed, highest);
+  bool has_diverged = missing_count > 0 || run_parts.size() > 1 ||
+                      (!run_parts.empty() && run_parts[0].run->has_diverged != 0);
+
+  if (has_records(id.sender)) {
+    // A sender killed between send and record_accepted has one more message than its record shows.
+    const bool is_record_final = stream != nullptr && first_part.process->has_clean_exit != 0;
+    const std::uint64_t accepted_limit = stream != nullptr ? stream->accepted + (is_record_final ? 0 : 1) : 0;
+    findings.add_violation(Violation::corrupted, subtract_or_zero(highest, accepted_limit),
+                           "{}: counter {} was delivered, but at most {} were accepted", id, highest,
+                           accepted_limit);
+    has_diverged |= highest > accepted_limit;
+    if (is_record_final && !run_parts.empty() && highest == stream->accepted &&
+        run_parts.back().process->has_clean_exit != 0) {
+      has_diverged |= run_parts.back().run->chain != stream->chain;
+    }
+  }
+  if (stream != nullptr) {
+    const std::uint64_t unreported_count =
+        check_notice(first_part, delivered, required_count, is_alive_at_end(history, id.receiver), findings);
+    findings.add_violation(Violation::lost, unreported_count, "{}: {} of {} accepted messages {}", id,
+                           unreported_count, stream->accepted,
+                           stream->is_final_close != 0 ? "were unconfirmed at the final close"
+                                                       : "are neither confirmed nor in a reset notice");
+  }
+  findings.add_violation(
+      Violation::replica_diverged, has_diverged ? 1 : 0,
+      "{}: the replica's hash chain is not a prefix of the primary's that covers counter {}", id, confirmed);
+  return stream != nullptr ? delivered.count_range(1, highest) : 0;
+}
+
+std::vector<StreamPart> collect_stream_parts(const History& history) {
+  std::vector<StreamPart> parts;
+  for (const auto& processes : history.daemons) {
+    for (const ProcessHistory& process : processes) {
+      const ProcessRecord& record = process.record;
+      for (const OutboundRecord& stream : process.outbound_streams) {
+        parts.push_back({{record.daemon_index, record.process, stream.peer, stream.handle, stream.channel},
+                         &record,
+                         &stream});
+      }
+      for (const RunRecord& run : process.runs) {
+        parts.push_back({{run.sender, run.process, record.daemon_index, run.handle, run.channel},
+                         &record,
+                         nullptr,
+                         &run});
+      }
+    }
+  }
+  const auto get_sort_key = [](const StreamPart& part) { return std::pair(part.id, part.run != nullptr); };
+  std::ranges::stable_sort(parts, {}, get_sort_key);
+  return parts;
+}
+
+}  // namespace
+
+std::uint64_t check_streams(const History& history, Findings& findings) {
+  for (const auto& processes : history.daemons) check_sender_order(processes, findings);
+  const std::vector<StreamPart> parts = collect_stream_parts(history);
+  std::uint64_t checked_count = 0;
+  for (auto first = parts.begin(); first != parts.end();) {
+    const auto last = std::find_if(first + 1, parts.end(), [&](const StreamPart& part) {
+      return part.id != first->id || part.run == nullptr;
+    });
+    checked_count += check_stream(history, {first, last}, findings);
+    first = last;
+  }
+  return checked_count;
+}
+
+}  // namespace seqlink::check
