@@ -131,6 +131,7 @@ class RaftReplica final : public Replica {
   [[nodiscard]] ReplicaStatus get_status() const override {
     return {.role = get_role(),
             .term = state_.get_term(),
+            .voted_for = state_.get_metadata().voted_for,
             .leader = leader_,
             .is_initialized = state_.get_metadata().is_initialized,
             .is_syncing = state_.is_syncing(),

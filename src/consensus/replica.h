@@ -56,6 +56,7 @@ struct Ready {
 struct ReplicaStatus {
   Role role = Role::recovering;
   Term term;
+  MonitorId voted_for = kNoVote;
   std::optional<MonitorId> leader;
   bool is_initialized = false;
   bool is_syncing = false;

@@ -1,0 +1,141 @@
+#include "simulation/monitor/checker.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace seqlink::monitor_simulation {
+
+using consensus::LogIndex;
+using consensus::Position;
+using consensus::ReplicaStatus;
+using consensus::Role;
+using consensus::Term;
+
+namespace {
+
+std::string format_position(Position position) {
+  return fmt::format("({},{})", position.term.value, position.index.value);
+}
+
+}  // namespace
+
+Position Checker::find_ancestor(Position last, LogIndex index) const {
+  for (auto record = terms_.find(last.term); record != terms_.end() && index <= record->second.parent.index;
+       record = terms_.find(last.term)) {
+    last = record->second.parent;
+  }
+  return {last.term, index};
+}
+
+bool Checker::contains_position(Position last, Position position) const {
+  return position.index <= last.index && find_ancestor(last, position.index) == position;
+}
+
+void Checker::observe_start(MonitorId id, Damage damage) {
+  MonitorView& monitor = monitors_[id];
+  monitor = {.damage = damage == Damage::none ? monitor.damage : damage, .committed_at_start = committed_};
+}
+
+void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSummary store) {
+  MonitorView& monitor = monitors_[id];
+  const std::optional<ReplicaStatus> previous = std::exchange(monitor.status, status);
+  check_store(id, store);
+  if (!previous) return check_majorities();
+  const bool has_new_role = status.role != previous->role || status.term != previous->term;
+  if (has_new_role && scheduler_.trace) {
+    scheduler_.trace(fmt::format("monitor {} is {} in term {} at {}", id, to_string(status.role),
+                                 status.term.value, format_position(status.last_position)));
+  }
+  if (has_new_role && status.role == Role::leader) check_election(id, status.term, previous->last_position);
+  if (status.commit_index != previous->commit_index) check_commit(id, status);
+  if (previous->role == Role::recovering && status.role != Role::recovering) check_recovery(id);
+  if (previous->is_syncing && !status.is_syncing && status.base > previous->base) ++coverage.sync_count;
+  if (has_new_role || status.commit_index != previous->commit_index ||
+      status.last_position.term != previous->last_position.term ||
+      status.last_position < previous->last_position) {
+    check_majorities();
+  }
+}
+
+void Checker::check_election(MonitorId id, Term term, Position parent) {
+  ++coverage.election_count;
+  const auto [record, is_new] = terms_.try_emplace(term, TermRecord{id, parent});
+  if (!is_new) {
+    return scheduler_.report_violation(
+        fmt::format("two_leaders: monitors {} and {} led term {}", record->second.leader, id, term.value));
+  }
+  for (auto earlier = terms_.begin(); earlier != record; ++earlier) {
+    if (contains_position(parent, earlier->second.committed)) continue;
+    scheduler_.report_violation(fmt::format("lost_entry: leader {} of term {} lacks committed entry {}", id,
+                                            term.value, format_position(earlier->second.committed)));
+  }
+}
+
+void Checker::check_commit(MonitorId id, const ReplicaStatus& status) {
+  const Position position = find_ancestor(status.last_position, status.commit_index);
+  if (contains_position(committed_, position)) return;
+  if (status.role != Role::leader || !contains_position(position, committed_)) {
+    return scheduler_.report_violation(fmt::format("lost_entry: {} {} commits {}, but the history ends at {}",
+                                                   to_string(status.role), id, format_position(position),
+                                                   format_position(committed_)));
+  }
+  coverage.commit_count = position.index.value;
+  terms_[status.term].committed = committed_ = position;
+  for (auto later = terms_.upper_bound(status.term); later != terms_.end(); ++later) {
+    if (contains_position(later->second.parent, position)) continue;
+    scheduler_.report_violation(
+        fmt::format("lost_entry: monitor {} commits {}, which the leader of term {} lacks", id,
+                    format_position(position), later->first.value));
+  }
+}
+
+void Checker::check_store(MonitorId id, StoreSummary store) {
+  const std::optional<Position> previous = std::exchange(monitors_[id].applied, store.applied);
+  if (previous == store.applied) return;
+  if (previous && store.applied.index < previous->index) {
+    scheduler_.report_violation(fmt::format("store_regression: monitor {} went from {} to {}", id,
+                                            format_position(*previous), format_position(store.applied)));
+  }
+  if (!contains_position(committed_, store.applied) ||
+      digests_.try_emplace(store.applied.index, store.digest).first->second != store.digest) {
+    scheduler_.report_violation(fmt::format("diverged_store: monitor {} at {} is not a committed prefix", id,
+                                            format_position(store.applied)));
+  }
+}
+
+void Checker::check_recovery(MonitorId id) {
+  MonitorView& monitor = monitors_[id];
+  if (std::exchange(monitor.damage, Damage::none) != Damage::none) ++coverage.damaged_recovery_count;
+  if (contains_position(monitor.status->last_position, monitor.committed_at_start)) return;
+  scheduler_.report_violation(fmt::format("voter_behind: monitor {} lacks {}, committed before it started",
+                                          id, format_position(monitor.committed_at_start)));
+}
+
+// Each member of the majority behind the last commit, and behind the last election, is damaged or remembers.
+void Checker::check_majorities() {
+  if (terms_.empty()) return;
+  const auto& [term, record] = *terms_.rbegin();
+  MonitorId entry_count = 0;
+  MonitorId vote_count = 0;
+  for (MonitorId id = 0; id < monitor_count_; ++id) {
+    const std::optional<ReplicaStatus>& status = monitors_[id].status;
+    const bool is_exempt = monitors_[id].damage != Damage::none || !status;
+    if (is_exempt || contains_position(status->last_position, committed_)) ++entry_count;
+    if (is_exempt || status->term > term ||
+        (status->term == term &&
+         (status->voted_for == record.leader || status->voted_for == consensus::kAbstained))) {
+      ++vote_count;
+    }
+  }
+  if (2 * entry_count <= monitor_count_) {
+    scheduler_.report_violation(fmt::format("entry_on_minority: {} monitors hold committed entry {}",
+                                            entry_count, format_position(committed_)));
+  }
+  if (2 * vote_count <= monitor_count_) {
+    scheduler_.report_violation(fmt::format("vote_on_minority: {} monitors remember the election of term {}",
+                                            vote_count, term.value));
+  }
+}
+
+}  // namespace seqlink::monitor_simulation

@@ -1,0 +1,216 @@
+// A minimal host for consensus::Replica. It runs several times faster than a whole node, so it explores more
+// interleavings of the restart rules. Its store is a hash of the applied entries, and a sync is one message.
+#include <fmt/core.h>
+
+#include <bit>
+#include <deque>
+
+#include "simulation/monitor/cluster.h"
+#include "unit/consensus/memory_log.h"
+
+namespace seqlink::monitor_simulation {
+namespace {
+
+using consensus::LogIndex;
+
+enum Lane : std::uint8_t { log_lane, store_lane };
+
+struct CoreDisk {
+  consensus::MemoryLog log;
+  StoreSummary store;
+};
+
+class CoreProcess final : public Process {
+ public:
+  CoreProcess(Cluster& cluster, MonitorId id) : cluster_(cluster), id_(id) {
+    disk_.log.metadata.is_initialized = true;
+  }
+
+  void start_process() override {
+    consensus::Config config = cluster_.settings.consensus;
+    config.id = id_;
+    store_ = disk_.store;
+    auto replica = consensus::Replica::create(
+        config, disk_.log.metadata, store_.applied, disk_.log,
+        [this] { return cluster_.scheduler.draw_random(); }, get_time());
+    if (!replica) return cluster_.scheduler.report_violation("failed_start: " + replica.error().message);
+    replica_ = std::move(*replica);
+  }
+
+  void kill_process() override {
+    replica_.reset();
+    reads_.clear();
+    sync_.reset();
+    has_write_failed_ = false;
+  }
+
+  [[nodiscard]] bool has_failed() const override { return !replica_ || has_write_failed_; }
+  void save_disk_image() override { images_.push_back(disk_); }
+  void restore_disk_image(std::size_t number) override { disk_ = images_.at(number); }
+  void erase_disk() override { disk_ = {}; }
+  void set_disk_full(bool is_full) override { is_disk_full_ = is_full; }
+
+  void handle_packet(const Packet& packet) override {
+    if (packet.kind == kSyncRequestKind) {
+      if (!replica_->can_provide_copy()) return;
+      return cluster_.network.send_packet(
+          {id_, packet.sender, kSyncChunkKind, {.header = MessageHeader::copy_from(store_)}});
+    }
+    if (packet.kind == kSyncChunkKind) return install_store(packet.message.header);
+    const auto message = consensus::decode_message(packet.message.payload);
+    if (!message) return cluster_.scheduler.report_violation("malformed_message: " + message.error().message);
+    replica_->handle_message(packet.sender, *message, get_time());
+  }
+
+  void handle_tick() override {
+    if (sync_ && get_time() >= sync_->deadline) end_sync(false, {});
+    replica_->handle_tick(get_time());
+  }
+
+  void handle_disconnect(MonitorId peer) override { replica_->handle_disconnect(peer, get_time()); }
+
+  void flush_output() override {
+    auto ready = replica_->take_ready(get_time());
+    if (!ready) return cluster_.scheduler.report_violation("failed_read: " + ready.error().message);
+    for (const auto& [recipient, message] : ready->messages) {
+      cluster_.network.send_packet({id_, recipient, get_kind(message.type), {encode_message(message)}});
+    }
+    if (ready->write) write_log(std::move(*ready->write));
+    if (!ready->committed_entries.empty()) apply_entries(std::move(ready->committed_entries));
+    if (ready->confirmed_reads) check_reads(*ready->confirmed_reads);
+    if (ready->sync_request) {
+      sync_ = {ready->sync_request->minimum_index, get_time() + cluster_.settings.consensus.copy_timeout};
+      cluster_.network.send_packet({id_, ready->sync_request->provider, kSyncRequestKind, {}});
+    }
+  }
+
+  [[nodiscard]] const consensus::Replica& get_replica() const override { return *replica_; }
+  [[nodiscard]] StoreSummary get_store_summary() const override { return store_; }
+
+  void propose_value(std::uint64_t value) {
+    // A refusal, by a follower or under backpressure, has no effect to check.
+    std::ignore = replica_->propose_entry(Payload::adopt_string(std::to_string(value)));
+  }
+
+  void request_read() {
+    if (const auto id = replica_->request_read()) {
+      reads_.push_back({*id, replica_->get_status().term, cluster_.checker.get_commit_index()});
+    }
+  }
+
+ private:
+  struct Read {
+    consensus::ReadId id;
+    consensus::Term term;
+    LogIndex minimum_index;  // Committed when the read began.
+  };
+
+  struct Sync {
+    LogIndex minimum_index;
+    TimePoint deadline;
+  };
+
+  [[nodiscard]] TimePoint get_time() const { return cluster_.scheduler.get_time(); }
+
+  void write_log(consensus::LogWrite write) {
+    cluster_.run_in_background(
+        id_, log_lane,
+        [this, write = std::move(write)] {
+          has_write_failed_ = is_disk_full_;
+          if (!is_disk_full_) disk_.log.apply_write(write);
+        },
+        [this] {
+          if (!has_write_failed_) replica_->handle_write_completed(get_time());
+        });
+  }
+
+  void apply_entries(std::vector<consensus::Entry> entries) {
+    const LogIndex last_index = entries.back().index;
+    const bool should_flush = cluster_.scheduler.draw_chance(400);
+    cluster_.run_in_background(
+        id_, store_lane,
+        [this, should_flush, entries = std::move(entries)] {
+          for (const consensus::Entry& entry : entries) {
+            store_ = {entry.get_position(),
+                      std::rotl(store_.digest, 1) + std::hash<std::string_view>()(entry.data.get_text())};
+          }
+          if (should_flush) disk_.store = store_;
+        },
+        [this, should_flush, last_index] {
+          replica_->handle_applied(last_index);
+          if (should_flush) replica_->handle_store_durable(last_index);
+        });
+  }
+
+  void check_reads(const consensus::ConfirmedReads& confirmed) {
+    for (; !reads_.empty() && reads_.front().id <= confirmed.last_id; reads_.pop_front()) {
+      const Read& read = reads_.front();
+      if (read.term != replica_->get_status().term) continue;
+      ++cluster_.checker.coverage.read_count;
+      if (confirmed.index >= read.minimum_index) continue;
+      cluster_.scheduler.report_violation(fmt::format("stale_read: monitor {} reads at index {}, below {}",
+                                                      id_, confirmed.index.value, read.minimum_index.value));
+    }
+  }
+
+  void install_store(const MessageHeader& header) {
+    StoreSummary store;
+    if (sync_ && header.copy_to(store) && store.applied.index >= sync_->minimum_index) end_sync(true, store);
+  }
+
+  // Runs on the store's lane, so that it follows every entry that is being applied.
+  void end_sync(bool has_store, StoreSummary store) {
+    sync_.reset();
+    cluster_.run_in_background(
+        id_, store_lane,
+        [this, has_store, store] {
+          if (has_store) disk_.store = store_ = store;
+        },
+        [this] { replica_->finish_sync(store_.applied, get_time()); });
+  }
+
+  Cluster& cluster_;
+  MonitorId id_;
+  CoreDisk disk_;
+  std::vector<CoreDisk> images_;
+  bool is_disk_full_ = false;
+
+  std::unique_ptr<consensus::Replica> replica_;
+  bool has_write_failed_ = false;
+  StoreSummary store_;
+  std::deque<Read> reads_;
+  std::optional<Sync> sync_;
+};
+
+class CoreWorkload final : public Workload {
+ public:
+  std::unique_ptr<Process> create_process(Cluster& cluster, MonitorId id) override {
+    auto process = std::make_unique<CoreProcess>(cluster, id);
+    processes_.push_back(process.get());
+    return process;
+  }
+
+  // Every leader gets the operation, so that deposed leaders have work too.
+  void submit_operation(Cluster& cluster) override {
+    const bool is_read = cluster.scheduler.draw_chance(300);
+    for (MonitorId id = 0; id < cluster.get_monitor_count(); ++id) {
+      if (!cluster.is_running(id) || cluster.get_status(id).role != consensus::Role::leader) continue;
+      cluster.deliver_input(id, [this, id, is_read] {
+        is_read ? processes_[id]->request_read() : processes_[id]->propose_value(++last_value_);
+      });
+    }
+  }
+
+  // Each read was checked when it was confirmed, and each write by the stores' digests.
+  void verify_history(Cluster& /*cluster*/) override {}
+
+ private:
+  std::vector<CoreProcess*> processes_;
+  std::uint64_t last_value_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> create_core_workload() { return std::make_unique<CoreWorkload>(); }
+
+}  // namespace seqlink::monitor_simulation

@@ -1,0 +1,60 @@
+// The two parts of a simulation that depend on what is simulated: a monitor process and its workload.
+#pragma once
+
+#include <memory>
+
+#include "consensus/replica.h"
+#include "simulation/monitor/network.h"
+
+namespace seqlink::monitor_simulation {
+
+class Cluster;
+
+struct StoreSummary {
+  consensus::Position applied;
+  std::uint64_t digest = 0;
+};
+
+// One monitor's disk and, while it runs, its process. The disk starts as `cluster init` leaves it.
+class Process {
+ public:
+  virtual ~Process() = default;
+
+  virtual void start_process() = 0;
+  // Drops unsynced writes.
+  virtual void kill_process() = 0;
+  // Whether the process has stopped itself, as it must after a failed write.
+  [[nodiscard]] virtual bool has_failed() const = 0;
+
+  // Images are numbered from 0. The two functions that replace the disk need a killed process.
+  virtual void save_disk_image() = 0;
+  virtual void restore_disk_image(std::size_t number) = 0;
+  virtual void erase_disk() = 0;
+  virtual void set_disk_full(bool is_full) = 0;
+
+  virtual void handle_packet(const Packet& packet) = 0;
+  virtual void handle_tick() = 0;
+  virtual void handle_disconnect(MonitorId peer) = 0;
+  // Ends a batch of inputs.
+  virtual void flush_output() = 0;
+
+  // Precondition for both: the process runs and has not failed.
+  [[nodiscard]] virtual const consensus::Replica& get_replica() const = 0;
+  [[nodiscard]] virtual StoreSummary get_store_summary() const = 0;
+};
+
+class Workload {
+ public:
+  virtual ~Workload() = default;
+
+  [[nodiscard]] virtual std::unique_ptr<Process> create_process(Cluster& cluster, MonitorId id) = 0;
+  // Submits one read or write.
+  virtual void submit_operation(Cluster& cluster) = 0;
+  // Waits for the outcome of every operation and checks the history. Precondition: no fault is active.
+  virtual void verify_history(Cluster& cluster) = 0;
+};
+
+// The consensus core with a minimal host, whose store is a hash of the applied entries.
+[[nodiscard]] std::unique_ptr<Workload> create_core_workload();
+
+}  // namespace seqlink::monitor_simulation
