@@ -111,8 +111,8 @@ struct MonitorClientOptions {
 
 class MonitorClient {
  public:
-  // Runs exactly once, on the client's thread, or in the call itself if the request is refused locally. It
-  // may start other asynchronous calls. It must not block, throw or destroy the client.
+  // Runs exactly once: on the client's thread, in the call itself if the request is refused locally, or in
+  // the destructor. It may start other asynchronous calls. It must not block, throw or destroy the client.
   template <typename T>
   using Callback = std::function<void(Result<T>)>;
 
@@ -120,7 +120,7 @@ class MonitorClient {
   // for a connection.
   [[nodiscard]] static Result<std::unique_ptr<MonitorClient>> create(const ProcessConfig& config,
                                                                      MonitorClientOptions options = {});
-  // Fails the pending requests and waits for their callbacks.
+  // Fails the pending requests and runs their callbacks.
   ~MonitorClient();
 
   [[nodiscard]] Result<GetResult> get_value(std::string key);

@@ -11,7 +11,7 @@
 
 namespace seqlink::client {
 
-// The part of a certificate name before the first '.': monitor, daemon, admin or client.
+// "monitor", "admin" or "client" for a name that starts with that word and a dot, and otherwise "daemon".
 [[nodiscard]] std::string_view get_role(std::string_view name);
 
 // Like seqlink::load_process_config, and calls `read_role_table` with the file's [monitor] or [daemon]

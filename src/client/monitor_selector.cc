@@ -15,6 +15,13 @@ MonitorSelector::MonitorSelector(const std::vector<std::string>& names, std::siz
   target_index_ = first_index % names.size();
 }
 
+void MonitorSelector::select_target(std::string_view name) {
+  target_index_ = find_monitor(name).value_or(target_index_);
+  silence_deadline_.reset();
+  change_time_.reset();
+  leader_index_.reset();
+}
+
 void MonitorSelector::handle_request_sent(TimePoint now) {
   if (!silence_deadline_) silence_deadline_ = now + timeouts_.silence;
 }
@@ -60,10 +67,7 @@ bool MonitorSelector::poll_target_change(TimePoint now) {
   const std::size_t next_index = choose_next_monitor();
   const bool skips_leader = leader_index_ && monitors_[*leader_index_].is_suspected &&
                             monitors_[next_index].is_connected && next_index != target_index_;
-  target_index_ = skips_leader ? next_index : leader_index_.value_or(next_index);
-  silence_deadline_.reset();
-  change_time_.reset();
-  leader_index_.reset();
+  select_target(monitors_[skips_leader ? next_index : leader_index_.value_or(next_index)].name);
   return true;
 }
 

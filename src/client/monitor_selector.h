@@ -27,6 +27,9 @@ class MonitorSelector {
 
   [[nodiscard]] const std::string& get_target() const { return monitors_[target_index_].name; }
 
+  // Makes `name` the target, for example because it has said that it leads.
+  void select_target(std::string_view name);
+
   // The owner sent the target something that it must answer.
   void handle_request_sent(TimePoint now);
   // Monitor `name` sent a message. If it is the target, `is_still_waiting` says whether it owes another.

@@ -38,6 +38,8 @@ enum class MessageType : std::uint8_t {
 
 // Checks the key and value limits and the request's identity. Clients and monitors both call it.
 [[nodiscard]] Result<void> validate_request(const proto::Request& request);
+// Whether the request changes the store or the map.
+[[nodiscard]] bool has_side_effect(const proto::Request& request);
 // Marking daemons down and retiring them needs an admin.* name.
 [[nodiscard]] Result<void> authorize_request(const proto::Request& request, std::string_view peer_name);
 
@@ -46,7 +48,7 @@ enum class MessageType : std::uint8_t {
 [[nodiscard]] proto::Response make_error_response(const proto::Request& request, const Error& error);
 
 [[nodiscard]] Message encode_monitor_addresses(const std::map<std::string, Address>& addresses);
-// Passes the addresses in a monitor_addresses message to Messenger::update_peer.
-[[nodiscard]] Result<void> apply_monitor_addresses(Messenger& messenger, const Message& message);
+// Passes the addresses in a monitor_addresses message to Messenger::update_peer, and returns them.
+Result<std::map<std::string, Address>> apply_monitor_addresses(Messenger& messenger, const Message& message);
 
 }  // namespace seqlink::client

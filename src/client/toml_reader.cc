@@ -66,6 +66,13 @@ Result<TomlTable> TomlTable::parse_text(std::string_view text, std::string file_
 
 bool TomlTable::has_key(std::string_view key) const { return table_->contains(key); }
 
+std::size_t TomlTable::get_line(std::string_view key) const {
+  const toml::node* node = table_->get(key);
+  return std::max<std::size_t>((node ? node : table_)->source().begin.line, 1);
+}
+
+void TomlTable::skip_key(std::string_view key) const { document_->read_nodes.insert(table_->get(key)); }
+
 void TomlTable::require_keys(std::initializer_list<std::string_view> keys) const {
   for (const std::string_view key : keys) {
     if (has_key(key) || document_->first_error) continue;
@@ -148,10 +155,8 @@ std::vector<TomlTable> TomlTable::get_table_array(std::string_view key) const {
 }
 
 Error TomlTable::format_error(std::string_view key, std::string_view cause) const {
-  const toml::node* node = table_->get(key);
-  const auto line = std::max<toml::source_index>((node ? node : table_)->source().begin.line, 1);
   return {ErrorCode::invalid_argument,
-          fmt::format("{}:{}: {}{:.80}: {}", document_->file_name, line, key_prefix_, key, cause)};
+          fmt::format("{}:{}: {}{:.80}: {}", document_->file_name, get_line(key), key_prefix_, key, cause)};
 }
 
 void TomlTable::report_error(std::string_view key, std::string_view cause) const {

@@ -26,6 +26,10 @@ class TomlTable {
   [[nodiscard]] static Result<TomlTable> parse_text(std::string_view text, std::string file_name);
 
   [[nodiscard]] bool has_key(std::string_view key) const;
+  // The key's line, or the table's if the key is missing.
+  [[nodiscard]] std::size_t get_line(std::string_view key) const;
+  // Accepts the key, if present, without checking its value.
+  void skip_key(std::string_view key) const;
   // Records an error if one of `keys` is missing.
   void require_keys(std::initializer_list<std::string_view> keys) const;
 

@@ -46,9 +46,12 @@ struct ClusterLayout {
   [[nodiscard]] std::filesystem::path get_log_path(std::string_view name) const {
     return directory / name / "log";
   }
-  // The processes of one role, in numeric order.
+  // The processes of one role, or all if `role` is empty, in numeric order.
   [[nodiscard]] std::vector<std::string> list_names(std::string_view role) const;
 };
+
+// Orders daemon.2 before daemon.10.
+[[nodiscard]] bool is_name_less(const std::string& left, const std::string& right);
 
 // Writes the authority, every process and kAdminName. `directory` must be missing or empty, and is left so
 // on failure.
@@ -66,8 +69,10 @@ struct ClusterLayout {
 [[nodiscard]] Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name,
                                                const Address& address);
 
-// monitor.0, monitor.1, ... and daemon.0, daemon.1, ... on loopback. The monitors get free ports on a random
-// address in 127.0.0.0/8, so that clusters on one machine do not collide.
+// Free ports on one random address in 127.0.0.0/8, so that clusters on one machine do not collide.
+[[nodiscard]] Result<std::vector<Address>> find_free_loopback_addresses(std::size_t count);
+
+// monitor.0, monitor.1, ... and daemon.0, daemon.1, ... on one loopback address.
 [[nodiscard]] Result<ClusterSpec> make_local_cluster_spec(std::size_t monitor_count, std::size_t daemon_count,
                                                           std::size_t daemons_per_host = 1);
 

@@ -1,0 +1,215 @@
+#include "client/config_loader.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/result.h"
+
+namespace seqlink::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kReloadInterval = std::chrono::seconds(1);
+
+std::optional<std::string> read_name(const TomlTable& table) {
+  auto name = table.get_string("name");
+  if (!name) return std::nullopt;
+  const auto validation = validate_name(*name);
+  if (validation) return name;
+  table.report_error("name", validation.error().message);
+  return std::nullopt;
+}
+
+std::optional<Address> read_address(const TomlTable& table, std::string_view key) {
+  const auto text = table.get_string(key);
+  if (!text) return std::nullopt;
+  const auto address = parse_address(*text);
+  if (address) return *address;
+  table.report_error(key, address.error().message);
+  return std::nullopt;
+}
+
+fs::path read_path(const TomlTable& table, std::string_view key, const fs::path& base_directory) {
+  const auto text = table.get_string(key);
+  if (!text) return {};
+  if (text->empty()) table.report_error(key, "the path is empty");
+  return base_directory / *text;
+}
+
+std::map<std::string, Address> read_monitors(const TomlTable& root) {
+  std::map<std::string, Address> monitors;
+  for (const TomlTable& table : root.get_table_array("monitors")) {
+    table.require_keys({"name", "address"});
+    const auto name = read_name(table);
+    const auto address = read_address(table, "address");
+    if (!name || !address) continue;
+    if (get_role(*name) != "monitor") table.report_error("name", "expected a name that starts with monitor.");
+    if (address->port == 0) table.report_error("address", "a monitor needs a fixed port, not 0");
+    if (std::ranges::any_of(monitors, [&](const auto& monitor) { return monitor.second == *address; })) {
+      table.report_error("address", fmt::format("{} is listed twice", to_string(*address)));
+    }
+    if (!monitors.emplace(*name, *address).second) {
+      table.report_error("name", fmt::format("{} is listed twice", *name));
+    }
+  }
+  if (monitors.empty()) root.report_error("monitors", "expected at least one [[monitors]] table");
+  return monitors;
+}
+
+void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
+  const auto read_size = [&](std::string_view key, std::size_t& bytes) {
+    if (const auto mib = table.get_integer(key, 1, 1 << 20)) bytes = static_cast<std::size_t>(*mib) << 20;
+  };
+  const auto read_duration = [&](std::string_view key, Duration& duration) {
+    if (const auto seconds = table.get_number(key, 0.1, 86400)) {
+      duration = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(*seconds));
+    }
+  };
+  if (const auto count = table.get_integer("dispatch_threads", 1, 256)) config.dispatch_threads = *count;
+  read_size("send_queue_limit_mib", config.send_queue_limit_bytes);
+  read_size("inbox_limit_mib", config.inbox_limit_bytes);
+  read_size("max_message_mib", config.max_message_bytes);
+  read_duration("handshake_timeout_s", config.handshake_timeout);
+  read_duration("connection_timeout_s", config.connection_timeout);
+  read_duration("session_timeout_s", config.session_timeout);
+}
+
+void read_listen_address(const TomlTable& root, MessengerConfig& config) {
+  if (get_role(config.name) == "monitor") {
+    const auto entry = config.peer_addresses.find(config.name);
+    if (entry == config.peer_addresses.end()) {
+      root.report_error("name", fmt::format("{} has no [[monitors]] table", config.name));
+    } else {
+      config.listen_address = entry->second;
+    }
+  }
+  if (const auto address = read_address(root, "listen_address")) config.listen_address = *address;
+}
+
+// Polls for edits. The task that is scheduled on the messenger owns it.
+struct ConfigReloader {
+  Messenger& messenger;
+  ProcessConfig config;
+  ReloadHandlers handlers;
+  std::vector<fs::file_time_type> write_times;
+
+  [[nodiscard]] std::vector<fs::file_time_type> read_write_times() const {
+    std::vector<fs::file_time_type> times;
+    const fs::path& directory = config.credentials_directory;
+    for (const fs::path& path : {config.path, directory / "ca.crt", directory / (config.messenger.name + ".crt"),
+                                 directory / (config.messenger.name + ".key")}) {
+      std::error_code ignored_error;  // A missing file has the minimum time, and loading reports it.
+      times.push_back(fs::last_write_time(path, ignored_error));
+    }
+    return times;
+  }
+
+  Result<void> apply_credentials(const Credentials& credentials) {
+    Credentials& current = config.messenger.credentials;
+    if (credentials.ca_certificate_pem == current.ca_certificate_pem &&
+        credentials.certificate_pem == current.certificate_pem &&
+        credentials.private_key_pem == current.private_key_pem) {
+      return {};
+    }
+    SEQLINK_RETURN_IF_ERROR(messenger.replace_credentials(credentials));
+    current = credentials;
+    if (handlers.on_credentials_change) handlers.on_credentials_change(credentials);
+    SEQLINK_LOG(info, "reloaded the credentials of {}", config.messenger.name);
+    return {};
+  }
+
+  void apply_addresses(const std::map<std::string, Address>& addresses) {
+    if (addresses == config.messenger.peer_addresses) return;
+    for (const auto& [name, address] : addresses) {
+      if (address == config.messenger.peer_addresses.at(name) || name == config.messenger.name) continue;
+      SEQLINK_LOG(info, "the address of {} is now {}", name, to_string(address));
+      messenger.update_peer(name, {.address = address});
+    }
+    config.messenger.peer_addresses = addresses;
+    if (handlers.on_monitor_address_change) handlers.on_monitor_address_change(addresses);
+  }
+
+  Result<void> reload_files() {
+    // The times are read first, so an edit that overlaps the load is seen by the next poll.
+    if (std::exchange(write_times, read_write_times()) == write_times) return {};
+    const auto loaded = seqlink::load_process_config(config.path);
+    SEQLINK_RETURN_IF_ERROR(loaded);
+    const auto get_name = [](const auto& monitor) -> const std::string& { return monitor.first; };
+    if (loaded->messenger.name != config.messenger.name ||
+        !std::ranges::equal(loaded->messenger.peer_addresses, config.messenger.peer_addresses, {}, get_name,
+                            get_name)) {
+      return make_error(ErrorCode::invalid_argument, "the process's name and the monitors' names cannot change");
+    }
+    config.credentials_directory = loaded->credentials_directory;
+    SEQLINK_RETURN_IF_ERROR(apply_credentials(loaded->messenger.credentials));
+    apply_addresses(loaded->messenger.peer_addresses);
+    return {};
+  }
+};
+
+void schedule_reload(const std::shared_ptr<ConfigReloader>& reloader) {
+  reloader->messenger.schedule_task(Clock::now() + kReloadInterval, [reloader] {
+    if (const auto result = reloader->reload_files(); !result) {
+      SEQLINK_LOG(warning, "{} was not reloaded: {}", reloader->config.path.string(), result.error().message);
+    }
+    schedule_reload(reloader);
+  });
+}
+
+}  // namespace
+
+std::string_view get_role(std::string_view name) {
+  const std::string_view role = name.substr(0, name.find('.'));
+  const bool is_reserved = role == "monitor" || role == "admin" || role == "client";
+  return is_reserved && role != name ? role : "daemon";
+}
+
+Result<ProcessConfig> load_process_config(const fs::path& path,
+                                          const std::function<void(const TomlTable&)>& read_role_table) {
+  const auto root = TomlTable::parse_file(path);
+  SEQLINK_RETURN_IF_ERROR(root);
+  ProcessConfig config{.path = fs::absolute(path)};
+  MessengerConfig& messenger = config.messenger;
+  root->require_keys({"cluster_id", "name", "credentials_directory", "monitors"});
+  config.cluster_id = root->get_string("cluster_id").value_or("");
+  if (config.cluster_id.empty()) root->report_error("cluster_id", "the value is empty");
+  messenger.name = read_name(*root).value_or("");
+  const std::string_view role = get_role(messenger.name);
+  messenger.is_client = role == "admin" || role == "client";
+  if (!messenger.is_client) root->require_keys({"data_directory"});
+
+  config.host = root->get_string("host").value_or("");
+  config.credentials_directory = read_path(*root, "credentials_directory", config.path.parent_path());
+  config.metrics_address = read_address(*root, "metrics_address");
+  messenger.data_directory = read_path(*root, "data_directory", config.path.parent_path());
+  if (root->get_choice("security", {"encrypted", "crc"}) == "crc") messenger.security = Security::crc;
+  messenger.peer_addresses = read_monitors(*root);
+  read_listen_address(*root, messenger);
+  read_messenger_table(root->get_table("messenger"), messenger);
+  if (read_role_table) {
+    read_role_table(root->get_table(role));
+  } else {
+    root->skip_key(role);
+  }
+  SEQLINK_RETURN_IF_ERROR(root->finish());
+
+  auto credentials = load_credentials(config.credentials_directory, messenger.name);
+  if (!credentials) root->report_error("credentials_directory", credentials.error().message);
+  SEQLINK_RETURN_IF_ERROR(root->finish());
+  messenger.credentials = std::move(*credentials);
+  return config;
+}
+
+void start_config_reload(Messenger& messenger, const ProcessConfig& config, ReloadHandlers handlers) {
+  if (config.path.empty()) return;
+  schedule_reload(std::make_shared<ConfigReloader>(ConfigReloader{messenger, config, std::move(handlers)}));
+}
+
+}  // namespace seqlink::client
+
+seqlink::Result<seqlink::ProcessConfig> seqlink::load_process_config(const std::filesystem::path& path) {
+  return client::load_process_config(path, nullptr);
+}

@@ -1,0 +1,239 @@
+#include "seqlink/monitor_client.h"
+
+#include <fmt/core.h>
+
+#include <future>
+
+#include "client/request_router.h"
+#include "common/result.h"
+#include "map/map_message.h"
+
+namespace seqlink {
+namespace {
+
+using client::RequestRouter;
+using client::proto::Request;
+using client::proto::Response;
+using map::proto::AdminRequest;
+
+KeyValue to_key_value(client::proto::Entry& entry) {
+  return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.version()};
+}
+
+GetResult to_get_result(Response&& response) {
+  GetResult result{.index = response.index()};
+  if (response.entries_size() > 0) result.entry = to_key_value(*response.mutable_entries(0));
+  return result;
+}
+
+WriteResult to_write_result(const Response& response) {
+  return {response.index(), response.is_applied(), response.previous_version()};
+}
+
+ListPage to_list_page(Response&& response) {
+  ListPage page{.has_more = response.has_more(), .index = response.index()};
+  for (auto& entry : *response.mutable_entries()) page.entries.push_back(to_key_value(entry));
+  return page;
+}
+
+MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
+  return {.state = status.state(),
+          .wait_reason = status.wait_reason(),
+          .waiting_for = {status.waiting_for().begin(), status.waiting_for().end()},
+          .cluster_id = status.cluster_id(),
+          .leader_name = status.leader_name(),
+          .incarnation = status.incarnation(),
+          .term = status.term(),
+          .commit_index = status.commit_index(),
+          .applied_index = status.applied_index(),
+          .digest = status.digest(),
+          .key_count = status.key_count(),
+          .map_epoch = status.map_epoch(),
+          .sync_provider = status.sync_provider(),
+          .sync_received_bytes = status.sync_received_bytes(),
+          .sync_received_keys = status.sync_received_keys(),
+          .sync_total_keys = status.sync_total_keys(),
+          .sync_requesters = {status.sync_requesters().begin(), status.sync_requesters().end()},
+          .commit_count = status.commit_count(),
+          .election_count = status.election_count(),
+          .completed_sync_count = status.completed_sync_count(),
+          .completed_sync_bytes = status.completed_sync_bytes(),
+          .completed_sync_us = status.completed_sync_us(),
+          .max_sync_us = status.max_sync_us()};
+}
+
+template <typename T, typename Converter>
+RequestRouter::Completion make_completion(MonitorClient::Callback<T> callback, Converter convert) {
+  return [callback = std::move(callback), convert](Result<Response> response) {
+    callback(std::move(response).map(convert));
+  };
+}
+
+Request make_write_request(std::string key, std::optional<std::string> value) {
+  Request request;
+  request.mutable_write()->set_key(std::move(key));
+  if (value) request.mutable_write()->set_value(std::move(*value));
+  return request;
+}
+
+Result<void> check_may_block() {
+  if (!RequestRouter::is_in_completion()) return {};
+  return make_error(ErrorCode::called_in_handler, "a blocking MonitorClient call was made in a callback");
+}
+
+// Calls `start` with a callback, and returns the future of that callback's argument.
+template <typename T, typename Starter>
+std::future<Result<T>> start_call(Starter start) {
+  const auto promise = std::make_shared<std::promise<Result<T>>>();
+  auto future = promise->get_future();
+  start([promise](Result<T> result) { promise->set_value(std::move(result)); });
+  return future;
+}
+
+template <typename T, typename Starter>
+Result<T> wait_for_call(Starter start) {
+  SEQLINK_RETURN_IF_ERROR(check_may_block());
+  return start_call<T>(std::move(start)).get();
+}
+
+Result<DaemonList> call_admin_operation(RequestRouter& router, AdminRequest::Operation operation,
+                                        const std::vector<std::string>& names) {
+  Request request;
+  request.mutable_admin()->set_operation(operation);
+  request.mutable_admin()->mutable_names()->Add(names.begin(), names.end());
+  const auto response =
+      wait_for_call<Response>([&](auto done) { router.send_to_leader(std::move(request), std::move(done)); });
+  SEQLINK_RETURN_IF_ERROR(response);
+  return map::decode_admin_reply(response->admin());
+}
+
+MapEpoch get_epoch(const DaemonList& list) { return list.epoch; }
+
+}  // namespace
+
+struct MonitorClient::State {
+  std::unique_ptr<RequestRouter> router;
+};
+
+MonitorClient::MonitorClient(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+// The router is closed while state_ is intact, because the last callbacks may start more calls.
+MonitorClient::~MonitorClient() { state_->router->close_router(); }
+
+Result<std::unique_ptr<MonitorClient>> MonitorClient::create(const ProcessConfig& config,
+                                                             MonitorClientOptions options) {
+  if (config.messenger.peer_addresses.empty()) {
+    return make_error(ErrorCode::invalid_argument, "messenger.peer_addresses lists no monitor");
+  }
+  if (options.request_timeout <= Duration::zero() || options.request_timeout > kMaxRequestTimeout) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("request_timeout {} s must be above 0 and at most {} s",
+                                  std::chrono::duration<double>(options.request_timeout).count(),
+                                  kMaxRequestTimeout.count()));
+  }
+  auto router = RequestRouter::create(config, options);
+  SEQLINK_RETURN_IF_ERROR(router);
+  return std::unique_ptr<MonitorClient>(new MonitorClient(std::make_unique<State>(State{std::move(*router)})));
+}
+
+void MonitorClient::get_value_async(std::string key, Callback<GetResult> callback) {
+  Request request;
+  request.mutable_get()->set_key(std::move(key));
+  state_->router->send_to_leader(std::move(request), make_completion(std::move(callback), to_get_result));
+}
+
+void MonitorClient::put_value_async(std::string key, std::string value, Callback<WriteResult> callback) {
+  state_->router->send_to_leader(make_write_request(std::move(key), std::move(value)),
+                                 make_completion(std::move(callback), to_write_result));
+}
+
+void MonitorClient::delete_key_async(std::string key, Callback<WriteResult> callback) {
+  state_->router->send_to_leader(make_write_request(std::move(key), std::nullopt),
+                                 make_completion(std::move(callback), to_write_result));
+}
+
+void MonitorClient::compare_and_set_async(std::string key, WriteCondition condition,
+                                          std::optional<std::string> value, Callback<WriteResult> callback) {
+  Request request = make_write_request(std::move(key), std::move(value));
+  if (auto* expected = std::get_if<ExpectedValue>(&condition)) {
+    request.mutable_write()->set_expected_value(std::move(expected->value));
+  } else {
+    request.mutable_write()->set_expected_version(std::get<ExpectedVersion>(condition).version);
+  }
+  state_->router->send_to_leader(std::move(request), make_completion(std::move(callback), to_write_result));
+}
+
+void MonitorClient::list_keys_async(ListOptions options, Callback<ListPage> callback) {
+  Request request;
+  request.mutable_list()->set_prefix(std::move(options.prefix));
+  request.mutable_list()->set_start_after(std::move(options.start_after));
+  request.mutable_list()->set_limit(options.limit);
+  request.mutable_list()->set_keys_only(options.keys_only);
+  state_->router->send_to_leader(std::move(request), make_completion(std::move(callback), to_list_page));
+}
+
+Result<GetResult> MonitorClient::get_value(std::string key) {
+  return wait_for_call<GetResult>([&](auto done) { get_value_async(std::move(key), std::move(done)); });
+}
+
+Result<WriteResult> MonitorClient::put_value(std::string key, std::string value) {
+  return wait_for_call<WriteResult>(
+      [&](auto done) { put_value_async(std::move(key), std::move(value), std::move(done)); });
+}
+
+Result<WriteResult> MonitorClient::delete_key(std::string key) {
+  return wait_for_call<WriteResult>([&](auto done) { delete_key_async(std::move(key), std::move(done)); });
+}
+
+Result<WriteResult> MonitorClient::compare_and_set(std::string key, WriteCondition condition,
+                                                   std::optional<std::string> value) {
+  return wait_for_call<WriteResult>([&](auto done) {
+    compare_and_set_async(std::move(key), std::move(condition), std::move(value), std::move(done));
+  });
+}
+
+Result<ListPage> MonitorClient::list_keys(ListOptions options) {
+  return wait_for_call<ListPage>([&](auto done) { list_keys_async(std::move(options), std::move(done)); });
+}
+
+Result<std::vector<MonitorStatus>> MonitorClient::get_monitor_statuses(Duration timeout) {
+  SEQLINK_RETURN_IF_ERROR(check_may_block());
+  RequestRouter& router = *state_->router;
+  Request request;
+  request.mutable_get_status();
+  std::map<std::string, std::future<Result<Response>>> responses;
+  for (const auto& monitor : router.get_monitor_addresses()) {
+    responses[monitor.first] = start_call<Response>(
+        [&](auto done) { router.send_to_monitor(monitor.first, request, timeout, std::move(done)); });
+  }
+  std::vector<MonitorStatus> statuses;
+  std::size_t refusal_count = 0;
+  for (auto& [name, future] : responses) {
+    const auto response = future.get();
+    if (!response && response.error().code == ErrorCode::permission_denied &&
+        ++refusal_count * 2 > responses.size()) {
+      return make_error(ErrorCode::permission_denied,
+                        fmt::format("{} ({})", client::kCertificateRefusal, response.error().message));
+    }
+    statuses.push_back(response ? to_monitor_status(response->status())
+                                : MonitorStatus{.state = "unreachable", .wait_reason = response.error().message});
+    statuses.back().name = name;
+  }
+  const auto addresses = router.get_monitor_addresses();
+  for (MonitorStatus& status : statuses) status.address = addresses.at(status.name);
+  return statuses;
+}
+
+Result<DaemonList> MonitorClient::list_daemons(const std::vector<std::string>& names) {
+  return call_admin_operation(*state_->router, AdminRequest::LIST, names);
+}
+
+Result<MapEpoch> MonitorClient::mark_daemons_down(const std::vector<std::string>& names) {
+  return call_admin_operation(*state_->router, AdminRequest::MARK_DOWN, names).map(get_epoch);
+}
+
+Result<MapEpoch> MonitorClient::retire_daemons(const std::vector<std::string>& names) {
+  return call_admin_operation(*state_->router, AdminRequest::RETIRE, names).map(get_epoch);
+}
+
+}  // namespace seqlink

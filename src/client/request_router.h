@@ -1,0 +1,108 @@
+// Sends a client's requests to the leader and retries them across failovers until their deadlines.
+//
+// A request is sent only to a monitor that has just said that it leads, so without a quorum a write has no
+// effect. A write's outcome is unknown exactly when some attempt was sent and not refused. Sessions are
+// lossless, so a request is not sent again on the session where it is outstanding.
+//
+// Safe from any thread. Completions run with no lock held.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/monitor_selector.h"
+#include "client/protocol.h"
+
+namespace seqlink::client {
+
+inline constexpr std::string_view kCertificateRefusal =
+    "the certificate belongs to another cluster, or is not valid now";
+
+class RequestRouter {
+ public:
+  using Completion = std::function<void(Result<proto::Response>)>;
+
+  struct MonitorLink {
+    Address address;
+    Session session;
+    bool is_probe_outstanding = false;
+    std::string wait_reason;  // From its latest refusal.
+  };
+
+  [[nodiscard]] static Result<std::unique_ptr<RequestRouter>> create(const ProcessConfig& config,
+                                                                     MonitorClientOptions options);
+  ~RequestRouter() { close_router(); }
+
+  // Fails the pending requests and all later ones. Must not run in a completion.
+  void close_router();
+
+  // `completion` gets a response with code OK, or an error.
+  void send_to_leader(proto::Request request, Completion completion);
+  // Sends `request`, which has no side effect, to one monitor whatever its state.
+  void send_to_monitor(const std::string& name, proto::Request request, Duration timeout,
+                       Completion completion);
+
+  [[nodiscard]] std::map<std::string, Address> get_monitor_addresses() const;
+  // Whether the calling thread is running a completion.
+  [[nodiscard]] static bool is_in_completion();
+
+ private:
+  struct PendingRequest {
+    proto::Request request;
+    std::size_t size_bytes = 0;
+    TimePoint deadline;
+    Completion completion;
+    std::string monitor_name;  // Empty: the leader.
+    Session session;           // Where its latest attempt is outstanding, if anywhere.
+    std::uint64_t unrefused_attempt_count = 0;
+  };
+  using RequestMap = std::map<std::uint64_t, PendingRequest>;
+
+  RequestRouter(const ProcessConfig& config, MonitorClientOptions options);
+
+  // Runs `action` with mutex_ held, and then the completions that it produced without it.
+  template <typename Action>
+  void run_locked(Action action);
+
+  void handle_message(const Delivery& delivery);
+  void handle_probe_response(const std::string& name, const proto::Response& response);
+  void handle_response(const std::string& name, proto::Response response);
+  void handle_refusal(const std::string& name, const proto::Response& response);
+  void handle_reset(const Session& session);
+  void handle_tick();
+  void set_monitor_addresses(const std::map<std::string, Address>& addresses);
+
+  void add_request(PendingRequest pending);
+  void advance_requests();
+  void send_probe();
+  [[nodiscard]] bool send_attempt(PendingRequest& pending, const Session& session);
+  void complete_request(std::uint64_t number, Result<proto::Response> result);
+  void fail_request(std::uint64_t number, ErrorCode code, const std::string& cause);
+  void expire_requests(TimePoint now);
+
+  const MonitorClientOptions options_;
+  const std::string client_id_;
+
+  mutable std::mutex mutex_;  // Guards everything below.
+  std::map<std::string, MonitorLink> monitors_;
+  MonitorSelector selector_;
+  bool is_target_leader_ = false;
+  bool is_tick_scheduled_ = false;
+  bool is_closed_ = false;
+  TimePoint next_probe_time_;
+  TimePoint next_send_time_;  // Delays retries after an overloaded leader's refusal.
+  std::uint64_t next_request_number_ = 1;
+  RequestMap leader_requests_;  // Deadlines grow with the request number.
+  RequestMap direct_requests_;
+  std::set<std::uint64_t> unsent_numbers_;  // The leader requests that are not outstanding on the target.
+  std::size_t pending_bytes_ = 0;
+  std::vector<std::pair<Completion, Result<proto::Response>>> finished_requests_;
+  std::unique_ptr<Messenger> messenger_;
+};
+
+}  // namespace seqlink::client

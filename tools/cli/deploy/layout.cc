@@ -1,0 +1,268 @@
+#include "cli/deploy/layout.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cstring>
+#include <random>
+#include <sstream>
+
+#include "cli/deploy/child_process.h"
+#include "client/config_loader.h"
+#include "common/file.h"
+#include "common/result.h"
+
+namespace seqlink::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+
+// What all configuration files of a cluster have in common.
+struct SharedSettings {
+  std::string cluster_id;
+  Security security;
+  std::map<std::string, Address> monitors;
+  CertificateAuthority authority;
+};
+
+std::string quote_string(const std::string& text) {
+  std::ostringstream quoted;
+  quoted << toml::toml_formatter(toml::value<std::string>(text), toml::format_flags::none);
+  return quoted.str();
+}
+
+std::string format_config(const SharedSettings& settings, const ProcessSpec& process) {
+  const std::string_view role = client::get_role(process.name);
+  std::string text = fmt::format("cluster_id = {}\nname = {}\ncredentials_directory = \"credentials\"\n",
+                                 quote_string(settings.cluster_id), quote_string(process.name));
+  if (role == "monitor" || role == "daemon") text += "data_directory = \"data\"\n";
+  if (role == "daemon") {
+    const bool is_wildcard = process.address.ip == "0.0.0.0" || process.address.ip == "::";
+    const std::string host = process.host.empty() && !is_wildcard ? process.address.ip : process.host;
+    if (!host.empty()) text += fmt::format("host = {}\n", quote_string(host));
+    text += fmt::format("listen_address = {}\n", quote_string(to_string(process.address)));
+  }
+  text += fmt::format("security = \"{}\"\n", settings.security == Security::crc ? "crc" : "encrypted");
+  if (!process.extra_toml.empty()) text += process.extra_toml + "\n";
+  for (const auto& [name, address] : settings.monitors) {
+    text += fmt::format("\n[[monitors]]\nname = {}\naddress = {}\n", quote_string(name),
+                        quote_string(to_string(address)));
+  }
+  return text;
+}
+
+Result<void> write_credentials(const ClusterLayout& layout, const CertificateAuthority& authority,
+                               std::string_view name, CertificateValidity validity) {
+  const auto credentials = issue_credentials(authority, name, validity);
+  SEQLINK_RETURN_IF_ERROR(credentials);
+  return save_credentials(layout.get_credentials_directory(name), name, *credentials);
+}
+
+Result<void> validate_process_name(std::string_view name) {
+  SEQLINK_RETURN_IF_ERROR(validate_name(name));
+  if (name != "authority" && !name.starts_with('.')) return {};
+  return make_error(ErrorCode::invalid_argument, fmt::format("name \"{}\" is reserved", name));
+}
+
+Result<void> write_process(const ClusterLayout& layout, const SharedSettings& settings,
+                           const ProcessSpec& process) {
+  SEQLINK_RETURN_IF_ERROR(validate_process_name(process.name));
+  const fs::path path = layout.get_config_path(process.name);
+  if (std::error_code error; fs::exists(path, error)) {
+    return make_error(ErrorCode::already_exists, fmt::format("{} already exists", path.string()));
+  }
+  SEQLINK_RETURN_IF_ERROR(write_credentials(layout, settings.authority, process.name, {}));
+  return write_file_atomically(path, format_config(settings, process));
+}
+
+Result<void> initialize_monitor_disk(const ClusterLayout& layout, const ClusterSpec& spec,
+                                     const std::string& cluster_id, const std::string& name) {
+  const fs::path program =
+      spec.monitor_program.empty() ? get_sibling_program_path("seqlink-monitor") : spec.monitor_program;
+  std::vector<std::string> arguments{program,        spec.backup_file.empty() ? "init" : "restore",
+                                     "--cluster-id", cluster_id,
+                                     "--name",       name,
+                                     "--data-directory", layout.get_data_directory(name)};
+  if (!spec.backup_file.empty()) arguments.insert(arguments.end(), {"--input", spec.backup_file});
+  const auto result = run_program(arguments);
+  SEQLINK_RETURN_IF_ERROR(result);
+  if (result->exit_status == 0) return {};
+  const std::string& errors = result->standard_error;
+  return make_error(ErrorCode::io_error,
+                    fmt::format("seqlink-monitor {} for {} exited with status {}: {}", arguments[1], name,
+                                result->exit_status, errors.substr(0, errors.find_last_not_of('\n') + 1)));
+}
+
+Result<void> validate_monitor_address(const std::map<std::string, Address>& monitors, std::string_view name,
+                                      const Address& address) {
+  if (address.port == 0 || address.ip == "0.0.0.0" || address.ip == "::") {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("address {} of {} needs a specific IP address and a fixed port",
+                                  to_string(address), name));
+  }
+  for (const auto& [other_name, other_address] : monitors) {
+    if (other_name == name || other_address != address) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("{} and {} have the same address {}", other_name, name, to_string(address)));
+  }
+  return {};
+}
+
+Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec) {
+  if (spec.monitors.empty()) return make_error(ErrorCode::invalid_argument, "a cluster needs a monitor");
+  std::random_device device;
+  SharedSettings settings{fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device()),
+                          spec.security};
+  for (const ProcessSpec& monitor : spec.monitors) {
+    SEQLINK_RETURN_IF_ERROR(validate_monitor_address(settings.monitors, monitor.name, monitor.address));
+    settings.monitors[monitor.name] = monitor.address;
+  }
+  auto authority = create_certificate_authority(settings.cluster_id);
+  SEQLINK_RETURN_IF_ERROR(authority);
+  settings.authority = std::move(*authority);
+  SEQLINK_RETURN_IF_ERROR(save_certificate_authority(layout.get_authority_directory(), settings.authority));
+  for (const ProcessSpec& monitor : spec.monitors) {
+    SEQLINK_RETURN_IF_ERROR(write_process(layout, settings, monitor));
+    SEQLINK_RETURN_IF_ERROR(initialize_monitor_disk(layout, spec, settings.cluster_id, monitor.name));
+  }
+  for (const ProcessSpec& daemon : spec.daemons) {
+    if (client::get_role(daemon.name) != "daemon") {
+      return make_error(ErrorCode::invalid_argument, fmt::format("{} is not a daemon's name", daemon.name));
+    }
+    SEQLINK_RETURN_IF_ERROR(write_process(layout, settings, daemon));
+  }
+  return write_process(layout, settings, {.name = std::string(kAdminName)});
+}
+
+Result<SharedSettings> load_shared_settings(const ClusterLayout& layout) {
+  const auto config = load_process_config(layout.get_config_path(kAdminName));
+  SEQLINK_RETURN_IF_ERROR(config);
+  const auto authority = load_certificate_authority(layout.get_authority_directory());
+  SEQLINK_RETURN_IF_ERROR(authority);
+  return SharedSettings{config->cluster_id, config->messenger.security, config->messenger.peer_addresses,
+                        *authority};
+}
+
+// Rewrites one value in place, so that the file's comments and layout stay.
+Result<void> replace_monitor_address(const fs::path& path, std::string_view name, const Address& address) {
+  auto text = read_file(path);
+  SEQLINK_RETURN_IF_ERROR(text);
+  const auto root = client::TomlTable::parse_text(*text, path);
+  SEQLINK_RETURN_IF_ERROR(root);
+  for (const client::TomlTable& table : root->get_table_array("monitors")) {
+    const auto old_address = table.get_string("address");
+    if (table.get_string("name") != name || !old_address) continue;
+    std::size_t line_offset = 0;
+    for (std::size_t line = 1; line < table.get_line("address"); ++line) {
+      line_offset = text->find('\n', line_offset) + 1;
+    }
+    const std::size_t offset = text->find(*old_address, line_offset);
+    if (offset == std::string::npos) break;
+    return write_file_atomically(path, text->replace(offset, old_address->size(), to_string(address)));
+  }
+  return make_error(ErrorCode::not_found, fmt::format("{} has no address for {}", path.string(), name));
+}
+
+}  // namespace
+
+std::vector<std::string> ClusterLayout::list_names(std::string_view role) const {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    const std::string name = entry.path().filename();
+    if ((role.empty() || client::get_role(name) == role) && fs::exists(get_config_path(name), error)) {
+      names.push_back(name);
+    }
+  }
+  std::ranges::sort(names, is_name_less);
+  return names;
+}
+
+bool is_name_less(const std::string& left, const std::string& right) {
+  return ::strverscmp(left.c_str(), right.c_str()) < 0;
+}
+
+Result<ClusterLayout> create_cluster_layout(const fs::path& directory, const ClusterSpec& spec) {
+  std::error_code error;
+  if (fs::exists(directory, error) && !(fs::is_directory(directory, error) && fs::is_empty(directory, error))) {
+    return make_error(ErrorCode::already_exists,
+                      fmt::format("{} exists and is not an empty directory", directory.string()));
+  }
+  const ClusterLayout layout{fs::absolute(directory)};
+  const auto result = write_cluster(layout, spec);
+  if (result) return layout;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    fs::remove_all(entry.path(), error);
+  }
+  return tl::make_unexpected(result.error());
+}
+
+Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process) {
+  if (client::get_role(process.name) == "monitor") {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("cannot add {}: the set of monitors is fixed at initialization", process.name));
+  }
+  const auto settings = load_shared_settings(layout);
+  SEQLINK_RETURN_IF_ERROR(settings);
+  return write_process(layout, *settings, process);
+}
+
+Result<void> renew_certificate(const ClusterLayout& layout, std::string_view name,
+                               CertificateValidity validity) {
+  SEQLINK_RETURN_IF_ERROR(validate_process_name(name));
+  if (std::error_code error; !fs::exists(layout.get_config_path(name), error)) {
+    return make_error(ErrorCode::not_found, fmt::format("{} has no process {}", layout.directory.string(), name));
+  }
+  const auto authority = load_certificate_authority(layout.get_authority_directory());
+  SEQLINK_RETURN_IF_ERROR(authority);
+  return write_credentials(layout, *authority, name, validity);
+}
+
+Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name, const Address& address) {
+  const auto config = load_process_config(layout.get_config_path(kAdminName));
+  SEQLINK_RETURN_IF_ERROR(config);
+  SEQLINK_RETURN_IF_ERROR(validate_monitor_address(config->messenger.peer_addresses, name, address));
+  for (const std::string& process_name : layout.list_names("")) {
+    SEQLINK_RETURN_IF_ERROR(replace_monitor_address(layout.get_config_path(process_name), name, address));
+  }
+  return {};
+}
+
+Result<std::vector<Address>> find_free_loopback_addresses(std::size_t count) {
+  // Ports below the ephemeral range, which no outgoing connection takes while a monitor is down.
+  constexpr std::uint16_t kFirstPort = 7100;
+  constexpr std::uint16_t kLastPort = 16383;
+  std::random_device device;
+  const std::string ip = fmt::format("127.{}.{}.{}", 100 + device() % 150, device() % 256, 1 + device() % 254);
+  std::vector<Address> addresses;
+  for (std::uint16_t port = kFirstPort; port <= kLastPort && addresses.size() < count; ++port) {
+    const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port)};
+    ::inet_pton(AF_INET, ip.c_str(), &address.sin_addr);
+    if (::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0) {
+      addresses.push_back({ip, port});
+    }
+  }
+  if (addresses.size() < count) return make_system_error(fmt::format("find {} free ports on {}", count, ip));
+  return addresses;
+}
+
+Result<ClusterSpec> make_local_cluster_spec(std::size_t monitor_count, std::size_t daemon_count,
+                                            std::size_t daemons_per_host) {
+  const auto addresses = find_free_loopback_addresses(monitor_count + 1);
+  SEQLINK_RETURN_IF_ERROR(addresses);
+  ClusterSpec spec;
+  for (std::size_t index = 0; index < monitor_count; ++index) {
+    spec.monitors.push_back({.name = fmt::format("monitor.{}", index), .address = (*addresses)[index]});
+  }
+  for (std::size_t index = 0; index < daemon_count; ++index) {
+    spec.daemons.push_back({.name = fmt::format("daemon.{}", index),
+                            .address = {addresses->front().ip, 0},
+                            .host = fmt::format("host.{}", index / daemons_per_host)});
+  }
+  return spec;
+}
+
+}  // namespace seqlink::deploy
