@@ -43,8 +43,8 @@ struct GetResult {
 };
 
 struct WriteResult {
-  std::uint64_t index = 0;  // The write's log index, which is the key's new version if it was set.
-  bool is_applied = false;  // False if the condition failed, or if a delete found no key.
+  std::uint64_t index = 0;             // The write's log index, which is the key's new version if it was set.
+  bool is_applied = false;             // False if the condition failed, or if a delete found no key.
   std::uint64_t previous_version = 0;  // 0 if the key did not exist.
 };
 

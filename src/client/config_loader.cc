@@ -99,8 +99,9 @@ struct ConfigReloader {
   [[nodiscard]] std::vector<fs::file_time_type> read_write_times() const {
     std::vector<fs::file_time_type> times;
     const fs::path& directory = config.credentials_directory;
-    for (const fs::path& path : {config.path, directory / "ca.crt", directory / (config.messenger.name + ".crt"),
-                                 directory / (config.messenger.name + ".key")}) {
+    for (const fs::path& path :
+         {config.path, directory / "ca.crt", directory / (config.messenger.name + ".crt"),
+          directory / (config.messenger.name + ".key")}) {
       std::error_code ignored_error;  // A missing file has the minimum time, and loading reports it.
       times.push_back(fs::last_write_time(path, ignored_error));
     }
@@ -141,7 +142,8 @@ struct ConfigReloader {
     if (loaded->messenger.name != config.messenger.name ||
         !std::ranges::equal(loaded->messenger.peer_addresses, config.messenger.peer_addresses, {}, get_name,
                             get_name)) {
-      return make_error(ErrorCode::invalid_argument, "the process's name and the monitors' names cannot change");
+      return make_error(ErrorCode::invalid_argument,
+                        "the process's name and the monitors' names cannot change");
     }
     config.credentials_directory = loaded->credentials_directory;
     SEQLINK_RETURN_IF_ERROR(apply_credentials(loaded->messenger.credentials));

@@ -133,7 +133,8 @@ Result<std::unique_ptr<MonitorClient>> MonitorClient::create(const ProcessConfig
   }
   auto router = RequestRouter::create(config, options);
   SEQLINK_RETURN_IF_ERROR(router);
-  return std::unique_ptr<MonitorClient>(new MonitorClient(std::make_unique<State>(State{std::move(*router)})));
+  return std::unique_ptr<MonitorClient>(
+      new MonitorClient(std::make_unique<State>(State{std::move(*router)})));
 }
 
 void MonitorClient::get_value_async(std::string key, Callback<GetResult> callback) {
@@ -215,8 +216,9 @@ Result<std::vector<MonitorStatus>> MonitorClient::get_monitor_statuses(Duration 
       return make_error(ErrorCode::permission_denied,
                         fmt::format("{} ({})", client::kCertificateRefusal, response.error().message));
     }
-    statuses.push_back(response ? to_monitor_status(response->status())
-                                : MonitorStatus{.state = "unreachable", .wait_reason = response.error().message});
+    statuses.push_back(response
+                           ? to_monitor_status(response->status())
+                           : MonitorStatus{.state = "unreachable", .wait_reason = response.error().message});
     statuses.back().name = name;
   }
   const auto addresses = router.get_monitor_addresses();

@@ -66,15 +66,17 @@ Message encode_message(MessageType type, const google::protobuf::MessageLite& bo
   if (!buffer.get_bytes().empty()) {
     body.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(buffer.get_bytes().data()));
   }
-  return {.payload = std::move(buffer).to_payload(),
-          .header = MessageHeader::copy_from(EnvelopeHeader{kProtocolVersion, static_cast<std::uint8_t>(type)})};
+  return {
+      .payload = std::move(buffer).to_payload(),
+      .header = MessageHeader::copy_from(EnvelopeHeader{kProtocolVersion, static_cast<std::uint8_t>(type)})};
 }
 
 Result<MessageType> get_message_type(const Message& message) {
   EnvelopeHeader header{};
   if (!message.header.copy_to(header)) {
-    return make_error(ErrorCode::protocol_error, fmt::format("message header has {} bytes, expected {}",
-                                                             message.header.get_bytes().size(), header.size()));
+    return make_error(ErrorCode::protocol_error,
+                      fmt::format("message header has {} bytes, expected {}",
+                                  message.header.get_bytes().size(), header.size()));
   }
   const auto [version, type] = header;
   if (version != kProtocolVersion) {

@@ -88,7 +88,8 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
   messenger_config.data_directory.clear();
   messenger_config.dispatch_threads = 1;
   Handlers handlers{
-      .on_message = [=](Delivery& delivery) { router->run_locked([&] { router->handle_message(delivery); }); },
+      .on_message =
+          [=](Delivery& delivery) { router->run_locked([&] { router->handle_message(delivery); }); },
       .on_reset = [=](const Session& session,
                       ResetNotice&) { router->run_locked([&] { router->handle_reset(session); }); },
       .on_writable = [=](const Session&) { router->run_locked([] {}); },
@@ -110,8 +111,8 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
     router->monitors_[name] = {.address = address, .session = *session};
   }
   start_config_reload(*router->messenger_, config, {.on_monitor_address_change = [=](const auto& addresses) {
-                        router->run_locked([&] { router->set_monitor_addresses(addresses); });
-                      }});
+    router->run_locked([&] { router->set_monitor_addresses(addresses); });
+  }});
   return owner;
 }
 
@@ -160,6 +161,11 @@ void RequestRouter::add_request(PendingRequest pending) {
   if (pending.request.has_write()) pending.request.set_client_id(client_id_);
   pending.size_bytes = pending.request.ByteSizeLong() + kMessageOverheadBytes;
   Result<void> admission = validate_request(pending.request);
+  if (admission && pending.size_bytes > messenger_->get_max_message_bytes()) {
+    admission = make_error(ErrorCode::invalid_argument,
+                           fmt::format("request of {} bytes exceeds this client's message limit of {} bytes",
+                                       pending.size_bytes, messenger_->get_max_message_bytes()));
+  }
   if (admission && is_closed_) admission = make_error(ErrorCode::shutting_down, "the client was destroyed");
   if (admission && pending_bytes_ > 0 && pending_bytes_ + pending.size_bytes > options_.pending_limit_bytes) {
     admission = make_error(ErrorCode::would_block,
@@ -230,7 +236,8 @@ void RequestRouter::handle_refusal(const std::string& name, const proto::Respons
   std::string& wait_reason = monitors_.at(name).wait_reason;
   wait_reason = response.error_message();
   if (wait_reason.empty()) {
-    wait_reason = response.leader_name().empty() ? "it knows no leader" : "it follows " + response.leader_name();
+    wait_reason =
+        response.leader_name().empty() ? "it knows no leader" : "it follows " + response.leader_name();
   }
   if (name == selector_.get_target()) is_target_leader_ = false;
   selector_.handle_redirect(name, response.leader_name(), Clock::now());
@@ -342,8 +349,8 @@ void RequestRouter::fail_request(std::uint64_t number, ErrorCode code, const std
   const auto entry = leader_requests_.find(number);
   if (entry != leader_requests_.end() && has_side_effect(entry->second.request) &&
       entry->second.unrefused_attempt_count > 0) {
-    return complete_request(
-        number, make_error(ErrorCode::outcome_unknown, "the write may or may not have been applied: " + cause));
+    return complete_request(number, make_error(ErrorCode::outcome_unknown,
+                                               "the write may or may not have been applied: " + cause));
   }
   complete_request(number, make_error(code, cause));
 }

@@ -58,8 +58,9 @@ Result<TomlTable> TomlTable::parse_text(std::string_view text, std::string file_
   try {
     document->root = toml::parse(text);
   } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::invalid_argument, fmt::format("{}:{}: {}", document->file_name,
-                                                               error.source().begin.line, error.description()));
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("{}:{}: {}", document->file_name, error.source().begin.line, error.description()));
   }
   return TomlTable(document, &document->root, "");
 }
@@ -87,8 +88,9 @@ const toml::node* TomlTable::read_node(std::string_view key, toml::node_type exp
   document_->read_nodes.insert(node);
   const bool accepts_integer = expected_type == toml::node_type::floating_point;
   if (node->type() == expected_type || (accepts_integer && node->is_integer())) return node;
-  report_error(key, fmt::format("expected {}, found {}", accepts_integer ? "number" : format_type(expected_type),
-                                format_type(node->type())));
+  report_error(key,
+               fmt::format("expected {}, found {}", accepts_integer ? "number" : format_type(expected_type),
+                           format_type(node->type())));
   return nullptr;
 }
 
@@ -137,7 +139,8 @@ const toml::array* TomlTable::get_array(std::string_view key) const {
 
 TomlTable TomlTable::get_table(std::string_view key) const {
   const toml::node* node = read_node(key, toml::node_type::table);
-  return {document_, node ? node->as_table() : &document_->empty_table, fmt::format("{}{}.", key_prefix_, key)};
+  return {document_, node ? node->as_table() : &document_->empty_table,
+          fmt::format("{}{}.", key_prefix_, key)};
 }
 
 std::vector<TomlTable> TomlTable::get_table_array(std::string_view key) const {

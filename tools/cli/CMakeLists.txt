@@ -4,3 +4,5 @@ find_package(CLI11 REQUIRED)
 seqlink_add_executable(seqlink_cli SOURCES main.cc LIBRARIES seqlink::common CLI11::CLI11)
 set_target_properties(seqlink_cli PROPERTIES OUTPUT_NAME seqlink)
 target_compile_definitions(seqlink_cli PRIVATE SEQLINK_VERSION="${PROJECT_VERSION}")
+
+seqlink_add_library(deploy SOURCES deploy/child_process.cc deploy/layout.cc PUBLIC seqlink::client)

@@ -28,7 +28,8 @@ Result<pid_t> spawn_program(const std::vector<std::string>& arguments, StandardD
 
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
-  for (int index = 0; index < 3; ++index) ::posix_spawn_file_actions_adddup2(&actions, descriptors[index], index);
+  for (int index = 0; index < 3; ++index)
+    ::posix_spawn_file_actions_adddup2(&actions, descriptors[index], index);
   ::posix_spawn_file_actions_addclosefrom_np(&actions, 3);
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);
@@ -110,15 +111,16 @@ std::optional<int> ChildProcess::wait_for_exit(Duration timeout) {
   return exit_status_;
 }
 
-Result<ProgramResult> run_program(const std::vector<std::string>& arguments, std::string_view standard_input) {
+Result<ProgramResult> run_program(const std::vector<std::string>& arguments,
+                                  std::string_view standard_input) {
   // Memory files instead of pipes, so that neither side can block on the other.
   std::array<FileDescriptor, 3> files;
   for (FileDescriptor& file : files) {
     file = FileDescriptor(::memfd_create("standard_stream", MFD_CLOEXEC));
     if (!file) return make_system_error("memfd_create");
   }
-  if (!standard_input.empty() &&
-      ::pwrite(files[0].get(), standard_input.data(), standard_input.size(), 0) != std::ssize(standard_input)) {
+  if (!standard_input.empty() && ::pwrite(files[0].get(), standard_input.data(), standard_input.size(), 0) !=
+                                     std::ssize(standard_input)) {
     return make_system_error(fmt::format("write the standard input of {}", arguments[0]));
   }
   const auto pid = spawn_program(arguments, {files[0].get(), files[1].get(), files[2].get()}, false);

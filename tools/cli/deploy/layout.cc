@@ -81,10 +81,14 @@ Result<void> initialize_monitor_disk(const ClusterLayout& layout, const ClusterS
                                      const std::string& cluster_id, const std::string& name) {
   const fs::path program =
       spec.monitor_program.empty() ? get_sibling_program_path("seqlink-monitor") : spec.monitor_program;
-  std::vector<std::string> arguments{program,        spec.backup_file.empty() ? "init" : "restore",
-                                     "--cluster-id", cluster_id,
-                                     "--name",       name,
-                                     "--data-directory", layout.get_data_directory(name)};
+  std::vector<std::string> arguments{program,
+                                     spec.backup_file.empty() ? "init" : "restore",
+                                     "--cluster-id",
+                                     cluster_id,
+                                     "--name",
+                                     name,
+                                     "--data-directory",
+                                     layout.get_data_directory(name)};
   if (!spec.backup_file.empty()) arguments.insert(arguments.end(), {"--input", spec.backup_file});
   const auto result = run_program(arguments);
   SEQLINK_RETURN_IF_ERROR(result);
@@ -104,8 +108,8 @@ Result<void> validate_monitor_address(const std::map<std::string, Address>& moni
   }
   for (const auto& [other_name, other_address] : monitors) {
     if (other_name == name || other_address != address) continue;
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("{} and {} have the same address {}", other_name, name, to_string(address)));
+    return make_error(ErrorCode::invalid_argument, fmt::format("{} and {} have the same address {}",
+                                                               other_name, name, to_string(address)));
   }
   return {};
 }
@@ -186,7 +190,8 @@ bool is_name_less(const std::string& left, const std::string& right) {
 
 Result<ClusterLayout> create_cluster_layout(const fs::path& directory, const ClusterSpec& spec) {
   std::error_code error;
-  if (fs::exists(directory, error) && !(fs::is_directory(directory, error) && fs::is_empty(directory, error))) {
+  if (fs::exists(directory, error) &&
+      !(fs::is_directory(directory, error) && fs::is_empty(directory, error))) {
     return make_error(ErrorCode::already_exists,
                       fmt::format("{} exists and is not an empty directory", directory.string()));
   }
@@ -201,8 +206,9 @@ Result<ClusterLayout> create_cluster_layout(const fs::path& directory, const Clu
 
 Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process) {
   if (client::get_role(process.name) == "monitor") {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("cannot add {}: the set of monitors is fixed at initialization", process.name));
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("cannot add {}: the set of monitors is fixed at initialization", process.name));
   }
   const auto settings = load_shared_settings(layout);
   SEQLINK_RETURN_IF_ERROR(settings);
@@ -213,7 +219,8 @@ Result<void> renew_certificate(const ClusterLayout& layout, std::string_view nam
                                CertificateValidity validity) {
   SEQLINK_RETURN_IF_ERROR(validate_process_name(name));
   if (std::error_code error; !fs::exists(layout.get_config_path(name), error)) {
-    return make_error(ErrorCode::not_found, fmt::format("{} has no process {}", layout.directory.string(), name));
+    return make_error(ErrorCode::not_found,
+                      fmt::format("{} has no process {}", layout.directory.string(), name));
   }
   const auto authority = load_certificate_authority(layout.get_authority_directory());
   SEQLINK_RETURN_IF_ERROR(authority);
@@ -235,7 +242,8 @@ Result<std::vector<Address>> find_free_loopback_addresses(std::size_t count) {
   constexpr std::uint16_t kFirstPort = 7100;
   constexpr std::uint16_t kLastPort = 16383;
   std::random_device device;
-  const std::string ip = fmt::format("127.{}.{}.{}", 100 + device() % 150, device() % 256, 1 + device() % 254);
+  const std::string ip =
+      fmt::format("127.{}.{}.{}", 100 + device() % 150, device() % 256, 1 + device() % 254);
   std::vector<Address> addresses;
   for (std::uint16_t port = kFirstPort; port <= kLastPort && addresses.size() < count; ++port) {
     const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));

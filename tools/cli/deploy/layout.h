@@ -17,8 +17,8 @@ inline constexpr std::string_view kAdminName = "admin.0";
 
 struct ProcessSpec {
   std::string name;
-  Address address;   // Where a monitor or daemon listens. A daemon's port may be 0.
-  std::string host;  // A daemon's failure domain. Empty: its IP address.
+  Address address;         // Where a monitor or daemon listens. A daemon's port may be 0.
+  std::string host;        // A daemon's failure domain. Empty: its IP address.
   std::string extra_toml;  // Inserted after the top-level keys: more keys, then tables such as [monitor].
 };
 
