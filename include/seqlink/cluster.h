@@ -21,6 +21,7 @@
 
 #include "seqlink/cluster_map.h"
 #include "seqlink/messenger.h"
+#include "seqlink/process_config.h"
 
 namespace seqlink {
 
@@ -50,6 +51,8 @@ struct ClusterConfig {
   bool boot_after_down_timeout = true;
   Duration stall_threshold = std::chrono::seconds(10);  // A handler that runs longer shows as `stalled`.
   std::optional<Address> metrics_address;               // Serves Prometheus metrics at /metrics.
+  // Set by load_cluster_config. The member watches its files for new credentials and monitor addresses.
+  ProcessConfig source;
 };
 
 // Reads a daemon's TOML file, as `seqlink cluster init` writes it, and the credentials that it names.
@@ -87,6 +90,7 @@ struct ClusterHandlers {
 class ClusterMember {
  public:
   // Creates the messenger and starts the boot, which is retried until it is committed. Does not wait.
+  // `handlers` see every session except those with "admin.*", which the member answers itself.
   [[nodiscard]] static Result<std::unique_ptr<ClusterMember>> create(ClusterConfig config, Handlers handlers,
                                                                      ClusterHandlers cluster_handlers = {});
 
