@@ -1,0 +1,69 @@
+// Everything that a monitor node needs from its host, apart from the disk: time, randomness, messages and
+// background threads. The server implements it with a messenger, and tests with a simulation.
+//
+// The node calls it on the node's thread only, and no call may re-enter the node.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+#include "seqlink/log.h"
+#include "seqlink/message.h"
+
+namespace seqlink::monitor {
+
+// The tasks of one lane run in submission order. Lanes run concurrently with each other and with the node.
+enum class Lane {
+  log,          // Writes the log.
+  apply,        // Applies committed entries, and switches to a synced store.
+  read,         // Serves client reads.
+  provide,      // Reads the chunks of outgoing transfers.
+  stage,        // Writes the chunks of an incoming transfer.
+  maintenance,  // Flushes the store and deletes databases.
+};
+inline constexpr std::size_t kLaneCount = 6;
+
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  [[nodiscard]] virtual TimePoint get_time() = 0;
+  [[nodiscard]] virtual std::uint64_t draw_random() = 0;
+  // Only reported in the status.
+  [[nodiscard]] virtual Incarnation get_incarnation() { return {}; }
+
+  // The message may be lost, delayed or duplicated.
+  virtual void send_to_monitor(const std::string& monitor_name, Message message) = 0;
+  // Messages arrive in order, or the host calls Node::handle_client_reset.
+  virtual void send_to_client(const std::string& client_name, Message message) = 0;
+  // Whether earlier messages to the client are still waiting for space in its send queue.
+  [[nodiscard]] virtual bool is_client_congested(const std::string& /*client_name*/) { return false; }
+
+  // Runs and destroys `work` on `lane`, and then runs `done` on the node's thread, followed by Node::flush.
+  // The `done` calls of one lane keep their order. After the node is destroyed, neither may run.
+  virtual void run_in_background(Lane lane, std::function<void()> work, std::function<void()> done) = 0;
+
+  virtual void write_log(LogLevel level, std::string_view text) = 0;
+
+  // Like run_in_background, and passes the result of `work` to `done`.
+  template <typename Work, typename Done>
+  void run_task(Lane lane, Work work, Done done) {
+    auto result = std::make_shared<std::optional<std::invoke_result_t<Work>>>();
+    run_in_background(
+        lane, [result, work = std::move(work)]() mutable { result->emplace(work()); },
+        [result, done = std::move(done)]() mutable { done(std::move(**result)); });
+  }
+
+  // Drops a reference on `lane`, because closing a database can block.
+  void release_in_background(Lane lane, std::shared_ptr<const void> resource) {
+    run_in_background(lane, [resource = std::move(resource)]() mutable { resource.reset(); }, [] {});
+  }
+};
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,177 @@
+#include "monitor/memory_disk.h"
+
+#include <fmt/core.h>
+
+#include "common/assert.h"
+#include "common/result.h"
+
+namespace seqlink::monitor {
+
+using Contents = MemoryDiskImage::Contents;
+
+struct MemoryDisk::DatabaseState {
+  Contents durable;
+  std::vector<WriteBatch> unsynced;
+  std::shared_ptr<Contents> current;  // Copied on write while a snapshot shares it.
+};
+
+namespace {
+
+Result<void> check_space(bool is_full) {
+  if (is_full) return make_error(ErrorCode::io_error, "write to memory disk: No space left on device");
+  return {};
+}
+
+void apply_batch(Contents& contents, const WriteBatch& batch) {
+  for (const auto& [key, value] : batch.mutations) {
+    if (value) {
+      contents.records.insert_or_assign(key, *value);
+    } else {
+      contents.records.erase(key);
+    }
+  }
+  contents.metadata = batch.metadata;
+}
+
+class MemorySnapshot final : public Snapshot {
+ public:
+  explicit MemorySnapshot(std::shared_ptr<const Contents> contents) : contents_(std::move(contents)) {}
+
+  Result<std::optional<std::string>> read_value(std::string_view key) const override {
+    SEQLINK_RETURN_IF_ERROR(verify_checksums());
+    const auto found = contents_->records.find(key);
+    if (found == contents_->records.end()) return std::nullopt;
+    return found->second;
+  }
+
+  Result<std::string> read_metadata() const override { return contents_->metadata; }
+
+  Result<void> scan_records(std::string_view start_key, const RecordVisitor& visitor) const override {
+    SEQLINK_RETURN_IF_ERROR(verify_checksums());
+    auto record = contents_->records.lower_bound(start_key);
+    while (record != contents_->records.end() && visitor(record->first, record->second)) ++record;
+    return {};
+  }
+
+ private:
+  Result<void> verify_checksums() const {
+    if (contents_->is_corrupt) return make_error(ErrorCode::corrupt_data, "memory disk: checksum mismatch");
+    return {};
+  }
+
+  std::shared_ptr<const Contents> contents_;
+};
+
+class MemoryBulkLoader final : public BulkLoader {
+ public:
+  explicit MemoryBulkLoader(std::shared_ptr<Database> database) : database_(std::move(database)) {}
+
+  Result<void> add_record(std::string_view key, std::string_view value) override {
+    return database_->write_batch({.mutations = {{std::string(key), std::string(value)}}},
+                                  Durability::buffered);
+  }
+
+  Result<Digest> finish_loading() override {
+    SEQLINK_RETURN_IF_ERROR(database_->sync_writes());
+    return compute_digest(*database_->create_snapshot());
+  }
+
+ private:
+  std::shared_ptr<Database> database_;
+};
+
+class MemoryDatabase final : public Database, public std::enable_shared_from_this<MemoryDatabase> {
+ public:
+  MemoryDatabase(std::shared_ptr<MemoryDisk::DatabaseState> state, std::shared_ptr<const bool> is_full)
+      : state_(std::move(state)), is_full_(std::move(is_full)) {}
+
+  std::shared_ptr<const Snapshot> create_snapshot() override {
+    return std::make_shared<MemorySnapshot>(state_->current);
+  }
+
+  Result<void> write_batch(const WriteBatch& batch, Durability durability) override {
+    SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
+    if (state_->current.use_count() > 1) state_->current = std::make_shared<Contents>(*state_->current);
+    apply_batch(*state_->current, batch);
+    state_->unsynced.push_back(batch);
+    return durability == Durability::synced ? sync_writes() : Result<void>{};
+  }
+
+  Result<void> sync_writes() override {
+    SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
+    for (const WriteBatch& batch : state_->unsynced) apply_batch(state_->durable, batch);
+    state_->unsynced.clear();
+    return {};
+  }
+
+  Result<void> discard_records_below(std::string_view end_key) override {
+    for (auto* records : {&state_->durable.records, &state_->current->records}) {
+      records->erase(records->begin(), records->lower_bound(end_key));
+    }
+    return {};
+  }
+
+  std::unique_ptr<BulkLoader> create_bulk_loader() override {
+    return std::make_unique<MemoryBulkLoader>(shared_from_this());
+  }
+
+ private:
+  std::shared_ptr<MemoryDisk::DatabaseState> state_;
+  std::shared_ptr<const bool> is_full_;
+};
+
+}  // namespace
+
+MemoryDisk::MemoryDisk(const MemoryDiskImage& image) { load_image(image); }
+
+void MemoryDisk::load_image(const MemoryDiskImage& image) {
+  superblock_ = image.superblock;
+  databases_.clear();
+  for (const auto& [id, contents] : image.databases) {
+    databases_[id] = std::make_shared<DatabaseState>(
+        DatabaseState{.durable = contents, .current = std::make_shared<Contents>(contents)});
+  }
+}
+
+MemoryDiskImage MemoryDisk::get_durable_image() const {
+  MemoryDiskImage image{.superblock = superblock_};
+  for (const auto& [id, state] : databases_) image.databases[id] = state->durable;
+  return image;
+}
+
+void MemoryDisk::crash() { load_image(get_durable_image()); }
+
+Result<void> MemoryDisk::write_superblock(std::string_view contents) {
+  SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
+  superblock_ = contents;
+  return {};
+}
+
+Result<std::vector<DatabaseId>> MemoryDisk::list_databases() {
+  std::vector<DatabaseId> ids;
+  ids.reserve(databases_.size());
+  for (const auto& [id, state] : databases_) ids.push_back(id);
+  return ids;
+}
+
+Result<std::shared_ptr<Database>> MemoryDisk::open_database(DatabaseId id, DatabaseKind /*kind*/,
+                                                            OpenMode mode) {
+  if (mode == OpenMode::create) {
+    SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
+    SEQLINK_ASSERT(!databases_.contains(id), "database {}", id.value);
+    databases_[id] = std::make_shared<DatabaseState>();
+    databases_[id]->current = std::make_shared<Contents>();
+  }
+  const auto found = databases_.find(id);
+  if (found == databases_.end()) {
+    return make_error(ErrorCode::corrupt_data, fmt::format("database {} is missing", id.value));
+  }
+  return std::make_shared<MemoryDatabase>(found->second, is_full_);
+}
+
+Result<void> MemoryDisk::remove_database(DatabaseId id) {
+  databases_.erase(id);
+  return {};
+}
+
+}  // namespace seqlink::monitor

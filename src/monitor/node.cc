@@ -1,0 +1,301 @@
+#include "monitor/node.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/result.h"
+#include "monitor/encoding.h"
+
+namespace seqlink::monitor {
+namespace {
+
+// Calls `handle` with the protobuf message in `message`.
+template <typename Proto, typename Handler>
+Result<void> dispatch_proto(const Message& message, const Handler& handle) {
+  const std::optional<Proto> body = parse_proto<Proto>(message.payload.get_text());
+  if (!body) return make_error(ErrorCode::protocol_error, "malformed " + Proto().GetTypeName());
+  handle(*body);
+  return {};
+}
+
+}  // namespace
+
+Node::Node(const NodeConfig& config, std::unique_ptr<Volume> volume, Environment& environment)
+    : config_(config),
+      environment_(environment),
+      volume_(std::move(volume)),
+      map_service_(config.name, *this),
+      provider_(config.sync, config.cluster_id, *volume_, environment, *this),
+      requester_(config.sync, config.cluster_id, *volume_, environment,
+                 [this](std::optional<SyncedStore> synced) { complete_sync(std::move(synced)); }) {}
+
+Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Environment& environment) {
+  const auto own_name = std::ranges::find(config.monitor_names, config.name);
+  if (own_name == config.monitor_names.end()) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("name {} is not one of the monitors", config.name));
+  }
+  config.consensus.id = static_cast<consensus::MonitorId>(own_name - config.monitor_names.begin());
+  config.consensus.monitor_count = static_cast<consensus::MonitorId>(config.monitor_names.size());
+
+  const DiskOwner owner{config.cluster_id, config.name};
+  auto node = start_node(config, Volume::open(disk, owner, OpenMode::read_write), environment);
+  if (node || (node.error().code != ErrorCode::not_found && node.error().code != ErrorCode::corrupt_data)) {
+    return node;
+  }
+  environment.write_log(LogLevel::warning,
+                        fmt::format("starting with an empty store, to be copied from the other monitors; "
+                                    "any existing data is set aside until then: {}",
+                                    node.error().message));
+  return start_node(config, Volume::create(disk, owner), environment);
+}
+
+Result<std::unique_ptr<Node>> Node::start_node(const NodeConfig& config,
+                                               Result<std::unique_ptr<Volume>> volume,
+                                               Environment& environment) {
+  SEQLINK_RETURN_IF_ERROR(volume);
+  std::unique_ptr<Node> node(new Node(config, std::move(*volume), environment));
+  SEQLINK_RETURN_IF_ERROR(node->load_state());
+  return node;
+}
+
+Result<void> Node::load_state() {
+  const Result<consensus::LogMetadata> metadata = volume_->get_log().read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  const Result<StoreState> state = read_store_state(*get_store()->create_snapshot());
+  SEQLINK_RETURN_IF_ERROR(state);
+  SEQLINK_RETURN_IF_ERROR(load_map());
+  auto replica = consensus::Replica::create(
+      config_.consensus, *metadata, state->applied, volume_->get_log(),
+      [this] { return environment_.draw_random(); }, environment_.get_time());
+  SEQLINK_RETURN_IF_ERROR(replica);
+  replica_ = std::move(*replica);
+  replica_->handle_store_durable(state->applied.index);
+  client_service_.emplace(*replica_, map_service_, *volume_, environment_,
+                          static_cast<ClientServiceHost&>(*this));
+  durable_metadata_ = *metadata;
+  reviewed_status_ = replica_->get_status();
+  store_state_ = *state;
+  submitted_index_ = flushed_index_ = state->applied.index;
+  cross_check_.record_local_state(*state);
+  divergence_ = volume_->get_superblock().divergence();
+  if (metadata->is_initialized) SEQLINK_RETURN_IF_ERROR(volume_->remove_set_aside_databases());
+  next_wait_log_time_ = environment_.get_time() + std::chrono::seconds(1);
+  environment_.write_log(
+      LogLevel::info, fmt::format("recovering: is_initialized {}, term {}, last_index {}, applied_index {}",
+                                  metadata->is_initialized, metadata->term.value, metadata->last_index.value,
+                                  state->applied.index.value));
+  return {};
+}
+
+Result<void> Node::load_map() {
+  const auto scan_map = [this](const map::StoreVisitor& visit) {
+    return scan_family(*get_store()->create_snapshot(), Family::map, "",
+                       [&](std::string_view key, std::string_view value) {
+                         visit(key, value);
+                         return true;
+                       });
+  };
+  return map_service_.load_map(scan_map, environment_.get_time());
+}
+
+std::optional<consensus::MonitorId> Node::find_monitor(std::string_view name) const {
+  const auto found = std::ranges::find(config_.monitor_names, name);
+  if (found == config_.monitor_names.end() || name == config_.name) return std::nullopt;
+  return static_cast<consensus::MonitorId>(found - config_.monitor_names.begin());
+}
+
+void Node::handle_monitor_message(const std::string& monitor_name, const Message& message) {
+  const std::optional<consensus::MonitorId> sender = find_monitor(monitor_name);
+  const Result<void> result = sender ? dispatch_monitor_message(*sender, message)
+                                     : make_error(ErrorCode::permission_denied, "it is not another monitor");
+  if (result) return;
+  environment_.write_log(LogLevel::warning,
+                         fmt::format("ignored a message from {}: {}", monitor_name, result.error().message));
+}
+
+Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const Message& message) {
+  const std::string& name = config_.monitor_names[sender];
+  if (map::is_map_message(message)) {
+    map_service_.handle_message(name, message, environment_.get_time());
+    return {};
+  }
+  const Result<PeerMessageKind> kind = decode_peer_header(config_.cluster_id, message);
+  SEQLINK_RETURN_IF_ERROR(kind);
+  if (is_stopped() && *kind != PeerMessageKind::sync_request) return {};
+  switch (*kind) {
+    case PeerMessageKind::consensus:
+      return consensus::decode_message(message.payload).map([&](const consensus::PeerMessage& decoded) {
+        replica_->handle_message(sender, decoded, environment_.get_time());
+        review_role();
+      });
+    case PeerMessageKind::announcement:
+      return dispatch_proto<proto::Announcement>(
+          message, [&](const auto& body) { handle_announcement(sender, body); });
+    case PeerMessageKind::sync_request:
+      return dispatch_proto<proto::SyncRequest>(
+          message, [&](const auto& body) { provider_.handle_request(name, body); });
+    case PeerMessageKind::sync_release:
+      return dispatch_proto<proto::SyncEnd>(message,
+                                            [&](const auto& body) { provider_.handle_release(name, body); });
+    case PeerMessageKind::sync_manifest:
+      return dispatch_proto<proto::SyncManifest>(
+          message, [&](const auto& body) { requester_.handle_manifest(name, body); });
+    case PeerMessageKind::sync_refusal:
+      return dispatch_proto<proto::SyncEnd>(message,
+                                            [&](const auto& body) { requester_.handle_refusal(name, body); });
+    case PeerMessageKind::sync_chunk:
+      if (std::optional<SyncChunk> chunk = decode_chunk(message.payload)) {
+        requester_.handle_chunk(name, std::move(*chunk));
+        return {};
+      }
+      break;
+  }
+  return make_error(ErrorCode::protocol_error,
+                    fmt::format("malformed message of kind {}", static_cast<int>(*kind)));
+}
+
+void Node::handle_monitor_disconnect(const std::string& monitor_name) {
+  const std::optional<consensus::MonitorId> peer = find_monitor(monitor_name);
+  if (!peer || is_stopped()) return;
+  if (peer == reviewed_status_.leader) disconnected_leader_ = peer;
+  replica_->handle_disconnect(*peer, environment_.get_time());
+  review_role();
+}
+
+void Node::handle_monitor_reset(const std::string& monitor_name) {
+  handle_monitor_disconnect(monitor_name);
+  peers_.erase(monitor_name);
+  requester_.handle_session_reset(monitor_name);
+  provider_.release_transfer(monitor_name);
+}
+
+void Node::handle_client_message(const std::string& client_name, const Message& message) {
+  if (map::is_map_message(message))
+    return map_service_.handle_message(client_name, message, environment_.get_time());
+  client_service_->handle_message(client_name, message);
+}
+
+void Node::handle_client_reset(const std::string& client_name) {
+  map_service_.handle_session_reset(client_name);
+}
+
+void Node::handle_tick() {
+  log_wait_reason();
+  provider_.review_transfers();
+  if (is_stopped()) return;
+  replica_->handle_tick(environment_.get_time());
+  review_role();
+  requester_.handle_tick();
+  map_service_.handle_tick(environment_.get_time());
+  send_announcements();
+  flush_store_if_due();
+  expire_retry_records_if_due();
+}
+
+void Node::flush() {
+  do {
+    if (is_stopped()) return;
+    has_new_proposal_ = false;
+    Result<consensus::Ready> ready = replica_->take_ready(environment_.get_time());
+    if (!ready) return handle_storage_error(ready.error());
+    review_role();
+    if (ready->write) write_log(std::move(*ready->write));
+    for (const consensus::OutgoingMessage& outgoing : ready->messages) {
+      environment_.send_to_monitor(config_.monitor_names[outgoing.recipient],
+                                   make_peer_message(config_.cluster_id, PeerMessageKind::consensus,
+                                                     consensus::encode_message(outgoing.message)));
+    }
+    if (!ready->committed_entries.empty()) apply_committed_entries(std::move(ready->committed_entries));
+    if (ready->confirmed_reads) client_service_->handle_confirmed_reads(*ready->confirmed_reads);
+    client_service_->start_reads(store_state_.applied.index);
+    if (ready->sync_request) start_sync(*ready->sync_request);
+  } while (has_new_proposal_);
+}
+
+void Node::write_log(consensus::LogWrite write) {
+  const consensus::LogMetadata metadata = write.metadata;
+  environment_.run_task(
+      Lane::log, [&log = volume_->get_log(), write = std::move(write)] { return log.write_log(write); },
+      [this, metadata, start_time = environment_.get_time()](const Result<void>& result) {
+        if (!result) return handle_storage_error(result.error());
+        if (is_stopped()) return;
+        ++counters_.log_write_count;
+        counters_.log_write_time += environment_.get_time() - start_time;
+        const consensus::LogMetadata previous = std::exchange(durable_metadata_, metadata);
+        if (metadata.base.index > previous.base.index) {
+          run_maintenance([&log = volume_->get_log(), metadata] {
+            return log.discard_trimmed_entries(metadata.base.index);
+          });
+        }
+        if (metadata.is_initialized && !previous.is_initialized) {
+          run_maintenance([&volume = *volume_] { return volume.remove_set_aside_databases(); });
+        }
+        replica_->handle_write_completed(environment_.get_time());
+        review_role();
+      });
+}
+
+void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
+  submitted_index_ = entries.back().index;
+  std::vector<CommittedEntry> batch;
+  batch.reserve(entries.size());
+  std::uint64_t batch_bytes = 0;
+  for (consensus::Entry& entry : entries) {
+    batch_bytes += get_charged_bytes(entry);
+    CommittedEntry& committed = batch.emplace_back(CommittedEntry{.entry = std::move(entry)});
+    if (const auto command = match_command(committed.entry, CommandKind::map)) {
+      committed.map_writes = map_service_.apply_command(*command, environment_.get_time());
+    }
+  }
+  environment_.run_task(
+      Lane::apply,
+      [&volume = *volume_, batch = std::move(batch)] { return apply_entries(*volume.get_store(), batch); },
+      [this, batch_bytes](const Result<std::vector<AppliedEntry>>& applied) {
+        if (!applied) return handle_storage_error(applied.error());
+        store_state_ = applied->back().state;
+        counters_.applied_entry_count += applied->size();
+        unflushed_bytes_ += batch_bytes;
+        for (const AppliedEntry& entry : *applied) cross_check_.record_local_state(entry.state);
+        review_cross_check();
+        if (is_stopped()) return;
+        replica_->handle_applied(store_state_.applied.index);
+        client_service_->handle_applied_entries(*applied);
+      });
+}
+
+void Node::stop_serving() {
+  client_service_->fail_pending_requests();
+  map_service_.set_leader("", reviewed_status_.term.value, environment_.get_time());
+  provider_.review_transfers();
+}
+
+void Node::handle_storage_error(const Error& error) {
+  if (failure_) return;
+  failure_ = error;
+  if (error.code == ErrorCode::corrupt_data) {
+    const Result<void> marked = volume_->mark_damaged(error.message);
+    failure_->message += marked ? "; the next start sets this disk aside and copies the store from a peer"
+                                : "; marking the disk as damaged failed: " + marked.error().message;
+  }
+  environment_.write_log(LogLevel::error, "stopping after a storage error: " + failure_->message);
+  stop_serving();
+}
+
+bool Node::send_map_message(const std::string& peer_name, const Message& message) {
+  if (find_monitor(peer_name)) {
+    environment_.send_to_monitor(peer_name, message);
+    return true;
+  }
+  if (environment_.is_client_congested(peer_name)) return false;
+  environment_.send_to_client(peer_name, message);
+  return true;
+}
+
+void Node::propose_map_command(std::string command) {
+  if (!is_stopped() && replica_->propose_entry(encode_command(CommandKind::map, command)))
+    has_new_proposal_ = true;
+}
+
+}  // namespace seqlink::monitor

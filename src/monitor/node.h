@@ -1,0 +1,154 @@
+// One monitor: drives the replica, applies its log to the store, and hosts the key-value service, the map
+// service and sync.
+//
+// Sans-I/O: time, randomness, messages and threads come from an Environment, and storage from a Disk. One
+// thread at a time calls it. After a storage error or a failed cross-check it neither votes nor serves.
+#pragma once
+
+#include <map>
+
+#include "client/protocol.h"
+#include "monitor/client_service.h"
+#include "monitor/cross_check.h"
+#include "monitor/sync_provider.h"
+#include "monitor/sync_requester.h"
+
+namespace seqlink::monitor {
+
+struct NodeConfig {
+  std::string cluster_id;
+  std::string name;
+  std::vector<std::string> monitor_names;  // In the same order on every monitor. Includes `name`.
+  consensus::Config consensus;             // The node sets id and monitor_count.
+  SyncConfig sync;
+  Duration announcement_interval = std::chrono::milliseconds(200);
+  // The store is flushed this often, and after each consensus.retained_log_bytes / 2, so the log can be
+  // trimmed.
+  Duration store_flush_interval = std::chrono::seconds(5);
+  Duration retry_record_lifetime = client::kRetryRecordLifetime;
+};
+
+// Counters since the node started.
+struct NodeCounters {
+  std::uint64_t applied_entry_count = 0;
+  std::uint64_t won_election_count = 0;
+  std::uint64_t log_write_count = 0;
+  Duration log_write_time{};
+  std::uint64_t sync_count = 0;
+  std::uint64_t sync_bytes = 0;
+  Duration sync_time{};
+  Duration max_sync_time{};
+};
+
+class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
+ public:
+  // Starts as recovering. A disk that is corrupt is set aside and counts as empty. `disk` and `environment`
+  // must outlive the node. Errors: invalid_argument (bad `config`, or another monitor's disk), io_error.
+  [[nodiscard]] static Result<std::unique_ptr<Node>> create(NodeConfig config, Disk& disk,
+                                                            Environment& environment);
+
+  // Call flush after each batch of these.
+  void handle_monitor_message(const std::string& monitor_name, const Message& message);
+  void handle_monitor_disconnect(const std::string& monitor_name);
+  void handle_monitor_reset(const std::string& monitor_name);
+  void handle_client_message(const std::string& client_name, const Message& message);
+  void handle_client_reset(const std::string& client_name);
+  void handle_tick();  // About every 10 ms.
+
+  // Starts the writes and sends the messages that the inputs have caused.
+  void flush();
+
+  // The storage error that stopped the node. The host should then exit.
+  [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
+  [[nodiscard]] bool is_stopped() const { return failure_ || !divergence_.empty(); }
+  [[nodiscard]] bool is_leader() const override;
+  [[nodiscard]] client::proto::MonitorStatus get_status() const override;
+  [[nodiscard]] const consensus::Replica& get_replica() const { return *replica_; }
+  [[nodiscard]] const StoreState& get_store_state() const { return store_state_; }
+  [[nodiscard]] std::shared_ptr<Database> get_store() const { return volume_->get_store(); }
+  [[nodiscard]] const NodeCounters& get_counters() const { return counters_; }
+  [[nodiscard]] map::MapSummary get_map_summary() const { return map_service_.get_summary(); }
+  [[nodiscard]] const CrossCheck& get_cross_check() const { return cross_check_; }
+  [[nodiscard]] const SyncProvider& get_sync_provider() const { return provider_; }
+
+ private:
+  struct PeerState {
+    proto::Announcement announcement;
+    TimePoint announcement_time;
+  };
+
+  Node(const NodeConfig& config, std::unique_ptr<Volume> volume, Environment& environment);
+  [[nodiscard]] static Result<std::unique_ptr<Node>> start_node(const NodeConfig& config,
+                                                                Result<std::unique_ptr<Volume>> volume,
+                                                                Environment& environment);
+  [[nodiscard]] Result<void> load_state();
+  [[nodiscard]] Result<void> load_map();
+  [[nodiscard]] std::optional<consensus::MonitorId> find_monitor(std::string_view name) const;
+  [[nodiscard]] Result<void> dispatch_monitor_message(consensus::MonitorId sender, const Message& message);
+
+  // The work of a Ready (node.cc).
+  void write_log(consensus::LogWrite write);
+  void apply_committed_entries(std::vector<consensus::Entry> entries);
+  void stop_serving();
+  void handle_storage_error(const Error& error) override;
+  bool send_map_message(const std::string& peer_name, const Message& message) override;
+  void propose_map_command(std::string command) override;
+
+  // Sync and the cross-check (node_sync.cc).
+  [[nodiscard]] std::optional<std::string> get_refusal_reason() const override;
+  [[nodiscard]] std::deque<std::string> choose_providers(const consensus::SyncRequest& request) const;
+  void start_sync(const consensus::SyncRequest& request);
+  void complete_sync(std::optional<SyncedStore> synced);
+  void adopt_synced_store(const StoreState& state);
+  void send_announcements();
+  void handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement);
+  void review_cross_check();
+
+  // Periodic work (node_maintenance.cc).
+  void flush_store_if_due();
+  void expire_retry_records_if_due();
+  void propose_expiry(consensus::LogIndex idle_index, const std::string& after_client_id);
+  void run_maintenance(std::function<Result<void>()> task);
+
+  // Role changes, status and their log lines (node_status.cc).
+  void review_role();
+  void log_role_change(const consensus::ReplicaStatus& status);
+  void log_wait_reason();
+  [[nodiscard]] std::vector<std::string> list_awaited_monitors(const consensus::ReplicaStatus& status) const;
+  [[nodiscard]] std::string describe_wait(const consensus::ReplicaStatus& status) const;
+  [[nodiscard]] bool has_recent_announcement(const std::string& monitor_name) const;
+
+  NodeConfig config_;
+  Environment& environment_;
+  std::unique_ptr<Volume> volume_;
+  std::unique_ptr<consensus::Replica> replica_;
+  map::MapService map_service_;
+  std::optional<ClientService> client_service_;
+  SyncProvider provider_;
+  SyncRequester requester_;
+  CrossCheck cross_check_;
+
+  std::optional<Error> failure_;
+  std::string divergence_;  // Empty unless a cross-check has failed on this disk.
+  StoreState store_state_;
+  consensus::LogIndex submitted_index_;  // The last entry given to Lane::apply.
+  consensus::LogMetadata durable_metadata_;
+  consensus::ReplicaStatus reviewed_status_;  // At the last review_role.
+  std::map<std::string, PeerState> peers_;
+  std::optional<TimePoint> sync_start_time_;
+  bool has_new_proposal_ = false;
+
+  consensus::LogIndex flushed_index_;
+  std::uint64_t unflushed_bytes_ = 0;
+  bool is_flushing_store_ = false;
+  TimePoint next_store_flush_time_;
+  TimePoint next_announcement_time_;
+  std::deque<std::pair<TimePoint, consensus::LogIndex>> applied_index_samples_;
+
+  std::optional<consensus::MonitorId> disconnected_leader_;
+  std::string logged_wait_reason_;
+  TimePoint next_wait_log_time_;
+  NodeCounters counters_;
+};
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,70 @@
+// The node's periodic work: flushing the store so that the log can be trimmed, and expiring retry records.
+#include "client/protocol.h"
+#include "monitor/encoding.h"
+#include "monitor/node.h"
+
+namespace seqlink::monitor {
+namespace {
+
+constexpr int kSamplesPerLifetime = 10;
+constexpr std::size_t kMaxExpiredClientsPerEntry = 1024;
+
+}  // namespace
+
+void Node::run_maintenance(std::function<Result<void>()> task) {
+  environment_.run_task(Lane::maintenance, std::move(task), [this](const Result<void>& result) {
+    if (!result) handle_storage_error(result.error());
+  });
+}
+
+void Node::flush_store_if_due() {
+  const bool is_due = environment_.get_time() >= next_store_flush_time_ ||
+                      unflushed_bytes_ >= config_.consensus.retained_log_bytes / 2;
+  if (!is_due || is_flushing_store_ || store_state_.applied.index == flushed_index_) return;
+  is_flushing_store_ = true;
+  unflushed_bytes_ = 0;
+  next_store_flush_time_ = environment_.get_time() + config_.store_flush_interval;
+  // If a sync replaces the store meanwhile, the new one is durable at a higher index.
+  environment_.run_task(
+      Lane::maintenance, [&volume = *volume_] { return volume.get_store()->sync_writes(); },
+      [this, index = store_state_.applied.index](const Result<void>& result) {
+        is_flushing_store_ = false;
+        if (!result) return handle_storage_error(result.error());
+        if (index <= flushed_index_ || is_stopped()) return;
+        flushed_index_ = index;
+        replica_->handle_store_durable(index);
+      });
+}
+
+void Node::expire_retry_records_if_due() {
+  // An entry that was applied at a sample's time was proposed before it, so no wall clock is needed.
+  const TimePoint now = environment_.get_time();
+  auto& samples = applied_index_samples_;
+  if (!samples.empty() && now - samples.back().first < config_.retry_record_lifetime / kSamplesPerLifetime)
+    return;
+  samples.emplace_back(now, store_state_.applied.index);
+  if (samples.size() <= kSamplesPerLifetime) return;
+  const consensus::LogIndex idle_index = samples.front().second;
+  samples.pop_front();
+  if (is_leader()) propose_expiry(idle_index, "");
+}
+
+void Node::propose_expiry(consensus::LogIndex idle_index, const std::string& after_client_id) {
+  environment_.run_task(
+      Lane::maintenance,
+      [&volume = *volume_, idle_index, after_client_id] {
+        return list_idle_clients(*volume.get_store()->create_snapshot(), idle_index, after_client_id,
+                                 kMaxExpiredClientsPerEntry);
+      },
+      [this, idle_index](const Result<std::string>& client_ids) {
+        if (!client_ids) return handle_storage_error(client_ids.error());
+        if (client_ids->empty() || is_stopped()) return;
+        // After a refused proposal, the next sample tries again.
+        const Payload command =
+            encode_command(CommandKind::expire, encode_integer(idle_index.value) + *client_ids);
+        if (!replica_->propose_entry(command)) return;
+        propose_expiry(idle_index, client_ids->substr(client_ids->size() - client::kClientIdBytes));
+      });
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,149 @@
+// How the node follows role changes, and what it says about them in its status and its log.
+#include <fmt/format.h>
+
+#include "monitor/node.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using consensus::Role;
+
+constexpr auto kWaitLogInterval = std::chrono::seconds(2);
+
+std::uint64_t count_microseconds(Duration duration) {
+  return std::chrono::duration_cast<std::chrono::microseconds>(duration).count();
+}
+
+}  // namespace
+
+bool Node::is_leader() const { return reviewed_status_.role == Role::leader && !is_stopped(); }
+
+// Runs after every input to the replica, so that no request outlives the term in which it was accepted.
+void Node::review_role() {
+  const consensus::ReplicaStatus status = replica_->get_status();
+  const bool has_changed = status.role != reviewed_status_.role || status.term != reviewed_status_.term ||
+                           status.leader != reviewed_status_.leader;
+  if (has_changed) log_role_change(status);
+  reviewed_status_ = status;
+  if (has_changed) {
+    client_service_->fail_pending_requests();
+    if (status.role == Role::leader) ++counters_.won_election_count;
+  }
+  // A new leader's map is current only once an entry of its own term is applied.
+  const bool has_current_map = status.role != Role::leader || store_state_.applied.term == status.term;
+  const bool is_serving = status.leader && has_current_map && !status.is_syncing && !is_stopped();
+  map_service_.set_leader(is_serving ? std::string_view(config_.monitor_names[*status.leader]) : "",
+                          status.term.value, environment_.get_time());
+}
+
+void Node::log_role_change(const consensus::ReplicaStatus& status) {
+  const consensus::ReplicaStatus& previous = reviewed_status_;
+  const auto write_line = [&](const std::string& text) {
+    environment_.write_log(LogLevel::info, fmt::format("term {}: {}", status.term.value, text));
+  };
+  if (previous.role == Role::recovering && status.role != Role::recovering) {
+    write_line(fmt::format("recovery is complete at last_index {}", status.last_position.index.value));
+  }
+  if (previous.role == Role::leader) {
+    write_line(status.term == previous.term ? "stepping down, because no majority has answered"
+                                            : "stepping down, because another monitor has a later term");
+  }
+  if (status.role == Role::leader) {
+    write_line("elected as leader");
+  } else if (status.leader) {
+    write_line("following " + config_.monitor_names[*status.leader]);
+  } else if (disconnected_leader_ && status.role != previous.role && status.role != Role::follower) {
+    write_line(fmt::format("election: {}, because the connection to leader {} closed", to_string(status.role),
+                           config_.monitor_names[*disconnected_leader_]));
+  } else if (status.role != previous.role && status.role != Role::follower) {
+    write_line(fmt::format("election: {}, because {} within election_timeout", to_string(status.role),
+                           previous.leader
+                               ? "leader " + config_.monitor_names[*previous.leader] + " sent nothing"
+                               : "no leader was heard"));
+  }
+  if (status.leader) disconnected_leader_.reset();
+}
+
+std::vector<std::string> Node::list_awaited_monitors(const consensus::ReplicaStatus& status) const {
+  std::vector<std::string> names;
+  if (is_stopped() || status.is_syncing || status.leader) return names;
+  if (status.role == Role::recovering) {
+    for (const consensus::MonitorId id : replica_->get_awaited_monitors(environment_.get_time())) {
+      names.push_back(config_.monitor_names[id]);
+    }
+    return names;
+  }
+  for (const std::string& name : config_.monitor_names) {
+    if (name == config_.name) continue;
+    if (!has_recent_announcement(name) || !peers_.at(name).announcement.can_provide()) names.push_back(name);
+  }
+  return names;
+}
+
+std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
+  if (failure_) return "storage error: " + failure_->message;
+  if (!divergence_.empty()) {
+    return fmt::format("the cross-check failed: {}; delete the data directory of the monitor that is wrong",
+                       divergence_);
+  }
+  const SyncProgress progress = requester_.get_progress();
+  const std::string last_error = progress.last_error.empty() ? "" : "; " + progress.last_error;
+  if (status.is_syncing) {
+    if (!progress.manifest) return "looking for a monitor that provides its store" + last_error;
+    const Digest& digest = progress.manifest->digest;
+    return fmt::format("copying the store from {}: {} of {} bytes", progress.provider,
+                       progress.copied.byte_count, digest.byte_count);
+  }
+  if (status.copy_provider) return "copying the log from " + config_.monitor_names[*status.copy_provider];
+  if (status.leader) return "";
+  const std::vector<std::string> awaited = list_awaited_monitors(status);
+  const std::string names = awaited.empty() ? "" : fmt::format("; waiting for {}", fmt::join(awaited, ", "));
+  if (status.role != Role::recovering) return "no leader is elected" + names;
+  return fmt::format("recovery needs replies from enough monitors with initialized disks{}{}",
+                     status.is_initialized ? "" : " (this monitor's disk is empty)", names);
+}
+
+void Node::log_wait_reason() {
+  if (environment_.get_time() < next_wait_log_time_) return;
+  next_wait_log_time_ = environment_.get_time() + kWaitLogInterval;
+  const std::string reason = describe_wait(replica_->get_status());
+  if (reason == std::exchange(logged_wait_reason_, reason) || reason.empty()) return;
+  environment_.write_log(LogLevel::info, "not serving: " + reason);
+}
+
+client::proto::MonitorStatus Node::get_status() const {
+  const consensus::ReplicaStatus replica = replica_->get_status();
+  client::proto::MonitorStatus status;
+  status.set_name(config_.name);
+  status.set_cluster_id(config_.cluster_id);
+  const Role role = replica.role == Role::pre_candidate ? Role::candidate : replica.role;
+  status.set_state(std::string(is_stopped() ? "failed" : replica.is_syncing ? "syncing" : to_string(role)));
+  if (replica.leader && !is_stopped()) status.set_leader_name(config_.monitor_names[*replica.leader]);
+  status.set_term(replica.term.value);
+  status.set_commit_index(replica.commit_index.value);
+  status.set_applied_index(store_state_.applied.index.value);
+  status.set_digest(to_string(store_state_.digest));
+  status.set_key_count(store_state_.digest.key_count);
+  status.set_map_epoch(map_service_.get_summary().epoch.value);
+  status.set_wait_reason(describe_wait(replica));
+  for (std::string& name : list_awaited_monitors(replica)) status.add_waiting_for(std::move(name));
+
+  const SyncProgress progress = requester_.get_progress();
+  status.set_sync_provider(replica.copy_provider && !replica.is_syncing
+                               ? config_.monitor_names[*replica.copy_provider]
+                               : progress.provider);
+  status.set_sync_received_bytes(progress.copied.byte_count);
+  status.set_sync_received_keys(progress.copied.key_count);
+  if (progress.manifest) status.set_sync_total_keys(progress.manifest->digest.key_count);
+  for (std::string& name : provider_.list_requesters()) status.add_sync_requesters(std::move(name));
+
+  status.set_commit_count(counters_.applied_entry_count);
+  status.set_election_count(counters_.won_election_count);
+  status.set_completed_sync_count(counters_.sync_count);
+  status.set_completed_sync_bytes(counters_.sync_bytes);
+  status.set_completed_sync_us(count_microseconds(counters_.sync_time));
+  status.set_max_sync_us(count_microseconds(counters_.max_sync_time));
+  return status;
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,121 @@
+// The node's part of a sync: who may provide, which provider to ask, the switch, and the cross-check.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "monitor/node.h"
+
+namespace seqlink::monitor {
+
+std::optional<std::string> Node::get_refusal_reason() const {
+  if (is_stopped()) return "the monitor has failed";
+  if (replica_->can_provide_copy() && !sync_start_time_) return std::nullopt;
+  return replica_->get_status().is_initialized ? "the monitor is itself catching up"
+                                               : "the monitor's store is incomplete: its disk was empty";
+}
+
+std::deque<std::string> Node::choose_providers(const consensus::SyncRequest& request) const {
+  const std::string& suggested_name = config_.monitor_names[request.provider];
+  std::deque<std::string> providers;
+  for (const auto& [name, peer] : peers_) {
+    if (has_recent_announcement(name) && peer.announcement.can_provide() &&
+        peer.announcement.state().applied_index() >= request.minimum_index.value) {
+      providers.push_back(name);
+    }
+  }
+  // The most recent follower comes first, to spare the leader.
+  std::ranges::stable_sort(providers, std::greater<>(), [this](const std::string& name) {
+    const proto::Announcement& announcement = peers_.at(name).announcement;
+    return std::pair(!announcement.is_leader(), announcement.state().applied_index());
+  });
+  if (std::ranges::find(providers, suggested_name) == providers.end()) providers.push_back(suggested_name);
+  return providers;
+}
+
+void Node::start_sync(const consensus::SyncRequest& request) {
+  sync_start_time_ = environment_.get_time();
+  environment_.write_log(
+      LogLevel::info,
+      fmt::format("sync: starting, because the log of {} no longer reaches back to applied_index "
+                  "{}; a store at index {} or later is needed",
+                  config_.monitor_names[request.provider], submitted_index_.value,
+                  request.minimum_index.value));
+  provider_.review_transfers();
+  // The store never goes back, not even below the entries that Lane::apply has yet to write.
+  requester_.start_sync(choose_providers(request), std::max(request.minimum_index, submitted_index_));
+}
+
+void Node::complete_sync(std::optional<SyncedStore> synced) {
+  if (is_stopped()) return;
+  const std::optional<StoreState> state = synced ? std::optional(synced->state) : std::nullopt;
+  // On Lane::apply even without a store, so that every earlier batch is in store_state_ when the sync ends.
+  environment_.run_task(
+      Lane::apply,
+      [&volume = *volume_, synced = std::move(synced)] {
+        return synced ? volume.switch_store(synced->staging) : Result<void>{};
+      },
+      [this, state](const Result<void>& result) {
+        if (!result) return handle_storage_error(result.error());
+        if (state) adopt_synced_store(*state);
+        if (is_stopped()) return;
+        sync_start_time_.reset();
+        replica_->finish_sync(store_state_.applied, environment_.get_time());
+        if (state) replica_->handle_store_durable(state->applied.index);
+        review_role();
+      });
+}
+
+void Node::adopt_synced_store(const StoreState& state) {
+  store_state_ = state;
+  submitted_index_ = flushed_index_ = state.applied.index;
+  const Duration elapsed = environment_.get_time() - *sync_start_time_;
+  ++counters_.sync_count;
+  counters_.sync_bytes += state.digest.byte_count;
+  counters_.sync_time += elapsed;
+  counters_.max_sync_time = std::max(counters_.max_sync_time, elapsed);
+  environment_.write_log(
+      LogLevel::info, fmt::format("sync: installed the store at index {} after {:.3f} s",
+                                  state.applied.index.value, std::chrono::duration<double>(elapsed).count()));
+  cross_check_.record_local_state(state);
+  review_cross_check();
+  if (const Result<void> loaded = load_map(); !loaded) handle_storage_error(loaded.error());
+}
+
+void Node::send_announcements() {
+  if (environment_.get_time() < next_announcement_time_) return;
+  next_announcement_time_ = environment_.get_time() + config_.announcement_interval;
+  proto::Announcement announcement;
+  *announcement.mutable_state() = encode_store_state(store_state_);
+  announcement.set_can_provide(!get_refusal_reason());
+  announcement.set_is_leader(is_leader());
+  const Message message = make_peer_message(config_.cluster_id, PeerMessageKind::announcement, announcement);
+  for (const std::string& name : config_.monitor_names) {
+    if (name != config_.name) environment_.send_to_monitor(name, message);
+  }
+}
+
+void Node::handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement) {
+  peers_[config_.monitor_names[sender]] = {announcement, environment_.get_time()};
+  if (sender != reviewed_status_.leader) return;
+  disconnected_leader_.reset();
+  cross_check_.record_leader_state(decode_store_state(announcement.state()));
+  review_cross_check();
+}
+
+bool Node::has_recent_announcement(const std::string& monitor_name) const {
+  const auto peer = peers_.find(monitor_name);
+  return peer != peers_.end() &&
+         environment_.get_time() - peer->second.announcement_time < 5 * config_.announcement_interval;
+}
+
+void Node::review_cross_check() {
+  if (!cross_check_.get_mismatch() || is_stopped()) return;
+  // The disk is kept, not set aside: the leader's store may be the wrong one.
+  divergence_ = *cross_check_.get_mismatch();
+  environment_.write_log(LogLevel::error,
+                         "the cross-check failed, so this monitor stops serving: " + divergence_);
+  run_maintenance([&volume = *volume_, reason = divergence_] { return volume.mark_diverged(reason); });
+  stop_serving();
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,56 @@
+// Framing of the messages between monitors, and the settings of a sync. Stateless.
+//
+// The message header holds the protocol version, the kind, and a checksum of the cluster ID.
+#pragma once
+
+#include <chrono>
+
+#include "monitor/environment.h"
+#include "monitor/monitor.pb.h"
+#include "seqlink/error.h"
+
+namespace seqlink::monitor {
+
+enum class PeerMessageKind : std::uint8_t {
+  consensus = 1,
+  announcement = 2,
+  sync_request = 3,
+  sync_manifest = 4,
+  sync_chunk = 5,
+  sync_refusal = 6,  // A SyncEnd from the provider.
+  sync_release = 7,  // A SyncEnd from the requester.
+};
+
+// Sync messages have their own channel, so that a consensus message waits for one fragment at most.
+inline constexpr Channel kSyncChannel = 1;
+
+[[nodiscard]] Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind, Payload payload);
+[[nodiscard]] Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind,
+                                        const google::protobuf::MessageLite& body);
+[[nodiscard]] Message make_sync_end(std::string_view cluster_id, PeerMessageKind kind,
+                                    std::uint64_t transfer_id, const std::string& reason);
+// Errors: protocol_error for a malformed header, another version or another cluster.
+[[nodiscard]] Result<PeerMessageKind> decode_peer_header(std::string_view cluster_id, const Message& message);
+
+struct SyncChunk {
+  std::uint64_t transfer_id = 0;
+  std::uint64_t number = 0;  // From 0.
+  bool is_last = false;
+  Payload records;
+};
+
+// A chunk's payload is this prefix, its records, and one byte for is_last.
+[[nodiscard]] std::string encode_chunk_prefix(std::uint64_t transfer_id, std::uint64_t number);
+[[nodiscard]] std::optional<SyncChunk> decode_chunk(const Payload& payload);
+
+struct SyncConfig {
+  std::size_t chunk_bytes = std::size_t{1} << 20;  // Exceeded by at most one record.
+  std::uint64_t window_chunks = 16;                // Requested and not yet written to staging.
+  std::uint64_t max_bytes_per_second = 0;          // What a requester asks for. 0 means no limit.
+  // The requester replaces a provider that sends nothing for this long.
+  Duration progress_timeout = std::chrono::seconds(5);
+  // The provider releases the snapshot of a requester that asks for nothing for this long.
+  Duration idle_timeout = std::chrono::seconds(60);
+};
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,272 @@
+#include "monitor/rocksdb_database.h"
+
+#include <fmt/core.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_reader.h>
+#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/table.h>
+
+#include <deque>
+#include <future>
+
+#include "common/result.h"
+
+namespace seqlink::monitor {
+namespace {
+
+constexpr std::size_t kMebibyte = std::size_t{1} << 20;
+constexpr std::size_t kTableFileBytes = 64 * kMebibyte;
+// Table files that a bulk load flushes, verifies and ingests in parallel.
+constexpr std::size_t kMaxSealingTableCount = 4;
+constexpr const char* kMetadataName = "metadata";
+
+rocksdb::DBOptions make_database_options(OpenMode mode) {
+  rocksdb::DBOptions options;
+  options.create_if_missing = mode == OpenMode::create;
+  options.create_missing_column_families = mode == OpenMode::create;
+  options.error_if_exists = mode == OpenMode::create;
+  // The default mode would silently drop synced log entries that follow a failed checksum.
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+  options.max_total_wal_size = 128 * kMebibyte;
+  options.max_background_jobs = 4;
+  // Incremental writeback keeps a large flush from delaying the log's next fsync.
+  options.bytes_per_sync = 2 * kMebibyte;
+  options.allow_fallocate = false;
+  options.max_open_files = 1024;
+  options.max_manifest_file_size = 16 * kMebibyte;
+  options.max_bgerror_resume_count = 0;
+  options.avoid_unnecessary_blocking_io = true;
+  options.avoid_flush_during_shutdown = true;
+  options.info_log_level = rocksdb::InfoLogLevel::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions make_family_options(DatabaseKind kind,
+                                                 const std::shared_ptr<rocksdb::Cache>& block_cache) {
+  // Partitioned indexes and filters are paged through the cache, so memory does not grow with the store.
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = block_cache;
+  table.block_size = 16 << 10;
+  table.cache_index_and_filter_blocks = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  rocksdb::ColumnFamilyOptions options;
+  if (kind == DatabaseKind::store) {
+    table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+    table.partition_filters = true;
+    options.memtable_prefix_bloom_size_ratio = 0.02;
+    options.memtable_whole_key_filtering = true;
+    options.level_compaction_dynamic_level_bytes = true;
+  }
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.compression = rocksdb::kNoCompression;
+  options.write_buffer_size = 32 * kMebibyte;
+  options.max_write_buffer_number = 3;
+  options.target_file_size_base = kTableFileBytes;
+  // Only files below level 0 can be discarded.
+  if (kind == DatabaseKind::log) options.level0_file_num_compaction_trigger = 1;
+  return options;
+}
+
+rocksdb::Status scan_iterator(rocksdb::Iterator& iterator, std::string_view start_key,
+                              const RecordVisitor& visitor) {
+  iterator.Seek(start_key);
+  while (iterator.Valid() && visitor(iterator.key().ToStringView(), iterator.value().ToStringView())) {
+    iterator.Next();
+  }
+  return iterator.status();
+}
+
+}  // namespace
+
+class RocksDatabase::RocksSnapshot final : public Snapshot {
+ public:
+  explicit RocksSnapshot(std::shared_ptr<RocksDatabase> owner) : owner_(std::move(owner)) {
+    options_.snapshot = owner_->database_->GetSnapshot();
+  }
+  RocksSnapshot(const RocksSnapshot&) = delete;
+  ~RocksSnapshot() override { owner_->database_->ReleaseSnapshot(options_.snapshot); }
+
+  Result<std::optional<std::string>> read_value(std::string_view key) const override {
+    return read_from_family(owner_->families_[0], key);
+  }
+
+  Result<std::string> read_metadata() const override {
+    return read_from_family(owner_->families_[1], kMetadataName).map([](const auto& value) {
+      return value.value_or("");
+    });
+  }
+
+  Result<void> scan_records(std::string_view start_key, const RecordVisitor& visitor) const override {
+    rocksdb::ReadOptions options = options_;
+    options.fill_cache = false;
+    const std::unique_ptr<rocksdb::Iterator> iterator(owner_->database_->NewIterator(options));
+    return owner_->check_status(scan_iterator(*iterator, start_key, visitor), "scan");
+  }
+
+ private:
+  Result<std::optional<std::string>> read_from_family(rocksdb::ColumnFamilyHandle* family,
+                                                      std::string_view key) const {
+    std::string value;
+    const rocksdb::Status status = owner_->database_->Get(options_, family, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    SEQLINK_RETURN_IF_ERROR(owner_->check_status(status, "read"));
+    return value;
+  }
+
+  std::shared_ptr<RocksDatabase> owner_;
+  rocksdb::ReadOptions options_;
+};
+
+// Writes table files directly, which bypasses the memtable and all compaction.
+class RocksDatabase::TableLoader final : public BulkLoader {
+ public:
+  explicit TableLoader(std::shared_ptr<RocksDatabase> owner)
+      : owner_(std::move(owner)), options_(owner_->database_->GetOptions()) {}
+
+  Result<void> add_record(std::string_view key, std::string_view value) override {
+    if (!writer_) {
+      path_ = owner_->directory_ / fmt::format("load-{}.table", ++table_count_);
+      writer_ = std::make_shared<rocksdb::SstFileWriter>(rocksdb::EnvOptions(options_), options_, nullptr,
+                                                         /*invalidate_page_cache=*/false);
+      SEQLINK_RETURN_IF_ERROR(owner_->check_status(writer_->Open(path_), "create a table in"));
+    }
+    SEQLINK_RETURN_IF_ERROR(owner_->check_status(writer_->Put(key, value), "write a table in"));
+    if (writer_->FileSize() < kTableFileBytes) return {};
+    start_sealing();
+    return wait_for_sealing(kMaxSealingTableCount);
+  }
+
+  Result<Digest> finish_loading() override {
+    if (writer_) start_sealing();
+    return wait_for_sealing(0).map([&] { return digest_; });
+  }
+
+ private:
+  void start_sealing() {
+    sealing_.push_back(std::async(std::launch::async, [this, writer = std::move(writer_), path = path_] {
+      return seal_table(*writer, path);
+    }));
+  }
+
+  Result<void> wait_for_sealing(std::size_t remaining_count) {
+    while (sealing_.size() > remaining_count) {
+      const Result<Digest> digest = sealing_.front().get();
+      sealing_.pop_front();
+      SEQLINK_RETURN_IF_ERROR(digest);
+      digest_ += *digest;
+    }
+    return {};
+  }
+
+  Result<Digest> seal_table(rocksdb::SstFileWriter& writer, const std::string& path) const {
+    SEQLINK_RETURN_IF_ERROR(owner_->check_status(writer.Finish(), "write a table in"));
+    rocksdb::SstFileReader reader(options_);
+    SEQLINK_RETURN_IF_ERROR(owner_->check_status(reader.Open(path), "verify a table in"));
+    rocksdb::ReadOptions read_options;
+    read_options.fill_cache = false;
+    const std::unique_ptr<rocksdb::Iterator> iterator(reader.NewIterator(read_options));
+    Digest digest;
+    const auto add_record = [&](std::string_view key, std::string_view value) {
+      digest.add_record(key, value);
+      return true;
+    };
+    SEQLINK_RETURN_IF_ERROR(
+        owner_->check_status(scan_iterator(*iterator, "", add_record), "verify a table in"));
+    rocksdb::IngestExternalFileOptions ingest_options;
+    ingest_options.move_files = true;
+    ingest_options.write_global_seqno = false;
+    SEQLINK_RETURN_IF_ERROR(owner_->check_status(
+        owner_->database_->IngestExternalFile({path}, ingest_options), "ingest a table into"));
+    return digest;
+  }
+
+  std::shared_ptr<RocksDatabase> owner_;
+  rocksdb::Options options_;
+  std::size_t table_count_ = 0;
+  std::string path_;
+  std::shared_ptr<rocksdb::SstFileWriter> writer_;
+  Digest digest_;
+  std::deque<std::future<Result<Digest>>> sealing_;  // Last, so that the tasks end before other members.
+};
+
+Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
+    const std::filesystem::path& directory, DatabaseKind kind, OpenMode mode,
+    const std::shared_ptr<rocksdb::Cache>& block_cache) {
+  if (std::error_code error; mode != OpenMode::create && !exists(directory / "CURRENT", error) && !error) {
+    return make_error(ErrorCode::corrupt_data, fmt::format("{}/CURRENT is missing", directory.string()));
+  }
+  auto result = std::make_shared<RocksDatabase>();
+  result->directory_ = directory;
+  result->kind_ = kind;
+  rocksdb::DBOptions options = make_database_options(mode);
+  // The store has no write-ahead log, because the replicated log is one. Both families flush together.
+  options.atomic_flush = kind == DatabaseKind::store;
+  const rocksdb::ColumnFamilyOptions family_options = make_family_options(kind, block_cache);
+  const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
+      {rocksdb::kDefaultColumnFamilyName, family_options}, {kMetadataName, family_options}};
+  rocksdb::DB* database = nullptr;
+  const rocksdb::Status status =
+      mode == OpenMode::read_only
+          ? rocksdb::DB::OpenForReadOnly(options, directory, families, &result->families_, &database)
+          : rocksdb::DB::Open(options, directory, families, &result->families_, &database);
+  result->database_.reset(database);
+  SEQLINK_RETURN_IF_ERROR(result->check_status(status, "open"));
+  return result;
+}
+
+RocksDatabase::~RocksDatabase() {
+  for (rocksdb::ColumnFamilyHandle* family : families_) {
+    database_->DestroyColumnFamilyHandle(family).PermitUncheckedError();
+  }
+  database_.reset();
+  // A directory that remains after an error is unreferenced, and the next recovery deletes it.
+  if (std::error_code error; is_marked_for_removal_) std::filesystem::remove_all(directory_, error);
+}
+
+Result<void> RocksDatabase::check_status(const rocksdb::Status& status, std::string_view operation) const {
+  if (status.ok()) return {};
+  const bool is_corrupt = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound();
+  return make_error(is_corrupt ? ErrorCode::corrupt_data : ErrorCode::io_error,
+                    fmt::format("{} {}: {}", operation, directory_.string(), status.ToString()));
+}
+
+std::shared_ptr<const Snapshot> RocksDatabase::create_snapshot() {
+  return std::make_shared<RocksSnapshot>(shared_from_this());
+}
+
+Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability durability) {
+  rocksdb::WriteBatch native_batch;
+  for (const auto& [key, value] : batch.mutations) {
+    SEQLINK_RETURN_IF_ERROR(
+        check_status(value ? native_batch.Put(key, *value) : native_batch.Delete(key), "write"));
+  }
+  SEQLINK_RETURN_IF_ERROR(
+      check_status(native_batch.Put(families_[1], kMetadataName, batch.metadata), "write"));
+  rocksdb::WriteOptions options;
+  options.disableWAL = kind_ == DatabaseKind::store;
+  options.sync = durability == Durability::synced && !options.disableWAL;
+  SEQLINK_RETURN_IF_ERROR(check_status(database_->Write(options, &native_batch), "write"));
+  return durability == Durability::synced && options.disableWAL ? sync_writes() : Result<void>{};
+}
+
+Result<void> RocksDatabase::sync_writes() {
+  return check_status(kind_ == DatabaseKind::store ? database_->Flush({}, families_) : database_->SyncWAL(),
+                      "sync");
+}
+
+Result<void> RocksDatabase::discard_records_below(std::string_view end_key) {
+  const rocksdb::Slice end(end_key);
+  return check_status(
+      rocksdb::DeleteFilesInRange(database_.get(), families_[0], nullptr, &end, /*include_end=*/false),
+      "trim");
+}
+
+std::unique_ptr<BulkLoader> RocksDatabase::create_bulk_loader() {
+  return std::make_unique<TableLoader>(shared_from_this());
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,43 @@
+// One RocksDB instance as a Database. Records are in the default column family. The metadata record has a
+// column family of its own, so that the table files of the log never overlap and need no compaction.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <filesystem>
+
+#include "monitor/storage.h"
+
+namespace seqlink::monitor {
+
+class RocksDatabase final : public Database, public std::enable_shared_from_this<RocksDatabase> {
+ public:
+  [[nodiscard]] static Result<std::shared_ptr<RocksDatabase>> open(
+      const std::filesystem::path& directory, DatabaseKind kind, OpenMode mode,
+      const std::shared_ptr<rocksdb::Cache>& block_cache);
+  ~RocksDatabase() override;
+
+  // Makes the destructor delete the directory.
+  void mark_for_removal() { is_marked_for_removal_ = true; }
+
+  std::shared_ptr<const Snapshot> create_snapshot() override;
+  Result<void> write_batch(const WriteBatch& batch, Durability durability) override;
+  Result<void> sync_writes() override;
+  Result<void> discard_records_below(std::string_view end_key) override;
+  std::unique_ptr<BulkLoader> create_bulk_loader() override;
+
+ private:
+  class RocksSnapshot;
+  class TableLoader;
+
+  [[nodiscard]] Result<void> check_status(const rocksdb::Status& status, std::string_view operation) const;
+
+  std::filesystem::path directory_;
+  DatabaseKind kind_ = DatabaseKind::store;
+  std::unique_ptr<rocksdb::DB> database_;
+  std::vector<rocksdb::ColumnFamilyHandle*> families_;  // Records, then metadata.
+  std::atomic<bool> is_marked_for_removal_ = false;
+};
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,107 @@
+// The storage interface below the monitor: one small superblock and numbered ordered key-value databases.
+// RocksDB implements it in production, and MemoryDisk in tests.
+//
+// Every function may block and is safe from any thread, except those of one BulkLoader.
+// Errors: corrupt_data for a failed checksum or a missing file, io_error otherwise.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "monitor/digest.h"
+#include "seqlink/types.h"
+
+namespace seqlink::monitor {
+
+using DatabaseId = Counter<struct DatabaseIdTag>;
+
+enum class DatabaseKind {
+  log,    // Ascending keys and frequent synced writes.
+  store,  // Random keys and rare syncs.
+};
+
+// Applied atomically. A crash keeps a prefix of the batches that includes every synced one.
+struct WriteBatch {
+  struct Mutation {
+    std::string key;
+    std::optional<std::string> value;  // Empty to delete the key.
+  };
+
+  std::vector<Mutation> mutations;
+  std::string metadata;  // Replaces the database's one metadata record.
+};
+
+enum class Durability { buffered, synced };
+
+// Returns whether the scan continues. The arguments are valid during the call.
+using RecordVisitor = std::function<bool(std::string_view key, std::string_view value)>;
+
+// An immutable view, which keeps its database open.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  [[nodiscard]] virtual Result<std::optional<std::string>> read_value(std::string_view key) const = 0;
+  [[nodiscard]] virtual Result<std::string> read_metadata() const = 0;
+  // Visits the records from `start_key` on, in ascending byte order.
+  [[nodiscard]] virtual Result<void> scan_records(std::string_view start_key,
+                                                  const RecordVisitor& visitor) const = 0;
+};
+
+[[nodiscard]] inline Result<Digest> compute_digest(const Snapshot& snapshot) {
+  Digest digest;
+  const auto add_record = [&](std::string_view key, std::string_view value) {
+    digest.add_record(key, value);
+    return true;
+  };
+  return snapshot.scan_records("", add_record).map([&] { return digest; });
+}
+
+// Fills an empty database in bounded memory.
+class BulkLoader {
+ public:
+  virtual ~BulkLoader() = default;
+
+  // Precondition: `key` is above every earlier key.
+  [[nodiscard]] virtual Result<void> add_record(std::string_view key, std::string_view value) = 0;
+  // Makes the records durable and returns their digest, computed by reading them back.
+  [[nodiscard]] virtual Result<Digest> finish_loading() = 0;
+};
+
+class Database {
+ public:
+  virtual ~Database() = default;
+
+  [[nodiscard]] virtual std::shared_ptr<const Snapshot> create_snapshot() = 0;
+  [[nodiscard]] virtual Result<void> write_batch(const WriteBatch& batch, Durability durability) = 0;
+  // Makes every earlier batch durable.
+  [[nodiscard]] virtual Result<void> sync_writes() = 0;
+  // Frees the space of some or all keys below `end_key`, in existing snapshots too.
+  [[nodiscard]] virtual Result<void> discard_records_below(std::string_view end_key) = 0;
+  [[nodiscard]] virtual std::unique_ptr<BulkLoader> create_bulk_loader() = 0;
+};
+
+enum class OpenMode { create, read_write, read_only };
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Returns nothing if no superblock was ever written.
+  [[nodiscard]] virtual Result<std::optional<std::string>> read_superblock() = 0;
+  // Atomic and durable.
+  [[nodiscard]] virtual Result<void> write_superblock(std::string_view contents) = 0;
+
+  [[nodiscard]] virtual Result<std::vector<DatabaseId>> list_databases() = 0;
+  [[nodiscard]] virtual Result<std::shared_ptr<Database>> open_database(DatabaseId id, DatabaseKind kind,
+                                                                        OpenMode mode) = 0;
+  // Deletes the database at once or, if it is open, when its last reference is released.
+  [[nodiscard]] virtual Result<void> remove_database(DatabaseId id) = 0;
+};
+
+}  // namespace seqlink::monitor
