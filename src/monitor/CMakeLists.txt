@@ -10,6 +10,7 @@ seqlink_add_library(monitor_core
   PUBLIC seqlink::client seqlink::consensus seqlink::map seqlink::monitor_proto)
 
 seqlink_add_library(monitor
-  SOURCES rocksdb_database.cc rocksdb_disk.cc
+  SOURCES lane_thread.cc node_metrics.cc outbox.cc rocksdb_database.cc rocksdb_disk.cc server.cc
+          server_config.cc
   PUBLIC seqlink::monitor_core seqlink::metrics
   PRIVATE RocksDB::rocksdb-shared)

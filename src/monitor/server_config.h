@@ -1,0 +1,17 @@
+// A monitor's configuration file.
+#pragma once
+
+#include "monitor/node.h"
+#include "seqlink/process_config.h"
+
+namespace seqlink::monitor {
+
+struct ServerConfig {
+  ProcessConfig process;
+  NodeConfig node;
+};
+
+// An error names the file, line and key.
+[[nodiscard]] Result<ServerConfig> load_server_config(const std::filesystem::path& path);
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,153 @@
+// seqlink-monitor: runs one monitor, or works on the disk of a stopped one.
+#include <fmt/core.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <iostream>
+
+#include "cli/command.h"
+#include "common/result.h"
+#include "monitor/offline.h"
+#include "monitor/rocksdb_disk.h"
+#include "monitor/server.h"
+
+namespace seqlink::monitor {
+namespace {
+
+struct Arguments {
+  std::string config_path;
+  std::string data_directory;
+  std::string backup_path;
+  DiskOwner owner;
+  bool should_hash_values = false;
+  bool is_summary = false;
+  bool is_confirmed = false;
+};
+
+Result<void> run_monitor(const Arguments& arguments) {
+  const Result<ServerConfig> config = load_server_config(arguments.config_path);
+  SEQLINK_RETURN_IF_ERROR(config);
+  if (std::getenv("SEQLINK_LOG") == nullptr) set_log_level(LogLevel::info);
+  // Each daemon and client holds a connection, and the usual soft limit is 1,024 descriptors.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  const auto server = Server::create(*config, [] { ::kill(::getpid(), SIGTERM); });
+  SEQLINK_RETURN_IF_ERROR(server);
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  return (*server)->stop_server();
+}
+
+Result<void> run_init(const Arguments& arguments) {
+  SEQLINK_RETURN_IF_ERROR(validate_name(arguments.owner.monitor_name));
+  return open_rocksdb_disk(arguments.data_directory, OpenMode::create).and_then([&](const auto& disk) {
+    return initialize_disk(*disk, arguments.owner);
+  });
+}
+
+Result<void> run_dump(const Arguments& arguments) {
+  const DumpDetail detail = arguments.is_summary           ? DumpDetail::summary
+                            : arguments.should_hash_values ? DumpDetail::hashed_values
+                                                           : DumpDetail::values;
+  std::ios::sync_with_stdio(false);
+  return open_rocksdb_disk(arguments.data_directory, OpenMode::read_only).and_then([&](const auto& disk) {
+    return dump_store(*disk, detail, std::cout);
+  });
+}
+
+Result<void> run_trust_disk(const Arguments& arguments) {
+  const Result<ServerConfig> config = load_server_config(arguments.config_path);
+  SEQLINK_RETURN_IF_ERROR(config);
+  const auto disk = open_rocksdb_disk(config->process.messenger.data_directory, OpenMode::read_write);
+  SEQLINK_RETURN_IF_ERROR(disk);
+  const DiskOwner owner{config->node.cluster_id, config->node.name};
+  const Result<std::string> risk = describe_trust_risk(**disk, owner);
+  SEQLINK_RETURN_IF_ERROR(risk);
+  std::cout << *risk << std::flush;
+  if (!arguments.is_confirmed) {
+    return make_error(ErrorCode::permission_denied,
+                      "nothing was changed; repeat with --yes to accept this risk");
+  }
+  return trust_disk(**disk, owner).map([] { std::cout << "The disk is trusted. Start the monitor.\n"; });
+}
+
+void print_store_state(const StoreState& state) {
+  fmt::print("applied_index {}, key_count {}, digest {}\n", state.applied.index.value, state.digest.key_count,
+             to_string(state.digest));
+}
+
+Result<void> run_backup(const Arguments& arguments) {
+  return open_rocksdb_disk(arguments.data_directory, OpenMode::read_only).and_then([&](const auto& disk) {
+    return write_backup(*disk, arguments.backup_path).map(print_store_state);
+  });
+}
+
+Result<void> run_restore(const Arguments& arguments) {
+  SEQLINK_RETURN_IF_ERROR(validate_name(arguments.owner.monitor_name));
+  return open_rocksdb_disk(arguments.data_directory, OpenMode::create).and_then([&](const auto& disk) {
+    return restore_backup(*disk, arguments.owner, arguments.backup_path).map(print_store_state);
+  });
+}
+
+void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
+  const auto add_command = [&](const char* name, const char* description,
+                               Result<void> (*run)(const Arguments&)) {
+    return app.add_subcommand(name, description)->callback([&, run] { result = run(arguments); });
+  };
+  CLI::App* run = add_command("run", "Run the monitor until SIGTERM or SIGINT", run_monitor);
+  CLI::App* init = add_command(
+      "init", "Initialize a disk of a new cluster; never use it to replace a lost disk", run_init);
+  CLI::App* dump = add_command("dump", "Print and verify the store of a stopped monitor", run_dump);
+  CLI::App* trust =
+      add_command("trust-disk", "Let a cluster recover from this disk when other monitors are gone for good",
+                  run_trust_disk);
+  CLI::App* backup = add_command("backup", "Write the store of a stopped monitor to a file", run_backup);
+  CLI::App* restore = add_command("restore", "Initialize a disk of a new cluster from a backup", run_restore);
+  for (CLI::App* command : {run, trust}) {
+    command->add_option("--config", arguments.config_path, "The monitor's configuration file")->required();
+  }
+  for (CLI::App* command : {init, dump, backup, restore}) {
+    command->add_option("--data-directory", arguments.data_directory, "The monitor's data directory")
+        ->required();
+  }
+  for (CLI::App* command : {init, restore}) {
+    command->add_option("--cluster-id", arguments.owner.cluster_id, "The new cluster's ID")->required();
+    command->add_option("--name", arguments.owner.monitor_name, "The monitor's name")->required();
+  }
+  dump->add_flag("--summary", arguments.is_summary, "Omit the entries")
+      ->excludes(dump->add_flag("--hash-values", arguments.should_hash_values,
+                                "Print each value's size and XXH3-64"));
+  trust->add_flag("--yes", arguments.is_confirmed, "Accept the stated risk");
+  backup->add_option("--output", arguments.backup_path, "The backup file to write")->required();
+  restore->add_option("--input", arguments.backup_path, "The backup file to read")->required();
+}
+
+}  // namespace
+}  // namespace seqlink::monitor
+
+int main(int argc, char** argv) {
+  // A write past RLIMIT_FSIZE then fails with an error that can be reported, as on a full disk.
+  std::signal(SIGXFSZ, SIG_IGN);
+  CLI::App app("Runs one monitor of a seqlink cluster, or works on its disk.", "seqlink-monitor");
+  app.set_version_flag("--version", SEQLINK_VERSION);
+  app.require_subcommand(1);
+  seqlink::monitor::Arguments arguments;
+  seqlink::Result<void> result;
+  seqlink::monitor::add_commands(app, arguments, result);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : seqlink::cli::kExitUsageError;
+  }
+  if (result) return 0;
+  fmt::print(stderr, "seqlink-monitor: {}\n", result.error().message);
+  return seqlink::cli::kExitFailure;
+}
