@@ -1,4 +1,4 @@
-find_package(RocksDB REQUIRED)
+pkg_check_modules(ROCKSDB REQUIRED IMPORTED_TARGET rocksdb)
 
 seqlink_add_proto_library(monitor_proto monitor.proto)
 
@@ -13,4 +13,4 @@ seqlink_add_library(monitor
   SOURCES lane_thread.cc node_metrics.cc outbox.cc rocksdb_database.cc rocksdb_disk.cc server.cc
           server_config.cc
   PUBLIC seqlink::monitor_core seqlink::metrics
-  PRIVATE RocksDB::rocksdb-shared)
+  PRIVATE PkgConfig::ROCKSDB)
