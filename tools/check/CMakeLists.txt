@@ -14,5 +14,7 @@ seqlink_add_library(check
   PUBLIC seqlink::recorder nlohmann_json::nlohmann_json
   PRIVATE absl::strings PkgConfig::xxhash PkgConfig::zstd)
 
+seqlink_add_library(monitor_load SOURCES monitor_load.cc PUBLIC seqlink::check seqlink::client)
+
 target_sources(seqlink_cli PRIVATE commands.cc)
 target_link_libraries(seqlink_cli PRIVATE seqlink::check)
