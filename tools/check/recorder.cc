@@ -185,8 +185,10 @@ std::optional<Stamp> Recorder::record_delivery(std::uint32_t peer_index, Channel
   // Equality at every message is what makes the replica's chain a prefix of the primary's.
   if (run->chain != stamp->chain) [[unlikely]]
     run->has_diverged = 1;
-  state.message_count.fetch_add(1, std::memory_order_relaxed);
-  state.payload_bytes.fetch_add(payload.size(), std::memory_order_relaxed);
+  if ((stamp->application_data[0] & kUncountedFlag) == std::byte{0}) {
+    state.message_count.fetch_add(1, std::memory_order_relaxed);
+    state.payload_bytes.fetch_add(payload.size(), std::memory_order_relaxed);
+  }
   if (payload_checksum == stamp->payload_checksum) [[likely]]
     return stamp;
   ++run->corrupted_count;

@@ -13,6 +13,8 @@ namespace seqlink::check {
 
 // Bytes for the load generator's own use, covered by the stamp's checksum.
 using ApplicationData = std::array<std::byte, 32>;
+// In byte 0 of ApplicationData: the message is checked, but left out of the message and byte rates.
+inline constexpr std::byte kUncountedFlag{0x80};
 
 // A stream is one channel of one handle: (sender, process, receiver, handle, channel).
 struct Stamp {

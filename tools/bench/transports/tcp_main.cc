@@ -30,7 +30,7 @@ void enable_option(const FileDescriptor& socket, int level, int option) {
 }
 
 // Calls bind or connect with an IPv4 address.
-bool call_with_address(decltype(&bind) function, const FileDescriptor& socket, const Address& address) {
+bool call_with_address(decltype(&connect) function, const FileDescriptor& socket, const Address& address) {
   sockaddr_in socket_address{.sin_family = AF_INET, .sin_port = htons(address.port)};
   errno = EAFNOSUPPORT;
   return inet_pton(AF_INET, address.ip.c_str(), &socket_address.sin_addr) == 1 &&
