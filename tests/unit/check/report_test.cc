@@ -1,0 +1,91 @@
+#include "unit/check/history_fixture.h"
+
+namespace seqlink::check {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class ReportTest : public HistoryFixture {
+ protected:
+  void record_operations(int count, double scheduled_s, double latency_ms,
+                         OperationOutcome outcome = OperationOutcome::completed, bool is_healthy = true) {
+    for (int index = 0; index < count; ++index) {
+      recorders[index % 2]->record_operation(0, to_duration(scheduled_s), to_duration(latency_ms / 1000),
+                                             outcome, is_healthy);
+    }
+  }
+};
+
+TEST_F(ReportTest, PercentilesAreAtMostOneBucketAboveTheTrueValue) {
+  for (int latency_ms = 1; latency_ms <= 1000; ++latency_ms) record_operations(2, 3, latency_ms);
+  const Report traffic = finish_and_report()["traffic"]["writes"];
+  EXPECT_EQ(traffic["completed"], 2000);
+  for (const auto& [key, expected_ms] : {std::pair("p50_ms", 500.0), {"p99_ms", 990}, {"p999_ms", 999}}) {
+    EXPECT_GE(traffic[key], expected_ms) << key;
+    EXPECT_LE(traffic[key], expected_ms * 1.032) << key;
+  }
+  EXPECT_EQ(traffic["max_ms"], 1000);
+}
+
+TEST_F(ReportTest, SeparatesTheWorstSecondAndHealthyOperations) {
+  record_operations(100, -0.5, 9000);  // In the warm-up.
+  record_operations(10000, 1.5, 1);
+  record_operations(90, 2.5, 1);
+  record_operations(10, 2.5, 400, OperationOutcome::reset, false);
+  const Report traffic = finish_and_report()["traffic"]["writes"];
+  EXPECT_EQ(traffic["p99_ms"], 1);
+  EXPECT_EQ(traffic["worst_second_p99_ms"], 400);
+  EXPECT_EQ(traffic["max_ms"], 400);
+  EXPECT_EQ(traffic["healthy_max_ms"], 1);
+  EXPECT_EQ(traffic["reset"], 10);
+}
+
+TEST_F(ReportTest, CountsARefusedOperationAsSixtySeconds) {
+  record_operations(98, 0, 1);
+  record_operations(2, 0, 1, OperationOutcome::refused);
+  const Report traffic = finish_and_report()["traffic"]["writes"];
+  EXPECT_EQ(traffic["completed"], 98);
+  EXPECT_EQ(traffic["refused"], 2);
+  EXPECT_EQ(traffic["p99_ms"], 60000);
+}
+
+TEST_F(ReportTest, RatesCoverOnlyTheMeasuredInterval) {
+  HandleState* handle = recorders[0]->open_handle(1);
+  for (const Message& message : send_messages(0, handle, 1000)) deliver_message(message);
+  recorders[1]->record_sample({}, get_time(0));
+  for (const Message& message : send_messages(0, handle, 600)) deliver_message(message);
+  const Report report = finish_and_report();
+  EXPECT_EQ(report["messages_per_s"], 600 / kDurationS);
+  EXPECT_EQ(report["hottest_daemon_messages_per_s"], 600 / kDurationS);
+  EXPECT_EQ(report["checked_messages"], 1600);
+}
+
+TEST_F(ReportTest, FailsARunThatDeliveredNothing) {
+  record_operations(5, 0, 1, OperationOutcome::refused);
+  EXPECT_EQ(get_exit_status(finish_and_report()), 2);
+}
+
+TEST_F(ReportTest, TableShowsTheViolationAndItsStream) {
+  deliver_counters(send_messages(0, recorders[0]->open_handle(1), 2), {1, 2, 2});
+  const std::string table = format_report_table(finish_and_report());
+  EXPECT_THAT(table, HasSubstr("FAIL"));
+  EXPECT_THAT(table, HasSubstr("duplicated: daemon 0 process 1 to daemon 1, handle 1 channel 0"));
+}
+
+TEST_F(ReportTest, EscapesNamesInThePageAndTheTable) {
+  manifest.workload = "<script>alert(1)</script>\x1b[2J";
+  manifest.traffic_names = {"\"><img src=x>"};
+  add_fault("<b>", 5, 1, {0});
+  record_operations(1, 0, 1);
+  const Report report = finish_and_report();
+  const std::string html = format_report_html(report);
+  EXPECT_THAT(html, HasSubstr("&lt;script&gt;alert(1)"));
+  EXPECT_THAT(html, HasSubstr("class=\"fault\""));
+  for (const char* markup : {"<script", "<img", "<b>", "nan", "inf"})
+    EXPECT_THAT(html, Not(HasSubstr(markup)));
+  EXPECT_THAT(format_report_table(report), Not(HasSubstr("\x1b")));
+}
+
+}  // namespace
+}  // namespace seqlink::check
