@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
 #include <sstream>
 
-#include "common/file.h"
+#include "client/limited_file.h"
+#include "common/result.h"
 
 namespace seqlink::client {
 namespace {
@@ -36,23 +36,12 @@ TomlTable::TomlTable(std::shared_ptr<Document> document, const toml::table* tabl
 }
 
 Result<TomlTable> TomlTable::parse_file(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  if (!file) return make_system_error(fmt::format("open {}", path.string()));
-  std::string text;
-  std::array<char, 4096> block{};
-  while (text.size() <= kMaxFileBytes && file) {
-    file.read(block.data(), block.size());
-    text.append(block.data(), file.gcount());
-  }
-  if (file.bad()) return make_system_error(fmt::format("read {}", path.string()));
-  return parse_text(text, path.string());
+  const auto text = read_limited_file(path, kMaxFileBytes);
+  SEQLINK_RETURN_IF_ERROR(text);
+  return parse_text(*text, path.string());
 }
 
 Result<TomlTable> TomlTable::parse_text(std::string_view text, std::string file_name) {
-  if (text.size() > kMaxFileBytes) {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("{}: the file exceeds the limit of {} bytes", file_name, kMaxFileBytes));
-  }
   auto document = std::make_shared<Document>();
   document->file_name = std::move(file_name);
   try {

@@ -5,4 +5,7 @@ seqlink_add_executable(seqlink_cli SOURCES main.cc LIBRARIES seqlink::common CLI
 set_target_properties(seqlink_cli PROPERTIES OUTPUT_NAME seqlink)
 target_compile_definitions(seqlink_cli PRIVATE SEQLINK_VERSION="${PROJECT_VERSION}")
 
-seqlink_add_library(deploy SOURCES deploy/child_process.cc deploy/layout.cc PUBLIC seqlink::client)
+seqlink_add_library(deploy
+  SOURCES deploy/child_process.cc deploy/layout.cc deploy/local_processes.cc
+  PUBLIC seqlink::client)
+

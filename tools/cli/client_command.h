@@ -1,0 +1,33 @@
+// The options and the set-up that the commands which talk to a cluster share.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "cli/output.h"
+#include "seqlink/monitor_client.h"
+
+namespace seqlink::cli {
+
+struct ClientContext {
+  MonitorClient& client;
+  const ProcessConfig& config;
+  Duration timeout;
+};
+
+// Adds --directory, which stores into `directory`.
+void add_directory_option(CLI::App& command, std::filesystem::path& directory);
+
+// Adds --directory, --config, --timeout and --json, and makes `command` call `run` with a client.
+void set_client_action(CLI::App& command, int& exit_status,
+                       std::function<Result<Report>(const ClientContext&)> run);
+
+// Creates a client that does not log connection errors, because a command's own error includes them.
+[[nodiscard]] Result<std::unique_ptr<MonitorClient>> create_quiet_client(const ProcessConfig& config,
+                                                                         Duration timeout);
+
+[[nodiscard]] inline Duration to_duration(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace seqlink::cli

@@ -1,0 +1,38 @@
+// The output of the operator's commands: a report as JSON or text, tables, and errors with their exit status.
+#pragma once
+
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cli/command.h"
+#include "seqlink/error.h"
+
+namespace seqlink::cli {
+
+inline constexpr int kExitUnavailable = 3;
+inline constexpr int kExitOutcomeUnknown = 4;
+
+using Json = nlohmann::ordered_json;
+
+struct Report {
+  Json json;
+  std::string text;
+  int exit_status = 0;
+};
+
+// Adds --json to `command`, and makes it print the report or the error of `run`.
+void set_command_action(CLI::App& command, int& exit_status, std::function<Result<Report>()> run);
+
+// Sets object[field] to `bytes`, or object[field + "_hex"] if they are not UTF-8.
+void set_bytes_field(Json& object, const std::string& field, const std::string& bytes);
+
+// Replaces control characters and backslashes with escapes, so that a peer's text stays on one line.
+[[nodiscard]] std::string escape_text(std::string_view text);
+
+// Aligns and escapes the cells. The first row is the header.
+[[nodiscard]] std::string format_table(std::vector<std::vector<std::string>> rows);
+
+}  // namespace seqlink::cli

@@ -1,0 +1,71 @@
+// seqlink status, and seqlink daemon list|down|retire
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "cli/client_command.h"
+#include "cli/cluster_status.h"
+#include "common/result.h"
+
+namespace seqlink::cli {
+namespace {
+
+Result<Report> run_status(const ClientContext& context, double wait_s) {
+  const TimePoint deadline = Clock::now() + to_duration(wait_s);
+  while (true) {
+    const auto status =
+        collect_cluster_status(context.client, std::min<Duration>(context.timeout, std::chrono::seconds(2)));
+    SEQLINK_RETURN_IF_ERROR(status);
+    if (status->is_healthy() || Clock::now() >= deadline) {
+      Report report = make_status_report(*status);
+      if (wait_s > 0 && !status->is_healthy()) report.exit_status = kExitUnavailable;
+      return report;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+}
+
+void add_status_command(CLI::App& app, int& exit_status) {
+  CLI::App& command = *app.add_subcommand("status", "Show the quorum, each monitor and the daemons' states");
+  const auto wait_s = std::make_shared<double>(0);
+  command.add_option("--wait", *wait_s, "Seconds to wait until every monitor votes and no daemon is down")
+      ->check(CLI::Range(0.0, 1e6));
+  set_client_action(command, exit_status,
+                    [=](const ClientContext& context) { return run_status(context, *wait_s); });
+}
+
+void add_daemon_commands(CLI::App& app, int& exit_status) {
+  CLI::App& parent =
+      *app.add_subcommand("daemon", "List daemons and change their states")->require_subcommand(1);
+  const auto names = std::make_shared<std::vector<std::string>>();
+
+  CLI::App& list = *parent.add_subcommand("list", "Print the cluster map");
+  list.add_option("NAME", *names, "Only these daemons");
+  set_client_action(list, exit_status, [=](const ClientContext& context) {
+    return context.client.list_daemons(*names).map(make_daemon_report);
+  });
+
+  const auto add_change_command = [&](const char* name, const char* description, const char* state,
+                                      auto change) {
+    CLI::App& command = *parent.add_subcommand(name, description);
+    command.add_option("NAME", *names, "The daemons")->required();
+    set_client_action(command, exit_status, [=](const ClientContext& context) {
+      return (context.client.*change)(*names).map([&](MapEpoch epoch) {
+        return Report{
+            .json = {{"epoch", epoch.value}, {"state", state}, {"names", *names}},
+            .text = fmt::format("{}: {} in map epoch {}\n", fmt::join(*names, ", "), state, epoch.value)};
+      });
+    });
+  };
+  add_change_command("down", "Mark daemons down. A live one rebinds and is marked up again", "down",
+                     &MonitorClient::mark_daemons_down);
+  add_change_command("retire", "End daemons' incarnations, which resets their sessions", "retired",
+                     &MonitorClient::retire_daemons);
+}
+
+const CommandRegistration kStatusRegistration(add_status_command);
+const CommandRegistration kDaemonRegistration(add_daemon_commands);
+
+}  // namespace
+}  // namespace seqlink::cli
