@@ -45,7 +45,8 @@ class Payload {
 // Uninitialized bytes with one owner, to be filled and then turned into a Payload without a copy.
 class PayloadBuffer {
  public:
-  explicit PayloadBuffer(std::size_t size = 0);
+  PayloadBuffer() = default;
+  explicit PayloadBuffer(std::size_t size);
   PayloadBuffer(PayloadBuffer&&) noexcept = default;
   PayloadBuffer& operator=(PayloadBuffer&&) noexcept = default;
 

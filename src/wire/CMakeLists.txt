@@ -1,0 +1,1 @@
+seqlink_add_library(wire SOURCES frames.cc PUBLIC seqlink::common)

@@ -1,0 +1,51 @@
+// A FIFO queue with indexing. Unlike std::deque, it allocates nothing until it is used and nothing in a
+// steady state. Not thread-safe.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+namespace seqlink {
+
+template <typename T>
+class RingQueue {
+ public:
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  T& operator[](std::size_t index) { return slots_[(head_ + index) & (capacity_ - 1)]; }
+  const T& operator[](std::size_t index) const { return slots_[(head_ + index) & (capacity_ - 1)]; }
+
+  void push_back(T value) {
+    if (size_ == capacity_) reallocate_slots(std::max(capacity_ * 2, std::uint32_t{2}));
+    (*this)[size_++] = std::move(value);
+  }
+
+  // Precondition: !empty().
+  T pop_front() {
+    T value = std::move((*this)[0]);
+    // Restarting at slot 0 keeps a queue that is usually short in the same cache lines.
+    head_ = --size_ == 0 ? 0 : head_ + 1;
+    if (capacity_ > kRetainedCapacity && size_ < capacity_ / 8) reallocate_slots(capacity_ / 2);
+    return value;
+  }
+
+ private:
+  static constexpr std::uint32_t kRetainedCapacity = 32;
+
+  void reallocate_slots(std::uint32_t capacity) {
+    auto slots = std::make_unique<T[]>(capacity);
+    for (std::uint32_t index = 0; index < size_; ++index) slots[index] = std::move((*this)[index]);
+    slots_ = std::move(slots);
+    capacity_ = capacity;
+    head_ = 0;
+  }
+
+  std::unique_ptr<T[]> slots_;
+  std::uint32_t capacity_ = 0;  // 0 or a power of two.
+  std::uint32_t head_ = 0;
+  std::uint32_t size_ = 0;
+};
+
+}  // namespace seqlink

@@ -1,0 +1,92 @@
+// Flow control for one channel of one peer. Both classes outlive sessions, because an ended session's
+// messages occupy memory until the application has them. Owned by the Peer, and guarded like it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "session/memory_budget.h"
+
+namespace seqlink::session {
+
+// Admits messages to the send queue. Invariant: used bytes <= account capacity.
+class SendAccount {
+ public:
+  SendAccount(MemoryBudget& budget, Channel channel) : budget_(budget), channel_(channel) {}
+  SendAccount(const SendAccount&) = delete;
+  SendAccount& operator=(const SendAccount&) = delete;
+  ~SendAccount();
+
+  // On failure, remembers the refusal for try_reserve_refused.
+  [[nodiscard]] bool try_admit_message(std::size_t cost, bool is_dependent);
+  void release_messages(std::size_t count, std::size_t cost);
+
+  // Returns true once, when a refused message fits. Its space is then held for a few ticks.
+  [[nodiscard]] bool try_reserve_refused();
+  void cancel_refusals();
+  void handle_tick();
+  // The peer's application waits for something, perhaps for a dependent message of ours.
+  void handle_withheld_acks() { is_deadlock_suspected_ = has_dependent_refusal(); }
+
+  [[nodiscard]] bool has_refusal() const { return refused_cost_ > 0 || has_dependent_refusal(); }
+  [[nodiscard]] bool has_dependent_refusal() const { return refused_dependent_cost_ > 0; }
+  [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
+
+ private:
+  [[nodiscard]] bool try_reserve_bytes(std::size_t cost, bool is_dependent);
+  void return_surplus();
+
+  MemoryBudget& budget_;
+  MemoryBudget::Account account_;
+  std::size_t used_bytes_ = 0;
+  std::size_t message_count_ = 0;
+  std::size_t refused_cost_ = 0;
+  std::size_t refused_dependent_cost_ = 0;
+  std::size_t promised_bytes_ = 0;  // Held for the retry that on_writable invites.
+  std::uint8_t promise_tick_count_ = 0;
+  bool is_deadlock_suspected_ = false;
+  Channel channel_;
+};
+
+// Grants credit. Credit belongs to a connection. Invariant: granted + held bytes <= account capacity.
+class ReceiveCredit {
+ public:
+  ReceiveCredit(MemoryBudget& budget, Channel channel) : budget_(budget), channel_(channel) {}
+  ReceiveCredit(const ReceiveCredit&) = delete;
+  ReceiveCredit& operator=(const ReceiveCredit&) = delete;
+  ~ReceiveCredit();
+
+  // These two return false if the sender does not have that much credit.
+  [[nodiscard]] bool consume_credit(std::size_t cost);
+  [[nodiscard]] bool handle_return(std::size_t returned_bytes);
+  void handle_request(std::size_t needed_bytes, std::size_t backlog_bytes);
+  void release_message(std::size_t cost);
+  void revoke_credit();
+  // Retries a waiting request, and follows changes of the guaranteed share.
+  void refresh_capacity();
+
+  // Returns the credit to add in the next frame, and counts it as granted.
+  [[nodiscard]] std::size_t take_grant();
+  [[nodiscard]] std::size_t get_grantable_bytes() const {
+    return account_.get_capacity() - granted_bytes_ - held_bytes_;
+  }
+  // Whether the grant deserves a packet of its own.
+  [[nodiscard]] bool is_grant_urgent() const;
+  [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_; }
+  [[nodiscard]] std::size_t get_standing_bytes() const {
+    return channel_ == 0 ? budget_.get_share_bytes(0) : 0;
+  }
+
+ private:
+  void serve_request();
+  void return_surplus();
+
+  MemoryBudget& budget_;
+  MemoryBudget::Account account_;
+  std::size_t granted_bytes_ = 0;  // Granted and not yet used or returned.
+  std::size_t held_bytes_ = 0;     // Messages from their first fragment until their release.
+  std::size_t needed_bytes_ = 0;   // What the sender waits for, or 0.
+  Channel channel_;
+};
+
+}  // namespace seqlink::session

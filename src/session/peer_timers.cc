@@ -1,0 +1,84 @@
+// Timeouts, keepalives and periodic flow-control work. No message starts or stops a timer.
+#include <algorithm>
+
+#include "session/peer.h"
+
+namespace seqlink::session {
+
+Duration Peer::get_tick_interval(const PeerSettings& settings) {
+  return std::min({Duration(std::chrono::milliseconds(250)), settings.connection_timeout / 12,
+                   settings.handshake_timeout / 4, settings.session_timeout / 4});
+}
+
+void Peer::handle_local_pause(Duration duration, TimePoint now) {
+  const auto postpone_time = [&](TimePoint& time) { time = std::min(now, time + duration); };
+  postpone_time(last_heard_at_);
+  postpone_time(disconnected_at_);
+  for (Handshake& handshake : handshakes_) postpone_time(handshake.started_at);
+  if (active_.id.value == 0) return;
+  postpone_time(active_.last_frame_at);
+  postpone_time(active_.started_at);
+}
+
+void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
+  ++tick_count_;
+  dispatch_stall_ = dispatch_stall;
+  while (!handshakes_.empty()) {
+    const Handshake oldest = *std::ranges::min_element(handshakes_, {}, &Handshake::started_at);
+    if (now - oldest.started_at < settings_.handshake_timeout) break;
+    handle_connection_error(oldest.id, "handshake_timeout expired", now);
+  }
+  if (!current_) return;
+  silence_ = now - std::max(last_heard_at_, active_.last_frame_at);
+
+  for (Channel channel = 0; channel < current_->channel_count; ++channel) {
+    send_accounts_[channel].handle_tick();
+    update_writable(channel);
+  }
+  if (active_.id.value == 0) {
+    if (now - disconnected_at_ < settings_.session_timeout) return;
+    reset_session(ResetReason::session_timeout, now);
+    update_dial();
+  } else if (!active_.has_resume && now - active_.started_at >= settings_.handshake_timeout) {
+    handle_connection_error(active_.id, "handshake_timeout expired before RESUME", now);
+  } else if (now - active_.last_frame_at >= settings_.connection_timeout) {
+    handle_connection_error(active_.id, "connection_timeout expired", now);
+  } else if (active_.has_resume) {
+    handle_connection_tick(now);
+  }
+}
+
+void Peer::handle_connection_tick(TimePoint now) {
+  const Duration interval = settings_.connection_timeout / 3;
+  if (std::exchange(active_.has_written_since_tick, false)) {
+    // The write was up to one tick ago. The jitter keeps connections made together from sending together.
+    active_.idle_deadline =
+        now + interval - get_tick_interval(settings_) * static_cast<int>(1 + random_() % 2);
+  }
+  if (now >= active_.keepalive_due_at) {
+    active_.keepalive_due_at = now + interval;
+    active_.is_keepalive_pending = true;
+  }
+  if (now >= active_.idle_deadline) active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
+
+  constexpr std::uint64_t kCreditReturnTickCount = 8;
+  for (Channel channel = 0; channel < current_->channel_count; ++channel) {
+    receive_credits_[channel].refresh_capacity();
+    if (send_accounts_[channel].has_dependent_refusal()) {
+      // The reply says whether the peer's application is waiting too.
+      active_.is_probe_pending = active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
+    }
+    ChannelCursor& cursor = active_.cursors[channel];
+    if (tick_count_ % kCreditReturnTickCount != 0) continue;
+    // Credit that stayed unused for the whole period goes back, unless a waiting request counts on it.
+    const std::size_t standing_bytes = channel == 0 ? active_.peer_standing_credit_bytes : 0;
+    if (cursor.min_credit_bytes > standing_bytes && !cursor.has_requested_credit) {
+      const std::size_t unused_bytes = cursor.min_credit_bytes - standing_bytes;
+      cursor.credit_bytes -= unused_bytes;
+      cursor.credit_return_bytes += unused_bytes;
+    }
+    cursor.min_credit_bytes = cursor.credit_bytes;
+  }
+}
+
+}  // namespace seqlink::session
