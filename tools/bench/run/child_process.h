@@ -1,0 +1,63 @@
+// A process of the cluster under test. It dies with the thread that started it, also by SIGKILL, so start
+// every child from the main thread.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "seqlink/error.h"
+#include "seqlink/types.h"
+
+namespace seqlink::bench {
+
+// Accumulates its resource usage over restarts.
+class ChildProcess {
+ public:
+  ChildProcess(std::vector<std::string> arguments, std::filesystem::path log_path);
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
+  ~ChildProcess();
+
+  // Appends the child's standard output and error to the log. Precondition: !is_running().
+  [[nodiscard]] Result<void> start();
+  [[nodiscard]] bool is_running() const { return pid_ != 0; }
+
+  // The functions below do nothing if the process is not running.
+  void send_signal(int signal_number);
+  // Sends SIGSTOP and waits until every thread has stopped.
+  void stop_and_wait();
+  // Sends SIGKILL without waiting.
+  void request_kill();
+  void kill_and_wait();
+  // Resets each of the process's TCP connections, while it is stopped.
+  [[nodiscard]] Result<void> abort_connections();
+
+  // Reaps the process if it has ended. Returns how it ended, unless by request_kill or with status 0.
+  [[nodiscard]] std::optional<std::string> poll_failure();
+
+  // User plus system time.
+  [[nodiscard]] Duration get_cpu_time() const;
+  // The peak of the running process and of those that request_kill ended.
+  [[nodiscard]] std::uint64_t get_peak_resident_bytes();
+  [[nodiscard]] const std::filesystem::path& get_log_path() const { return log_path_; }
+
+ private:
+  std::optional<int> reap_process(int options);
+
+  std::vector<std::string> arguments_;
+  std::filesystem::path log_path_;
+  pid_t pid_ = 0;
+  bool is_kill_requested_ = false;
+  Duration reaped_cpu_time_{};
+  std::uint64_t peak_resident_bytes_ = 0;
+};
+
+// Whether any child of this process has ended and is not yet reaped. One system call for all children.
+[[nodiscard]] bool has_ended_child();
+
+}  // namespace seqlink::bench
