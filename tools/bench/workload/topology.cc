@@ -48,4 +48,6 @@ std::uint64_t Topology::get_session_count() const {
 
 std::string get_daemon_name(std::uint32_t daemon_index) { return "daemon." + std::to_string(daemon_index); }
 
+std::string get_monitor_name(std::uint32_t monitor_index) { return "monitor." + std::to_string(monitor_index); }
+
 }  // namespace seqlink::bench

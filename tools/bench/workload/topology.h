@@ -29,5 +29,6 @@ class Topology {
 };
 
 [[nodiscard]] std::string get_daemon_name(std::uint32_t daemon_index);
+[[nodiscard]] std::string get_monitor_name(std::uint32_t monitor_index);
 
 }  // namespace seqlink::bench

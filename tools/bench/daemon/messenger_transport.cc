@@ -1,0 +1,200 @@
+#include "bench/daemon/messenger_transport.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <latch>
+
+#include "common/assert.h"
+#include "common/log.h"
+#include "common/result.h"
+#include "seqlink/cluster.h"
+
+namespace seqlink::bench {
+namespace {
+
+class MessengerTransport final : public SessionTransport {
+ public:
+  MessengerTransport(const DaemonContext& context, SessionHandler& handler)
+      : context_(context), handler_(handler), peers_(context.get_peer_count()) {
+    for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+      peer_indexes_.emplace(context.transport_config.peers[index].name, index);
+      peers_[index].port = context.transport_config.peers[index].address.port;
+    }
+  }
+
+  Result<void> start() override {
+    const TransportConfig& transport_config = context_.transport_config;
+    auto credentials = load_credentials(context_.arguments.credentials_directory, transport_config.name);
+    SEQLINK_RETURN_IF_ERROR(credentials);
+    MessengerConfig config{
+        .name = transport_config.name,
+        .credentials = std::move(*credentials),
+        .data_directory = context_.arguments.data_directory,
+        .listen_address = transport_config.listen_address,
+        .security = context_.control.get_header().settings.security,
+        .send_queue_limit_bytes = context_.workload.application.send_queue_limit_bytes,
+        .inbox_limit_bytes = context_.workload.application.inbox_limit_bytes,
+    };
+    return context_.workload.cluster.monitor_count > 0 ? start_member(std::move(config)) : start_standalone(std::move(config));
+  }
+
+  void enable_handlers() override { handlers_enabled_.count_down(); }
+
+  SendStatus send(std::uint32_t peer_index, const Message& message, bool is_reply) override {
+    const SendResult result =
+        peers_[peer_index].session.send(message, is_reply ? SendPriority::dependent : SendPriority::new_work);
+    if (result) return SendStatus::accepted;
+    SEQLINK_ASSERT(result.error() != ErrorCode::message_too_large, "payload_bytes {}", message.payload.size());
+    return result.error() == ErrorCode::would_block ? SendStatus::would_block : SendStatus::session_reset;
+  }
+
+  void schedule_task(TimePoint time, std::function<void()> task) override { messenger_->schedule_task(time, std::move(task)); }
+
+  void stop() override {
+    if (member_) return member_->shutdown();
+    messenger_->shutdown();
+  }
+
+  bool open_session(std::uint32_t peer_index) override {
+    auto session = messenger_->open_session(context_.transport_config.peers[peer_index].name);
+    if (session) peers_[peer_index].session = std::move(*session);
+    return session.has_value();
+  }
+
+  void close_session(std::uint32_t peer_index) override { peers_[peer_index].session.close(); }
+  void abort_connection(std::uint32_t peer_index) override { peers_[peer_index].session.abort_connection(); }
+  void request_confirmation(std::uint32_t peer_index) override { peers_[peer_index].session.request_confirmation(); }
+
+  check::ChannelCounters get_confirmed_sequences(std::uint32_t peer_index) const override {
+    check::ChannelCounters sequences{};
+    for (Channel channel = 0; channel < kChannelCount; ++channel) {
+      sequences[channel] = peers_[peer_index].session.get_confirmed_sequence(channel).value;
+    }
+    return sequences;
+  }
+
+  void abort_connections() override { messenger_->abort_connections(); }
+
+  void refresh_addresses() override {
+    if (member_) return;
+    for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+      const SharedAddress& address = context_.get_peer_slot(index).address;
+      if (const std::uint16_t port = address.port; std::exchange(peers_[index].port, port) != port) {
+        messenger_->update_peer(context_.transport_config.peers[index].name, {.address = address.load_address()});
+      }
+    }
+    const std::uint16_t port = context_.get_own_slot().address.port;
+    if (port == messenger_->get_listen_address().port) return;
+    if (const auto address = messenger_->rebind(port); !address) SEQLINK_LOG(error, "{}", address.error().message);
+  }
+
+  MessengerMetrics get_metrics() const override { return messenger_->get_metrics(); }
+
+ private:
+  struct Peer {
+    Session session;         // After enable_handlers, only the dispatch thread replaces it.
+    std::uint16_t port = 0;  // Main thread.
+  };
+
+  Result<void> start_standalone(MessengerConfig config) {
+    for (const TransportPeer& peer : context_.transport_config.peers) config.peer_addresses.emplace(peer.name, peer.address);
+    auto messenger = Messenger::create(std::move(config), make_handlers());
+    SEQLINK_RETURN_IF_ERROR(messenger);
+    standalone_messenger_ = std::move(*messenger);
+    messenger_ = standalone_messenger_.get();
+    return {};
+  }
+
+  Result<void> start_member(MessengerConfig messenger_config) {
+    const DaemonSlot& slot = context_.get_own_slot();
+    ClusterConfig config{.messenger = std::move(messenger_config),
+                         .host = fmt::format("host.{}", slot.host_index),
+                         .advertised_ip = slot.address.load_address().ip,
+                         .rebind_ports = {slot.first_port, slot.last_port}};
+    for (std::uint32_t index = 0; index < context_.workload.cluster.monitor_count; ++index) {
+      config.monitors.emplace(get_monitor_name(index), context_.control.get_header().monitor_addresses[index].load_address());
+    }
+    ClusterHandlers cluster_handlers{
+        .on_map_change = [this](const DaemonList& changes) { handle_map_change(changes); },
+        .on_marked_down = [this](StateCause) { handler_.handle_own_map_state(false); },
+    };
+    auto member = ClusterMember::create(std::move(config), make_handlers(), std::move(cluster_handlers));
+    SEQLINK_RETURN_IF_ERROR(member);
+    member_ = std::move(*member);
+    messenger_ = &member_->get_messenger();
+    return {};
+  }
+
+  // Returns nothing for a name that is not a peer in the workload, such as an administrator.
+  std::optional<std::uint32_t> find_peer_index(const std::string& name) const {
+    handlers_enabled_.wait();
+    const auto entry = peer_indexes_.find(name);
+    return entry == peer_indexes_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  // Returns nothing unless `session` is the one that open_session took for its peer.
+  std::optional<std::uint32_t> find_session_index(const Session& session) const {
+    const std::optional<std::uint32_t> index = find_peer_index(session.get_peer_name());
+    return index && peers_[*index].session == session ? index : std::nullopt;
+  }
+
+  Handlers make_handlers() {
+    return {
+        .on_message = [this](Delivery& delivery) { handle_delivery(delivery); },
+        .on_reset =
+            [this](const Session& session, ResetNotice& notice) {
+              if (const auto index = find_session_index(session)) handler_.handle_reset(*index, notice);
+            },
+        .on_writable =
+            [this](const Session& session) {
+              if (const auto index = find_session_index(session)) handler_.handle_writable(*index);
+            },
+        .on_connection_change =
+            [this](const Session& session, const ConnectionChange& change) {
+              if (const auto index = find_peer_index(session.get_peer_name())) handler_.handle_connection_change(*index, change);
+            },
+        .on_incarnation_change =
+            [this](Incarnation) {
+              handlers_enabled_.wait();
+              for (std::uint32_t index = 0; index < peers_.size(); ++index) handler_.handle_session_available(index);
+            },
+    };
+  }
+
+  void handle_delivery(const Delivery& delivery) {
+    const std::optional<std::uint32_t> index = find_peer_index(delivery.session.get_peer_name());
+    if (!index) return;
+    if (peers_[*index].session != delivery.session) handler_.handle_session_available(*index);
+    if (peers_[*index].session != delivery.session) return handler_.handle_unanswerable_message(*index, delivery.message);
+    handler_.handle_message(*index, delivery.message);
+  }
+
+  void handle_map_change(const DaemonList& changes) {
+    for (const DaemonInfo& daemon : changes.daemons) {
+      const bool is_up = daemon.state == DaemonState::up;
+      if (const auto index = find_peer_index(daemon.name)) {
+        handler_.handle_peer_map_state(*index, is_up);
+      } else if (daemon.name == context_.transport_config.name) {
+        handler_.handle_own_map_state(is_up && daemon.incarnation == messenger_->get_incarnation());
+      }
+    }
+  }
+
+  const DaemonContext& context_;
+  SessionHandler& handler_;
+  absl::flat_hash_map<std::string, std::uint32_t> peer_indexes_;
+  std::vector<Peer> peers_;
+  std::latch handlers_enabled_{1};
+  Messenger* messenger_ = nullptr;
+  std::unique_ptr<Messenger> standalone_messenger_;
+  std::unique_ptr<ClusterMember> member_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> create_messenger_transport(const DaemonContext& context, SessionHandler& handler) {
+  return std::make_unique<MessengerTransport>(context, handler);
+}
+
+}  // namespace seqlink::bench

@@ -1,0 +1,256 @@
+#include "bench/daemon/operation_tracker.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace seqlink::bench {
+
+using check::OperationOutcome;
+
+OperationTracker::OperationTracker(const DaemonContext& context, Transport& transport, SessionTransport* sessions)
+    : context_(context),
+      transport_(transport),
+      sessions_(sessions),
+      links_(context.get_peer_count()),
+      empty_payload_{{}, check::compute_payload_checksum({})} {
+  for (const TrafficSpec& traffic : context.workload.traffic) {
+    const WeightedSize size{traffic.reply_bytes, 1};
+    reply_pools_.emplace_back(std::span(&size, 1), Random(context.workload.seed, SeedDomain::payloads,
+                                                          {context.arguments.daemon_index}));
+  }
+}
+
+void OperationTracker::open_session(std::uint32_t peer_index) {
+  Link& link = links_[peer_index];
+  {
+    const std::lock_guard lock(link.mutex);
+    if (link.handle != nullptr || context_.get_phase() >= Phase::closing) return;
+    if (sessions_ != nullptr && !sessions_->open_session(peer_index)) return;
+    link.handle = context_.recorder->open_handle(context_.get_peer_daemon_index(peer_index));
+  }
+  handle_writable(peer_index);
+}
+
+void OperationTracker::close_session(std::uint32_t peer_index) {
+  const std::lock_guard lock(links_[peer_index].mutex);
+  if (links_[peer_index].handle != nullptr) sessions_->close_session(peer_index);
+}
+
+OperationTracker::StreamQueues& OperationTracker::get_queues(Link& link, std::uint16_t stream_index) const {
+  link.queues.resize(context_.workload.traffic.size());
+  return link.queues[stream_index];
+}
+
+bool OperationTracker::send_message(std::uint32_t peer_index, const LoadHeader& header,
+                                    const CheckedPayload& payload, Channel channel) {
+  check::HandleState* handle = links_[peer_index].handle;
+  if (handle == nullptr) return false;
+  const check::Stamp stamp =
+      context_.recorder->make_stamp(handle, channel, payload.checksum, std::bit_cast<check::ApplicationData>(header));
+  const bool is_reply = header.kind == LoadHeader::Kind::reply || header.kind == LoadHeader::Kind::receipt;
+  const Message message{payload.payload, MessageHeader::copy_from(stamp), channel};
+  if (transport_.send(peer_index, message, is_reply) != SendStatus::accepted) return false;
+  context_.recorder->record_accepted(handle, stamp);
+  return true;
+}
+
+bool OperationTracker::send_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation) {
+  Link& link = links_[peer_index];
+  const TrafficSpec& traffic = context_.workload.traffic[operation->stream_index];
+  const bool expects_answer = traffic.pattern != TrafficPattern::one_way || traffic.concurrency > 0;
+  const LoadHeader header{.kind = expects_answer ? LoadHeader::Kind::request : LoadHeader::Kind::one_way,
+                          .stream_index = operation->stream_index,
+                          .request_id = link.next_request_id++,
+                          .scheduled_time = operation->scheduled_time};
+  if (!send_message(peer_index, header, *operation->payload, traffic.channel)) return false;
+  if (expects_answer) link.unanswered_requests.emplace(header.request_id, operation);
+  return true;
+}
+
+bool OperationTracker::send_reply(std::uint32_t peer_index, const LoadHeader& header) {
+  Random random(header.request_id, SeedDomain::payloads);
+  const CheckedPayload& payload =
+      header.kind == LoadHeader::Kind::receipt ? empty_payload_ : reply_pools_[header.stream_index].draw_payload(random);
+  return send_message(peer_index, header, payload, context_.workload.traffic[header.stream_index].channel);
+}
+
+void OperationTracker::start_operation(const std::shared_ptr<Operation>& operation, std::size_t queue_capacity) {
+  const auto get_waiting_count = [&](const Link& link) {
+    return link.queues.empty() ? 0 : link.queues[operation->stream_index].requests.size();
+  };
+  const bool has_full_queue = std::ranges::any_of(operation->peer_indexes, [&](std::uint32_t peer_index) {
+    const std::lock_guard lock(links_[peer_index].mutex);
+    return get_waiting_count(links_[peer_index]) >= queue_capacity;
+  });
+  if (has_full_queue) return refuse_operation(*operation);
+
+  for (const std::uint32_t peer_index : operation->peer_indexes) {
+    Link& link = links_[peer_index];
+    const std::lock_guard lock(link.mutex);
+    if (get_waiting_count(link) > 0 || !send_request(peer_index, operation)) {
+      get_queues(link, operation->stream_index).requests.push_back(operation);
+    }
+  }
+}
+
+void OperationTracker::refuse_operation(Operation& operation) {
+  finish_operation(operation, OperationOutcome::refused, operation.scheduled_time);
+}
+
+void OperationTracker::send_probe_and_abort_connection(std::uint32_t peer_index) {
+  const std::lock_guard lock(links_[peer_index].mutex);
+  send_message(peer_index, {}, empty_payload_, 0);
+  if (sessions_ != nullptr && links_[peer_index].handle != nullptr) sessions_->abort_connection(peer_index);
+}
+
+void OperationTracker::handle_message(std::uint32_t peer_index, const Message& message, bool is_answerable) {
+  const std::optional<check::Stamp> stamp =
+      context_.recorder->record_delivery(context_.get_peer_daemon_index(peer_index), message.channel,
+                                         message.header.get_bytes(), message.payload.get_bytes());
+  if (!stamp) return;
+  const auto header = std::bit_cast<LoadHeader>(stamp->application_data);
+  if (header.stream_index >= context_.workload.traffic.size()) return;
+  switch (header.kind) {
+    case LoadHeader::Kind::request:
+      if (is_answerable) answer_request(peer_index, header);
+      break;
+    case LoadHeader::Kind::one_way:
+      finish_one_way_operation(peer_index, header, OperationOutcome::completed);
+      break;
+    case LoadHeader::Kind::reply:
+    case LoadHeader::Kind::receipt:
+      handle_reply(peer_index, header);
+      break;
+    case LoadHeader::Kind::probe:
+      break;
+  }
+}
+
+void OperationTracker::answer_request(std::uint32_t peer_index, LoadHeader header) {
+  header.kind = LoadHeader::Kind::reply;
+  if (context_.workload.traffic[header.stream_index].pattern == TrafficPattern::one_way) {
+    header.kind = LoadHeader::Kind::receipt;
+    header.delivery_time = context_.get_run_time();
+  }
+  Link& link = links_[peer_index];
+  const std::lock_guard lock(link.mutex);
+  const bool has_waiting_reply = !link.queues.empty() && !link.queues[header.stream_index].replies.empty();
+  if (has_waiting_reply || !send_reply(peer_index, header)) {
+    get_queues(link, header.stream_index).replies.push_back(header);
+  }
+}
+
+void OperationTracker::handle_reply(std::uint32_t peer_index, const LoadHeader& header) {
+  std::shared_ptr<Operation> operation;
+  {
+    Link& link = links_[peer_index];
+    const std::lock_guard lock(link.mutex);
+    const auto request = link.unanswered_requests.find(header.request_id);
+    if (request == link.unanswered_requests.end()) return;  // A duplicate, which the recorder reports.
+    operation = std::move(request->second);
+    link.unanswered_requests.erase(request);
+  }
+  if (++operation->reply_count < operation->peer_indexes.size()) return;
+  const bool is_receipt = header.kind == LoadHeader::Kind::receipt;
+  finish_operation(*operation, OperationOutcome::completed, is_receipt ? header.delivery_time : context_.get_run_time());
+}
+
+void OperationTracker::handle_writable(std::uint32_t peer_index) {
+  Link& link = links_[peer_index];
+  const std::lock_guard lock(link.mutex);
+  for (StreamQueues& queues : link.queues) {
+    while (!queues.replies.empty() && send_reply(peer_index, queues.replies.front())) queues.replies.pop_front();
+  }
+  for (StreamQueues& queues : link.queues) {
+    while (!queues.requests.empty() && send_request(peer_index, queues.requests.front())) queues.requests.pop_front();
+  }
+}
+
+void OperationTracker::handle_reset(std::uint32_t peer_index, const ResetNotice& notice) {
+  Link& link = links_[peer_index];
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<Operation>> unanswered_requests;
+  {
+    const std::lock_guard lock(link.mutex);
+    context_.recorder->record_reset(link.handle, notice, context_.get_phase() >= Phase::closing);
+    link.handle = nullptr;
+    unanswered_requests.swap(link.unanswered_requests);
+    // A reply must not cross a reset. Waiting requests were never accepted, and go to the next session.
+    for (StreamQueues& queues : link.queues) queues.replies.clear();
+  }
+  open_session(peer_index);
+
+  const Duration now = context_.get_run_time();
+  for (const auto& [request_id, operation] : unanswered_requests) {
+    finish_operation(*operation, OperationOutcome::reset, now);
+  }
+  for (const ResetNotice::ChannelNotice& channel : notice.channels) {
+    for (const UnconfirmedMessage& unconfirmed : channel.unconfirmed) {
+      const std::optional<check::Stamp> stamp = check::parse_stamp(unconfirmed.message.header.get_bytes());
+      if (!stamp) continue;
+      const auto header = std::bit_cast<LoadHeader>(stamp->application_data);
+      if (header.kind == LoadHeader::Kind::one_way) finish_one_way_operation(peer_index, header, OperationOutcome::reset);
+    }
+  }
+}
+
+void OperationTracker::finish_one_way_operation(std::uint32_t peer_index, const LoadHeader& header,
+                                                OperationOutcome outcome) {
+  Operation operation{.stream_index = header.stream_index, .scheduled_time = header.scheduled_time, .peer_indexes = {peer_index}};
+  finish_operation(operation, outcome, context_.get_run_time());
+}
+
+void OperationTracker::finish_operation(Operation& operation, OperationOutcome outcome, Duration end_time) {
+  if (operation.is_finished.exchange(true)) return;
+  const TimePoint scheduled_at = context_.get_start_time() + operation.scheduled_time;
+  const auto was_healthy = [&](const DaemonSlot& slot) { return slot.unhealthy_until.load() < scheduled_at; };
+  const bool is_healthy = was_healthy(context_.get_own_slot()) &&
+                          std::ranges::all_of(operation.peer_indexes, [&](std::uint32_t peer_index) {
+                            return was_healthy(context_.get_peer_slot(peer_index));
+                          });
+  // Between machines, a one-way latency includes the difference of their clocks, which can make it negative.
+  const Duration latency = std::max(Duration::zero(), end_time - operation.scheduled_time);
+  context_.recorder->record_operation(operation.stream_index, operation.scheduled_time, latency, outcome, is_healthy);
+  outcome_counts_[static_cast<std::size_t>(outcome)].fetch_add(1, std::memory_order_relaxed);
+  if (operation.on_finished != nullptr) (*operation.on_finished)();
+}
+
+bool OperationTracker::has_backlog(std::uint32_t peer_index, Duration time) {
+  Link& link = links_[peer_index];
+  const std::lock_guard lock(link.mutex);
+  const auto is_waiting = [&](const StreamQueues& queues) {
+    return !queues.replies.empty() || (!queues.requests.empty() && queues.requests.front()->scheduled_time < time);
+  };
+  return std::ranges::any_of(link.queues, is_waiting) ||
+         std::ranges::any_of(link.unanswered_requests, [&](const auto& entry) { return entry.second->scheduled_time < time; });
+}
+
+bool OperationTracker::update_confirmations(std::uint32_t peer_index, bool should_request_confirmation) {
+  Link& link = links_[peer_index];
+  const std::lock_guard lock(link.mutex);
+  if (sessions_ == nullptr || link.handle == nullptr || !check::Recorder::has_unconfirmed_messages(link.handle)) return true;
+  context_.recorder->record_confirmed(link.handle, sessions_->get_confirmed_sequences(peer_index), Clock::now());
+  if (!check::Recorder::has_unconfirmed_messages(link.handle)) return true;
+  if (should_request_confirmation) sessions_->request_confirmation(peer_index);
+  return false;
+}
+
+void OperationTracker::abandon_operations() {
+  const Duration now = context_.get_run_time();
+  for (Link& link : links_) {
+    for (const auto& [request_id, operation] : std::exchange(link.unanswered_requests, {})) {
+      finish_operation(*operation, OperationOutcome::reset, now);
+    }
+    for (const StreamQueues& queues : std::exchange(link.queues, {})) {
+      for (const auto& operation : queues.requests) refuse_operation(*operation);
+    }
+  }
+}
+
+OperationCounts OperationTracker::take_operation_counts() {
+  const auto take_count = [&](OperationOutcome outcome) {
+    return outcome_counts_[static_cast<std::size_t>(outcome)].exchange(0);
+  };
+  return {take_count(OperationOutcome::completed), take_count(OperationOutcome::refused), take_count(OperationOutcome::reset)};
+}
+
+}  // namespace seqlink::bench
