@@ -1,0 +1,30 @@
+find_package(absl REQUIRED)
+find_package(CLI11 REQUIRED)
+pkg_check_modules(nftables REQUIRED IMPORTED_TARGET libnftables)
+
+seqlink_add_library(workload
+  SOURCES workload/fault_plan.cc workload/topology.cc workload/traffic_plan.cc workload/workload.cc
+  PUBLIC seqlink::common
+  PRIVATE seqlink::toml_reader)
+
+# What the orchestrator and the load daemons share.
+seqlink_add_library(bench_control SOURCES daemon/control_block.cc daemon/signals.cc PUBLIC seqlink::workload)
+
+seqlink_add_library(load_daemon
+  SOURCES daemon/daemon_context.cc daemon/load_daemon.cc daemon/load_generator.cc daemon/operation_tracker.cc
+          daemon/payload_pool.cc
+  PUBLIC seqlink::bench_control seqlink::recorder absl::flat_hash_map absl::inlined_vector CLI11::CLI11)
+
+seqlink_add_executable(seqlink-load
+  SOURCES daemon/background_load.cc daemon/main.cc daemon/messenger_transport.cc
+  LIBRARIES seqlink::load_daemon seqlink::cluster)
+
+seqlink_add_library(bench
+  SOURCES run/benchmark.cc run/event_loop.cc run/fault_injector.cc run/local_cluster.cc run/network.cc
+          run/orchestrator.cc run/placement.cc run/rate_search.cc run/supervised_process.cc run/system_limits.cc
+  PUBLIC seqlink::bench_control seqlink::check
+  PRIVATE seqlink::client seqlink::deploy seqlink::monitor_load PkgConfig::nftables)
+
+target_sources(seqlink_cli PRIVATE command.cc)
+target_link_libraries(seqlink_cli PRIVATE seqlink::bench)
+add_dependencies(seqlink_cli seqlink-load)

@@ -19,7 +19,8 @@ constexpr std::size_t kReplicaCount = 2;
 // The up daemons that follow this one in name order, cyclically. Safe from any thread.
 class PeerSet {
  public:
-  PeerSet(std::string own_name, std::uint32_t max_count) : own_name_(std::move(own_name)), max_count_(max_count) {}
+  PeerSet(std::string own_name, std::uint32_t max_count)
+      : own_name_(std::move(own_name)), max_count_(max_count) {}
 
   void apply_map_change(const DaemonList& changes) {
     const std::lock_guard lock(mutex_);
@@ -31,7 +32,8 @@ class PeerSet {
       }
     }
     peer_names_.clear();
-    for (auto name = up_names_.upper_bound(own_name_); peer_names_.size() < std::min(max_count_, up_names_.size()); ++name) {
+    for (auto name = up_names_.upper_bound(own_name_);
+         peer_names_.size() < std::min(max_count_, up_names_.size()); ++name) {
       if (name == up_names_.end()) name = up_names_.begin();
       peer_names_.push_back(*name);
     }
@@ -69,8 +71,9 @@ Result<void> run_background_load(const BackgroundLoadOptions& options) {
   Handlers handlers{.on_message = [](Delivery& delivery) {
     if (!delivery.message.payload.empty()) (void)delivery.session.send({});
   }};
-  auto member = ClusterMember::create(std::move(*config), std::move(handlers),
-                                      {.on_map_change = [&](const DaemonList& changes) { peers.apply_map_change(changes); }});
+  auto member = ClusterMember::create(
+      std::move(*config), std::move(handlers),
+      {.on_map_change = [&](const DaemonList& changes) { peers.apply_map_change(changes); }});
   SEQLINK_RETURN_IF_ERROR(member);
 
   const Message write{.payload = Payload::adopt_string(std::string(kWriteBytes, 'w'))};

@@ -32,6 +32,11 @@ void SharedAddress::store_address(const Address& address) {
   port = address.port;
 }
 
+Address get_listen_address(Address address, bool listens_on_any_ip) {
+  if (listens_on_any_ip) address.ip = address.ip.find(':') == std::string::npos ? "0.0.0.0" : "::";
+  return address;
+}
+
 Result<ControlBlock> ControlBlock::create(const std::filesystem::path& path, const RunSettings& settings) {
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (!file) return make_system_error(fmt::format("create {}", path.string()));
@@ -49,14 +54,16 @@ Result<ControlBlock> ControlBlock::create(const std::filesystem::path& path, con
 
 Result<ControlBlock> ControlBlock::open(const std::filesystem::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
-  struct stat status {};
-  if (!file || ::fstat(file.get(), &status) != 0) return make_system_error(fmt::format("open {}", path.string()));
+  struct stat status{};
+  if (!file || ::fstat(file.get(), &status) != 0)
+    return make_system_error(fmt::format("open {}", path.string()));
   const auto size = static_cast<std::size_t>(status.st_size);
   auto header = map_file(file, size);
   SEQLINK_RETURN_IF_ERROR(header);
-  if ((*header)->format_version != kFormatVersion || size != get_file_size((*header)->settings.daemon_count)) {
-    return make_error(ErrorCode::corrupt_data,
-                      fmt::format("{} is not a control file of format version {}", path.string(), kFormatVersion));
+  if ((*header)->format_version != kFormatVersion ||
+      size != get_file_size((*header)->settings.daemon_count)) {
+    return make_error(ErrorCode::corrupt_data, fmt::format("{} is not a control file of format version {}",
+                                                           path.string(), kFormatVersion));
   }
   return ControlBlock(std::move(*header));
 }

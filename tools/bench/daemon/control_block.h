@@ -12,16 +12,15 @@
 #include <memory>
 #include <span>
 
+#include "bench/workload/workload.h"
 #include "seqlink/config.h"
 
 namespace seqlink::bench {
 
-inline constexpr std::uint32_t kMaxMonitorCount = 15;
-
 // Once a daemon has met a phase's condition, it stays met.
 enum class Phase : std::uint32_t {
   none,
-  connecting,  // Until the daemon has joined and every session has connected.
+  connecting,
   running,
   draining,    // Until every operation of the daemon has ended.
   confirming,  // Until every message of the daemon is confirmed.
@@ -36,6 +35,9 @@ struct SharedAddress {
   void store_address(const Address& address);
   [[nodiscard]] Address load_address() const { return {ip.data(), port.load()}; }
 };
+
+// Returns `address`, with the wildcard IP address of its family if `listens_on_any_ip`.
+[[nodiscard]] Address get_listen_address(Address address, bool listens_on_any_ip);
 
 struct RunSettings {
   std::uint64_t seed = 0;
@@ -60,13 +62,14 @@ struct alignas(64) DaemonSlot {
   std::uint16_t last_port = 0;
   std::uint32_t host_index = 0;  // The failure domain.
   bool listens_on_any_ip = false;
-  std::atomic<bool> is_dead;                     // It will not run again.
+  std::atomic<bool> is_dead;                      // It will not run again.
   std::atomic<std::uint32_t> reset_fault_number;  // Of the latest mark_down_reset that hit it.
   std::atomic<std::uint32_t> abort_fault_number;  // Of the latest drop_connections that hit it.
   std::atomic<TimePoint> handlers_blocked_until;
   std::atomic<TimePoint> fault_end_time;
   std::atomic<TimePoint> reconnect_after_time;  // Recovery requires connections established after this.
-  // The orchestrator sets it to the latest possible end of a recovery, and the daemon lowers it to the actual.
+  // The orchestrator sets it to the latest possible end of a recovery, and the daemon lowers it to the
+  // actual.
   std::atomic<TimePoint> unhealthy_until;
 
   // Written by the daemon, in a cache line that its peers do not read.
@@ -81,7 +84,8 @@ static_assert(std::atomic<TimePoint>::is_always_lock_free);
 class ControlBlock {
  public:
   // Replaces the file by one with zeroed slots.
-  [[nodiscard]] static Result<ControlBlock> create(const std::filesystem::path& path, const RunSettings& settings);
+  [[nodiscard]] static Result<ControlBlock> create(const std::filesystem::path& path,
+                                                   const RunSettings& settings);
   [[nodiscard]] static Result<ControlBlock> open(const std::filesystem::path& path);
 
   [[nodiscard]] ControlHeader& get_header() const { return *header_; }

@@ -10,11 +10,15 @@ namespace seqlink::bench {
 
 void add_daemon_options(CLI::App& app, DaemonArguments& arguments) {
   const std::string group = "Options set by `seqlink bench`";
-  app.add_option("--run-directory", arguments.run_directory, "Holds the workload and the control file")->group(group);
+  app.add_option("--run-directory", arguments.run_directory, "Holds the workload and the control file")
+      ->group(group);
   app.add_option("--history", arguments.history_directory, "History directory")->group(group);
-  app.add_option("--credentials", arguments.credentials_directory, "Credentials directory")->group(group);
+  app.add_option("--authority", arguments.authority_directory,
+                 "Holds the authority that issues the certificate")
+      ->group(group);
   app.add_option("--data-directory", arguments.data_directory, "The daemon's data directory")->group(group);
-  app.add_option("--daemon-index", arguments.daemon_index, "The daemon's index in the workload")->group(group);
+  app.add_option("--daemon-index", arguments.daemon_index, "The daemon's index in the workload")
+      ->group(group);
 }
 
 Result<DaemonContext> load_daemon_context(const DaemonArguments& arguments) {
@@ -24,8 +28,9 @@ Result<DaemonContext> load_daemon_context(const DaemonArguments& arguments) {
   SEQLINK_RETURN_IF_ERROR(workload);
   const RunSettings& settings = control->get_header().settings;
   if (arguments.daemon_index >= settings.daemon_count) {
-    return make_error(ErrorCode::invalid_argument, fmt::format("--daemon-index {} is not below the daemon count {}",
-                                                               arguments.daemon_index, settings.daemon_count));
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("--daemon-index {} is not below the daemon count {}",
+                                  arguments.daemon_index, settings.daemon_count));
   }
   workload->seed = settings.seed;
   workload->cluster.monitor_count = settings.monitor_count;
@@ -36,15 +41,12 @@ Result<DaemonContext> load_daemon_context(const DaemonArguments& arguments) {
   TransportConfig transport_config{
       .daemon_index = arguments.daemon_index,
       .name = get_daemon_name(arguments.daemon_index),
-      .listen_address = slots[arguments.daemon_index].address.load_address(),
+      .listen_address = get_listen_address(slots[arguments.daemon_index].address.load_address(),
+                                           slots[arguments.daemon_index].listens_on_any_ip),
       .send_queue_limit_bytes = workload->application.send_queue_limit_bytes,
-      .has_sender_threads =
-          workload->application.sender_thread_count > 0 || workload->application.lock_hold_time > Duration::zero(),
+      .has_sender_threads = workload->application.sender_thread_count > 0 ||
+                            workload->application.lock_hold_time > Duration::zero(),
   };
-  if (slots[arguments.daemon_index].listens_on_any_ip) {
-    std::string& ip = transport_config.listen_address.ip;
-    ip = ip.find(':') == std::string::npos ? "0.0.0.0" : "::";
-  }
   for (const std::uint32_t peer : topology.get_peers(arguments.daemon_index)) {
     transport_config.peers.push_back({peer, get_daemon_name(peer), slots[peer].address.load_address()});
   }

@@ -20,7 +20,7 @@ namespace seqlink::bench {
 struct DaemonArguments {
   std::filesystem::path run_directory;
   std::filesystem::path history_directory;
-  std::filesystem::path credentials_directory;
+  std::filesystem::path authority_directory;
   std::filesystem::path data_directory;
   std::uint32_t daemon_index = 0;
 };

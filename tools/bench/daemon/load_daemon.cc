@@ -46,7 +46,8 @@ LoadDaemon::LoadDaemon(const DaemonContext& context, const DaemonTransportFactor
       generator_(context, *transport_, tracker_),
       abort_fault_number_(slot_.abort_fault_number) {
   slot_.connected_peer_count = 0;
-  for (std::uint32_t index = 0; index < peers_.size(); ++index) peers_[index].reset_fault_number = get_reset_fault_number(index);
+  for (std::uint32_t index = 0; index < peers_.size(); ++index)
+    peers_[index].reset_fault_number = get_reset_fault_number(index);
 }
 
 Result<void> LoadDaemon::run() {
@@ -96,7 +97,8 @@ void LoadDaemon::finish_run() {
 }
 
 void LoadDaemon::handle_connected(std::uint32_t peer_index) {
-  ConnectionChange change{.state = ConnectionState::connected, .changed_at = Clock::now(), .connection_count = 1};
+  ConnectionChange change{
+      .state = ConnectionState::connected, .changed_at = Clock::now(), .connection_count = 1};
   change.established_at = change.changed_at;
   handle_connection_change(peer_index, change);
 }
@@ -143,19 +145,22 @@ void LoadDaemon::handle_own_map_state(bool is_up) {
 }
 
 std::uint32_t LoadDaemon::get_reset_fault_number(std::uint32_t peer_index) const {
-  return std::max<std::uint32_t>(slot_.reset_fault_number, context_.get_peer_slot(peer_index).reset_fault_number);
+  return std::max<std::uint32_t>(slot_.reset_fault_number,
+                                 context_.get_peer_slot(peer_index).reset_fault_number);
 }
 
 void LoadDaemon::apply_faults() {
   if (sessions_ == nullptr || context_.get_phase() != Phase::running) return;
   sessions_->refresh_addresses();
-  if (const std::uint32_t number = slot_.abort_fault_number; std::exchange(abort_fault_number_, number) != number) {
+  if (const std::uint32_t number = slot_.abort_fault_number;
+      std::exchange(abort_fault_number_, number) != number) {
     sessions_->abort_connections();
   }
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     const std::uint32_t number = get_reset_fault_number(index);
     if (std::exchange(peers_[index].reset_fault_number, number) != number &&
-        is_closing_side(context_.workload.seed, number, context_.arguments.daemon_index, context_.get_peer_daemon_index(index))) {
+        is_closing_side(context_.workload.seed, number, context_.arguments.daemon_index,
+                        context_.get_peer_daemon_index(index))) {
       tracker_.close_session(index);
     }
   }
@@ -190,7 +195,8 @@ TimePoint LoadDaemon::update_samples(TimePoint now) {
   const TimePoint end_time = start_time + context_.workload.duration;
   next_sample_time_ = start_time + std::chrono::floor<std::chrono::seconds>(now - start_time) + 1s;
   if (next_sample_time_ != start_time) {
-    next_sample_time_ += kSampleSpread * context_.arguments.daemon_index / context_.workload.cluster.daemon_count;
+    next_sample_time_ +=
+        kSampleSpread * context_.arguments.daemon_index / context_.workload.cluster.daemon_count;
   }
   if (now < end_time) next_sample_time_ = std::min(next_sample_time_, end_time);
   return next_sample_time_;
@@ -206,7 +212,8 @@ void LoadDaemon::record_sample(TimePoint now) {
 
 TimePoint LoadDaemon::update_drain(TimePoint now) {
   const Phase phase = context_.get_phase();
-  if ((phase != Phase::draining && phase != Phase::confirming) || slot_.completed_phase == phase) return TimePoint::max();
+  if ((phase != Phase::draining && phase != Phase::confirming) || slot_.completed_phase == phase)
+    return TimePoint::max();
   lock_holder_ = {};
   bool is_complete = generator_.is_finished();
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
@@ -224,9 +231,12 @@ void LoadDaemon::run_lock_holder(const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock wait_lock(mutex);
   std::condition_variable_any condition;
-  const auto wait_until = [&](TimePoint time) { condition.wait_until(wait_lock, stop_token, time, [] { return false; }); };
+  const auto wait_until = [&](TimePoint time) {
+    condition.wait_until(wait_lock, stop_token, time, [] { return false; });
+  };
 
-  TimePoint next_time = Clock::now() + to_duration(to_seconds(application.lock_period) * random.draw_fraction());
+  TimePoint next_time =
+      Clock::now() + to_duration(to_seconds(application.lock_period) * random.draw_fraction());
   while (!peers_.empty()) {
     wait_until(next_time);
     if (stop_token.stop_requested() || context_.get_run_time() >= context_.workload.duration) return;

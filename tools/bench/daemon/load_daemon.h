@@ -15,7 +15,8 @@
 
 namespace seqlink::bench {
 
-using DaemonTransportFactory = std::function<std::unique_ptr<Transport>(const DaemonContext&, SessionHandler&)>;
+using DaemonTransportFactory =
+    std::function<std::unique_ptr<Transport>(const DaemonContext&, SessionHandler&)>;
 
 class LoadDaemon final : public SessionHandler {
  public:
@@ -72,6 +73,7 @@ class LoadDaemon final : public SessionHandler {
 };
 
 // Loads the context and runs the daemon. Prints an error to standard error, and returns the exit status.
-[[nodiscard]] int run_workload_daemon(const DaemonArguments& arguments, const DaemonTransportFactory& create_transport);
+[[nodiscard]] int run_workload_daemon(const DaemonArguments& arguments,
+                                      const DaemonTransportFactory& create_transport);
 
 }  // namespace seqlink::bench

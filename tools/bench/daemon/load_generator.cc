@@ -13,21 +13,27 @@ constexpr int kMaxPeerDrawCount = 32;
 }  // namespace
 
 LoadGenerator::LoadGenerator(const DaemonContext& context, Transport& transport, OperationTracker& tracker)
-    : context_(context), transport_(transport), tracker_(tracker), avoidance_times_(context.get_peer_count()) {
+    : context_(context),
+      transport_(transport),
+      tracker_(tracker),
+      avoidance_times_(context.get_peer_count()) {
   const Workload& workload = context.workload;
   const std::uint32_t daemon_index = context.arguments.daemon_index;
   for (auto& time : avoidance_times_) time = TimePoint::max();
   for (std::uint32_t index = 0; index < workload.traffic.size(); ++index) {
-    std::optional<SourcePlan> plan = TrafficPlan(workload, context.topology, index).get_source_plan(daemon_index);
+    std::optional<SourcePlan> plan =
+        TrafficPlan(workload, context.topology, index).get_source_plan(daemon_index);
     if (!plan) continue;
     const TrafficSpec& traffic = workload.traffic[index];
     // A closed loop bounds itself, and is never refused.
     const std::size_t queue_capacity =
-        traffic.concurrency > 0 ? SIZE_MAX : std::max<std::size_t>(1, std::llround(plan->operations_per_second));
+        traffic.concurrency > 0 ? SIZE_MAX
+                                : std::max<std::size_t>(1, std::llround(plan->operations_per_second));
     WeightedSampler peer_sampler(make_zipf_weights(plan->ranked_peer_indexes.size(), traffic.peer_skew));
-    streams_.push_back({static_cast<std::uint16_t>(index), traffic, std::move(*plan), std::move(peer_sampler),
-                        PayloadPool(traffic.sizes, Random(workload.seed, SeedDomain::payloads, {daemon_index, index})),
-                        queue_capacity});
+    streams_.push_back(
+        {static_cast<std::uint16_t>(index), traffic, std::move(*plan), std::move(peer_sampler),
+         PayloadPool(traffic.sizes, Random(workload.seed, SeedDomain::payloads, {daemon_index, index})),
+         queue_capacity});
   }
   if (!streams_.empty()) workers_.resize(std::max(1U, workload.application.sender_thread_count));
   unfinished_worker_count_ = workers_.size();
@@ -40,14 +46,17 @@ void LoadGenerator::start_workers(Duration time) {
     if (context_.workload.application.sender_thread_count == 0) {
       transport_.schedule_task({}, [this] { run_task(); });
     } else {
-      worker.thread = std::jthread([this, &worker](const std::stop_token& token) { run_sender_thread(worker, token); });
+      worker.thread =
+          std::jthread([this, &worker](const std::stop_token& token) { run_sender_thread(worker, token); });
     }
   }
 }
 
-void LoadGenerator::add_share(Worker& worker, std::uint32_t worker_index, const Stream& stream, Duration time) {
+void LoadGenerator::add_share(Worker& worker, std::uint32_t worker_index, const Stream& stream,
+                              Duration time) {
   Share& share = worker.shares.emplace_back(
-      stream, Random(context_.workload.seed, SeedDomain::arrivals, {context_.arguments.daemon_index, stream.index, worker_index}));
+      stream, Random(context_.workload.seed, SeedDomain::arrivals,
+                     {context_.arguments.daemon_index, stream.index, worker_index}));
   share.next_time = std::max(time, stream.traffic.start_time);
   if (stream.traffic.concurrency == 0) return advance_arrival(share);
 
@@ -55,7 +64,8 @@ void LoadGenerator::add_share(Worker& worker, std::uint32_t worker_index, const 
   share.idle_slot_count = (stream.traffic.concurrency + worker_index) / worker_count;
   share.on_finished = [this, &worker, &share] {
     ++share.idle_slot_count;
-    if (context_.workload.application.sender_thread_count == 0) return fill_idle_slots(share, context_.get_run_time());
+    if (context_.workload.application.sender_thread_count == 0)
+      return fill_idle_slots(share, context_.get_run_time());
     const std::lock_guard lock(worker.mutex);
     worker.has_idle_slot = true;
     worker.condition.notify_one();
@@ -67,7 +77,8 @@ void LoadGenerator::advance_arrival(Share& share) {
   share.next_time = draw_next_arrival(share.stream.traffic, rate, share.next_time, share.random);
 }
 
-std::shared_ptr<Operation> LoadGenerator::draw_operation(Share& share, Duration scheduled_time, Duration now) {
+std::shared_ptr<Operation> LoadGenerator::draw_operation(Share& share, Duration scheduled_time,
+                                                         Duration now) {
   const Stream& stream = share.stream;
   auto operation = std::make_shared<Operation>();
   operation->stream_index = stream.index;
@@ -78,16 +89,20 @@ std::shared_ptr<Operation> LoadGenerator::draw_operation(Share& share, Duration 
   auto& peers = operation->peer_indexes;
   const auto add_peer = [&](std::uint32_t peer_index, bool should_avoid_down_peer) {
     if (peers.size() == stream.traffic.fanout || std::ranges::count(peers, peer_index) > 0) return;
-    if (should_avoid_down_peer && avoidance_times_[peer_index].load(std::memory_order_relaxed) <= current_time) return;
+    if (should_avoid_down_peer &&
+        avoidance_times_[peer_index].load(std::memory_order_relaxed) <= current_time)
+      return;
     peers.push_back(peer_index);
   };
-  for (std::uint32_t count = 0; count < kMaxPeerDrawCount * stream.traffic.fanout && peers.size() < stream.traffic.fanout; ++count) {
+  for (std::uint32_t count = 0;
+       count < kMaxPeerDrawCount * stream.traffic.fanout && peers.size() < stream.traffic.fanout; ++count) {
     add_peer(stream.plan.ranked_peer_indexes[stream.peer_sampler.draw_index(share.random)], true);
   }
   // With a steep skew or many peers down, the draws may not suffice. Down peers are the last choice.
   for (const bool should_avoid_down_peer : {true, false}) {
     if (peers.size() == stream.traffic.fanout) break;
-    for (const std::uint32_t peer_index : stream.plan.ranked_peer_indexes) add_peer(peer_index, should_avoid_down_peer);
+    for (const std::uint32_t peer_index : stream.plan.ranked_peer_indexes)
+      add_peer(peer_index, should_avoid_down_peer);
   }
   return operation;
 }
@@ -108,7 +123,8 @@ Duration LoadGenerator::start_due_operations(Worker& worker) {
     const TrafficSpec& traffic = share.stream.traffic;
     if (traffic.concurrency > 0) {
       fill_idle_slots(share, now);
-      if (now >= traffic.start_time) share.next_time = now < traffic.stop_time ? traffic.stop_time : Duration::max();
+      if (now >= traffic.start_time)
+        share.next_time = now < traffic.stop_time ? traffic.stop_time : Duration::max();
     } else {
       for (int count = 0; count < kMaxBatchSize && share.next_time <= now; ++count) {
         tracker_.start_operation(draw_operation(share, share.next_time, now), share.stream.queue_capacity);
@@ -133,7 +149,8 @@ void LoadGenerator::run_sender_thread(Worker& worker, const std::stop_token& sto
     if (next_time == Duration::max()) return;
     std::unique_lock lock(worker.mutex);
     const TimePoint deadline = context_.get_start_time() + next_time;
-    if (Clock::now() < deadline) worker.condition.wait_until(lock, stop_token, deadline, [&] { return worker.has_idle_slot; });
+    if (Clock::now() < deadline)
+      worker.condition.wait_until(lock, stop_token, deadline, [&] { return worker.has_idle_slot; });
     worker.has_idle_slot = false;
   }
 }
@@ -147,7 +164,8 @@ void LoadGenerator::refuse_remaining_operations() {
   for (Worker& worker : workers_) {
     for (Share& share : worker.shares) {
       if (share.stream.traffic.concurrency > 0) continue;
-      for (; share.next_time <= now; advance_arrival(share)) tracker_.refuse_operation(*draw_operation(share, share.next_time, now));
+      for (; share.next_time <= now; advance_arrival(share))
+        tracker_.refuse_operation(*draw_operation(share, share.next_time, now));
     }
   }
 }

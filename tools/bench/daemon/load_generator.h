@@ -50,7 +50,7 @@ class LoadGenerator {
 
     const Stream& stream;
     Random random;
-    Duration next_time = Duration::max();              // The next arrival, or the start of a closed loop.
+    Duration next_time = Duration::max();            // The next arrival, or the start of a closed loop.
     std::atomic<std::uint32_t> idle_slot_count = 0;  // Closed loop: operations that may be started.
     std::function<void()> on_finished;
   };

@@ -14,7 +14,8 @@ int main(int argc, char** argv) {
   app.add_option("--rate", options.operations_per_second, "Replicated writes per second")
       ->check(CLI::Range(0.0, 1e6))
       ->capture_default_str();
-  app.add_option("--peers", options.max_peer_count, "Maximum number of peers to write to")->capture_default_str();
+  app.add_option("--peers", options.max_peer_count, "Maximum number of peers to write to")
+      ->capture_default_str();
   DaemonArguments arguments;
   add_daemon_options(app, arguments);
   CLI11_PARSE(app, argc, argv);

@@ -25,7 +25,10 @@ class MessengerTransport final : public SessionTransport {
 
   Result<void> start() override {
     const TransportConfig& transport_config = context_.transport_config;
-    auto credentials = load_credentials(context_.arguments.credentials_directory, transport_config.name);
+    auto credentials = load_certificate_authority(context_.arguments.authority_directory)
+                           .and_then([&](const CertificateAuthority& authority) {
+                             return issue_credentials(authority, transport_config.name);
+                           });
     SEQLINK_RETURN_IF_ERROR(credentials);
     MessengerConfig config{
         .name = transport_config.name,
@@ -36,7 +39,8 @@ class MessengerTransport final : public SessionTransport {
         .send_queue_limit_bytes = context_.workload.application.send_queue_limit_bytes,
         .inbox_limit_bytes = context_.workload.application.inbox_limit_bytes,
     };
-    return context_.workload.cluster.monitor_count > 0 ? start_member(std::move(config)) : start_standalone(std::move(config));
+    return context_.workload.cluster.monitor_count > 0 ? start_member(std::move(config))
+                                                       : start_standalone(std::move(config));
   }
 
   void enable_handlers() override { handlers_enabled_.count_down(); }
@@ -45,11 +49,14 @@ class MessengerTransport final : public SessionTransport {
     const SendResult result =
         peers_[peer_index].session.send(message, is_reply ? SendPriority::dependent : SendPriority::new_work);
     if (result) return SendStatus::accepted;
-    SEQLINK_ASSERT(result.error() != ErrorCode::message_too_large, "payload_bytes {}", message.payload.size());
+    SEQLINK_ASSERT(result.error() != ErrorCode::message_too_large, "payload_bytes {}",
+                   message.payload.size());
     return result.error() == ErrorCode::would_block ? SendStatus::would_block : SendStatus::session_reset;
   }
 
-  void schedule_task(TimePoint time, std::function<void()> task) override { messenger_->schedule_task(time, std::move(task)); }
+  void schedule_task(TimePoint time, std::function<void()> task) override {
+    messenger_->schedule_task(time, std::move(task));
+  }
 
   void stop() override {
     if (member_) return member_->shutdown();
@@ -64,7 +71,9 @@ class MessengerTransport final : public SessionTransport {
 
   void close_session(std::uint32_t peer_index) override { peers_[peer_index].session.close(); }
   void abort_connection(std::uint32_t peer_index) override { peers_[peer_index].session.abort_connection(); }
-  void request_confirmation(std::uint32_t peer_index) override { peers_[peer_index].session.request_confirmation(); }
+  void request_confirmation(std::uint32_t peer_index) override {
+    peers_[peer_index].session.request_confirmation();
+  }
 
   check::ChannelCounters get_confirmed_sequences(std::uint32_t peer_index) const override {
     check::ChannelCounters sequences{};
@@ -81,12 +90,14 @@ class MessengerTransport final : public SessionTransport {
     for (std::uint32_t index = 0; index < peers_.size(); ++index) {
       const SharedAddress& address = context_.get_peer_slot(index).address;
       if (const std::uint16_t port = address.port; std::exchange(peers_[index].port, port) != port) {
-        messenger_->update_peer(context_.transport_config.peers[index].name, {.address = address.load_address()});
+        messenger_->update_peer(context_.transport_config.peers[index].name,
+                                {.address = address.load_address()});
       }
     }
     const std::uint16_t port = context_.get_own_slot().address.port;
     if (port == messenger_->get_listen_address().port) return;
-    if (const auto address = messenger_->rebind(port); !address) SEQLINK_LOG(error, "{}", address.error().message);
+    if (const auto address = messenger_->rebind(port); !address)
+      SEQLINK_LOG(error, "{}", address.error().message);
   }
 
   MessengerMetrics get_metrics() const override { return messenger_->get_metrics(); }
@@ -98,7 +109,8 @@ class MessengerTransport final : public SessionTransport {
   };
 
   Result<void> start_standalone(MessengerConfig config) {
-    for (const TransportPeer& peer : context_.transport_config.peers) config.peer_addresses.emplace(peer.name, peer.address);
+    for (const TransportPeer& peer : context_.transport_config.peers)
+      config.peer_addresses.emplace(peer.name, peer.address);
     auto messenger = Messenger::create(std::move(config), make_handlers());
     SEQLINK_RETURN_IF_ERROR(messenger);
     standalone_messenger_ = std::move(*messenger);
@@ -113,7 +125,8 @@ class MessengerTransport final : public SessionTransport {
                          .advertised_ip = slot.address.load_address().ip,
                          .rebind_ports = {slot.first_port, slot.last_port}};
     for (std::uint32_t index = 0; index < context_.workload.cluster.monitor_count; ++index) {
-      config.monitors.emplace(get_monitor_name(index), context_.control.get_header().monitor_addresses[index].load_address());
+      config.monitors.emplace(get_monitor_name(index),
+                              context_.control.get_header().monitor_addresses[index].load_address());
     }
     ClusterHandlers cluster_handlers{
         .on_map_change = [this](const DaemonList& changes) { handle_map_change(changes); },
@@ -152,12 +165,14 @@ class MessengerTransport final : public SessionTransport {
             },
         .on_connection_change =
             [this](const Session& session, const ConnectionChange& change) {
-              if (const auto index = find_peer_index(session.get_peer_name())) handler_.handle_connection_change(*index, change);
+              if (const auto index = find_peer_index(session.get_peer_name()))
+                handler_.handle_connection_change(*index, change);
             },
         .on_incarnation_change =
             [this](Incarnation) {
               handlers_enabled_.wait();
-              for (std::uint32_t index = 0; index < peers_.size(); ++index) handler_.handle_session_available(index);
+              for (std::uint32_t index = 0; index < peers_.size(); ++index)
+                handler_.handle_session_available(index);
             },
     };
   }
@@ -166,7 +181,8 @@ class MessengerTransport final : public SessionTransport {
     const std::optional<std::uint32_t> index = find_peer_index(delivery.session.get_peer_name());
     if (!index) return;
     if (peers_[*index].session != delivery.session) handler_.handle_session_available(*index);
-    if (peers_[*index].session != delivery.session) return handler_.handle_unanswerable_message(*index, delivery.message);
+    if (peers_[*index].session != delivery.session)
+      return handler_.handle_unanswerable_message(*index, delivery.message);
     handler_.handle_message(*index, delivery.message);
   }
 

@@ -9,6 +9,7 @@
 
 namespace seqlink::bench {
 
-[[nodiscard]] std::unique_ptr<Transport> create_messenger_transport(const DaemonContext& context, SessionHandler& handler);
+[[nodiscard]] std::unique_ptr<Transport> create_messenger_transport(const DaemonContext& context,
+                                                                    SessionHandler& handler);
 
 }  // namespace seqlink::bench

@@ -7,7 +7,8 @@ namespace seqlink::bench {
 
 using check::OperationOutcome;
 
-OperationTracker::OperationTracker(const DaemonContext& context, Transport& transport, SessionTransport* sessions)
+OperationTracker::OperationTracker(const DaemonContext& context, Transport& transport,
+                                   SessionTransport* sessions)
     : context_(context),
       transport_(transport),
       sessions_(sessions),
@@ -45,8 +46,8 @@ bool OperationTracker::send_message(std::uint32_t peer_index, const LoadHeader& 
                                     const CheckedPayload& payload, Channel channel) {
   check::HandleState* handle = links_[peer_index].handle;
   if (handle == nullptr) return false;
-  const check::Stamp stamp =
-      context_.recorder->make_stamp(handle, channel, payload.checksum, std::bit_cast<check::ApplicationData>(header));
+  const check::Stamp stamp = context_.recorder->make_stamp(handle, channel, payload.checksum,
+                                                           std::bit_cast<check::ApplicationData>(header));
   const bool is_reply = header.kind == LoadHeader::Kind::reply || header.kind == LoadHeader::Kind::receipt;
   const Message message{payload.payload, MessageHeader::copy_from(stamp), channel};
   if (transport_.send(peer_index, message, is_reply) != SendStatus::accepted) return false;
@@ -69,12 +70,14 @@ bool OperationTracker::send_request(std::uint32_t peer_index, const std::shared_
 
 bool OperationTracker::send_reply(std::uint32_t peer_index, const LoadHeader& header) {
   Random random(header.request_id, SeedDomain::payloads);
-  const CheckedPayload& payload =
-      header.kind == LoadHeader::Kind::receipt ? empty_payload_ : reply_pools_[header.stream_index].draw_payload(random);
+  const CheckedPayload& payload = header.kind == LoadHeader::Kind::receipt
+                                      ? empty_payload_
+                                      : reply_pools_[header.stream_index].draw_payload(random);
   return send_message(peer_index, header, payload, context_.workload.traffic[header.stream_index].channel);
 }
 
-void OperationTracker::start_operation(const std::shared_ptr<Operation>& operation, std::size_t queue_capacity) {
+void OperationTracker::start_operation(const std::shared_ptr<Operation>& operation,
+                                       std::size_t queue_capacity) {
   const auto get_waiting_count = [&](const Link& link) {
     return link.queues.empty() ? 0 : link.queues[operation->stream_index].requests.size();
   };
@@ -152,17 +155,20 @@ void OperationTracker::handle_reply(std::uint32_t peer_index, const LoadHeader& 
   }
   if (++operation->reply_count < operation->peer_indexes.size()) return;
   const bool is_receipt = header.kind == LoadHeader::Kind::receipt;
-  finish_operation(*operation, OperationOutcome::completed, is_receipt ? header.delivery_time : context_.get_run_time());
+  finish_operation(*operation, OperationOutcome::completed,
+                   is_receipt ? header.delivery_time : context_.get_run_time());
 }
 
 void OperationTracker::handle_writable(std::uint32_t peer_index) {
   Link& link = links_[peer_index];
   const std::lock_guard lock(link.mutex);
   for (StreamQueues& queues : link.queues) {
-    while (!queues.replies.empty() && send_reply(peer_index, queues.replies.front())) queues.replies.pop_front();
+    while (!queues.replies.empty() && send_reply(peer_index, queues.replies.front()))
+      queues.replies.pop_front();
   }
   for (StreamQueues& queues : link.queues) {
-    while (!queues.requests.empty() && send_request(peer_index, queues.requests.front())) queues.requests.pop_front();
+    while (!queues.requests.empty() && send_request(peer_index, queues.requests.front()))
+      queues.requests.pop_front();
   }
 }
 
@@ -188,14 +194,17 @@ void OperationTracker::handle_reset(std::uint32_t peer_index, const ResetNotice&
       const std::optional<check::Stamp> stamp = check::parse_stamp(unconfirmed.message.header.get_bytes());
       if (!stamp) continue;
       const auto header = std::bit_cast<LoadHeader>(stamp->application_data);
-      if (header.kind == LoadHeader::Kind::one_way) finish_one_way_operation(peer_index, header, OperationOutcome::reset);
+      if (header.kind == LoadHeader::Kind::one_way)
+        finish_one_way_operation(peer_index, header, OperationOutcome::reset);
     }
   }
 }
 
 void OperationTracker::finish_one_way_operation(std::uint32_t peer_index, const LoadHeader& header,
                                                 OperationOutcome outcome) {
-  Operation operation{.stream_index = header.stream_index, .scheduled_time = header.scheduled_time, .peer_indexes = {peer_index}};
+  Operation operation{.stream_index = header.stream_index,
+                      .scheduled_time = header.scheduled_time,
+                      .peer_indexes = {peer_index}};
   finish_operation(operation, outcome, context_.get_run_time());
 }
 
@@ -209,7 +218,8 @@ void OperationTracker::finish_operation(Operation& operation, OperationOutcome o
                           });
   // Between machines, a one-way latency includes the difference of their clocks, which can make it negative.
   const Duration latency = std::max(Duration::zero(), end_time - operation.scheduled_time);
-  context_.recorder->record_operation(operation.stream_index, operation.scheduled_time, latency, outcome, is_healthy);
+  context_.recorder->record_operation(operation.stream_index, operation.scheduled_time, latency, outcome,
+                                      is_healthy);
   outcome_counts_[static_cast<std::size_t>(outcome)].fetch_add(1, std::memory_order_relaxed);
   if (operation.on_finished != nullptr) (*operation.on_finished)();
 }
@@ -218,17 +228,22 @@ bool OperationTracker::has_backlog(std::uint32_t peer_index, Duration time) {
   Link& link = links_[peer_index];
   const std::lock_guard lock(link.mutex);
   const auto is_waiting = [&](const StreamQueues& queues) {
-    return !queues.replies.empty() || (!queues.requests.empty() && queues.requests.front()->scheduled_time < time);
+    return !queues.replies.empty() ||
+           (!queues.requests.empty() && queues.requests.front()->scheduled_time < time);
   };
   return std::ranges::any_of(link.queues, is_waiting) ||
-         std::ranges::any_of(link.unanswered_requests, [&](const auto& entry) { return entry.second->scheduled_time < time; });
+         std::ranges::any_of(link.unanswered_requests,
+                             [&](const auto& entry) { return entry.second->scheduled_time < time; });
 }
 
 bool OperationTracker::update_confirmations(std::uint32_t peer_index, bool should_request_confirmation) {
   Link& link = links_[peer_index];
   const std::lock_guard lock(link.mutex);
-  if (sessions_ == nullptr || link.handle == nullptr || !check::Recorder::has_unconfirmed_messages(link.handle)) return true;
-  context_.recorder->record_confirmed(link.handle, sessions_->get_confirmed_sequences(peer_index), Clock::now());
+  if (sessions_ == nullptr || link.handle == nullptr ||
+      !check::Recorder::has_unconfirmed_messages(link.handle))
+    return true;
+  context_.recorder->record_confirmed(link.handle, sessions_->get_confirmed_sequences(peer_index),
+                                      Clock::now());
   if (!check::Recorder::has_unconfirmed_messages(link.handle)) return true;
   if (should_request_confirmation) sessions_->request_confirmation(peer_index);
   return false;
@@ -250,7 +265,8 @@ OperationCounts OperationTracker::take_operation_counts() {
   const auto take_count = [&](OperationOutcome outcome) {
     return outcome_counts_[static_cast<std::size_t>(outcome)].exchange(0);
   };
-  return {take_count(OperationOutcome::completed), take_count(OperationOutcome::refused), take_count(OperationOutcome::reset)};
+  return {take_count(OperationOutcome::completed), take_count(OperationOutcome::refused),
+          take_count(OperationOutcome::reset)};
 }
 
 }  // namespace seqlink::bench

@@ -102,7 +102,8 @@ class OperationTracker {
   };
 
   // These four require the link's mutex.
-  bool send_message(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload, Channel channel);
+  bool send_message(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
+                    Channel channel);
   bool send_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation);
   bool send_reply(std::uint32_t peer_index, const LoadHeader& header);
   StreamQueues& get_queues(Link& link, std::uint16_t stream_index) const;
@@ -110,7 +111,8 @@ class OperationTracker {
   void answer_request(std::uint32_t peer_index, LoadHeader header);
   void handle_reply(std::uint32_t peer_index, const LoadHeader& header);
   void finish_operation(Operation& operation, check::OperationOutcome outcome, Duration end_time);
-  void finish_one_way_operation(std::uint32_t peer_index, const LoadHeader& header, check::OperationOutcome outcome);
+  void finish_one_way_operation(std::uint32_t peer_index, const LoadHeader& header,
+                                check::OperationOutcome outcome);
 
   const DaemonContext& context_;
   Transport& transport_;

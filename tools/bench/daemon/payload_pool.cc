@@ -27,7 +27,8 @@ Payload make_random_payload(std::size_t word_count, Random& random) {
 
 }  // namespace
 
-PayloadPool::PayloadPool(std::span<const WeightedSize> sizes, Random random) : size_sampler_(list_weights(sizes)) {
+PayloadPool::PayloadPool(std::span<const WeightedSize> sizes, Random random)
+    : size_sampler_(list_weights(sizes)) {
   const std::size_t max_bytes = std::ranges::max(sizes, {}, &WeightedSize::payload_bytes).payload_bytes;
   const Payload bytes =
       make_random_payload((max_bytes + kVariantCount * kVariantOffsetBytes) / sizeof(std::uint64_t), random);

@@ -24,8 +24,10 @@ std::optional<int> wait_for_signal(std::initializer_list<int> signal_numbers, Ti
   const sigset_t signals = make_signal_set(signal_numbers);
   do {
     const std::chrono::nanoseconds remaining = std::max(Duration::zero(), deadline - Clock::now());
-    const timespec timeout{.tv_sec = remaining.count() / std::nano::den, .tv_nsec = remaining.count() % std::nano::den};
-    if (const int signal_number = ::sigtimedwait(&signals, nullptr, &timeout); signal_number > 0) return signal_number;
+    const timespec timeout{.tv_sec = remaining.count() / std::nano::den,
+                           .tv_nsec = remaining.count() % std::nano::den};
+    if (const int signal_number = ::sigtimedwait(&signals, nullptr, &timeout); signal_number > 0)
+      return signal_number;
   } while (Clock::now() < deadline);
   return std::nullopt;
 }

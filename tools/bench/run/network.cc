@@ -42,7 +42,8 @@ Result<void> enable_loopback_interface() {
   const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq request{.ifr_ifrn = {"lo"}};
   request.ifr_flags = IFF_UP | IFF_LOOPBACK | IFF_RUNNING;
-  if (!socket || ::ioctl(socket.get(), SIOCSIFFLAGS, &request) != 0) return make_system_error("enable interface lo");
+  if (!socket || ::ioctl(socket.get(), SIOCSIFFLAGS, &request) != 0)
+    return make_system_error("enable interface lo");
   return {};
 }
 
@@ -50,7 +51,8 @@ Result<void> run_nftables_commands(const std::string& commands) {
   const std::unique_ptr<nft_ctx, decltype(&nft_ctx_free)> context(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
   nft_ctx_buffer_error(context.get());
   if (nft_run_cmd_from_buffer(context.get(), commands.c_str()) != 0) {
-    return make_error(ErrorCode::io_error, fmt::format("nftables: {}", nft_ctx_get_error_buffer(context.get())));
+    return make_error(ErrorCode::io_error,
+                      fmt::format("nftables: {}", nft_ctx_get_error_buffer(context.get())));
   }
   return {};
 }
@@ -68,18 +70,20 @@ Result<void> check_partition_support() {
   return remove_partition(0);
 }
 
-Result<void> add_partition(std::uint32_t partition_id, std::span<const std::string> isolated_ips, bool is_one_way) {
+Result<void> add_partition(std::uint32_t partition_id, std::span<const std::string> isolated_ips,
+                           bool is_one_way) {
   // The input hook drops silently. The output hook would return EPERM to the sender.
-  return run_nftables_commands(fmt::format(
-      "table ip partition_{} {{\n"
-      "  set isolated {{ type ipv4_addr; elements = {{ {} }}; }}\n"
-      "  chain input {{\n"
-      "    type filter hook input priority 0;\n"
-      "    ip saddr @isolated ip daddr != @isolated drop\n"
-      "    {}\n"
-      "  }}\n"
-      "}}\n",
-      partition_id, fmt::join(isolated_ips, ", "), is_one_way ? "" : "ip daddr @isolated ip saddr != @isolated drop"));
+  return run_nftables_commands(
+      fmt::format("table ip partition_{} {{\n"
+                  "  set isolated {{ type ipv4_addr; elements = {{ {} }}; }}\n"
+                  "  chain input {{\n"
+                  "    type filter hook input priority 0;\n"
+                  "    ip saddr @isolated ip daddr != @isolated drop\n"
+                  "    {}\n"
+                  "  }}\n"
+                  "}}\n",
+                  partition_id, fmt::join(isolated_ips, ", "),
+                  is_one_way ? "" : "ip daddr @isolated ip saddr != @isolated drop"));
 }
 
 Result<void> remove_partition(std::uint32_t partition_id) {

@@ -19,8 +19,8 @@ namespace seqlink::bench {
 [[nodiscard]] Result<void> check_partition_support();
 
 // Drops the packets from `isolated_ips` to other addresses and, unless `is_one_way`, those in reverse.
-[[nodiscard]] Result<void> add_partition(std::uint32_t partition_id, std::span<const std::string> isolated_ips,
-                                         bool is_one_way);
+[[nodiscard]] Result<void> add_partition(std::uint32_t partition_id,
+                                         std::span<const std::string> isolated_ips, bool is_one_way);
 [[nodiscard]] Result<void> remove_partition(std::uint32_t partition_id);
 
 }  // namespace seqlink::bench

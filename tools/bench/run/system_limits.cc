@@ -32,7 +32,7 @@ std::uint64_t raise_soft_limit(int resource) {
 }  // namespace
 
 SystemLimits raise_and_read_system_limits() {
-  struct sysinfo system {};
+  struct sysinfo system{};
   ::sysinfo(&system);
   const auto page_bytes = static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
   const std::uint64_t first_port = read_sysctl_field("net/ipv4/ip_local_port_range", 0);
@@ -45,7 +45,8 @@ SystemLimits raise_and_read_system_limits() {
       .thread_count = read_sysctl_field("kernel/threads-max"),
       .existing_thread_count = system.procs,
       .ephemeral_port_count = last_port == kUnlimited ? kUnlimited : last_port - first_port + 1,
-      .tcp_memory_bytes = std::min(read_sysctl_field("net/ipv4/tcp_mem", 2), kUnlimited / page_bytes) * page_bytes,
+      .tcp_memory_bytes =
+          std::min(read_sysctl_field("net/ipv4/tcp_mem", 2), kUnlimited / page_bytes) * page_bytes,
       .memory_bytes = std::uint64_t{system.totalram} * system.mem_unit,
   };
 }
@@ -53,18 +54,21 @@ SystemLimits raise_and_read_system_limits() {
 Result<void> check_system_limits(const SystemLimits& limits, const ResourceNeeds& needs) {
   std::vector<std::string> problems;
   const auto check_limit = [&](std::string_view setting, std::uint64_t value, std::uint64_t required) {
-    if (value < required) problems.push_back(fmt::format("{} is {}, and the run needs {}", setting, value, required));
+    if (value < required)
+      problems.push_back(fmt::format("{} is {}, and the run needs {}", setting, value, required));
   };
   constexpr std::uint64_t kPageBytes = 4096;  // The least that a socket with queued data is charged.
   const std::uint64_t thread_count = limits.existing_thread_count + needs.thread_count;
-  check_limit("the hard descriptor limit (ulimit -Hn)", limits.descriptors_per_process, needs.descriptors_per_process);
+  check_limit("the hard descriptor limit (ulimit -Hn)", limits.descriptors_per_process,
+              needs.descriptors_per_process);
   check_limit("fs.file-max", limits.file_count, needs.socket_count);
   check_limit("the hard process limit (ulimit -Hu)", limits.user_thread_count, needs.thread_count);
   check_limit("kernel.pid_max", limits.pid_count, thread_count);
   check_limit("kernel.threads-max", limits.thread_count, thread_count);
   check_limit("the port count of net.ipv4.ip_local_port_range", limits.ephemeral_port_count,
               needs.outgoing_connections_per_address);
-  check_limit("the maximum of net.ipv4.tcp_mem, in 4 KiB pages,", limits.tcp_memory_bytes / kPageBytes, needs.socket_count);
+  check_limit("the maximum of net.ipv4.tcp_mem, in 4 KiB pages,", limits.tcp_memory_bytes / kPageBytes,
+              needs.socket_count);
   check_limit("the machine's memory, in MiB,", limits.memory_bytes >> 20, needs.memory_bytes >> 20);
   if (problems.empty()) return {};
   return make_error(ErrorCode::unavailable, fmt::format("{}", fmt::join(problems, "; ")));

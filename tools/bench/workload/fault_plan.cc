@@ -39,7 +39,8 @@ std::vector<FaultOccurrence> list_fault_occurrences(const Workload& workload) {
       spec.start_time += spec.repeat_period;
     } while (spec.repeat_period > Duration::zero() && spec.start_time < workload.duration);
   }
-  std::ranges::stable_sort(occurrences, {}, [](const FaultOccurrence& fault) { return fault.spec.start_time; });
+  std::ranges::stable_sort(occurrences, {},
+                           [](const FaultOccurrence& fault) { return fault.spec.start_time; });
   std::uint32_t number = 0;
   for (FaultOccurrence& occurrence : occurrences) occurrence.number = ++number;
   return occurrences;
@@ -51,14 +52,16 @@ FaultTargetSelector::FaultTargetSelector(const Workload& workload)
       daemon_resume_times_(cluster_.daemon_count, Duration::min()),
       monitor_resume_times_(cluster_.monitor_count, Duration::min()) {}
 
-std::vector<std::uint32_t> FaultTargetSelector::select_targets(const FaultOccurrence& fault,
-                                                               std::span<const std::uint32_t> monitors_in_role) {
+std::vector<std::uint32_t> FaultTargetSelector::select_targets(
+    const FaultOccurrence& fault, std::span<const std::uint32_t> monitors_in_role) {
   const FaultSpec& spec = fault.spec;
-  std::vector<Duration>& resume_times = is_monitor_target(spec.target) ? monitor_resume_times_ : daemon_resume_times_;
+  std::vector<Duration>& resume_times =
+      is_monitor_target(spec.target) ? monitor_resume_times_ : daemon_resume_times_;
   const auto process_count = static_cast<std::uint32_t>(resume_times.size());
   const bool has_role = spec.target == FaultTarget::leader || spec.target == FaultTarget::sync_provider;
   const auto is_candidate = [&](std::uint32_t process) {
-    return has_role ? std::ranges::count(monitors_in_role, process) > 0 : resume_times[process] <= spec.start_time;
+    return has_role ? std::ranges::count(monitors_in_role, process) > 0
+                    : resume_times[process] <= spec.start_time;
   };
 
   // A group is a host, or a single process.
@@ -66,7 +69,8 @@ std::vector<std::uint32_t> FaultTargetSelector::select_targets(const FaultOccurr
   const std::uint32_t group_count = (process_count + group_size - 1) / group_size;
   std::uint32_t remaining_groups = get_target_count(spec, group_count);
   std::vector<std::uint32_t> targets;
-  for (const std::uint32_t group : Random(seed_, SeedDomain::faults, {fault.number}).draw_permutation(group_count)) {
+  for (const std::uint32_t group :
+       Random(seed_, SeedDomain::faults, {fault.number}).draw_permutation(group_count)) {
     const std::size_t previous_size = targets.size();
     const std::uint32_t group_end = std::min(process_count, (group + 1) * group_size);
     for (std::uint32_t process = group * group_size; process < group_end; ++process) {
@@ -82,7 +86,8 @@ std::vector<std::uint32_t> FaultTargetSelector::select_targets(const FaultOccurr
 bool is_closing_side(std::uint64_t seed, std::uint32_t fault_number, std::uint32_t daemon_index,
                      std::uint32_t peer_daemon_index) {
   const auto [lower, higher] = std::minmax(daemon_index, peer_daemon_index);
-  const bool lower_closes = Random(seed, SeedDomain::closing_side, {fault_number, lower, higher}).draw_index(2) == 0;
+  const bool lower_closes =
+      Random(seed, SeedDomain::closing_side, {fault_number, lower, higher}).draw_index(2) == 0;
   return lower_closes == (daemon_index == lower);
 }
 

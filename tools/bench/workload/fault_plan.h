@@ -25,8 +25,8 @@ class FaultTargetSelector {
 
   // Returns sorted daemon indexes for `daemons` and `hosts`, and monitor indexes otherwise. For `leader`
   // and `sync_provider`, `monitors_in_role` lists the candidates. Call in order of start_time.
-  [[nodiscard]] std::vector<std::uint32_t> select_targets(const FaultOccurrence& fault,
-                                                          std::span<const std::uint32_t> monitors_in_role = {});
+  [[nodiscard]] std::vector<std::uint32_t> select_targets(
+      const FaultOccurrence& fault, std::span<const std::uint32_t> monitors_in_role = {});
 
  private:
   ClusterSpec cluster_;

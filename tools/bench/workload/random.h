@@ -13,7 +13,16 @@
 namespace seqlink::bench {
 
 // Separates the sequences that derive from one workload seed.
-enum class SeedDomain : std::uint64_t { topology, traffic, peer_ranks, arrivals, faults, closing_side, lock, payloads };
+enum class SeedDomain : std::uint64_t {
+  topology,
+  traffic,
+  peer_ranks,
+  arrivals,
+  faults,
+  closing_side,
+  lock,
+  payloads
+};
 
 // SplitMix64.
 class Random {

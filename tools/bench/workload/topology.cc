@@ -38,7 +38,8 @@ std::vector<std::uint32_t> Topology::get_peers(std::uint32_t daemon_index) const
 }
 
 std::uint32_t Topology::get_peer_count(std::uint32_t daemon_index) const {
-  const bool is_unmatched = peers_per_daemon_ % 2 == 1 && positions_[daemon_index] >= get_daemon_count() / 2 * 2;
+  const bool is_unmatched =
+      peers_per_daemon_ % 2 == 1 && positions_[daemon_index] >= get_daemon_count() / 2 * 2;
   return peers_per_daemon_ - (is_unmatched ? 1 : 0);
 }
 
@@ -48,6 +49,8 @@ std::uint64_t Topology::get_session_count() const {
 
 std::string get_daemon_name(std::uint32_t daemon_index) { return "daemon." + std::to_string(daemon_index); }
 
-std::string get_monitor_name(std::uint32_t monitor_index) { return "monitor." + std::to_string(monitor_index); }
+std::string get_monitor_name(std::uint32_t monitor_index) {
+  return "monitor." + std::to_string(monitor_index);
+}
 
 }  // namespace seqlink::bench

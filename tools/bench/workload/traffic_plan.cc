@@ -36,7 +36,8 @@ std::optional<SourcePlan> TrafficPlan::get_source_plan(std::uint32_t daemon_inde
 
   SourcePlan plan;
   const std::vector<double> weights = make_zipf_weights(sources_.size(), traffic.daemon_skew);
-  const double mean_weight = std::reduce(weights.begin(), weights.end()) / static_cast<double>(weights.size());
+  const double mean_weight =
+      std::reduce(weights.begin(), weights.end()) / static_cast<double>(weights.size());
   plan.operations_per_second = traffic.rate_per_daemon * weights[source - sources_.begin()] / mean_weight;
 
   const std::vector<std::uint32_t> peers = topology_.get_peers(daemon_index);

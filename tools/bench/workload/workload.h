@@ -16,6 +16,9 @@
 
 namespace seqlink::bench {
 
+inline constexpr std::uint32_t kMaxDaemonCount = 60000;
+inline constexpr std::uint32_t kMaxMonitorCount = 15;
+
 struct ClusterSpec {
   std::uint32_t daemon_count = 0;
   std::uint32_t peers_per_daemon = 0;
@@ -68,7 +71,7 @@ struct TrafficSpec {
 };
 
 struct MonitorTrafficSpec {
-  std::uint64_t preload_bytes = 0;
+  double preload_mib = 0;
   double writes_per_second = 0;
   double reads_per_second = 0;
   std::size_t value_bytes = 1024;
@@ -120,6 +123,7 @@ struct Workload {
 };
 
 // An error names the file, the line and the key.
+[[nodiscard]] Result<Workload> parse_workload(std::string_view text, std::string file_name);
 [[nodiscard]] Result<Workload> load_workload(const std::filesystem::path& path);
 
 [[nodiscard]] inline double to_seconds(Duration duration) {

@@ -1,4 +1,4 @@
-#include "bench/run/child_process.h"
+#include "bench/run/supervised_process.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -15,6 +15,7 @@
 #include <ctime>
 #include <fstream>
 
+#include "bench/daemon/signals.h"
 #include "common/file.h"
 
 namespace seqlink::bench {
@@ -27,10 +28,21 @@ constexpr int kExecFailureStatus = 127;
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_pid) ::_exit(kExecFailureStatus);
   // In its own process group, the child does not receive the terminal's SIGINT.
   ::setpgid(0, 0);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGUSR1);
+  ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   ::dup2(log_descriptor, STDOUT_FILENO);
   ::dup2(log_descriptor, STDERR_FILENO);
   ::execv(arguments[0], arguments);
   ::_exit(kExecFailureStatus);
+}
+
+std::string read_last_line(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::string last_line = "no output";
+  for (std::string line; std::getline(file, line);) last_line = line;
+  return last_line;
 }
 
 Duration convert_time(const timeval& time) {
@@ -51,12 +63,13 @@ void abort_if_tcp_connection(int socket) {
 
 }  // namespace
 
-ChildProcess::ChildProcess(std::vector<std::string> arguments, std::filesystem::path log_path)
-    : arguments_(std::move(arguments)), log_path_(std::move(log_path)) {}
+SupervisedProcess::SupervisedProcess(std::string name, std::vector<std::string> arguments,
+                                     std::filesystem::path log_path)
+    : name_(std::move(name)), arguments_(std::move(arguments)), log_path_(std::move(log_path)) {}
 
-ChildProcess::~ChildProcess() { kill_and_wait(); }
+SupervisedProcess::~SupervisedProcess() { kill_and_wait(); }
 
-Result<void> ChildProcess::start() {
+Result<void> SupervisedProcess::start() {
   const FileDescriptor log(::open(log_path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!log) return make_system_error(fmt::format("open {}", log_path_.string()));
   std::vector<char*> arguments;
@@ -65,11 +78,8 @@ Result<void> ChildProcess::start() {
   arguments.push_back(nullptr);
 
   const pid_t parent_pid = ::getpid();
-  // The child inherits the mask, so an early SIGUSR1 stays pending until the load daemon calls sigwait.
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  ::sigaddset(&signals, SIGUSR1);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // Blocked from the fork on, an early SIGUSR1 stays pending until the load daemon waits for it.
+  block_signals({SIGUSR1});
   const pid_t pid = ::fork();
   if (pid == 0) execute_child(arguments.data(), log.get(), parent_pid);
   if (pid < 0) return make_system_error(fmt::format("start {}", arguments_.front()));
@@ -78,30 +88,30 @@ Result<void> ChildProcess::start() {
   return {};
 }
 
-void ChildProcess::send_signal(int signal_number) {
+void SupervisedProcess::send_signal(int signal_number) {
   if (is_running()) ::kill(pid_, signal_number);
 }
 
-void ChildProcess::stop_and_wait() {
+void SupervisedProcess::stop_and_wait() {
   if (!is_running()) return;
   send_signal(SIGSTOP);
   siginfo_t info{};
   ::waitid(P_PID, pid_, &info, WSTOPPED | WEXITED | WNOWAIT);
 }
 
-void ChildProcess::request_kill() {
+void SupervisedProcess::request_kill() {
   if (!is_running() || is_kill_requested_) return;
   (void)get_peak_resident_bytes();
   is_kill_requested_ = true;
   send_signal(SIGKILL);
 }
 
-void ChildProcess::kill_and_wait() {
+void SupervisedProcess::kill_and_wait() {
   request_kill();
   reap_process(0);
 }
 
-Result<void> ChildProcess::abort_connections() {
+Result<void> SupervisedProcess::abort_connections() {
   if (!is_running()) return {};
   const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0)));
   if (!process) return make_system_error("pidfd_open");
@@ -111,7 +121,8 @@ Result<void> ChildProcess::abort_connections() {
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", pid_), error)) {
     const int descriptor = std::stoi(entry.path().filename());
-    const FileDescriptor duplicate(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor, 0)));
+    const FileDescriptor duplicate(
+        static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor, 0)));
     if (!duplicate) {
       result = make_system_error("pidfd_getfd (needs kernel.yama.ptrace_scope of at most 1)");
       break;
@@ -122,14 +133,15 @@ Result<void> ChildProcess::abort_connections() {
   return result;
 }
 
-std::optional<std::string> ChildProcess::poll_failure() {
-  const std::optional<int> status = reap_process(WNOHANG);
-  if (!status || is_kill_requested_ || *status == 0) return std::nullopt;
-  if (WIFSIGNALED(*status)) return fmt::format("was ended by signal SIG{}", ::sigabbrev_np(WTERMSIG(*status)));
-  return fmt::format("exited with status {}", WEXITSTATUS(*status));
+Result<void> SupervisedProcess::check_exit_status(bool should_wait) {
+  const std::optional<int> status = reap_process(should_wait ? 0 : WNOHANG);
+  if (!status || is_kill_requested_ || *status == 0) return {};
+  const std::string cause = WIFSIGNALED(*status) ? fmt::format("was ended by signal {}", WTERMSIG(*status))
+                                                 : fmt::format("exited with status {}", WEXITSTATUS(*status));
+  return make_error(ErrorCode::io_error, fmt::format("{} {}: {}", name_, cause, read_last_line(log_path_)));
 }
 
-std::optional<int> ChildProcess::reap_process(int options) {
+std::optional<int> SupervisedProcess::reap_process(int options) {
   if (!is_running()) return std::nullopt;
   int status = 0;
   rusage usage{};
@@ -139,7 +151,7 @@ std::optional<int> ChildProcess::reap_process(int options) {
   return status;
 }
 
-Duration ChildProcess::get_cpu_time() const {
+Duration SupervisedProcess::get_cpu_time() const {
   clockid_t clock{};
   timespec time{};
   if (is_running() && ::clock_getcpuclockid(pid_, &clock) == 0) ::clock_gettime(clock, &time);
@@ -147,13 +159,14 @@ Duration ChildProcess::get_cpu_time() const {
 }
 
 // Not ru_maxrss, which includes the parent's memory between fork and exec.
-std::uint64_t ChildProcess::get_peak_resident_bytes() {
+std::uint64_t SupervisedProcess::get_peak_resident_bytes() {
   if (!is_running()) return peak_resident_bytes_;
   constexpr std::string_view kField = "VmHWM:";
   std::ifstream status(fmt::format("/proc/{}/status", pid_));
   for (std::string line; std::getline(status, line);) {
     if (!line.starts_with(kField)) continue;
-    peak_resident_bytes_ = std::max<std::uint64_t>(peak_resident_bytes_, std::stoull(line.substr(kField.size())) * 1024);
+    peak_resident_bytes_ =
+        std::max<std::uint64_t>(peak_resident_bytes_, std::stoull(line.substr(kField.size())) * 1024);
     break;
   }
   return peak_resident_bytes_;

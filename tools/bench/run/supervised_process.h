@@ -16,12 +16,12 @@
 namespace seqlink::bench {
 
 // Accumulates its resource usage over restarts.
-class ChildProcess {
+class SupervisedProcess {
  public:
-  ChildProcess(std::vector<std::string> arguments, std::filesystem::path log_path);
-  ChildProcess(const ChildProcess&) = delete;
-  ChildProcess& operator=(const ChildProcess&) = delete;
-  ~ChildProcess();
+  SupervisedProcess(std::string name, std::vector<std::string> arguments, std::filesystem::path log_path);
+  SupervisedProcess(const SupervisedProcess&) = delete;
+  SupervisedProcess& operator=(const SupervisedProcess&) = delete;
+  ~SupervisedProcess();
 
   // Appends the child's standard output and error to the log. Precondition: !is_running().
   [[nodiscard]] Result<void> start();
@@ -37,18 +37,20 @@ class ChildProcess {
   // Resets each of the process's TCP connections, while it is stopped.
   [[nodiscard]] Result<void> abort_connections();
 
-  // Reaps the process if it has ended. Returns how it ended, unless by request_kill or with status 0.
-  [[nodiscard]] std::optional<std::string> poll_failure();
+  // Reaps the process if it has ended. Fails, with its last line of output, unless it ended with status 0
+  // or by request_kill.
+  [[nodiscard]] Result<void> check_exit_status(bool should_wait);
 
   // User plus system time.
   [[nodiscard]] Duration get_cpu_time() const;
   // The peak of the running process and of those that request_kill ended.
   [[nodiscard]] std::uint64_t get_peak_resident_bytes();
-  [[nodiscard]] const std::filesystem::path& get_log_path() const { return log_path_; }
+  [[nodiscard]] const std::string& get_name() const { return name_; }
 
  private:
   std::optional<int> reap_process(int options);
 
+  std::string name_;
   std::vector<std::string> arguments_;
   std::filesystem::path log_path_;
   pid_t pid_ = 0;

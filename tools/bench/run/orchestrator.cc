@@ -1,0 +1,369 @@
+#include "bench/run/orchestrator.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+
+#include "bench/run/fault_injector.h"
+#include "bench/run/progress.h"
+#include "check/monitor_load.h"
+#include "common/result.h"
+
+namespace seqlink::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Start-up fails after this long without a new connection.
+constexpr Duration kConnectTimeout = 60s;
+constexpr Duration kExitTimeout = 60s;
+constexpr Duration kMonitorCatchUpTimeout = 30s;
+// Time for the signal to reach every daemon before the warm-up starts.
+constexpr Duration kStartDelay = 100ms;
+constexpr Duration kStartDelayPerDaemon = 100us;
+// These order the last steps of different machines, which cannot tell each other that they have finished.
+constexpr Duration kClockTolerance = 1s;
+constexpr Duration kConfirmationTime = 3s;
+constexpr Duration kMultiHostCatchUpTime = 6s;
+constexpr Duration kRestartDelay = 1s;
+
+double to_milliseconds(Duration duration) { return 1e3 * to_seconds(duration); }
+
+Duration sum_cpu_time(std::span<ClusterProcess* const> processes) {
+  Duration total{};
+  for (const ClusterProcess* process : processes) total += process->process->get_cpu_time();
+  return total;
+}
+
+std::uint64_t get_peak_resident_bytes(std::span<ClusterProcess* const> processes) {
+  std::uint64_t peak = 0;
+  for (const ClusterProcess* process : processes)
+    peak = std::max(peak, process->process->get_peak_resident_bytes());
+  return peak;
+}
+
+check::RunManifest make_manifest(const RunConfig& config, TimePoint start_time) {
+  const Workload& workload = config.workload;
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof(cores), &cores);
+  const char* security = config.security == Security::crc ? "crc" : "encrypted";
+  check::RunManifest manifest{
+      .workload = workload.name,
+      .transport = config.transport,
+      .security = config.transport == kDefaultTransport ? security : "none",
+      .rate_scale = config.rate_scale,
+      .seed = workload.seed,
+      .daemon_count = workload.cluster.daemon_count,
+      .session_count = Topology(workload.cluster, workload.seed).get_session_count(),
+      .monitor_count = workload.cluster.monitor_count,
+      .send_queue_limit_bytes = workload.application.send_queue_limit_bytes,
+      .inbox_limit_bytes = workload.application.inbox_limit_bytes,
+      .has_monitor_traffic = workload.monitor_traffic && workload.cluster.monitor_count > 0,
+      .start_unix_s = check::to_unix_seconds(start_time),
+      .duration_s = to_seconds(workload.duration),
+      .host_index = config.placement.host_index,
+      .core_count = static_cast<std::uint32_t>(CPU_COUNT(&cores)),
+      .local_daemons = list_local_indexes(config.placement.daemons),
+      .local_monitors = list_local_indexes(config.placement.monitors),
+  };
+  for (const TrafficSpec& traffic : workload.traffic) manifest.traffic_names.push_back(traffic.name);
+  return manifest;
+}
+
+class Orchestrator {
+ public:
+  Orchestrator(const RunConfig& config, LocalCluster& cluster) : config_(config), cluster_(cluster) {}
+
+  Result<RunOutcome> run() {
+    loop_.set_child_exit_handler([this] { return reap_processes(); });
+    SEQLINK_RETURN_IF_ERROR(create_monitor_clients());
+    injector_.emplace(config_, cluster_, loop_, monitor_client_.get());
+    SEQLINK_RETURN_IF_ERROR(config_.placement.is_multi_host ? start_at_given_time() : start_when_connected());
+    SEQLINK_RETURN_IF_ERROR(run_load());
+    SEQLINK_RETURN_IF_ERROR(drain_daemons());
+    SEQLINK_RETURN_IF_ERROR(stop_daemons());
+    SEQLINK_RETURN_IF_ERROR(stop_monitors());
+    return std::move(outcome_);
+  }
+
+ private:
+  [[nodiscard]] TimePoint get_end_time() const { return start_time_ + config_.workload.duration; }
+
+  Result<void> create_monitor_clients() {
+    if (cluster_.get_monitors().empty() ||
+        (!config_.placement.has_client && cluster_.get_local_monitors().empty()))
+      return {};
+    const Result<ProcessConfig> client_config = cluster_.make_client_config();
+    SEQLINK_RETURN_IF_ERROR(client_config);
+    auto client = MonitorClient::create(*client_config);
+    SEQLINK_RETURN_IF_ERROR(client);
+    monitor_client_ = std::move(*client);
+    if (!config_.placement.has_client) return {};
+
+    const MonitorTrafficSpec traffic = config_.workload.monitor_traffic.value_or(MonitorTrafficSpec());
+    auto load = check::MonitorLoad::create({.history_directory = config_.history_directory,
+                                            .client_name = client_config->messenger.name,
+                                            .credentials = client_config->messenger.credentials,
+                                            .monitor_addresses = client_config->messenger.peer_addresses,
+                                            .seed = config_.workload.seed,
+                                            .preload_mib = traffic.preload_mib,
+                                            .writes_per_s = traffic.writes_per_second,
+                                            .reads_per_s = traffic.reads_per_second,
+                                            .value_bytes = traffic.value_bytes,
+                                            .key_count = traffic.key_count,
+                                            .key_skew = traffic.key_skew});
+    SEQLINK_RETURN_IF_ERROR(load);
+    monitor_load_ = std::move(*load);
+    return {};
+  }
+
+  // Runs events, and so notices signals, until the blocking `function` returns.
+  Result<void> run_blocking_call(std::function<Result<void>()> function) {
+    const auto is_done = std::make_shared<bool>(false);
+    loop_.run_in_background<Result<void>>(std::move(function), [is_done](Result<void> result) {
+      *is_done = true;
+      return result;
+    });
+    SEQLINK_RETURN_IF_ERROR(loop_.run_until([&] { return *is_done; }, TimePoint::max()));
+    return {};
+  }
+
+  Result<void> preload_store() {
+    const std::optional<MonitorTrafficSpec>& traffic = config_.workload.monitor_traffic;
+    if (!monitor_load_ || !traffic || traffic->preload_mib == 0) return {};
+    print_progress(fmt::format("writing {} MiB to the monitors", traffic->preload_mib));
+    return run_blocking_call([this] { return monitor_load_->preload_store(); });
+  }
+
+  Result<void> start_processes(std::span<ClusterProcess* const> processes) {
+    for (ClusterProcess* process : processes) {
+      SEQLINK_RETURN_IF_ERROR(start_process(*process));
+      SEQLINK_RETURN_IF_ERROR(loop_.run_until(Clock::now()));
+    }
+    return {};
+  }
+
+  Result<void> start_when_connected() {
+    const ClusterSpec& spec = config_.workload.cluster;
+    const std::uint64_t session_count = Topology(spec, config_.workload.seed).get_session_count();
+    print_progress(fmt::format("starting {} monitors and {} daemons with {} sessions", spec.monitor_count,
+                               spec.daemon_count, session_count));
+    const TimePoint launch_time = Clock::now();
+    cluster_.set_phase(Phase::connecting);
+    SEQLINK_RETURN_IF_ERROR(start_processes(cluster_.get_local_monitors()));
+    SEQLINK_RETURN_IF_ERROR(start_processes(cluster_.get_local_daemons()));
+    SEQLINK_RETURN_IF_ERROR(wait_for_sessions(session_count));
+    outcome_.measurements["cold_start_ms"] = to_milliseconds(Clock::now() - launch_time);
+    print_progress(
+        fmt::format("all sessions connected after {:.1f} s", to_seconds(Clock::now() - launch_time)));
+    if (config_.idle_time > Duration::zero()) SEQLINK_RETURN_IF_ERROR(measure_idle_daemons());
+    SEQLINK_RETURN_IF_ERROR(preload_store());
+    return set_start_time(Clock::now() + kStartDelay + kStartDelayPerDaemon * spec.daemon_count);
+  }
+
+  Result<void> start_at_given_time() {
+    const Duration remaining_time = *config_.warmup_start_time - Clock::now();
+    print_progress(fmt::format("starting {} monitors and {} daemons, {:.1f} s {} the start time",
+                               cluster_.get_local_monitors().size(), cluster_.get_local_daemons().size(),
+                               std::abs(to_seconds(remaining_time)),
+                               remaining_time > Duration::zero() ? "before" : "after"));
+    SEQLINK_RETURN_IF_ERROR(set_start_time(*config_.warmup_start_time));
+    SEQLINK_RETURN_IF_ERROR(loop_.run_until(Clock::now()));  // Replays the faults that this machine missed.
+    if (Clock::now() >= get_end_time() + config_.placement.drain_time) return {};
+    SEQLINK_RETURN_IF_ERROR(start_processes(cluster_.get_local_monitors()));
+    SEQLINK_RETURN_IF_ERROR(start_processes(cluster_.get_local_daemons()));
+    return remaining_time > Duration::zero() ? preload_store() : Result<void>();
+  }
+
+  Result<void> wait_for_sessions(std::uint64_t session_count) {
+    const auto count_sessions = [&] {
+      std::uint64_t end_count = 0;
+      for (const ClusterProcess* daemon : cluster_.get_local_daemons())
+        end_count += daemon->slot->connected_peer_count;
+      return end_count / 2;
+    };
+    std::uint64_t previous_count = 0;
+    for (TimePoint deadline = Clock::now() + kConnectTimeout; Clock::now() < deadline;) {
+      const Result<bool> is_connected =
+          loop_.run_until([&] { return count_sessions() == session_count; }, Clock::now() + 2s);
+      SEQLINK_RETURN_IF_ERROR(is_connected);
+      if (*is_connected) return {};
+      const std::uint64_t count = count_sessions();
+      print_progress(fmt::format("{} of {} sessions connected", count, session_count));
+      if (std::exchange(previous_count, count) != count) deadline = Clock::now() + kConnectTimeout;
+    }
+    return make_error(ErrorCode::timed_out,
+                      fmt::format("only {} of {} sessions connected", previous_count, session_count));
+  }
+
+  Result<void> measure_idle_daemons() {
+    const auto daemons = cluster_.get_local_daemons();
+    const Duration cpu_time = sum_cpu_time(daemons);
+    const TimePoint time = Clock::now();
+    SEQLINK_RETURN_IF_ERROR(loop_.run_until(time + config_.idle_time));
+    const double cores = to_seconds(sum_cpu_time(daemons) - cpu_time) / to_seconds(Clock::now() - time);
+    outcome_.measurements["idle_cores_per_daemon"] = cores / static_cast<double>(daemons.size());
+    outcome_.measurements["idle_max_rss_bytes"] = get_peak_resident_bytes(daemons);
+    return {};
+  }
+
+  Result<void> set_start_time(TimePoint warmup_start_time) {
+    start_time_ = warmup_start_time + config_.workload.warmup;
+    cluster_.get_control_header().start_time = start_time_;
+    cluster_.set_phase(Phase::running);
+    injector_->schedule_faults(start_time_);
+    return check::write_manifest(config_.history_directory, make_manifest(config_, start_time_));
+  }
+
+  Result<void> run_load() {
+    const TimePoint warmup_start_time = start_time_ - config_.workload.warmup;
+    if (monitor_load_)
+      monitor_load_->start_traffic(std::max(Clock::now(), warmup_start_time), get_end_time());
+    // The daemons publish their counts early in each second.
+    schedule_progress(
+        start_time_ +
+            std::chrono::ceil<std::chrono::seconds>(std::max(Clock::now(), warmup_start_time) - start_time_) +
+            1200ms,
+        0);
+    SEQLINK_RETURN_IF_ERROR(loop_.run_until(start_time_));
+    const auto monitors = cluster_.get_local_monitors();
+    const Duration monitor_cpu_time = sum_cpu_time(monitors);
+    SEQLINK_RETURN_IF_ERROR(loop_.run_until(get_end_time()));
+    if (!monitors.empty()) {
+      outcome_.measurements["monitor_cores"] =
+          to_seconds(sum_cpu_time(monitors) - monitor_cpu_time) / to_seconds(config_.workload.duration);
+      outcome_.measurements["monitor_max_rss_bytes"] = get_peak_resident_bytes(monitors);
+    }
+    SEQLINK_RETURN_IF_ERROR(loop_.run_until([&] { return !injector_->is_busy(); }, TimePoint::max()));
+    if (const Duration time = injector_->get_max_mark_down_commit_time(); time > Duration::zero()) {
+      outcome_.measurements["max_mark_down_commit_ms"] = to_milliseconds(time);
+    }
+    return {};
+  }
+
+  void schedule_progress(TimePoint time, std::uint64_t previous_count) {
+    if (time > get_end_time() || cluster_.get_local_daemons().empty()) return;
+    loop_.schedule_event(time, [=, this] {
+      std::uint64_t completed_count = 0;
+      std::uint64_t refused_count = 0;
+      std::uint64_t reset_count = 0;
+      for (const ClusterProcess* daemon : cluster_.get_local_daemons()) {
+        completed_count += daemon->slot->completed_operation_count;
+        refused_count += daemon->slot->refused_operation_count;
+        reset_count += daemon->slot->reset_operation_count;
+      }
+      print_progress(fmt::format("{:7.1f} s  {:>9} operations completed (+{}), {} refused, {} reset",
+                                 std::floor(to_seconds(time - start_time_)), completed_count,
+                                 completed_count - previous_count, refused_count, reset_count));
+      schedule_progress(time + 1s, completed_count);
+      return Result<void>();
+    });
+  }
+
+  Result<void> complete_phase(Phase phase, TimePoint deadline) {
+    cluster_.set_phase(phase);
+    const auto is_pending = [&](const ClusterProcess* daemon) {
+      return daemon->process->is_running() && daemon->slot->completed_phase != phase;
+    };
+    const auto daemons = cluster_.get_local_daemons();
+    const Result<bool> is_complete =
+        loop_.run_until([&] { return std::ranges::none_of(daemons, is_pending); }, deadline);
+    SEQLINK_RETURN_IF_ERROR(is_complete);
+    if (!*is_complete) {
+      print_warning(fmt::format("{} daemons still have {}", std::ranges::count_if(daemons, is_pending),
+                                phase == Phase::draining ? "unfinished operations" : "unconfirmed messages"));
+    }
+    return {};
+  }
+
+  Result<void> drain_daemons() {
+    print_progress("draining");
+    const TimePoint close_time = get_end_time() + config_.placement.drain_time;
+    SEQLINK_RETURN_IF_ERROR(complete_phase(Phase::draining, close_time - kConfirmationTime));
+    SEQLINK_RETURN_IF_ERROR(complete_phase(Phase::confirming, close_time - kClockTolerance));
+    if (!config_.placement.is_multi_host) return {};
+    SEQLINK_RETURN_IF_ERROR(loop_.run_until(close_time - kClockTolerance));
+    cluster_.set_phase(Phase::closing);
+    return loop_.run_until(close_time);
+  }
+
+  Result<void> stop_daemons() {
+    cluster_.set_phase(Phase::exiting);
+    const auto daemons = cluster_.get_local_daemons();
+    const auto is_running = [](const ClusterProcess* daemon) { return daemon->process->is_running(); };
+    SEQLINK_RETURN_IF_ERROR(loop_.run_until([&] { return std::ranges::none_of(daemons, is_running); },
+                                            Clock::now() + kExitTimeout));
+    for (const ClusterProcess* daemon : daemons) {
+      if (!is_running(daemon)) continue;
+      add_process_failure(
+          fmt::format("{} did not exit within {} s", daemon->process->get_name(), to_seconds(kExitTimeout)));
+      daemon->process->kill_and_wait();
+    }
+    return {};
+  }
+
+  Result<void> stop_monitors() {
+    const bool is_multi_host = config_.placement.is_multi_host;
+    if (monitor_load_) {
+      SEQLINK_RETURN_IF_ERROR(run_blocking_call([=, this] {
+        monitor_load_->finish_traffic(is_multi_host ? kMultiHostCatchUpTime - 2 * kClockTolerance
+                                                    : kMonitorCatchUpTimeout);
+        return Result<void>();
+      }));
+    }
+    if (is_multi_host && !cluster_.get_local_monitors().empty()) {
+      SEQLINK_RETURN_IF_ERROR(
+          loop_.run_until(get_end_time() + config_.placement.drain_time + kMultiHostCatchUpTime));
+    }
+    cluster_.dump_monitors();
+    return {};
+  }
+
+  Result<void> reap_processes() {
+    for (const auto processes : {cluster_.get_local_monitors(), cluster_.get_local_daemons()}) {
+      if (!has_ended_child()) break;
+      for (ClusterProcess* process : processes) {
+        const Result<void> status = process->process->check_exit_status(false);
+        if (status) continue;
+        const Phase phase = cluster_.get_control_header().phase;
+        if (phase < Phase::running) return status;
+        add_process_failure(status.error().message);
+        // Between machines, a fault from outside may have ended it, so it is restarted like a service.
+        if (config_.placement.is_multi_host) {
+          loop_.schedule_event(Clock::now() + kRestartDelay, [this, process] {
+            return cluster_.get_control_header().phase < Phase::closing ? start_process(*process)
+                                                                        : Result<void>();
+          });
+        } else if (process->slot != nullptr) {
+          process->slot->is_dead = true;
+        }
+      }
+    }
+    return {};
+  }
+
+  void add_process_failure(std::string text) {
+    print_warning(text);
+    outcome_.process_failures.push_back(std::move(text));
+  }
+
+  const RunConfig& config_;
+  LocalCluster& cluster_;
+  std::unique_ptr<MonitorClient> monitor_client_;
+  std::unique_ptr<check::MonitorLoad> monitor_load_;
+  std::optional<FaultInjector> injector_;
+  EventLoop loop_;  // Its destructor waits for background calls, which use the members above.
+  TimePoint start_time_;
+  RunOutcome outcome_{.measurements = check::Report::object()};
+};
+
+}  // namespace
+
+Result<RunOutcome> run_workload(const RunConfig& config) {
+  const auto cluster = LocalCluster::create(config);
+  SEQLINK_RETURN_IF_ERROR(cluster);
+  return Orchestrator(config, **cluster).run();
+}
+
+}  // namespace seqlink::bench

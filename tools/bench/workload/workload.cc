@@ -1,0 +1,257 @@
+#include "bench/workload/workload.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "client/toml_reader.h"
+#include "common/result.h"
+
+namespace seqlink::bench {
+namespace {
+
+using client::TomlTable;
+
+constexpr std::int64_t kMebibyte = std::int64_t{1} << 20;
+constexpr std::int64_t kMaxPayloadBytes = 64 * kMebibyte;
+constexpr double kMaxSeconds = 86400;
+constexpr double kMaxRate = 1e8;
+constexpr double kMaxSkew = 16;
+constexpr std::size_t kMaxStreamCount = 64;
+constexpr double kMaxFaultRepetitions = 100000;
+
+// In the order of the enumerators.
+const std::vector<std::string_view>& get_fault_kind_names() {
+  static const std::vector<std::string_view> names{
+      "pause",     "kill",         "restart",         "wipe",
+      "rollback",  "mark_down",    "mark_down_reset", "drop_connections",
+      "partition", "slow_consumer"};
+  return names;
+}
+
+template <typename Enum>
+Enum read_enumerator(const TomlTable& table, std::string_view key,
+                     const std::vector<std::string_view>& names) {
+  const std::optional<std::string> name = table.get_choice(key, names);
+  return static_cast<Enum>(name ? std::ranges::find(names, *name) - names.begin() : 0);
+}
+
+std::uint32_t read_count(const TomlTable& table, std::string_view key, std::uint32_t minimum,
+                         std::uint32_t maximum, std::uint32_t default_value) {
+  return static_cast<std::uint32_t>(table.get_integer(key, minimum, maximum).value_or(default_value));
+}
+
+Duration read_seconds(const TomlTable& table, std::string_view key, double minimum, double maximum,
+                      double default_value = 0) {
+  return to_duration(table.get_number(key, minimum, maximum).value_or(default_value));
+}
+
+void require_one_of(const TomlTable& table, std::string_view first_key, std::string_view second_key) {
+  if (table.has_key(first_key) && table.has_key(second_key)) {
+    table.report_error(second_key, fmt::format("cannot be combined with {}", first_key));
+  } else if (!table.has_key(second_key)) {
+    table.require_keys({first_key});
+  }
+}
+
+ClusterSpec read_cluster(const TomlTable& table) {
+  table.require_keys({"daemons", "peers_per_daemon"});
+  ClusterSpec cluster;
+  cluster.daemon_count = read_count(table, "daemons", 2, kMaxDaemonCount, kMaxDaemonCount);
+  cluster.peers_per_daemon =
+      read_count(table, "peers_per_daemon", 1, cluster.daemon_count - 1, cluster.daemon_count - 1);
+  cluster.monitor_count = read_count(table, "monitors", 0, kMaxMonitorCount, cluster.monitor_count);
+  cluster.daemons_per_host =
+      read_count(table, "daemons_per_host", 1, kMaxDaemonCount, cluster.daemons_per_host);
+  return cluster;
+}
+
+ApplicationSpec read_application(const TomlTable& table) {
+  const auto read_limit_bytes = [&](std::string_view key) {
+    return static_cast<std::size_t>(table.get_number(key, 1, 1 << 20).value_or(256) * kMebibyte);
+  };
+  const ApplicationSpec application{
+      .handler_cpu_time = to_duration(table.get_number("handler_cpu_us", 0, 1e8).value_or(0) / 1e6),
+      .sender_thread_count = read_count(table, "sender_threads", 0, 256, 0),
+      .send_queue_limit_bytes = read_limit_bytes("send_queue_limit_mib"),
+      .inbox_limit_bytes = read_limit_bytes("inbox_limit_mib"),
+      .lock_hold_time = to_duration(table.get_number("lock_hold_ms", 0, 1e3 * kMaxSeconds).value_or(0) / 1e3),
+      .lock_period = to_duration(table.get_number("lock_period_ms", 0, 1e3 * kMaxSeconds).value_or(0) / 1e3),
+  };
+  if (application.lock_hold_time > application.lock_period)
+    table.report_error("lock_hold_ms", "exceeds lock_period_ms");
+  return application;
+}
+
+std::vector<WeightedSize> read_sizes(const TomlTable& table, std::int64_t max_bytes) {
+  std::vector<WeightedSize> sizes;
+  const toml::array* entries = table.get_array("sizes");
+  if (entries == nullptr) return sizes;
+  for (const toml::node& entry : *entries) {
+    const toml::array* pair = entry.as_array();
+    if (pair == nullptr || pair->size() != 2 || !(*pair)[0].is_integer() || !(*pair)[1].is_number()) {
+      table.report_error("sizes", "expected a list of [payload bytes, weight] pairs");
+      return {};
+    }
+    const auto payload_bytes = (*pair)[0].value_or<std::int64_t>(-1);
+    const double weight = (*pair)[1].value_or(-1.0);
+    if (payload_bytes < 0 || payload_bytes > max_bytes) {
+      table.report_error(
+          "sizes", fmt::format("payload size {} is out of range 0 to {} (64 MiB, or half of the smaller "
+                               "queue limit)",
+                               payload_bytes, max_bytes));
+    } else if (!(weight >= 0 && weight <= 1e12)) {
+      table.report_error("sizes", fmt::format("weight {} is out of range 0 to 1e12", weight));
+    } else if (weight > 0) {
+      sizes.push_back({static_cast<std::size_t>(payload_bytes), weight});
+    }
+  }
+  if (sizes.empty()) table.report_error("sizes", "needs a size with a positive weight");
+  return sizes;
+}
+
+BurstSpec read_burst(const TomlTable& table) {
+  table.require_keys({"period_s", "duty", "factor"});
+  return {.period = read_seconds(table, "period_s", 1e-3, kMaxSeconds, 1),
+          .duty = table.get_number("duty", 0, 1).value_or(0),
+          .factor = table.get_number("factor", 0, 1e6).value_or(1)};
+}
+
+TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
+  table.require_keys({"name", "pattern", "sizes"});
+  require_one_of(table, "rate_per_daemon", "concurrency");
+  const std::uint32_t daemon_count = workload.cluster.daemon_count;
+  const std::size_t smaller_limit =
+      std::min(workload.application.send_queue_limit_bytes, workload.application.inbox_limit_bytes);
+  const std::int64_t max_bytes = std::min(kMaxPayloadBytes, static_cast<std::int64_t>(smaller_limit / 2));
+  const double warmup_start = -to_seconds(workload.warmup);
+
+  TrafficSpec traffic;
+  traffic.name = table.get_string("name").value_or("");
+  traffic.pattern =
+      read_enumerator<TrafficPattern>(table, "pattern", {"replicate", "request_reply", "one_way"});
+  const bool is_replicate = traffic.pattern == TrafficPattern::replicate;
+  const std::uint32_t max_fanout = is_replicate ? workload.cluster.peers_per_daemon : 1;
+  traffic.fanout = read_count(table, "fanout", 1, max_fanout, std::min(2U, max_fanout));
+  traffic.rate_per_daemon = table.get_number("rate_per_daemon", 0, kMaxRate).value_or(0);
+  traffic.concurrency = read_count(table, "concurrency", 1, 1000000, 0);
+  traffic.sizes = read_sizes(table, max_bytes);
+  traffic.reply_bytes =
+      static_cast<std::size_t>(table.get_integer("reply_bytes", 0, max_bytes).value_or(128));
+  traffic.source_count = read_count(table, "sources", 1, daemon_count, daemon_count);
+  traffic.target_count = read_count(table, "targets", traffic.fanout, daemon_count, daemon_count);
+  traffic.daemon_skew = table.get_number("daemon_skew", 0, kMaxSkew).value_or(0);
+  traffic.peer_skew = table.get_number("peer_skew", 0, kMaxSkew).value_or(0);
+  traffic.channel = static_cast<Channel>(read_count(table, "channel", 0, kChannelCount - 1, 0));
+  traffic.start_time =
+      read_seconds(table, "start_s", warmup_start, to_seconds(workload.duration), warmup_start);
+  traffic.stop_time =
+      std::min(workload.duration,
+               read_seconds(table, "stop_s", to_seconds(traffic.start_time), kMaxSeconds, kMaxSeconds));
+  if (table.has_key("burst")) {
+    traffic.burst = read_burst(table.get_table("burst"));
+    if (traffic.concurrency > 0) table.report_error("burst", "cannot be combined with concurrency");
+  }
+  if (std::ranges::count(workload.traffic, traffic.name, &TrafficSpec::name) > 0 && table.has_key("name")) {
+    table.report_error("name", "an earlier [[traffic]] has the same name");
+  }
+  return traffic;
+}
+
+MonitorTrafficSpec read_monitor_traffic(const TomlTable& table) {
+  const MonitorTrafficSpec traffic{
+      .preload_mib = table.get_number("preload_mib", 0, 1 << 20).value_or(0),
+      .writes_per_second = table.get_number("writes_per_s", 0, kMaxRate).value_or(0),
+      .reads_per_second = table.get_number("reads_per_s", 0, kMaxRate).value_or(0),
+      .value_bytes = read_count(table, "value_bytes", 0, 16 * kMebibyte, 1024),
+      .key_count = read_count(table, "keys", 1, 100000000, 10000),
+      .key_skew = table.get_number("key_skew", 0, kMaxSkew).value_or(0),
+  };
+  if (traffic.preload_mib > 0 && traffic.value_bytes == 0)
+    table.report_error("preload_mib", "needs a positive value_bytes");
+  return traffic;
+}
+
+void check_fault_keys(const TomlTable& table, const FaultSpec& fault) {
+  const FaultKind kind = fault.kind;
+  const bool is_mark_down = kind == FaultKind::mark_down || kind == FaultKind::mark_down_reset;
+  const auto report_inapplicable = [&](std::string_view key) {
+    table.report_error(key, fmt::format("this value does not apply to kind \"{}\"", to_string(kind)));
+  };
+  if (kind == FaultKind::pause || kind == FaultKind::partition || kind == FaultKind::slow_consumer) {
+    table.require_keys({"duration_s"});
+  }
+  if ((is_mark_down || kind == FaultKind::kill || kind == FaultKind::drop_connections) &&
+      fault.duration > Duration::zero()) {
+    report_inapplicable("duration_s");
+  }
+  if (fault.is_one_way && kind != FaultKind::partition) report_inapplicable("one_way");
+  if ((is_mark_down || kind == FaultKind::slow_consumer) && is_monitor_target(fault.target))
+    report_inapplicable("target");
+}
+
+FaultSpec read_fault(const TomlTable& table, const Workload& workload) {
+  table.require_keys({"at_s", "kind", "target"});
+  FaultSpec fault{
+      .start_time = read_seconds(table, "at_s", 0, to_seconds(workload.duration)),
+      .kind = read_enumerator<FaultKind>(table, "kind", get_fault_kind_names()),
+      .target = read_enumerator<FaultTarget>(table, "target",
+                                             {"daemons", "hosts", "monitors", "leader", "sync_provider"}),
+      .fraction = table.get_number("fraction", 0, 1).value_or(1),
+      .count = read_count(table, "count", 1, 1000000, 0),
+      .duration = read_seconds(table, "duration_s", 0, kMaxSeconds),
+      .repeat_period = read_seconds(table, "repeat_every_s", 0, kMaxSeconds),
+      .is_one_way = table.get_boolean("one_way").value_or(false),
+  };
+  const bool has_role = fault.target == FaultTarget::leader || fault.target == FaultTarget::sync_provider;
+  if (has_role && !table.has_key("count") && !table.has_key("fraction")) {
+    fault.count = 1;
+  } else {
+    require_one_of(table, "count", "fraction");
+  }
+  if (fault.fraction == 0) table.report_error("fraction", "must be positive");
+  if (fault.repeat_period > Duration::zero() &&
+      to_seconds(workload.duration) > kMaxFaultRepetitions * to_seconds(fault.repeat_period)) {
+    table.report_error("repeat_every_s", fmt::format("gives more than {} repetitions", kMaxFaultRepetitions));
+  }
+  check_fault_keys(table, fault);
+  return fault;
+}
+
+Result<Workload> read_workload(const TomlTable& root) {
+  root.require_keys({"name", "duration_s", "cluster", "traffic"});
+  Workload workload;
+  workload.name = root.get_string("name").value_or("");
+  workload.seed = static_cast<std::uint64_t>(root.get_integer("seed", 0, INT64_MAX).value_or(1));
+  workload.warmup = read_seconds(root, "warmup_s", 0, kMaxSeconds, 3);
+  workload.duration = read_seconds(root, "duration_s", 1e-3, kMaxSeconds, kMaxSeconds);
+  workload.cluster = read_cluster(root.get_table("cluster"));
+  workload.application = read_application(root.get_table("application"));
+  for (const TomlTable& table : root.get_table_array("traffic"))
+    workload.traffic.push_back(read_traffic(table, workload));
+  if (workload.traffic.empty() || workload.traffic.size() > kMaxStreamCount) {
+    root.report_error("traffic", fmt::format("expected 1 to {} tables, found {}", kMaxStreamCount,
+                                             workload.traffic.size()));
+  }
+  if (root.has_key("monitor_traffic"))
+    workload.monitor_traffic = read_monitor_traffic(root.get_table("monitor_traffic"));
+  for (const TomlTable& table : root.get_table_array("fault"))
+    workload.faults.push_back(read_fault(table, workload));
+  SEQLINK_RETURN_IF_ERROR(root.finish());
+  return workload;
+}
+
+}  // namespace
+
+std::string_view to_string(FaultKind kind) { return get_fault_kind_names()[static_cast<std::size_t>(kind)]; }
+
+Result<Workload> parse_workload(std::string_view text, std::string file_name) {
+  return TomlTable::parse_text(text, std::move(file_name)).and_then(read_workload);
+}
+
+Result<Workload> load_workload(const std::filesystem::path& path) {
+  return TomlTable::parse_file(path).and_then(read_workload);
+}
+
+}  // namespace seqlink::bench
