@@ -1,3 +1,4 @@
-add_library(seqlink_messenger INTERFACE)
-add_library(seqlink::messenger ALIAS seqlink_messenger)
-target_link_libraries(seqlink_messenger INTERFACE seqlink::common)
+seqlink_add_library(messenger
+  SOURCES event_loop.cc incarnation_file.cc messenger.cc peer_link.cc runtime.cc runtime_identity.cc session.cc
+  PUBLIC seqlink::common
+  PRIVATE seqlink::session seqlink::transport)

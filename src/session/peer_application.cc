@@ -139,6 +139,7 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
     unconfirmed_count += session->channels[channel].send_queue.messages.size();
     if (reason == ResetReason::shutdown) discard_undispatched(*session, channel);
   }
+  session->has_lost_messages = unconfirmed_count > 0;
   const bool is_requested = reason == ResetReason::local_close || reason == ResetReason::shutdown ||
                             reason == ResetReason::peer_closed;
   const auto describe_reset = [&] {

@@ -155,12 +155,14 @@ class FrameWriter {
   [[nodiscard]] Bytes get_written_bytes() const { return buffer_.first(size_); }
   [[nodiscard]] std::size_t get_free_size() const { return buffer_.size() - size_; }
 
- private:
+  // Appends frames that are already encoded.
   void write_bytes(Bytes bytes) {
     SEQLINK_ASSERT(bytes.size() <= get_free_size(), "size {} free {}", bytes.size(), get_free_size());
     if (!bytes.empty()) std::memcpy(buffer_.data() + size_, bytes.data(), bytes.size());
     size_ += bytes.size();
   }
+
+ private:
   void write_field(Bytes bytes) {
     write_field(static_cast<std::uint32_t>(bytes.size()));
     write_bytes(bytes);

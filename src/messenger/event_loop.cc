@@ -1,0 +1,285 @@
+#include "messenger/event_loop.h"
+
+#include "common/thread.h"
+#include "messenger/peer_link.h"
+
+namespace seqlink::detail {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kStandbyCheckInterval = milliseconds(40);
+constexpr Duration kMinPauseDuration = milliseconds(1000);
+// A peer's turn is bounded, so that a flood cannot delay the other peers.
+constexpr int kMaxEventsPerTurn = 32;
+
+thread_local EventLoop* current_loop = nullptr;
+
+}  // namespace
+
+EventLoop::EventLoop(transport::Poller poller, const Handlers& handlers, Duration tick_interval)
+    : handlers_(handlers),
+      tick_interval_(tick_interval),
+      last_poll_at_(Clock::now()),
+      next_tick_at_(last_poll_at_ + tick_interval),
+      poller_(std::move(poller)) {}
+
+EventLoop::~EventLoop() = default;
+
+EventLoop* EventLoop::get_current() { return current_loop; }
+
+bool EventLoop::can_defer_transmit(const EventLoop& link_loop) const {
+  // Loops of one messenger share their handlers.
+  return &link_loop.handlers_ == &handlers_ && !is_standby_active();
+}
+
+void EventLoop::start_threads() {
+  dispatch_thread_ = start_library_thread("seqlink-loop", [this] { run_dispatch_loop(); });
+  standby_thread_ = start_library_thread("seqlink-standby", [this] { run_standby_loop(); });
+}
+
+void EventLoop::request_stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  poller_.wake_waiter();
+}
+
+void EventLoop::join_threads() {
+  if (!dispatch_thread_.joinable()) return;
+  dispatch_thread_.join();
+  standby_thread_.join();
+  // Links and tasks may own the runtime, so they go now, and outside the lock.
+  std::unique_lock lock(mutex_);
+  const auto released = std::make_tuple(std::exchange(links_, {}), std::exchange(ready_, {}),
+                                        std::exchange(deferred_, {}), std::exchange(retired_, {}),
+                                        std::exchange(tasks_, {}));
+  lock.unlock();
+}
+
+void EventLoop::add_link(std::shared_ptr<PeerLink> link) {
+  const std::lock_guard lock(mutex_);
+  links_.push_back(std::move(link));
+}
+
+void EventLoop::remove_link(const PeerLink* link) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(links_, [link](const auto& candidate) { return candidate.get() == link; });
+}
+
+EventLoop::Links EventLoop::get_links() {
+  const std::lock_guard lock(mutex_);
+  return links_;
+}
+
+void EventLoop::queue_dispatch(std::shared_ptr<PeerLink> link) {
+  std::unique_lock lock(mutex_);
+  if (has_dispatch_ended_) return;
+  ready_.push_back(std::move(link));
+  if (std::exchange(sleep_deadline_, TimePoint::min()) == TimePoint::min()) return;
+  lock.unlock();
+  poller_.wake_waiter();
+}
+
+void EventLoop::defer_transmit(std::shared_ptr<PeerLink> link) {
+  const std::lock_guard lock(mutex_);
+  deferred_.push_back(std::move(link));
+  has_deferred_.store(true, std::memory_order_relaxed);
+}
+
+void EventLoop::retire_connection(std::unique_ptr<LinkConnection> connection) {
+  const std::lock_guard lock(mutex_);
+  retired_.push_back(std::move(connection));
+}
+
+void EventLoop::schedule_task(TimePoint time, std::function<void()> task) {
+  std::unique_lock lock(mutex_);
+  if (is_stopping_) return;
+  tasks_.emplace(time, std::move(task));
+  if (time >= sleep_deadline_) return;
+  sleep_deadline_ = TimePoint::min();
+  lock.unlock();
+  poller_.wake_waiter();
+}
+
+Duration EventLoop::get_dispatch_stall(TimePoint now) const {
+  const std::uint64_t serial = handler_serial_;
+  if (serial % 2 == 0 || serial != stalled_serial_) return {};
+  return std::max(now - stalled_since_.load(), Duration(1));
+}
+
+void EventLoop::run_dispatch_loop() {
+  current_loop = this;
+  while (!is_stopping_) {
+    poll_for_dispatch();
+    if (dispatching_.empty() && due_tasks_.empty()) continue;
+    ++dispatch_phase_;
+    if (is_standby_parked_) {
+      const std::lock_guard lock(mutex_);
+      is_standby_parked_ = false;
+      standby_condition_.notify_one();
+    }
+    dispatch_work();
+    ++dispatch_phase_;
+  }
+  dispatch_final_events();
+  const std::lock_guard lock(mutex_);
+  has_dispatch_ended_ = true;
+  standby_condition_.notify_one();
+}
+
+// Does one round of I/O, and collects the ready links and the due tasks.
+void EventLoop::poll_for_dispatch() {
+  std::unique_lock io_lock(io_mutex_, std::try_to_lock);
+  if (!io_lock) {
+    poller_.wake_waiter();
+    io_lock.lock();
+  }
+  TimePoint deadline = next_tick_at_;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!tasks_.empty()) deadline = std::min(deadline, tasks_.begin()->first);
+    if (!ready_.empty() || is_stopping_) deadline = TimePoint::min();
+    sleep_deadline_ = deadline;
+  }
+  poll_sockets(deadline, true);
+  const std::lock_guard lock(mutex_);
+  dispatching_.swap(ready_);
+  while (!tasks_.empty() && tasks_.begin()->first <= last_poll_at_) {
+    due_tasks_.push_back(std::move(tasks_.extract(tasks_.begin()).mapped()));
+  }
+}
+
+void EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
+  const auto events = poller_.wait_for_events(deadline > last_poll_at_ ? deadline - Clock::now() : Duration{});
+  std::vector<std::unique_ptr<LinkConnection>> retired;  // Destroyed after this batch of events.
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_dispatch_thread) sleep_deadline_ = TimePoint::min();
+    retired.swap(retired_);
+  }
+  const TimePoint now = Clock::now();
+  // One of the two threads polls at least once a tick, so a long gap means that the process did not run.
+  if (const Duration gap = now - std::exchange(last_poll_at_, now); gap > std::min(kMinPauseDuration, 6 * tick_interval_)) {
+    if (gap > kMinPauseDuration) last_pause_end_ = now;
+    for (const auto& link : get_links()) link->handle_local_pause(gap, now);
+  }
+  for (const epoll_event& event : events) {
+    auto& connection = *static_cast<LinkConnection*>(event.data.ptr);
+    connection.link->handle_socket_event(connection, event.events, now);
+  }
+  if (now >= next_tick_at_) handle_timers(now);
+}
+
+void EventLoop::handle_timers(TimePoint now) {
+  next_tick_at_ = now + tick_interval_;
+  const Duration dispatch_stall = get_dispatch_stall(now);
+  for (const auto& link : get_links()) link->handle_tick(now, dispatch_stall);
+}
+
+template <typename Function>
+void EventLoop::run_handler(bool is_send_dependent, Function&& function) {
+  is_send_dependent_ = is_send_dependent;
+  const std::uint64_t serial = handler_serial_.load(std::memory_order_relaxed);
+  handler_serial_.store(serial + 1, std::memory_order_relaxed);
+  function();
+  handler_serial_.store(serial + 2, std::memory_order_relaxed);
+}
+
+void EventLoop::dispatch_work() {
+  for (const auto& link : dispatching_) {
+    for (int count = 0; true; ++count) {
+      auto event = link->take_event(count == kMaxEventsPerTurn || is_stopping_);
+      if (!event) break;
+      dispatch_event(*event);
+    }
+    transmit_deferred(transmitting_);
+  }
+  dispatching_.clear();
+  for (auto& task : due_tasks_) {
+    if (!is_stopping_) run_handler(false, std::exchange(task, nullptr));
+    transmit_deferred(transmitting_);
+  }
+  due_tasks_.clear();
+}
+
+void EventLoop::dispatch_event(session::Event& event) {
+  using Kind = session::Event::Kind;
+  auto handle = std::static_pointer_cast<SessionHandle>(std::move(event.session));
+  if (event.kind == Kind::message) {
+    const Channel channel = event.message.channel;
+    // peer_incarnation is set once, before the first message, so it needs no lock here.
+    Delivery delivery{Session(handle), handle->peer_incarnation, event.sequence, std::move(event.message),
+                      DeliveryToken(std::move(handle), channel, event.sequence)};
+    if (handlers_.on_message) run_handler(true, [&] { handlers_.on_message(delivery); });
+    return;
+  }
+  const Session session(std::move(handle));
+  run_handler(event.is_dependent, [&] {
+    if (event.kind == Kind::reset && handlers_.on_reset) handlers_.on_reset(session, *event.notice);
+    if (event.kind == Kind::writable && handlers_.on_writable) handlers_.on_writable(session);
+    if (event.kind == Kind::connection_change && handlers_.on_connection_change) {
+      handlers_.on_connection_change(session, event.connection);
+    }
+  });
+}
+
+void EventLoop::dispatch_final_events() {
+  const Links links = get_links();
+  for (const auto& link : links) link->change_identity(std::nullopt, ResetReason::shutdown);
+  for (const auto& link : links) {
+    while (auto event = link->take_event(false)) dispatch_event(*event);
+  }
+}
+
+void EventLoop::transmit_deferred(Links& links) {
+  if (!has_deferred_.load(std::memory_order_relaxed)) return;
+  {
+    const std::lock_guard lock(mutex_);
+    links.swap(deferred_);
+    has_deferred_.store(false, std::memory_order_relaxed);
+  }
+  for (const auto& link : links) link->transmit_deferred();
+  links.clear();
+}
+
+void EventLoop::run_standby_loop() {
+  std::unique_lock lock(mutex_);
+  while (!has_dispatch_ended_) {
+    const std::uint64_t phase = dispatch_phase_;
+    standby_condition_.wait_for(lock, kStandbyCheckInterval, [this] { return has_dispatch_ended_; });
+    if (dispatch_phase_ != phase) continue;
+    if (phase % 2 == 1) {
+      lock.unlock();
+      take_over_io(phase);
+      lock.lock();
+      continue;
+    }
+    // No handler has run, so sleep until one does. Either this thread sees the new phase, or the dispatch
+    // thread sees the flag.
+    is_standby_parked_ = true;
+    standby_condition_.wait(lock, [&] { return has_dispatch_ended_ || dispatch_phase_ != phase; });
+    is_standby_parked_ = false;
+  }
+}
+
+void EventLoop::take_over_io(std::uint64_t phase) {
+  // If the lock is taken, the phase has just ended. Waiting for it could mean waiting for a whole poll.
+  const std::unique_lock io_lock(io_mutex_, std::try_to_lock);
+  if (!io_lock) return;
+  is_standby_active_ = true;
+  Links links;
+  while (dispatch_phase_ == phase) {
+    const TimePoint now = Clock::now();
+    if (const std::uint64_t serial = handler_serial_; serial != stalled_serial_) {
+      stalled_since_ = now;
+      stalled_serial_ = serial;
+    }
+    transmit_deferred(links);
+    poll_sockets(std::min(next_tick_at_, now + kStandbyCheckInterval), false);
+  }
+  is_standby_active_ = false;
+}
+
+}  // namespace seqlink::detail

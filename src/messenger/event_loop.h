@@ -1,0 +1,117 @@
+// One shard of peers: a dispatch thread, a standby thread and their sockets.
+//
+// The dispatch thread alternates between I/O and handlers, so a message needs no thread handoff. If one
+// dispatch phase lasts for two checks of the standby thread, that thread does the I/O until the phase ends.
+// Whichever thread does the I/O holds io_mutex_; no lock is held while a handler runs.
+//
+// Lock order: io_mutex_, Runtime's peer table, PeerLink's mutex, then mutex_ and the other leaf locks.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "seqlink/messenger.h"
+#include "session/peer.h"
+#include "transport/poller.h"
+
+namespace seqlink::detail {
+
+class PeerLink;
+struct LinkConnection;
+
+class EventLoop {
+ public:
+  EventLoop(transport::Poller poller, const Handlers& handlers, Duration tick_interval);
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop();
+
+  void start_threads();
+  // After the running handler, the loop resets its sessions, dispatches the notices and ends.
+  void request_stop();
+  void join_threads();
+
+  // The loop whose dispatch thread is the calling thread, or null.
+  [[nodiscard]] static EventLoop* get_current();
+  // These two are for the dispatch thread only.
+  [[nodiscard]] bool is_send_dependent() const { return is_send_dependent_; }
+  [[nodiscard]] bool can_defer_transmit(const EventLoop& link_loop) const;
+
+  void add_link(std::shared_ptr<PeerLink> link);
+  void remove_link(const PeerLink* link);
+  void queue_dispatch(std::shared_ptr<PeerLink> link);
+  // Makes the link write after the running handler, so that its acks and messages share a record.
+  void defer_transmit(std::shared_ptr<PeerLink> link);
+  // Destroys a closed connection once no epoll event can refer to it.
+  void retire_connection(std::unique_ptr<LinkConnection> connection);
+  void schedule_task(TimePoint time, std::function<void()> task);
+
+  [[nodiscard]] const transport::Poller& get_poller() const { return poller_; }
+  [[nodiscard]] bool is_standby_active() const { return is_standby_active_.load(std::memory_order_relaxed); }
+  [[nodiscard]] Duration get_dispatch_stall(TimePoint now) const;
+  [[nodiscard]] TimePoint get_last_pause_end() const { return last_pause_end_; }
+
+ private:
+  using Links = std::vector<std::shared_ptr<PeerLink>>;
+
+  void run_dispatch_loop();
+  void poll_for_dispatch();
+  void dispatch_work();
+  void dispatch_event(session::Event& event);
+  void dispatch_final_events();
+  void transmit_deferred(Links& links);
+  void run_standby_loop();
+  void take_over_io(std::uint64_t phase);
+  // Precondition: io_mutex_ is held.
+  void poll_sockets(TimePoint deadline, bool is_dispatch_thread);
+  void handle_timers(TimePoint now);
+  [[nodiscard]] Links get_links();
+
+  // Runs application code, and counts it for the standby thread.
+  template <typename Function>
+  void run_handler(bool is_send_dependent, Function&& function);
+
+  const Handlers& handlers_;
+  const Duration tick_interval_;
+  std::atomic<std::uint64_t> dispatch_phase_ = 0;  // Odd while the dispatch thread is not doing I/O.
+  std::atomic<std::uint64_t> handler_serial_ = 0;  // Odd while a handler runs.
+  std::atomic<std::uint64_t> stalled_serial_ = 0;
+  std::atomic<TimePoint> stalled_since_{};
+  std::atomic<TimePoint> last_pause_end_{};
+  std::atomic<bool> is_standby_active_ = false;
+  std::atomic<bool> is_standby_parked_ = false;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_deferred_ = false;
+
+  // Owned by the dispatch thread.
+  bool is_send_dependent_ = false;
+  Links dispatching_;
+  Links transmitting_;
+  std::vector<std::function<void()>> due_tasks_;
+
+  std::mutex mutex_;  // Guards the members down to has_dispatch_ended_.
+  Links links_;
+  Links ready_;
+  Links deferred_;
+  std::vector<std::unique_ptr<LinkConnection>> retired_;
+  std::multimap<TimePoint, std::function<void()>> tasks_;
+  TimePoint sleep_deadline_ = TimePoint::min();  // The minimum while the dispatch thread is awake.
+  bool has_dispatch_ended_ = false;
+  std::condition_variable standby_condition_;
+
+  std::mutex io_mutex_;  // Guards the members down to poller_, apart from its thread-safe functions.
+  TimePoint last_poll_at_;
+  TimePoint next_tick_at_;
+  transport::Poller poller_;
+
+  std::thread dispatch_thread_;
+  std::thread standby_thread_;
+};
+
+}  // namespace seqlink::detail

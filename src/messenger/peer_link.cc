@@ -1,0 +1,297 @@
+#include "messenger/peer_link.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "messenger/runtime.h"
+#include "transport/socket.h"
+
+namespace seqlink::detail {
+
+PeerLink::PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::string peer_name,
+                   session::Identity identity)
+    : runtime_(std::move(runtime)),
+      loop_(loop),
+      peer_(runtime_->get_peer_settings(), *this, std::move(peer_name), identity, draw_random_number()) {}
+
+SendResult PeerLink::send_message(SessionHandle& session, const Message& message, bool is_dependent,
+                                  std::optional<TimePoint> deadline) {
+  std::unique_lock lock(mutex_);
+  while (!is_shutting_down_) {
+    const SendResult result = peer_.send_message(session, message, is_dependent);
+    finish_update();
+    if (result || result.error() != ErrorCode::would_block || !deadline) return result;
+    ++waiter_count_;
+    const std::cv_status status = waiter_condition_.wait_until(lock, *deadline);
+    --waiter_count_;
+    if (status == std::cv_status::timeout) return tl::unexpected(ErrorCode::timed_out);
+  }
+  return tl::unexpected(ErrorCode::shutting_down);
+}
+
+tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  std::array<SequenceNumber, kChannelCount> targets;
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    targets[channel] = session.channels[channel].send_queue.get_last_accepted();
+  }
+  const auto is_confirmed = [&] {
+    return std::ranges::equal(session.channels, targets, [](const auto& channel, SequenceNumber target) {
+      return channel.send_queue.confirmed >= target;
+    });
+  };
+  if (!session.reset_reason) peer_.request_confirmation(session);
+  finish_update();
+  ++waiter_count_;
+  waiter_condition_.wait_until(lock, deadline, [&] { return is_confirmed() || session.reset_reason || is_shutting_down_; });
+  --waiter_count_;
+  if (is_confirmed() && !session.has_lost_messages) return {};
+  if (is_shutting_down_) return tl::unexpected(ErrorCode::shutting_down);
+  return tl::unexpected(session.reset_reason ? ErrorCode::session_reset : ErrorCode::timed_out);
+}
+
+void PeerLink::close_session(SessionHandle& session) {
+  update_peer([&](session::Peer& peer) {
+    transmit_frames();  // A handler's earlier sends precede its close.
+    peer.close_session(session, Clock::now());
+  });
+}
+
+void PeerLink::abort_connection(const SessionHandle* session) {
+  update_peer([&](session::Peer& peer) {
+    if (active_ == nullptr || (session != nullptr && session->reset_reason)) return;
+    transport::set_abortive_close(active_->connection->get_socket());
+    peer.handle_connection_error(active_->id, "aborted by the application", Clock::now());
+  });
+}
+
+std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session) const {
+  const std::lock_guard lock(mutex_);
+  const session::SessionState* state = session != nullptr ? session : peer_.get_current_session();
+  if (state == nullptr) return std::nullopt;
+  SessionStatus status = peer_.get_status(*state);
+  status.peer_address = address_;
+  if (active_ != nullptr) status.round_trip_time = transport::get_round_trip_time(active_->connection->get_socket());
+  return status;
+}
+
+void PeerLink::add_metrics(MessengerMetrics& metrics) const {
+  const std::lock_guard lock(mutex_);
+  peer_.add_metrics(metrics);
+  metrics.socket_writes += socket_write_count_;
+  metrics.handshakes_during_handler_stall += stalled_handshake_count_;
+}
+
+LinkConnection* PeerLink::register_connection(std::unique_ptr<transport::Connection> connection) {
+  last_connection_id_ = last_connection_id_.get_next();
+  auto added = std::make_unique<LinkConnection>(
+      LinkConnection{.link = shared_from_this(), .id = last_connection_id_, .connection = std::move(connection)});
+  if (!may_connect_ || is_shutting_down_) return nullptr;
+  if (auto result = loop_.get_poller().add_descriptor(added->connection->get_socket(), EPOLLIN, added.get()); !result) {
+    SEQLINK_LOG(warning, "connection with {}: {}", get_name(), result.error().message);
+    return nullptr;
+  }
+  return connections_.emplace_back(std::move(added)).get();
+}
+
+void PeerLink::add_dialed_connection(transport::EstablishedConnection established, std::uint16_t listen_port) {
+  update_peer([&](session::Peer& peer) {
+    if (const LinkConnection* added = register_connection(std::move(established.connection))) {
+      peer.add_dialed_connection(added->id, listen_port, established.started_at, Clock::now());
+    } else {
+      peer.handle_dial_failure("this process cannot take the connection", Clock::now());
+    }
+  });
+}
+
+void PeerLink::add_accepted_connection(transport::EstablishedConnection established, const wire::Identify& identify,
+                                       wire::Bytes frames) {
+  update_peer([&](session::Peer& peer) {
+    const auto source = transport::get_remote_address(established.connection->get_socket());
+    const LinkConnection* added = register_connection(std::move(established.connection));
+    if (added == nullptr) return;
+    const session::ConnectionId id = added->id;
+    const TimePoint now = Clock::now();
+    peer.add_accepted_connection(id, identify, established.started_at, now);
+    peer.handle_frames(id, frames, now);
+    if (!is_address_configured_ && identify.listen_port != 0 && source) update_address({source->ip, identify.listen_port});
+  });
+}
+
+void PeerLink::set_address(const Address& address) {
+  update_peer([&](session::Peer&) {
+    is_address_configured_ = true;
+    update_address(address);
+  });
+}
+
+void PeerLink::update_address(const Address& address) {
+  if (std::exchange(address_, address) != address) peer_.set_dial_enabled(may_connect_);
+}
+
+void PeerLink::set_may_connect(bool may_connect) {
+  update_peer([&](session::Peer& peer) {
+    if (std::exchange(may_connect_, may_connect) != may_connect) peer.set_dial_enabled(may_connect && address_);
+  });
+}
+
+void PeerLink::change_identity(std::optional<session::Identity> identity, ResetReason reason) {
+  update_peer([&](session::Peer& peer) {
+    if (reason == ResetReason::shutdown) transmit_frames();
+    if (reason == ResetReason::shutdown || !is_shutting_down_) peer.change_identity(identity, reason, Clock::now());
+  });
+}
+
+void PeerLink::begin_shutdown() {
+  update_peer([&](session::Peer&) { is_shutting_down_ = true; });
+}
+
+void PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (connection.is_closed) return;
+  if ((events & ~std::uint32_t{EPOLLOUT}) != 0) {
+    const Result<void> result = connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
+      peer_.handle_frames(connection.id, frames, now);
+      return !connection.is_closed;
+    });
+    if (!result) {
+      if (result.error().code == ErrorCode::protocol_error) runtime_->report_protocol_error(get_name(), result.error());
+      peer_.handle_connection_error(connection.id, result.error().message, now);
+    }
+  }
+  if ((events & EPOLLOUT) != 0 && !connection.is_closed) {
+    if (connection.connection->has_unsent_bytes()) connection.connection->send_unsent_bytes();
+    if (&connection != active_) set_polling_write(connection, connection.connection->has_unsent_bytes());
+  }
+  transmit_frames();
+  queue_events();
+}
+
+void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
+  std::unique_lock lock(mutex_);
+  peer_.handle_tick(now, dispatch_stall);
+  transmit_frames();
+  queue_events();
+  const bool is_removable = peer_.is_removable() && !is_dispatch_queued_;
+  lock.unlock();
+  if (is_removable) runtime_->remove_link(shared_from_this());
+}
+
+void PeerLink::handle_local_pause(Duration duration, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  peer_.handle_local_pause(duration, now);
+}
+
+std::optional<session::Event> PeerLink::take_event(bool is_turn_over) {
+  const std::lock_guard lock(mutex_);
+  if (is_turn_over || !peer_.has_event()) {
+    is_dispatch_queued_ = false;
+    queue_events();
+    return std::nullopt;
+  }
+  session::Event event = peer_.take_event();
+  // A reset notice frees queue space and credit for the next session.
+  if (event.kind == session::Event::Kind::reset) finish_update();
+  return event;
+}
+
+void PeerLink::transmit_deferred() {
+  const std::lock_guard lock(mutex_);
+  is_transmit_deferred_ = false;
+  transmit_frames();
+  queue_events();
+}
+
+void PeerLink::finish_update() {
+  EventLoop* calling_loop = EventLoop::get_current();
+  if (calling_loop == nullptr || !calling_loop->can_defer_transmit(loop_)) {
+    // While the socket is polled for writing, the loop continues the stream.
+    if (active_ != nullptr && !active_->is_polling_write) transmit_frames();
+  } else if (!is_transmit_deferred_ && peer_.has_output()) {
+    is_transmit_deferred_ = true;
+    calling_loop->defer_transmit(shared_from_this());
+  }
+  queue_events();
+}
+
+void PeerLink::queue_events() {
+  if (!is_dispatch_queued_ && peer_.has_event()) {
+    is_dispatch_queued_ = true;
+    loop_.queue_dispatch(shared_from_this());
+  }
+  if (waiter_count_ > 0) waiter_condition_.notify_all();
+}
+
+void PeerLink::transmit_frames() {
+  if (active_ == nullptr) return;
+  // One call writes a bounded amount. The rest takes turns with the loop's other work.
+  constexpr std::size_t kMaxBytesPerCall = 2 * wire::kMaxRecordFrameBytes;
+  transport::Connection& connection = *active_->connection;
+  std::size_t written_bytes = 0;
+  while (!connection.has_unsent_bytes() && peer_.has_output()) {
+    if (written_bytes >= kMaxBytesPerCall) {
+      set_polling_write(*active_, true);
+      return;
+    }
+    ++socket_write_count_;
+    written_bytes += connection.send_record([&](wire::FrameWriter& writer) { peer_.write_frames(writer, Clock::now()); });
+  }
+  set_polling_write(*active_, connection.has_unsent_bytes());
+}
+
+void PeerLink::set_polling_write(LinkConnection& connection, bool is_polling) {
+  if (std::exchange(connection.is_polling_write, is_polling) == is_polling) return;
+  loop_.get_poller().modify_descriptor(connection.connection->get_socket(), is_polling ? EPOLLIN | EPOLLOUT : EPOLLIN,
+                                       &connection);
+}
+
+LinkConnection* PeerLink::find_connection(session::ConnectionId id) const {
+  const auto found = std::ranges::find(connections_, id, &LinkConnection::id);
+  SEQLINK_ASSERT(found != connections_.end(), "connection {} of {}", id.value, get_name());
+  return found->get();
+}
+
+std::shared_ptr<session::SessionState> PeerLink::create_session() {
+  static std::atomic<std::uint64_t> last_session_id = 0;
+  auto session = std::make_shared<SessionHandle>();
+  session->link = shared_from_this();
+  session->id = ++last_session_id;
+  return session;
+}
+
+void PeerLink::start_dial(Duration delay, bool is_urgent) {
+  runtime_->get_connector().start_dial(get_name(), *address_, delay, is_urgent);
+}
+
+void PeerLink::cancel_dial() { runtime_->get_connector().cancel_dial(get_name()); }
+
+void PeerLink::send_frames(session::ConnectionId id, wire::Bytes frames) {
+  LinkConnection& connection = *find_connection(id);
+  ++socket_write_count_;
+  connection.connection->send_record([&](wire::FrameWriter& writer) { writer.write_bytes(frames); });
+  if (connection.connection->has_unsent_bytes()) set_polling_write(connection, true);
+}
+
+void PeerLink::close_connection(session::ConnectionId id) {
+  LinkConnection* connection = find_connection(id);
+  if (connection == active_) active_ = nullptr;
+  connection->is_closed = true;
+  loop_.get_poller().remove_descriptor(connection->connection->get_socket());
+  connection->connection->close_socket();
+  const auto position = std::ranges::find(connections_, id, &LinkConnection::id);
+  loop_.retire_connection(std::move(*position));
+  connections_.erase(position);
+}
+
+void PeerLink::handle_connection_activated() {
+  active_ = find_connection(peer_.get_active_connection());
+  if (loop_.is_standby_active()) ++stalled_handshake_count_;
+  runtime_->handle_session_opened();
+}
+
+void PeerLink::handle_superseded(Incarnation own, Incarnation reported) {
+  runtime_->get_connector().post_task(
+      [runtime = runtime_.get(), own, reported] { runtime->handle_superseded(own, reported); });
+}
+
+}  // namespace seqlink::detail

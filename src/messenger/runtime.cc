@@ -1,0 +1,251 @@
+#include "messenger/runtime.h"
+
+#include <sys/random.h>
+
+#include <algorithm>
+
+#include "common/log.h"
+
+namespace seqlink::detail {
+namespace {
+
+void apply_peer_info(PeerLink& link, const PeerInfo& info) {
+  if (info.incarnation.value != 0) {
+    link.update_peer([&](session::Peer& peer) { peer.observe_incarnation(info.incarnation, info.is_retired, Clock::now()); });
+  }
+  if (info.address) link.set_address(*info.address);
+}
+
+// `name` must be the certificate's name, or that name with a client's instance suffix.
+bool is_proved_name(std::string_view name, std::string_view certificate_name) {
+  if (get_certificate_name(name) != certificate_name) return false;
+  return name == certificate_name || validate_name(name.substr(certificate_name.size() + 1));
+}
+
+}  // namespace
+
+std::uint64_t draw_random_number() {
+  std::uint64_t number = 0;
+  while (number == 0) {
+    const int status = ::getentropy(&number, sizeof(number));
+    SEQLINK_ASSERT(status == 0, "errno {}", errno);
+  }
+  return number;
+}
+
+Runtime::Runtime(MessengerConfig config, Handlers handlers)
+    : config_(std::move(config)),
+      handlers_(std::move(handlers)),
+      send_budget_(config_.send_queue_limit_bytes, config_.max_message_bytes),
+      inbox_budget_(config_.inbox_limit_bytes, config_.max_message_bytes),
+      peer_settings_{config_.name,
+                     config_.is_client,
+                     config_.handshake_timeout,
+                     config_.connection_timeout,
+                     config_.session_timeout,
+                     &send_budget_,
+                     &inbox_budget_},
+      listen_address_{config_.listen_address.ip, 0} {
+  for (const auto& [name, address] : config_.peer_addresses) address_book_[name].address = address;
+}
+
+Result<void> Runtime::start_threads() {
+  auto tls_context = transport::TlsContext::create(config_.name, config_.credentials, config_.security);
+  SEQLINK_RETURN_IF_ERROR(tls_context);
+  auto file = IncarnationFile::open(config_.is_client ? std::filesystem::path() : config_.data_directory);
+  SEQLINK_RETURN_IF_ERROR(file);
+  incarnation_file_ = std::move(*file);
+  const auto incarnation = incarnation_file_.take_incarnation({});
+  SEQLINK_RETURN_IF_ERROR(incarnation);
+  identity_ = {*incarnation, draw_random_number()};
+
+  while (loops_.size() < config_.dispatch_threads) {
+    auto poller = transport::Poller::create();
+    SEQLINK_RETURN_IF_ERROR(poller);
+    loops_.push_back(
+        std::make_unique<EventLoop>(std::move(*poller), handlers_, session::Peer::get_tick_interval(peer_settings_)));
+  }
+  auto poller = transport::Poller::create();
+  SEQLINK_RETURN_IF_ERROR(poller);
+  transport::Connector::Callbacks callbacks{
+      .on_dialed = std::bind_front(&Runtime::handle_dialed, this),
+      .on_dial_failed = std::bind_front(&Runtime::handle_dial_failure, this),
+      .on_accepted = [this](transport::EstablishedConnection established) {
+        const std::string name = established.certificate_name;
+        if (auto result = handle_accepted(std::move(established)); !result) report_protocol_error(name, result.error());
+      }};
+  connector_ = std::make_unique<transport::Connector>(std::move(*poller), std::move(*tls_context),
+                                                      config_.listen_address.ip, config_.handshake_timeout,
+                                                      std::move(callbacks));
+  if (!config_.is_client) {
+    auto address = connector_->replace_listener(config_.listen_address);
+    SEQLINK_RETURN_IF_ERROR(address);
+    listen_address_ = std::move(*address);
+  }
+  for (const auto& loop : loops_) loop->start_threads();
+  connector_->start_thread();
+  return {};
+}
+
+void Runtime::shutdown() {
+  {
+    const std::lock_guard lock(table_mutex_);
+    if (!std::exchange(is_shutting_down_, true)) {
+      for (const auto& [name, link] : links_) link->begin_shutdown();
+    }
+  }
+  for (const auto& loop : loops_) loop->request_stop();
+  if (std::ranges::any_of(loops_, [](const auto& loop) { return loop.get() == EventLoop::get_current(); })) return;
+
+  const std::lock_guard shutdown_lock(shutdown_mutex_);
+  connector_->stop_thread();
+  for (const auto& loop : loops_) loop->join_threads();
+  handlers_ = {};
+  const std::lock_guard identity_lock(identity_mutex_);
+  incarnation_file_.unlock_directory();
+  const std::lock_guard lock(table_mutex_);
+  for (const auto& [name, link] : std::exchange(links_, {})) link->add_metrics(removed_link_metrics_);
+}
+
+std::shared_ptr<PeerLink> Runtime::find_link(std::string_view peer_name) const {
+  const auto found = links_.find(peer_name);
+  return found != links_.end() ? found->second : nullptr;
+}
+
+std::shared_ptr<PeerLink> Runtime::create_link(std::string_view peer_name) {
+  EventLoop& loop = *loops_[created_link_count_++ % loops_.size()];
+  auto link = std::make_shared<PeerLink>(shared_from_this(), loop, std::string(peer_name), identity_);
+  if (const auto entry = address_book_.find(peer_name); entry != address_book_.end()) {
+    apply_peer_info(*link, entry->second);
+    address_book_.erase(entry);
+  }
+  link->set_may_connect(may_connect_to(peer_name));
+  links_.emplace(peer_name, link);
+  loop.add_link(link);
+  return link;
+}
+
+void Runtime::remove_link(const std::shared_ptr<PeerLink>& link) {
+  const std::lock_guard lock(table_mutex_);
+  // handle_accepted holds the table's mutex while it adds a connection, so this check is final.
+  if (!link->inspect_peer(std::mem_fn(&session::Peer::is_removable))) return;
+  link->add_metrics(removed_link_metrics_);
+  link->get_loop().remove_link(link.get());
+  links_.erase(link->get_name());
+}
+
+std::vector<std::shared_ptr<PeerLink>> Runtime::get_links() const {
+  const std::lock_guard lock(table_mutex_);
+  std::vector<std::shared_ptr<PeerLink>> links;
+  links.reserve(links_.size());
+  for (const auto& [name, link] : links_) links.push_back(link);
+  return links;
+}
+
+Result<Session> Runtime::open_session(std::string_view peer_name) {
+  const auto make_open_error = [&](ErrorCode code, std::string_view cause) {
+    return make_error(code, fmt::format("open_session \"{:.100}\": {}", peer_name, cause));
+  };
+  const std::lock_guard lock(table_mutex_);
+  if (is_shutting_down_) return make_open_error(ErrorCode::shutting_down, "the messenger has shut down");
+  std::shared_ptr<PeerLink> link = find_link(peer_name);
+  if (!link) {
+    SEQLINK_RETURN_IF_ERROR(validate_name(get_certificate_name(peer_name)));
+    if (peer_name == config_.name && !config_.is_client) {
+      return make_open_error(ErrorCode::invalid_argument, "that is the name of this process");
+    }
+    if (!is_superseded_ && get_certificate_name(peer_name) == peer_name) link = create_link(peer_name);
+  }
+  std::shared_ptr<session::SessionState> session;
+  if (link) link->update_peer([&](session::Peer& peer) { session = peer.open_session(Clock::now()); });
+  if (session) return Session(std::static_pointer_cast<SessionHandle>(std::move(session)));
+  if (is_superseded_) return make_open_error(ErrorCode::unavailable, "this process is superseded");
+  return make_open_error(ErrorCode::not_found, "the client instance has no session");
+}
+
+void Runtime::update_peer(std::string_view peer_name, const PeerInfo& info) {
+  const std::lock_guard lock(table_mutex_);
+  if (is_shutting_down_) return;
+  if (const auto link = find_link(peer_name)) {
+    apply_peer_info(*link, info);
+    return;
+  }
+  PeerInfo& entry = address_book_[std::string(peer_name)];
+  if (info.address) entry.address = info.address;
+  if (std::tie(info.incarnation, info.is_retired) > std::tie(entry.incarnation, entry.is_retired)) {
+    entry.incarnation = info.incarnation;
+    entry.is_retired = info.is_retired;
+  }
+}
+
+Result<Address> Runtime::rebind(std::uint16_t port) {
+  if (config_.is_client) return make_error(ErrorCode::invalid_argument, "rebind: a client does not listen");
+  const std::lock_guard lock(table_mutex_);
+  auto address = connector_->replace_listener({config_.listen_address.ip, port});
+  SEQLINK_RETURN_IF_ERROR(address);
+  listen_address_ = *address;
+  for (const auto& [name, link] : links_) link->update_peer(std::mem_fn(&session::Peer::replace_connection));
+  return address;
+}
+
+Address Runtime::get_listen_address() const {
+  const std::lock_guard lock(table_mutex_);
+  return listen_address_;
+}
+
+void Runtime::handle_dialed(transport::EstablishedConnection established) {
+  std::unique_lock lock(table_mutex_);
+  const auto link = find_link(established.certificate_name);
+  const std::uint16_t listen_port = listen_address_.port;
+  lock.unlock();
+  if (link) link->add_dialed_connection(std::move(established), listen_port);
+}
+
+void Runtime::handle_dial_failure(const std::string& peer_name, const std::string& error) {
+  const std::lock_guard lock(table_mutex_);
+  if (const auto link = find_link(peer_name)) {
+    link->update_peer([&](session::Peer& peer) { peer.handle_dial_failure(error, Clock::now()); });
+  }
+}
+
+Result<void> Runtime::handle_accepted(transport::EstablishedConnection established) {
+  const std::vector<std::byte> record = std::move(established.first_frames);
+  wire::Bytes frames = record;
+  const auto frame = wire::decode_frame(frames);
+  SEQLINK_RETURN_IF_ERROR(frame);
+  const auto* identify = std::get_if<wire::Identify>(&*frame);
+  if (identify == nullptr) return make_error(ErrorCode::protocol_error, "the first frame is not IDENTIFY");
+  if (!is_proved_name(identify->name, established.certificate_name) || identify->name == config_.name) {
+    return make_error(ErrorCode::protocol_error, fmt::format("it may not use the name \"{:.100}\"", identify->name));
+  }
+  const std::lock_guard lock(table_mutex_);
+  if (is_shutting_down_ || is_superseded_ || !may_connect_to(identify->name)) return {};
+  std::shared_ptr<PeerLink> link = find_link(identify->name);
+  if (!link) link = create_link(identify->name);
+  link->add_accepted_connection(std::move(established), *identify, frames);
+  return {};
+}
+
+void Runtime::report_protocol_error(std::string_view peer_name, const Error& error) {
+  ++protocol_error_count_;
+  SEQLINK_LOG(warning, "{}: protocol error from {}: {}", config_.name, peer_name, error.message);
+}
+
+MessengerMetrics Runtime::get_metrics() const {
+  const std::lock_guard lock(table_mutex_);
+  MessengerMetrics metrics = removed_link_metrics_;
+  for (const auto& [name, link] : links_) link->add_metrics(metrics);
+  connector_->add_metrics(metrics);
+  metrics.protocol_errors += protocol_error_count_;
+  metrics.send_queue_bytes = send_budget_.get_used_bytes();
+  metrics.peak_send_queue_bytes = send_budget_.get_peak_bytes();
+  metrics.inbox_bytes = inbox_budget_.get_used_bytes();
+  metrics.peak_inbox_bytes = inbox_budget_.get_peak_bytes();
+  for (const auto& loop : loops_) {
+    metrics.dispatch_stall = std::max(metrics.dispatch_stall, loop->get_dispatch_stall(Clock::now()));
+    metrics.last_pause_end = std::max(metrics.last_pause_end, loop->get_last_pause_end());
+  }
+  return metrics;
+}
+
+}  // namespace seqlink::detail

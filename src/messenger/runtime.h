@@ -1,0 +1,87 @@
+// The state behind one Messenger: its peer table, identity, loops and connector. Thread-safe.
+//
+// Links share ownership of the runtime, so that a Session may outlive its Messenger. shutdown ends that cycle.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "messenger/incarnation_file.h"
+#include "messenger/peer_link.h"
+
+namespace seqlink::detail {
+
+// From the operating system; never 0.
+[[nodiscard]] std::uint64_t draw_random_number();
+
+class Runtime : public std::enable_shared_from_this<Runtime> {
+ public:
+  // Precondition: `config` is valid, and its max_message_bytes is the effective maximum.
+  Runtime(MessengerConfig config, Handlers handlers);
+  [[nodiscard]] Result<void> start_threads();
+  void shutdown();
+
+  // runtime.cc
+  [[nodiscard]] Result<Session> open_session(std::string_view peer_name);
+  void update_peer(std::string_view peer_name, const PeerInfo& info);
+  [[nodiscard]] Result<Address> rebind(std::uint16_t port);
+  [[nodiscard]] Address get_listen_address() const;
+  [[nodiscard]] std::vector<std::shared_ptr<PeerLink>> get_links() const;
+  [[nodiscard]] MessengerMetrics get_metrics() const;
+  void remove_link(const std::shared_ptr<PeerLink>& link);
+  void report_protocol_error(std::string_view peer_name, const Error& error);
+
+  // runtime_identity.cc
+  [[nodiscard]] Incarnation get_incarnation() const;
+  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor);
+  void mark_joined();
+  void handle_session_opened();  // Takes no lock.
+  void handle_superseded(Incarnation own, Incarnation reported);
+
+  [[nodiscard]] const MessengerConfig& get_config() const { return config_; }
+  [[nodiscard]] const session::PeerSettings& get_peer_settings() const { return peer_settings_; }
+  [[nodiscard]] transport::Connector& get_connector() { return *connector_; }
+  [[nodiscard]] EventLoop& get_first_loop() { return *loops_.front(); }
+
+ private:
+  // These need table_mutex_.
+  [[nodiscard]] std::shared_ptr<PeerLink> find_link(std::string_view peer_name) const;
+  [[nodiscard]] std::shared_ptr<PeerLink> create_link(std::string_view peer_name);
+  [[nodiscard]] bool may_connect_to(std::string_view peer_name) const;
+
+  void handle_dialed(transport::EstablishedConnection established);
+  void handle_dial_failure(const std::string& peer_name, const std::string& error);
+  [[nodiscard]] Result<void> handle_accepted(transport::EstablishedConnection established);
+  // These two need identity_mutex_.
+  [[nodiscard]] Result<Incarnation> take_incarnation(Incarnation floor);
+  void apply_identity(std::optional<session::Identity> identity, ResetReason reason);
+
+  const MessengerConfig config_;
+  Handlers handlers_;  // Cleared by shutdown, after the threads have ended.
+  session::MemoryBudget send_budget_;
+  session::MemoryBudget inbox_budget_;
+  const session::PeerSettings peer_settings_;
+  std::vector<std::unique_ptr<EventLoop>> loops_;
+  std::unique_ptr<transport::Connector> connector_;
+  std::atomic<bool> has_joined_ = false;
+  std::atomic<std::uint64_t> protocol_error_count_ = 0;
+
+  std::mutex shutdown_mutex_;  // Held while the threads are joined.
+  std::mutex identity_mutex_;  // Orders changes of identity, with their disk writes. Before table_mutex_.
+  IncarnationFile incarnation_file_;
+
+  mutable std::mutex table_mutex_;  // Guards the members below. Before a PeerLink's mutex.
+  session::Identity identity_;
+  bool is_superseded_ = false;
+  bool is_shutting_down_ = false;
+  Address listen_address_;
+  std::map<std::string, std::shared_ptr<PeerLink>, std::less<>> links_;
+  std::map<std::string, PeerInfo, std::less<>> address_book_;  // Names without a link.
+  std::size_t created_link_count_ = 0;
+  MessengerMetrics removed_link_metrics_;
+};
+
+}  // namespace seqlink::detail

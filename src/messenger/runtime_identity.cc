@@ -1,0 +1,80 @@
+// The process's own incarnation: joining, advancing and being superseded.
+#include "common/log.h"
+#include "messenger/runtime.h"
+
+namespace seqlink::detail {
+
+Incarnation Runtime::get_incarnation() const {
+  const std::lock_guard lock(table_mutex_);
+  return identity_.incarnation;
+}
+
+bool Runtime::may_connect_to(std::string_view peer_name) const {
+  return has_joined_ || config_.join_policy == JoinPolicy::first_session ||
+         peer_name.starts_with(config_.peer_prefix_before_join);
+}
+
+void Runtime::handle_session_opened() {
+  if (config_.join_policy == JoinPolicy::first_session) has_joined_ = true;
+}
+
+void Runtime::mark_joined() {
+  const std::lock_guard lock(table_mutex_);
+  if (has_joined_.exchange(true)) return;
+  for (const auto& [name, link] : links_) link->set_may_connect(true);
+}
+
+Result<Incarnation> Runtime::advance_incarnation(Incarnation floor) {
+  const std::lock_guard identity_lock(identity_mutex_);
+  return take_incarnation(floor);
+}
+
+Result<Incarnation> Runtime::take_incarnation(Incarnation floor) {
+  if (const std::lock_guard lock(table_mutex_); is_shutting_down_) {
+    return make_error(ErrorCode::shutting_down, "the messenger has shut down");
+  }
+  auto incarnation = incarnation_file_.take_incarnation(floor);
+  SEQLINK_RETURN_IF_ERROR(incarnation);
+  apply_identity(session::Identity{*incarnation, draw_random_number()}, ResetReason::incarnation_changed);
+  get_first_loop().schedule_task({}, [this, taken = *incarnation] {
+    if (handlers_.on_incarnation_change) handlers_.on_incarnation_change(taken);
+  });
+  return incarnation;
+}
+
+void Runtime::apply_identity(std::optional<session::Identity> identity, ResetReason reason) {
+  const std::lock_guard lock(table_mutex_);
+  // Every link stops before any restarts, so that the process never acts as two incarnations at once.
+  for (const auto& [name, link] : links_) link->change_identity(std::nullopt, reason);
+  is_superseded_ = !identity;
+  if (!identity) return;
+  identity_ = *identity;
+  has_joined_ = false;
+  for (const auto& [name, link] : links_) {
+    link->set_may_connect(may_connect_to(name));
+    link->change_identity(identity, reason);
+  }
+}
+
+void Runtime::handle_superseded(Incarnation own, Incarnation reported) {
+  const std::lock_guard identity_lock(identity_mutex_);
+  if (const std::lock_guard lock(table_mutex_); is_shutting_down_ || is_superseded_ || own != identity_.incarnation) {
+    return;
+  }
+  SEQLINK_LOG(warning, "{}: incarnation {} is superseded by {}{}", config_.name, own.value, reported.value,
+              has_joined_ ? "" : "; continuing with a higher one");
+  if (!has_joined_) {
+    const auto incarnation = take_incarnation(reported);
+    if (incarnation) return;
+    SEQLINK_LOG(error, "{}: {}", config_.name, incarnation.error().message);
+  }
+  apply_identity(std::nullopt, ResetReason::superseded);
+  if (const auto stored = incarnation_file_.store_incarnation(reported); !stored) {
+    SEQLINK_LOG(error, "{}: {}", config_.name, stored.error().message);
+  }
+  get_first_loop().schedule_task({}, [this, reported] {
+    if (handlers_.on_superseded) handlers_.on_superseded(reported);
+  });
+}
+
+}  // namespace seqlink::detail

@@ -1,0 +1,282 @@
+#include "transport/connector.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/thread.h"
+#include "transport/socket.h"
+
+namespace seqlink::transport {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Few dials run at once, so that urgent ones finish first instead of all finishing last. A dial older than
+// kDialSlotDuration, such as one to a paused peer, no longer counts.
+constexpr std::size_t kDialSlotCount = 16;
+constexpr Duration kDialSlotDuration = milliseconds(50);
+
+// Further connections wait in the kernel's backlog. Once the oldest is kEvictionAge old, it makes room.
+constexpr std::size_t kMaxAcceptCount = 256;
+constexpr Duration kEvictionAge = milliseconds(1500);
+constexpr Duration kAcceptRetryDelay = milliseconds(100);
+
+constexpr std::size_t kMaxFirstRecordFrameBytes = 512;
+constexpr Duration kMaxWait = std::chrono::hours(1);
+
+}  // namespace
+
+Connector::Connector(Poller poller, std::shared_ptr<TlsContext> tls_context, std::string source_ip,
+                     Duration handshake_timeout, Callbacks callbacks)
+    : source_ip_(std::move(source_ip)),
+      handshake_timeout_(handshake_timeout),
+      callbacks_(std::move(callbacks)),
+      poller_(std::move(poller)),
+      tls_context_(std::move(tls_context)) {}
+
+void Connector::start_thread() {
+  thread_ = start_library_thread("seqlink-connect", [this] { run_loop(); });
+}
+
+void Connector::stop_thread() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    listener_.close();
+    tasks_.clear();
+  }
+  poller_.wake_waiter();
+  if (thread_.joinable()) thread_.join();
+  dials_.clear();
+  accepts_.clear();
+}
+
+Result<Address> Connector::replace_listener(const Address& address) {
+  auto listener = open_listener(address);
+  SEQLINK_RETURN_IF_ERROR(listener);
+  auto bound_address = get_local_address(listener->get());
+  SEQLINK_RETURN_IF_ERROR(bound_address);
+  const std::lock_guard lock(mutex_);
+  if (is_stopping_) return make_error(ErrorCode::shutting_down, "the messenger has shut down");
+  SEQLINK_RETURN_IF_ERROR(poller_.add_descriptor(listener->get(), is_accepting_ ? EPOLLIN : 0U, this));
+  if (listener_) poller_.remove_descriptor(listener_.get());
+  listener_ = std::move(*listener);
+  return bound_address;
+}
+
+void Connector::post_task(std::function<void()> task) {
+  std::unique_lock lock(mutex_);
+  if (is_stopping_) return;
+  tasks_.push_back(std::move(task));
+  if (tasks_.size() > 1) return;
+  lock.unlock();
+  poller_.wake_waiter();
+}
+
+void Connector::replace_tls_context(std::shared_ptr<TlsContext> tls_context) {
+  post_task([this, tls_context = std::move(tls_context)] { tls_context_ = tls_context; });
+}
+
+void Connector::start_dial(const std::string& peer_name, const Address& address, Duration delay, bool is_urgent) {
+  post_task([=, this] {
+    if (dials_by_name_.contains(peer_name)) return;
+    remove_queued_dial(peer_name);
+    DialQueue& queue = is_urgent ? urgent_dials_ : idle_dials_;
+    queued_dials_[peer_name] = {address, &queue, queue.emplace(Clock::now() + delay, peer_name)};
+  });
+}
+
+void Connector::cancel_dial(const std::string& peer_name) {
+  post_task([=, this] {
+    remove_queued_dial(peer_name);
+    if (const auto dial = dials_by_name_.find(peer_name); dial != dials_by_name_.end()) remove_attempt(*dial->second);
+  });
+}
+
+void Connector::remove_queued_dial(const std::string& peer_name) {
+  if (const auto node = queued_dials_.extract(peer_name)) node.mapped().queue->erase(node.mapped().position);
+}
+
+void Connector::add_metrics(MessengerMetrics& metrics) const {
+  metrics.resumed_tls_handshakes += resumed_count_;
+  metrics.failed_handshakes += failed_accept_count_;
+  metrics.accept_errors += accept_error_count_;
+}
+
+void Connector::run_loop() {
+  while (true) {
+    std::vector<std::function<void()>> tasks;
+    {
+      const std::lock_guard lock(mutex_);
+      if (is_stopping_) return;
+      tasks.swap(tasks_);
+    }
+    for (const auto& task : tasks) task();
+    const TimePoint now = Clock::now();
+    const TimePoint deadline = std::min({now + kMaxWait, begin_due_dials(now), expire_attempts(dials_, now),
+                                         expire_attempts(accepts_, now), update_accepting(now)});
+    // An event removes only its own attempt, so the other pointers in the batch stay valid.
+    for (const epoll_event& event : poller_.wait_for_events(deadline - now)) {
+      if (event.data.ptr == this) {
+        accept_connections();
+      } else {
+        handle_attempt_event(*static_cast<Attempt*>(event.data.ptr));
+      }
+    }
+  }
+}
+
+TimePoint Connector::begin_due_dials(TimePoint now) {
+  TimePoint deadline = TimePoint::max();
+  for (DialQueue* queue : {&urgent_dials_, &idle_dials_}) {
+    // Urgent dials have twice the slots, so that idle ones never make them wait.
+    const std::size_t slot_count = queue == &urgent_dials_ ? 2 * kDialSlotCount : kDialSlotCount;
+    while (!queue->empty()) {
+      TimePoint start_at = queue->begin()->first;
+      if (dials_.size() >= slot_count) {
+        const Attempt& oldest_in_slot = *std::prev(dials_.end(), static_cast<std::ptrdiff_t>(slot_count));
+        start_at = std::max(start_at, oldest_in_slot.started_at + kDialSlotDuration);
+      }
+      if (start_at > now) {
+        deadline = std::min(deadline, start_at);
+        break;
+      }
+      const std::string peer_name = queue->begin()->second;
+      const Address address = queued_dials_.at(peer_name).address;
+      remove_queued_dial(peer_name);
+      begin_dial(peer_name, address);
+    }
+  }
+  return deadline;
+}
+
+TimePoint Connector::expire_attempts(std::list<Attempt>& attempts, TimePoint now) {
+  while (!attempts.empty()) {
+    const TimePoint deadline = attempts.front().started_at + handshake_timeout_;
+    if (deadline > now) return deadline;
+    fail_attempt(attempts.front(), {ErrorCode::timed_out, "handshake_timeout expired"});
+  }
+  return TimePoint::max();
+}
+
+TimePoint Connector::update_accepting(TimePoint now) {
+  if (accepts_.size() >= kMaxAcceptCount && now >= accepts_.front().started_at + kEvictionAge) {
+    fail_attempt(accepts_.front(), {ErrorCode::timed_out, "too many connections are in their handshake"});
+  }
+  const bool is_full = accepts_.size() >= kMaxAcceptCount;
+  const TimePoint resume_at = is_full ? accepts_.front().started_at + kEvictionAge : accept_retry_at_;
+  const bool should_accept = !is_full && now >= resume_at;
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(is_accepting_, should_accept) != should_accept && listener_) {
+    poller_.modify_descriptor(listener_.get(), should_accept ? EPOLLIN : 0U, this);
+  }
+  return should_accept ? TimePoint::max() : resume_at;
+}
+
+void Connector::begin_dial(const std::string& peer_name, const Address& address) {
+  auto socket = start_connect(source_ip_, address);
+  if (!socket) {
+    callbacks_.on_dial_failed(peer_name, fmt::format("{}: {}", to_string(address), socket.error().message));
+    return;
+  }
+  add_attempt(dials_, {.dialed_name = peer_name, .address = address, .socket = std::move(*socket), .events = EPOLLOUT});
+}
+
+void Connector::accept_connections() {
+  constexpr int kBatchSize = 8;
+  for (int count = 0; count < kBatchSize && accepts_.size() < kMaxAcceptCount; ++count) {
+    std::unique_lock lock(mutex_);
+    if (!listener_) return;
+    FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    const int error_number = errno;
+    lock.unlock();
+    if (socket) {
+      Address address = get_remote_address(socket.get()).value_or(Address{});
+      add_attempt(accepts_, {.address = std::move(address), .socket = std::move(socket), .events = EPOLLIN});
+    } else if (error_number != ECONNABORTED) {
+      if (error_number == EAGAIN) return;
+      ++accept_error_count_;
+      accept_retry_at_ = Clock::now() + kAcceptRetryDelay;
+      SEQLINK_LOG(warning, "{}{}", make_system_error("accept", error_number).value().message,
+                  error_number == EMFILE ? "; raise the descriptor limit (ulimit -n)" : "");
+      return;
+    }
+  }
+}
+
+void Connector::add_attempt(std::list<Attempt>& attempts, Attempt attempt) {
+  Attempt& added = attempts.emplace_back(std::move(attempt));
+  added.position = std::prev(attempts.end());
+  added.started_at = added.result.started_at = Clock::now();
+  if (!added.dialed_name.empty()) dials_by_name_[added.dialed_name] = &added;
+  if (auto result = poller_.add_descriptor(added.socket.get(), added.events, &added); !result) {
+    fail_attempt(added, result.error());
+  }
+}
+
+Result<bool> Connector::continue_attempt(Attempt& attempt) {
+  if (attempt.result.connection) return receive_first_record(attempt);
+  const int socket = attempt.socket.get();
+  if (!attempt.handshake) {
+    SEQLINK_RETURN_IF_ERROR(get_connect_result(socket));
+    attempt.handshake = std::make_unique<TlsHandshake>(tls_context_, socket, attempt.dialed_name);
+  }
+  const auto progress = attempt.handshake->continue_handshake();
+  SEQLINK_RETURN_IF_ERROR(progress);
+  const std::uint32_t events = *progress == TlsHandshake::Progress::needs_write ? EPOLLOUT : EPOLLIN;
+  if (std::exchange(attempt.events, events) != events) poller_.modify_descriptor(socket, events, &attempt);
+  if (*progress != TlsHandshake::Progress::finished) return false;
+
+  if (attempt.handshake->is_resumed()) ++resumed_count_;
+  attempt.result.certificate_name = attempt.handshake->get_peer_name();
+  attempt.result.connection = std::make_unique<Connection>(std::move(attempt.socket), attempt.handshake->get_keys());
+  attempt.handshake.reset();
+  return attempt.dialed_name.empty() ? receive_first_record(attempt) : true;
+}
+
+Result<bool> Connector::receive_first_record(Attempt& attempt) {
+  int record_count = 0;
+  SEQLINK_RETURN_IF_ERROR(attempt.result.connection->receive_records(kMaxFirstRecordFrameBytes, [&](wire::Bytes frames) {
+    attempt.result.first_frames.assign(frames.begin(), frames.end());
+    return ++record_count == 1;
+  }));
+  if (record_count > 1) return make_error(ErrorCode::protocol_error, "a second record precedes the reply to the first");
+  return record_count == 1;
+}
+
+void Connector::handle_attempt_event(Attempt& attempt) {
+  const Result<bool> is_finished = continue_attempt(attempt);
+  if (!is_finished) {
+    fail_attempt(attempt, is_finished.error());
+  } else if (*is_finished) {
+    Attempt finished = remove_attempt(attempt);
+    (finished.dialed_name.empty() ? callbacks_.on_accepted : callbacks_.on_dialed)(std::move(finished.result));
+  }
+}
+
+void Connector::fail_attempt(Attempt& attempt, const Error& error) {
+  const Attempt failed = remove_attempt(attempt);
+  const std::string description = fmt::format("{}: {}", to_string(failed.address), error.message);
+  if (error.code == ErrorCode::permission_denied) {
+    SEQLINK_LOG(warning, "handshake with {}", description);
+  } else {
+    SEQLINK_LOG(debug, "handshake with {}", description);
+  }
+  if (failed.dialed_name.empty()) {
+    ++failed_accept_count_;
+  } else {
+    callbacks_.on_dial_failed(failed.dialed_name, description);
+  }
+}
+
+Connector::Attempt Connector::remove_attempt(Attempt& attempt) {
+  Attempt removed = std::move(attempt);
+  poller_.remove_descriptor(removed.socket ? removed.socket.get() : removed.result.connection->get_socket());
+  dials_by_name_.erase(removed.dialed_name);
+  (removed.dialed_name.empty() ? accepts_ : dials_).erase(removed.position);
+  return removed;
+}
+
+}  // namespace seqlink::transport

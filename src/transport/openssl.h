@@ -1,0 +1,49 @@
+// Ownership and error helpers for OpenSSL.
+#pragma once
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/ssl.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace seqlink::transport {
+
+struct OpenSslDeleter {
+  void operator()(BIO* object) const { BIO_free(object); }
+  void operator()(EVP_CIPHER_CTX* object) const { EVP_CIPHER_CTX_free(object); }
+  void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
+  void operator()(SSL* object) const { SSL_free(object); }
+  void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }
+  void operator()(X509* object) const { X509_free(object); }
+  void operator()(X509_EXTENSION* object) const { X509_EXTENSION_free(object); }
+  void operator()(X509_STORE_CTX* object) const { X509_STORE_CTX_free(object); }
+};
+
+template <typename T>
+using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter>;
+
+// Empties this thread's error queue and describes its first entry.
+inline std::string take_openssl_error() {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return reason != nullptr ? reason : "the connection was closed";
+}
+
+inline OpenSslPointer<BIO> make_memory_bio(std::string_view text) {
+  return OpenSslPointer<BIO>(BIO_new_mem_buf(text.empty() ? "" : text.data(), static_cast<int>(text.size())));
+}
+
+// These two return null for invalid PEM text.
+inline OpenSslPointer<X509> read_certificate(BIO* bio) {
+  return OpenSslPointer<X509>(PEM_read_bio_X509(bio, nullptr, nullptr, nullptr));
+}
+inline OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem) {
+  // An empty passphrase keeps OpenSSL from prompting on the terminal for an encrypted key.
+  char passphrase = '\0';
+  return OpenSslPointer<EVP_PKEY>(PEM_read_bio_PrivateKey(make_memory_bio(pem).get(), nullptr, nullptr, &passphrase));
+}
+
+}  // namespace seqlink::transport

@@ -1,0 +1,52 @@
+#include "transport/poller.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "common/assert.h"
+#include "common/result.h"
+
+namespace seqlink::transport {
+
+Result<Poller> Poller::create() {
+  Poller poller;
+  poller.epoll_ = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));
+  poller.wake_event_ = FileDescriptor(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (!poller.epoll_ || !poller.wake_event_) return make_system_error("create epoll");
+  // Edge-triggered: each write reports one event, so the counter never has to be read.
+  SEQLINK_RETURN_IF_ERROR(poller.add_descriptor(poller.wake_event_.get(), EPOLLIN | EPOLLET, nullptr));
+  return poller;
+}
+
+Result<void> Poller::add_descriptor(int descriptor, std::uint32_t events, void* context) const {
+  epoll_event event{events, {context}};
+  if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) return make_system_error("epoll_ctl");
+  return {};
+}
+
+void Poller::modify_descriptor(int descriptor, std::uint32_t events, void* context) const {
+  epoll_event event{events, {context}};
+  const int status = ::epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, descriptor, &event);
+  SEQLINK_ASSERT(status == 0, "descriptor {} errno {}", descriptor, errno);
+}
+
+void Poller::remove_descriptor(int descriptor) const { ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr); }
+
+void Poller::wake_waiter() const { ::eventfd_write(wake_event_.get(), 1); }
+
+std::span<const epoll_event> Poller::wait_for_events(Duration timeout) {
+  const std::int64_t nanoseconds = std::max(std::chrono::nanoseconds(timeout).count(), std::int64_t{0});
+  const timespec time{nanoseconds / std::nano::den, nanoseconds % std::nano::den};
+  int count = 0;
+  do {
+    // SIGCONT interrupts the wait. Repeating it reads the sockets before any timer judges a peer.
+    count = ::epoll_pwait2(epoll_.get(), events_.data(), static_cast<int>(events_.size()), &time, nullptr);
+  } while (count < 0 && errno == EINTR);
+  SEQLINK_ASSERT(count >= 0, "epoll_pwait2 needs Linux 5.11: errno {}", errno);
+  const auto end = std::remove_if(events_.begin(), events_.begin() + count,
+                                  [](const epoll_event& event) { return event.data.ptr == nullptr; });
+  return {events_.begin(), end};
+}
+
+}  // namespace seqlink::transport

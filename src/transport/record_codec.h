@@ -1,0 +1,48 @@
+// The record layer that follows the TLS handshake, for one direction of one connection. Not thread-safe.
+//
+// A record is a 32-bit frame size, the frames, and a trailer: an AES-128-GCM tag, or a CRC32C. The record's
+// number enters both, so a removed, repeated or reordered record fails its check.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "seqlink/config.h"
+#include "transport/aes_gcm.h"
+
+namespace seqlink::transport {
+
+inline constexpr std::size_t kRecordHeaderBytes = 4;
+inline constexpr std::size_t kMaxRecordBytes = kRecordHeaderBytes + wire::kMaxRecordFrameBytes + sizeof(AesGcm::Tag);
+
+using TrafficSecret = std::array<unsigned char, 32>;
+
+class RecordCodec {
+ public:
+  // At most 258 GiB under one key, which is inside the limit that TLS 1.3 sets for AES-GCM.
+  static constexpr std::uint64_t kRecordsPerKey = std::uint64_t{1} << 22;
+
+  RecordCodec(Security security, const TrafficSecret& secret);
+
+  // `buffer` holds `frame_size` bytes of frames at offset kRecordHeaderBytes, with room for the trailer.
+  // Returns the record, made in place.
+  [[nodiscard]] wire::Bytes seal_record(wire::MutableBytes buffer, std::size_t frame_size);
+
+  // Returns the size of the record that `input` starts, or 0 if its header is incomplete.
+  [[nodiscard]] Result<std::size_t> get_record_size(wire::Bytes input, std::size_t max_frame_size) const;
+  // Checks one whole record, and returns its frames, decrypted in place.
+  [[nodiscard]] Result<wire::Bytes> open_record(wire::MutableBytes record);
+
+ private:
+  [[nodiscard]] std::size_t get_trailer_size() const { return cipher_ ? sizeof(AesGcm::Tag) : sizeof(std::uint32_t); }
+  [[nodiscard]] AesGcm::Nonce take_nonce();
+  [[nodiscard]] std::uint32_t take_checksum(wire::MutableBytes bytes);
+  void derive_next_key();
+
+  std::optional<AesGcm> cipher_;
+  std::uint64_t record_number_ = 0;
+  AesGcm::Nonce nonce_base_{};
+  TrafficSecret secret_;
+};
+
+}  // namespace seqlink::transport

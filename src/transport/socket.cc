@@ -1,0 +1,119 @@
+#include "transport/socket.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <netinet/tcp.h>
+
+#include <array>
+
+#include "common/result.h"
+
+namespace seqlink::transport {
+namespace {
+
+union SocketAddress {
+  sockaddr_in6 ipv6;
+  sockaddr_in ipv4;
+  sockaddr generic;
+};
+
+Result<SocketAddress> to_socket_address(const Address& address) {
+  SocketAddress result{};
+  if (::inet_pton(AF_INET, address.ip.c_str(), &result.ipv4.sin_addr) == 1) {
+    result.ipv4.sin_family = AF_INET;
+    result.ipv4.sin_port = htons(address.port);
+  } else if (::inet_pton(AF_INET6, address.ip.c_str(), &result.ipv6.sin6_addr) == 1) {
+    result.ipv6.sin6_family = AF_INET6;
+    result.ipv6.sin6_port = htons(address.port);
+  } else {
+    return make_error(ErrorCode::invalid_argument, fmt::format("ip \"{}\" is not an IPv4 or IPv6 address", address.ip));
+  }
+  return result;
+}
+
+Result<Address> query_address(int socket, int (*query)(int, sockaddr*, socklen_t*)) {
+  SocketAddress address{};
+  socklen_t size = sizeof(address);
+  if (query(socket, &address.generic, &size) != 0) return make_system_error("get socket address");
+  std::array<char, INET6_ADDRSTRLEN> ip{};
+  if (address.generic.sa_family == AF_INET) {
+    return Address{::inet_ntop(AF_INET, &address.ipv4.sin_addr, ip.data(), ip.size()), ntohs(address.ipv4.sin_port)};
+  }
+  return Address{::inet_ntop(AF_INET6, &address.ipv6.sin6_addr, ip.data(), ip.size()), ntohs(address.ipv6.sin6_port)};
+}
+
+bool set_option(const FileDescriptor& socket, int level, int option, int value) {
+  return ::setsockopt(socket.get(), level, option, &value, sizeof(value)) == 0;
+}
+
+// Accepted sockets inherit these options from their listener.
+Result<FileDescriptor> open_socket(const SocketAddress& address) {
+  // Bounds the unsent bytes that the kernel holds in front of a control frame or another channel's message.
+  constexpr int kMaxUnsentBytes = 128 << 10;
+  FileDescriptor socket(::socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket || !set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1) ||
+      !set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes) ||
+      !set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1)) {
+    return make_system_error("open socket");
+  }
+  return socket;
+}
+
+}  // namespace
+
+Result<FileDescriptor> open_listener(const Address& address) {
+  const auto socket_address = to_socket_address(address);
+  SEQLINK_RETURN_IF_ERROR(socket_address);
+  auto socket = open_socket(*socket_address);
+  SEQLINK_RETURN_IF_ERROR(socket);
+  constexpr int kBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
+  if (::bind(socket->get(), &socket_address->generic, sizeof(SocketAddress)) != 0 ||
+      ::listen(socket->get(), kBacklog) != 0) {
+    return make_system_error("listen on " + to_string(address));
+  }
+  return socket;
+}
+
+Result<FileDescriptor> start_connect(const std::string& source_ip, const Address& address) {
+  const auto target = to_socket_address(address);
+  SEQLINK_RETURN_IF_ERROR(target);
+  const auto source = to_socket_address({source_ip, 0});
+  SEQLINK_RETURN_IF_ERROR(source);
+  auto socket = open_socket(*target);
+  SEQLINK_RETURN_IF_ERROR(socket);
+  // Deferring the choice of port to connect lets connections to different targets share source ports.
+  if (source->generic.sa_family == target->generic.sa_family &&
+      (!set_option(*socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1) ||
+       ::bind(socket->get(), &source->generic, sizeof(SocketAddress)) != 0)) {
+    return make_system_error("bind to " + source_ip);
+  }
+  if (::connect(socket->get(), &target->generic, sizeof(SocketAddress)) != 0 && errno != EINPROGRESS) {
+    return make_system_error("connect");
+  }
+  return socket;
+}
+
+Result<void> get_connect_result(int socket) {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  if (::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size) != 0) error_number = errno;
+  if (error_number != 0) return make_system_error("connect", error_number);
+  return {};
+}
+
+Result<Address> get_local_address(int socket) { return query_address(socket, &::getsockname); }
+Result<Address> get_remote_address(int socket) { return query_address(socket, &::getpeername); }
+
+Duration get_round_trip_time(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::microseconds(info.tcpi_rtt);
+}
+
+void set_abortive_close(int socket) {
+  const linger value{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &value, sizeof(value));
+}
+
+}  // namespace seqlink::transport

@@ -1,0 +1,19 @@
+// Non-blocking TCP sockets.
+#pragma once
+
+#include "common/file.h"
+#include "seqlink/types.h"
+
+namespace seqlink::transport {
+
+[[nodiscard]] Result<FileDescriptor> open_listener(const Address& address);
+// Starts to connect. The socket becomes writable when the attempt has ended; see get_connect_result.
+[[nodiscard]] Result<FileDescriptor> start_connect(const std::string& source_ip, const Address& address);
+[[nodiscard]] Result<void> get_connect_result(int socket);
+[[nodiscard]] Result<Address> get_local_address(int socket);
+[[nodiscard]] Result<Address> get_remote_address(int socket);
+[[nodiscard]] Duration get_round_trip_time(int socket);
+// Makes the socket's close send a reset and discard unsent bytes.
+void set_abortive_close(int socket);
+
+}  // namespace seqlink::transport

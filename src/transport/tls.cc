@@ -1,0 +1,224 @@
+#include "transport/tls.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace seqlink::transport {
+namespace {
+
+// The ALPN names carry the wire format's version.
+constexpr std::string_view kEncryptedProtocol = "seqlink/1";
+constexpr std::string_view kCrcProtocol = "seqlink-crc/1";
+
+std::string encode_protocol(std::string_view name) { return static_cast<char>(name.size()) + std::string(name); }
+
+std::string get_common_name(const X509* certificate) {
+  std::array<char, 128> name{};
+  const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
+                                             static_cast<int>(name.size()));
+  return {name.data(), static_cast<std::size_t>(std::max(size, 0))};
+}
+
+std::time_t get_expiry(const X509* certificate) {
+  std::tm time{};
+  return ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time) == 1 ? ::timegm(&time) : 0;
+}
+
+SSL_SESSION* make_session(SSL* ssl, std::span<const unsigned char> secret) {
+  constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
+  SSL_SESSION* session = SSL_SESSION_new();
+  const bool has_succeeded = session != nullptr &&
+                             SSL_SESSION_set1_master_key(session, secret.data(), secret.size()) == 1 &&
+                             SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
+                             SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1;
+  SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
+  return session;
+}
+
+Result<void> load_certificates(SSL_CTX* context, std::string_view name, const Credentials& credentials) {
+  const auto make_credentials_error = [&](std::string_view cause) {
+    ERR_clear_error();
+    return make_error(ErrorCode::invalid_argument, fmt::format("credentials of {}: {}", name, cause));
+  };
+  X509_STORE* store = SSL_CTX_get_cert_store(context);
+  const auto authorities = make_memory_bio(credentials.ca_certificate_pem);
+  int authority_count = 0;
+  while (const auto authority = read_certificate(authorities.get())) {
+    authority_count += X509_STORE_add_cert(store, authority.get());
+  }
+  if (authority_count == 0) return make_credentials_error("ca_certificate_pem holds no PEM certificate");
+  const auto certificate = read_certificate(make_memory_bio(credentials.certificate_pem).get());
+  if (!certificate) return make_credentials_error("certificate_pem holds no PEM certificate");
+  const auto key = parse_private_key(credentials.private_key_pem);
+  if (!key) return make_credentials_error("private_key_pem holds no unencrypted PEM key");
+  if (const std::string common_name = get_common_name(certificate.get()); common_name != name) {
+    return make_credentials_error(fmt::format("the certificate is for the name \"{}\"", common_name));
+  }
+  if (SSL_CTX_use_cert_and_key(context, certificate.get(), key.get(), nullptr, 1) != 1) {
+    return make_credentials_error("the private key does not match the certificate");
+  }
+  // Peers check the validity period. A wrong local clock must not keep a process from starting.
+  const OpenSslPointer<X509_STORE_CTX> verifier(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(verifier.get(), store, certificate.get(), nullptr);
+  X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_NO_CHECK_TIME);
+  if (X509_verify_cert(verifier.get()) != 1) {
+    return make_credentials_error(fmt::format("the certificate is not from the given authority: {}",
+                                              X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
+  }
+  ERR_clear_error();
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<TlsContext>> TlsContext::create(std::string_view name, const Credentials& credentials,
+                                                       Security security) {
+  auto result = std::make_shared<TlsContext>();
+  result->context_.reset(SSL_CTX_new(TLS_method()));
+  SSL_CTX* context = result->context_.get();
+  if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_set1_groups_list(context, "X25519") != 1) {
+    return make_error(ErrorCode::io_error, "create TLS context: " + take_openssl_error());
+  }
+  SEQLINK_RETURN_IF_ERROR(load_certificates(context, name, credentials));
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_max_cert_list(context, 16 << 10);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_psk_use_session_callback(context, &TlsHandshake::offer_key);
+  SSL_CTX_set_psk_find_session_callback(context, &TlsHandshake::find_key);
+  SSL_CTX_set_alpn_select_cb(context, &TlsHandshake::select_protocol, result.get());
+  if (security == Security::crc) result->protocols_ = encode_protocol(kCrcProtocol);
+  result->protocols_ += encode_protocol(kEncryptedProtocol);
+  SSL_CTX_set_alpn_protos(context, reinterpret_cast<const unsigned char*>(result->protocols_.data()),
+                          result->protocols_.size());
+  return result;
+}
+
+void TlsContext::store_keys(const std::string& peer_name, const KeyPair& keys) {
+  auto& [newest, previous] = keys_by_peer_[peer_name];
+  peers_by_accept_key_.erase(previous.accept_key.id);
+  previous = std::exchange(newest, keys);
+  peers_by_accept_key_[keys.accept_key.id] = peer_name;
+}
+
+TlsHandshake::TlsHandshake(std::shared_ptr<TlsContext> context, int socket, std::string expected_name)
+    : context_(std::move(context)),
+      ssl_(SSL_new(context_->context_.get())),
+      is_dialer_(!expected_name.empty()),
+      peer_name_(std::move(expected_name)) {
+  const bool has_succeeded = ssl_ && SSL_set_fd(ssl_.get(), socket) == 1 && SSL_set_app_data(ssl_.get(), this) == 1;
+  SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
+  (is_dialer_ ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+}
+
+int TlsHandshake::offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** id, std::size_t* id_size,
+                            SSL_SESSION** session) {
+  auto& self = *static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
+  *session = nullptr;
+  const auto entry = self.context_->keys_by_peer_.find(self.peer_name_);
+  if (entry == self.context_->keys_by_peer_.end() || entry->second[0].expires_at <= std::time(nullptr)) return 1;
+  const TlsContext::PreSharedKey& key = entry->second[0].dial_key;
+  self.offered_key_id_ = key.id;
+  *id = self.offered_key_id_.data();
+  *id_size = self.offered_key_id_.size();
+  *session = make_session(ssl, key.secret);
+  return 1;
+}
+
+int TlsHandshake::find_key(SSL* ssl, const unsigned char* id, std::size_t id_size, SSL_SESSION** session) {
+  auto& self = *static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
+  *session = nullptr;
+  TlsContext::KeyId key_id;
+  if (id_size != key_id.size()) return 1;
+  std::memcpy(key_id.data(), id, id_size);
+  const auto peer = self.context_->peers_by_accept_key_.find(key_id);
+  if (peer == self.context_->peers_by_accept_key_.end()) return 1;
+  for (const TlsContext::KeyPair& keys : self.context_->keys_by_peer_.at(peer->second)) {
+    if (keys.accept_key.id != key_id || keys.expires_at <= std::time(nullptr)) continue;
+    // OpenSSL uses the first key that is found, so this is the peer's name if the handshake is resumed.
+    self.peer_name_ = peer->second;
+    *session = make_session(ssl, keys.accept_key.secret);
+    break;
+  }
+  return 1;
+}
+
+int TlsHandshake::select_protocol(SSL* /*ssl*/, const unsigned char** selected, unsigned char* selected_size,
+                                  const unsigned char* offered, unsigned offered_size, void* argument) {
+  const std::string& protocols = static_cast<TlsContext*>(argument)->protocols_;
+  const int status =
+      SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
+                            reinterpret_cast<const unsigned char*>(protocols.data()), protocols.size(), offered, offered_size);
+  return status == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+Result<TlsHandshake::Progress> TlsHandshake::continue_handshake() {
+  ERR_clear_error();
+  switch (SSL_get_error(ssl_.get(), SSL_do_handshake(ssl_.get()))) {
+    case SSL_ERROR_NONE:
+      return finish_handshake().map([] { return Progress::finished; });
+    case SSL_ERROR_WANT_READ:
+      return Progress::needs_read;
+    case SSL_ERROR_WANT_WRITE:
+      return Progress::needs_write;
+    default:
+      break;
+  }
+  const long verify_result = SSL_get_verify_result(ssl_.get());
+  if (verify_result == X509_V_OK) return make_error(ErrorCode::io_error, "TLS handshake: " + take_openssl_error());
+  const bool is_time_error =
+      verify_result == X509_V_ERR_CERT_HAS_EXPIRED || verify_result == X509_V_ERR_CERT_NOT_YET_VALID;
+  return make_error(ErrorCode::permission_denied,
+                    fmt::format("the peer's certificate was refused: {}{}", X509_verify_cert_error_string(verify_result),
+                                is_time_error ? "" : " (the peer may belong to another cluster)"));
+}
+
+Result<void> TlsHandshake::finish_handshake() {
+  const unsigned char* protocol = nullptr;
+  unsigned protocol_size = 0;
+  SSL_get0_alpn_selected(ssl_.get(), &protocol, &protocol_size);
+  if (protocol_size == 0) return make_error(ErrorCode::protocol_error, "the peer selected no seqlink protocol");
+  const std::string_view protocol_name(reinterpret_cast<const char*>(protocol), protocol_size);
+  keys_.security = protocol_name == kCrcProtocol ? Security::crc : Security::encrypted;
+
+  // Index 0 is for what the dialer sends or dials, and index 1 for the acceptor.
+  struct {
+    std::array<TrafficSecret, 2> traffic_secrets;
+    std::array<TlsContext::PreSharedKey, 2> keys;
+  } material;
+  constexpr std::string_view kLabel = "EXPERIMENTAL seqlink keys";
+  if (SSL_export_keying_material(ssl_.get(), reinterpret_cast<unsigned char*>(&material), sizeof(material),
+                                 kLabel.data(), kLabel.size(), nullptr, 0, 0) != 1) {
+    return make_error(ErrorCode::io_error, "export TLS keys: " + take_openssl_error());
+  }
+  const std::size_t own_index = is_dialer_ ? 0 : 1;
+  keys_.send_secret = material.traffic_secrets[own_index];
+  keys_.receive_secret = material.traffic_secrets[1 - own_index];
+  if (is_resumed()) return {};
+
+  std::string name = get_common_name(SSL_get0_peer_certificate(ssl_.get()));
+  SEQLINK_RETURN_IF_ERROR(validate_name(name));
+  if (is_dialer_ && name != peer_name_) {
+    return make_error(ErrorCode::permission_denied,
+                      fmt::format("the peer's certificate is for the name {}, expected {}", name, peer_name_));
+  }
+  peer_name_ = std::move(name);
+  context_->store_keys(peer_name_, {material.keys[own_index], material.keys[1 - own_index], get_key_expiry()});
+  return {};
+}
+
+// A key lasts for the 7 days that TLS 1.3 allows a ticket, and never longer than the peer's certificates.
+std::time_t TlsHandshake::get_key_expiry() const {
+  std::time_t expires_at = std::time(nullptr) + std::chrono::seconds(std::chrono::days(7)).count();
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(ssl_.get());
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    expires_at = std::min(expires_at, get_expiry(sk_X509_value(chain, index)));
+  }
+  return expires_at;
+}
+
+}  // namespace seqlink::transport

@@ -1,0 +1,86 @@
+// Mutual TLS 1.3, used only to prove both names and to agree on the record layer's keys.
+//
+// A handshake with certificates also yields pre-shared keys for that peer. Later handshakes, in either
+// direction, use one of them with a fresh key exchange, and skip the signatures. A peer that no longer has
+// the key falls back to certificates in the same handshake.
+//
+// After TlsContext::create, a context and its handshakes belong to one thread.
+#pragma once
+
+#include <ctime>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "transport/connection.h"
+#include "transport/openssl.h"
+
+namespace seqlink::transport {
+
+class TlsContext {
+ public:
+  // Fails unless the certificate is for `name`, matches the key and is signed by the authority.
+  [[nodiscard]] static Result<std::shared_ptr<TlsContext>> create(std::string_view name,
+                                                                  const Credentials& credentials, Security security);
+
+ private:
+  friend class TlsHandshake;
+
+  using KeyId = std::array<unsigned char, 16>;
+  struct PreSharedKey {
+    KeyId id{};
+    std::array<unsigned char, 32> secret{};
+  };
+  // Each direction has its own key, so that a process's own ClientHello cannot be reflected to it.
+  struct KeyPair {
+    PreSharedKey dial_key;
+    PreSharedKey accept_key;
+    std::time_t expires_at = 0;
+  };
+
+  void store_keys(const std::string& peer_name, const KeyPair& keys);
+
+  OpenSslPointer<SSL_CTX> context_;
+  std::string protocols_;  // The ALPN list, most preferred first.
+  // The newest pair first. Two are kept, because two simultaneous dials can finish in different orders.
+  std::map<std::string, std::array<KeyPair, 2>> keys_by_peer_;
+  std::map<KeyId, std::string> peers_by_accept_key_;
+};
+
+class TlsHandshake {
+ public:
+  enum class Progress { needs_read, needs_write, finished };
+
+  // A dialer passes the name that it expects; an acceptor passes an empty name.
+  TlsHandshake(std::shared_ptr<TlsContext> context, int socket, std::string expected_name);
+  TlsHandshake(const TlsHandshake&) = delete;
+  TlsHandshake& operator=(const TlsHandshake&) = delete;
+
+  // Reads no byte beyond the handshake.
+  [[nodiscard]] Result<Progress> continue_handshake();
+
+  // Valid once finished.
+  [[nodiscard]] const std::string& get_peer_name() const { return peer_name_; }
+  [[nodiscard]] const ConnectionKeys& get_keys() const { return keys_; }
+  [[nodiscard]] bool is_resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
+
+ private:
+  friend class TlsContext;
+
+  static int offer_key(SSL* ssl, const EVP_MD* digest, const unsigned char** id, std::size_t* id_size,
+                       SSL_SESSION** session);
+  static int find_key(SSL* ssl, const unsigned char* id, std::size_t id_size, SSL_SESSION** session);
+  static int select_protocol(SSL* ssl, const unsigned char** selected, unsigned char* selected_size,
+                             const unsigned char* offered, unsigned offered_size, void* argument);
+  [[nodiscard]] Result<void> finish_handshake();
+  [[nodiscard]] std::time_t get_key_expiry() const;
+
+  std::shared_ptr<TlsContext> context_;
+  OpenSslPointer<SSL> ssl_;
+  bool is_dialer_;
+  std::string peer_name_;
+  TlsContext::KeyId offered_key_id_{};
+  ConnectionKeys keys_;
+};
+
+}  // namespace seqlink::transport
