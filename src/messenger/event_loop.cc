@@ -52,9 +52,9 @@ void EventLoop::join_threads() {
   standby_thread_.join();
   // Links and tasks may own the runtime, so they go now, and outside the lock.
   std::unique_lock lock(mutex_);
-  const auto released = std::make_tuple(std::exchange(links_, {}), std::exchange(ready_, {}),
-                                        std::exchange(deferred_, {}), std::exchange(retired_, {}),
-                                        std::exchange(tasks_, {}));
+  const auto released =
+      std::make_tuple(std::exchange(links_, {}), std::exchange(ready_, {}), std::exchange(deferred_, {}),
+                      std::exchange(retired_, {}), std::exchange(tasks_, {}));
   lock.unlock();
 }
 
@@ -152,7 +152,8 @@ void EventLoop::poll_for_dispatch() {
 }
 
 void EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
-  const auto events = poller_.wait_for_events(deadline > last_poll_at_ ? deadline - Clock::now() : Duration{});
+  const auto events =
+      poller_.wait_for_events(deadline > last_poll_at_ ? deadline - Clock::now() : Duration{});
   std::vector<std::unique_ptr<LinkConnection>> retired;  // Destroyed after this batch of events.
   {
     const std::lock_guard lock(mutex_);
@@ -161,7 +162,8 @@ void EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
   }
   const TimePoint now = Clock::now();
   // One of the two threads polls at least once a tick, so a long gap means that the process did not run.
-  if (const Duration gap = now - std::exchange(last_poll_at_, now); gap > std::min(kMinPauseDuration, 6 * tick_interval_)) {
+  if (const Duration gap = now - std::exchange(last_poll_at_, now);
+      gap > std::min(kMinPauseDuration, 6 * tick_interval_)) {
     if (gap > kMinPauseDuration) last_pause_end_ = now;
     for (const auto& link : get_links()) link->handle_local_pause(gap, now);
   }

@@ -27,8 +27,8 @@ Result<Incarnation> read_incarnation(const std::filesystem::path& path) {
     return Incarnation{static_cast<std::uint64_t>(value)};
   }
   return make_error(ErrorCode::corrupt_data,
-                    fmt::format("{}: expected \"{} {} NUMBER\"; if the file is damaged, remove it", path.string(),
-                                kMagic, kFormatVersion));
+                    fmt::format("{}: expected \"{} {} NUMBER\"; if the file is damaged, remove it",
+                                path.string(), kMagic, kFormatVersion));
 }
 
 }  // namespace
@@ -54,9 +54,11 @@ Result<IncarnationFile> IncarnationFile::open(const std::filesystem::path& direc
 }
 
 Result<Incarnation> IncarnationFile::take_incarnation(Incarnation floor) {
-  const std::int64_t wall_clock_us = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-  const Incarnation incarnation = std::max(std::max(stored_, floor).get_next(),
-                                           {static_cast<std::uint64_t>(std::max(wall_clock_us, std::int64_t{0}))});
+  const std::int64_t wall_clock_us =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  const Incarnation incarnation =
+      std::max(std::max(stored_, floor).get_next(),
+               {static_cast<std::uint64_t>(std::max(wall_clock_us, std::int64_t{0}))});
   SEQLINK_RETURN_IF_ERROR(store_incarnation(incarnation));
   return incarnation;
 }
@@ -64,7 +66,8 @@ Result<Incarnation> IncarnationFile::take_incarnation(Incarnation floor) {
 Result<void> IncarnationFile::store_incarnation(Incarnation incarnation) {
   if (incarnation <= stored_) return {};
   if (incarnation.value > std::numeric_limits<std::int64_t>::max()) {
-    return make_error(ErrorCode::invalid_argument, fmt::format("incarnation {} exceeds 2^63 - 1", incarnation.value));
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("incarnation {} exceeds 2^63 - 1", incarnation.value));
   }
   if (!path_.empty()) {
     SEQLINK_RETURN_IF_ERROR(

@@ -7,7 +7,8 @@
 namespace seqlink {
 namespace {
 
-Result<void> check_range(std::string_view parameter, std::size_t value, std::size_t minimum, std::size_t maximum) {
+Result<void> check_range(std::string_view parameter, std::size_t value, std::size_t minimum,
+                         std::size_t maximum) {
   if (value >= minimum && value <= maximum) return {};
   return make_error(ErrorCode::invalid_argument,
                     fmt::format("{} {} is outside {} to {}", parameter, value, minimum, maximum));
@@ -15,8 +16,8 @@ Result<void> check_range(std::string_view parameter, std::size_t value, std::siz
 
 Result<void> check_timeout(std::string_view parameter, Duration timeout) {
   if (timeout >= std::chrono::milliseconds(10)) return {};
-  return make_error(ErrorCode::invalid_argument,
-                    fmt::format("{} of {} us is below 10 ms", parameter, timeout / std::chrono::microseconds(1)));
+  return make_error(ErrorCode::invalid_argument, fmt::format("{} of {} us is below 10 ms", parameter,
+                                                             timeout / std::chrono::microseconds(1)));
 }
 
 Result<void> validate_config(const MessengerConfig& config) {
@@ -30,8 +31,10 @@ Result<void> validate_config(const MessengerConfig& config) {
   SEQLINK_RETURN_IF_ERROR(check_range("dispatch_threads", config.dispatch_threads, 1, 256));
   SEQLINK_RETURN_IF_ERROR(
       check_range("send_queue_limit_bytes", config.send_queue_limit_bytes, kMinLimitBytes, kMaxLimitBytes));
-  SEQLINK_RETURN_IF_ERROR(check_range("inbox_limit_bytes", config.inbox_limit_bytes, kMinLimitBytes, kMaxLimitBytes));
-  SEQLINK_RETURN_IF_ERROR(check_range("max_message_bytes", config.max_message_bytes, 0, std::size_t{1} << 31));
+  SEQLINK_RETURN_IF_ERROR(
+      check_range("inbox_limit_bytes", config.inbox_limit_bytes, kMinLimitBytes, kMaxLimitBytes));
+  SEQLINK_RETURN_IF_ERROR(
+      check_range("max_message_bytes", config.max_message_bytes, 0, std::size_t{1} << 31));
   SEQLINK_RETURN_IF_ERROR(check_timeout("handshake_timeout", config.handshake_timeout));
   SEQLINK_RETURN_IF_ERROR(check_timeout("connection_timeout", config.connection_timeout));
   return check_timeout("session_timeout", config.session_timeout);
@@ -52,9 +55,13 @@ Messenger::Messenger(std::shared_ptr<detail::Runtime> runtime) : runtime_(std::m
 
 Messenger::~Messenger() { shutdown(); }
 
-Result<Session> Messenger::open_session(std::string_view peer_name) { return runtime_->open_session(peer_name); }
+Result<Session> Messenger::open_session(std::string_view peer_name) {
+  return runtime_->open_session(peer_name);
+}
 
-void Messenger::update_peer(std::string_view peer_name, const PeerInfo& info) { runtime_->update_peer(peer_name, info); }
+void Messenger::update_peer(std::string_view peer_name, const PeerInfo& info) {
+  runtime_->update_peer(peer_name, info);
+}
 
 Result<Address> Messenger::rebind(std::uint16_t port) { return runtime_->rebind(port); }
 
@@ -71,7 +78,9 @@ Result<void> Messenger::replace_credentials(const Credentials& credentials) {
 
 void Messenger::mark_joined() { runtime_->mark_joined(); }
 
-Result<Incarnation> Messenger::advance_incarnation(Incarnation floor) { return runtime_->advance_incarnation(floor); }
+Result<Incarnation> Messenger::advance_incarnation(Incarnation floor) {
+  return runtime_->advance_incarnation(floor);
+}
 
 void Messenger::schedule_task(TimePoint time, std::function<void()> task) {
   runtime_->get_first_loop().schedule_task(time, std::move(task));

@@ -43,7 +43,8 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, Ti
   if (!session.reset_reason) peer_.request_confirmation(session);
   finish_update();
   ++waiter_count_;
-  waiter_condition_.wait_until(lock, deadline, [&] { return is_confirmed() || session.reset_reason || is_shutting_down_; });
+  waiter_condition_.wait_until(lock, deadline,
+                               [&] { return is_confirmed() || session.reset_reason || is_shutting_down_; });
   --waiter_count_;
   if (is_confirmed() && !session.has_lost_messages) return {};
   if (is_shutting_down_) return tl::unexpected(ErrorCode::shutting_down);
@@ -71,7 +72,8 @@ std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session) 
   if (state == nullptr) return std::nullopt;
   SessionStatus status = peer_.get_status(*state);
   status.peer_address = address_;
-  if (active_ != nullptr) status.round_trip_time = transport::get_round_trip_time(active_->connection->get_socket());
+  if (active_ != nullptr)
+    status.round_trip_time = transport::get_round_trip_time(active_->connection->get_socket());
   return status;
 }
 
@@ -84,17 +86,19 @@ void PeerLink::add_metrics(MessengerMetrics& metrics) const {
 
 LinkConnection* PeerLink::register_connection(std::unique_ptr<transport::Connection> connection) {
   last_connection_id_ = last_connection_id_.get_next();
-  auto added = std::make_unique<LinkConnection>(
-      LinkConnection{.link = shared_from_this(), .id = last_connection_id_, .connection = std::move(connection)});
+  auto added = std::make_unique<LinkConnection>(LinkConnection{
+      .link = shared_from_this(), .id = last_connection_id_, .connection = std::move(connection)});
   if (!may_connect_ || is_shutting_down_) return nullptr;
-  if (auto result = loop_.get_poller().add_descriptor(added->connection->get_socket(), EPOLLIN, added.get()); !result) {
+  if (auto result = loop_.get_poller().add_descriptor(added->connection->get_socket(), EPOLLIN, added.get());
+      !result) {
     SEQLINK_LOG(warning, "connection with {}: {}", get_name(), result.error().message);
     return nullptr;
   }
   return connections_.emplace_back(std::move(added)).get();
 }
 
-void PeerLink::add_dialed_connection(transport::EstablishedConnection established, std::uint16_t listen_port) {
+void PeerLink::add_dialed_connection(transport::EstablishedConnection established,
+                                     std::uint16_t listen_port) {
   update_peer([&](session::Peer& peer) {
     if (const LinkConnection* added = register_connection(std::move(established.connection))) {
       peer.add_dialed_connection(added->id, listen_port, established.started_at, Clock::now());
@@ -104,8 +108,8 @@ void PeerLink::add_dialed_connection(transport::EstablishedConnection establishe
   });
 }
 
-void PeerLink::add_accepted_connection(transport::EstablishedConnection established, const wire::Identify& identify,
-                                       wire::Bytes frames) {
+void PeerLink::add_accepted_connection(transport::EstablishedConnection established,
+                                       const wire::Identify& identify, wire::Bytes frames) {
   update_peer([&](session::Peer& peer) {
     const auto source = transport::get_remote_address(established.connection->get_socket());
     const LinkConnection* added = register_connection(std::move(established.connection));
@@ -114,7 +118,8 @@ void PeerLink::add_accepted_connection(transport::EstablishedConnection establis
     const TimePoint now = Clock::now();
     peer.add_accepted_connection(id, identify, established.started_at, now);
     peer.handle_frames(id, frames, now);
-    if (!is_address_configured_ && identify.listen_port != 0 && source) update_address({source->ip, identify.listen_port});
+    if (!is_address_configured_ && identify.listen_port != 0 && source)
+      update_address({source->ip, identify.listen_port});
   });
 }
 
@@ -131,14 +136,16 @@ void PeerLink::update_address(const Address& address) {
 
 void PeerLink::set_may_connect(bool may_connect) {
   update_peer([&](session::Peer& peer) {
-    if (std::exchange(may_connect_, may_connect) != may_connect) peer.set_dial_enabled(may_connect && address_);
+    if (std::exchange(may_connect_, may_connect) != may_connect)
+      peer.set_dial_enabled(may_connect && address_);
   });
 }
 
 void PeerLink::change_identity(std::optional<session::Identity> identity, ResetReason reason) {
   update_peer([&](session::Peer& peer) {
     if (reason == ResetReason::shutdown) transmit_frames();
-    if (reason == ResetReason::shutdown || !is_shutting_down_) peer.change_identity(identity, reason, Clock::now());
+    if (reason == ResetReason::shutdown || !is_shutting_down_)
+      peer.change_identity(identity, reason, Clock::now());
   });
 }
 
@@ -150,12 +157,14 @@ void PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
   const std::lock_guard lock(mutex_);
   if (connection.is_closed) return;
   if ((events & ~std::uint32_t{EPOLLOUT}) != 0) {
-    const Result<void> result = connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
-      peer_.handle_frames(connection.id, frames, now);
-      return !connection.is_closed;
-    });
+    const Result<void> result =
+        connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
+          peer_.handle_frames(connection.id, frames, now);
+          return !connection.is_closed;
+        });
     if (!result) {
-      if (result.error().code == ErrorCode::protocol_error) runtime_->report_protocol_error(get_name(), result.error());
+      if (result.error().code == ErrorCode::protocol_error)
+        runtime_->report_protocol_error(get_name(), result.error());
       peer_.handle_connection_error(connection.id, result.error().message, now);
     }
   }
@@ -234,15 +243,16 @@ void PeerLink::transmit_frames() {
       return;
     }
     ++socket_write_count_;
-    written_bytes += connection.send_record([&](wire::FrameWriter& writer) { peer_.write_frames(writer, Clock::now()); });
+    written_bytes +=
+        connection.send_record([&](wire::FrameWriter& writer) { peer_.write_frames(writer, Clock::now()); });
   }
   set_polling_write(*active_, connection.has_unsent_bytes());
 }
 
 void PeerLink::set_polling_write(LinkConnection& connection, bool is_polling) {
   if (std::exchange(connection.is_polling_write, is_polling) == is_polling) return;
-  loop_.get_poller().modify_descriptor(connection.connection->get_socket(), is_polling ? EPOLLIN | EPOLLOUT : EPOLLIN,
-                                       &connection);
+  loop_.get_poller().modify_descriptor(connection.connection->get_socket(),
+                                       is_polling ? EPOLLIN | EPOLLOUT : EPOLLIN, &connection);
 }
 
 LinkConnection* PeerLink::find_connection(session::ConnectionId id) const {

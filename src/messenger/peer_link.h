@@ -35,7 +35,8 @@ struct LinkConnection {
 
 class PeerLink final : public std::enable_shared_from_this<PeerLink>, private session::PeerHost {
  public:
-  PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::string peer_name, session::Identity identity);
+  PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::string peer_name,
+           session::Identity identity);
 
   // Runs function(session::Peer&) under the mutex, then writes frames, queues events and wakes waiters.
   template <typename Function>

@@ -11,7 +11,9 @@ namespace {
 
 void apply_peer_info(PeerLink& link, const PeerInfo& info) {
   if (info.incarnation.value != 0) {
-    link.update_peer([&](session::Peer& peer) { peer.observe_incarnation(info.incarnation, info.is_retired, Clock::now()); });
+    link.update_peer([&](session::Peer& peer) {
+      peer.observe_incarnation(info.incarnation, info.is_retired, Clock::now());
+    });
   }
   if (info.address) link.set_address(*info.address);
 }
@@ -62,8 +64,8 @@ Result<void> Runtime::start_threads() {
   while (loops_.size() < config_.dispatch_threads) {
     auto poller = transport::Poller::create();
     SEQLINK_RETURN_IF_ERROR(poller);
-    loops_.push_back(
-        std::make_unique<EventLoop>(std::move(*poller), handlers_, session::Peer::get_tick_interval(peer_settings_)));
+    loops_.push_back(std::make_unique<EventLoop>(std::move(*poller), handlers_,
+                                                 session::Peer::get_tick_interval(peer_settings_)));
   }
   auto poller = transport::Poller::create();
   SEQLINK_RETURN_IF_ERROR(poller);
@@ -72,7 +74,8 @@ Result<void> Runtime::start_threads() {
       .on_dial_failed = std::bind_front(&Runtime::handle_dial_failure, this),
       .on_accepted = [this](transport::EstablishedConnection established) {
         const std::string name = established.certificate_name;
-        if (auto result = handle_accepted(std::move(established)); !result) report_protocol_error(name, result.error());
+        if (auto result = handle_accepted(std::move(established)); !result)
+          report_protocol_error(name, result.error());
       }};
   connector_ = std::make_unique<transport::Connector>(std::move(*poller), std::move(*tls_context),
                                                       config_.listen_address.ip, config_.handshake_timeout,
@@ -95,7 +98,8 @@ void Runtime::shutdown() {
     }
   }
   for (const auto& loop : loops_) loop->request_stop();
-  if (std::ranges::any_of(loops_, [](const auto& loop) { return loop.get() == EventLoop::get_current(); })) return;
+  if (std::ranges::any_of(loops_, [](const auto& loop) { return loop.get() == EventLoop::get_current(); }))
+    return;
 
   const std::lock_guard shutdown_lock(shutdown_mutex_);
   connector_->stop_thread();
@@ -216,7 +220,8 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
   const auto* identify = std::get_if<wire::Identify>(&*frame);
   if (identify == nullptr) return make_error(ErrorCode::protocol_error, "the first frame is not IDENTIFY");
   if (!is_proved_name(identify->name, established.certificate_name) || identify->name == config_.name) {
-    return make_error(ErrorCode::protocol_error, fmt::format("it may not use the name \"{:.100}\"", identify->name));
+    return make_error(ErrorCode::protocol_error,
+                      fmt::format("it may not use the name \"{:.100}\"", identify->name));
   }
   const std::lock_guard lock(table_mutex_);
   if (is_shutting_down_ || is_superseded_ || !may_connect_to(identify->name)) return {};

@@ -1,6 +1,7 @@
 // The state behind one Messenger: its peer table, identity, loops and connector. Thread-safe.
 //
-// Links share ownership of the runtime, so that a Session may outlive its Messenger. shutdown ends that cycle.
+// Links share ownership of the runtime, so that a Session may outlive its Messenger. shutdown ends that
+// cycle.
 #pragma once
 
 #include <atomic>

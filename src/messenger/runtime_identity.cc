@@ -58,7 +58,8 @@ void Runtime::apply_identity(std::optional<session::Identity> identity, ResetRea
 
 void Runtime::handle_superseded(Incarnation own, Incarnation reported) {
   const std::lock_guard identity_lock(identity_mutex_);
-  if (const std::lock_guard lock(table_mutex_); is_shutting_down_ || is_superseded_ || own != identity_.incarnation) {
+  if (const std::lock_guard lock(table_mutex_);
+      is_shutting_down_ || is_superseded_ || own != identity_.incarnation) {
     return;
   }
   SEQLINK_LOG(warning, "{}: incarnation {} is superseded by {}{}", config_.name, own.value, reported.value,

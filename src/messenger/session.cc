@@ -78,7 +78,8 @@ DeliveryToken& DeliveryToken::operator=(DeliveryToken&& other) noexcept {
 
 void DeliveryToken::release() {
   if (const auto handle = std::move(handle_)) {
-    handle->link->update_peer([&](session::Peer& peer) { peer.release_message(*handle, channel_, sequence_); });
+    handle->link->update_peer(
+        [&](session::Peer& peer) { peer.release_message(*handle, channel_, sequence_); });
   }
 }
 

@@ -43,7 +43,7 @@ struct SessionState {
   };
 
   std::optional<ResetReason> reset_reason;
-  bool is_observed = false;  // The application has, or had, a handle.
+  bool is_observed = false;        // The application has, or had, a handle.
   bool has_lost_messages = false;  // The reset left messages unconfirmed.
   bool has_writable_event = false;
   bool has_dependent_writable_event = false;

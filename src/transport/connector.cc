@@ -79,7 +79,8 @@ void Connector::replace_tls_context(std::shared_ptr<TlsContext> tls_context) {
   post_task([this, tls_context = std::move(tls_context)] { tls_context_ = tls_context; });
 }
 
-void Connector::start_dial(const std::string& peer_name, const Address& address, Duration delay, bool is_urgent) {
+void Connector::start_dial(const std::string& peer_name, const Address& address, Duration delay,
+                           bool is_urgent) {
   post_task([=, this] {
     if (dials_by_name_.contains(peer_name)) return;
     remove_queued_dial(peer_name);
@@ -91,7 +92,8 @@ void Connector::start_dial(const std::string& peer_name, const Address& address,
 void Connector::cancel_dial(const std::string& peer_name) {
   post_task([=, this] {
     remove_queued_dial(peer_name);
-    if (const auto dial = dials_by_name_.find(peer_name); dial != dials_by_name_.end()) remove_attempt(*dial->second);
+    if (const auto dial = dials_by_name_.find(peer_name); dial != dials_by_name_.end())
+      remove_attempt(*dial->second);
   });
 }
 
@@ -181,7 +183,9 @@ void Connector::begin_dial(const std::string& peer_name, const Address& address)
     callbacks_.on_dial_failed(peer_name, fmt::format("{}: {}", to_string(address), socket.error().message));
     return;
   }
-  add_attempt(dials_, {.dialed_name = peer_name, .address = address, .socket = std::move(*socket), .events = EPOLLOUT});
+  add_attempt(
+      dials_,
+      {.dialed_name = peer_name, .address = address, .socket = std::move(*socket), .events = EPOLLOUT});
 }
 
 void Connector::accept_connections() {
@@ -231,18 +235,21 @@ Result<bool> Connector::continue_attempt(Attempt& attempt) {
 
   if (attempt.handshake->is_resumed()) ++resumed_count_;
   attempt.result.certificate_name = attempt.handshake->get_peer_name();
-  attempt.result.connection = std::make_unique<Connection>(std::move(attempt.socket), attempt.handshake->get_keys());
+  attempt.result.connection =
+      std::make_unique<Connection>(std::move(attempt.socket), attempt.handshake->get_keys());
   attempt.handshake.reset();
   return attempt.dialed_name.empty() ? receive_first_record(attempt) : true;
 }
 
 Result<bool> Connector::receive_first_record(Attempt& attempt) {
   int record_count = 0;
-  SEQLINK_RETURN_IF_ERROR(attempt.result.connection->receive_records(kMaxFirstRecordFrameBytes, [&](wire::Bytes frames) {
-    attempt.result.first_frames.assign(frames.begin(), frames.end());
-    return ++record_count == 1;
-  }));
-  if (record_count > 1) return make_error(ErrorCode::protocol_error, "a second record precedes the reply to the first");
+  SEQLINK_RETURN_IF_ERROR(
+      attempt.result.connection->receive_records(kMaxFirstRecordFrameBytes, [&](wire::Bytes frames) {
+        attempt.result.first_frames.assign(frames.begin(), frames.end());
+        return ++record_count == 1;
+      }));
+  if (record_count > 1)
+    return make_error(ErrorCode::protocol_error, "a second record precedes the reply to the first");
   return record_count == 1;
 }
 
@@ -252,7 +259,8 @@ void Connector::handle_attempt_event(Attempt& attempt) {
     fail_attempt(attempt, is_finished.error());
   } else if (*is_finished) {
     Attempt finished = remove_attempt(attempt);
-    (finished.dialed_name.empty() ? callbacks_.on_accepted : callbacks_.on_dialed)(std::move(finished.result));
+    (finished.dialed_name.empty() ? callbacks_.on_accepted
+                                  : callbacks_.on_dialed)(std::move(finished.result));
   }
 }
 

@@ -33,8 +33,8 @@ class Connector {
     std::function<void(EstablishedConnection)> on_accepted;
   };
 
-  Connector(Poller poller, std::shared_ptr<TlsContext> tls_context, std::string source_ip, Duration handshake_timeout,
-            Callbacks callbacks);
+  Connector(Poller poller, std::shared_ptr<TlsContext> tls_context, std::string source_ip,
+            Duration handshake_timeout, Callbacks callbacks);
   Connector(const Connector&) = delete;
   Connector& operator=(const Connector&) = delete;
 

@@ -34,8 +34,8 @@ std::string get_bio_text(BIO* bio) {
 }
 
 // Returns a new key and its certificate. Without an issuer, the certificate is a self-signed authority.
-Result<CertificateAuthority> create_certificate(std::string_view name, CertificateValidity validity, X509* issuer,
-                                                EVP_PKEY* issuer_key) {
+Result<CertificateAuthority> create_certificate(std::string_view name, CertificateValidity validity,
+                                                X509* issuer, EVP_PKEY* issuer_key) {
   SEQLINK_RETURN_IF_ERROR(validate_name(name));
   const OpenSslPointer<EVP_PKEY> key(EVP_EC_gen("P-256"));
   const OpenSslPointer<X509> owner(X509_new());
@@ -74,7 +74,8 @@ Result<CertificateAuthority> create_certificate(std::string_view name, Certifica
   return CertificateAuthority{get_bio_text(certificate_pem.get()), get_bio_text(key_pem.get())};
 }
 
-Result<void> save_pair(const std::filesystem::path& stem, std::string_view certificate, std::string_view key) {
+Result<void> save_pair(const std::filesystem::path& stem, std::string_view certificate,
+                       std::string_view key) {
   SEQLINK_RETURN_IF_ERROR(write_file_atomically(stem.string() + ".key", key, 0600));
   return write_file_atomically(stem.string() + ".crt", certificate);
 }
@@ -88,19 +89,22 @@ Result<CertificateAuthority> load_pair(const std::filesystem::path& stem) {
 }
 
 Result<void> validate_file_name(std::string_view name) {
-  if (name == "ca") return make_error(ErrorCode::invalid_argument, "the name \"ca\" is reserved for the authority");
+  if (name == "ca")
+    return make_error(ErrorCode::invalid_argument, "the name \"ca\" is reserved for the authority");
   return validate_name(name);
 }
 
 }  // namespace
 
-Result<CertificateAuthority> create_certificate_authority(std::string_view cluster_name, CertificateValidity validity) {
+Result<CertificateAuthority> create_certificate_authority(std::string_view cluster_name,
+                                                          CertificateValidity validity) {
   return create_certificate(cluster_name, validity, nullptr, nullptr);
 }
 
 Result<Credentials> issue_credentials(const CertificateAuthority& authority, std::string_view name,
                                       CertificateValidity validity) {
-  const auto issuer = transport::read_certificate(transport::make_memory_bio(authority.certificate_pem).get());
+  const auto issuer =
+      transport::read_certificate(transport::make_memory_bio(authority.certificate_pem).get());
   const auto issuer_key = transport::parse_private_key(authority.private_key_pem);
   if (!issuer || !issuer_key || X509_check_private_key(issuer.get(), issuer_key.get()) != 1) {
     return make_error(ErrorCode::invalid_argument,
@@ -108,10 +112,12 @@ Result<Credentials> issue_credentials(const CertificateAuthority& authority, std
   }
   auto issued = create_certificate(name, validity, issuer.get(), issuer_key.get());
   SEQLINK_RETURN_IF_ERROR(issued);
-  return Credentials{authority.certificate_pem, std::move(issued->certificate_pem), std::move(issued->private_key_pem)};
+  return Credentials{authority.certificate_pem, std::move(issued->certificate_pem),
+                     std::move(issued->private_key_pem)};
 }
 
-Result<void> save_certificate_authority(const std::filesystem::path& directory, const CertificateAuthority& authority) {
+Result<void> save_certificate_authority(const std::filesystem::path& directory,
+                                        const CertificateAuthority& authority) {
   return save_pair(directory / "ca", authority.certificate_pem, authority.private_key_pem);
 }
 
@@ -134,7 +140,8 @@ Result<Credentials> load_credentials(const std::filesystem::path& directory, std
   SEQLINK_RETURN_IF_ERROR(authority);
   auto pair = load_pair(directory / name);
   SEQLINK_RETURN_IF_ERROR(pair);
-  return Credentials{std::move(*authority), std::move(pair->certificate_pem), std::move(pair->private_key_pem)};
+  return Credentials{std::move(*authority), std::move(pair->certificate_pem),
+                     std::move(pair->private_key_pem)};
 }
 
 }  // namespace seqlink

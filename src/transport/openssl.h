@@ -43,7 +43,8 @@ inline OpenSslPointer<X509> read_certificate(BIO* bio) {
 inline OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem) {
   // An empty passphrase keeps OpenSSL from prompting on the terminal for an encrypted key.
   char passphrase = '\0';
-  return OpenSslPointer<EVP_PKEY>(PEM_read_bio_PrivateKey(make_memory_bio(pem).get(), nullptr, nullptr, &passphrase));
+  return OpenSslPointer<EVP_PKEY>(
+      PEM_read_bio_PrivateKey(make_memory_bio(pem).get(), nullptr, nullptr, &passphrase));
 }
 
 }  // namespace seqlink::transport

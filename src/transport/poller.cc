@@ -21,7 +21,8 @@ Result<Poller> Poller::create() {
 
 Result<void> Poller::add_descriptor(int descriptor, std::uint32_t events, void* context) const {
   epoll_event event{events, {context}};
-  if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) return make_system_error("epoll_ctl");
+  if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0)
+    return make_system_error("epoll_ctl");
   return {};
 }
 
@@ -31,7 +32,9 @@ void Poller::modify_descriptor(int descriptor, std::uint32_t events, void* conte
   SEQLINK_ASSERT(status == 0, "descriptor {} errno {}", descriptor, errno);
 }
 
-void Poller::remove_descriptor(int descriptor) const { ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr); }
+void Poller::remove_descriptor(int descriptor) const {
+  ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
 
 void Poller::wake_waiter() const { ::eventfd_write(wake_event_.get(), 1); }
 

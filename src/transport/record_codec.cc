@@ -20,9 +20,9 @@ void RecordCodec::derive_next_key() {
   } material;
   static_assert(sizeof(material) == 64);
   constexpr std::string_view kLabel = "seqlink record key";
-  const unsigned char* output =
-      HMAC(EVP_sha512(), secret_.data(), sizeof(secret_), reinterpret_cast<const unsigned char*>(kLabel.data()),
-           kLabel.size(), reinterpret_cast<unsigned char*>(&material), nullptr);
+  const unsigned char* output = HMAC(EVP_sha512(), secret_.data(), sizeof(secret_),
+                                     reinterpret_cast<const unsigned char*>(kLabel.data()), kLabel.size(),
+                                     reinterpret_cast<unsigned char*>(&material), nullptr);
   SEQLINK_ASSERT(output != nullptr);
   secret_ = material.next_secret;
   nonce_base_ = material.nonce_base;
@@ -41,7 +41,8 @@ AesGcm::Nonce RecordCodec::take_nonce() {
 }
 
 std::uint32_t RecordCodec::take_checksum(wire::MutableBytes bytes) {
-  const std::uint32_t crc = ~crc32_iscsi(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(bytes.size()), ~0U);
+  const std::uint32_t crc =
+      ~crc32_iscsi(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(bytes.size()), ~0U);
   return crc ^ static_cast<std::uint32_t>(record_number_++);
 }
 
@@ -51,8 +52,8 @@ wire::Bytes RecordCodec::seal_record(wire::MutableBytes buffer, std::size_t fram
   const std::size_t trailer_offset = kRecordHeaderBytes + frame_size;
   if (cipher_) {
     const AesGcm::Nonce nonce = take_nonce();
-    const AesGcm::Tag tag =
-        cipher_->encrypt_bytes(nonce, buffer.first(kRecordHeaderBytes), buffer.subspan(kRecordHeaderBytes, frame_size));
+    const AesGcm::Tag tag = cipher_->encrypt_bytes(nonce, buffer.first(kRecordHeaderBytes),
+                                                   buffer.subspan(kRecordHeaderBytes, frame_size));
     std::memcpy(&buffer[trailer_offset], &tag, sizeof(tag));
   } else {
     const std::uint32_t checksum = take_checksum(buffer.first(trailer_offset));
@@ -65,7 +66,8 @@ Result<std::size_t> RecordCodec::get_record_size(wire::Bytes input, std::size_t 
   std::uint32_t frame_size = 0;
   if (input.size() < sizeof(frame_size)) return 0;
   std::memcpy(&frame_size, input.data(), sizeof(frame_size));
-  if (frame_size != 0 && frame_size <= max_frame_size) return kRecordHeaderBytes + frame_size + get_trailer_size();
+  if (frame_size != 0 && frame_size <= max_frame_size)
+    return kRecordHeaderBytes + frame_size + get_trailer_size();
   // A TLS 1.3 client finishes before the server has checked its certificate, so the alert arrives here.
   constexpr std::uint32_t kTlsRecordPrefix = 0x00030317;
   if (record_number_ == 0 && frame_size == kTlsRecordPrefix) {
@@ -88,7 +90,8 @@ Result<wire::Bytes> RecordCodec::open_record(wire::MutableBytes record) {
     std::memcpy(&checksum, &record[trailer_offset], sizeof(checksum));
     if (checksum == take_checksum(record.first(trailer_offset))) return frames;
   }
-  return make_error(ErrorCode::protocol_error, fmt::format("record {} failed its integrity check", record_number_ - 1));
+  return make_error(ErrorCode::protocol_error,
+                    fmt::format("record {} failed its integrity check", record_number_ - 1));
 }
 
 }  // namespace seqlink::transport

@@ -13,7 +13,8 @@
 namespace seqlink::transport {
 
 inline constexpr std::size_t kRecordHeaderBytes = 4;
-inline constexpr std::size_t kMaxRecordBytes = kRecordHeaderBytes + wire::kMaxRecordFrameBytes + sizeof(AesGcm::Tag);
+inline constexpr std::size_t kMaxRecordBytes =
+    kRecordHeaderBytes + wire::kMaxRecordFrameBytes + sizeof(AesGcm::Tag);
 
 using TrafficSecret = std::array<unsigned char, 32>;
 
@@ -34,7 +35,9 @@ class RecordCodec {
   [[nodiscard]] Result<wire::Bytes> open_record(wire::MutableBytes record);
 
  private:
-  [[nodiscard]] std::size_t get_trailer_size() const { return cipher_ ? sizeof(AesGcm::Tag) : sizeof(std::uint32_t); }
+  [[nodiscard]] std::size_t get_trailer_size() const {
+    return cipher_ ? sizeof(AesGcm::Tag) : sizeof(std::uint32_t);
+  }
   [[nodiscard]] AesGcm::Nonce take_nonce();
   [[nodiscard]] std::uint32_t take_checksum(wire::MutableBytes bytes);
   void derive_next_key();

@@ -26,7 +26,8 @@ Result<SocketAddress> to_socket_address(const Address& address) {
     result.ipv6.sin6_family = AF_INET6;
     result.ipv6.sin6_port = htons(address.port);
   } else {
-    return make_error(ErrorCode::invalid_argument, fmt::format("ip \"{}\" is not an IPv4 or IPv6 address", address.ip));
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("ip \"{}\" is not an IPv4 or IPv6 address", address.ip));
   }
   return result;
 }
@@ -37,9 +38,11 @@ Result<Address> query_address(int socket, int (*query)(int, sockaddr*, socklen_t
   if (query(socket, &address.generic, &size) != 0) return make_system_error("get socket address");
   std::array<char, INET6_ADDRSTRLEN> ip{};
   if (address.generic.sa_family == AF_INET) {
-    return Address{::inet_ntop(AF_INET, &address.ipv4.sin_addr, ip.data(), ip.size()), ntohs(address.ipv4.sin_port)};
+    return Address{::inet_ntop(AF_INET, &address.ipv4.sin_addr, ip.data(), ip.size()),
+                   ntohs(address.ipv4.sin_port)};
   }
-  return Address{::inet_ntop(AF_INET6, &address.ipv6.sin6_addr, ip.data(), ip.size()), ntohs(address.ipv6.sin6_port)};
+  return Address{::inet_ntop(AF_INET6, &address.ipv6.sin6_addr, ip.data(), ip.size()),
+                 ntohs(address.ipv6.sin6_port)};
 }
 
 bool set_option(const FileDescriptor& socket, int level, int option, int value) {

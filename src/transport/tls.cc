@@ -10,7 +10,9 @@ namespace {
 constexpr std::string_view kEncryptedProtocol = "seqlink/1";
 constexpr std::string_view kCrcProtocol = "seqlink-crc/1";
 
-std::string encode_protocol(std::string_view name) { return static_cast<char>(name.size()) + std::string(name); }
+std::string encode_protocol(std::string_view name) {
+  return static_cast<char>(name.size()) + std::string(name);
+}
 
 std::string get_common_name(const X509* certificate) {
   std::array<char, 128> name{};
@@ -27,10 +29,10 @@ std::time_t get_expiry(const X509* certificate) {
 SSL_SESSION* make_session(SSL* ssl, std::span<const unsigned char> secret) {
   constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
   SSL_SESSION* session = SSL_SESSION_new();
-  const bool has_succeeded = session != nullptr &&
-                             SSL_SESSION_set1_master_key(session, secret.data(), secret.size()) == 1 &&
-                             SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
-                             SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1;
+  const bool has_succeeded =
+      session != nullptr && SSL_SESSION_set1_master_key(session, secret.data(), secret.size()) == 1 &&
+      SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
+      SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1;
   SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
   return session;
 }
@@ -62,8 +64,9 @@ Result<void> load_certificates(SSL_CTX* context, std::string_view name, const Cr
   X509_STORE_CTX_init(verifier.get(), store, certificate.get(), nullptr);
   X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_NO_CHECK_TIME);
   if (X509_verify_cert(verifier.get()) != 1) {
-    return make_credentials_error(fmt::format("the certificate is not from the given authority: {}",
-                                              X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
+    return make_credentials_error(
+        fmt::format("the certificate is not from the given authority: {}",
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
   }
   ERR_clear_error();
   return {};
@@ -110,17 +113,19 @@ TlsHandshake::TlsHandshake(std::shared_ptr<TlsContext> context, int socket, std:
       ssl_(SSL_new(context_->context_.get())),
       is_dialer_(!expected_name.empty()),
       peer_name_(std::move(expected_name)) {
-  const bool has_succeeded = ssl_ && SSL_set_fd(ssl_.get(), socket) == 1 && SSL_set_app_data(ssl_.get(), this) == 1;
+  const bool has_succeeded =
+      ssl_ && SSL_set_fd(ssl_.get(), socket) == 1 && SSL_set_app_data(ssl_.get(), this) == 1;
   SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
   (is_dialer_ ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
 }
 
-int TlsHandshake::offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** id, std::size_t* id_size,
-                            SSL_SESSION** session) {
+int TlsHandshake::offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** id,
+                            std::size_t* id_size, SSL_SESSION** session) {
   auto& self = *static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
   *session = nullptr;
   const auto entry = self.context_->keys_by_peer_.find(self.peer_name_);
-  if (entry == self.context_->keys_by_peer_.end() || entry->second[0].expires_at <= std::time(nullptr)) return 1;
+  if (entry == self.context_->keys_by_peer_.end() || entry->second[0].expires_at <= std::time(nullptr))
+    return 1;
   const TlsContext::PreSharedKey& key = entry->second[0].dial_key;
   self.offered_key_id_ = key.id;
   *id = self.offered_key_id_.data();
@@ -150,9 +155,9 @@ int TlsHandshake::find_key(SSL* ssl, const unsigned char* id, std::size_t id_siz
 int TlsHandshake::select_protocol(SSL* /*ssl*/, const unsigned char** selected, unsigned char* selected_size,
                                   const unsigned char* offered, unsigned offered_size, void* argument) {
   const std::string& protocols = static_cast<TlsContext*>(argument)->protocols_;
-  const int status =
-      SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
-                            reinterpret_cast<const unsigned char*>(protocols.data()), protocols.size(), offered, offered_size);
+  const int status = SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
+                                           reinterpret_cast<const unsigned char*>(protocols.data()),
+                                           protocols.size(), offered, offered_size);
   return status == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
@@ -169,19 +174,22 @@ Result<TlsHandshake::Progress> TlsHandshake::continue_handshake() {
       break;
   }
   const long verify_result = SSL_get_verify_result(ssl_.get());
-  if (verify_result == X509_V_OK) return make_error(ErrorCode::io_error, "TLS handshake: " + take_openssl_error());
+  if (verify_result == X509_V_OK)
+    return make_error(ErrorCode::io_error, "TLS handshake: " + take_openssl_error());
   const bool is_time_error =
       verify_result == X509_V_ERR_CERT_HAS_EXPIRED || verify_result == X509_V_ERR_CERT_NOT_YET_VALID;
-  return make_error(ErrorCode::permission_denied,
-                    fmt::format("the peer's certificate was refused: {}{}", X509_verify_cert_error_string(verify_result),
-                                is_time_error ? "" : " (the peer may belong to another cluster)"));
+  return make_error(
+      ErrorCode::permission_denied,
+      fmt::format("the peer's certificate was refused: {}{}", X509_verify_cert_error_string(verify_result),
+                  is_time_error ? "" : " (the peer may belong to another cluster)"));
 }
 
 Result<void> TlsHandshake::finish_handshake() {
   const unsigned char* protocol = nullptr;
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(ssl_.get(), &protocol, &protocol_size);
-  if (protocol_size == 0) return make_error(ErrorCode::protocol_error, "the peer selected no seqlink protocol");
+  if (protocol_size == 0)
+    return make_error(ErrorCode::protocol_error, "the peer selected no seqlink protocol");
   const std::string_view protocol_name(reinterpret_cast<const char*>(protocol), protocol_size);
   keys_.security = protocol_name == kCrcProtocol ? Security::crc : Security::encrypted;
 
@@ -203,11 +211,13 @@ Result<void> TlsHandshake::finish_handshake() {
   std::string name = get_common_name(SSL_get0_peer_certificate(ssl_.get()));
   SEQLINK_RETURN_IF_ERROR(validate_name(name));
   if (is_dialer_ && name != peer_name_) {
-    return make_error(ErrorCode::permission_denied,
-                      fmt::format("the peer's certificate is for the name {}, expected {}", name, peer_name_));
+    return make_error(
+        ErrorCode::permission_denied,
+        fmt::format("the peer's certificate is for the name {}, expected {}", name, peer_name_));
   }
   peer_name_ = std::move(name);
-  context_->store_keys(peer_name_, {material.keys[own_index], material.keys[1 - own_index], get_key_expiry()});
+  context_->store_keys(peer_name_,
+                       {material.keys[own_index], material.keys[1 - own_index], get_key_expiry()});
   return {};
 }
 

@@ -21,7 +21,8 @@ class TlsContext {
  public:
   // Fails unless the certificate is for `name`, matches the key and is signed by the authority.
   [[nodiscard]] static Result<std::shared_ptr<TlsContext>> create(std::string_view name,
-                                                                  const Credentials& credentials, Security security);
+                                                                  const Credentials& credentials,
+                                                                  Security security);
 
  private:
   friend class TlsHandshake;
