@@ -27,6 +27,5 @@ seqlink_add_library(bench
 
 target_sources(seqlink_cli PRIVATE command.cc)
 target_link_libraries(seqlink_cli PRIVATE seqlink::bench)
-add_dependencies(seqlink_cli seqlink-load)
 
 add_subdirectory(transports)
