@@ -245,7 +245,8 @@ Result<History> load_history(const std::vector<fs::path>& history_directories,
   }
   SEQLINK_RETURN_IF_ERROR(index_processes(history, std::move(processes)));
   if (external_faults_file) SEQLINK_RETURN_IF_ERROR(add_external_faults(history, *external_faults_file));
-  std::ranges::stable_sort(history.faults, {}, &Fault::start_unix_s);
+  std::ranges::sort(history.faults, {},
+                    [](const Fault& fault) { return std::pair(fault.at_s, fault.fault_index); });
   for (const Fault& fault : history.faults) {
     if (!fault.daemons.empty() && std::ranges::max(fault.daemons) >= history.daemons.size()) {
       return make_error(

@@ -23,7 +23,7 @@ struct History {
   std::map<std::uint32_t, RunManifest> manifests;    // By host index.
   std::vector<std::vector<ProcessHistory>> daemons;  // By daemon index, each in process order.
   std::vector<ProcessHistory> clients;
-  std::vector<Fault> faults;  // In start order.
+  std::vector<Fault> faults;  // In order of their scheduled times.
   std::vector<std::filesystem::path> dump_paths;
 
   [[nodiscard]] std::int64_t get_start_us() const;

@@ -53,7 +53,7 @@ std::int64_t measure_longest_gap(Interval interval, std::vector<Interval> left,
 }
 
 struct DaemonTimeline {
-  std::vector<EventRecord> connection_events;  // By peer, then in recorded order.
+  std::map<std::uint32_t, std::vector<EventRecord>> connection_events;  // By peer, in recorded order.
   std::vector<EventRecord> map_events;
   std::vector<const Fault*> faults;
   std::vector<Interval> unreachable;  // No process runs, or a fault is in effect.
@@ -61,16 +61,8 @@ struct DaemonTimeline {
   std::int64_t end_us = 0;
 
   [[nodiscard]] std::span<const EventRecord> get_events(std::uint32_t peer) const {
-    return std::ranges::equal_range(connection_events, peer, {}, &EventRecord::peer);
-  }
-
-  // Calls `visit` with each peer and its events.
-  void visit_peers(const auto& visit) const {
-    for (std::size_t index = 0; index < connection_events.size();) {
-      const auto events = get_events(connection_events[index].peer);
-      visit(events[0].peer, events);
-      index += events.size();
-    }
+    const auto entry = connection_events.find(peer);
+    return entry != connection_events.end() ? entry->second : std::span<const EventRecord>();
   }
 
   // Effects after this time are attributed to a later fault, or to none.
@@ -92,14 +84,14 @@ std::vector<DaemonTimeline> build_timelines(const History& history) {
       timeline.unreachable.push_back({timeline.end_us, process.record.start_us});
       timeline.end_us = process.get_end_us();
       for (const EventRecord& event : process.events) {
-        if (is_connection_event(event) && event.peer < timelines.size())
-          timeline.connection_events.push_back(event);
+        if (is_connection_event(event) && event.peer < timelines.size()) {
+          timeline.connection_events[event.peer].push_back(event);
+        }
         if (event.kind >= EventKind::marked_down) timeline.map_events.push_back(event);
       }
     }
     timeline.unreachable.push_back({timeline.end_us, kNever});
     timeline.unhealthy = timeline.unreachable;
-    std::ranges::stable_sort(timeline.connection_events, {}, &EventRecord::peer);
   }
   for (const Fault& fault : history.faults) {
     if (is_transparent(fault)) continue;
@@ -170,14 +162,14 @@ FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, con
   for (const std::uint32_t daemon : fault.daemons) {
     const DaemonTimeline& target = timelines[daemon];
     add_wait(find_map_recovery_us(target, fault), target, target);
-    target.visit_peers([&](std::uint32_t peer_index, std::span<const EventRecord> events) {
+    for (const auto& [peer_index, events] : target.connection_events) {
       const DaemonTimeline& peer = timelines[peer_index];
       const std::int64_t horizon_us =
           std::min(target.get_horizon_us(interval), peer.get_horizon_us(interval));
       add_wait(std::max(find_session_recovery_us(events, fault, horizon_us),
                         find_session_recovery_us(peer.get_events(daemon), fault, horizon_us)),
                target, peer);
-    });
+    }
   }
   return recovery;
 }
@@ -208,14 +200,14 @@ std::int64_t check_reconnects(const std::vector<DaemonTimeline>& timelines, Find
   std::int64_t max_outage_us = 0;
   std::set<std::pair<std::uint32_t, std::uint32_t>> slow_pairs;
   for (std::uint32_t daemon = 0; daemon < timelines.size(); ++daemon) {
-    timelines[daemon].visit_peers([&](std::uint32_t peer, std::span<const EventRecord> events) {
+    for (const auto& [peer, events] : timelines[daemon].connection_events) {
       const std::int64_t outage_us = measure_longest_outage(events, timelines[daemon], timelines[peer]);
       max_outage_us = std::max(max_outage_us, outage_us);
-      if (outage_us <= kReconnectLimitUs || !slow_pairs.insert(std::minmax(daemon, peer)).second) return;
+      if (outage_us <= kReconnectLimitUs || !slow_pairs.insert(std::minmax(daemon, peer)).second) continue;
       findings.add_violation(Violation::slow_reconnect, 1,
                              "daemon {} had no connection to the reachable daemon {} for {} ms", daemon, peer,
                              outage_us / 1000);
-    });
+    }
   }
   return max_outage_us;
 }

@@ -4,7 +4,7 @@
 #include <zstd.h>
 
 #include <algorithm>
-#include <cstring>
+
 #include <map>
 #include <memory>
 
@@ -37,8 +37,7 @@ tl::unexpected<Error> make_corrupt_error(std::string message) {
 template <typename T>
 bool read_value(std::string_view& input, T& value) {
   if (input.size() < sizeof(T)) return false;
-  std::memcpy(&value, input.data(), sizeof(T));
-  input.remove_prefix(sizeof(T));
+  input.remove_prefix(input.copy(reinterpret_cast<char*>(&value), sizeof(T)));
   return true;
 }
 

@@ -11,6 +11,7 @@
 
 #include "check/record_file.h"
 #include "common/assert.h"
+#include "common/result.h"
 
 namespace seqlink::check {
 
@@ -120,13 +121,13 @@ Result<std::unique_ptr<Recorder>> Recorder::create(const std::filesystem::path& 
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("daemon_index {} is not below {}", daemon_index, kMaxDaemonCount));
   }
-  return RecordFile::create(history_directory, daemon_index).map([&](std::unique_ptr<RecordFile>&& file) {
-    auto state = std::make_unique<State>();
-    state->daemon_index = static_cast<std::uint16_t>(daemon_index);
-    state->process = static_cast<std::uint16_t>(file->get_process_record().process);
-    state->file = std::move(file);
-    return std::unique_ptr<Recorder>(new Recorder(std::move(state)));
-  });
+  auto file = RecordFile::create(history_directory, daemon_index);
+  SEQLINK_RETURN_IF_ERROR(file);
+  auto state = std::make_unique<State>();
+  state->daemon_index = static_cast<std::uint16_t>(daemon_index);
+  state->process = static_cast<std::uint16_t>((*file)->get_process_record().process);
+  state->file = *std::move(file);
+  return std::unique_ptr<Recorder>(new Recorder(std::move(state)));
 }
 
 HandleState* Recorder::open_handle(std::uint32_t peer_index) {

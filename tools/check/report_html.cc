@@ -201,9 +201,12 @@ std::string format_report_html(const Report& report) {
   }
   html += draw_chart(report, "CPU of all daemons (cores)", {{"cores", timeline.at("daemon_cores")}}, false);
   html += "<div class=\"tables\">\n";
-  std::vector<ReportSection> sections = list_report_sections(report);
-  std::ranges::stable_partition(sections, &ReportSection::has_header);
-  for (const ReportSection& section : sections) html += format_section(section);
+  const std::vector<ReportSection> sections = list_report_sections(report);
+  for (const bool has_header : {true, false}) {  // The wide tables come first.
+    for (const ReportSection& section : sections) {
+      if (section.has_header == has_header) html += format_section(section);
+    }
+  }
   return html + "</div></body></html>\n";
 }
 

@@ -82,7 +82,7 @@ void check_key(std::uint64_t key, const RequestList& requests, Findings& finding
   RequestList reads;
   std::ranges::copy_if(requests, std::back_inserter(reads),
                        [](const auto* request) { return !request->is_write; });
-  std::ranges::stable_sort(reads, {}, &RequestRecord::version);
+  std::ranges::sort(reads, {}, &RequestRecord::version);
   for (const RequestRecord* read : reads) {
     findings.add_violation(Violation::monitor_linearizability,
                            read->outcome == RequestOutcome::corrupt ? 1 : 0,

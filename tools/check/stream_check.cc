@@ -213,8 +213,10 @@ std::vector<StreamPart> collect_stream_parts(const History& history) {
       }
     }
   }
-  const auto get_sort_key = [](const StreamPart& part) { return std::pair(part.id, part.run != nullptr); };
-  std::ranges::stable_sort(parts, {}, get_sort_key);
+  // The runs of one process lie in one vector, so their addresses give their order.
+  std::ranges::sort(parts, {}, [](const StreamPart& part) {
+    return std::tuple(part.id, part.run != nullptr, part.process->process, part.run);
+  });
   return parts;
 }
 

@@ -1,0 +1,266 @@
+#!/usr/bin/env python3
+"""Runs the messenger benchmarks and prints each figure beside its target, as a Markdown table.
+
+The runs that a ratio compares alternate, and each ratio is taken within one repetition.
+Exit status: 0 if every target was met, 1 if one was missed, 2 if a run failed or had a violation.
+"""
+
+import argparse
+import json
+import math
+import re
+import statistics
+import subprocess
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
+
+ONE_SESSION_WORKLOAD = """\
+name = "one-session"
+seed = 1
+warmup_s = 1
+duration_s = 5
+
+[cluster]
+daemons = 2
+peers_per_daemon = 1
+
+[[traffic]]
+name = "recovery"
+pattern = "request_reply"
+concurrency = 8
+sources = 1
+sizes = [[4194304, 100]]
+channel = 1
+"""
+
+Report = dict[str, Any]
+
+
+class BenchmarkError(Exception):
+    """A run failed, so its figures do not count."""
+
+
+@dataclass(frozen=True)
+class Figure:
+    """One measured value. A figure with no limit only provides context."""
+
+    measure: str
+    value: float
+    at_most: float | None = None
+    at_least: float | None = None
+
+    def format_target(self) -> str:
+        if self.at_most is not None:
+            return f"at most {self.at_most:g}"
+        return "" if self.at_least is None else f"at least {self.at_least:g}"
+
+    def meets_target(self) -> bool:
+        return (self.at_most is None or self.value <= self.at_most) and (
+            self.at_least is None or self.value >= self.at_least
+        )
+
+
+@dataclass
+class Runner:
+    """Runs `seqlink bench`, and keeps each workload file and report in output_directory."""
+
+    binary_directory: Path
+    workload_directory: Path
+    output_directory: Path
+    seed: int | None
+    run_count: int = 0
+
+    def read_workload(self, name: str) -> str:
+        return (self.workload_directory / f"{name}.toml").read_text()
+
+    def run_workload(self, label: str, text: str, *options: str, transport: str = "seqlink") -> Report:
+        self.run_count += 1
+        workload_path = self.output_directory / f"{self.run_count:03}-{label}-{transport}.toml"
+        workload_path.write_text(text)
+        command = [str(self.binary_directory / "seqlink"), "bench", str(workload_path), "--json", *options]
+        if transport != "seqlink":
+            command += ["--transport", transport, "--monitors", "0"]
+        if self.seed is not None:
+            command += ["--seed", str(self.seed)]
+        print(" ".join(command), file=sys.stderr)
+        report_path = workload_path.with_suffix(".json")
+        log_path = workload_path.with_suffix(".log")
+        with report_path.open("w") as report_file, log_path.open("w") as log_file:
+            exit_status = subprocess.run(command, stdout=report_file, stderr=log_file, check=False).returncode
+        if exit_status != 0:
+            raise BenchmarkError(f"seqlink bench exited with {exit_status}; see {log_path} and {report_path}")
+        report: Report = json.loads(report_path.read_text())
+        for fault in report["faults"]:
+            if fault["targets"] == 0 or not fault["recovered"]:
+                raise BenchmarkError(f"the {fault['kind']} fault had no target or no recovery; see {report_path}")
+        return report
+
+
+def remove_tables(text: str, pattern: str) -> str:
+    """Returns the TOML `text` without the tables in which the regular expression `pattern` matches."""
+    tables = re.split(r"(?m)^(?=\[)", text)
+    kept_tables = [tables[0]] + [table for table in tables[1:] if not re.search(pattern, table)]
+    if len(kept_tables) == len(tables):
+        raise BenchmarkError(f"no table of the workload matches {pattern}")
+    return "".join(kept_tables)
+
+
+def divide(numerator: float, denominator: float) -> float:
+    """Returns NaN, which meets no target, if `denominator` is 0."""
+    return numerator / denominator if denominator else math.nan
+
+
+def count_refused(report: Report) -> int:
+    return sum(traffic["refused"] for traffic in report["traffic"].values())
+
+
+def measure_storm(runner: Runner) -> list[Figure]:
+    report = runner.run_workload("storm", runner.read_workload("storm"))
+    worst_p99_ms = max(traffic["worst_second_p99_ms"] for traffic in report["traffic"].values())
+    return [
+        Figure("worst-second p99 of the worst stream, ms", worst_p99_ms, at_most=25),
+        Figure("refused", count_refused(report), at_most=0),
+        *(
+            Figure(f"recovery from {fault['kind']} at {fault['at_s']:g} s, ms", fault["recovery_ms"], at_most=500)
+            for fault in report["faults"]
+        ),
+    ]
+
+
+def measure_max_rate(runner: Runner) -> list[Figure]:
+    text = runner.read_workload("mesh")
+    rates = {
+        transport: runner.run_workload("max-rate", text, "--find-max-rate", transport=transport)["messages_per_s"]
+        for transport in ("seqlink", "tcp", "zeromq", "grpc")
+    }
+    best_alternative = max(rates["zeromq"], rates["grpc"])
+    return [
+        *(Figure(f"messages/s, {transport}", rate) for transport, rate in rates.items()),
+        Figure("ratio to the better of ZeroMQ and gRPC", divide(rates["seqlink"], best_alternative), at_least=2),
+        Figure("ratio to tcp", divide(rates["seqlink"], rates["tcp"]), at_least=0.8),
+    ]
+
+
+def measure_mesh(runner: Runner) -> list[Figure]:
+    text = runner.read_workload("mesh")
+    reports = {name: runner.run_workload("mesh", text, transport=name) for name in ("seqlink", "tcp", "zeromq")}
+    p99_ms = {name: report["traffic"]["replication"]["p99_ms"] for name, report in reports.items()}
+    cpu_us = {name: report["cpu_us_per_message"] for name, report in reports.items()}
+    return [
+        *(Figure(f"p99, ms, {name}", value) for name, value in p99_ms.items()),
+        Figure("p99, ratio to ZeroMQ", divide(p99_ms["seqlink"], p99_ms["zeromq"]), at_most=0.5),
+        *(Figure(f"CPU per message, us, {name}", value) for name, value in cpu_us.items()),
+        Figure("CPU per message, ratio to tcp", divide(cpu_us["seqlink"], cpu_us["tcp"]), at_most=1.2),
+    ]
+
+
+def measure_peak(runner: Runner) -> list[Figure]:
+    report = runner.run_workload("peak", runner.read_workload("peak"))
+    return [
+        Figure("messages/s delivered to the hottest daemon", report["hottest_daemon_messages_per_s"]),
+        Figure("cores of the hottest daemon", report["hottest_daemon_cores"], at_most=1),
+        Figure("p99, ms", report["traffic"]["peak"]["p99_ms"], at_most=5),
+        Figure("refused", count_refused(report), at_most=0),
+    ]
+
+
+def compare_replication(runner: Runner, name: str, key: str, pattern: str, removed: str, limit: float) -> list[Figure]:
+    """Compares `key` of the replication stream with its value once the tables that match `pattern` are removed."""
+    text = runner.read_workload(name)
+    value = runner.run_workload(name, text)["traffic"]["replication"][key]
+    control = runner.run_workload(f"{name}-control", remove_tables(text, pattern))["traffic"]["replication"][key]
+    return [
+        Figure(f"replication {key}", value),
+        Figure(f"replication {key} with no {removed}", control),
+        Figure(f"ratio to the run with no {removed}", divide(value, control), at_most=limit),
+    ]
+
+
+def measure_pause_overload(runner: Runner) -> list[Figure]:
+    return compare_replication(runner, "pause-overload", "healthy_p99_ms", r"^\[\[fault\]\]", "faults", 2)
+
+
+def measure_recovery(runner: Runner) -> list[Figure]:
+    return compare_replication(runner, "recovery", "p99_ms", r'name = "recovery"', "recovery traffic", 3)
+
+
+def measure_one_session(runner: Runner) -> list[Figure]:
+    report = runner.run_workload("one-session", ONE_SESSION_WORKLOAD)
+    return [Figure("encrypted 4 MiB messages, GB/s", report["payload_bytes_per_s"] / 1e9, at_least=1)]
+
+
+ROWS: dict[str, Callable[[Runner], list[Figure]]] = {
+    "storm": measure_storm,
+    "max-rate": measure_max_rate,
+    "mesh": measure_mesh,
+    "peak": measure_peak,
+    "pause-overload": measure_pause_overload,
+    "recovery": measure_recovery,
+    "one-session": measure_one_session,
+}
+
+
+def format_value(value: float) -> str:
+    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def format_line(row: str, samples: tuple[Figure, ...]) -> str:
+    """Formats the repetitions of one figure."""
+    values = [sample.value for sample in samples]
+    met_count = sum(sample.meets_target() for sample in samples)
+    target = samples[0].format_target()
+    result = "met" if met_count == len(samples) else f"missed in {len(samples) - met_count} of {len(samples)}"
+    cells = [
+        row,
+        samples[0].measure,
+        format_value(statistics.median(values)),
+        f"{format_value(min(values))} to {format_value(max(values))}",
+        target,
+        result if target else "",
+    ]
+    return f"| {' | '.join(cells)} |"
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--binary-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release/bin")
+    parser.add_argument("--workload-directory", type=Path, default=REPOSITORY_DIRECTORY / "workloads")
+    parser.add_argument("--output-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/benchmarks")
+    parser.add_argument("--rows", nargs="+", choices=ROWS, default=list(ROWS), help="default: all")
+    parser.add_argument("--repeats", type=int, default=3, help="repetitions of each row (default: 3)")
+    parser.add_argument("--seed", type=int, help="replaces the seed of every workload")
+    arguments = parser.parse_args()
+    if arguments.repeats < 1:
+        parser.error(f"--repeats {arguments.repeats} is below 1")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    runner = Runner(arguments.binary_directory, arguments.workload_directory, arguments.output_directory, arguments.seed)
+    lines = ["| Row | Measure | Median | Range | Target | Result |", "| --- | --- | ---: | ---: | --- | --- |"]
+    exit_status = 0
+    for row in arguments.rows:
+        try:
+            repetitions = [ROWS[row](runner) for _ in range(arguments.repeats)]
+        except (BenchmarkError, OSError) as error:
+            lines.append(f"| {row} | {error} | | | | failed |")
+            exit_status = 2
+            continue
+        lines += [format_line(row, samples) for samples in zip(*repetitions, strict=True)]
+        if not all(figure.meets_target() for figures in repetitions for figure in figures):
+            exit_status = max(exit_status, 1)
+    table = "\n".join(lines) + "\n"
+    (arguments.output_directory / "results.md").write_text(table)
+    print(table, end="")
+    return exit_status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
