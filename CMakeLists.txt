@@ -44,6 +44,7 @@ endif()
 if(SEQLINK_BUILD_TESTS)
   enable_testing()
   add_subdirectory(examples)
+  add_subdirectory(benchmarks/messenger)
   add_subdirectory(tests)
 endif()
 
