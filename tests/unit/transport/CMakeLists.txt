@@ -1,0 +1,2 @@
+find_package(OpenSSL 3.0 REQUIRED)
+seqlink_add_test(transport_test LABEL unit SOURCES record_codec_test.cc LIBRARIES seqlink::transport OpenSSL::Crypto)
