@@ -143,14 +143,13 @@ void Peer::handle_accept(ConnectionId connection, const wire::Accept& accept, Ti
 }
 
 void Peer::handle_record_gone(ConnectionId connection, const wire::RecordGone& frame, TimePoint now) {
-  if (frame.incarnation >= peer_identity_.incarnation) {
-    const bool has_restarted = frame.incarnation > peer_identity_.incarnation;
-    reset_open_session(has_restarted ? ResetReason::peer_restarted : ResetReason::peer_closed, now);
-    // An unbound handle has exchanged nothing, so it continues as a new instance.
-    if (is_in_handshake(connection)) {
-      ++instance_;
-      close_handshakes();
-    }
+  // A lower incarnation counts too: that process learns that it is superseded only from a new instance.
+  const bool has_restarted = frame.incarnation > peer_identity_.incarnation;
+  reset_open_session(has_restarted ? ResetReason::peer_restarted : ResetReason::peer_closed, now);
+  // An unbound handle has exchanged nothing, so it continues as a new instance.
+  if (is_in_handshake(connection)) {
+    ++instance_;
+    close_handshakes();
   }
   close_connection(connection, "the peer has no record of this client instance", now);
 }

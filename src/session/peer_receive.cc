@@ -145,6 +145,7 @@ Result<void> Peer::handle_ack(const wire::Ack& ack) {
     return make_protocol_error("ack {} on channel {} is outside {} to {}", ack.delivered.value, ack.channel,
                                confirmed.value, cursor.written.value);
   }
+  use_channel(ack.channel);  // Otherwise no tick would return this credit.
   cursor.credit_bytes += ack.added_credit_bytes;
   trim_acked_messages(ack.channel, ack.delivered);
   return {};
