@@ -13,6 +13,7 @@
 #include "cli/deploy/child_process.h"
 #include "cli/deploy/layout.h"
 #include "seqlink/monitor_client.h"
+#include "support/cluster/unwrap_result.h"
 
 namespace seqlink::test {
 
@@ -84,13 +85,5 @@ class ClusterTest : public ::testing::Test {
   std::map<std::string, deploy::ChildProcess> processes_;
   std::unique_ptr<MonitorClient> client_;
 };
-
-// Returns the value, or ends the test with the error.
-template <typename T>
-T unwrap_result(Result<T> result) {
-  if (!result)
-    throw std::runtime_error(std::string(to_string(result.error().code)) + ": " + result.error().message);
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
 
 }  // namespace seqlink::test

@@ -1,0 +1,263 @@
+#include "scenarios.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <cstring>
+#include <ctime>
+#include <fstream>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "common/file.h"
+#include "support/cluster/unwrap_result.h"
+
+namespace seqlink::benchmark {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::size_t kValueBytes = 1024;
+constexpr std::size_t kKeyCount = 10000;
+
+double get_seconds_since(TimePoint start_time) {
+  return std::chrono::duration<double>(Clock::now() - start_time).count();
+}
+
+// Incompressible, and a function of `index`, so that a read can be checked.
+std::string make_value(std::uint64_t index, std::size_t size) {
+  std::string value(size, '\0');
+  std::uint64_t state = (index + 1) * 0x9e3779b97f4a7c15;
+  for (std::size_t offset = 0; offset < size; offset += sizeof(state)) {
+    state ^= state << 13;  // xorshift64
+    state ^= state >> 7;
+    state ^= state << 17;
+    std::memcpy(&value[offset], &state, std::min(sizeof(state), size - offset));
+  }
+  return value;
+}
+
+// Scatters consecutive indexes over the key space.
+std::string make_key(std::string_view prefix, std::uint64_t index) {
+  return fmt::format("{}/{:016x}", prefix, index * 0x9e3779b97f4a7c15);
+}
+
+void wait_until(std::string_view description, milliseconds interval, const std::function<bool()>& condition) {
+  const TimePoint deadline = Clock::now() + std::chrono::minutes(5);
+  while (!condition()) {
+    if (Clock::now() > deadline)
+      throw std::runtime_error(fmt::format("timed out waiting until {}", description));
+    std::this_thread::sleep_for(interval);
+  }
+}
+
+// Waits until every member serves and has applied what the leader had applied one poll earlier. Returns the
+// leader's index, and selects it.
+std::size_t wait_for_members(StoreCluster& cluster) {
+  std::optional<std::uint64_t> target_index;
+  std::size_t leader_index = 0;
+  wait_until("every member has caught up", milliseconds(20), [&] {
+    const auto members = cluster.get_member_statuses();
+    const auto leader =
+        std::ranges::find_if(members, [](const auto& member) { return member && member->is_leader; });
+    if (leader == members.end()) return false;
+    leader_index = leader - members.begin();
+    const auto previous_target = std::exchange(target_index, (*leader)->applied_index);
+    return previous_target && std::ranges::all_of(members, [&](const auto& member) {
+             return member && member->applied_index >= *previous_target;
+           });
+  });
+  cluster.select_member(leader_index);
+  return leader_index;
+}
+
+void start_members(StoreCluster& cluster) {
+  for (std::size_t index = 0; index < kMemberCount; ++index) cluster.start_member(index);
+  wait_for_members(cluster);
+}
+
+using Operation = std::function<void(std::uint64_t index, std::function<void(bool is_correct)>)>;
+
+Operation make_write_operation(StoreCluster& cluster, std::string_view prefix, std::size_t key_count,
+                               std::size_t value_bytes) {
+  return [=, &cluster](std::uint64_t index, std::function<void(bool)> done) {
+    cluster.put_value(make_key(prefix, index % key_count), make_value(index % key_count, value_bytes),
+                      std::move(done));
+  };
+}
+
+Operation make_read_operation(StoreCluster& cluster, std::string_view prefix, std::size_t key_count,
+                              std::size_t value_bytes) {
+  return [=, &cluster](std::uint64_t index, std::function<void(bool)> done) {
+    cluster.get_value(make_key(prefix, index % key_count), [=, done = std::move(done)](const auto& value) {
+      done(value == make_value(index % key_count, value_bytes));
+    });
+  };
+}
+
+// Keeps `concurrency` operations in flight, each started by the completion of another.
+class ClosedLoop {
+ public:
+  // Runs until `max_count` operations have started or `duration_s` has passed. Returns the latencies in
+  // milliseconds of those that succeeded.
+  std::vector<double> run_operations(Operation operation, std::size_t concurrency, std::uint64_t max_count,
+                                     double duration_s) {
+    operation_ = std::move(operation);
+    max_count_ = max_count;
+    deadline_ =
+        Clock::now() + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(duration_s));
+    running_count_ = concurrency;
+    for (std::size_t slot = 0; slot < concurrency; ++slot) start_operation();
+    std::unique_lock lock(mutex_);
+    idle_condition_.wait(lock, [&] { return running_count_ == 0; });
+    if (has_failed_) throw std::runtime_error("a request failed or returned a wrong value");
+    return std::move(latencies_ms_);
+  }
+
+ private:
+  void start_operation() {
+    const std::uint64_t index = next_index_++;
+    const TimePoint start_time = Clock::now();
+    if (index >= max_count_ || start_time >= deadline_ || has_failed_) {
+      const std::lock_guard lock(mutex_);
+      if (--running_count_ == 0) idle_condition_.notify_one();
+      return;
+    }
+    operation_(index, [this, start_time](bool is_correct) {
+      if (!is_correct) has_failed_ = true;
+      {
+        const std::lock_guard lock(mutex_);
+        latencies_ms_.push_back(get_seconds_since(start_time) * 1000);
+      }
+      start_operation();
+    });
+  }
+
+  Operation operation_;
+  std::uint64_t max_count_ = 0;
+  TimePoint deadline_;
+  std::atomic<std::uint64_t> next_index_ = 0;
+  std::atomic<bool> has_failed_ = false;
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable idle_condition_;
+  std::size_t running_count_ = 0;
+  std::vector<double> latencies_ms_;
+};
+
+void run_operation_count(const Operation& operation, std::size_t concurrency, std::uint64_t count) {
+  ClosedLoop().run_operations(operation, concurrency, count, 3600);
+}
+
+double read_peak_resident_mib(pid_t pid) {
+  const std::string status = test::unwrap_result(read_file(fmt::format("/proc/{}/status", pid)));
+  return std::stod(status.substr(status.find("VmHWM:") + std::strlen("VmHWM:"))) / 1024;
+}
+
+double measure_one_failover(StoreCluster& cluster, std::mt19937& generator) {
+  const Operation write = make_write_operation(cluster, "key", kKeyCount, kValueBytes);
+  const std::size_t leader_index = wait_for_members(cluster);
+  cluster.select_member((leader_index + 1) % kMemberCount);
+  // A random duration, so that the kill is not in phase with the heartbeats.
+  ClosedLoop().run_operations(write, 1, UINT64_MAX, std::uniform_real_distribution(1.0, 1.2)(generator));
+
+  const auto first_commit_ms = std::make_shared<std::atomic<double>>(0);
+  const TimePoint kill_time = Clock::now();
+  cluster.get_process(leader_index).kill_process();
+  // A new write every 5 ms, because etcd drops those that it forwards to the dead leader.
+  wait_until("a write commits", milliseconds(5), [&] {
+    write(0, [=](bool is_committed) {
+      double unset_ms = 0;
+      if (is_committed)
+        first_commit_ms->compare_exchange_strong(unset_ms, get_seconds_since(kill_time) * 1000);
+    });
+    return *first_commit_ms > 0;
+  });
+  cluster.start_member(leader_index);
+  return *first_commit_ms;
+}
+
+}  // namespace
+
+double compute_percentile(std::vector<double> samples, double fraction) {
+  std::ranges::sort(samples);
+  return samples.at(
+      std::min(samples.size() - 1, static_cast<std::size_t>(fraction * static_cast<double>(samples.size()))));
+}
+
+Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options) {
+  start_members(cluster);
+  const Operation write = make_write_operation(cluster, "key", kKeyCount, kValueBytes);
+  const Operation read = make_read_operation(cluster, "key", kKeyCount, kValueBytes);
+  run_operation_count(write, 256, kKeyCount);
+  Figures figures;
+  for (const auto& [kind, operation] : {std::pair("writes", &write), std::pair("reads", &read)}) {
+    for (const std::size_t concurrency : {1, 256}) {
+      wait_for_members(cluster);
+      const TimePoint start_time = Clock::now();
+      const std::clock_t start_cpu_time = std::clock();
+      const auto latencies_ms =
+          ClosedLoop().run_operations(*operation, concurrency, UINT64_MAX, options.duration_s);
+      const double elapsed_s = get_seconds_since(start_time);
+      const std::string name = fmt::format("{}_{}_in_flight", kind, concurrency);
+      figures[name + "_per_s"] = static_cast<double>(latencies_ms.size()) / elapsed_s;
+      figures[name + "_p99_ms"] = compute_percentile(latencies_ms, 0.99);
+      figures[name + "_client_cores"] =
+          static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC / elapsed_s;
+    }
+  }
+  return figures;
+}
+
+Figures measure_failover(StoreCluster& cluster, const ScenarioOptions& options) {
+  start_members(cluster);
+  std::mt19937 generator(std::random_device{}());
+  std::vector<double> samples_ms(options.kill_count);
+  for (double& sample_ms : samples_ms) sample_ms = measure_one_failover(cluster, generator);
+  return {{"failover_median_ms", compute_percentile(samples_ms, 0.5)},
+          {"failover_max_ms", compute_percentile(samples_ms, 1)}};
+}
+
+Figures measure_sync(StoreCluster& cluster, const ScenarioOptions& options) {
+  start_members(cluster);
+  const std::size_t value_count = (options.store_mib << 20) / options.preload_value_bytes;
+  const TimePoint preload_start_time = Clock::now();
+  run_operation_count(make_write_operation(cluster, "preload", value_count, options.preload_value_bytes),
+                      std::clamp<std::size_t>((4 << 20) / options.preload_value_bytes, 1, 1024), value_count);
+  const auto store_mib = static_cast<double>(options.store_mib);
+  Figures figures{{"preload_mib_per_s", store_mib / get_seconds_since(preload_start_time)}};
+  const std::size_t empty_index = (wait_for_members(cluster) + 1) % kMemberCount;
+  cluster.erase_member(empty_index);
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    // Resets the peak resident size. See proc(5).
+    if (index != empty_index)
+      std::ofstream(fmt::format("/proc/{}/clear_refs", cluster.get_process(index).get_pid())) << 5;
+  }
+
+  const auto commit_count = std::make_shared<std::atomic<std::uint64_t>>(0);
+  const TimePoint start_time = Clock::now();
+  const std::jthread writer([&](const std::stop_token& stop_token) {
+    const Operation write = make_write_operation(cluster, "key", kKeyCount, kValueBytes);
+    for (std::uint64_t index = 0; !stop_token.stop_requested(); ++index) {
+      write(index, [commit_count](bool is_committed) { *commit_count += is_committed ? 1 : 0; });
+      std::this_thread::sleep_until(start_time + milliseconds(index));
+    }
+  });
+  cluster.start_member(empty_index);
+  wait_for_members(cluster);
+  const double elapsed_s = get_seconds_since(start_time);
+  figures["sync_mib_per_s"] = store_mib / elapsed_s;
+  figures["sync_concurrent_writes_per_s"] = static_cast<double>(*commit_count) / elapsed_s;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    double& peak_mib =
+        figures[index == empty_index ? "sync_requester_peak_mib" : "sync_other_members_peak_mib"];
+    peak_mib = std::max(peak_mib, read_peak_resident_mib(cluster.get_process(index).get_pid()));
+  }
+  run_operation_count(make_read_operation(cluster, "preload", value_count, options.preload_value_bytes), 16,
+                      1000);
+  return figures;
+}
+
+}  // namespace seqlink::benchmark

@@ -1,0 +1,30 @@
+// The measurements, which are the same for both stores. Each takes a cluster with no member started, and
+// throws if a read returns a wrong value or the cluster makes no progress.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "store_cluster.h"
+
+namespace seqlink::benchmark {
+
+using Figures = std::map<std::string, double>;
+
+struct ScenarioOptions {
+  double duration_s = 5;
+  std::size_t store_mib = 4096;
+  std::size_t preload_value_bytes = 65536;
+  std::size_t kill_count = 5;
+};
+
+// Closed-loop 1 KiB writes and reads, with 1 and with 256 in flight.
+Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options);
+// From SIGKILL of the leader until a write that was issued afterwards commits.
+Figures measure_failover(StoreCluster& cluster, const ScenarioOptions& options);
+// From the start of an empty member until it has caught up, under 1,000 writes a second.
+Figures measure_sync(StoreCluster& cluster, const ScenarioOptions& options);
+
+[[nodiscard]] double compute_percentile(std::vector<double> samples, double fraction);
+
+}  // namespace seqlink::benchmark

@@ -1,0 +1,72 @@
+// Monitors with their default configuration, and one MonitorClient.
+#include <fmt/core.h>
+
+#include "cli/deploy/local_processes.h"
+#include "seqlink/monitor_client.h"
+#include "store_cluster.h"
+#include "support/cluster/unwrap_result.h"
+
+namespace seqlink::benchmark {
+namespace {
+
+using test::unwrap_result;
+
+std::string get_monitor_name(std::size_t index) { return fmt::format("monitor.{}", index); }
+
+class SeqlinkCluster : public StoreCluster {
+ public:
+  explicit SeqlinkCluster(const std::filesystem::path& directory)
+      : layout_(unwrap_result(deploy::create_cluster_layout(
+            directory, unwrap_result(deploy::make_local_cluster_spec(kMemberCount, 0))))),
+        client_(unwrap_result(MonitorClient::create(
+            unwrap_result(load_process_config(layout_.get_config_path(deploy::kAdminName))),
+            {.request_timeout = std::chrono::seconds(60)}))) {}
+
+  void put_value(std::string key, std::string value, std::function<void(bool)> callback) override {
+    client_->put_value_async(
+        std::move(key), std::move(value),
+        [callback = std::move(callback)](const auto& result) { callback(result.has_value()); });
+  }
+
+  void get_value(std::string key, std::function<void(std::optional<std::string>)> callback) override {
+    client_->get_value_async(std::move(key), [callback = std::move(callback)](Result<GetResult> result) {
+      callback(result && result->entry ? std::optional(std::move(result->entry->value)) : std::nullopt);
+    });
+  }
+
+  void select_member(std::size_t) override {}
+
+  std::vector<std::optional<MemberStatus>> get_member_statuses() override {
+    std::vector<std::optional<MemberStatus>> members;
+    for (const MonitorStatus& status :
+         unwrap_result(client_->get_monitor_statuses(std::chrono::milliseconds(100)))) {
+      auto& member = members.emplace_back();
+      if (status.state == "leader" || status.state == "follower")
+        member = {status.state == "leader", status.applied_index};
+    }
+    return members;
+  }
+
+  void start_member(std::size_t index) override {
+    const std::string name = get_monitor_name(index);
+    get_process(index) = unwrap_result(deploy::ChildProcess::start_program(
+        deploy::make_process_arguments(layout_, name), layout_.get_log_path(name)));
+  }
+
+  void erase_member(std::size_t index) override {
+    get_process(index).kill_process();
+    std::filesystem::remove_all(layout_.get_data_directory(get_monitor_name(index)));
+  }
+
+ private:
+  deploy::ClusterLayout layout_;
+  std::unique_ptr<MonitorClient> client_;
+};
+
+}  // namespace
+
+std::unique_ptr<StoreCluster> create_seqlink_cluster(const std::filesystem::path& directory) {
+  return std::make_unique<SeqlinkCluster>(directory);
+}
+
+}  // namespace seqlink::benchmark

@@ -1,0 +1,51 @@
+// A replicated key-value store of five local processes and its client, as the benchmark drives it.
+//
+// Every step but a request throws on failure. Callbacks run on the client's threads.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/deploy/child_process.h"
+
+namespace seqlink::benchmark {
+
+inline constexpr std::size_t kMemberCount = 5;
+
+struct MemberStatus {
+  bool is_leader = false;
+  std::uint64_t applied_index = 0;
+};
+
+class StoreCluster {
+ public:
+  virtual ~StoreCluster() = default;
+
+  virtual void put_value(std::string key, std::string value,
+                         std::function<void(bool is_committed)> callback) = 0;
+  // A linearizable read. The callback gets nothing on an error or a missing key.
+  virtual void get_value(std::string key, std::function<void(std::optional<std::string>)> callback) = 0;
+  // Sends later requests to this member, if the client does not find the leader by itself.
+  virtual void select_member(std::size_t index) = 0;
+  // Nothing for a member that does not serve.
+  virtual std::vector<std::optional<MemberStatus>> get_member_statuses() = 0;
+
+  virtual void start_member(std::size_t index) = 0;
+  // Kills the member and deletes its data, so that its next start copies the store.
+  virtual void erase_member(std::size_t index) = 0;
+  deploy::ChildProcess& get_process(std::size_t index) { return processes_.at(index); }
+
+ private:
+  std::array<deploy::ChildProcess, kMemberCount> processes_;
+};
+
+// Each lays out a cluster in the empty `directory`, and starts no member.
+[[nodiscard]] std::unique_ptr<StoreCluster> create_seqlink_cluster(const std::filesystem::path& directory);
+[[nodiscard]] std::unique_ptr<StoreCluster> create_etcd_cluster(const std::filesystem::path& directory);
+
+}  // namespace seqlink::benchmark

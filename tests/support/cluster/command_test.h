@@ -1,0 +1,36 @@
+// A ClusterTest that checks the exit status and the output of `seqlink` commands.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "support/cluster/test_cluster.h"
+
+namespace seqlink::test {
+
+class CommandTest : public ClusterTest {
+ public:
+  using Arguments = std::vector<std::string>;
+
+  // Runs the command with --json. Another exit status ends the test.
+  nlohmann::json run_json(Arguments arguments, int expected_status = 0) {
+    arguments.emplace_back("--json");
+    const deploy::ProgramResult result = run_seqlink(arguments);
+    if (result.exit_status != expected_status) {
+      throw std::runtime_error(::testing::PrintToString(arguments) + " exited with " +
+                               std::to_string(result.exit_status) + ": " + result.standard_error +
+                               result.standard_output);
+    }
+    return nlohmann::json::parse(result.standard_output);
+  }
+
+  void expect_error(Arguments arguments, int expected_status, const std::string& expected_code,
+                    const std::string& expected_text) {
+    const nlohmann::json error = run_json(std::move(arguments), expected_status).at("error");
+    EXPECT_EQ(error.at("code"), expected_code);
+    EXPECT_THAT(error.at("message").get<std::string>(), ::testing::HasSubstr(expected_text));
+  }
+};
+
+}  // namespace seqlink::test
