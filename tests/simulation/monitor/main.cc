@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "simulation/monitor/node_workload.h"
 #include "simulation/monitor/random_run.h"
 
 namespace seqlink::monitor_simulation {
@@ -54,7 +55,7 @@ class Sweep {
       if (offset >= options_.seed_count) return;
       const std::uint64_t seed = options_.first_seed + offset;
       *fmt::format_to(crash_report.data(), "seed {}: crash: fatal signal\n", seed) = '\0';
-      const auto workload = options_.subject == "core" ? create_core_workload() : create_core_workload();
+      const auto workload = options_.subject == "core" ? create_core_workload() : std::make_unique<NodeWorkload>();
       record_result(seed, run_random_schedule(seed, *workload, options_.is_traced));
     }
   }

@@ -1,0 +1,40 @@
+// What the key-value clients sent and received, and its verification against a sequential model.
+//
+// Every response carries a log index, which fixes the operation's order. The history is linearizable if that
+// order respects real time and the model, run in that order, gives each response.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/protocol.h"
+
+namespace seqlink::monitor_simulation {
+
+struct VersionedValue {
+  std::uint64_t version = 0;
+  std::string value;
+
+  friend bool operator==(const VersionedValue&, const VersionedValue&) = default;
+};
+using KeyValues = std::map<std::string, VersionedValue>;
+
+struct Operation {
+  client::proto::Request request;
+  std::uint64_t commit_index_at_start = 0;
+  std::optional<client::proto::Response> response;  // The first successful one.
+  std::uint64_t commit_index_at_end = 0;
+};
+
+struct History {
+  std::vector<Operation> operations;
+  // The user keys that monitors held, by applied index.
+  std::multimap<std::uint64_t, KeyValues> store_samples;
+};
+
+// Returns the first violation, or an empty string. Precondition: every operation has a response.
+[[nodiscard]] std::string find_violation(const History& history);
+
+}  // namespace seqlink::monitor_simulation

@@ -1,0 +1,133 @@
+#include "simulation/monitor/node_process.h"
+
+#include <fmt/core.h>
+
+#include "common/assert.h"
+#include "monitor/encoding.h"
+#include "monitor/offline.h"
+
+namespace seqlink::monitor_simulation {
+namespace {
+
+using monitor::PeerMessageKind;
+
+constexpr const char* kClusterId = "simulation";
+static_assert(monitor::kLaneCount <= Cluster::kLaneCount);
+
+PacketKind classify_message(const Message& message) {
+  if (map::is_map_message(message)) return kOtherKind;
+  switch (monitor::decode_peer_header(kClusterId, message).value()) {
+    case PeerMessageKind::consensus:
+      return get_kind(consensus::decode_message(message.payload).value().type);
+    case PeerMessageKind::sync_request:
+      return kSyncRequestKind;
+    case PeerMessageKind::sync_manifest:
+      return kSyncManifestKind;
+    case PeerMessageKind::sync_chunk:
+      return kSyncChunkKind;
+    default:
+      return kOtherKind;
+  }
+}
+
+template <typename Proto>
+std::uint64_t get_transfer_id(const Message& message) {
+  return monitor::parse_proto<Proto>(message.payload.get_text()).value().transfer_id();
+}
+
+}  // namespace
+
+NodeProcess::NodeProcess(Cluster& cluster, MonitorId id, History& history, ClientReceiver receive_as_client)
+    : cluster_(cluster), id_(id), history_(history), receive_as_client_(std::move(receive_as_client)) {
+  for (MonitorId member = 0; member < cluster.get_monitor_count(); ++member) {
+    names_.push_back(fmt::format("monitor.{}", member));
+  }
+  SEQLINK_ASSERT(monitor::initialize_disk(disk_, {kClusterId, names_[id]}).has_value());
+}
+
+void NodeProcess::start_process() {
+  const ClusterSettings& settings = cluster_.settings;
+  const monitor::NodeConfig config{.cluster_id = kClusterId,
+                                   .name = names_[id_],
+                                   .monitor_names = names_,
+                                   .consensus = settings.consensus,
+                                   .sync = {.chunk_bytes = settings.sync_chunk_bytes,
+                                            .window_chunks = settings.sync_window_chunks,
+                                            .progress_timeout = settings.consensus.copy_timeout,
+                                            .idle_timeout = 4 * settings.consensus.copy_timeout}};
+  incarnation_ = incarnation_.get_next();
+  auto node = monitor::Node::create(config, disk_, *this);
+  if (!node) return write_log(LogLevel::error, node.error().message);
+  node_ = std::move(*node);
+  sample_store();
+}
+
+void NodeProcess::kill_process() {
+  node_.reset();
+  disk_.crash();
+  permitted_transfers_.clear();
+  sampled_sync_count_ = 0;
+}
+
+bool NodeProcess::is_complete() const {
+  const consensus::ReplicaStatus status = get_replica().get_status();
+  return status.is_initialized && !status.is_syncing && !status.copy_provider;
+}
+
+void NodeProcess::handle_packet(const Packet& packet) {
+  if (packet.kind == kSyncRequestKind && is_complete()) {
+    permitted_transfers_.insert(get_transfer_id<monitor::proto::SyncRequest>(packet.message));
+  }
+  node_->handle_monitor_message(names_[packet.sender], packet.message);
+}
+
+void NodeProcess::request_transfer(MonitorId requester) {
+  monitor::proto::SyncRequest request;
+  request.set_transfer_id(draw_random());
+  handle_packet({requester, id_, kSyncRequestKind,
+                 monitor::make_peer_message(kClusterId, PeerMessageKind::sync_request, request)});
+}
+
+void NodeProcess::send_to_monitor(const std::string& monitor_name, Message message) {
+  const PacketKind kind = classify_message(message);
+  if (kind == kSyncManifestKind &&
+      !permitted_transfers_.contains(get_transfer_id<monitor::proto::SyncManifest>(message))) {
+    cluster_.scheduler.report_violation(
+        fmt::format("incomplete_provider: monitor {} started a transfer to {}", id_, monitor_name));
+  }
+  const auto recipient = static_cast<MonitorId>(std::ranges::find(names_, monitor_name) - names_.begin());
+  cluster_.network.send_packet({id_, recipient, kind, std::move(message)});
+}
+
+void NodeProcess::flush_output() {
+  node_->flush();
+  const std::uint64_t sync_count = node_->get_counters().sync_count;
+  if (std::exchange(sampled_sync_count_, sync_count) != sync_count) sample_store();
+}
+
+StoreSummary NodeProcess::get_store_summary() const {
+  const monitor::StoreState& state = node_->get_store_state();
+  return {state.applied, state.digest.high ^ state.digest.low};
+}
+
+void NodeProcess::sample_store() {
+  const auto snapshot = node_->get_store()->create_snapshot();
+  const monitor::StoreState state = monitor::read_store_state(*snapshot).value();
+  if (monitor::compute_digest(*snapshot).value() != state.digest) {
+    cluster_.scheduler.report_violation(fmt::format(
+        "diverged_store: the records of monitor {} at index {} do not match its digest", id_, state.applied.index.value));
+  }
+  KeyValues& sample = history_.store_samples.emplace(state.applied.index.value, KeyValues())->second;
+  const auto add_record = [&sample](std::string_view key, std::string_view stored) {
+    const monitor::VersionedValue decoded = monitor::decode_versioned_value(stored);
+    sample[std::string(key)] = {decoded.version, std::string(decoded.value)};
+    return true;
+  };
+  SEQLINK_ASSERT(monitor::scan_family(*snapshot, monitor::Family::key_value, "", add_record).has_value());
+}
+
+void NodeProcess::write_log(LogLevel /*level*/, std::string_view text) {
+  if (cluster_.scheduler.trace) cluster_.scheduler.trace(fmt::format("monitor {} logs: {}", id_, text));
+}
+
+}  // namespace seqlink::monitor_simulation

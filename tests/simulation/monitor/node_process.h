@@ -1,0 +1,71 @@
+// The production monitor node on a simulated machine. It also checks what only its host can see: that an
+// incomplete monitor starts no transfer, and that a store's records match its digest.
+#pragma once
+
+#include <set>
+
+#include "monitor/memory_disk.h"
+#include "monitor/node.h"
+#include "simulation/monitor/cluster.h"
+#include "simulation/monitor/history.h"
+
+namespace seqlink::monitor_simulation {
+
+class NodeProcess final : public Process, monitor::Environment {
+ public:
+  using ClientReceiver = std::function<void(const std::string& client_name, const Message& message)>;
+
+  NodeProcess(Cluster& cluster, MonitorId id, History& history, ClientReceiver receive_as_client);
+
+  void start_process() override;
+  void kill_process() override;
+  [[nodiscard]] bool has_failed() const override { return !node_ || node_->is_stopped(); }
+  void save_disk_image() override { images_.push_back(disk_.get_durable_image()); }
+  void restore_disk_image(std::size_t number) override { disk_ = monitor::MemoryDisk(images_.at(number)); }
+  void erase_disk() override { disk_ = monitor::MemoryDisk(); }
+  void set_disk_full(bool is_full) override { disk_.set_full(is_full); }
+  void handle_packet(const Packet& packet) override;
+  void handle_tick() override { node_->handle_tick(); }
+  void handle_disconnect(MonitorId peer) override { node_->handle_monitor_disconnect(names_[peer]); }
+  void flush_output() override;
+  [[nodiscard]] const consensus::Replica& get_replica() const override { return node_->get_replica(); }
+  [[nodiscard]] StoreSummary get_store_summary() const override;
+
+  // Preconditions for these: the process runs.
+  [[nodiscard]] monitor::Node& get_node() { return *node_; }
+  // Whether its disk is initialized and it is neither copying nor syncing.
+  [[nodiscard]] bool is_complete() const;
+  // Acts as if `requester` had asked for any store.
+  void request_transfer(MonitorId requester);
+  // Adds the live store to the history. Also done after each start and each sync.
+  void sample_store();
+
+ private:
+  TimePoint get_time() override { return cluster_.scheduler.get_time(); }
+  std::uint64_t draw_random() override { return cluster_.scheduler.draw_random(); }
+  Incarnation get_incarnation() override { return incarnation_; }
+  void send_to_monitor(const std::string& monitor_name, Message message) override;
+  void send_to_client(const std::string& client_name, Message message) override {
+    receive_as_client_(client_name, message);
+  }
+  bool is_client_congested(const std::string& /*client_name*/) override { return false; }
+  void run_in_background(monitor::Lane lane, std::function<void()> work, std::function<void()> done) override {
+    cluster_.run_in_background(id_, static_cast<std::size_t>(lane), std::move(work), std::move(done));
+  }
+  void write_log(LogLevel level, std::string_view text) override;
+
+  Cluster& cluster_;
+  MonitorId id_;
+  History& history_;
+  ClientReceiver receive_as_client_;
+  std::vector<std::string> names_;
+  monitor::MemoryDisk disk_;
+  std::vector<monitor::MemoryDiskImage> images_;
+  Incarnation incarnation_;
+
+  std::unique_ptr<monitor::Node> node_;
+  std::set<std::uint64_t> permitted_transfers_;  // Requested in this run while the monitor was complete.
+  std::uint64_t sampled_sync_count_ = 0;
+};
+
+}  // namespace seqlink::monitor_simulation

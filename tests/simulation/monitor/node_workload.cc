@@ -1,0 +1,160 @@
+#include "simulation/monitor/node_workload.h"
+
+#include <fmt/core.h>
+
+#include "common/assert.h"
+
+namespace seqlink::monitor_simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using client::proto::Request;
+using client::proto::Response;
+
+constexpr Duration kRetryInterval = 80ms;
+constexpr std::size_t kMaxUnansweredCount = 12;
+constexpr std::size_t kKeyCount = 6;
+constexpr std::size_t kDaemonCount = 3;
+
+}  // namespace
+
+std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorId id) {
+  auto process = std::make_unique<NodeProcess>(
+      cluster, id, history_, [this, &cluster](const std::string& client_name, const Message& message) {
+        if (client_name.starts_with("client.")) handle_response(cluster, message);
+      });
+  processes_.push_back(process.get());
+  return process;
+}
+
+// A deposed leader is as likely a recipient as the current one.
+void NodeWorkload::send_to_any_leader(Cluster& cluster, const std::string& client_name, const Message& message) {
+  const MonitorId first = cluster.scheduler.draw_below(cluster.get_monitor_count());
+  for (MonitorId offset = 0; offset < cluster.get_monitor_count(); ++offset) {
+    const MonitorId id = (first + offset) % cluster.get_monitor_count();
+    if (!cluster.is_running(id) || cluster.get_status(id).role != consensus::Role::leader) continue;
+    return cluster.deliver_input(
+        id, [this, id, client_name, message] { processes_[id]->get_node().handle_client_message(client_name, message); });
+  }
+}
+
+void NodeWorkload::send_request(Cluster& cluster, std::size_t index) {
+  const std::size_t client = index % kClientCount;
+  send_times_[index] = cluster.scheduler.get_time();
+  const auto first_pending =
+      std::ranges::find_if(send_times_, [client](const auto& item) { return item.first % kClientCount == client; });
+  Request request = history_.operations[index].request;
+  request.set_client_id(std::string(client::kClientIdBytes, static_cast<char>('a' + client)));
+  request.set_request_number(index + 1);
+  request.set_first_pending_number(first_pending->first + 1);
+  send_to_any_leader(cluster, fmt::format("client.{}", client),
+                     client::encode_message(client::MessageType::request, request));
+}
+
+void NodeWorkload::submit_request(Cluster& cluster, Request request) {
+  history_.operations.push_back({std::move(request), cluster.checker.get_commit_index().value});
+  send_request(cluster, history_.operations.size() - 1);
+}
+
+void NodeWorkload::retry_requests(Cluster& cluster) {
+  for (const auto& [index, send_time] : std::map(send_times_)) {
+    const bool is_due = cluster.scheduler.get_time() - send_time >= kRetryInterval;
+    if (is_due && send_times_.contains(index)) send_request(cluster, index);
+  }
+}
+
+void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
+  Response response;
+  SEQLINK_ASSERT(client::decode_message(message, client::MessageType::response, response).has_value());
+  if (response.code() != client::proto::OK || cluster.scheduler.draw_chance(response_loss_per_mille)) return;
+  const std::size_t index = response.request_number() - 1;
+  Operation& operation = history_.operations.at(index);
+  const bool is_write = operation.request.has_write();
+  if (operation.response) {
+    if (!is_write || operation.response->SerializeAsString() == response.SerializeAsString()) return;
+    return cluster.scheduler.report_violation(fmt::format("applied_twice: request {} got indexes {} and {}", index + 1,
+                                                          operation.response->index(), response.index()));
+  }
+  if (is_write && response.is_applied()) known_versions_[operation.request.write().key()] = response.index();
+  if (!is_write) ++cluster.checker.coverage.read_count;
+  operation.response = std::move(response);
+  operation.commit_index_at_end = cluster.checker.get_commit_index().value;
+  send_times_.erase(index);
+}
+
+void NodeWorkload::submit_put(Cluster& cluster, const std::string& key, const std::string& value) {
+  Request request;
+  request.mutable_write()->set_key(key);
+  request.mutable_write()->set_value(value);
+  submit_request(cluster, std::move(request));
+}
+
+void NodeWorkload::submit_boot(Cluster& cluster) {
+  map::proto::MapMessage body;
+  map::proto::DaemonStatus& status = *body.mutable_status();
+  status.set_name(fmt::format("daemon.{}", ++boot_count_ % kDaemonCount));
+  status.set_incarnation(boot_count_);
+  status.set_boot_nonce(boot_count_);
+  status.set_request(map::proto::DaemonStatus::BOOT);
+  status.set_host("host");
+  status.set_ip("192.0.2.1");
+  status.set_port(7000);
+  send_to_any_leader(cluster, status.name() + "#1", map::encode_map_message(body));
+}
+
+void NodeWorkload::submit_operation(Cluster& cluster) {
+  Scheduler& random = cluster.scheduler;
+  retry_requests(cluster);
+  // F3: a sync request that goes straight to a monitor that is catching up.
+  const MonitorId id = random.draw_below(cluster.get_monitor_count());
+  if (cluster.is_running(id) && !processes_[id]->is_complete()) {
+    const MonitorId requester = (id + 1) % cluster.get_monitor_count();
+    cluster.deliver_input(id, [this, id, requester] { processes_[id]->request_transfer(requester); });
+  }
+  if (send_times_.size() >= kMaxUnansweredCount) return;
+
+  const std::uint32_t choice = random.draw_below(100);
+  if (choice < 10) return submit_boot(cluster);
+  const std::string key = fmt::format("key{}", random.draw_below(kKeyCount));
+  Request request;
+  if (choice < 15) {
+    request.mutable_list();
+  } else if (choice < 40) {
+    request.mutable_get()->set_key(key);
+  } else {
+    client::proto::Write& write = *request.mutable_write();
+    write.set_key(key);
+    if (choice >= 48) write.set_value(std::to_string(history_.operations.size()));
+    if (choice >= 80) write.set_expected_version(random.draw_chance(800) ? known_versions_[key] : 0);
+  }
+  submit_request(cluster, std::move(request));
+}
+
+bool NodeWorkload::wait_for_responses(Cluster& cluster, Duration timeout) {
+  const TimePoint deadline = cluster.scheduler.get_time() + timeout;
+  while (!cluster.scheduler.run_until([this] { return send_times_.empty(); }, kRetryInterval)) {
+    if (cluster.scheduler.get_time() >= deadline || !cluster.scheduler.get_violation().empty()) return false;
+    retry_requests(cluster);
+  }
+  return true;
+}
+
+void NodeWorkload::verify_history(Cluster& cluster) {
+  Scheduler& scheduler = cluster.scheduler;
+  response_loss_per_mille = 0;
+  if (!wait_for_responses(cluster)) return scheduler.report_violation("no_progress: a request got no answer");
+  // The map in memory runs ahead of the store, so compare the monitors when none has anything to apply.
+  if (!scheduler.run_until([&] { return cluster.has_converged(cluster.checker.get_commit_index()); }, 10s)) {
+    return scheduler.report_violation("no_progress: the stores did not converge");
+  }
+  std::set<MapEpoch> epochs;
+  for (MonitorId id = 0; id < cluster.get_monitor_count(); ++id) {
+    if (!cluster.is_running(id)) continue;
+    processes_[id]->sample_store();
+    epochs.insert(processes_[id]->get_node().get_map_summary().epoch);
+  }
+  if (epochs.size() > 1) scheduler.report_violation("diverged_map: equal stores have maps at different epochs");
+  scheduler.report_violation(find_violation(history_));
+}
+
+}  // namespace seqlink::monitor_simulation

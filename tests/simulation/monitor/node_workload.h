@@ -1,0 +1,45 @@
+// Clients of whole monitor nodes: key-value clients that retry until they get an answer, and daemons that boot.
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "simulation/monitor/node_process.h"
+
+namespace seqlink::monitor_simulation {
+
+class NodeWorkload final : public Workload {
+ public:
+  std::unique_ptr<Process> create_process(Cluster& cluster, MonitorId id) override;
+  // Also retries the unanswered operations.
+  void submit_operation(Cluster& cluster) override;
+  void verify_history(Cluster& cluster) override;
+
+  // For scripted runs.
+  void submit_put(Cluster& cluster, const std::string& key, const std::string& value);
+  void submit_boot(Cluster& cluster);
+  // Retries until every operation is answered. Returns false after `timeout`.
+  bool wait_for_responses(Cluster& cluster, Duration timeout = std::chrono::seconds(10));
+  [[nodiscard]] NodeProcess& get_process(MonitorId id) { return *processes_[id]; }
+  [[nodiscard]] const History& get_history() const { return history_; }
+
+  int response_loss_per_mille = 100;
+
+ private:
+  static constexpr std::size_t kClientCount = 3;
+
+  // An operation's index in the history, plus 1, is its request number, and determines its client.
+  void submit_request(Cluster& cluster, client::proto::Request request);
+  void send_request(Cluster& cluster, std::size_t index);
+  void retry_requests(Cluster& cluster);
+  void send_to_any_leader(Cluster& cluster, const std::string& client_name, const Message& message);
+  void handle_response(Cluster& cluster, const Message& message);
+
+  std::vector<NodeProcess*> processes_;
+  History history_;
+  std::map<std::size_t, TimePoint> send_times_;  // Of the unanswered operations, by index.
+  std::map<std::string, std::uint64_t> known_versions_;
+  std::uint64_t boot_count_ = 0;
+};
+
+}  // namespace seqlink::monitor_simulation
