@@ -40,8 +40,10 @@ void Checker::observe_start(MonitorId id, Damage damage) {
 void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSummary store) {
   MonitorView& monitor = monitors_[id];
   const std::optional<ReplicaStatus> previous = std::exchange(monitor.status, status);
-  check_store(id, store);
-  if (!previous) return check_majorities();
+  if (!previous) {
+    check_store(id, store);
+    return check_majorities();
+  }
   const bool has_new_role = status.role != previous->role || status.term != previous->term;
   if (has_new_role && scheduler_.trace) {
     scheduler_.trace(fmt::format("monitor {} is {} in term {} at {}", id, to_string(status.role),
@@ -49,6 +51,7 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
   }
   if (has_new_role && status.role == Role::leader) check_election(id, status.term, previous->last_position);
   if (status.commit_index != previous->commit_index) check_commit(id, status);
+  check_store(id, store);
   if (previous->role == Role::recovering && status.role != Role::recovering) check_recovery(id);
   if (previous->is_syncing && !status.is_syncing && status.base > previous->base) ++coverage.sync_count;
   if (has_new_role || status.commit_index != previous->commit_index ||
@@ -113,6 +116,7 @@ void Checker::check_recovery(MonitorId id) {
 }
 
 // Each member of the majority behind the last commit, and behind the last election, is damaged or remembers.
+// No log that could win an election against the last committed entry lacks it.
 void Checker::check_majorities() {
   if (terms_.empty()) return;
   const auto& [term, record] = *terms_.rbegin();
@@ -121,7 +125,13 @@ void Checker::check_majorities() {
   for (MonitorId id = 0; id < monitor_count_; ++id) {
     const std::optional<ReplicaStatus>& status = monitors_[id].status;
     const bool is_exempt = monitors_[id].damage != Damage::none || !status;
-    if (is_exempt || contains_position(status->last_position, committed_)) ++entry_count;
+    const bool has_entry = status && contains_position(status->last_position, committed_);
+    if (is_exempt || has_entry) ++entry_count;
+    if (status && !has_entry && status->last_position >= committed_) {
+      scheduler_.report_violation(
+          fmt::format("replaceable_entry: monitor {} lacks committed entry {}, but its log ends at {}", id,
+                      format_position(committed_), format_position(status->last_position)));
+    }
     if (is_exempt || status->term > term ||
         (status->term == term &&
          (status->voted_for == record.leader || status->voted_for == consensus::kAbstained))) {

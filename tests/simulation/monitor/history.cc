@@ -7,7 +7,8 @@
 namespace seqlink::monitor_simulation {
 namespace {
 
-bool replay_write(KeyValues& model, const client::proto::Write& write, const client::proto::Response& response) {
+bool replay_write(KeyValues& model, const client::proto::Write& write,
+                  const client::proto::Response& response) {
   const auto found = model.find(write.key());
   const std::uint64_t version = found == model.end() ? 0 : found->second.version;
   const bool is_applied = (!write.has_expected_version() || write.expected_version() == version) &&
@@ -23,7 +24,8 @@ bool replay_read(const KeyValues& model, const Operation& operation) {
     std::erase_if(expected, [&](const auto& item) { return item.first != operation.request.get().key(); });
   }
   KeyValues actual;
-  for (const auto& entry : operation.response->entries()) actual[entry.key()] = {entry.version(), entry.value()};
+  for (const auto& entry : operation.response->entries())
+    actual[entry.key()] = {entry.version(), entry.value()};
   return actual == expected;
 }
 
@@ -35,10 +37,12 @@ std::string replay_operation(KeyValues& model, const Operation& operation) {
                        is_write ? "misordered_write" : "stale_read", index, operation.commit_index_at_start,
                        operation.commit_index_at_end);
   }
-  if (is_write ? replay_write(model, operation.request.write(), *operation.response) : replay_read(model, operation)) {
+  if (is_write ? replay_write(model, operation.request.write(), *operation.response)
+               : replay_read(model, operation)) {
     return {};
   }
-  return fmt::format("not_linearizable: the {} at index {} differs from the model", is_write ? "write" : "read", index);
+  return fmt::format("not_linearizable: the {} at index {} differs from the model",
+                     is_write ? "write" : "read", index);
 }
 
 }  // namespace
@@ -53,12 +57,14 @@ std::string find_violation(const History& history) {
   KeyValues model;
   auto sample = history.store_samples.begin();
   for (auto next = ordered.begin(); next != ordered.end() || sample != history.store_samples.end();) {
-    if (next != ordered.end() && (sample == history.store_samples.end() || (*next)->response->index() <= sample->first)) {
+    if (next != ordered.end() &&
+        (sample == history.store_samples.end() || (*next)->response->index() <= sample->first)) {
       if (std::string violation = replay_operation(model, **next++); !violation.empty()) return violation;
     } else if (sample->second == model) {
       ++sample;
     } else {
-      return fmt::format("diverged_store: a store at index {} differs from the confirmed writes", sample->first);
+      return fmt::format("diverged_store: a store at index {} differs from the confirmed writes",
+                         sample->first);
     }
   }
   return {};

@@ -8,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-#include "simulation/monitor/node_workload.h"
+#include "seqlink/log.h"
 #include "simulation/monitor/random_run.h"
 
 namespace seqlink::monitor_simulation {
@@ -55,7 +55,7 @@ class Sweep {
       if (offset >= options_.seed_count) return;
       const std::uint64_t seed = options_.first_seed + offset;
       *fmt::format_to(crash_report.data(), "seed {}: crash: fatal signal\n", seed) = '\0';
-      const auto workload = options_.subject == "core" ? create_core_workload() : std::make_unique<NodeWorkload>();
+      const auto workload = create_workload(options_.subject);
       record_result(seed, run_random_schedule(seed, *workload, options_.is_traced));
     }
   }
@@ -97,6 +97,7 @@ int main(int argc, char** argv) {
   app.add_flag("--trace", options.is_traced, "Print every event");
   CLI11_PARSE(app, argc, argv);
 
+  seqlink::set_log_level(seqlink::LogLevel::error);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   std::signal(SIGABRT, simulation::report_crash);
   std::signal(SIGSEGV, simulation::report_crash);

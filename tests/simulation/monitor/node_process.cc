@@ -114,8 +114,9 @@ void NodeProcess::sample_store() {
   const auto snapshot = node_->get_store()->create_snapshot();
   const monitor::StoreState state = monitor::read_store_state(*snapshot).value();
   if (monitor::compute_digest(*snapshot).value() != state.digest) {
-    cluster_.scheduler.report_violation(fmt::format(
-        "diverged_store: the records of monitor {} at index {} do not match its digest", id_, state.applied.index.value));
+    cluster_.scheduler.report_violation(
+        fmt::format("diverged_store: the records of monitor {} at index {} do not match its digest", id_,
+                    state.applied.index.value));
   }
   KeyValues& sample = history_.store_samples.emplace(state.applied.index.value, KeyValues())->second;
   const auto add_record = [&sample](std::string_view key, std::string_view stored) {

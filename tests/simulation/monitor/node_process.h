@@ -49,7 +49,8 @@ class NodeProcess final : public Process, monitor::Environment {
     receive_as_client_(client_name, message);
   }
   bool is_client_congested(const std::string& /*client_name*/) override { return false; }
-  void run_in_background(monitor::Lane lane, std::function<void()> work, std::function<void()> done) override {
+  void run_in_background(monitor::Lane lane, std::function<void()> work,
+                         std::function<void()> done) override {
     cluster_.run_in_background(id_, static_cast<std::size_t>(lane), std::move(work), std::move(done));
   }
   void write_log(LogLevel level, std::string_view text) override;

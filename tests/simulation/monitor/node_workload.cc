@@ -28,21 +28,23 @@ std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorI
 }
 
 // A deposed leader is as likely a recipient as the current one.
-void NodeWorkload::send_to_any_leader(Cluster& cluster, const std::string& client_name, const Message& message) {
+void NodeWorkload::send_to_any_leader(Cluster& cluster, const std::string& client_name,
+                                      const Message& message) {
   const MonitorId first = cluster.scheduler.draw_below(cluster.get_monitor_count());
   for (MonitorId offset = 0; offset < cluster.get_monitor_count(); ++offset) {
     const MonitorId id = (first + offset) % cluster.get_monitor_count();
     if (!cluster.is_running(id) || cluster.get_status(id).role != consensus::Role::leader) continue;
-    return cluster.deliver_input(
-        id, [this, id, client_name, message] { processes_[id]->get_node().handle_client_message(client_name, message); });
+    return cluster.deliver_input(id, [this, id, client_name, message] {
+      processes_[id]->get_node().handle_client_message(client_name, message);
+    });
   }
 }
 
 void NodeWorkload::send_request(Cluster& cluster, std::size_t index) {
   const std::size_t client = index % kClientCount;
   send_times_[index] = cluster.scheduler.get_time();
-  const auto first_pending =
-      std::ranges::find_if(send_times_, [client](const auto& item) { return item.first % kClientCount == client; });
+  const auto first_pending = std::ranges::find_if(
+      send_times_, [client](const auto& item) { return item.first % kClientCount == client; });
   Request request = history_.operations[index].request;
   request.set_client_id(std::string(client::kClientIdBytes, static_cast<char>('a' + client)));
   request.set_request_number(index + 1);
@@ -72,8 +74,9 @@ void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
   const bool is_write = operation.request.has_write();
   if (operation.response) {
     if (!is_write || operation.response->SerializeAsString() == response.SerializeAsString()) return;
-    return cluster.scheduler.report_violation(fmt::format("applied_twice: request {} got indexes {} and {}", index + 1,
-                                                          operation.response->index(), response.index()));
+    return cluster.scheduler.report_violation(fmt::format("applied_twice: request {} got indexes {} and {}",
+                                                          index + 1, operation.response->index(),
+                                                          response.index()));
   }
   if (is_write && response.is_applied()) known_versions_[operation.request.write().key()] = response.index();
   if (!is_write) ++cluster.checker.coverage.read_count;
@@ -153,7 +156,8 @@ void NodeWorkload::verify_history(Cluster& cluster) {
     processes_[id]->sample_store();
     epochs.insert(processes_[id]->get_node().get_map_summary().epoch);
   }
-  if (epochs.size() > 1) scheduler.report_violation("diverged_map: equal stores have maps at different epochs");
+  if (epochs.size() > 1)
+    scheduler.report_violation("diverged_map: equal stores have maps at different epochs");
   scheduler.report_violation(find_violation(history_));
 }
 

@@ -1,4 +1,5 @@
-// Clients of whole monitor nodes: key-value clients that retry until they get an answer, and daemons that boot.
+// Clients of whole monitor nodes: key-value clients that retry until they get an answer, and daemons that
+// boot.
 #pragma once
 
 #include <array>
@@ -21,7 +22,6 @@ class NodeWorkload final : public Workload {
   // Retries until every operation is answered. Returns false after `timeout`.
   bool wait_for_responses(Cluster& cluster, Duration timeout = std::chrono::seconds(10));
   [[nodiscard]] NodeProcess& get_process(MonitorId id) { return *processes_[id]; }
-  [[nodiscard]] const History& get_history() const { return history_; }
 
   int response_loss_per_mille = 100;
 

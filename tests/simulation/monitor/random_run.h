@@ -14,6 +14,9 @@ struct RunResult {
   std::uint64_t fingerprint = 0;
 };
 
+// `subject` is "core" or "node".
+[[nodiscard]] std::unique_ptr<Workload> create_workload(std::string_view subject);
+
 // Prints every event to standard output if `is_traced`.
 [[nodiscard]] RunResult run_random_schedule(std::uint64_t seed, Workload& workload, bool is_traced = false);
 

@@ -1,0 +1,119 @@
+// Each checker is given a history that contains its violation.
+#include "simulation/monitor/checker.h"
+
+#include <gmock/gmock.h>
+
+#include "simulation/monitor/history.h"
+
+namespace seqlink::monitor_simulation {
+namespace {
+
+using consensus::Position;
+using consensus::Role;
+using testing::StartsWith;
+
+// Monitor 0 of 3 leads term 1, and has committed index 1 together with monitor 1.
+class MonitorCheckerTest : public testing::Test {
+ protected:
+  static constexpr Position kCommitted{{1}, {1}};
+
+  MonitorCheckerTest() {
+    for (const MonitorId id : {0, 1, 2}) checker.observe_step(id, {.role = Role::follower}, {});
+    checker.observe_step(0, {.role = Role::candidate, .term = {1}, .voted_for = 0}, {});
+    checker.observe_step(1, follower, {});
+    consensus::ReplicaStatus leader = follower;
+    leader.role = Role::leader;
+    leader.commit_index = {1};
+    checker.observe_step(0, leader, {kCommitted, 7});
+    EXPECT_EQ(scheduler.get_violation(), "");
+  }
+
+  Scheduler scheduler{1};
+  Checker checker{scheduler, 3};
+  consensus::ReplicaStatus follower{
+      .role = Role::follower, .term = {1}, .voted_for = 0, .last_position = kCommitted};
+};
+
+TEST_F(MonitorCheckerTest, DetectsTwoLeaders) {
+  checker.observe_step(2, {.role = Role::leader, .term = {1}}, {});
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("two_leaders"));
+}
+
+TEST_F(MonitorCheckerTest, DetectsALeaderWithoutACommittedEntry) {
+  checker.observe_step(2, {.role = Role::leader, .term = {2}}, {});
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("lost_entry"));
+}
+
+TEST_F(MonitorCheckerTest, DetectsADifferentDigest) {
+  checker.observe_step(1, follower, {kCommitted, 8});
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("diverged_store"));
+}
+
+TEST_F(MonitorCheckerTest, DetectsAVoterThatDidNotCatchUp) {
+  checker.observe_start(1, Damage::empty);
+  checker.observe_step(1, {}, {});
+  checker.observe_step(1, {.role = Role::follower}, {});
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("voter_behind"));
+}
+
+TEST_F(MonitorCheckerTest, DetectsAForgottenEntryOnAGoodDisk) {
+  checker.observe_start(1, Damage::none);
+  checker.observe_step(1, {.term = {1}, .voted_for = 0}, {});
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("entry_on_minority"));
+}
+
+TEST_F(MonitorCheckerTest, DetectsAForgottenVoteOnAGoodDisk) {
+  checker.observe_start(1, Damage::none);
+  checker.observe_step(1, {.term = {1}, .last_position = kCommitted}, {});
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("vote_on_minority"));
+}
+
+TEST_F(MonitorCheckerTest, DetectsALaterLogWithoutTheCommittedEntry) {
+  checker.observe_step(2, {.role = Role::follower, .term = {2}, .last_position = {{2}, {1}}}, {});
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("replaceable_entry"));
+}
+
+// A put at index 5, then a get that sees it.
+class MonitorHistoryTest : public testing::Test {
+ protected:
+  MonitorHistoryTest() {
+    put.request.mutable_write()->set_key("key");
+    put.request.mutable_write()->set_value("value");
+    put.response.emplace().set_index(5);
+    put.response->set_is_applied(true);
+    get.request.mutable_get()->set_key("key");
+    get.response.emplace().set_index(5);
+    client::proto::Entry& entry = *get.response->add_entries();
+    entry.set_key("key");
+    entry.set_value("value");
+    entry.set_version(5);
+    put.commit_index_at_end = get.commit_index_at_start = get.commit_index_at_end = 5;
+    EXPECT_EQ(find_violation({{put, get}}), "");
+  }
+
+  Operation put;
+  Operation get;
+};
+
+TEST_F(MonitorHistoryTest, DetectsAStaleRead) {
+  get.response.emplace().set_index(4);
+  EXPECT_THAT(find_violation({{put, get}}), StartsWith("stale_read"));
+}
+
+TEST_F(MonitorHistoryTest, DetectsALostWrite) {
+  get.response->clear_entries();
+  EXPECT_THAT(find_violation({{put, get}}), StartsWith("not_linearizable"));
+}
+
+TEST_F(MonitorHistoryTest, DetectsAWriteThatSawItsOwnEarlierAttempt) {
+  put.response->set_previous_version(3);
+  EXPECT_THAT(find_violation({{put}}), StartsWith("not_linearizable"));
+}
+
+TEST_F(MonitorHistoryTest, DetectsAStoreWithoutAConfirmedWrite) {
+  EXPECT_EQ(find_violation({{put}, {{4, {}}}}), "");
+  EXPECT_THAT(find_violation({{put}, {{5, {}}}}), StartsWith("diverged_store"));
+}
+
+}  // namespace
+}  // namespace seqlink::monitor_simulation

@@ -1,0 +1,297 @@
+#include "simulation/monitor/fault_injector.h"
+
+#include <utility>
+
+namespace seqlink::monitor_simulation {
+
+using namespace std::chrono_literals;
+using consensus::MessageType;
+using consensus::Role;
+
+FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
+    : cluster_(cluster), random_(cluster.scheduler), workload_(workload) {
+  cluster_.network.conditions = {.max_latency = random_.draw_choice({1ms, 2ms, 10ms}),
+                                 .loss_per_mille = random_.draw_choice({0, 0, 0, 20, 100}),
+                                 .reorder_per_mille = random_.draw_choice({0, 0, 50}),
+                                 .duplicate_per_mille = random_.draw_choice({0, 0, 30})};
+  // Any number of empty disks is safe if none is stale.
+  if (random_.draw_chance(30)) {
+    damaged_limit_ = monitor_count_;
+    stale_limit_ = 0;
+  }
+}
+
+void FaultInjector::run_phase() {
+  const MonitorId focus = choose_focus();
+  inject_fault(focus);
+  const MonitorSet group = partition_around(focus);
+  if (random_.draw_chance(disconnect_rate_)) report_disconnects(group);
+  Network& network = cluster_.network;
+  network.held_kinds.reset();
+  while (random_.draw_chance(hold_rate_)) network.held_kinds.set(draw_kind());
+  if (random_.draw_chance(drop_rate_)) network.drop_held_packets();
+  network.release_packets(random_.draw_choice({0, 500, 1000, 1000}));
+  run_until_trigger();
+  const MonitorId id = random_.draw_below(monitor_count_);
+  if (random_.draw_chance(400)) cluster_.save_disk_image(id);
+  cluster_.resume_monitor(id);
+}
+
+bool FaultInjector::end_faults() {
+  has_ended_ = true;
+  cluster_.observe_delivery = nullptr;
+  cluster_.settings.disk_stall_per_mille = 0;
+  cluster_.network.conditions = {};
+  cluster_.settings.max_disk_latency = 2ms;
+  cluster_.network.held_kinds.reset();
+  cluster_.network.heal_partitions();
+  cluster_.network.release_packets();
+  MonitorSet down;
+  for (MonitorId id = 0; id < monitor_count_; ++id) {
+    cluster_.resume_monitor(id);
+    const bool was_disk_full = full_disks_[id];
+    cluster_.set_disk_full(id, false);
+    if (!cluster_.is_running(id) || was_disk_full) cluster_.restart_monitor(id);
+    down[id] = random_.draw_chance(200);
+  }
+  if (!is_progress_expected(down)) down.reset();
+  for (MonitorId id = 0; id < monitor_count_; ++id) {
+    if (down[id]) cluster_.kill_monitor(id);
+  }
+  return is_progress_expected(down);
+}
+
+bool FaultInjector::is_progress_expected(MonitorSet down) const {
+  std::size_t empty_count = 0;
+  std::size_t restarted_count = 0;
+  for (MonitorId id = 0; id < monitor_count_; ++id) {
+    if (down[id] || cluster_.get_status(id).role != Role::recovering) continue;
+    ++(cluster_.get_status(id).is_initialized ? restarted_count : empty_count);
+  }
+  if (down.none()) return empty_count <= tolerated_count_;
+  const std::size_t stale_count =
+      std::min<std::size_t>(restarted_count, cluster_.settings.consensus.max_stale_disks);
+  return down.count() + empty_count + stale_count <= tolerated_count_;
+}
+
+PacketKind FaultInjector::draw_kind() {
+  if (random_.draw_chance(120))
+    return random_.draw_choice({kSyncRequestKind, kSyncManifestKind, kSyncChunkKind});
+  return get_kind(random_.draw_choice({MessageType::probe_reply, MessageType::probe_reply, MessageType::copy,
+                                       MessageType::copy_reply, MessageType::confirm,
+                                       MessageType::confirm_reply, MessageType::vote, MessageType::vote_reply,
+                                       MessageType::append, MessageType::append_reply}));
+}
+
+MonitorId FaultInjector::choose_focus() {
+  if (trigger_ && random_.draw_chance(800))
+    return random_.draw_chance(700) ? trigger_->sender : trigger_->recipient;
+  const MonitorId first = random_.draw_below(monitor_count_);
+  // Serving recovering monitors first keeps the fault budget available for new damage.
+  for (MonitorId offset = 0; offset < monitor_count_; ++offset) {
+    const MonitorId id = (first + offset) % monitor_count_;
+    if (!is_voter(id) && random_.draw_chance(400)) return id;
+  }
+  return first;
+}
+
+void FaultInjector::inject_fault(MonitorId id) {
+  if (!cluster_.is_running(id)) {
+    if (random_.draw_chance(800)) cluster_.set_disk_full(id, false);
+    return restart_within_budget(id);
+  }
+  if (!random_.draw_chance(trigger_ ? 2 * fault_rate_ : fault_rate_)) return;
+  const std::uint32_t choice = random_.draw_below(100);
+  if (choice < 8) return cluster_.kill_monitor(id);
+  if (choice < 16) return cluster_.pause_monitor(id);
+  if (choice < 20) {
+    full_disks_.set(id);
+    return cluster_.set_disk_full(id, true);
+  }
+  if (choice >= 23) return restart_within_budget(id);
+  for (MonitorId other = 0; other < monitor_count_; ++other) cluster_.kill_monitor(other);
+  for (MonitorId offset = 0; offset < monitor_count_; ++offset)
+    restart_within_budget((id + offset) % monitor_count_);
+}
+
+void FaultInjector::restart_within_budget(MonitorId id) {
+  restart_within_budget(
+      id, random_.draw_choice({Damage::none, Damage::empty, Damage::empty, Damage::stale, Damage::stale}));
+}
+
+void FaultInjector::restart_within_budget(MonitorId id, Damage damage) {
+  MonitorId damaged_count = 1;
+  MonitorId stale_count = damage == Damage::stale ? 1 : 0;
+  for (MonitorId peer = 0; peer < monitor_count_; ++peer) {
+    if (peer != id && cluster_.checker.get_damage(peer) != Damage::none) ++damaged_count;
+    if (peer != id && cluster_.checker.get_damage(peer) == Damage::stale) ++stale_count;
+  }
+  if (damaged_count > damaged_limit_ || stale_count > stale_limit_) damage = Damage::none;
+  const std::size_t image_count = cluster_.get_image_count(id);
+  const std::size_t age = random_.draw_below(random_.draw_chance(500) ? 1 : image_count);
+  cluster_.restart_monitor(id, damage, image_count - 1 - age);
+}
+
+MonitorSet FaultInjector::partition_around(MonitorId focus) {
+  const bool is_recovering =
+      cluster_.is_running(focus) && cluster_.get_status(focus).role == Role::recovering;
+  const int offset =
+      is_recovering ? random_.draw_choice({-1, 0, 1, 1, 1}) : random_.draw_choice({-1, 0, 0, 1});
+  std::size_t size = static_cast<int>(monitor_count_ - tolerated_count_) + offset;
+  if (size > monitor_count_ || random_.draw_chance(heal_rate_)) size = monitor_count_;
+  MonitorSet group;
+  group.set(focus);
+  const std::optional<MonitorId> leader = cluster_.find_leader();
+  if (leader && random_.draw_chance(300)) group.set(*leader);
+  group = extend_group(group, size);
+  cluster_.network.partition_monitors(group);
+  for (int count = random_.draw_choice({0, 0, 0, 2, 5}); count > 0; --count) {
+    const MonitorId sender = random_.draw_below(monitor_count_);
+    const MonitorId recipient = random_.draw_below(monitor_count_);
+    cluster_.network.set_link(sender, recipient, group[sender] != group[recipient]);
+  }
+  if (random_.trace) random_.trace("group " + group.to_string());
+  return group;
+}
+
+void FaultInjector::report_disconnects(MonitorSet group) {
+  for (MonitorId observer = 0; observer < monitor_count_; ++observer) {
+    if (!group[observer] || !cluster_.is_running(observer)) continue;
+    const std::optional<MonitorId> leader = cluster_.get_status(observer).leader;
+    if (leader && (!group[*leader] || random_.draw_chance(100)))
+      cluster_.report_disconnect(observer, *leader);
+  }
+}
+
+void FaultInjector::run_until_trigger() {
+  trigger_.reset();
+  const PacketKind kind = random_.draw_chance(trigger_rate_) ? draw_kind() : kOtherKind + 1;
+  cluster_.observe_delivery = [this, kind, count = 1 + random_.draw_below(3)](const Packet& packet) mutable {
+    if (packet.kind == kind && --count == 0) trigger_ = packet;
+  };
+  const Duration duration = random_.draw_choice({30ms, 120ms, 120ms, 250ms, 250ms, 700ms});
+  for (int count = random_.draw_choice({0, 1, 1, 3, operation_count_}); count > 0; --count) {
+    random_.schedule_after(random_.draw_duration(duration / 2), [this] {
+      if (!has_ended_) workload_.submit_operation(cluster_);
+    });
+  }
+  random_.run_until([this] { return trigger_.has_value(); }, duration);
+}
+
+bool FaultInjector::is_voter(MonitorId id) const {
+  return cluster_.is_running(id) && cluster_.get_status(id).role != Role::recovering;
+}
+
+MonitorSet FaultInjector::extend_group(MonitorSet group, std::size_t size) {
+  while (group.count() < size) group.set(random_.draw_below(monitor_count_));
+  return group;
+}
+
+bool FaultInjector::stabilize_cluster() {
+  cluster_.observe_delivery = nullptr;
+  cluster_.network.held_kinds.reset();
+  cluster_.network.heal_partitions();
+  for (MonitorId id = 0; id < monitor_count_; ++id) {
+    cluster_.resume_monitor(id);
+    cluster_.set_disk_full(id, false);
+    if (!cluster_.is_running(id)) cluster_.restart_monitor(id);
+  }
+  const auto is_stable = [this] {
+    const std::optional<MonitorId> leader = cluster_.find_leader();
+    return leader && cluster_.has_converged(cluster_.get_status(*leader).last_position.index);
+  };
+  if (!random_.run_until(is_stable, 1s)) return false;
+  for (MonitorId id = 0; id < monitor_count_; ++id) cluster_.save_disk_image(id);
+  return true;
+}
+
+std::optional<Packet> FaultInjector::wait_for_packet(MessageType type, MonitorId sender) {
+  trigger_.reset();
+  cluster_.observe_delivery = [this, type, sender](const Packet& packet) {
+    if (packet.kind == get_kind(type) && packet.sender == sender) trigger_ = packet;
+  };
+  random_.run_until([this] { return trigger_.has_value(); }, 300ms);
+  cluster_.observe_delivery = nullptr;
+  return std::exchange(trigger_, std::nullopt);
+}
+
+void FaultInjector::recover_without(MonitorId id, MonitorId collector) {
+  cluster_.network.partition_monitors(MonitorSet().set(collector));
+  random_.run_until([this, id] { return is_voter(id); }, 300ms);
+}
+
+void FaultInjector::reconnect_collector(MonitorId collector, MonitorId replier) {
+  Network& network = cluster_.network;
+  network.held_kinds.reset();
+  MonitorSet group = MonitorSet().set(collector).set(replier);
+  for (std::size_t size = 2; size <= monitor_count_; ++size) {
+    group = extend_group(group, size);
+    if (random_.draw_chance(300)) continue;
+    network.partition_monitors(group);
+    network.release_packets();
+    random_.run_for(random_.draw_choice({10ms, 40ms, 130ms}));
+  }
+}
+
+void FaultInjector::lose_acknowledgement(MonitorId leader, MonitorId replier) {
+  cluster_.network.partition_monitors(MonitorSet().set(leader).set(replier));
+  workload_.submit_operation(cluster_);
+  if (!wait_for_packet(MessageType::append_reply, replier)) return;
+  restart_within_budget(replier);
+  recover_without(replier, leader);
+  reconnect_collector(leader, replier);
+}
+
+void FaultInjector::lose_vote(MonitorId leader, MonitorId replier) {
+  Network& network = cluster_.network;
+  const MonitorSet followers = ~MonitorSet().set(leader);
+  network.partition_monitors(followers);
+  network.held_kinds.set(get_kind(MessageType::vote));
+  report_disconnects(followers);
+  // The follower after the leader starts first.
+  const MonitorId candidate = (leader + 1) % monitor_count_;
+  const auto is_candidate = [&] {
+    return is_voter(candidate) && cluster_.get_status(candidate).role == Role::candidate;
+  };
+  if (candidate == replier || !random_.run_until(is_candidate, 100ms)) return;
+  network.held_kinds.reset();
+  network.partition_monitors(MonitorSet().set(candidate).set(replier));
+  if (!wait_for_packet(MessageType::vote_reply, replier)) return;
+  restart_within_budget(replier);
+  recover_without(replier, candidate);
+  reconnect_collector(candidate, replier);
+}
+
+void FaultInjector::collect_stale_probe_replies(MonitorId leader) {
+  Network& network = cluster_.network;
+  const MonitorSet holders = extend_group(MonitorSet().set(leader), monitor_count_ - tolerated_count_);
+  network.partition_monitors(holders);
+  workload_.submit_operation(cluster_);
+  random_.run_for(50ms);
+  network.drop_held_packets();
+  network.partition_monitors(MonitorSet().set(leader));
+  restart_within_budget(leader, Damage::empty);
+  std::optional<MonitorId> previous;
+  for (MonitorId id = 0; id < monitor_count_; ++id) {
+    if (!holders[id] || id == leader) continue;
+    if (previous) recover_without(*previous, leader);
+    restart_within_budget(id, Damage::stale);
+    network.partition_monitors(MonitorSet().set(leader).set(id));
+    network.release_packets();
+    wait_for_packet(MessageType::probe_reply, id);
+    previous = id;
+  }
+  reconnect_collector(leader, *previous);
+}
+
+void FaultInjector::run_lost_reply_sequence() {
+  if (tolerated_count_ == 0 || !stabilize_cluster()) return;
+  const MonitorId leader = *cluster_.find_leader();
+  const MonitorId replier = (leader + 1 + random_.draw_below(monitor_count_ - 1)) % monitor_count_;
+  const std::uint32_t choice = random_.draw_below(3);
+  if (choice == 0) lose_acknowledgement(leader, replier);
+  if (choice == 1) lose_vote(leader, replier);
+  if (choice == 2) collect_stale_probe_replies(leader);
+}
+
+}  // namespace seqlink::monitor_simulation

@@ -1,0 +1,66 @@
+// Draws the faults of a random run, within the fault budget.
+#pragma once
+
+#include "simulation/monitor/cluster.h"
+
+namespace seqlink::monitor_simulation {
+
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, Workload& workload);
+
+  // Lets one group of monitors communicate, until a timeout or until a chosen kind of message arrives. The
+  // next phase's fault often hits that message's sender.
+  void run_phase();
+  // A monitor replies to a leader, a candidate or a recovering monitor, which is then cut off while the reply
+  // becomes false. The restart rules exist for these sequences, and independent phases almost never form one.
+  void run_lost_reply_sequence();
+  // Returns whether the availability rule promises progress. Some monitors stay down if it allows that.
+  bool end_faults();
+
+ private:
+  [[nodiscard]] bool is_voter(MonitorId id) const;
+  [[nodiscard]] bool is_progress_expected(MonitorSet down) const;
+  // Uses the monitor's own disk if `damage` would exceed the fault budget.
+  void restart_within_budget(MonitorId id, Damage damage);
+  void restart_within_budget(MonitorId id);
+  MonitorSet extend_group(MonitorSet group, std::size_t size);
+  void report_disconnects(MonitorSet group);
+
+  // Parts of a phase.
+  PacketKind draw_kind();
+  MonitorId choose_focus();
+  void inject_fault(MonitorId id);
+  MonitorSet partition_around(MonitorId focus);
+  void run_until_trigger();
+
+  // Parts of a sequence. The collector is the monitor that gathers the replies.
+  bool stabilize_cluster();
+  std::optional<Packet> wait_for_packet(consensus::MessageType type, MonitorId sender);
+  void recover_without(MonitorId id, MonitorId collector);
+  void reconnect_collector(MonitorId collector, MonitorId replier);
+  void lose_acknowledgement(MonitorId leader, MonitorId replier);
+  void lose_vote(MonitorId leader, MonitorId replier);
+  void collect_stale_probe_replies(MonitorId leader);
+
+  Cluster& cluster_;
+  Scheduler& random_;
+  Workload& workload_;
+  MonitorId monitor_count_ = cluster_.get_monitor_count();
+  MonitorId tolerated_count_ = (monitor_count_ - 1) / 2;
+  MonitorId damaged_limit_ = tolerated_count_;
+  MonitorId stale_limit_ = std::min(tolerated_count_, cluster_.settings.consensus.max_stale_disks);
+  // Each run draws its own rates, per mille of phases, so that seeds stress different interleavings.
+  int fault_rate_ = random_.draw_choice({50, 150, 300});
+  int trigger_rate_ = random_.draw_choice({200, 500, 800});
+  int hold_rate_ = random_.draw_choice({0, 150, 350});
+  int drop_rate_ = random_.draw_choice({30, 150, 600});
+  int heal_rate_ = random_.draw_choice({30, 150, 400});
+  int disconnect_rate_ = random_.draw_choice({100, 500, 900});
+  int operation_count_ = random_.draw_choice({2, 6, 20});
+  std::optional<Packet> trigger_;  // The packet that ended the last phase.
+  MonitorSet full_disks_;
+  bool has_ended_ = false;
+};
+
+}  // namespace seqlink::monitor_simulation

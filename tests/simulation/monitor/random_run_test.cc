@@ -1,0 +1,48 @@
+// Fixed seeds of the random fault schedule, in shards that CTest runs in parallel.
+#include "simulation/monitor/random_run.h"
+
+#include <gtest/gtest.h>
+
+#include "seqlink/log.h"
+
+namespace seqlink::monitor_simulation {
+namespace {
+
+RunResult run_seed(const std::string& subject, std::uint64_t seed) {
+  set_log_level(LogLevel::error);
+  return run_random_schedule(seed, *create_workload(subject));
+}
+
+void run_shard(const std::string& subject, std::uint64_t shard, std::uint64_t seed_count) {
+  Coverage total;
+  for (std::uint64_t seed = shard * seed_count + 1; seed <= (shard + 1) * seed_count; ++seed) {
+    const RunResult result = run_seed(subject, seed);
+    ASSERT_EQ(result.violation, "") << "replay: monitor_simulator --subject " << subject << " --first-seed "
+                                    << seed << " --seed-count 1 --trace";
+    total += result.coverage;
+  }
+  for (const std::uint64_t count : {total.commit_count, total.election_count, total.damaged_recovery_count,
+                                    total.sync_count, total.read_count}) {
+    EXPECT_GT(count, seed_count);
+  }
+  EXPECT_GT(total.failed_write_count, 0);
+}
+
+class MonitorSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(MonitorSeedTest, CoreKeepsEveryProperty) { run_shard("core", GetParam(), 400); }
+TEST_P(MonitorSeedTest, NodeKeepsEveryProperty) { run_shard("node", GetParam(), 125); }
+INSTANTIATE_TEST_SUITE_P(Shards, MonitorSeedTest, testing::Range<std::uint64_t>(0, 8));
+
+TEST(MonitorReplayTest, OneSeedReproducesEveryPacket) {
+  for (const std::string subject : {"core", "node"}) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+      const std::uint64_t fingerprint = run_seed(subject, seed).fingerprint;
+      EXPECT_NE(run_seed(subject, seed + 1).fingerprint, fingerprint);
+      EXPECT_EQ(run_seed(subject, seed).fingerprint, fingerprint) << subject << " seed " << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace seqlink::monitor_simulation
