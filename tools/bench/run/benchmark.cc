@@ -67,7 +67,7 @@ Result<RunConfig> load_run_config(const BenchOptions& options) {
 
 ResourceNeeds estimate_resource_needs(const RunConfig& config) {
   constexpr std::uint64_t kSpareDescriptorCount = 64;
-  constexpr std::uint64_t kThreadsPerMessenger = 2;
+  constexpr std::uint64_t kThreadsPerMessenger = 3;
   constexpr std::uint64_t kThreadsPerMonitor = 16;
   constexpr std::uint64_t kPrivateBytesPerDaemon = 2 << 20;
   constexpr std::uint64_t kBytesPerSocket = 8 << 10;

@@ -170,10 +170,8 @@ void LocalCluster::set_phase(Phase phase) {
 }
 
 void LocalCluster::dump_monitors() {
-  for (const ClusterProcess* monitor : local_monitors_) monitor->process->request_kill();
   std::vector<std::pair<std::unique_ptr<SupervisedProcess>, std::filesystem::path>> dumps;
   for (const std::uint32_t index : list_local_indexes(config_.placement.monitors)) {
-    monitors_[index].process->kill_and_wait();
     const std::filesystem::path path = check::get_monitor_dump_path(config_.history_directory, index);
     std::filesystem::remove(path);
     auto dump = std::make_unique<SupervisedProcess>(

@@ -38,7 +38,7 @@ class LocalCluster {
 
   // Stores the phase and wakes the daemons.
   void set_phase(Phase phase);
-  // Kills the monitors and writes a dump of each store to the history directory.
+  // Writes a dump of each monitor's store to the history directory. Precondition: the monitors have ended.
   void dump_monitors();
 
   // Returns the configuration of an administrator's client.

@@ -82,7 +82,8 @@ class Orchestrator {
     SEQLINK_RETURN_IF_ERROR(config_.placement.is_multi_host ? start_at_given_time() : start_when_connected());
     SEQLINK_RETURN_IF_ERROR(run_load());
     SEQLINK_RETURN_IF_ERROR(drain_daemons());
-    SEQLINK_RETURN_IF_ERROR(stop_daemons());
+    cluster_.set_phase(Phase::exiting);
+    SEQLINK_RETURN_IF_ERROR(wait_for_exit(cluster_.get_local_daemons()));
     SEQLINK_RETURN_IF_ERROR(stop_monitors());
     return std::move(outcome_);
   }
@@ -288,17 +289,15 @@ class Orchestrator {
     return loop_.run_until(close_time);
   }
 
-  Result<void> stop_daemons() {
-    cluster_.set_phase(Phase::exiting);
-    const auto daemons = cluster_.get_local_daemons();
-    const auto is_running = [](const ClusterProcess* daemon) { return daemon->process->is_running(); };
-    SEQLINK_RETURN_IF_ERROR(loop_.run_until([&] { return std::ranges::none_of(daemons, is_running); },
+  Result<void> wait_for_exit(std::span<ClusterProcess* const> processes) {
+    const auto is_running = [](const ClusterProcess* process) { return process->process->is_running(); };
+    SEQLINK_RETURN_IF_ERROR(loop_.run_until([&] { return std::ranges::none_of(processes, is_running); },
                                             Clock::now() + kExitTimeout));
-    for (const ClusterProcess* daemon : daemons) {
-      if (!is_running(daemon)) continue;
+    for (const ClusterProcess* process : processes) {
+      if (!is_running(process)) continue;
       add_process_failure(
-          fmt::format("{} did not exit within {} s", daemon->process->get_name(), to_seconds(kExitTimeout)));
-      daemon->process->kill_and_wait();
+          fmt::format("{} did not exit within {} s", process->process->get_name(), to_seconds(kExitTimeout)));
+      process->process->kill_and_wait();
     }
     return {};
   }
@@ -316,6 +315,10 @@ class Orchestrator {
       SEQLINK_RETURN_IF_ERROR(
           loop_.run_until(get_end_time() + config_.placement.drain_time + kMultiHostCatchUpTime));
     }
+    // A monitor that stops in order flushes its store. After SIGKILL, the latest writes are only in its log.
+    for (const ClusterProcess* monitor : cluster_.get_local_monitors())
+      monitor->process->send_signal(SIGTERM);
+    SEQLINK_RETURN_IF_ERROR(wait_for_exit(cluster_.get_local_monitors()));
     cluster_.dump_monitors();
     return {};
   }

@@ -136,6 +136,8 @@ Result<void> SupervisedProcess::abort_connections() {
 Result<void> SupervisedProcess::check_exit_status(bool should_wait) {
   const std::optional<int> status = reap_process(should_wait ? 0 : WNOHANG);
   if (!status || is_kill_requested_ || *status == 0) return {};
+  // A process that has only just started has no handler for SIGTERM yet.
+  if (WIFSIGNALED(*status) && WTERMSIG(*status) == SIGTERM) return {};
   const std::string cause = WIFSIGNALED(*status) ? fmt::format("was ended by signal {}", WTERMSIG(*status))
                                                  : fmt::format("exited with status {}", WEXITSTATUS(*status));
   return make_error(ErrorCode::io_error, fmt::format("{} {}: {}", name_, cause, read_last_line(log_path_)));

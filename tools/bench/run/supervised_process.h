@@ -37,8 +37,8 @@ class SupervisedProcess {
   // Resets each of the process's TCP connections, while it is stopped.
   [[nodiscard]] Result<void> abort_connections();
 
-  // Reaps the process if it has ended. Fails, with its last line of output, unless it ended with status 0
-  // or by request_kill.
+  // Reaps the process if it has ended. Fails, with its last line of output, unless it ended with status 0,
+  // by SIGTERM or by request_kill.
   [[nodiscard]] Result<void> check_exit_status(bool should_wait);
 
   // User plus system time.
