@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "bench/run/fault_injector.h"
 #include "bench/run/progress.h"
