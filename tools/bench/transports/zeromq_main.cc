@@ -1,7 +1,7 @@
 // ZeroMQ for comparison: one ROUTER socket for all peers and one I/O thread, with no security mechanism.
 // A peer's routing id is its daemon index. A small message is one part; a large payload is a second part
 // that is not copied. Each new connection starts with an empty message (ZMQ_PROBE_ROUTER).
-#define ZMQ_BUILD_DRAFT_API  // For the batch sizes.
+// The 8 KiB batch sizes stay as they are: changing them needs a libzmq built with the draft API.
 #include <fmt/core.h>
 #include <zmq.h>
 
@@ -14,8 +14,7 @@ namespace seqlink::bench {
 namespace {
 
 constexpr std::size_t kMaxCopiedBytes = std::size_t{16} << 10;
-// The default, 8 KiB, takes several system calls for one larger message.
-constexpr int kBatchBytes = 128 << 10;
+
 constexpr int kMaxPartsPerPoll = 512;
 // A ROUTER socket has no notification that one peer has room again.
 constexpr Duration kWritableRetryDelay = std::chrono::milliseconds(1);
@@ -37,12 +36,8 @@ class ZeromqTransport final : public EpollTransport {
     const TransportConfig& config = get_config();
     const std::string routing_id = std::to_string(config.daemon_index);
     zmq_setsockopt(socket_, ZMQ_ROUTING_ID, routing_id.data(), routing_id.size());
-    for (const auto& [option, value] : {std::pair(ZMQ_ROUTER_MANDATORY, 1),
-                                        {ZMQ_PROBE_ROUTER, 1},
-                                        {ZMQ_LINGER, 0},
-                                        {ZMQ_BACKLOG, 4096},
-                                        {ZMQ_IN_BATCH_SIZE, kBatchBytes},
-                                        {ZMQ_OUT_BATCH_SIZE, kBatchBytes}}) {
+    for (const auto& [option, value] :
+         {std::pair(ZMQ_ROUTER_MANDATORY, 1), {ZMQ_PROBE_ROUTER, 1}, {ZMQ_LINGER, 0}, {ZMQ_BACKLOG, 4096}}) {
       if (zmq_setsockopt(socket_, option, &value, sizeof(value)) != 0) {
         return make_zeromq_error(fmt::format("zmq_setsockopt {}", option));
       }
