@@ -53,8 +53,11 @@ class RaftReplica final : public Replica {
   void handle_tick(TimePoint now) override {
     advance_time(now);
     if (const auto* leader = std::get_if<Leader>(&role_)) {
-      if (!leader->has_quorum_contact()) become_follower();
+      const bool is_disk_stalled = state_.get_write_age() >= state_.config.disk_stall_timeout;
+      if (is_disk_stalled || !leader->has_quorum_contact()) become_follower();
     } else if (get_role() != Role::recovering && state_.now >= election_deadline_) {
+      // The write may hold this monitor's vote, so the election has not had its chance yet.
+      if (!leader_ && state_.get_write_age()) return;
       leader_.reset();
       election_timeout_ = std::min(2 * election_timeout_, state_.config.election_timeout);
       reset_election_timer();
@@ -70,6 +73,9 @@ class RaftReplica final : public Replica {
 
   void handle_write_completed(TimePoint now) override {
     advance_time(now);
+    // The voters' disks may be as slow as this one. Without this, slow disks would time out every election.
+    const Duration allowance = kVoteTimeoutFactor * state_.get_write_age().value_or(Duration::zero());
+    if (!leader_) election_deadline_ = std::max(election_deadline_, state_.now + allowance);
     state_.complete_write();
   }
 

@@ -109,12 +109,18 @@ std::uint64_t State::get_covering_write() const {
   return started_write_count_ + (has_unwritten_changes() ? 1 : 0);
 }
 
+std::optional<Duration> State::get_write_age() const {
+  if (is_write_completed(started_write_count_)) return std::nullopt;
+  return now - write_start_time_;
+}
+
 void State::start_write() {
   if (!is_write_completed(started_write_count_) || !has_unwritten_changes()) return;
   LogWrite& write = ready.write.emplace(LogWrite{.metadata = metadata_});
   log.start_write(write);
   written_metadata_ = metadata_ = write.metadata;
   ++started_write_count_;
+  write_start_time_ = now;
 }
 
 void State::complete_write() {

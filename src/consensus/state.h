@@ -73,6 +73,8 @@ class State {
   [[nodiscard]] bool is_write_completed(std::uint64_t number) const {
     return number <= completed_write_count_;
   }
+  // How long the outstanding write has taken so far, if there is one.
+  [[nodiscard]] std::optional<Duration> get_write_age() const;
   // Sets ready.write, if something has changed and no write is outstanding.
   void start_write();
   void complete_write();
@@ -95,6 +97,7 @@ class State {
   std::optional<Error> read_error_;
   std::uint64_t started_write_count_ = 0;
   std::uint64_t completed_write_count_ = 0;
+  TimePoint write_start_time_;
   std::deque<HeldMessage> held_messages_;
 };
 

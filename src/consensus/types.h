@@ -62,6 +62,8 @@ struct Config {
   Duration election_timeout = std::chrono::milliseconds(1500);
   // Replaces election_timeout once the leader is known to be disconnected. Doubles after each attempt.
   Duration failover_timeout = std::chrono::milliseconds(30);
+  // A leader whose log write takes this long steps down, so that a monitor with a working disk takes over.
+  Duration disk_stall_timeout = std::chrono::seconds(10);
   Duration strict_recovery_timeout = std::chrono::seconds(2);
   // How long a recovering monitor waits for one part of a log copy before it probes again.
   Duration copy_timeout = std::chrono::seconds(5);

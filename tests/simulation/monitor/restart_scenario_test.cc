@@ -45,6 +45,16 @@ TEST_F(RestartScenarioTest, PausesBelowASecondAndFalseDisconnectsCauseNoElection
   EXPECT_EQ(cluster->checker.coverage.election_count, 1);
 }
 
+TEST_F(RestartScenarioTest, ElectsALeaderWhenEachWriteTakesLongerThanTheElectionTimeout) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster(seed);
+    cluster->settings.max_disk_latency = 8s;
+    kill_and_disconnect(ids[0]);
+    ASSERT_TRUE(cluster->scheduler.run_until([this] { return cluster->find_leader().has_value(); }, 90s));
+  }
+}
+
 TEST_F(RestartScenarioTest, FrequentKillsApplyEachRetriedWriteOnce) {
   start_cluster();
   workload->response_loss_per_mille = 300;

@@ -109,6 +109,18 @@ TEST_F(ElectionTest, LeaderStepsDownWithoutAQuorum) {
   }
 }
 
+TEST_F(ElectionTest, LeaderStepsDownWhenItsDiskStalls) {
+  start_leader();
+  is_disk_stalled = true;
+  propose_entries(1);
+  for (Duration elapsed{}; elapsed < config.disk_stall_timeout; elapsed += 1s) {
+    EXPECT_EQ(get_status().role, Role::leader);
+    advance_time(1s);
+    answer_confirm({1, 2});
+  }
+  EXPECT_EQ(get_status().role, Role::follower);
+}
+
 TEST_F(ElectionTest, StartsAPreVoteSoonAfterTheLeaderDisconnects) {
   start_follower();
   receive_append(4, 1, {});
