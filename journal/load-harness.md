@@ -1,0 +1,40 @@
+# The load harness
+
+The harness must cost little per message, because its cost is in every figure. It must also run 2,400 daemons on one
+machine, and on many machines that exchange no commands. The options below were compared by reasoning unless a number is
+given.
+
+## Control: shared state instead of commands
+
+A socket to each daemon would need a queue for paused daemons and a replay for restarted ones. The orchestrator instead
+stores state in a memory-mapped file and sends SIGUSR1, and a daemon acts on what differs from what it last saw. The same
+file gives the generator each peer's fault state for the healthy percentiles, with no message. A machine that rejoins a
+run replays the earlier faults into the file, and so knows every daemon's current port.
+
+## Peer graph
+
+A uniformly random regular graph must be built whole: 240,000 edges in each of 2,400 daemons. A circulant graph with
+random offsets over a random permutation gives one daemon its peers in O(daemons). It is less random (neighbors of
+neighbors overlap more), which no workload depends on.
+
+## Replies under backpressure
+
+Pausing delivery, or keeping the delivery token, until a reply fits bounds memory exactly. But replies share the stream
+with requests, so two daemons that flood each other could each wait for the other. A waiting reply is instead a 32-byte
+record, and its request is confirmed.
+
+## Samples
+
+With samples on the whole second, every daemon would wake at once, and the harness would cause the worst latency of each
+second. They are spread over 100 ms, except at the two ends of the measured interval.
+
+## Ending a run on many machines
+
+One machine ends a run with two barriers: all operations ended, then all messages confirmed. Many machines have no
+barrier. An end marker on each session was rejected, because its own confirmation has the same problem and a dead peer
+never sends it. They wait for the whole drain time instead, and treat resets from one second before the close as final.
+
+## Rollback images
+
+Copying a 512 MiB store under SIGSTOP would stop every monitor long enough to start an election that the workload did not
+ask for. Table files are immutable, so they are hard-linked, and only the rest is copied.
