@@ -151,10 +151,15 @@ void MapLeader::start_proposal(TimePoint now) {
   Proposal proposal{.base_epoch = map_.get_epoch(),
                     .retry_time = now + kProposalRetryInterval,
                     .admin_calls = std::exchange(admin_calls_, {})};
-  for (AdminCall& call : proposal.admin_calls) add_admin_changes(call, proposal.changes);
-  // Each daemon changes once in an epoch. A request that loses is evaluated against the next epoch.
+  std::set<std::string_view> admin_names;
+  for (AdminCall& call : proposal.admin_calls) {
+    add_admin_changes(call, proposal.changes);
+    admin_names.insert(call.request.names().begin(), call.request.names().end());
+  }
+  // The epoch that answers an administrator must show the requested state, even if the daemon already had it.
+  // So that daemon's own request waits for the next epoch.
   std::erase_if(requests_, [&](const auto& request) {
-    if (proposal.changes.contains(request.first)) return false;
+    if (admin_names.contains(request.first)) return false;
     if (auto entry = get_requested_entry(request.second))
       proposal.changes[request.first] = {std::move(*entry)};
     return true;

@@ -1,0 +1,288 @@
+#include "simulation/cluster/daemon_process.h"
+
+#include <algorithm>
+
+namespace seqlink::cluster::simulation {
+namespace {
+
+constexpr Duration kPeerStep = 5 * kStep;
+constexpr Duration kKeepaliveInterval = kConnectionTimeout / 3;
+constexpr Duration kMaxDialBackoff = 1s;
+// Every process starts on the same port, as after a power cycle.
+constexpr std::uint16_t kFirstPort = 7000;
+
+}  // namespace
+
+std::size_t parse_name_index(const std::string& name) { return std::stoul(name.substr(name.rfind('.') + 1)); }
+
+DaemonProcess::DaemonProcess(Environment& environment, MonitorGroup& monitors, std::deque<DaemonSlot>& slots,
+                             std::size_t index)
+    : environment_(environment),
+      monitors_(monitors),
+      slots_(slots),
+      slot_(slots[index]),
+      boot_nonce_(environment.draw_number()),
+      incarnation_(take_incarnation({})),
+      port_(kFirstPort),
+      peers_(slots.size()),
+      agent_(make_agent_config(), *this, get_local_time()) {
+  for (const std::size_t peer_index : slot_.peer_indexes) peers_[peer_index].is_open = true;
+}
+
+// The wall clock has a resolution of a minute here, so that an old disk often reuses a number.
+Incarnation DaemonProcess::take_incarnation(Incarnation floor) {
+  const auto wall_clock = static_cast<std::uint64_t>(
+      (environment_.get_time().time_since_epoch() + slot_.wall_clock_offset) / 1min);
+  slot_.stored_incarnation = {std::max({slot_.stored_incarnation.value + 1, floor.value + 1, wall_clock})};
+  return slot_.stored_incarnation;
+}
+
+AgentConfig DaemonProcess::make_agent_config() {
+  AgentConfig config{.name = slot_.name,
+                     .host = slot_.host,
+                     .address = {fmt::format("10.0.{}.{}", slot_.index / 256, slot_.index % 256), port_},
+                     .incarnation = incarnation_,
+                     .boot_nonce = boot_nonce_,
+                     .stall_threshold = 10s};
+  for (Machine index = 0; index < monitors_.get_count(); ++index) {
+    const auto offset = static_cast<std::ptrdiff_t>(environment_.draw_index(index + 1));
+    config.monitor_names.insert(config.monitor_names.begin() + offset, monitors_.get_monitor(index).name);
+  }
+  return config;
+}
+
+void DaemonProcess::kill_process(bool is_power_loss) {
+  is_alive_ = false;
+  has_closed_sockets_ = !is_power_loss;
+}
+
+void DaemonProcess::add_pause(int count) {
+  pause_count_ += count;
+  last_pause_end_ = get_local_time();
+}
+
+void DaemonProcess::set_handler_blocked(bool is_blocked) {
+  handler_start_time_ = is_blocked ? std::optional(environment_.get_time()) : std::nullopt;
+}
+
+bool DaemonProcess::is_process_of(const map::MapEntry& entry) const {
+  return entry.boot_nonce == boot_nonce_ && entry.incarnation == incarnation_;
+}
+
+Duration DaemonProcess::get_connected_duration(std::size_t peer_index, const map::MapEntry& entry) const {
+  const Peer& peer = peers_[peer_index];
+  if (!is_running() || peer.remote == nullptr || !peer.remote->is_process_of(entry)) return {};
+  return environment_.get_time() - std::max(peer.last_failure_time, last_pause_end_ - clock_offset_);
+}
+
+std::vector<Machine> DaemonProcess::list_monitors() const {
+  std::vector<Machine> machines;
+  machines.reserve(monitor_sessions_.size());
+  for (const auto& [machine, session] : monitor_sessions_) machines.push_back(machine);
+  return machines;
+}
+
+void DaemonProcess::run_step() {
+  if (!is_running()) return;
+  running_time_ += kStep;
+  if (running_time_ % kPeerStep == Duration::zero()) {
+    for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
+      if (peers_[peer_index].is_open) run_peer_session(peer_index);
+    }
+  }
+  for (Machine index = 0; index < monitors_.get_count(); ++index) {
+    const auto found = monitor_sessions_.find(index);
+    if (found == monitor_sessions_.end()) continue;
+    const std::shared_ptr session = found->second;  // The agent may close it.
+    run_monitor_session(index, *session);
+  }
+  if (get_local_time() >= agent_.get_next_deadline()) agent_.handle_timeout(get_local_time());
+}
+
+void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& session) {
+  const TimePoint now = environment_.get_time();
+  SimulatedMonitor& monitor = monitors_.get_monitor(monitor_index);
+  const bool is_reachable = environment_.can_connect(slot_.machine, monitor_index);
+  if (session.is_connected &&
+      ((session.is_reset && is_reachable) || now - session.last_contact_time > kConnectionTimeout)) {
+    session.is_connected = false;
+    agent_.handle_connection_change(monitor.name, false, get_local_time());
+  }
+  const bool can_exchange = is_reachable && monitor.is_running();
+  if (!session.is_connected && now >= session.next_dial_time) {
+    session.next_dial_time = now + environment_.draw_duration(kStep, kMaxDialBackoff);
+    if (!can_exchange) return;
+    if (session.is_reset) {
+      monitor_sessions_.erase(monitor_index);
+      agent_.handle_connection_change(monitor.name, false, get_local_time());
+      return;
+    }
+    session.is_connected = true;
+    monitor.sessions[session.client_name] = monitor_sessions_[monitor_index];
+    agent_.handle_connection_change(monitor.name, true, get_local_time());
+  }
+  if (!session.is_connected || session.is_reset) return;
+  if (can_exchange) session.last_contact_time = now;
+
+  while (!session.to_daemon.empty() && environment_.can_send(monitor_index, slot_.machine)) {
+    agent_.handle_message(monitor.name, session.to_daemon.front(), get_local_time());
+    session.to_daemon.pop_front();
+  }
+  while (!session.to_monitor.empty() && monitor.is_running() &&
+         environment_.can_send(slot_.machine, monitor_index)) {
+    monitor.service->handle_message(session.client_name, session.to_monitor.front(), now);
+    session.to_monitor.pop_front();
+  }
+}
+
+void DaemonProcess::run_peer_session(std::size_t peer_index) {
+  const TimePoint now = environment_.get_time();
+  Peer& peer = peers_[peer_index];
+  if (peer.remote != nullptr) {
+    const bool can_hear = environment_.can_send(slots_[peer_index].machine, slot_.machine);
+    const bool is_closed =
+        peer.remote->has_closed_sockets_ || peer.remote->peers_[slot_.index].remote != this;
+    const bool is_sending = !is_closed && peer.remote->is_running();
+    if (!is_sending || !environment_.can_connect(slots_[peer_index].machine, slot_.machine)) {
+      peer.last_failure_time = now;
+    }
+    if (can_hear && is_sending && now >= peer.next_keepalive_time) {
+      peer.heard_time = running_time_;
+      peer.next_keepalive_time = now + kKeepaliveInterval;
+    }
+    if ((can_hear && is_closed) || running_time_ - peer.heard_time > kConnectionTimeout)
+      peer.remote = nullptr;
+  }
+  if ((peer.remote == nullptr || peer.needs_new_connection) && now >= peer.next_dial_time) {
+    peer.next_dial_time = now + environment_.draw_duration(kStep, kMaxDialBackoff);
+    dial_peer(peer_index);
+  }
+}
+
+void DaemonProcess::dial_peer(std::size_t peer_index) {
+  if (!is_joined_ || slot_.are_dials_refused ||
+      !environment_.can_connect(slot_.machine, slots_[peer_index].machine)) {
+    return;
+  }
+  for (const auto& remote : slots_[peer_index].processes) {
+    if (!remote->is_running() || !remote->is_joined_ || remote->port_ != peers_[peer_index].port) continue;
+    if (remote->incarnation_ < peers_[peer_index].lowest_accepted) continue;
+    if (incarnation_ < remote->peers_[slot_.index].lowest_accepted) continue;
+    accept_connection(*remote);
+    remote->accept_connection(*this);
+  }
+}
+
+void DaemonProcess::accept_connection(DaemonProcess& remote) {
+  Peer& peer = peers_[remote.slot_.index];
+  if (peer.incarnation != remote.incarnation_) peer.connection_count = 0;
+  if (peer.remote != &remote) peer.last_failure_time = environment_.get_time();
+  peer.is_open = true;
+  peer.incarnation = peer.lowest_accepted = remote.incarnation_;
+  peer.remote = &remote;
+  ++peer.connection_count;
+  peer.needs_new_connection = false;
+  peer.heard_time = running_time_;
+  peer.established_time = get_local_time();
+  peer.next_keepalive_time = environment_.get_time() + environment_.draw_duration(kStep, kKeepaliveInterval);
+}
+
+// The application opens a new session at once.
+void DaemonProcess::reset_session(Peer& peer) {
+  peer = {.port = peer.port,
+          .lowest_accepted = peer.lowest_accepted,
+          .is_open = peer.is_open,
+          .heard_time = running_time_};
+}
+
+void DaemonProcess::send_to_monitor(const std::string& monitor_name, const Message& message) {
+  auto& session = monitor_sessions_[parse_name_index(monitor_name)];
+  if (!session) {
+    session = std::make_shared<MonitorSession>();
+    session->client_name = fmt::format("{}#{:x}", slot_.name, environment_.draw_number());
+  }
+  if (session->is_connected || session->to_monitor.empty()) session->to_monitor.push_back(message);
+}
+
+void DaemonProcess::close_monitor_session(const std::string& monitor_name) {
+  const auto node = monitor_sessions_.extract(parse_name_index(monitor_name));
+  if (!node) return;
+  SimulatedMonitor& monitor = monitors_.get_monitor(node.key());
+  if (monitor.sessions.erase(node.mapped()->client_name) != 0) {
+    monitor.service->handle_session_reset(node.mapped()->client_name);
+  }
+}
+
+Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& update) {
+  auto changes = map_.apply_update(update);
+  ++update_count_;
+  const auto& history = monitors_.get_history();
+  const std::uint64_t epoch = map_.get_epoch().value;
+  environment_.require_invariant(changes.has_value(), "{} got an update from epoch {} at epoch {}",
+                                 slot_.name, update.base_epoch(), epoch);
+  environment_.require_invariant(epoch < history.size() && history[epoch].get_entries() == map_.get_entries(),
+                                 "the map of {} differs from the committed map at epoch {}", slot_.name,
+                                 epoch);
+  return changes;
+}
+
+std::vector<SessionStatus> DaemonProcess::list_sessions() const {
+  std::vector<SessionStatus> sessions;
+  sessions.reserve(peers_.size());
+  for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
+    const Peer& peer = peers_[peer_index];
+    if (!peer.is_open) continue;
+    sessions.push_back({.peer_name = slots_[peer_index].name,
+                        .peer_incarnation = peer.incarnation,
+                        .connection = {.state = peer.remote != nullptr ? ConnectionState::connected
+                                                                       : ConnectionState::disconnected,
+                                       .established_at = peer.established_time,
+                                       .connection_count = peer.connection_count},
+                        .silence = running_time_ - peer.heard_time});
+  }
+  return sessions;
+}
+
+MessengerMetrics DaemonProcess::get_metrics() const {
+  const TimePoint now = environment_.get_time();
+  return {.dispatch_stall = now - handler_start_time_.value_or(now), .last_pause_end = last_pause_end_};
+}
+
+void DaemonProcess::update_peer(const std::string& name, const PeerInfo& info) {
+  Peer& peer = peers_[parse_name_index(name)];
+  peer.port = info.address.value().port;
+  peer.lowest_accepted =
+      std::max(peer.lowest_accepted, info.is_retired ? info.incarnation.get_next() : info.incarnation);
+  if (peer.connection_count > 0 && peer.incarnation < peer.lowest_accepted) reset_session(peer);
+}
+
+void DaemonProcess::mark_joined() {
+  is_joined_ = true;
+  const map::MapEntry* own_entry = map_.find_entry(slot_.name);
+  environment_.require_invariant(own_entry != nullptr && is_process_of(*own_entry),
+                                 "{} joined with incarnation {} before its boot was committed", slot_.name,
+                                 incarnation_.value);
+  for (const auto& [name, entry] : map_.get_entries()) {
+    environment_.require_invariant(
+        name == slot_.name || peers_[parse_name_index(name)].lowest_accepted >= map::get_boot_floor(entry),
+        "{} joined while it would accept an old incarnation of {}", slot_.name, name);
+  }
+}
+
+Result<std::uint16_t> DaemonProcess::rebind_listener() {
+  rebind_times_.push_back(environment_.get_time());
+  for (Peer& peer : peers_) {
+    peer.needs_new_connection = true;
+    peer.next_dial_time = {};
+  }
+  return ++port_;
+}
+
+Result<Incarnation> DaemonProcess::advance_incarnation(Incarnation floor) {
+  incarnation_ = take_incarnation(std::max(floor, incarnation_));
+  is_joined_ = false;
+  for (Peer& peer : peers_) reset_session(peer);
+  return incarnation_;
+}
+
+}  // namespace seqlink::cluster::simulation

@@ -1,0 +1,124 @@
+// One daemon process: the production agent, on a model of its two messengers. The model has keepalives,
+// connection timeouts, jittered dials by address, and the handshake's comparison of incarnations.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/agent.h"
+#include "simulation/cluster/monitor_group.h"
+
+namespace seqlink::cluster::simulation {
+
+class DaemonProcess;
+
+// What outlives the processes of one name.
+struct DaemonSlot {
+  std::size_t index = 0;
+  std::string name;
+  std::string host;
+  Machine machine = 0;
+  std::vector<std::size_t> peer_indexes;  // The daemons that its application opens sessions to.
+  Incarnation stored_incarnation;
+  Duration wall_clock_offset{};
+  bool are_dials_refused = false;
+  std::vector<std::unique_ptr<DaemonProcess>> processes;  // The dead ones too, oldest first.
+};
+
+class DaemonProcess final : public AgentHost {
+ public:
+  DaemonProcess(Environment& environment, MonitorGroup& monitors, std::deque<DaemonSlot>& slots,
+                std::size_t index);
+
+  void run_step();
+  // With `is_power_loss`, its peers' connections stay open until they time out.
+  void kill_process(bool is_power_loss);
+  void add_pause(int count);
+  void set_handler_blocked(bool is_blocked);
+  void step_clock_back(Duration amount) { clock_offset_ -= amount; }
+  void boot_again() { agent_.boot_again(get_local_time()); }
+
+  [[nodiscard]] bool is_alive() const { return is_alive_; }
+  [[nodiscard]] bool is_running() const { return is_alive_ && pause_count_ == 0; }
+  [[nodiscard]] MemberState get_state() const { return agent_.get_state(); }
+  [[nodiscard]] bool is_process_of(const map::MapEntry& entry) const;
+  // How long it has had a working connection to the process of `entry`.
+  [[nodiscard]] Duration get_connected_duration(std::size_t peer_index, const map::MapEntry& entry) const;
+  [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
+  [[nodiscard]] std::uint16_t get_port() const { return port_; }
+  [[nodiscard]] std::size_t get_update_count() const { return update_count_; }
+  [[nodiscard]] std::size_t get_monitor_session_count() const { return monitor_sessions_.size(); }
+  [[nodiscard]] std::vector<Machine> list_monitors() const;
+  [[nodiscard]] const std::vector<TimePoint>& get_rebind_times() const { return rebind_times_; }
+  [[nodiscard]] const std::vector<RetirementNotice>& get_retirements() const { return retirements_; }
+
+ private:
+  struct Peer {
+    std::uint16_t port = 0;
+    Incarnation lowest_accepted;
+    bool is_open = false;
+    Incarnation incarnation;
+    DaemonProcess* remote = nullptr;  // Null without a connection.
+    std::uint64_t connection_count = 0;
+    bool needs_new_connection = false;
+    // In this process's running time, which excludes its pauses.
+    Duration heard_time{};
+    TimePoint established_time;
+    TimePoint last_failure_time;
+    TimePoint next_keepalive_time;
+    TimePoint next_dial_time;
+  };
+
+  [[nodiscard]] TimePoint get_local_time() const { return environment_.get_time() + clock_offset_; }
+  [[nodiscard]] Incarnation take_incarnation(Incarnation floor);
+  [[nodiscard]] AgentConfig make_agent_config();
+  void run_monitor_session(Machine monitor_index, MonitorSession& session);
+  void run_peer_session(std::size_t peer_index);
+  void dial_peer(std::size_t peer_index);
+  void accept_connection(DaemonProcess& remote);
+  void reset_session(Peer& peer);
+
+  void send_to_monitor(const std::string& monitor_name, const Message& message) override;
+  void close_monitor_session(const std::string& monitor_name) override;
+  Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) override;
+  [[nodiscard]] std::vector<SessionStatus> list_sessions() const override;
+  [[nodiscard]] MessengerMetrics get_metrics() const override;
+  void update_peer(const std::string& name, const PeerInfo& info) override;
+  void mark_joined() override;
+  Result<std::uint16_t> rebind_listener() override;
+  Result<Incarnation> advance_incarnation(Incarnation floor) override;
+  void report_map_changes(const MapChanges& /*changes*/) override {}
+  void report_state(MemberState /*state*/) override {}
+  void report_join(Incarnation /*incarnation*/) override {}
+  void report_mark_down(StateCause /*cause*/) override {}
+  void report_retirement(const RetirementNotice& notice) override { retirements_.push_back(notice); }
+
+  Environment& environment_;
+  MonitorGroup& monitors_;
+  std::deque<DaemonSlot>& slots_;
+  DaemonSlot& slot_;
+  std::uint64_t boot_nonce_;
+  Incarnation incarnation_;
+  std::uint16_t port_;
+  bool is_alive_ = true;
+  bool has_closed_sockets_ = false;
+  bool is_joined_ = false;
+  int pause_count_ = 0;
+  Duration running_time_{};
+  Duration clock_offset_{};
+  TimePoint last_pause_end_;
+  std::optional<TimePoint> handler_start_time_;
+  std::vector<Peer> peers_;
+  std::map<Machine, std::shared_ptr<MonitorSession>> monitor_sessions_;
+  std::size_t update_count_ = 0;
+  std::vector<TimePoint> rebind_times_;
+  std::vector<RetirementNotice> retirements_;
+  map::DaemonMap map_;
+  Agent agent_;
+};
+
+// The number after the last '.'.
+[[nodiscard]] std::size_t parse_name_index(const std::string& name);
+
+}  // namespace seqlink::cluster::simulation

@@ -1,0 +1,95 @@
+// Production map services on a model of consensus: one committed log, leaders that learn late that they are
+// deposed, proposals that are lost or commit under a later leader, and followers that apply with a lag.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "map/daemon_map.h"
+#include "map/map_service.h"
+#include "simulation/cluster/environment.h"
+
+namespace seqlink::cluster::simulation {
+
+using Store = std::map<std::string, std::string>;
+
+// A lossless session between a daemon and a monitor. The daemon's side moves the messages.
+struct MonitorSession {
+  std::string client_name;
+  std::deque<Message> to_monitor;
+  std::deque<Message> to_daemon;
+  bool is_connected = false;
+  bool is_reset = false;
+  TimePoint last_contact_time;
+  TimePoint next_dial_time;
+};
+
+class MonitorGroup;
+
+struct SimulatedMonitor final : map::MapHost {
+  SimulatedMonitor(MonitorGroup& owner, Machine index);
+  bool send_map_message(const std::string& peer_name, const Message& message) override;
+  void propose_map_command(std::string command) override;
+  [[nodiscard]] bool is_running() const { return service != nullptr && pause_count == 0; }
+
+  MonitorGroup& group;
+  Machine machine;
+  std::string name;
+  std::unique_ptr<map::MapService> service;  // Null while the monitor is dead.
+  int pause_count = 0;
+  Store store;
+  std::size_t applied_count = 0;
+  TimePoint leader_contact_time;
+  std::map<std::string, std::shared_ptr<MonitorSession>> sessions;
+  std::map<Machine, std::deque<Message>> messages_by_sender;
+};
+
+class MonitorGroup {
+ public:
+  MonitorGroup(Environment& environment, std::size_t monitor_count);
+
+  void run_step();
+
+  void kill_monitor(Machine index);
+  // With `is_wiped`, it first copies the store of the most advanced monitor, as a sync does.
+  void start_monitor(Machine index, bool is_wiped);
+  // Fraction of the sends to daemons that meet backpressure.
+  void set_refusal_percent(std::size_t percent) { refusal_percent_ = percent; }
+
+  [[nodiscard]] std::size_t get_count() const { return monitors_.size(); }
+  [[nodiscard]] SimulatedMonitor& get_monitor(Machine index) { return *monitors_[index]; }
+  [[nodiscard]] std::optional<Machine> get_leader() const { return leader_; }
+  // Element i is the committed map at epoch i.
+  [[nodiscard]] const std::deque<map::DaemonMap>& get_history() const { return history_; }
+  [[nodiscard]] std::size_t get_monitor_message_count() const { return monitor_message_count_; }
+
+ private:
+  friend struct SimulatedMonitor;
+
+  struct Proposal {
+    TimePoint commit_time;
+    std::string command;
+  };
+
+  [[nodiscard]] bool has_quorum(Machine index) const;
+  void elect_leader();
+  void commit_proposals();
+  void follow_leader(SimulatedMonitor& monitor);
+  void apply_next_command(SimulatedMonitor& monitor);
+
+  Environment& environment_;
+  std::vector<std::unique_ptr<SimulatedMonitor>> monitors_;
+  std::optional<Machine> leader_;
+  std::uint64_t term_ = 0;
+  TimePoint election_time_;
+  std::deque<Proposal> proposals_;
+  std::vector<std::string> log_;
+  std::vector<std::size_t> store_hashes_;  // Element i is the hash of a store after log_[i].
+  std::deque<map::DaemonMap> history_{1};
+  std::size_t refusal_percent_ = 0;
+  std::size_t monitor_message_count_ = 0;
+};
+
+}  // namespace seqlink::cluster::simulation

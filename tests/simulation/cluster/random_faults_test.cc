@@ -1,0 +1,200 @@
+// Seeded random faults. SEQLINK_FIRST_SEED and SEQLINK_SEED_COUNT select other seeds than the default ones.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "simulation/cluster/world.h"
+
+namespace seqlink::cluster::simulation {
+namespace {
+
+using map::proto::AdminRequest;
+
+constexpr std::uint64_t kShardCount = 16;
+constexpr std::uint64_t kDefaultSeedCount = 2000;
+
+class RandomRun {
+ public:
+  explicit RandomRun(std::uint64_t seed) : topology_(draw_topology(seed)), world_(seed, topology_) {}
+
+  World& run_faults() {
+    world_.start_all_daemons();
+    if (environment_.draw_index(4) != 0) world_.require_convergence();
+    // A run has only some kinds of fault, so that the checks that other kinds excuse stay in force.
+    const bool has_monitor_faults = environment_.draw_boolean();
+    const bool has_network_faults = environment_.draw_boolean();
+    for (std::size_t count = 1 + environment_.draw_index(10); count > 0; --count) {
+      const std::size_t kind = environment_.draw_index(3);
+      if (kind == 0 && has_monitor_faults) {
+        inject_monitor_fault();
+      } else if (kind == 1 && has_network_faults) {
+        inject_network_fault();
+      } else {
+        inject_daemon_fault();
+      }
+      world_.run_for(environment_.draw_duration({}, environment_.draw_boolean() ? 200ms : 12s));
+    }
+    world_.run_for(fault_end_time_ - environment_.get_time() + kStep);
+    const auto is_converged = [&] {
+      boot_retired_daemons();
+      return !world_.find_unconverged_daemon();
+    };
+    if (!world_.run_until(is_converged, kLivenessBound)) {
+      environment_.require_invariant(false, "10 s after the last fault, {}",
+                                     world_.find_unconverged_daemon().value_or(""));
+    }
+    world_.run_for(12s);
+    return world_;
+  }
+
+ private:
+  static Topology draw_topology(std::uint64_t seed) {
+    Environment environment(~seed);
+    constexpr std::array<std::size_t, 4> kMonitorCounts{1, 3, 5, 5};
+    constexpr std::array<std::size_t, 4> kPeerPercents{0, 40, 100, 100};
+    return {kMonitorCounts.at(environment.draw_index(4)), 1 + environment.draw_index(6),
+            1 + environment.draw_index(3), kPeerPercents.at(environment.draw_index(4))};
+  }
+
+  Duration draw_fault_duration() {
+    constexpr std::array<Duration, 6> kLimits{1s, 5s, 12s, 12s, 30s, 90s};
+    const Duration limit = kLimits.at(environment_.draw_index(kLimits.size()));
+    const Duration duration = environment_.draw_duration(limit / 3, limit);
+    fault_end_time_ = std::max(fault_end_time_, environment_.get_time() + duration);
+    return duration;
+  }
+
+  Scope draw_scope() { return static_cast<Scope>(environment_.draw_index(3)); }
+
+  void inject_daemon_fault() {
+    const std::size_t index = environment_.draw_index(world_.get_daemon_count());
+    const Duration duration = draw_fault_duration();
+    const auto start_daemon = [this, index] {
+      world_.get_slot(index).wall_clock_offset = environment_.draw_duration(-1h, 1h);
+      world_.start_daemon(index, static_cast<Disk>(environment_.draw_index(3)));
+    };
+    DaemonProcess* process = &world_.get_process(index);
+    switch (environment_.draw_index(7)) {
+      case 0:
+        world_.kill_daemon(index, environment_.draw_boolean());
+        world_.schedule_action(duration, start_daemon);
+        break;
+      case 1:
+        world_.pause_daemon(index, duration);
+        break;
+      case 2:  // The old process stays alive.
+        if (environment_.draw_boolean()) world_.pause_daemon(index, duration);
+        start_daemon();
+        break;
+      case 3:
+        process->set_handler_blocked(true);
+        world_.schedule_action(duration, [process] { process->set_handler_blocked(false); });
+        break;
+      case 4:
+        process->step_clock_back(environment_.draw_duration({}, 500ms));
+        break;
+      case 5:
+        world_.send_admin_request(AdminRequest::MARK_DOWN,
+                                  {index, environment_.draw_index(world_.get_daemon_count())});
+        break;
+      default:
+        world_.send_admin_request(AdminRequest::RETIRE, {index});
+    }
+  }
+
+  void inject_network_fault() {
+    const std::size_t host_index = environment_.draw_index(topology_.host_count);
+    const Duration duration = draw_fault_duration();
+    if (environment_.draw_index(4) == 0) {
+      world_.cut_hosts_apart(host_index, environment_.draw_index(topology_.host_count), duration);
+    } else {
+      const Scope scope = draw_scope();
+      world_.cut_host(host_index, scope, duration, environment_.draw_boolean());
+    }
+  }
+
+  void inject_monitor_fault() {
+    Machine index = environment_.draw_index(topology_.monitor_count);
+    if (environment_.draw_boolean()) index = world_.get_monitors().get_leader().value_or(index);
+    // A request in flight makes the change of leader matter.
+    if (environment_.draw_boolean()) {
+      world_.send_admin_request(AdminRequest::MARK_DOWN,
+                                {environment_.draw_index(world_.get_daemon_count())});
+      world_.run_for(environment_.draw_duration({}, 3 * kStep));
+    }
+    const Duration duration = draw_fault_duration();
+    const bool is_variant = environment_.draw_boolean();
+    switch (environment_.draw_index(3)) {
+      case 0:
+        world_.restart_monitor(index, duration, is_variant);
+        break;
+      case 1:
+        world_.pause_monitor(index, duration);
+        break;
+      default:
+        world_.cut_monitor(index, draw_scope(), duration, is_variant);
+    }
+  }
+
+  // The application's part: a retired process boots again unless another process of its name is active.
+  void boot_retired_daemons() {
+    for (std::size_t index = 0; index < world_.get_daemon_count(); ++index) {
+      const auto is_active = [](const auto& process) {
+        return process->is_alive() && process->get_state() != MemberState::retired;
+      };
+      const auto& processes = world_.get_slot(index).processes;
+      const auto alive = std::ranges::find_if(processes, &DaemonProcess::is_alive);
+      if (alive != processes.end() && std::ranges::none_of(processes, is_active)) (*alive)->boot_again();
+    }
+  }
+
+  Topology topology_;
+  World world_;
+  Environment& environment_ = world_.get_environment();
+  TimePoint fault_end_time_ = kStartTime;
+};
+
+std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+class ClusterSimulationTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(ClusterSimulationTest, KeepsSafetyAndLivenessUnderRandomFaults) {
+  const std::uint64_t first_seed = read_setting("SEQLINK_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_setting("SEQLINK_SEED_COUNT", kDefaultSeedCount);
+  std::map<StateCause, std::size_t> change_counts{{StateCause::recovery, 0},
+                                                  {StateCause::peer_reports, 0},
+                                                  {StateCause::silence, 0},
+                                                  {StateCause::administrator, 0},
+                                                  {StateCause::down_timeout, 0}};
+  for (std::uint64_t seed = first_seed + GetParam(); seed < first_seed + seed_count; seed += kShardCount) {
+    RandomRun run(seed);
+    World& world = run.run_faults();
+    ASSERT_EQ(world.get_environment().get_violation(), std::nullopt)
+        << "replay: SEQLINK_LOG=info SEQLINK_FIRST_SEED=" << seed
+        << " SEQLINK_SEED_COUNT=1 cluster_simulation_test";
+    for (auto& [cause, count] : change_counts) count += world.count_changes(cause);
+  }
+  if (seed_count < kDefaultSeedCount) return;
+  for (const auto& [cause, count] : change_counts)
+    EXPECT_GT(count, 0) << "no run reached " << to_string(cause);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shards, ClusterSimulationTest, testing::Range<std::uint64_t>(0, kShardCount));
+
+TEST(ClusterSimulationDeterminismTest, OneSeedGivesOneHistory) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    RandomRun first(seed);
+    RandomRun second(seed);
+    EXPECT_TRUE(std::ranges::equal(first.run_faults().get_monitors().get_history(),
+                                   second.run_faults().get_monitors().get_history(), {},
+                                   &map::DaemonMap::get_entries, &map::DaemonMap::get_entries))
+        << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace seqlink::cluster::simulation

@@ -1,0 +1,184 @@
+#include "simulation/cluster/world.h"
+
+#include <algorithm>
+
+#include "seqlink/log.h"
+
+namespace seqlink::cluster::simulation {
+
+using map::MapEntry;
+
+World::World(std::uint64_t seed, Topology topology)
+    : environment_(seed),
+      topology_(topology),
+      records_(topology.host_count * topology.daemons_per_host),
+      monitors_(environment_, topology.monitor_count) {
+  if (std::getenv("SEQLINK_LOG") == nullptr) set_log_level(LogLevel::off);
+  for (std::size_t index = 0; index < records_.size(); ++index) {
+    const std::size_t host_index = index / topology.daemons_per_host;
+    slots_.push_back({.index = index,
+                      .name = fmt::format("daemon.{}", index),
+                      .host = fmt::format("host.{}", host_index),
+                      .machine = topology.monitor_count + host_index});
+    for (std::size_t peer_index = 0; peer_index < index; ++peer_index) {
+      if (environment_.draw_index(100) >= topology.peer_percent) continue;
+      slots_[index].peer_indexes.push_back(peer_index);
+      slots_[peer_index].peer_indexes.push_back(index);
+    }
+  }
+}
+
+void World::run_step() {
+  environment_.advance_time();
+  while (!actions_.empty() && actions_.begin()->first <= environment_.get_time()) {
+    actions_.extract(actions_.begin()).mapped()();
+  }
+  monitors_.run_step();
+  const auto& history = monitors_.get_history();
+  for (; checked_epoch_ + 1 < history.size(); ++checked_epoch_) {
+    for (const auto& [name, entry] : history[checked_epoch_ + 1].get_entries()) {
+      if (entry.state_epoch.value > checked_epoch_)
+        check_transition(history[checked_epoch_].find_entry(name), entry);
+    }
+  }
+  for (const DaemonSlot& slot : slots_) {
+    for (const auto& process : slot.processes) process->run_step();
+  }
+  if ((environment_.get_time() - kStartTime) % 100ms == Duration::zero()) check_detection();
+}
+
+bool World::run_until(const std::function<bool()>& predicate, Duration timeout) {
+  const TimePoint deadline = environment_.get_time() + timeout;
+  while (!environment_.get_violation()) {
+    if (predicate()) return true;
+    if (environment_.get_time() >= deadline) break;
+    run_step();
+  }
+  return false;
+}
+
+void World::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+void World::require_convergence() {
+  if (run_until([&] { return !find_unconverged_daemon(); }, kLivenessBound)) return;
+  environment_.require_invariant(false, "no convergence in 10 s: {}", find_unconverged_daemon().value_or(""));
+}
+
+std::optional<std::string> World::find_unconverged_daemon() const {
+  for (const DaemonSlot& slot : slots_) {
+    const MapEntry* entry = get_map().find_entry(slot.name);
+    const DaemonProcess* process = entry == nullptr ? nullptr : find_process(*entry);
+    if (std::ranges::none_of(slot.processes, &DaemonProcess::is_alive)) {
+      if (entry != nullptr && entry->state == DaemonState::up) return slot.name + " is dead and up";
+      continue;
+    }
+    if (process == nullptr || !process->is_alive()) return slot.name + " has not booted";
+    if (entry->state != DaemonState::up || entry->is_stalled) return slot.name + " is not up";
+    if (entry->address.port != process->get_port()) return slot.name + " has another port in the map";
+    if (process->get_map().get_epoch() != get_map().get_epoch()) return slot.name + " has an old map";
+    for (const auto& other : slot.processes) {
+      if (other.get() == process || !other->is_alive() || other->get_state() == MemberState::retired)
+        continue;
+      return slot.name + " has a second process that is not retired";
+    }
+    for (const std::size_t peer_index : slot.peer_indexes) {
+      const MapEntry* peer = get_map().find_entry(slots_[peer_index].name);
+      if (peer == nullptr || peer->state != DaemonState::up) continue;
+      if (process->get_connected_duration(peer_index, *peer) > Duration::zero()) continue;
+      return fmt::format("{} has no connection to {}", slot.name, peer->name);
+    }
+  }
+  return std::nullopt;
+}
+
+const DaemonProcess* World::find_process(const MapEntry& entry) const {
+  for (const auto& process : slots_[parse_name_index(entry.name)].processes) {
+    if (process->is_process_of(entry)) return process.get();
+  }
+  return nullptr;
+}
+
+const MapEntry& World::get_entry(std::size_t index) const {
+  return get_map().get_entries().at(slots_[index].name);
+}
+
+std::size_t World::count_changes(StateCause cause) const {
+  const auto found = change_counts_.find(cause);
+  return found == change_counts_.end() ? 0 : found->second;
+}
+
+void World::check_transition(const MapEntry* previous, const MapEntry& entry) {
+  ++change_counts_[entry.cause];
+  DaemonRecord& record = records_[parse_name_index(entry.name)];
+  if (entry.state == DaemonState::up) record.last_running_time = environment_.get_time();
+  if (entry.state == DaemonState::down) record.down_time = environment_.get_time();
+  if (previous == nullptr) return;
+
+  if (entry.incarnation != previous->incarnation || entry.boot_nonce != previous->boot_nonce) {
+    const std::uint64_t floor =
+        previous->incarnation.value + (previous->state == DaemonState::retired ? 1 : 0);
+    environment_.require_invariant(entry.incarnation.value > floor,
+                                   "{} booted with incarnation {}, not above {}", entry.name,
+                                   entry.incarnation.value, floor);
+    return;
+  }
+  environment_.require_invariant(previous->state != DaemonState::retired, "{} left the state retired",
+                                 entry.name);
+  if (entry.cause == StateCause::recovery) {
+    environment_.require_invariant(entry.address.port > previous->address.port,
+                                   "{} was marked up without a rebind", entry.name);
+  }
+  if (entry.cause == StateCause::peer_reports || entry.cause == StateCause::silence) check_mark_down(entry);
+  if (entry.cause == StateCause::down_timeout) check_retirement(*previous);
+}
+
+void World::check_mark_down(const MapEntry& entry) {
+  const DaemonProcess* process = find_process(entry);
+  if (process == nullptr || !process->is_alive()) return;
+  const TimePoint fault_start = environment_.get_time() - kLivenessBound;
+  if (records_[parse_name_index(entry.name)].fault_end_time >= fault_start) return;
+  // Nothing shows that a daemon is alive while both its monitors and its peers are failing.
+  const bool is_unobservable = entry.cause == StateCause::silence && monitor_fault_end_time_ >= fault_start &&
+                               (topology_.peer_percent < 100 || network_fault_end_time_ >= fault_start);
+  environment_.require_invariant(is_unobservable, "healthy {} was marked down, cause {}", entry.name,
+                                 to_string(entry.cause));
+}
+
+void World::check_retirement(const MapEntry& previous) {
+  const std::size_t index = parse_name_index(previous.name);
+  const Duration down_duration = environment_.get_time() - records_[index].down_time;
+  environment_.require_invariant(previous.state == DaemonState::down && down_duration >= 60s,
+                                 "{} was retired after {} ms down", previous.name, down_duration / 1ms);
+  if (environment_.get_time() - monitor_fault_end_time_ < kLivenessBound) return;
+  for (const DaemonSlot& slot : slots_) {
+    for (const auto& process : slot.processes) {
+      environment_.require_invariant(
+          slot.host == previous.host || process->get_connected_duration(index, previous) < 5s,
+          "{} was retired while {} hears it", previous.name, slot.name);
+    }
+  }
+}
+
+void World::check_detection() {
+  const TimePoint now = environment_.get_time();
+  std::size_t running_count = 0;
+  for (const auto& [name, entry] : get_map().get_entries()) {
+    const DaemonProcess* process = find_process(entry);
+    if (process == nullptr || !process->is_running()) continue;
+    records_[parse_name_index(name)].last_running_time = now;
+    ++running_count;
+  }
+  // The bound holds while at least half of the daemons run.
+  if (2 * running_count < get_map().get_entries().size())
+    monitor_fault_end_time_ = std::max(monitor_fault_end_time_, now);
+  for (const auto& [name, entry] : get_map().get_entries()) {
+    const TimePoint start =
+        std::max(records_[parse_name_index(name)].last_running_time, monitor_fault_end_time_);
+    environment_.require_invariant(entry.state != DaemonState::up || now - start <= kLivenessBound,
+                                   "{} is up 10 s after it stopped running", name);
+  }
+}
+
+}  // namespace seqlink::cluster::simulation

@@ -1,0 +1,96 @@
+// A whole cluster on virtual time, with its faults and its checker. One seed determines a run.
+//
+// After each step it checks every new epoch: incarnations only grow, retirement is final and comes only after
+// the timeout, and no daemon is marked down unless a recent fault hit it. It also checks that a dead or
+// paused daemon is down within 10 s while the monitors are healthy.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "simulation/cluster/daemon_process.h"
+
+namespace seqlink::cluster::simulation {
+
+struct Topology {
+  std::size_t monitor_count = 5;
+  std::size_t host_count = 5;
+  std::size_t daemons_per_host = 3;
+  std::size_t peer_percent = 100;  // The probability of a session between two daemons.
+};
+
+enum class Disk { intact, empty, old };
+enum class Scope { peers, monitors, everyone };
+
+class World {
+ public:
+  World(std::uint64_t seed, Topology topology);
+
+  // Each stops early at a violation.
+  void run_for(Duration duration);
+  // Returns whether `predicate` became true within `timeout`.
+  bool run_until(const std::function<bool()>& predicate, Duration timeout);
+  // Requires, within 10 s, that each live daemon is up with the current map and all of its connections, and
+  // that no dead one is up.
+  void require_convergence();
+  void schedule_action(Duration delay, std::function<void()> action);
+
+  void start_all_daemons();
+  // Starts a process, whether or not the previous one is alive.
+  void start_daemon(std::size_t index, Disk disk = Disk::intact);
+  void kill_daemon(std::size_t index, bool is_power_loss = false);
+  void pause_daemon(std::size_t index, Duration duration);
+  // With `is_one_way`, only what the machine sends is dropped.
+  void cut_host(std::size_t host_index, Scope scope, Duration duration, bool is_one_way = false);
+  void cut_hosts_apart(std::size_t first_host, std::size_t second_host, Duration duration);
+  void restart_monitor(Machine index, Duration downtime, bool is_wiped = false);
+  void pause_monitor(Machine index, Duration duration);
+  // Scope::peers cuts it from the daemons, Scope::monitors from the other monitors.
+  void cut_monitor(Machine index, Scope scope, Duration duration, bool is_one_way = false);
+  void send_admin_request(map::proto::AdminRequest::Operation operation,
+                          const std::vector<std::size_t>& indexes);
+
+  [[nodiscard]] Environment& get_environment() { return environment_; }
+  [[nodiscard]] MonitorGroup& get_monitors() { return monitors_; }
+  [[nodiscard]] std::size_t get_daemon_count() const { return slots_.size(); }
+  [[nodiscard]] DaemonSlot& get_slot(std::size_t index) { return slots_[index]; }
+  // The newest process.
+  [[nodiscard]] DaemonProcess& get_process(std::size_t index) { return *slots_[index].processes.back(); }
+  [[nodiscard]] const map::DaemonMap& get_map() const { return monitors_.get_history().back(); }
+  // Precondition: the daemon has booted.
+  [[nodiscard]] const map::MapEntry& get_entry(std::size_t index) const;
+  // The number of times that any daemon entered a state for `cause`.
+  [[nodiscard]] std::size_t count_changes(StateCause cause) const;
+  [[nodiscard]] std::optional<std::string> find_unconverged_daemon() const;
+
+ private:
+  struct DaemonRecord {
+    TimePoint fault_end_time;  // Of the latest fault that justifies a mark-down.
+    TimePoint down_time;
+    TimePoint last_running_time;  // Of the process in the map.
+  };
+
+  void run_step();
+  void cut_machines(Machine machine, Machine first, Machine end, Duration duration, bool is_one_way);
+  void record_daemon_fault(std::size_t index, Duration duration);
+  void record_monitor_fault(Duration duration);
+  void check_transition(const map::MapEntry* previous, const map::MapEntry& entry);
+  void check_mark_down(const map::MapEntry& entry);
+  void check_retirement(const map::MapEntry& previous);
+  void check_detection();
+  [[nodiscard]] const DaemonProcess* find_process(const map::MapEntry& entry) const;
+
+  Environment environment_;
+  Topology topology_;
+  std::deque<DaemonSlot> slots_;
+  std::vector<DaemonRecord> records_;
+  std::multimap<TimePoint, std::function<void()>> actions_;
+  std::map<StateCause, std::size_t> change_counts_;
+  std::size_t checked_epoch_ = 0;
+  TimePoint monitor_fault_end_time_;  // Includes cuts between daemons and monitors.
+  TimePoint network_fault_end_time_;
+  MonitorGroup monitors_;
+};
+
+}  // namespace seqlink::cluster::simulation

@@ -1,0 +1,123 @@
+#include <algorithm>
+
+#include "simulation/cluster/world.h"
+
+namespace seqlink::cluster::simulation {
+
+using map::proto::AdminRequest;
+
+void World::schedule_action(Duration delay, std::function<void()> action) {
+  actions_.emplace(environment_.get_time() + delay, std::move(action));
+}
+
+void World::record_daemon_fault(std::size_t index, Duration duration) {
+  TimePoint& end_time = records_[index].fault_end_time;
+  end_time = std::max(end_time, environment_.get_time() + duration);
+}
+
+void World::record_monitor_fault(Duration duration) {
+  monitor_fault_end_time_ = std::max(monitor_fault_end_time_, environment_.get_time() + duration);
+}
+
+void World::start_all_daemons() {
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    schedule_action(environment_.draw_duration({}, 1s), [this, index] { start_daemon(index); });
+  }
+  run_for(1s + kStep);
+}
+
+void World::start_daemon(std::size_t index, Disk disk) {
+  DaemonSlot& slot = slots_[index];
+  if (disk == Disk::empty) slot.stored_incarnation = {};
+  if (disk == Disk::old && slot.stored_incarnation.value > 0) --slot.stored_incarnation.value;
+  slot.processes.push_back(std::make_unique<DaemonProcess>(environment_, monitors_, slots_, index));
+}
+
+void World::kill_daemon(std::size_t index, bool is_power_loss) {
+  for (const auto& process : slots_[index].processes) process->kill_process(is_power_loss);
+}
+
+void World::pause_daemon(std::size_t index, Duration duration) {
+  record_daemon_fault(index, duration);
+  DaemonProcess* process = &get_process(index);
+  process->add_pause(1);
+  schedule_action(duration, [process] { process->add_pause(-1); });
+}
+
+void World::cut_machines(Machine machine, Machine first, Machine end, Duration duration, bool is_one_way) {
+  const auto add_cuts = [=, this](int count) {
+    for (Machine other = first; other < end; ++other) {
+      if (other == machine) continue;
+      environment_.add_cut(machine, other, count);
+      if (!is_one_way) environment_.add_cut(other, machine, count);
+    }
+  };
+  add_cuts(1);
+  schedule_action(duration, [add_cuts] { add_cuts(-1); });
+  network_fault_end_time_ = std::max(network_fault_end_time_, environment_.get_time() + duration);
+}
+
+void World::cut_host(std::size_t host_index, Scope scope, Duration duration, bool is_one_way) {
+  const Machine machine = topology_.monitor_count + host_index;
+  if (scope != Scope::peers) {
+    cut_machines(machine, 0, topology_.monitor_count, duration, is_one_way);
+    record_monitor_fault(duration);
+  }
+  if (scope == Scope::monitors) return;
+  cut_machines(machine, topology_.monitor_count, kMaxMachines, duration, is_one_way);
+  for (const DaemonSlot& slot : slots_) {
+    if (slot.machine == machine) record_daemon_fault(slot.index, duration);
+  }
+}
+
+void World::cut_hosts_apart(std::size_t first_host, std::size_t second_host, Duration duration) {
+  const Machine first = topology_.monitor_count + first_host;
+  const Machine second = topology_.monitor_count + second_host;
+  cut_machines(first, second, second + 1, duration, false);
+  for (const DaemonSlot& slot : slots_) {
+    if (slot.machine == first || slot.machine == second) record_daemon_fault(slot.index, duration);
+  }
+}
+
+void World::restart_monitor(Machine index, Duration downtime, bool is_wiped) {
+  record_monitor_fault(downtime);
+  monitors_.kill_monitor(index);
+  schedule_action(downtime, [=, this] { monitors_.start_monitor(index, is_wiped); });
+}
+
+void World::pause_monitor(Machine index, Duration duration) {
+  record_monitor_fault(duration);
+  ++monitors_.get_monitor(index).pause_count;
+  schedule_action(duration, [index, this] { --monitors_.get_monitor(index).pause_count; });
+}
+
+void World::cut_monitor(Machine index, Scope scope, Duration duration, bool is_one_way) {
+  record_monitor_fault(duration);
+  cut_machines(index, scope == Scope::peers ? topology_.monitor_count : 0,
+               scope == Scope::monitors ? topology_.monitor_count : kMaxMachines, duration, is_one_way);
+}
+
+void World::send_admin_request(AdminRequest::Operation operation, const std::vector<std::size_t>& indexes) {
+  const auto leader = monitors_.get_leader();
+  if (!leader || !monitors_.get_monitor(*leader).is_running()) return;
+  AdminRequest request;
+  request.set_operation(operation);
+  for (const std::size_t index : indexes) request.add_names(slots_[index].name);
+  const DaemonState expected = operation == AdminRequest::RETIRE ? DaemonState::retired : DaemonState::down;
+  const auto check_reply =
+      [=, this, request_epoch = get_map().get_epoch()](const Result<map::proto::AdminReply>& reply) {
+        if (!reply) return;
+        environment_.require_invariant(reply->epoch() >= request_epoch.value,
+                                       "an answer from the old epoch {}", reply->epoch());
+        for (const std::string& name : request.names()) {
+          const map::MapEntry* entry = monitors_.get_history().at(reply->epoch()).find_entry(name);
+          environment_.require_invariant(entry != nullptr && entry->state >= expected,
+                                         "{} is not {} at the confirmed epoch {}", name, to_string(expected),
+                                         reply->epoch());
+        }
+      };
+  monitors_.get_monitor(*leader).service->handle_admin_request("admin.0#1", request, environment_.get_time(),
+                                                               check_reply);
+}
+
+}  // namespace seqlink::cluster::simulation
