@@ -42,12 +42,14 @@ void Agent::handle_message(const std::string& monitor_name, const Message& messa
   if (body->has_update()) handle_update(body->update(), now);
   // Only a heartbeat shows that the monitor passes this daemon's status on to the leader.
   if (!body->has_heartbeat() || !contacted_monitors_.contains(monitor_name)) return;
+  contacted_monitors_[monitor_name] = body->heartbeat().time_ms();
   observer_.set_unheard_daemons(body->heartbeat());
   selector_.handle_reply(monitor_name, false, now);
   if (monitor_name != selector_.get_target()) return;
 
   // Sessions stay open until a monitor answers, so an outage of all of them causes no repeated handshakes.
-  std::erase_if(contacted_monitors_, [&](const std::string& name) {
+  std::erase_if(contacted_monitors_, [&](const auto& monitor) {
+    const std::string& name = monitor.first;
     if (name == monitor_name) return false;
     host_.close_monitor_session(name);
     selector_.handle_connection_change(name, false, now);
@@ -173,6 +175,9 @@ void Agent::continue_recovery(TimePoint now) {
     }
     recovery_->poll_interval = kMinReachPollInterval;
   }
+  // A peer that is heard this long after the rebind was heard since the rebind, whenever its connection was
+  // made.
+  if (now - map::kHeardThreshold > *recovery_->rebind_time) recovery_->rebind_time = TimePoint::min();
   recovery_->has_reached_peers = observer_.has_reached_peers(host_.list_sessions(), *recovery_->rebind_time);
   if (recovery_->has_reached_peers) next_status_time_ = now;
   recovery_->next_step_time = now + recovery_->poll_interval;
@@ -238,7 +243,7 @@ void Agent::send_status(TimePoint now) {
     observer_.add_reports(host_.list_sessions(), metrics.last_pause_end, now, status);
   }
   next_status_time_ = now + map::kStatusInterval;
-  contacted_monitors_.insert(selector_.get_target());
+  status.set_echoed_time_ms(contacted_monitors_[selector_.get_target()]);
   selector_.handle_request_sent(now);
   host_.send_to_monitor(selector_.get_target(), map::encode_map_message(std::move(body)));
 }

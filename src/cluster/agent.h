@@ -8,8 +8,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -105,7 +105,8 @@ class Agent {
   const map::DaemonMap& map_;
   PeerObserver observer_;
   client::MonitorSelector selector_;
-  std::set<std::string> contacted_monitors_;
+  // The monitors that have a session, with the time in each one's latest heartbeat.
+  std::map<std::string, std::uint64_t> contacted_monitors_;
 
   MemberState state_ = MemberState::booting;
   bool is_shutting_down_ = false;

@@ -47,7 +47,9 @@ void PeerObserver::add_reports(const std::vector<SessionStatus>& sessions, TimeP
     if (peer == nullptr || peer->state == DaemonState::retired) continue;
     const bool is_queried =
         peer->state == DaemonState::down || std::ranges::binary_search(unheard_daemons_, peer->name);
-    if (is_queried && is_heard(session) && session.peer_incarnation == peer->incarnation) {
+    // `silence` excludes this process's pauses, so a frame from before one would look recent.
+    const bool is_heard_since_pause = is_heard(session) && now - session.silence >= last_pause_end;
+    if (is_queried && is_heard_since_pause && session.peer_incarnation == peer->incarnation) {
       status.add_heard_peers(peer->name);
     }
     if (peer->state != DaemonState::up) continue;

@@ -40,6 +40,7 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
   Observation& observation = get_observation(*sender);
   observation.status = status;
   observation.status_time = clock_;
+  observation.report_expiry = now + kReportLifetime;
 
   for (const std::string& name : status.heard_peers()) {
     const MapEntry* peer = map_.find_entry(name);
@@ -54,7 +55,7 @@ std::unordered_map<const MapEntry*, FailureDetector::ReportTally> FailureDetecto
   std::unordered_map<const MapEntry*, ReportTally> tallies;
   for (const auto& [reporter_name, reporter] : map_.get_entries()) {
     const Observation& observation = get_observation(reporter);
-    if (!observation.status || clock_ - observation.status_time > kReportLifetime) continue;
+    if (!observation.status || last_call_time_ > observation.report_expiry) continue;
     const bool is_credible = reporter.state == DaemonState::up && !observation.status->is_discounted();
     for (const std::string& name : observation.status->silent_peers()) {
       const MapEntry* target = map_.find_entry(name);
@@ -71,14 +72,17 @@ std::unordered_map<const MapEntry*, FailureDetector::ReportTally> FailureDetecto
 }
 
 bool FailureDetector::is_hearing_most_daemons() {
-  std::size_t up_count = 0;
   std::size_t heard_count = 0;
+  std::size_t unheard_count = 0;
   for (const auto& [name, entry] : map_.get_entries()) {
-    if (entry.state != DaemonState::up) continue;
-    ++up_count;
-    if (clock_ - get_observation(entry).status_time < kUnheardThreshold) ++heard_count;
+    const Observation& observation = get_observation(entry);
+    if (clock_ - observation.status_time < kUnheardThreshold) {
+      heard_count += observation.status ? 1 : 0;
+    } else if (entry.state == DaemonState::up) {
+      ++unheard_count;
+    }
   }
-  return 2 * heard_count >= up_count;
+  return heard_count >= unheard_count;
 }
 
 std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {

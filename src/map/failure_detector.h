@@ -39,12 +39,13 @@ class FailureDetector {
   [[nodiscard]] const std::vector<std::string>& get_unheard_daemons() const { return unheard_daemons_; }
 
  private:
-  // Times are values of clock_.
+  // Each Duration is a value of clock_.
   struct Observation {
     MapEpoch state_epoch;
     Duration state_time{};  // When the leader first saw state_epoch.
     Duration status_time{};
     std::optional<proto::DaemonStatus> status;
+    TimePoint report_expiry;  // Not a value of clock_: a report also ages during a pause of this monitor.
     std::optional<Duration> query_time;  // Since when it has been in unheard_daemons_.
     Duration peer_heard_time = -std::chrono::hours(1);
     Duration remote_peer_heard_time = -std::chrono::hours(1);  // By a peer on another host.

@@ -4,6 +4,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "common/log.h"
 #include "common/result.h"
@@ -19,6 +20,19 @@ constexpr int kMaxAdminNames = 10'000;
 constexpr std::size_t kMaxStatusBytes = std::size_t{1} << 20;
 // Leaves room to count on from any accepted incarnation.
 constexpr std::uint64_t kMaxIncarnation = std::numeric_limits<std::int64_t>::max();
+
+// The coarse resolution lets many daemons share one encoded heartbeat.
+std::uint64_t get_heartbeat_time_ms(TimePoint now) {
+  return static_cast<std::uint64_t>(
+      std::chrono::floor<std::chrono::duration<std::int64_t, std::deci>>(now.time_since_epoch()) /
+      std::chrono::milliseconds(1));
+}
+
+void drop_late_reports(proto::DaemonStatus& status, std::uint64_t echoed_time_ms, TimePoint now) {
+  const std::uint64_t age_ms = get_heartbeat_time_ms(now) - echoed_time_ms;  // A future time wraps around.
+  if (echoed_time_ms == 0 || std::cmp_greater(age_ms, kMaxEchoAge / std::chrono::milliseconds(1)))
+    status.clear_silent_peers();
+}
 
 Result<void> validate_status(const proto::DaemonStatus& status) {
   SEQLINK_RETURN_IF_ERROR(validate_daemon_name(status.name()));
@@ -64,6 +78,7 @@ class MapService::State {
     next_forward_time_ = now;
     leader_contact_time_ = now;
     leader_epoch_ = {};
+    leader_time_ms_ = 0;
     set_unheard_daemons({});
   }
 
@@ -77,11 +92,12 @@ class MapService::State {
     heartbeat_.reset();
   }
 
-  void send_heartbeat(const std::string& peer_name) {
-    if (!heartbeat_ || heartbeat_epoch_ != store_.get_map().get_epoch()) {
-      heartbeat_epoch_ = store_.get_map().get_epoch();
+  void send_heartbeat(const std::string& peer_name, TimePoint now) {
+    if (!heartbeat_ || heartbeat_time_ms_ != get_heartbeat_time_ms(now)) {
+      heartbeat_time_ms_ = get_heartbeat_time_ms(now);
       proto::MapMessage body;
-      body.mutable_heartbeat()->set_epoch(heartbeat_epoch_.value);
+      body.mutable_heartbeat()->set_epoch(store_.get_map().get_epoch().value);
+      body.mutable_heartbeat()->set_time_ms(heartbeat_time_ms_);
       body.mutable_heartbeat()->mutable_unheard_daemons()->Assign(unheard_daemons_.begin(),
                                                                   unheard_daemons_.end());
       heartbeat_ = encode_map_message(std::move(body));
@@ -103,9 +119,10 @@ class MapService::State {
     }
     SEQLINK_RETURN_IF_ERROR(validate_status(status));
     if (!is_serving(now)) return {};
+    drop_late_reports(status, status.echoed_time_ms(), now);
 
     subscriptions_.renew_subscription(peer_name, {status.map_epoch()}, now);
-    send_heartbeat(peer_name);
+    send_heartbeat(peer_name, now);
     if (leader_) {
       leader_->handle_status(status, now);
     } else {
@@ -116,18 +133,20 @@ class MapService::State {
   }
 
   Result<void> handle_monitor_message(const std::string& peer_name, const Message& message, TimePoint now) {
-    const auto body = decode_map_message(message.payload.get_text());
+    auto body = decode_map_message(message.payload.get_text());
     SEQLINK_RETURN_IF_ERROR(body);
     if (body->has_batch() && leader_) {
-      for (const proto::DaemonStatus& status : body->batch().statuses()) {
+      for (proto::DaemonStatus& status : *body->mutable_batch()->mutable_statuses()) {
         SEQLINK_RETURN_IF_ERROR(validate_status(status));
+        drop_late_reports(status, body->batch().echoed_time_ms(), now);
         leader_->handle_status(status, now);
       }
-      send_heartbeat(peer_name);
+      send_heartbeat(peer_name, now);
     } else if (body->has_heartbeat() && peer_name == leader_name_) {
       // The comparison is with the previous heartbeat, because the leader applies each epoch first.
       if (store_.get_map().get_epoch() >= leader_epoch_) leader_contact_time_ = now;
       leader_epoch_ = {body->heartbeat().epoch()};
+      leader_time_ms_ = body->heartbeat().time_ms();
       const auto& names = body->heartbeat().unheard_daemons();
       if (!std::ranges::equal(names, unheard_daemons_)) set_unheard_daemons({names.begin(), names.end()});
     }
@@ -140,6 +159,7 @@ class MapService::State {
     proto::StatusBatch& batch = *body.mutable_batch();
     for (auto& [peer_name, status] : unforwarded_statuses_) *batch.add_statuses() = std::move(status);
     unforwarded_statuses_.clear();
+    batch.set_echoed_time_ms(leader_time_ms_);
     host_.send_map_message(leader_name_, encode_map_message(std::move(body)));
   }
 
@@ -156,10 +176,11 @@ class MapService::State {
   TimePoint next_forward_time_;
   TimePoint leader_contact_time_;
   MapEpoch leader_epoch_;
+  std::uint64_t leader_time_ms_ = 0;
 
   std::vector<std::string> unheard_daemons_;
   std::optional<Message> heartbeat_;
-  MapEpoch heartbeat_epoch_;
+  std::uint64_t heartbeat_time_ms_ = 0;
 };
 
 MapService::MapService(std::string monitor_name, MapHost& host)

@@ -18,6 +18,10 @@ inline constexpr Duration kReportThreshold = std::chrono::seconds(6);
 // Replaces kReportThreshold until a session's first connection: a cold start queues handshakes for seconds.
 inline constexpr Duration kFirstConnectionReportThreshold = std::chrono::seconds(20);
 
+// Any monitor. A lossless session can deliver a status minutes late, so failure reports count only if they
+// answer a heartbeat that is at most this old.
+inline constexpr Duration kMaxEchoAge = std::chrono::seconds(3);
+
 // Follower.
 inline constexpr Duration kForwardInterval = std::chrono::milliseconds(250);
 // Without an acknowledgement from the leader for this long, it stops answering its daemons.

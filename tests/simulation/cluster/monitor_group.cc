@@ -34,8 +34,9 @@ bool SimulatedMonitor::send_map_message(const std::string& peer_name, const Mess
 
 void SimulatedMonitor::propose_map_command(std::string command) {
   if (group.leader_ != machine) return;
-  group.proposals_.push_back(
-      {group.environment_.get_time() + group.environment_.draw_duration(1ms, 60ms), std::move(command)});
+  group.proposals_.push_back({group.environment_.get_time(),
+                              group.environment_.get_time() + group.environment_.draw_duration(1ms, 60ms),
+                              std::move(command)});
 }
 
 MonitorGroup::MonitorGroup(Environment& environment, std::size_t monitor_count) : environment_(environment) {
@@ -100,10 +101,12 @@ void MonitorGroup::elect_leader() {
 void MonitorGroup::commit_proposals() {
   while (leader_ && has_quorum(*leader_) && !proposals_.empty() &&
          proposals_.front().commit_time <= environment_.get_time()) {
+    const TimePoint proposal_time = proposals_.front().proposal_time;
     log_.push_back(std::move(proposals_.front().command));
     proposals_.pop_front();
     const auto update = map::decode_map_message(log_.back()).value().update();
     if (update.base_epoch() + 1 != history_.size() || update.records().empty()) continue;
+    proposal_times_.push_back(proposal_time);
     history_.push_back(history_.back());
     environment_.require_invariant(history_.back().apply_update(update).has_value(), "epoch {} is invalid",
                                    update.epoch());

@@ -63,12 +63,15 @@ class MonitorGroup {
   [[nodiscard]] std::optional<Machine> get_leader() const { return leader_; }
   // Element i is the committed map at epoch i.
   [[nodiscard]] const std::deque<map::DaemonMap>& get_history() const { return history_; }
+  // An entry can commit long after its leader's decision.
+  [[nodiscard]] TimePoint get_proposal_time(MapEpoch epoch) const { return proposal_times_[epoch.value]; }
   [[nodiscard]] std::size_t get_monitor_message_count() const { return monitor_message_count_; }
 
  private:
   friend struct SimulatedMonitor;
 
   struct Proposal {
+    TimePoint proposal_time;
     TimePoint commit_time;
     std::string command;
   };
@@ -88,6 +91,7 @@ class MonitorGroup {
   std::vector<std::string> log_;
   std::vector<std::size_t> store_hashes_;  // Element i is the hash of a store after log_[i].
   std::deque<map::DaemonMap> history_{1};
+  std::vector<TimePoint> proposal_times_{kStartTime};
   std::size_t refusal_percent_ = 0;
   std::size_t monitor_message_count_ = 0;
 };

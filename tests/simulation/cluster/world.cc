@@ -137,7 +137,7 @@ void World::check_transition(const MapEntry* previous, const MapEntry& entry) {
 void World::check_mark_down(const MapEntry& entry) {
   const DaemonProcess* process = find_process(entry);
   if (process == nullptr || !process->is_alive()) return;
-  const TimePoint fault_start = environment_.get_time() - kLivenessBound;
+  const TimePoint fault_start = monitors_.get_proposal_time(entry.state_epoch) - kLivenessBound;
   if (records_[parse_name_index(entry.name)].fault_end_time >= fault_start) return;
   // Nothing shows that a daemon is alive while both its monitors and its peers are failing.
   const bool is_unobservable = entry.cause == StateCause::silence && monitor_fault_end_time_ >= fault_start &&
