@@ -1,0 +1,172 @@
+#include "unit/monitor/node_cluster.h"
+
+#include <algorithm>
+
+#include "monitor/offline.h"
+
+namespace seqlink::monitor {
+
+class NodeCluster::Machine final : public Environment {
+ public:
+  Machine(NodeCluster& cluster, std::size_t id) : cluster_(cluster), id_(id) {}
+
+  TimePoint get_time() override { return cluster_.now_; }
+  std::uint64_t draw_random() override { return cluster_.generator_(); }
+  void send_to_monitor(const std::string& monitor_name, Message message) override {
+    cluster_.packets.push_back(
+        {id_, static_cast<std::size_t>(monitor_name.back() - '0'), std::move(message)});
+  }
+  void send_to_client(const std::string& /*client_name*/, Message message) override {
+    require_value(
+        client::decode_message(message, client::MessageType::response, cluster_.responses_.emplace_back()));
+  }
+  // One queue for all lanes. `work` and `done` are separate steps, so that a crash can fall between them.
+  void run_in_background(Lane /*lane*/, std::function<void()> work, std::function<void()> done) override {
+    tasks.push_back(std::move(work));
+    tasks.push_back(std::move(done));
+  }
+  void write_log(LogLevel /*level*/, std::string_view text) override { log.append(text).push_back('\n'); }
+
+  MemoryDisk disk;
+  std::unique_ptr<Node> node;
+  std::deque<std::function<void()>> tasks;
+  std::string log;
+
+ private:
+  NodeCluster& cluster_;
+  std::size_t id_;
+};
+
+NodeCluster::NodeCluster(std::size_t monitor_count, const std::function<void(NodeConfig&)>& configure) {
+  config_.cluster_id = kClusterId;
+  config_.consensus.retained_log_bytes = 4096;
+  config_.consensus.max_retained_log_bytes = 256 << 10;
+  config_.sync.chunk_bytes = 512;
+  config_.sync.window_chunks = 2;
+  if (configure) configure(config_);
+  for (std::size_t id = 0; id < monitor_count; ++id) {
+    config_.monitor_names.push_back(get_name(id));
+    machines_.push_back(std::make_unique<Machine>(*this, id));
+    require_value(initialize_disk(get_disk(id), {kClusterId, get_name(id)}));
+  }
+  for (std::size_t id = 0; id < monitor_count; ++id) start_monitor(id);
+  wait_for_convergence();
+}
+
+NodeCluster::~NodeCluster() {
+  if (!testing::Test::HasFailure() && std::uncaught_exceptions() == 0) return;
+  for (const auto& machine : machines_) std::cerr << "----\n" << machine->log;
+}
+
+Node& NodeCluster::get_node(std::size_t id) { return *machines_[id]->node; }
+MemoryDisk& NodeCluster::get_disk(std::size_t id) { return machines_[id]->disk; }
+const std::string& NodeCluster::get_log(std::size_t id) const { return machines_[id]->log; }
+
+void NodeCluster::stop_monitor(std::size_t id) {
+  machines_[id]->tasks.clear();
+  machines_[id]->node.reset();
+  get_disk(id).crash();
+}
+
+void NodeCluster::start_monitor(std::size_t id, const std::optional<MemoryDiskImage>& image) {
+  stop_monitor(id);
+  if (image) get_disk(id) = MemoryDisk(*image);
+  config_.name = get_name(id);
+  machines_[id]->node = require_value(Node::create(config_, get_disk(id), *machines_[id]));
+}
+
+bool NodeCluster::run_background_task() {
+  const auto machine = std::ranges::find_if(machines_, [](const auto& each) { return !each->tasks.empty(); });
+  if (machine == machines_.end()) return false;
+  const std::function<void()> task = std::move((*machine)->tasks.front());
+  (*machine)->tasks.pop_front();
+  task();
+  (*machine)->node->flush();
+  return true;
+}
+
+void NodeCluster::run_step() {
+  if (run_background_task()) return;
+  if (!packets.empty()) {
+    Packet packet = std::move(packets.front());
+    packets.pop_front();
+    if ((filter_packet && !filter_packet(packet)) || !machines_[packet.recipient]->node) return;
+    get_node(packet.recipient).handle_monitor_message(get_name(packet.sender), packet.message);
+    return get_node(packet.recipient).flush();
+  }
+  now_ += std::chrono::milliseconds(10);
+  for (const auto& machine : machines_) {
+    if (!machine->node) continue;
+    machine->node->handle_tick();
+    machine->node->flush();
+  }
+}
+
+void NodeCluster::run_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = now_ + std::chrono::minutes(10);
+  while (!condition()) {
+    if (now_ > deadline) throw std::runtime_error("run_until timed out");
+    run_step();
+  }
+}
+
+void NodeCluster::run_for(Duration duration) {
+  for (const TimePoint deadline = now_ + duration; now_ < deadline;) run_step();
+}
+
+std::size_t NodeCluster::wait_for_leader() {
+  const auto find_leader = [&] {
+    return std::ranges::find_if(machines_,
+                                [](const auto& each) { return each->node && each->node->is_leader(); });
+  };
+  run_until([&] { return find_leader() != machines_.end(); });
+  return find_leader() - machines_.begin();
+}
+
+void NodeCluster::wait_for_convergence() {
+  run_until([&] {
+    const Node& leader = get_node(wait_for_leader());
+    return std::ranges::all_of(machines_, [&](const auto& machine) {
+      return !machine->node ||
+             (machine->node->get_replica().get_status().leader &&
+              machine->node->get_store_state() == leader.get_store_state() &&
+              leader.get_store_state().applied == leader.get_replica().get_status().last_position);
+    });
+  });
+  for (const auto& machine : machines_) {
+    if (!machine->node) continue;
+    EXPECT_EQ(require_value(compute_digest(*machine->node->get_store()->create_snapshot())),
+              machine->node->get_store_state().digest);
+  }
+}
+
+void NodeCluster::submit_request(std::size_t id, const client::proto::Request& request,
+                                 const std::string& client_name) {
+  get_node(id).handle_client_message(client_name,
+                                     client::encode_message(client::MessageType::request, request));
+  get_node(id).flush();
+}
+
+client::proto::Response NodeCluster::wait_for_response() {
+  run_until([&] { return !responses_.empty(); });
+  client::proto::Response response = std::move(responses_.front());
+  responses_.pop_front();
+  return response;
+}
+
+client::proto::Response NodeCluster::execute_request(std::size_t id, const client::proto::Request& request) {
+  submit_request(id, request);
+  return wait_for_response();
+}
+
+void NodeCluster::write_keys(int count) {
+  for (int index = 0; index < count; ++index) {
+    ++write_count_;
+    const auto request =
+        make_write(write_count_, "key" + std::to_string(write_count_), std::string(40, 'v'), 'w');
+    const client::proto::Response response = execute_request(wait_for_leader(), request);
+    if (!response.is_applied()) throw std::runtime_error("write failed: " + response.error_message());
+  }
+}
+
+}  // namespace seqlink::monitor

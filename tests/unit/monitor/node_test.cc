@@ -1,0 +1,145 @@
+#include "monitor/offline.h"
+#include "unit/monitor/node_cluster.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using namespace std::chrono_literals;
+using client::proto::Response;
+using Packet = NodeCluster::Packet;
+
+TEST(NodeTest, FollowerRedirectsToLeader) {
+  NodeCluster cluster;
+  const std::size_t leader = cluster.wait_for_leader();
+  const Response response = cluster.execute_request((leader + 1) % 3, make_write(1, "key", "value"));
+  EXPECT_EQ(response.code(), client::proto::NOT_LEADER);
+  EXPECT_EQ(response.leader_name(), NodeCluster::get_name(leader));
+}
+
+TEST(NodeTest, RefusesOversizedKeyAndAdministrationFromClientRole) {
+  NodeCluster cluster;
+  const std::size_t leader = cluster.wait_for_leader();
+  const Response oversized =
+      cluster.execute_request(leader, make_write(1, std::string(kMaxKeyBytes + 1, 'k'), ""));
+  EXPECT_EQ(oversized.code(), client::proto::INVALID_ARGUMENT);
+  EXPECT_THAT(oversized.error_message(), HasSubstr("4097"));
+  client::proto::Request retire;
+  retire.mutable_admin()->set_operation(map::proto::AdminRequest::RETIRE);
+  EXPECT_EQ(cluster.execute_request(leader, retire).code(), client::proto::PERMISSION_DENIED);
+}
+
+TEST(NodeTest, IgnoresPeerMessagesOfAnotherClusterOrFromUnknownName) {
+  NodeCluster cluster;
+  proto::SyncRequest request;
+  cluster.packets.clear();
+  cluster.get_node(0).handle_monitor_message(
+      "monitor.1", make_peer_message("other", PeerMessageKind::sync_request, request));
+  cluster.get_node(0).handle_monitor_message(
+      "monitor.7", make_peer_message(kClusterId, PeerMessageKind::sync_request, request));
+  EXPECT_TRUE(cluster.get_node(0).get_status().sync_requesters().empty());
+  EXPECT_THAT(cluster.get_log(0), HasSubstr("monitor.1: its cluster_id is not test-cluster"));
+  EXPECT_THAT(cluster.get_log(0), HasSubstr("monitor.7: it is not another monitor"));
+}
+
+TEST(NodeTest, RetryAfterFailoverGetsFirstResult) {
+  NodeCluster cluster;
+  const std::size_t old_leader = cluster.wait_for_leader();
+  client::proto::Request create = make_write(1, "key", "value");
+  create.mutable_write()->set_expected_version(0);
+  const Response first = cluster.execute_request(old_leader, create);
+  cluster.stop_monitor(old_leader);
+  const Response retry = cluster.execute_request(cluster.wait_for_leader(), create);
+  EXPECT_TRUE(retry.is_applied());
+  EXPECT_EQ(retry.index(), first.index());
+}
+
+TEST(NodeTest, IsolatedLeaderReportsUnknownWriteAndServesNoRead) {
+  NodeCluster cluster;
+  const std::size_t leader = cluster.wait_for_leader();
+  cluster.filter_packet = [&](Packet& packet) { return packet.sender != leader; };
+  cluster.submit_request(leader, make_write(1, "key", "value"));
+  cluster.submit_request(leader, make_get(2, "key"));
+  EXPECT_EQ(cluster.wait_for_response().code(), client::proto::OUTCOME_UNKNOWN);
+  EXPECT_EQ(cluster.wait_for_response().code(), client::proto::NOT_LEADER);
+  EXPECT_THAT(cluster.get_log(leader), HasSubstr("stepping down"));
+}
+
+TEST(NodeTest, FullDiskStopsMonitorAndConfirmsNothing) {
+  NodeCluster cluster(1);
+  cluster.write_keys(3);
+  cluster.get_disk(0).set_full(true);
+  EXPECT_EQ(cluster.execute_request(0, make_write(1, "unsaved", "value")).code(),
+            client::proto::OUTCOME_UNKNOWN);
+  EXPECT_THAT(cluster.get_node(0).get_status().wait_reason(), HasSubstr("No space left"));
+  cluster.get_disk(0).set_full(false);
+  cluster.start_monitor(0);
+  EXPECT_EQ(cluster.execute_request(cluster.wait_for_leader(), make_get(2, "key3")).entries_size(), 1);
+}
+
+TEST(NodeTest, CorruptDiskIsSetAsideUntilRecoveryCompletes) {
+  NodeCluster cluster;
+  cluster.write_keys(50);
+  cluster.run_for(6s);
+  MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
+  image.databases.begin()->second.is_corrupt = true;
+  cluster.start_monitor(0, image);
+  EXPECT_THAT(cluster.get_log(0), HasSubstr("checksum mismatch"));
+  EXPECT_EQ(require_value(cluster.get_disk(0).list_databases()).size(), 4);
+  cluster.wait_for_convergence();
+  cluster.run_for(1s);
+  EXPECT_EQ(require_value(cluster.get_disk(0).list_databases()).size(), 2);
+}
+
+TEST(NodeTest, DivergedFollowerStopsServingAlsoAfterRestart) {
+  NodeCluster cluster;
+  const std::size_t follower = (cluster.wait_for_leader() + 1) % 3;
+  StoreTransaction transaction =
+      require_value(StoreTransaction::begin(*cluster.get_node(follower).get_store()));
+  require_value(transaction.write_value(Family::key_value, "stray", "12345678"));
+  require_value(std::move(transaction).commit());
+  cluster.write_keys(1);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_node(follower).get_status().state(), "failed");
+  cluster.start_monitor(follower);
+  cluster.write_keys(1);
+  EXPECT_THAT(cluster.execute_request(follower, make_get(1, "key1")).error_message(),
+              HasSubstr("cross-check failed"));
+  cluster.start_monitor(follower, MemoryDiskImage{});
+  cluster.wait_for_convergence();
+}
+
+TEST(NodeTest, RetryRecordsExpireOnlyAfterTheirLifetime) {
+  NodeCluster cluster(3, [](NodeConfig& config) { config.retry_record_lifetime = 20s; });
+  cluster.write_keys(1);
+  cluster.run_for(19s);
+  EXPECT_EQ(cluster.get_node(0).get_store_state().digest.key_count, 3);
+  cluster.run_for(6s);
+  cluster.wait_for_convergence();
+  EXPECT_EQ(cluster.get_node(0).get_store_state().digest.key_count, 1);
+}
+
+TEST(NodeTest, StatusNamesAwaitedMonitorsAndTrustedDiskEndsTheWait) {
+  NodeCluster cluster;
+  cluster.write_keys(20);
+  cluster.wait_for_convergence();
+  cluster.stop_monitor(2);
+  cluster.start_monitor(1, MemoryDiskImage{});
+  cluster.start_monitor(0);
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.get_node(0).get_status().waiting_for(), testing::ElementsAre("monitor.1", "monitor.2"));
+  EXPECT_THAT(cluster.get_log(0), HasSubstr("waiting for monitor.1, monitor.2"));
+  cluster.stop_monitor(0);
+  require_value(trust_disk(cluster.get_disk(0), {kClusterId, "monitor.0"}));
+  cluster.start_monitor(0);
+  cluster.wait_for_convergence();
+  EXPECT_EQ(cluster.execute_request(cluster.wait_for_leader(), make_get(1, "key20")).entries_size(), 1);
+}
+
+TEST(NodeTest, RefusesDiskOfAnotherMonitor) {
+  NodeCluster cluster;
+  EXPECT_THAT([&] { cluster.start_monitor(0, cluster.get_disk(1).get_durable_image()); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("belongs to monitor.1")));
+}
+
+}  // namespace
+}  // namespace seqlink::monitor

@@ -1,0 +1,181 @@
+#include "common/file.h"
+#include "monitor/encoding.h"
+#include "monitor/memory_disk.h"
+#include "monitor/rocksdb_disk.h"
+#include "monitor/volume.h"
+#include "unit/monitor/test_helpers.h"
+
+namespace seqlink::monitor {
+namespace {
+
+namespace fs = std::filesystem;
+
+const DiskOwner kOwner{"cluster", "monitor.0"};
+
+consensus::LogWrite make_log_write(std::uint64_t first, std::uint64_t last, std::uint64_t term,
+                                   std::size_t entry_bytes = 100) {
+  consensus::LogWrite write{.metadata = {.is_initialized = true, .term = {term}, .last_index = {last}}};
+  const Payload data = Payload::adopt_string(std::string(entry_bytes, 'e'));
+  for (std::uint64_t index = first; index <= last; ++index) write.entries.push_back({{term}, {index}, data});
+  return write;
+}
+
+class RocksDiskTest : public TemporaryDirectoryTest {
+ protected:
+  void SetUp() override {
+    TemporaryDirectoryTest::SetUp();
+    disk = require_value(open_rocksdb_disk(directory, OpenMode::create));
+    volume = require_value(Volume::create(*disk, kOwner));
+  }
+  void TearDown() override {
+    volume.reset();
+    TemporaryDirectoryTest::TearDown();
+  }
+  Result<void> reopen_volume() {
+    volume.reset();
+    return Volume::open(*disk, kOwner, OpenMode::read_write).map([&](auto opened) {
+      volume = std::move(opened);
+    });
+  }
+  fs::path find_largest_file(const std::string& database, const std::string& extension) {
+    fs::path largest;
+    for (const auto& entry : fs::directory_iterator(directory / database)) {
+      if (entry.path().extension() != extension) continue;
+      if (largest.empty() || entry.file_size() > fs::file_size(largest)) largest = entry.path();
+    }
+    return largest;
+  }
+  static void flip_byte(const fs::path& path, std::size_t offset) {
+    std::string contents = require_value(read_file(path));
+    contents.at(offset) ^= 1;
+    require_value(write_file_atomically(path, contents));
+  }
+
+  std::unique_ptr<Disk> disk;
+  std::unique_ptr<Volume> volume;
+};
+
+TEST_F(RocksDiskTest, LogKeepsOverwrittenSuffixAndMetadataAcrossRestart) {
+  require_value(volume->get_log().write_log(make_log_write(1, 10, 1)));
+  const consensus::LogWrite overwrite = make_log_write(5, 6, 2);
+  require_value(volume->get_log().write_log(overwrite));
+  require_value(reopen_volume());
+  EXPECT_EQ(require_value(volume->get_log().read_metadata()), overwrite.metadata);
+  const auto entries = require_value(volume->get_log().read_entries({{4}, {6}}, 1 << 20));
+  ASSERT_EQ(entries.size(), 3);
+  EXPECT_EQ(entries[0].term.value, 1);
+  EXPECT_EQ(entries[2].term.value, 2);
+  EXPECT_EQ(require_value(volume->get_log().read_entries({{1}, {6}}, 1)).size(), 1);
+  EXPECT_EQ(get_error_code(volume->get_log().read_entries({{9}, {11}}, 1 << 20)), ErrorCode::corrupt_data);
+}
+
+TEST_F(RocksDiskTest, TrimmedLogFreesDiskSpace) {
+  for (std::uint64_t index = 1; index <= 400; ++index) {
+    require_value(volume->get_log().write_log(make_log_write(index, index, 1, 1 << 20)));
+    if (index > 10) require_value(volume->get_log().discard_trimmed_entries({index - 10}));
+  }
+  EXPECT_EQ(require_value(volume->get_log().read_entries({{391}, {400}}, 1 << 30)).size(), 10);
+  volume.reset();
+  std::uintmax_t table_bytes = 0;
+  for (const auto& entry : fs::directory_iterator(directory / "db-1")) {
+    if (entry.path().extension() == ".sst") table_bytes += entry.file_size();
+  }
+  EXPECT_LT(table_bytes, 200 << 20);
+}
+
+TEST_F(RocksDiskTest, StoreReturnsToLastFlushWithMatchingDigest) {
+  const StoreState flushed = apply_request(*volume->get_store(), make_write(1, "flushed", "value")).state;
+  require_value(volume->get_store()->sync_writes());
+  apply_request(*volume->get_store(), make_write(2, "buffered", "value"));
+  require_value(reopen_volume());
+  const auto snapshot = volume->get_store()->create_snapshot();
+  EXPECT_EQ(require_value(read_store_state(*snapshot)), flushed);
+  EXPECT_EQ(require_value(compute_digest(*snapshot)), flushed.digest);
+}
+
+TEST_F(RocksDiskTest, BulkLoadOfSeveralTablesSwitchesAtomically) {
+  NumberedDatabase staging = require_value(volume->create_staging_store());
+  StoreState state{.applied = {{3}, {9}}};
+  std::optional<StoreLoader> loader(staging.database);
+  const std::string value(1 << 20, 'v');
+  for (std::uint64_t index = 0; index < 150; ++index) {
+    std::string chunk;
+    append_record(chunk, "k" + encode_integer(index), value);
+    state.digest.add_record("k" + encode_integer(index), value);
+    require_value(loader->add_chunk(chunk));
+  }
+  require_value(loader->finish_loading(state));
+  loader.reset();
+  require_value(volume->switch_store(std::exchange(staging, {})));
+  EXPECT_FALSE(fs::exists(directory / "db-2"));
+  require_value(reopen_volume());
+  EXPECT_EQ(require_value(read_store_state(*volume->get_store()->create_snapshot())), state);
+  EXPECT_EQ(require_value(compute_digest(*volume->get_store()->create_snapshot())), state.digest);
+}
+
+TEST_F(RocksDiskTest, LoaderRefusesTruncatedAndUnorderedRecords) {
+  StoreLoader loader(require_value(volume->create_staging_store()).database);
+  std::string chunk;
+  append_record(chunk, "key", "value");
+  EXPECT_EQ(get_error_code(loader.add_chunk(chunk.substr(0, chunk.size() - 1))), ErrorCode::protocol_error);
+  require_value(loader.add_chunk(chunk));
+  EXPECT_EQ(get_error_code(loader.add_chunk(chunk)), ErrorCode::protocol_error);
+}
+
+TEST_F(RocksDiskTest, StartDeletesAbandonedStagingStore) {
+  require_value(volume->create_staging_store());
+  require_value(reopen_volume());
+  EXPECT_EQ(require_value(disk->list_databases()).size(), 2);
+}
+
+TEST_F(RocksDiskTest, FlippedByteInLogIsCorruptionAndNotTruncation) {
+  for (std::uint64_t index = 1; index <= 20; ++index)
+    require_value(volume->get_log().write_log(make_log_write(index, index, 1)));
+  volume.reset();
+  const fs::path path = find_largest_file("db-1", ".log");
+  const std::string contents = require_value(read_file(path));
+  flip_byte(path, contents.find("eeee", contents.size() / 2));
+  EXPECT_EQ(get_error_code(reopen_volume()), ErrorCode::corrupt_data);
+}
+
+TEST_F(RocksDiskTest, FlippedByteInStoreFailsTheRead) {
+  apply_request(*volume->get_store(), make_write(1, "key", std::string(100'000, 'v')));
+  require_value(volume->get_store()->sync_writes());
+  volume.reset();
+  flip_byte(find_largest_file("db-2", ".sst"), 50'000);
+  require_value(reopen_volume());
+  EXPECT_EQ(get_error_code(volume->get_store()->create_snapshot()->read_value("kkey")),
+            ErrorCode::corrupt_data);
+}
+
+TEST_F(RocksDiskTest, MissingPartsAreCorruption) {
+  apply_request(*volume->get_store(), make_write(1, "key", "value"));
+  require_value(volume->get_store()->sync_writes());
+  volume.reset();
+  fs::remove(find_largest_file("db-2", ".sst"));
+  EXPECT_EQ(get_error_code(reopen_volume()), ErrorCode::corrupt_data);
+  fs::remove_all(directory / "db-1");
+  EXPECT_EQ(get_error_code(reopen_volume()), ErrorCode::corrupt_data);
+  flip_byte(directory / "superblock", 12);
+  EXPECT_THAT(reopen_volume().error().message, HasSubstr("superblock fails its checksum"));
+}
+
+TEST_F(RocksDiskTest, SecondUserOfDirectoryIsRefused) {
+  EXPECT_EQ(get_error_code(open_rocksdb_disk(directory, OpenMode::read_only)), ErrorCode::unavailable);
+}
+
+TEST(MemoryDiskTest, CrashDropsOnlyUnsyncedBatches) {
+  MemoryDisk disk;
+  auto database = require_value(disk.open_database({1}, DatabaseKind::store, OpenMode::create));
+  require_value(database->write_batch({.metadata = "synced"}, Durability::synced));
+  const auto snapshot = database->create_snapshot();
+  require_value(database->write_batch({.metadata = "buffered"}, Durability::buffered));
+  EXPECT_EQ(require_value(snapshot->read_metadata()), "synced");
+  database.reset();
+  disk.crash();
+  database = require_value(disk.open_database({1}, DatabaseKind::store, OpenMode::read_write));
+  EXPECT_EQ(require_value(database->create_snapshot()->read_metadata()), "synced");
+}
+
+}  // namespace
+}  // namespace seqlink::monitor
