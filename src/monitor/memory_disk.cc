@@ -139,6 +139,10 @@ MemoryDiskImage MemoryDisk::get_durable_image() const {
   return image;
 }
 
+void MemoryDisk::corrupt_database(DatabaseId id) {
+  databases_.at(id)->durable.is_corrupt = databases_.at(id)->current->is_corrupt = true;
+}
+
 void MemoryDisk::crash() { load_image(get_durable_image()); }
 
 Result<void> MemoryDisk::write_superblock(std::string_view contents) {

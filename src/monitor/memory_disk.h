@@ -31,6 +31,8 @@ class MemoryDisk final : public Disk {
   void crash();
   // While the disk is full, every write fails with io_error.
   void set_full(bool is_full) { *is_full_ = is_full; }
+  // Every later read of a record of this database fails its checksum.
+  void corrupt_database(DatabaseId id);
 
   Result<std::optional<std::string>> read_superblock() override { return superblock_; }
   Result<void> write_superblock(std::string_view contents) override;

@@ -225,6 +225,8 @@ void Node::write_log(consensus::LogWrite write) {
         counters_.log_write_time += environment_.get_time() - start_time;
         const consensus::LogMetadata previous = std::exchange(durable_metadata_, metadata);
         if (metadata.base.index > previous.base.index) {
+          environment_.write_log(LogLevel::info,
+                                 fmt::format("trimmed the log through index {}", metadata.base.index.value));
           run_maintenance([&log = volume_->get_log(), metadata] {
             return log.discard_trimmed_entries(metadata.base.index);
           });

@@ -56,13 +56,15 @@ std::string request_transfer(NodeCluster& cluster, std::size_t provider, std::ui
   return parse_proto<proto::SyncEnd>(cluster.packets.back().message.payload.get_text())->reason();
 }
 
+std::string get_requester_name(const testing::TestParamInfo<Requester>& parameter) {
+  return std::array{"EmptyDisk", "OldDisk", "LaggingVoter"}[parameter.index];
+}
+
 class SyncTest : public testing::TestWithParam<Requester> {};
 INSTANTIATE_TEST_SUITE_P(Requesters, SyncTest,
                          testing::Values(Requester::empty_disk, Requester::old_disk,
                                          Requester::lagging_voter),
-                         [](const auto& test) {
-                           return std::array{"EmptyDisk", "OldDisk", "LaggingVoter"}[test.index];
-                         });
+                         get_requester_name);
 
 TEST_P(SyncTest, CopiesFromFollowerAndEndsEqualToQuorum) {
   SyncScenario scenario(GetParam());
@@ -234,6 +236,17 @@ TEST(SyncFaultTest, FullDiskDuringSyncIsReportedAndSyncResumesWithSpace) {
   EXPECT_THAT(scenario.get_status().wait_reason(), HasSubstr("No space left"));
   scenario.cluster.get_disk(scenario.requester).set_full(false);
   scenario.cluster.wait_for_convergence();
+}
+
+TEST(SyncFaultTest, ProviderWithCorruptStoreStopsAndBothMonitorsRecover) {
+  SyncScenario scenario(Requester::empty_disk);
+  NodeCluster& cluster = scenario.cluster;
+  const std::size_t provider = scenario.wait_for_first_chunk();
+  cluster.get_disk(provider).corrupt_database({2});
+  cluster.run_until([&] { return cluster.get_node(provider).is_stopped(); });
+  cluster.start_monitor(provider);
+  EXPECT_THAT(cluster.get_log(provider), HasSubstr("marked as damaged"));
+  cluster.wait_for_convergence();
 }
 
 TEST(SyncFaultTest, ProviderVoidsTransferWhenItStartsToSync) {
