@@ -187,6 +187,7 @@ void Node::handle_tick() {
   if (is_stopped()) return;
   replica_->handle_tick(environment_.get_time());
   review_role();
+  start_transfer_if_ready();
   requester_.handle_tick();
   map_service_.handle_tick(environment_.get_time());
   send_announcements();

@@ -98,6 +98,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] std::optional<std::string> get_refusal_reason() const override;
   [[nodiscard]] std::deque<std::string> choose_providers(const consensus::SyncRequest& request) const;
   void start_sync(const consensus::SyncRequest& request);
+  void start_transfer_if_ready();
   void complete_sync(std::optional<SyncedStore> synced);
   void adopt_synced_store(const StoreState& state);
   void send_announcements();
@@ -136,6 +137,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   consensus::ReplicaStatus reviewed_status_;  // At the last review_role.
   std::map<std::string, PeerState> peers_;
   std::optional<TimePoint> sync_start_time_;
+  std::optional<consensus::SyncRequest> waiting_sync_request_;  // Until the providers are chosen.
   bool has_new_proposal_ = false;
 
   consensus::LogIndex flushed_index_;

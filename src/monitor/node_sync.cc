@@ -41,8 +41,20 @@ void Node::start_sync(const consensus::SyncRequest& request) {
                   config_.monitor_names[request.provider], submitted_index_.value,
                   request.minimum_index.value));
   provider_.review_transfers();
+  waiting_sync_request_ = request;
   // The store never goes back, not even below the entries that Lane::apply has yet to write.
-  requester_.start_sync(choose_providers(request), std::max(request.minimum_index, submitted_index_));
+  waiting_sync_request_->minimum_index = std::max(request.minimum_index, submitted_index_);
+}
+
+void Node::start_transfer_if_ready() {
+  if (!waiting_sync_request_) return;
+  std::deque<std::string> providers = choose_providers(*waiting_sync_request_);
+  // After a start or a partition, the leader is often heard before any follower.
+  const bool has_follower =
+      has_recent_announcement(providers.front()) && !peers_.at(providers.front()).announcement.is_leader();
+  if (!has_follower && environment_.get_time() - *sync_start_time_ <= config_.announcement_interval) return;
+  requester_.start_sync(std::move(providers),
+                        std::exchange(waiting_sync_request_, std::nullopt)->minimum_index);
 }
 
 void Node::complete_sync(std::optional<SyncedStore> synced) {

@@ -71,6 +71,7 @@ TEST_P(SyncTest, CopiesFromFollowerAndEndsEqualToQuorum) {
   const std::size_t provider = scenario.wait_for_first_chunk();
   scenario.cluster.wait_for_convergence();
   EXPECT_EQ(scenario.get_status().completed_sync_count(), 1);
+  scenario.cluster.run_for(10ms);
   EXPECT_TRUE(scenario.cluster.get_node(provider).get_status().sync_requesters().empty());
   EXPECT_NE(provider, scenario.cluster.wait_for_leader());
   EXPECT_EQ(require_value(scenario.cluster.get_disk(scenario.requester).list_databases()).size(), 2);
