@@ -97,7 +97,9 @@ class Runner:
         report: Report = json.loads(report_path.read_text())
         for fault in report["faults"]:
             if fault["targets"] == 0 or not fault["recovered"]:
-                raise BenchmarkError(f"the {fault['kind']} fault had no target or no recovery; see {report_path}")
+                raise BenchmarkError(
+                    f"the {fault['kind']} fault had no target or no recovery; see {report_path}"
+                )
         return report
 
 
@@ -126,7 +128,9 @@ def measure_storm(runner: Runner) -> list[Figure]:
         Figure("worst-second p99 of the worst stream, ms", worst_p99_ms, at_most=25),
         Figure("refused", count_refused(report), at_most=0),
         *(
-            Figure(f"recovery from {fault['kind']} at {fault['at_s']:g} s, ms", fault["recovery_ms"], at_most=500)
+            Figure(
+                f"recovery from {fault['kind']} at {fault['at_s']:g} s, ms", fault["recovery_ms"], at_most=500
+            )
             for fault in report["faults"]
         ),
     ]
@@ -135,20 +139,26 @@ def measure_storm(runner: Runner) -> list[Figure]:
 def measure_max_rate(runner: Runner) -> list[Figure]:
     text = runner.read_workload("mesh")
     rates = {
-        transport: runner.run_workload("max-rate", text, "--find-max-rate", transport=transport)["messages_per_s"]
+        transport: runner.run_workload("max-rate", text, "--find-max-rate", transport=transport)[
+            "messages_per_s"
+        ]
         for transport in ("seqlink", "tcp", "zeromq", "grpc")
     }
     best_alternative = max(rates["zeromq"], rates["grpc"])
     return [
         *(Figure(f"messages/s, {transport}", rate) for transport, rate in rates.items()),
-        Figure("ratio to the better of ZeroMQ and gRPC", divide(rates["seqlink"], best_alternative), at_least=2),
+        Figure(
+            "ratio to the better of ZeroMQ and gRPC", divide(rates["seqlink"], best_alternative), at_least=2
+        ),
         Figure("ratio to tcp", divide(rates["seqlink"], rates["tcp"]), at_least=0.8),
     ]
 
 
 def measure_mesh(runner: Runner) -> list[Figure]:
     text = runner.read_workload("mesh")
-    reports = {name: runner.run_workload("mesh", text, transport=name) for name in ("seqlink", "tcp", "zeromq")}
+    reports = {
+        name: runner.run_workload("mesh", text, transport=name) for name in ("seqlink", "tcp", "zeromq")
+    }
     p99_ms = {name: report["traffic"]["replication"]["p99_ms"] for name, report in reports.items()}
     cpu_us = {name: report["cpu_us_per_message"] for name, report in reports.items()}
     return [
@@ -169,11 +179,15 @@ def measure_peak(runner: Runner) -> list[Figure]:
     ]
 
 
-def compare_replication(runner: Runner, name: str, key: str, pattern: str, removed: str, limit: float) -> list[Figure]:
-    """Compares `key` of the replication stream with its value once the tables that match `pattern` are removed."""
+def compare_replication(
+    runner: Runner, name: str, key: str, pattern: str, removed: str, limit: float
+) -> list[Figure]:
+    """Compares `key` of the replication stream with a run without the tables that match `pattern`."""
     text = runner.read_workload(name)
     value = runner.run_workload(name, text)["traffic"]["replication"][key]
-    control = runner.run_workload(f"{name}-control", remove_tables(text, pattern))["traffic"]["replication"][key]
+    control = runner.run_workload(f"{name}-control", remove_tables(text, pattern))["traffic"]["replication"][
+        key
+    ]
     return [
         Figure(f"replication {key}", value),
         Figure(f"replication {key} with no {removed}", control),
@@ -227,7 +241,9 @@ def format_line(row: str, samples: tuple[Figure, ...]) -> str:
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--binary-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release/bin")
     parser.add_argument("--workload-directory", type=Path, default=REPOSITORY_DIRECTORY / "workloads")
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/benchmarks")
@@ -243,8 +259,13 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    runner = Runner(arguments.binary_directory, arguments.workload_directory, arguments.output_directory, arguments.seed)
-    lines = ["| Row | Measure | Median | Range | Target | Result |", "| --- | --- | ---: | ---: | --- | --- |"]
+    runner = Runner(
+        arguments.binary_directory, arguments.workload_directory, arguments.output_directory, arguments.seed
+    )
+    lines = [
+        "| Row | Measure | Median | Range | Target | Result |",
+        "| --- | --- | ---: | ---: | --- | --- |",
+    ]
     exit_status = 0
     for row in arguments.rows:
         try:

@@ -66,6 +66,27 @@ TEST_F(HistoryTest, MergesMachinesAndTheirFaults) {
   EXPECT_THAT(build_report({directory}).error().message, testing::HasSubstr("another run"));
 }
 
+TEST_F(HistoryTest, ToleratesMissingDaemonsOnlyOfADestroyedHost) {
+  manifest.daemon_count = 3;
+  send_messages(0, recorders[0]->open_handle(2), 1);
+  EXPECT_EQ(get_exit_status(finish_and_report()), 2);
+  const auto faults_file = directory / "external.jsonl";
+  ASSERT_TRUE(write_file_atomically(faults_file, R"({"kind": "destroy", "start_unix_s": 1, "hosts": [1]})"));
+  EXPECT_EQ(get_exit_status(finish_and_report(faults_file)), 0);
+}
+
+TEST_F(HistoryTest, CorrectsAProcessThatStartedDuringAClockStep) {
+  start_daemon(1);
+  finish_run();
+  const History original = load_history({directory}, std::nullopt).value();
+  const auto faults_file = directory / "external.jsonl";
+  ASSERT_TRUE(write_file_atomically(
+      faults_file, R"({"kind": "clock_step", "start_unix_s": 1, "offset_s": -60, "hosts": [0]})"));
+  const History corrected = load_history({directory}, faults_file).value();
+  EXPECT_EQ(corrected.daemons[1][0].get_end_us(), original.daemons[1][0].get_end_us());
+  EXPECT_EQ(corrected.daemons[1][1].get_end_us(), original.daemons[1][1].get_end_us() + 60'000'000);
+}
+
 TEST_F(HistoryTest, RejectsADirectoryWithoutAManifest) {
   EXPECT_THAT(build_report({directory}).error().message, testing::HasSubstr("no manifest"));
 }
