@@ -9,6 +9,7 @@
 
 #include "bench/transports/framing.h"
 #include "bench/transports/loop_transport.h"
+#include "common/assert.h"
 
 namespace seqlink::bench {
 namespace {
@@ -39,6 +40,7 @@ bool call_with_address(decltype(&connect) function, const FileDescriptor& socket
 
 FileDescriptor create_socket() {
   FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  SEQLINK_ASSERT(descriptor.get() >= 0, "{}", make_system_error("socket").value().message);
   enable_option(descriptor, IPPROTO_TCP, TCP_NODELAY);  // Accepted sockets inherit it.
   return descriptor;
 }
