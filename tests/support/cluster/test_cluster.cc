@@ -29,6 +29,11 @@ ClusterTest::ClusterTest() {
 }
 
 ClusterTest::~ClusterTest() {
+  if (HasFailure() && client_) {
+    for (const MonitorStatus& status : client_->get_monitor_statuses().value_or(std::vector<MonitorStatus>())) {
+      fmt::print("{}: {} at index {}. {}\n", status.name, status.state, status.applied_index, status.wait_reason);
+    }
+  }
   client_.reset();
   processes_.clear();
   const std::vector<std::string> names = layout_.list_names("");
@@ -69,8 +74,9 @@ void ClusterTest::start_load_daemons() {
 
 void ClusterTest::start_process(const std::string& name) {
   kill_process(name);
-  processes_[name] = unwrap_result(deploy::ChildProcess::start_program(
-      deploy::make_process_arguments(layout_, name), layout_.get_log_path(name)));
+  auto arguments = deploy::make_process_arguments(layout_, name);
+  arguments.insert(arguments.begin(), {"env", "SEQLINK_LOG=info"});
+  processes_[name] = unwrap_result(deploy::ChildProcess::start_program(arguments, layout_.get_log_path(name)));
 }
 
 void ClusterTest::kill_process(const std::string& name) { processes_[name].kill_process(); }

@@ -1,0 +1,4 @@
+| Row | Test |
+| --- | --- |
+| 45 | `MonitorClientTest.AppliesEachWriteOnceAcrossLeaderKillsAndPauses` |
+| 46 | `RunbookTest.DaemonsAndClientsFollowMonitorsToNewMachines` |
