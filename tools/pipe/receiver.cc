@@ -1,0 +1,121 @@
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <map>
+#include <optional>
+
+#include "common/log.h"
+#include "common/result.h"
+#include "pipe/pipe.h"
+#include "pipe/stop_signal.h"
+
+namespace seqlink::pipe {
+namespace {
+
+// Owned by the single dispatch thread until the messenger has shut down.
+class Receiver {
+ public:
+  Receiver(std::string sender_name, const StopSignal& stop)
+      : sender_name_(std::move(sender_name)), stop_(stop) {}
+
+  void handle_message(Delivery& delivery) {
+    ChunkHeader header;
+    const bool is_chunk = delivery.message.header.copy_to(header) &&
+                          header.version == ChunkHeader::kVersion &&
+                          (header.kind == ChunkKind::data || header.kind == ChunkKind::end);
+    const std::string& peer_name = delivery.session.get_peer_name();
+    const bool is_allowed = sender_name_.empty() || get_certificate_name(peer_name) == sender_name_;
+    if (!session_ && is_allowed && is_chunk && !withheld_tokens_.contains(delivery.session.get_id())) {
+      session_ = delivery.session;
+    }
+    if (delivery.session != session_) {
+      SEQLINK_LOG(warning, "refused {}: {}", peer_name,
+                  !is_allowed ? "not the name given by --from"
+                  : !is_chunk ? "its message is not a pipe chunk of version 1"
+                              : "another sender came first");
+      return refuse_message(delivery);
+    }
+
+    if (!error_ && (!is_chunk || is_complete_)) error_ = {ErrorCode::protocol_error, "invalid pipe chunk"};
+    if (!error_) write_output(delivery.message.payload.get_text());
+    if (error_) return refuse_message(delivery);
+    is_complete_ = header.kind == ChunkKind::end;
+  }
+
+  // After the end message, the sender closes the session once it has the confirmation. Exiting before that
+  // could lose the confirmation with a connection, and make a complete transfer look failed.
+  void handle_reset(const Session& session, const ResetNotice& notice) {
+    withheld_tokens_.erase(session.get_id());
+    if (session != session_) return;
+    if (!error_ && notice.reason != ResetReason::shutdown) {
+      error_ = {ErrorCode::session_reset,
+                fmt::format("session with {} reset ({})", session.get_peer_name(), to_string(notice.reason))};
+    }
+    stop_.request_stop();
+  }
+
+  [[nodiscard]] Result<void> get_result() const {
+    if (is_complete_) return {};
+    const Error error = error_.value_or(Error{ErrorCode::shutting_down, "interrupted"});
+    return make_error(error.code, fmt::format("{}: the output is incomplete, {} bytes written", error.message,
+                                              written_bytes_));
+  }
+
+ private:
+  // Keeps the first refused message's token until the reset, so that neither it nor a later one is confirmed.
+  void refuse_message(Delivery& delivery) {
+    withheld_tokens_.try_emplace(delivery.session.get_id(), std::move(delivery.token));
+    delivery.session.close();
+  }
+
+  void write_output(std::string_view bytes) {
+    while (!bytes.empty()) {
+      const ssize_t size = write(STDOUT_FILENO, bytes.data(), bytes.size());
+      if (size >= 0) {
+        bytes.remove_prefix(static_cast<std::size_t>(size));
+        written_bytes_ += static_cast<std::size_t>(size);
+      } else if (errno == EAGAIN) {
+        pollfd entry{STDOUT_FILENO, POLLOUT};
+        poll(&entry, 1, -1);
+      } else if (errno != EINTR) {
+        error_ = make_system_error("write standard output").value();
+        return;
+      }
+    }
+  }
+
+  std::string sender_name_;
+  const StopSignal& stop_;
+  Session session_;
+  std::map<std::uint64_t, DeliveryToken> withheld_tokens_;  // By session ID.
+  std::uint64_t written_bytes_ = 0;
+  bool is_complete_ = false;
+  std::optional<Error> error_;
+};
+
+}  // namespace
+
+Result<void> receive_stream(MessengerConfig config, const std::string& sender_name) {
+  const Result<StopSignal> stop = StopSignal::create();
+  SEQLINK_RETURN_IF_ERROR(stop);
+  std::signal(SIGPIPE, SIG_IGN);
+  // If standard output is a pipe, fewer context switches. A failure only leaves the default size.
+  fcntl(STDOUT_FILENO, F_SETPIPE_SZ, 1 << 20);
+
+  Receiver receiver(sender_name, *stop);
+  const auto messenger = Messenger::create(
+      std::move(config), {.on_message = [&](Delivery& delivery) { receiver.handle_message(delivery); },
+                          .on_reset = [&](const Session& session,
+                                          ResetNotice& notice) { receiver.handle_reset(session, notice); }});
+  SEQLINK_RETURN_IF_ERROR(messenger);
+  fmt::print(stderr, "listening on {}\n", to_string((*messenger)->get_listen_address()));
+
+  stop->wait_for_stop();
+  (*messenger)->shutdown();
+  return receiver.get_result();
+}
+
+}  // namespace seqlink::pipe

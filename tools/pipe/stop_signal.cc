@@ -1,0 +1,50 @@
+#include "pipe/stop_signal.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+namespace seqlink::pipe {
+namespace {
+
+sigset_t get_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  return signals;
+}
+
+}  // namespace
+
+Result<StopSignal> StopSignal::create() {
+  const sigset_t signals = get_stop_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  StopSignal stop;
+  stop.signal_descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  stop.event_descriptor_ = FileDescriptor(eventfd(0, EFD_CLOEXEC));
+  if (!stop.signal_descriptor_ || !stop.event_descriptor_)
+    return make_system_error("create signalfd and eventfd");
+  return stop;
+}
+
+void StopSignal::request_stop() const { eventfd_write(event_descriptor_.get(), 1); }
+
+bool StopSignal::poll_for_stop(int descriptor, int timeout_ms) const {
+  std::array<pollfd, 3> entries{
+      {{signal_descriptor_.get(), POLLIN}, {event_descriptor_.get(), POLLIN}, {descriptor, POLLIN}}};
+  TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), timeout_ms));
+  if (entries[0].revents == 0 && entries[1].revents == 0) return false;
+
+  signalfd_siginfo signal_info{};
+  if (read(signal_descriptor_.get(), &signal_info, sizeof(signal_info)) > 0) request_stop();
+  const sigset_t signals = get_stop_signals();
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  return true;
+}
+
+}  // namespace seqlink::pipe
