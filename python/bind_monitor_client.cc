@@ -1,0 +1,167 @@
+#include "seqlink/monitor_client.h"
+#include "support.h"
+
+namespace seqlink::python {
+namespace {
+
+using py::literals::operator""_a;
+
+// A MonitorClient that one thread may close while others wait in its calls. Guarded by the GIL.
+class ClosableClient {
+ public:
+  ClosableClient(const std::filesystem::path& config_path, double request_timeout) {
+    const MonitorClientOptions options{.request_timeout =
+                                           convert_seconds("request_timeout", request_timeout)};
+    client_ = get_value_or_raise(call_without_gil([&] {
+      return load_process_config(config_path).and_then([&](const ProcessConfig& config) {
+        return MonitorClient::create(config, options);
+      });
+    }));
+  }
+
+  // Returns the value of operation(client), which runs without the GIL.
+  auto call_client(const auto& operation) const {
+    std::shared_ptr<MonitorClient> client = client_;
+    if (!client) raise_error({ErrorCode::shutting_down, "the monitor client is closed"});
+    return get_value_or_raise(call_without_gil([&] { return operation(*std::exchange(client, nullptr)); }));
+  }
+
+  // Calls in progress run to their end, and the last one destroys the client.
+  void close() {
+    std::shared_ptr<MonitorClient> client = std::move(client_);
+    const GilRelease release;
+    client.reset();
+  }
+
+ private:
+  std::shared_ptr<MonitorClient> client_;
+};
+
+using Self = const ClosableClient&;
+
+WriteResult compare_and_set(Self self, std::string key, std::optional<std::string> value,
+                            std::optional<std::uint64_t> expected_version,
+                            std::optional<std::string> expected_value) {
+  if (expected_version.has_value() == expected_value.has_value()) {
+    raise_error({ErrorCode::invalid_argument, "give exactly one of expected_version and expected_value"});
+  }
+  WriteCondition condition = expected_version ? WriteCondition(ExpectedVersion{*expected_version})
+                                              : WriteCondition(ExpectedValue{std::move(*expected_value)});
+  return self.call_client([&](MonitorClient& client) {
+    return client.compare_and_set(std::move(key), std::move(condition), std::move(value));
+  });
+}
+
+void bind_results(py::module_& module) {
+  py::class_<KeyValue>(module, "KeyValue")
+      .def_property_readonly("key", [](const KeyValue& self) { return py::bytes(self.key); })
+      .def_property_readonly("value", [](const KeyValue& self) { return py::bytes(self.value); })
+      .def_readonly("version", &KeyValue::version);
+
+  py::class_<WriteResult>(module, "WriteResult")
+      .def_readonly("index", &WriteResult::index)
+      .def_readonly("is_applied", &WriteResult::is_applied)
+      .def_readonly("previous_version", &WriteResult::previous_version)
+      .def("__bool__", [](const WriteResult& self) { return self.is_applied; });
+
+  py::class_<ListPage>(module, "ListPage")
+      .def_property_readonly("entries", [](const ListPage& self) { return self.entries; })
+      .def_readonly("has_more", &ListPage::has_more)
+      .def_readonly("index", &ListPage::index);
+
+  py::class_<MonitorStatus>(module, "MonitorStatus")
+      .def_readonly("name", &MonitorStatus::name)
+      .def_property_readonly("address", [](const MonitorStatus& self) { return to_string(self.address); })
+      .def_readonly("state", &MonitorStatus::state)
+      .def_readonly("wait_reason", &MonitorStatus::wait_reason)
+      .def_readonly("leader_name", &MonitorStatus::leader_name)
+      .def_readonly("term", &MonitorStatus::term)
+      .def_readonly("applied_index", &MonitorStatus::applied_index);
+
+  py::class_<DaemonInfo>(module, "DaemonInfo")
+      .def_readonly("name", &DaemonInfo::name)
+      .def_readonly("host", &DaemonInfo::host)
+      .def_property_readonly("address", [](const DaemonInfo& self) { return to_string(self.address); })
+      .def_property_readonly("incarnation", [](const DaemonInfo& self) { return self.incarnation.value; })
+      .def_property_readonly("state", &get_display_state);
+}
+
+void bind_key_value_calls(py::class_<ClosableClient>& python_class) {
+  python_class
+      .def(
+          "get_value",
+          [](Self self, std::string key) {
+            return self.call_client([&](MonitorClient& client) { return client.get_value(std::move(key)); })
+                .entry;
+          },
+          "key"_a)
+      .def(
+          "put_value",
+          [](Self self, std::string key, std::string value) {
+            return self.call_client(
+                [&](MonitorClient& client) { return client.put_value(std::move(key), std::move(value)); });
+          },
+          "key"_a, "value"_a)
+      .def(
+          "delete_key",
+          [](Self self, std::string key) {
+            return self.call_client([&](MonitorClient& client) { return client.delete_key(std::move(key)); });
+          },
+          "key"_a)
+      .def("compare_and_set", &compare_and_set, "key"_a, "value"_a, py::kw_only(),
+           "expected_version"_a = py::none(), "expected_value"_a = py::none())
+      .def(
+          "list_keys",
+          [](Self self, std::string prefix, std::string start_after, std::uint32_t limit, bool keys_only) {
+            return self.call_client([&](MonitorClient& client) {
+              return client.list_keys({std::move(prefix), std::move(start_after), limit, keys_only});
+            });
+          },
+          "prefix"_a = "", py::kw_only(), "start_after"_a = "", "limit"_a = ListOptions{}.limit,
+          "keys_only"_a = false);
+}
+
+void bind_administration_calls(py::class_<ClosableClient>& python_class) {
+  using Names = const std::vector<std::string>&;
+  python_class
+      .def("get_monitor_statuses",
+           [](Self self) {
+             return self.call_client([](MonitorClient& client) { return client.get_monitor_statuses(); });
+           })
+      .def("list_daemons",
+           [](Self self) {
+             return self.call_client([](MonitorClient& client) { return client.list_daemons(); }).daemons;
+           })
+      .def(
+          "mark_daemons_down",
+          [](Self self, Names names) {
+            return self.call_client([&](MonitorClient& client) { return client.mark_daemons_down(names); })
+                .value;
+          },
+          "names"_a)
+      .def(
+          "retire_daemons",
+          [](Self self, Names names) {
+            return self.call_client([&](MonitorClient& client) { return client.retire_daemons(names); })
+                .value;
+          },
+          "names"_a);
+}
+
+}  // namespace
+
+void bind_monitor_client(py::module_& module) {
+  bind_results(module);
+
+  py::class_<ClosableClient> client(module, "MonitorClient");
+  client
+      .def(
+          py::init<const std::filesystem::path&, double>(), "config_path"_a, py::kw_only(),
+          "request_timeout"_a = std::chrono::duration<double>(MonitorClientOptions{}.request_timeout).count())
+      .def("close", &ClosableClient::close);
+  add_context_manager(client);
+  bind_key_value_calls(client);
+  bind_administration_calls(client);
+}
+
+}  // namespace seqlink::python

@@ -1,0 +1,11 @@
+#include "support.h"
+
+// seqlink/__init__.pyi documents every name.
+PYBIND11_MODULE(seqlink, module) {
+  module.doc() = "Lossless sessions and the monitor client of a seqlink cluster.";
+  module.attr("__version__") = SEQLINK_VERSION;
+  seqlink::python::bind_errors(module);
+  seqlink::python::bind_credentials(module);
+  seqlink::python::bind_messenger(module);
+  seqlink::python::bind_monitor_client(module);
+}

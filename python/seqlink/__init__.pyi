@@ -1,0 +1,213 @@
+"""Lossless sessions and the monitor client of a seqlink cluster.
+
+Every object is safe to use from any thread, and every call that waits releases the GIL. Timeouts are in
+seconds, and None means no limit. An address is "HOST:PORT".
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import Literal, Self, TypeAlias
+
+from _typeshed import ReadableBuffer, StrPath
+
+__version__: str
+
+_Text: TypeAlias = str | bytes | bytearray  # A str is encoded as UTF-8.
+
+class Error(Exception):
+    """The base class of this module's exceptions."""
+
+    code: str  # The name of the C++ ErrorCode, such as "permission_denied".
+
+class WouldBlockError(Error):
+    """The send queue is full, and timeout was 0."""
+
+class SessionResetError(Error):
+    """The session has ended. Receive its ResetNotice, then open a new one."""
+
+class ClosedError(Error):
+    """The Messenger or MonitorClient is closed."""
+
+class UnavailableError(Error):
+    """The request could not be served, and had no effect."""
+
+class OutcomeUnknownError(Error):
+    """A write may or may not have been applied."""
+
+class TimedOutError(Error, TimeoutError):
+    """The timeout expired, and the call had no effect."""
+
+class InvalidArgumentError(Error, ValueError):
+    """An argument is malformed or exceeds a limit."""
+
+class Credentials:
+    def __init__(self, ca_certificate_pem: str, certificate_pem: str, private_key_pem: str) -> None: ...
+    @staticmethod
+    def load(directory: StrPath, name: str) -> Credentials:
+        """Reads ca.crt, NAME.crt and NAME.key."""
+    def save(self, directory: StrPath, name: str) -> None: ...
+
+class CertificateAuthority:
+    def __init__(self, cluster_name: str) -> None:
+        """Generates a new authority."""
+    @staticmethod
+    def load(directory: StrPath) -> CertificateAuthority:
+        """Reads ca.crt and ca.key."""
+    def save(self, directory: StrPath) -> None: ...
+    def issue_credentials(self, name: str) -> Credentials: ...
+
+class SessionStatus:
+    peer_name: str
+    state: Literal["disconnected", "replaying", "connected"]
+    connection_count: int
+    queued_messages: int
+    queued_bytes: int
+    inbox_bytes: int
+    send_credit_bytes: int
+    round_trip_seconds: float
+    last_connection_error: str
+
+class Session:
+    """A handle to one session. Handles of one session are equal, and hashable."""
+
+    peer_name: str
+    is_reset: bool
+    def send(
+        self,
+        payload: ReadableBuffer,
+        *,
+        header: bytes = b"",
+        channel: int = 0,
+        timeout: float | None = None,
+        is_dependent: bool = False,
+    ) -> int:
+        """Queues a copy of the message and returns its sequence number on `channel` (0 to 3).
+
+        Waits up to `timeout` for queue space. `header` has at most 64 bytes. Set `is_dependent` on a reply
+        or a forward, which may use queue space that is reserved for finishing delivered messages.
+        """
+    def flush(self, timeout: float | None = None) -> None:
+        """Waits until every accepted message is confirmed."""
+    def close(self) -> None:
+        """Ends the session without waiting. Both sides receive a ResetNotice."""
+    def abort_connection(self) -> None:
+        """Aborts the TCP connection. The session reconnects and replays."""
+    def get_status(self) -> SessionStatus: ...
+    def get_confirmed_sequence(self, channel: int = 0) -> int: ...
+
+class _Message:
+    sequence: int
+    channel: int
+    header: bytes
+    payload: bytes  # Each access copies the bytes.
+
+class Delivery(_Message):
+    session: Session  # The session that carried the message, so a reply cannot cross a reset.
+    peer_incarnation: int
+    def confirm(self) -> None:
+        """With confirm_on_receive=False, confirms the message. Destroying the Delivery does so too."""
+
+class UnconfirmedMessage(_Message):
+    is_maybe_delivered: bool  # False if it was never sent.
+
+class ResetNotice:
+    session: Session
+    reason: str  # The name of the C++ ResetReason, such as "peer_restarted".
+    unconfirmed: list[UnconfirmedMessage]  # By channel, then in send order. Every other one was delivered.
+
+class Messenger:
+    name: str
+    incarnation: int
+    listen_address: str
+    def __init__(
+        self,
+        name: str,
+        credentials: Credentials,
+        *,
+        data_directory: StrPath | None = None,
+        listen_address: str = "0.0.0.0:0",
+        peer_addresses: Mapping[str, str] | None = None,
+        security: Literal["encrypted", "crc"] = "encrypted",
+        confirm_on_receive: bool = True,
+        send_queue_limit_bytes: int = ...,
+        inbox_limit_bytes: int = ...,
+        max_message_bytes: int = ...,
+        session_timeout: float = 300.0,
+    ) -> None:
+        """Without a `data_directory` the messenger is a client: it only dials, and may share its name."""
+    def open_session(self, peer_name: str) -> Session:
+        """After a reset, returns the reset handle until its ResetNotice has been received."""
+    def set_peer_address(self, peer_name: str, address: str) -> None: ...
+    def receive(self, timeout: float | None = None) -> Delivery | ResetNotice | None:
+        """Returns the next event, or None after `timeout`. Raises ClosedError once closed and drained."""
+    def receive_batch(
+        self, max_count: int = 256, timeout: float | None = None
+    ) -> list[Delivery | ResetNotice]:
+        """Like receive, but returns up to `max_count` events. Waits only for the first."""
+    def list_sessions(self) -> list[SessionStatus]: ...
+    def replace_credentials(self, credentials: Credentials) -> None: ...
+    def close(self) -> None:
+        """Resets every session. Their notices can still be received. Flush first to lose nothing."""
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *exception_info: object) -> None: ...
+
+class KeyValue:
+    key: bytes
+    value: bytes
+    version: int  # The log index of the write that set the value.
+
+class WriteResult:
+    index: int
+    is_applied: bool  # False if the condition failed, or if a delete found no key.
+    previous_version: int  # 0 if the key did not exist.
+    def __bool__(self) -> bool:
+        """Returns is_applied."""
+
+class ListPage:
+    entries: list[KeyValue]
+    has_more: bool
+    index: int
+
+class MonitorStatus:
+    name: str
+    address: str
+    state: str  # unreachable, recovering, syncing, follower, candidate, leader or failed.
+    wait_reason: str
+    leader_name: str
+    term: int
+    applied_index: int
+
+class DaemonInfo:
+    name: str
+    host: str
+    address: str
+    incarnation: int
+    state: Literal["up", "stalled", "down", "retired"]
+
+class MonitorClient:
+    """Finds the leader and retries across failovers. A retried write is applied once."""
+
+    def __init__(self, config_path: StrPath, *, request_timeout: float = 10.0) -> None: ...
+    def get_value(self, key: _Text) -> KeyValue | None: ...
+    def put_value(self, key: _Text, value: _Text) -> WriteResult: ...
+    def delete_key(self, key: _Text) -> WriteResult: ...
+    def compare_and_set(
+        self,
+        key: _Text,
+        value: _Text | None,
+        *,
+        expected_version: int | None = None,
+        expected_value: _Text | None = None,
+    ) -> WriteResult:
+        """Sets the key, or deletes it if `value` is None. expected_version=0 means that it must not exist."""
+    def list_keys(
+        self, prefix: _Text = "", *, start_after: _Text = "", limit: int = 1000, keys_only: bool = False
+    ) -> ListPage: ...
+    def get_monitor_statuses(self) -> list[MonitorStatus]: ...
+    def list_daemons(self) -> list[DaemonInfo]: ...
+    def mark_daemons_down(self, names: Sequence[str]) -> int:
+        """Returns the map epoch that holds the change."""
+    def retire_daemons(self, names: Sequence[str]) -> int:
+        """Returns the map epoch that holds the change."""
+    def close(self) -> None: ...
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *exception_info: object) -> None: ...

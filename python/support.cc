@@ -1,0 +1,72 @@
+#include "support.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <map>
+
+namespace seqlink::python {
+namespace {
+
+// The module owns these references, and lives until the interpreter exits.
+PyObject* base_error_type = nullptr;
+std::map<ErrorCode, PyObject*> error_types;
+
+PyObject* add_error_type(py::module_& module, const char* name, py::handle bases) {
+  PyObject* type = PyErr_NewException(fmt::format("seqlink.{}", name).c_str(), bases.ptr(), nullptr);
+  if (type == nullptr) throw py::error_already_set();
+  module.add_object(name, type);
+  return type;
+}
+
+// Separate from ~GilRelease, because unwinding must not reach a noexcept frame.
+[[gnu::noinline]] void restore_thread_state(PyThreadState* thread_state) {
+  try {
+    PyEval_RestoreThread(thread_state);
+  } catch (...) {
+    // The interpreter is exiting and has called pthread_exit for this daemon thread. Unwinding further would
+    // release Python objects without the GIL, so the thread sleeps until the process ends.
+    for (;;) pause();
+  }
+}
+
+}  // namespace
+
+void bind_errors(py::module_& module) {
+  base_error_type = add_error_type(module, "Error", PyExc_Exception);
+  const py::handle base(base_error_type);
+  const auto add_builtin_base = [&](PyObject* builtin) { return py::make_tuple(base, py::handle(builtin)); };
+  error_types = {
+      {ErrorCode::would_block, add_error_type(module, "WouldBlockError", base)},
+      {ErrorCode::session_reset, add_error_type(module, "SessionResetError", base)},
+      {ErrorCode::shutting_down, add_error_type(module, "ClosedError", base)},
+      {ErrorCode::unavailable, add_error_type(module, "UnavailableError", base)},
+      {ErrorCode::outcome_unknown, add_error_type(module, "OutcomeUnknownError", base)},
+      {ErrorCode::timed_out, add_error_type(module, "TimedOutError", add_builtin_base(PyExc_TimeoutError))},
+      {ErrorCode::invalid_argument,
+       add_error_type(module, "InvalidArgumentError", add_builtin_base(PyExc_ValueError))},
+  };
+  error_types[ErrorCode::message_too_large] = error_types[ErrorCode::invalid_argument];
+}
+
+void raise_error(const Error& error) {
+  const auto entry = error_types.find(error.code);
+  const py::handle type = entry == error_types.end() ? base_error_type : entry->second;
+  // A message may quote a key or a path that is not UTF-8.
+  const py::object exception = type(py::bytes(error.message).attr("decode")("utf-8", "backslashreplace"));
+  exception.attr("code") = to_string(error.code);
+  PyErr_SetObject(type.ptr(), exception.ptr());
+  throw py::error_already_set();
+}
+
+GilRelease::~GilRelease() { restore_thread_state(thread_state_); }
+
+Duration convert_seconds(const char* parameter_name, double seconds) {
+  if (!(seconds >= 0)) {
+    raise_error(
+        {ErrorCode::invalid_argument, fmt::format("{} {} must be at least 0", parameter_name, seconds)});
+  }
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(std::min(seconds, 1e9)));
+}
+
+}  // namespace seqlink::python
