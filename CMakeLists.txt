@@ -43,6 +43,7 @@ endif()
 
 if(SEQLINK_BUILD_TESTS)
   enable_testing()
+  add_subdirectory(benchmarks/monitor)
   add_subdirectory(examples)
   add_subdirectory(benchmarks/messenger)
   add_subdirectory(tests)

@@ -1,0 +1,2 @@
+seqlink_add_executable(hello SOURCES hello.cc LIBRARIES seqlink::messenger)
+seqlink_add_executable(replicated_log SOURCES replicated_log.cc LIBRARIES seqlink::cluster)

@@ -1,0 +1,80 @@
+# Installation and the Debian package.
+
+include(GNUInstallDirs)
+include(CMakePackageConfigHelpers)
+set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/seqlink)
+
+# Appends to the list `list_name` each library of ours that `target` needs, dependencies first, then `target`.
+function(seqlink_collect_libraries list_name target)
+  get_target_property(name ${target} NAME)
+  if(name IN_LIST ${list_name})
+    return()
+  endif()
+  get_target_property(dependencies ${target} INTERFACE_LINK_LIBRARIES)
+  string(REGEX MATCHALL "seqlink(::|_)[a-z0-9_]+" dependencies "${dependencies}")
+  foreach(dependency IN LISTS dependencies)
+    seqlink_collect_libraries(${list_name} ${dependency})
+  endforeach()
+  set(${list_name} ${${list_name}} ${name} PARENT_SCOPE)
+endfunction()
+
+# Installs one component of find_package(seqlink), and its pkg-config file. LIBRARIES are installed with those
+# of their dependencies that no earlier component holds. REQUIRES and LINK_FLAGS go into the pkg-config file.
+function(seqlink_install_component component)
+  cmake_parse_arguments(ARG "" "REQUIRES;LINK_FLAGS" "LIBRARIES" ${ARGN})
+  set(libraries ${installed_libraries})
+  foreach(library IN LISTS ARG_LIBRARIES)
+    seqlink_collect_libraries(libraries ${library})
+  endforeach()
+  list(REMOVE_ITEM libraries ${installed_libraries})
+  set(installed_libraries ${installed_libraries} ${libraries} PARENT_SCOPE)
+  install(TARGETS ${libraries} EXPORT seqlink-${component} INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+  install(EXPORT seqlink-${component} NAMESPACE seqlink:: DESTINATION ${config_directory})
+
+  list(REVERSE libraries)
+  list(JOIN libraries " -l" library_flags)
+  file(RELATIVE_PATH relative_include_directory ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+  configure_file(seqlink.pc.in seqlink-${component}.pc @ONLY)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/seqlink-${component}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+endfunction()
+
+set(installed_libraries "")
+seqlink_install_component(messenger LIBRARIES seqlink::messenger
+                          REQUIRES "libssl libcrypto libisal spdlog fmt" LINK_FLAGS "-pthread")
+if(SEQLINK_BUILD_MONITOR)
+  seqlink_install_component(cluster LIBRARIES seqlink::client seqlink::cluster seqlink::metrics
+                            REQUIRES "seqlink-messenger protobuf-lite prometheus-cpp-pull tomlplusplus")
+endif()
+
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/seqlink TYPE INCLUDE)
+configure_package_config_file(seqlink-config.cmake.in seqlink-config.cmake INSTALL_DESTINATION ${config_directory})
+write_basic_package_version_file(seqlink-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/seqlink-config.cmake
+              ${CMAKE_CURRENT_BINARY_DIR}/seqlink-config-version.cmake
+        DESTINATION ${config_directory})
+
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${PROJECT_SOURCE_DIR}/LICENSE
+        TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC
+        PATTERN CMakeLists.txt EXCLUDE)
+
+if(SEQLINK_BUILD_TOOLS)
+  install(TARGETS ${programs})
+  install(DIRECTORY ${PROJECT_SOURCE_DIR}/workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/seqlink)
+  install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME seqlink)
+  install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+  install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME seqlink.conf)
+endif()
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The seqlink project")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")
+# Needed only to compile against the libraries or to import the Python module.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "libexpected-dev, libfmt-dev, libisal-dev, libprotobuf-dev, libspdlog-dev, \
+libssl-dev, libtomlplusplus-dev, pkg-config, prometheus-cpp-dev, python3")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+include(CPack)

@@ -18,6 +18,15 @@ function(seqlink_add_test name)
                        PROPERTIES LABELS ${ARG_LABEL} TIMEOUT 600 PROCESSORS ${ARG_PROCESSORS})
 endfunction()
 
+# seqlink_add_pytest(FILE LABEL) registers one pytest file as one test.
+find_program(SEQLINK_TEST_PYTHON python3 HINTS /usr/bin REQUIRED)
+function(seqlink_add_pytest file label)
+  cmake_path(GET file STEM name)
+  add_test(NAME ${name} COMMAND ${SEQLINK_TEST_PYTHON} -B -m pytest -q ${CMAKE_CURRENT_SOURCE_DIR}/${file})
+  set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 900 PROCESSORS 2
+    ENVIRONMENT "SEQLINK_BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/python")
+endfunction()
+
 # seqlink_add_fuzzer(NAME SOURCES ... LIBRARIES ... [ARGUMENTS ...])
 # With the `fuzz` preset, builds one libFuzzer program and registers a short seeded run, which ARGUMENTS
 # extend or override. Other presets only compile the sources, so that the linter sees them.

@@ -40,7 +40,8 @@ class MessengerCollectable : public prometheus::Collectable {
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     std::vector<prometheus::MetricFamily> families;
-    for (const Metric& metric : convert_messenger_metrics(messenger_.get_metrics())) add_metric(families, metric);
+    for (const Metric& metric : convert_messenger_metrics(messenger_.get_metrics()))
+      add_metric(families, metric);
     if (collector_) {
       for (const Metric& metric : collector_()) add_metric(families, metric);
     }
