@@ -74,6 +74,8 @@ void add_bench_command(CLI::App& app, int& exit_status) {
       ->add_option("--idle-time", options->idle_seconds,
                    "Measure the idle daemons for this many seconds before the warm-up")
       ->check(make_range_validator(0, 3600));
+  command->add_flag("--start-all-at-once", options->should_start_all_at_once,
+                    "Start the daemons without waiting for earlier ones to connect");
   add_multi_host_options(*command, *options);
   command->callback([options, &exit_status] { exit_status = get_exit_status(run_benchmark(*options)); });
 }

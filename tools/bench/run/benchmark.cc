@@ -62,7 +62,8 @@ Result<RunConfig> load_run_config(const BenchOptions& options) {
                    .rate_scale = options.rate_scale,
                    .transport = options.transport,
                    .security = options.security == "crc" ? Security::crc : Security::encrypted,
-                   .idle_time = to_duration(options.idle_seconds)};
+                   .idle_time = to_duration(options.idle_seconds),
+                   .should_start_all_at_once = options.should_start_all_at_once};
 }
 
 ResourceNeeds estimate_resource_needs(const RunConfig& config) {

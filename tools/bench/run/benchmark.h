@@ -21,6 +21,7 @@ struct BenchOptions {
   std::string security = "encrypted";
   std::optional<std::uint32_t> monitor_count;
   double idle_seconds = 0;
+  bool should_start_all_at_once = false;
   std::filesystem::path history_directory;
   std::filesystem::path data_directory;
 

@@ -28,8 +28,16 @@ constexpr Duration kClockTolerance = 1s;
 constexpr Duration kConfirmationTime = 3s;
 constexpr Duration kMultiHostCatchUpTime = 6s;
 constexpr Duration kRestartDelay = 1s;
+constexpr std::uint32_t kMinStartWindowSize = 16;
+constexpr std::uint32_t kStartProgressInterval = 500;
 
 double to_milliseconds(Duration duration) { return 1e3 * to_seconds(duration); }
+
+std::uint32_t count_usable_cores() {
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof(cores), &cores);
+  return static_cast<std::uint32_t>(CPU_COUNT(&cores));
+}
 
 Duration sum_cpu_time(std::span<ClusterProcess* const> processes) {
   Duration total{};
@@ -46,8 +54,6 @@ std::uint64_t get_peak_resident_bytes(std::span<ClusterProcess* const> processes
 
 check::RunManifest make_manifest(const RunConfig& config, TimePoint start_time) {
   const Workload& workload = config.workload;
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof(cores), &cores);
   const char* security = config.security == Security::crc ? "crc" : "encrypted";
   check::RunManifest manifest{
       .workload = workload.name,
@@ -64,7 +70,7 @@ check::RunManifest make_manifest(const RunConfig& config, TimePoint start_time) 
       .start_unix_s = check::to_unix_seconds(start_time),
       .duration_s = to_seconds(workload.duration),
       .host_index = config.placement.host_index,
-      .core_count = static_cast<std::uint32_t>(CPU_COUNT(&cores)),
+      .core_count = count_usable_cores(),
       .local_daemons = list_local_indexes(config.placement.daemons),
       .local_monitors = list_local_indexes(config.placement.monitors),
   };
@@ -146,6 +152,32 @@ class Orchestrator {
     return {};
   }
 
+  // Bounds the daemons that are still connecting to earlier ones. The handshakes of many machines' daemons
+  // would otherwise queue for this machine's cores for longer than handshake_timeout.
+  Result<void> start_daemons_in_window() {
+    const Topology topology(config_.workload.cluster, config_.workload.seed);
+    const std::span<ClusterProcess> daemons = cluster_.get_daemons();
+    const std::uint32_t window_size = std::max(kMinStartWindowSize, 2 * count_usable_cores());
+    for (std::uint32_t index = 0; index < daemons.size(); ++index) {
+      if (index >= window_size) {
+        const std::uint32_t oldest_index = index - window_size;
+        const std::vector<std::uint32_t> peers = topology.get_peers(oldest_index);
+        const auto earlier_peer_count = std::ranges::lower_bound(peers, oldest_index) - peers.begin();
+        const Result<bool> is_connected = loop_.run_until(
+            [&] { return daemons[oldest_index].slot->connected_peer_count >= earlier_peer_count; },
+            Clock::now() + kConnectTimeout);
+        SEQLINK_RETURN_IF_ERROR(is_connected);
+        if (!*is_connected)
+          return make_error(ErrorCode::timed_out,
+                            fmt::format("{} did not connect to its peers", get_daemon_name(oldest_index)));
+      }
+      SEQLINK_RETURN_IF_ERROR(start_process(daemons[index]));
+      if ((index + 1) % kStartProgressInterval == 0)
+        print_progress(fmt::format("{} daemons started", index + 1));
+    }
+    return {};
+  }
+
   Result<void> start_when_connected() {
     const ClusterSpec& spec = config_.workload.cluster;
     const std::uint64_t session_count = Topology(spec, config_.workload.seed).get_session_count();
@@ -154,7 +186,8 @@ class Orchestrator {
     const TimePoint launch_time = Clock::now();
     cluster_.set_phase(Phase::connecting);
     SEQLINK_RETURN_IF_ERROR(start_processes(cluster_.get_local_monitors()));
-    SEQLINK_RETURN_IF_ERROR(start_processes(cluster_.get_local_daemons()));
+    SEQLINK_RETURN_IF_ERROR(config_.should_start_all_at_once ? start_processes(cluster_.get_local_daemons())
+                                                             : start_daemons_in_window());
     SEQLINK_RETURN_IF_ERROR(wait_for_sessions(session_count));
     outcome_.measurements["cold_start_ms"] = to_milliseconds(Clock::now() - launch_time);
     print_progress(

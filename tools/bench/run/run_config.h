@@ -21,6 +21,7 @@ struct RunConfig {
   std::string transport{kDefaultTransport};
   Security security = Security::encrypted;
   Duration idle_time{};  // How long to measure the idle cluster before the warm-up.
+  bool should_start_all_at_once = false;
 
   std::filesystem::path run_directory;  // Data directories, logs and the control file.
   std::filesystem::path history_directory;
