@@ -51,7 +51,7 @@ std::string find_violation(const History& history) {
   std::vector<const Operation*> ordered;
   ordered.reserve(history.operations.size());
   for (const Operation& operation : history.operations) ordered.push_back(&operation);
-  std::ranges::stable_sort(ordered, {}, [](const Operation* operation) {
+  std::ranges::sort(ordered, {}, [](const Operation* operation) {
     return std::pair(operation->response->index(), !operation->request.has_write());
   });
   KeyValues model;
