@@ -34,6 +34,7 @@ SSL_SESSION* make_session(SSL* ssl, std::span<const unsigned char> secret) {
       SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
       SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1;
   SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
+  SSL_SESSION_set1_id_context(session, reinterpret_cast<const unsigned char*>("seqlink"), 7);
   return session;
 }
 
@@ -90,6 +91,7 @@ Result<std::shared_ptr<TlsContext>> TlsContext::create(std::string_view name, co
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_id_context(context, reinterpret_cast<const unsigned char*>("seqlink"), 7);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_psk_use_session_callback(context, &TlsHandshake::offer_key);
   SSL_CTX_set_psk_find_session_callback(context, &TlsHandshake::find_key);
