@@ -1,0 +1,232 @@
+#include "simulation/session/application.h"
+
+#include "simulation/session/process.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+// No bounded queue can keep a cycle of handlers moving if their messages are about as large as the queue.
+constexpr std::size_t kLimitPerDependentMessage = 16;
+
+Link& get_link(const SessionRecord& session) { return static_cast<Link&>(*session.link); }
+
+}  // namespace
+
+void Application::start_workload() {
+  World& world = process_.world;
+  process_.schedule_step(world.scheduler.draw_duration(world.options.send_interval, 8),
+                         [this] { send_burst(); });
+  if (world.options.absent_peer_count == 0) return;
+  process_.schedule_step(world.scheduler.draw_duration(world.options.send_interval),
+                         [this] { fill_absent_peer_queues(); });
+}
+
+void Application::send_burst() {
+  World& world = process_.world;
+  if (!world.has_faults) return;
+  Scheduler& scheduler = world.scheduler;
+  process_.schedule_step(scheduler.draw_duration(2 * world.options.send_interval), [this] { send_burst(); });
+  SessionRecord* session = open_session(draw_link());
+  if (session == nullptr) return;
+  for (std::size_t count = 1 + scheduler.draw_below(world.options.burst_count); count > 0; --count) {
+    const auto channel = static_cast<Channel>(scheduler.draw_below(world.options.channel_count));
+    const std::size_t payload_bytes = scheduler.draw_scaled(world.options.payload_bytes, 6);
+    const bool is_forwarded = payload_bytes <= world.options.limit_bytes / kLimitPerDependentMessage &&
+                              scheduler.draw_percent(world.options.forward_percent);
+    start_send({session, channel, std::min(payload_bytes, process_.max_message_bytes),
+                static_cast<std::uint32_t>(is_forwarded ? 1 + scheduler.draw_below(2) : 0)});
+  }
+  if (scheduler.draw_percent(30))
+    get_link(*session).update_peer([&](Peer& peer) { peer.request_confirmation(*session); });
+}
+
+void Application::send_to_all_daemons() {
+  World& world = process_.world;
+  for (const std::string& name : world.daemon_names) {
+    SessionRecord* session = name == process_.name ? nullptr : open_session(process_.get_link(name));
+    if (session == nullptr) continue;
+    const std::size_t max_bytes =
+        world.options.max_message_bytes / (world.options.has_smaller_receiver ? 2 : 1);
+    const bool is_largest = world.scheduler.draw_percent(max_bytes > world.options.payload_bytes ? 3 : 30);
+    start_send({session, 0, is_largest ? max_bytes : 0, 0});
+  }
+}
+
+// Halving the size after each refusal takes as much of the pool as the budget allows.
+void Application::fill_absent_peer_queues() {
+  if (!process_.world.has_faults) return;
+  std::size_t first_payload_bytes = process_.max_message_bytes;
+  for (std::size_t index = 0; index < process_.world.options.absent_peer_count; ++index) {
+    SessionRecord* session = open_session(process_.get_link(fmt::format("absent.{}", index)));
+    if (session == nullptr || session->reset_reason) return;
+    for (Channel channel = 0; channel < kChannelCount; ++channel) {
+      while (first_payload_bytes > 0 && !try_send({session, channel, first_payload_bytes, 0}))
+        first_payload_bytes /= 2;
+      while (first_payload_bytes > 0 && try_send({session, channel, first_payload_bytes, 0})) {
+      }
+    }
+  }
+}
+
+// Returns the link to another daemon or to a known client instance.
+Link& Application::draw_link() {
+  World& world = process_.world;
+  std::vector<Link*> links = process_.list_links();
+  std::erase_if(links,
+                [](const Link* link) { return get_certificate_name(link->peer_name) == link->peer_name; });
+  for (const std::string& name : world.daemon_names) {
+    if (name != process_.name) links.push_back(&process_.get_link(name));
+  }
+  return *world.scheduler.draw_from(links);
+}
+
+SessionRecord* Application::open_session(Link& link) {
+  SessionRecord* session = nullptr;
+  link.update_peer([&](Peer& peer) {
+    session = static_cast<SessionRecord*>(peer.open_session(process_.world.scheduler.get_time()).get());
+  });
+  if (session != nullptr) Checker::record_handle(*session);
+  return session;
+}
+
+void Application::close_session(Link& link) {
+  SessionRecord* session = open_session(link);
+  if (session == nullptr) return;
+  session->is_closed_by_application = true;
+  link.update_peer([&](Peer& peer) { peer.close_session(*session, process_.world.scheduler.get_time()); });
+}
+
+void Application::pause_delivery(Link& link, Duration duration) {
+  SessionRecord* session = open_session(link);
+  if (session == nullptr) return;
+  const auto channel =
+      static_cast<Channel>(process_.world.scheduler.draw_below(process_.world.options.channel_count));
+  change_pause_count(*session, channel, 1);
+  defer_action(duration, [this, session, channel] { change_pause_count(*session, channel, -1); });
+}
+
+void Application::change_pause_count(SessionRecord& session, Channel channel, int change) {
+  const int count = pause_counts_[{session.id, channel}] += change;
+  process_.world.scheduler.write_trace("{} has {} pauses on channel {} of session {}", process_.label, count,
+                                       channel, session.id);
+  get_link(session).update_peer([&](Peer& peer) { peer.set_paused(session, channel, count > 0); });
+}
+
+bool Application::try_send(const Send& send) {
+  const Message message =
+      Checker::make_message(*send.session, send.channel, send.payload_bytes, send.remaining_hops);
+  SendResult result;
+  get_link(*send.session).update_peer([&](Peer& peer) {
+    result = peer.send_message(*send.session, message, send.cause.has_value());
+    process_.world.checker.record_send(*send.session, message, send.cause.has_value(), result,
+                                       process_.send_budget);
+  });
+  if (!result && result.error() == ErrorCode::would_block) return false;
+  if (send.cause) release_token(*send.cause);
+  return true;
+}
+
+void Application::start_send(const Send& send) {
+  if (try_send(send)) return;
+  const auto is_same_stream = [&](const Send& other) {
+    return other.session == send.session && other.channel == send.channel && !other.cause;
+  };
+  if (!send.cause && std::ranges::any_of(refused_sends_, is_same_stream)) return;
+  if (send.cause) change_pause_count(*send.cause->session, send.cause->channel, 1);
+  refused_sends_.push_back(send);
+}
+
+void Application::retry_refused_sends(const SessionRecord& session) {
+  refused_sends_.remove_if([&](const Send& send) {
+    if (send.session != &session || !try_send(send)) return false;
+    if (send.cause) change_pause_count(*send.cause->session, send.cause->channel, -1);
+    return true;
+  });
+}
+
+void Application::schedule_dispatch() {
+  if (std::exchange(is_dispatch_scheduled_, true)) return;
+  World& world = process_.world;
+  process_.schedule_step(world.scheduler.draw_duration(2 * world.options.latency, 6),
+                         [this] { dispatch_events(); });
+}
+
+void Application::dispatch_events() {
+  is_dispatch_scheduled_ = false;
+  for (std::size_t count = 1 + process_.world.scheduler.draw_below(8); count > 0; --count) {
+    if (handler_blocked_at_ || !dispatch_event()) return;
+  }
+  schedule_dispatch();
+}
+
+void Application::dispatch_remaining_events() {
+  while (dispatch_event()) {
+  }
+}
+
+bool Application::dispatch_event() {
+  World& world = process_.world;
+  std::vector<Link*> links = process_.list_links();
+  std::erase_if(links, [](const Link* link) { return !link->peer.has_event(); });
+  if (links.empty()) return false;
+  Event event;
+  world.scheduler.draw_from(links)->update_peer([&](Peer& peer) {
+    event = peer.take_event();
+    auto& session = static_cast<SessionRecord&>(*event.session);
+    Checker::record_handle(session);
+    if (event.kind == Event::Kind::reset) world.checker.record_notice(session, *event.notice);
+  });
+  auto& session = static_cast<SessionRecord&>(*event.session);
+  if (event.kind == Event::Kind::message) handle_message(session, event);
+  if (event.kind == Event::Kind::writable || event.kind == Event::Kind::reset) retry_refused_sends(session);
+  if (event.kind == Event::Kind::reset) try_send({&session, 0, 0, 0});
+  return true;
+}
+
+void Application::handle_message(SessionRecord& session, const Event& event) {
+  World& world = process_.world;
+  const Token token{&session, event.message.channel,
+                    world.checker.record_delivery(session, event.sequence, event.message)};
+  if (token.tag.remaining_hops > 0) {
+    SessionRecord* target = world.scheduler.draw_percent(50) ? &session : open_session(draw_link());
+    if (target == nullptr) return release_token(token);
+    start_send({target, token.channel, event.message.payload.size(), token.tag.remaining_hops - 1, token});
+  } else if (world.has_faults && world.scheduler.draw_percent(world.options.blocked_handler_percent)) {
+    handler_blocked_at_ = world.scheduler.get_time();
+    defer_action(world.scheduler.draw_duration(20s, 10), [this, token] {
+      handler_blocked_at_.reset();
+      release_token(token);
+      schedule_dispatch();
+    });
+  } else if (world.has_faults && world.scheduler.draw_percent(world.options.token_percent)) {
+    defer_action(world.scheduler.draw_duration(10s, 10), [this, token] { release_token(token); });
+  } else {
+    release_token(token);
+  }
+}
+
+void Application::release_token(const Token& token) {
+  process_.world.checker.record_release(token.tag, token.channel);
+  get_link(*token.session).update_peer([&](Peer& peer) {
+    peer.release_message(*token.session, token.channel, {token.tag.index + 1});
+  });
+}
+
+void Application::defer_action(Duration delay, std::function<void()> action) {
+  process_.schedule_step(delay, [this, index = deferred_actions_.size()] {
+    if (deferred_actions_[index]) std::exchange(deferred_actions_[index], nullptr)();
+  });
+  deferred_actions_.push_back(std::move(action));
+}
+
+void Application::stop_faults() {
+  for (auto& action : deferred_actions_) {
+    if (action) std::exchange(action, nullptr)();
+  }
+}
+
+Duration Application::get_dispatch_stall() const {
+  return handler_blocked_at_ ? process_.world.scheduler.get_time() - *handler_blocked_at_ : Duration::zero();
+}
+
+}  // namespace seqlink::session::simulation

@@ -1,0 +1,309 @@
+#include "simulation/session/checker.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+Payload get_expected_payload(const MessageTag& tag, std::size_t payload_bytes) {
+  constexpr std::size_t kOffsetCount = 4093;
+  static const Payload pattern = [] {
+    std::string bytes((1 << 20) + kOffsetCount, '\0');
+    std::ranges::generate(bytes, std::minstd_rand(1));
+    return Payload::adopt_string(std::move(bytes));
+  }();
+  return pattern.make_slice((tag.session_id * 131 + tag.index) % kOffsetCount, payload_bytes);
+}
+
+MessageTag get_tag(const Message& message) {
+  MessageTag tag;
+  check_that(message.header.copy_to(tag), "P1: header has {} bytes", message.header.get_bytes().size());
+  return tag;
+}
+
+void check_payload(const SessionRecord& sender, const Message& message) {
+  const MessageTag tag = get_tag(message);
+  const std::size_t payload_bytes = sender.streams[message.channel].messages.at(tag.index).payload_bytes;
+  check_that(message.payload.get_text() == get_expected_payload(tag, payload_bytes).get_text(),
+             "P1: message {} of session {} has a wrong payload", tag.index, sender.id);
+}
+
+void settle_next_message(SessionRecord& session, Channel channel) {
+  SessionRecord::Stream& stream = session.streams[channel];
+  const std::size_t cost = get_message_cost(stream.messages[stream.settled_count++].payload_bytes);
+  session.link->queued_bytes[channel] -= cost;
+  session.link->process->queued_bytes -= cost;
+}
+
+bool has_oversized_message(const SessionRecord& sender, const SessionRecord& receiver) {
+  return sender.max_payload_bytes > receiver.link->process->max_message_bytes;
+}
+
+}  // namespace
+
+void Statistics::add_statistics(const Statistics& other) {
+  deliveries += other.deliveries;
+  refusals += other.refusals;
+  activations += other.activations;
+  replays += other.replays;
+  never_sent_messages += other.never_sent_messages;
+  maybe_delivered_messages += other.maybe_delivered_messages;
+  for (const auto& [reason, count] : other.notices) notices[reason] += count;
+  steps += other.steps;
+}
+
+void Checker::record_identity(const ProcessRecord& process) {
+  scheduler_.write_trace("{} takes incarnation {}", process.label, process.identity.incarnation.value);
+  identities_.emplace(process.name, process.identity);
+}
+
+void Checker::record_retirement(LinkRecord& link, Incarnation incarnation) {
+  link.retired_incarnation = std::max(link.retired_incarnation, incarnation);
+  retired_incarnations_[link.peer_name] = std::max(retired_incarnations_[link.peer_name], incarnation);
+}
+
+Incarnation Checker::get_highest_incarnation(const std::string& name) const {
+  Incarnation highest;
+  for (auto [entry, end] = identities_.equal_range(name); entry != end; ++entry) {
+    highest = std::max(highest, entry->second.incarnation);
+  }
+  return highest;
+}
+
+void Checker::check_superseded(const ProcessRecord& process, Incarnation reported) const {
+  const Identity own = process.identity;
+  const auto retired = retired_incarnations_.find(process.name);
+  bool has_cause = retired != retired_incarnations_.end() && retired->second >= own.incarnation;
+  for (auto [entry, end] = identities_.equal_range(process.name); entry != end; ++entry) {
+    has_cause |= entry->second.incarnation >= own.incarnation && entry->second.nonce != own.nonce;
+  }
+  check_that(has_cause && reported >= own.incarnation && !process.is_client,
+             "cause: {} at incarnation {} is superseded by {} without a cause", process.label,
+             own.incarnation.value, reported.value);
+}
+
+std::shared_ptr<SessionRecord> Checker::create_session(LinkRecord& link) {
+  const auto session = sessions_.emplace_back(std::make_shared<SessionRecord>());
+  session->id = sessions_.size() - 1;
+  session->link = &link;
+  session->own_identity = link.process->identity;
+  session->created_at = session->connected_at = scheduler_.get_time();
+  if (link.current_session != nullptr) check_reset_cause(*link.current_session);
+  link.current_session = session.get();
+  scheduler_.write_trace("{} creates session {} with {}", link.process->label, session->id, link.peer_name);
+  return session;
+}
+
+void Checker::record_activation(LinkRecord& link, ConnectionId connection, ConnectionId remote_connection) {
+  SessionRecord& session = *link.current_session;
+  scheduler_.write_trace("{} activates connection {} for session {}", link.process->label, connection.value,
+                         session.id);
+  session.connected_at = scheduler_.get_time();
+  activations_[connection] = {&session, ++statistics.activations};
+  const auto remote = activations_.find(remote_connection);
+  if (remote == activations_.end()) return;
+
+  // The controller activates first, so this side is the follower.
+  SessionRecord& counterpart = *remote->second.session;
+  session.connection_counterpart = &counterpart;
+  counterpart.connection_counterpart = &session;
+  check_that(std::exchange(adopted_orders_[counterpart.id], remote->second.order) < remote->second.order,
+             "P3: session {} leaves its connection for one that the controller has replaced", session.id);
+  check_that(session.peer_incarnation == counterpart.own_identity.incarnation &&
+                 counterpart.peer_incarnation == session.own_identity.incarnation,
+             "P1: sessions {} and {} share a connection but not their incarnations", session.id,
+             counterpart.id);
+  check_that(link.retired_incarnation < session.peer_incarnation, "P2: session {} has a retired peer",
+             session.id);
+}
+
+void Checker::record_written_frames(SessionRecord& session, wire::Bytes frames) {
+  while (!frames.empty()) {
+    const wire::Frame frame = wire::decode_frame(frames).value();
+    if (const auto* data = std::get_if<wire::Data>(&frame)) {
+      std::size_t& written_count = session.streams[data->channel].written_count;
+      written_count = std::max(written_count, data->sequence.value);
+    }
+  }
+}
+
+void Checker::check_link(LinkRecord& link, const Peer& peer) {
+  SessionRecord* session = link.current_session;
+  if (session == nullptr) return;
+  settle_confirmed_messages(*session);
+  if (session->reset_reason) {
+    check_reset_cause(*std::exchange(link.current_session, nullptr));
+  } else if (peer.get_active_connection().value != 0) {
+    session->connected_at = scheduler_.get_time();
+    check_that(link.retired_incarnation < session->peer_incarnation, "P2: session {} has a retired peer",
+               session->id);
+  }
+}
+
+void Checker::settle_confirmed_messages(SessionRecord& session) {
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    const SessionRecord::Stream& stream = session.streams[channel];
+    while (stream.settled_count < session.channels[channel].send_queue.confirmed.value) {
+      check_that(stream.messages.at(stream.settled_count).is_released,
+                 "P1: message {} on channel {} of session {} is confirmed but not delivered",
+                 stream.settled_count, channel, session.id);
+      settle_next_message(session, channel);
+    }
+  }
+}
+
+void Checker::check_reset_cause(const SessionRecord& session) const {
+  check_that(session.reset_reason.has_value(), "P1: session {} is replaced without a reset", session.id);
+  const ProcessRecord& process = *session.link->process;
+  const SessionRecord* counterpart = session.connection_counterpart;
+  scheduler_.write_trace("{} resets session {}: {}", process.label, session.id,
+                         to_string(*session.reset_reason));
+  settle_confirmed_messages(*sessions_[session.id]);
+  bool has_cause = false;
+  switch (*session.reset_reason) {
+    case ResetReason::peer_restarted:
+      has_cause = session.peer_incarnation.value != 0 &&
+                  get_highest_incarnation(session.link->peer_name) > session.peer_incarnation;
+      break;
+    case ResetReason::peer_retired:
+      has_cause = session.peer_incarnation.value != 0 &&
+                  session.link->retired_incarnation >= session.peer_incarnation;
+      break;
+    case ResetReason::peer_closed:
+      // A client cannot tell a dropped record from another process that has no record of it.
+      has_cause = (process.is_client && identities_.count(session.link->peer_name) > 1) ||
+                  (counterpart != nullptr && counterpart->reset_reason);
+      break;
+    case ResetReason::local_close:
+      has_cause = session.is_closed_by_application;
+      break;
+    case ResetReason::session_timeout:
+      has_cause = scheduler_.get_time() - session.connected_at >= session_timeout_;
+      break;
+    case ResetReason::message_too_large:
+      has_cause = counterpart != nullptr && (has_oversized_message(session, *counterpart) ||
+                                             has_oversized_message(*counterpart, session));
+      break;
+    case ResetReason::incarnation_changed:
+    case ResetReason::superseded:
+    case ResetReason::shutdown:
+      has_cause = process.identity.nonce != session.own_identity.nonce;
+      break;
+  }
+  check_that(has_cause, "cause: session {} of {} is reset with {} without that cause", session.id,
+             process.label, to_string(*session.reset_reason));
+}
+
+void Checker::record_handle(SessionRecord& session) {
+  check_that(!session.has_notice, "P1: session {} reaches the application after its notice", session.id);
+  session.link->handles.emplace(session.id, &session);
+  const std::uint32_t oldest_id = session.link->handles.begin()->first;
+  check_that(oldest_id == session.id,
+             "P1: session {} reaches the application before the notice of session {}", session.id, oldest_id);
+}
+
+Message Checker::make_message(const SessionRecord& session, Channel channel, std::size_t payload_bytes,
+                              std::uint32_t remaining_hops) {
+  const MessageTag tag{session.id, static_cast<std::uint32_t>(session.streams[channel].messages.size()),
+                       remaining_hops};
+  return {get_expected_payload(tag, payload_bytes), MessageHeader::copy_from(tag), channel};
+}
+
+void Checker::record_send(SessionRecord& session, const Message& message, bool is_dependent,
+                          const SendResult& result, const MemoryBudget& budget) {
+  LinkRecord& link = *session.link;
+  const std::size_t cost = get_message_cost(message.payload.size());
+  scheduler_.write_trace("{} sends {} bytes on channel {} of session {}, is_dependent {}: {}",
+                         link.process->label, message.payload.size(), message.channel, session.id,
+                         is_dependent, result ? "accepted" : to_string(result.error()));
+  if (session.reset_reason) {
+    check_that(!result && result.error() != ErrorCode::would_block,
+               "P1: session {} takes a send after its reset", session.id);
+  } else if (result) {
+    auto& messages = session.streams[message.channel].messages;
+    messages.push_back({message.payload.size()});
+    check_that(result->value == messages.size(), "P1: send returns sequence {}, expected {}", result->value,
+               messages.size());
+    session.max_payload_bytes = std::max(session.max_payload_bytes, message.payload.size());
+    link.queued_bytes[message.channel] += cost;
+    link.process->queued_bytes += cost;
+  } else {
+    ++statistics.refusals;
+    check_that(result.error() == ErrorCode::would_block, "P4: send fails with {}", to_string(result.error()));
+    const bool may_yield = !is_dependent && session.has_dependent_refusal;
+    check_that(
+        may_yield || link.queued_bytes[message.channel] + cost > budget.get_share_bytes(message.channel),
+        "P3: session {} is refused within its guaranteed share", session.id);
+    session.has_dependent_refusal |= is_dependent;
+  }
+}
+
+MessageTag Checker::record_delivery(SessionRecord& session, SequenceNumber sequence, const Message& message) {
+  const MessageTag tag = get_tag(message);
+  SessionRecord& sender = *sessions_.at(tag.session_id);
+  SessionRecord::Stream& stream = sender.streams[message.channel];
+  scheduler_.write_trace("{} delivers message {} on channel {} of session {} in session {}",
+                         session.link->process->label, tag.index, message.channel, sender.id, session.id);
+  ++statistics.deliveries;
+  check_that(tag.index == stream.dispatched_count && sequence.value == tag.index + 1,
+             "P1: message {} of session {} is delivered with sequence {}, expected message {}", tag.index,
+             sender.id, sequence.value, stream.dispatched_count);
+  check_payload(sender, message);
+  check_that(!stream.messages[stream.dispatched_count++].is_reported_never_sent,
+             "P1: message {} of session {} is delivered after a notice marked it never_sent", tag.index,
+             sender.id);
+  for (const auto& [side, other] : {std::pair(&session, &sender), std::pair(&sender, &session)}) {
+    const SessionRecord* previous = std::exchange(side->message_counterpart, other);
+    check_that(previous == nullptr || previous == other,
+               "P1: session {} exchanges messages with two sessions", side->id);
+  }
+
+  const Identity identity = sender.own_identity;
+  const Identity previous = std::exchange(session.link->delivered_identity, identity);
+  check_that(session.peer_incarnation == identity.incarnation, "P2: incarnation {} is reported as {}",
+             identity.incarnation.value, session.peer_incarnation.value);
+  check_that(identity.incarnation > previous.incarnation || identity.nonce == previous.nonce,
+             "P2: a message of incarnation {} follows one of incarnation {}", identity.incarnation.value,
+             previous.incarnation.value);
+  return tag;
+}
+
+void Checker::record_release(const MessageTag& tag, Channel channel) {
+  sessions_[tag.session_id]->streams[channel].messages[tag.index].is_released = true;
+}
+
+void Checker::record_notice(SessionRecord& session, const ResetNotice& notice) {
+  scheduler_.write_trace("{} gets the notice of session {}", session.link->process->label, session.id);
+  session.has_notice = true;
+  session.link->handles.erase(session.id);
+  ++statistics.notices[notice.reason];
+  check_that(notice.reason == session.reset_reason, "cause: the notice of session {} has a wrong reason",
+             session.id);
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    SessionRecord::Stream& stream = session.streams[channel];
+    const auto& [last_confirmed, unconfirmed] = notice.channels[channel];
+    check_that(last_confirmed.value == stream.settled_count &&
+                   last_confirmed.value + unconfirmed.size() == stream.messages.size(),
+               "P1: the notice of session {} has {} confirmed and {} unconfirmed of {} messages", session.id,
+               last_confirmed.value, unconfirmed.size(), stream.messages.size());
+    for (const UnconfirmedMessage& entry : unconfirmed) {
+      const std::size_t index = stream.settled_count;
+      check_that(entry.sequence.value == index + 1 && get_tag(entry.message).index == index,
+                 "P1: the notice of session {} lacks message {}", session.id, index);
+      check_payload(session, entry.message);
+      const bool is_never_sent = entry.state == DeliveryState::never_sent;
+      check_that(is_never_sent == (index >= stream.written_count),
+                 "P1: message {} of session {} has the wrong delivery state", index, session.id);
+      stream.messages[index].is_reported_never_sent = is_never_sent;
+      ++(is_never_sent ? statistics.never_sent_messages : statistics.maybe_delivered_messages);
+      settle_next_message(session, channel);
+    }
+  }
+}
+
+void Checker::check_notices(const ProcessRecord& process) const {
+  for (const auto& session : sessions_) {
+    if (session->link->process != &process || !session->link->handles.contains(session->id)) continue;
+    check_that(!session->reset_reason, "P1: session {} ended without a notice", session->id);
+  }
+}
+
+}  // namespace seqlink::session::simulation

@@ -1,0 +1,135 @@
+// The safety checker. It keeps its own record of what every application sent and saw, and throws a Violation
+// at the first step that breaks a promise.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "session/peer.h"
+#include "simulation/session/scheduler.h"
+
+namespace seqlink::session::simulation {
+
+struct SessionRecord;
+
+struct ProcessRecord {
+  std::string name;
+  std::string label;  // Distinguishes processes of one name in the trace.
+  Identity identity;
+  bool is_client = false;
+  bool is_alive = true;
+  std::size_t max_message_bytes = 0;
+  std::size_t queued_bytes = 0;  // Accepted, and neither confirmed nor returned in a notice.
+};
+
+// What one process has seen of one peer name.
+struct LinkRecord {
+  ProcessRecord* process = nullptr;
+  std::string peer_name;
+  SessionRecord* current_session = nullptr;
+  std::map<std::uint32_t, const SessionRecord*>
+      handles;  // By id: those that the application has, until the notice.
+  Identity delivered_identity;
+  Incarnation retired_incarnation;
+  std::array<std::size_t, kChannelCount> queued_bytes{};
+};
+
+struct SessionRecord : SessionState {
+  struct SentMessage {
+    std::size_t payload_bytes = 0;
+    bool is_released = false;  // By the receiving application.
+    bool is_reported_never_sent = false;
+  };
+  struct Stream {
+    std::vector<SentMessage> messages;
+    std::size_t written_count = 0;  // Messages that have started on any connection.
+    std::size_t dispatched_count = 0;
+    std::size_t settled_count = 0;  // Confirmed, or returned in the notice.
+  };
+
+  std::uint32_t id = 0;
+  LinkRecord* link = nullptr;
+  Identity own_identity;
+  std::array<Stream, kChannelCount> streams;        // Of the messages that this side sends.
+  SessionRecord* message_counterpart = nullptr;     // The other side, as shown by a delivery.
+  SessionRecord* connection_counterpart = nullptr;  // The other side, as shown by the latest handshake.
+  TimePoint created_at;
+  TimePoint connected_at;  // The last step with an active connection, or created_at.
+  bool is_closed_by_application = false;
+  bool has_notice = false;
+  bool has_dependent_refusal = false;
+  std::size_t max_payload_bytes = 0;
+};
+
+// The header of every simulated message.
+struct MessageTag {
+  std::uint32_t session_id = 0;
+  std::uint32_t index = 0;
+  std::uint32_t remaining_hops = 0;
+};
+
+struct Statistics {
+  std::uint64_t deliveries = 0;
+  std::uint64_t refusals = 0;
+  std::uint64_t activations = 0;
+  std::uint64_t replays = 0;
+  std::uint64_t never_sent_messages = 0;
+  std::uint64_t maybe_delivered_messages = 0;
+  std::map<ResetReason, std::uint64_t> notices;
+  std::uint64_t steps = 0;
+
+  void add_statistics(const Statistics& other);
+  friend bool operator==(const Statistics&, const Statistics&) = default;
+};
+
+class Checker {
+ public:
+  Checker(Scheduler& scheduler, Duration session_timeout)
+      : scheduler_(scheduler), session_timeout_(session_timeout) {}
+
+  void record_identity(const ProcessRecord& process);
+  void record_retirement(LinkRecord& link, Incarnation incarnation);
+  [[nodiscard]] Incarnation get_highest_incarnation(const std::string& name) const;
+  void check_superseded(const ProcessRecord& process, Incarnation reported) const;
+
+  [[nodiscard]] std::shared_ptr<SessionRecord> create_session(LinkRecord& link);
+  void record_activation(LinkRecord& link, ConnectionId connection, ConnectionId remote_connection);
+  static void record_written_frames(SessionRecord& session, wire::Bytes frames);
+  // Called after each step of the link's Peer.
+  void check_link(LinkRecord& link, const Peer& peer);
+
+  // The application got `session` from open_session or in an event.
+  static void record_handle(SessionRecord& session);
+  // Returns the next message of `session` on `channel`.
+  [[nodiscard]] static Message make_message(const SessionRecord& session, Channel channel,
+                                            std::size_t payload_bytes, std::uint32_t remaining_hops);
+  void record_send(SessionRecord& session, const Message& message, bool is_dependent,
+                   const SendResult& result, const MemoryBudget& budget);
+  MessageTag record_delivery(SessionRecord& session, SequenceNumber sequence, const Message& message);
+  void record_release(const MessageTag& tag, Channel channel);
+  void record_notice(SessionRecord& session, const ResetNotice& notice);
+  // Checks that every session that the application of `process` saw, and that has ended, had its notice.
+  void check_notices(const ProcessRecord& process) const;
+
+  Statistics statistics;
+
+ private:
+  struct Activation {
+    SessionRecord* session;
+    std::uint64_t order;
+  };
+
+  void check_reset_cause(const SessionRecord& session) const;
+  static void settle_confirmed_messages(SessionRecord& session);
+
+  Scheduler& scheduler_;
+  const Duration session_timeout_;
+  std::vector<std::shared_ptr<SessionRecord>> sessions_;
+  std::multimap<std::string, Identity> identities_;
+  std::map<std::string, Incarnation> retired_incarnations_;
+  std::map<ConnectionId, Activation> activations_;
+  // For each session of a controller, the order of the latest activation that its follower has adopted.
+  std::map<std::uint32_t, std::uint64_t> adopted_orders_;
+};
+
+}  // namespace seqlink::session::simulation

@@ -1,0 +1,33 @@
+// Runs a range of seeds of the session simulator. Exit status: 0 if every property held, 1 if not.
+#include <mutex>
+
+#include "simulation/session/simulation.h"
+#include "support/simulation/seed_sweep.h"
+
+int main(int argc, char** argv) {
+  namespace simulation = seqlink::session::simulation;
+  seqlink::test::SweepOptions options;
+  CLI::App app(
+      "Runs the session core on virtual time and network, with one random fault schedule for each seed.");
+  seqlink::test::add_sweep_options(app, options);
+  CLI11_PARSE(app, argc, argv);
+
+  std::mutex mutex;
+  simulation::Statistics total;
+  const int exit_status = seqlink::test::run_sweep(options, [&](std::uint64_t seed) -> std::string {
+    try {
+      const simulation::Statistics statistics = simulation::run_seed(seed, options.is_traced);
+      const std::lock_guard lock(mutex);
+      total.add_statistics(statistics);
+      return {};
+    } catch (const std::exception& violation) {
+      return violation.what();
+    }
+  });
+  fmt::print(
+      "steps={} deliveries={} refusals={} activations={} replays={} never_sent={} maybe_delivered={}\n",
+      total.steps, total.deliveries, total.refusals, total.activations, total.replays,
+      total.never_sent_messages, total.maybe_delivered_messages);
+  for (const auto& [reason, count] : total.notices) fmt::print("{}={}\n", to_string(reason), count);
+  return exit_status;
+}

@@ -1,0 +1,80 @@
+// Virtual TCP connections that carry records. The transport discards a partial record, so a cut at any byte
+// reaches the session core as a cut between two records.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "session/peer.h"
+#include "simulation/session/options.h"
+
+namespace seqlink::session::simulation {
+
+struct Socket;
+
+class SocketOwner {
+ public:
+  virtual ~SocketOwner() = default;
+
+  [[nodiscard]] virtual std::size_t get_node_index() const = 0;
+  [[nodiscard]] virtual bool is_paused() const = 0;
+  // Also called for a socket that the owner has closed, as a real host may have read ahead.
+  virtual void handle_record(Socket& socket, wire::Bytes frames) = 0;
+  virtual void handle_remote_close(Socket& socket) = 0;
+  virtual void handle_writable(Socket& socket) = 0;
+};
+
+// One end of a connection.
+struct Socket {
+  struct Record {
+    TimePoint arrival_time;
+    std::vector<std::byte> frames;  // Empty for the end of the stream.
+  };
+
+  ConnectionId id;
+  SocketOwner* owner = nullptr;
+  Socket* remote = nullptr;
+  bool is_closed = false;
+  bool is_severed = false;  // Nothing more is added to `inbound`.
+  std::deque<Record> inbound;
+  std::size_t inbound_bytes = 0;
+  std::size_t records_until_fault = 0;  // Counts the records that this end writes. 0 means never.
+};
+
+class Network {
+ public:
+  Network(Scheduler& scheduler, const Options& options) : scheduler_(scheduler), options_(options) {}
+
+  // Returns the dialer's end.
+  Socket& create_connection(SocketOwner& dialer, SocketOwner& acceptor);
+  [[nodiscard]] Socket& get_socket(ConnectionId id) { return sockets_[id.value - 1]; }
+  [[nodiscard]] std::vector<Socket*> list_open_sockets();
+  [[nodiscard]] std::size_t get_connection_count() const { return sockets_.size() / 2; }
+  [[nodiscard]] bool is_writable(const Socket& socket) const;
+  [[nodiscard]] bool is_reachable(std::size_t source_index, std::size_t target_index) const;
+  [[nodiscard]] Duration draw_latency();
+
+  void send_record(Socket& socket, wire::Bytes frames);
+  void close_socket(Socket& socket);
+  // Delivers every record that a pause or a partition has held back.
+  void deliver_all_records();
+
+  // Each direction loses a suffix of its records. With `is_silent`, one end or both never learn of it.
+  void cut_connection(Socket& socket, bool is_silent);
+  // Holds the records from one node to another.
+  void set_partitioned(std::size_t source_index, std::size_t target_index, bool is_partitioned);
+  // Ends partitions and delays. Connections that were cut silently stay half-open.
+  void stop_faults();
+
+ private:
+  void enqueue_record(Socket& target, wire::Bytes frames);
+  void deliver_records(Socket& socket);
+
+  Scheduler& scheduler_;
+  const Options& options_;
+  std::deque<Socket> sockets_;
+  std::set<std::pair<std::size_t, std::size_t>> partitions_;
+  bool has_faults_ = true;
+};
+
+}  // namespace seqlink::session::simulation

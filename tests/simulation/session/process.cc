@@ -1,0 +1,328 @@
+#include "simulation/session/process.h"
+
+#include <fmt/ranges.h>
+
+namespace seqlink::session::simulation {
+namespace {
+
+template <typename Field>
+std::string format_field(const Field& field) {
+  if constexpr (requires { field.value; }) {
+    return std::to_string(field.value);
+  } else if constexpr (std::is_same_v<Field, wire::Bytes>) {
+    return fmt::format("{}B", field.size());
+  } else if constexpr (std::is_same_v<Field, std::array<SequenceNumber, kChannelCount>>) {
+    return fmt::format("[{}, {}, {}, {}]", field[0].value, field[1].value, field[2].value, field[3].value);
+  } else {
+    return fmt::format("{}", field);
+  }
+}
+
+std::string format_frames(wire::Bytes frames) {
+  static constexpr std::array<std::string_view, std::variant_size_v<wire::Frame>> kNames = {
+      "Identify",     "Hello", "Accept",     "Reject",        "RecordGone",   "Resume",    "Data",
+      "Continuation", "Ack",   "AckRequest", "CreditRequest", "CreditReturn", "Keepalive", "Close"};
+  std::string text;
+  while (!frames.empty()) {
+    wire::Frame frame = wire::decode_frame(frames).value();
+    text += fmt::format(" {}", kNames[frame.index()]);
+    const auto append_fields = [&](const auto&... fields) { ((text += " " + format_field(fields)), ...); };
+    std::visit([&](auto& typed_frame) { typed_frame.visit_fields(append_fields); }, frame);
+  }
+  return text;
+}
+
+std::size_t get_max_message_bytes(const Options& options, std::size_t node_index) {
+  return options.max_message_bytes / (options.has_smaller_receiver && node_index == 0 ? 2 : 1);
+}
+
+}  // namespace
+
+Link::Link(Process& host_process, const std::string& name)
+    : LinkRecord{.process = &host_process, .peer_name = name},
+      owner(host_process),
+      peer(owner.settings, *this, name, owner.identity, owner.world.scheduler.draw_number()) {}
+
+void Link::finish_step() {
+  World& world = owner.world;
+  world.checker.check_link(*this, peer);
+  owner.check_budgets();
+  if (peer.has_event()) owner.application.schedule_dispatch();
+  if (peer.is_removable()) owner.remove_link(*this);
+  if (is_write_scheduled_ || !peer.has_output()) return;
+  // A handler's sends are written when it returns, so other steps can come first.
+  if (world.scheduler.draw_percent(70)) return write_output();
+  is_write_scheduled_ = true;
+  owner.schedule_step(world.scheduler.draw_duration(world.options.latency, 4), [this] {
+    is_write_scheduled_ = false;
+    write_output();
+  });
+}
+
+void Link::write_output() {
+  World& world = owner.world;
+  std::array<std::byte, wire::kMaxRecordFrameBytes> buffer;
+  while (peer.has_output() &&
+         world.network.is_writable(world.network.get_socket(peer.get_active_connection()))) {
+    wire::FrameWriter writer({buffer.data(), world.options.record_bytes});
+    peer.write_frames(writer, world.scheduler.get_time());
+    Checker::record_written_frames(*current_session, writer.get_written_bytes());
+    send_frames(peer.get_active_connection(), writer.get_written_bytes());
+  }
+  if (peer.has_event()) owner.application.schedule_dispatch();
+}
+
+std::shared_ptr<SessionState> Link::create_session() { return owner.world.checker.create_session(*this); }
+
+void Link::start_dial(Duration delay, bool /*is_urgent*/) {
+  check_that(delay <= 1s, "P3: a backoff of {} ms exceeds 1 s", delay / 1ms);
+  if (has_dial_begun_) return;
+  ++dial_generation_;
+  schedule_dial_step(delay, [this] { begin_dial(); });
+}
+
+void Link::cancel_dial() {
+  ++dial_generation_;
+  has_dial_begun_ = false;
+}
+
+void Link::schedule_dial_step(Duration delay, std::function<void()> action) {
+  owner.schedule_step(delay, [this, generation = dial_generation_, action = std::move(action)] {
+    if (generation == dial_generation_) action();
+  });
+}
+
+void Link::begin_dial() {
+  World& world = owner.world;
+  check_that(std::ranges::count(connections, peer.get_active_connection()) == std::ssize(connections),
+             "P3: {} dials {} during a handshake", owner.label, peer_name);
+  has_dial_begun_ = true;
+  // While an old process is alive, the address may lead to either.
+  std::vector<Process*> targets;
+  for (Process& candidate : world.processes) {
+    if (candidate.is_alive && candidate.name == peer_name) targets.push_back(&candidate);
+  }
+  Process* target = targets.empty() ? nullptr : world.scheduler.draw_from(targets);
+  schedule_dial_step(
+      std::min(world.network.draw_latency(), owner.settings.handshake_timeout),
+      [this, target, started_at = world.scheduler.get_time()] { continue_dial(target, started_at); });
+}
+
+void Link::continue_dial(Process* target, TimePoint started_at) {
+  World& world = owner.world;
+  const TimePoint now = world.scheduler.get_time();
+  const bool has_failed =
+      (target != nullptr && !target->is_alive) || now - started_at >= owner.settings.handshake_timeout;
+  if (!has_failed && (target == nullptr || target->is_paused() ||
+                      !world.network.is_reachable(owner.get_node_index(), target->get_node_index()) ||
+                      !world.network.is_reachable(target->get_node_index(), owner.get_node_index()))) {
+    return schedule_dial_step(1s, [this, target, started_at] { continue_dial(target, started_at); });
+  }
+  cancel_dial();
+  if (has_failed) {
+    peer.handle_dial_failure("the dial failed", now);
+  } else {
+    const Socket& socket = world.network.create_connection(owner, *target);
+    world.scheduler.write_trace("{} dials {}: connection {}/{}", owner.label, target->label, socket.id.value,
+                                socket.remote->id.value);
+    connections.push_back(socket.id);
+    owner.socket_links[socket.id] = this;
+    peer.add_dialed_connection(socket.id, 1, started_at, now);
+  }
+  finish_step();
+}
+
+void Link::send_frames(ConnectionId connection, wire::Bytes frames) {
+  owner.world.network.send_record(owner.world.network.get_socket(connection), frames);
+}
+
+void Link::close_connection(ConnectionId connection) {
+  owner.world.scheduler.write_trace("{} closes connection {}", owner.label, connection.value);
+  std::erase(connections, connection);
+  owner.world.network.close_socket(owner.world.network.get_socket(connection));
+}
+
+void Link::handle_connection_activated() {
+  const Socket& socket = owner.world.network.get_socket(peer.get_active_connection());
+  owner.world.checker.record_activation(*this, socket.id, socket.remote->id);
+  owner.has_joined = true;
+}
+
+void Link::handle_superseded(Incarnation own, Incarnation reported) {
+  World& world = owner.world;
+  world.checker.check_superseded(owner, reported);
+  owner.schedule_step(world.scheduler.draw_duration(world.options.latency, 4),
+                      [this, own, reported] { owner.handle_superseded(own, reported); });
+}
+
+Process::Process(World& shared_world, std::size_t node_index, const std::string& process_name,
+                 Incarnation incarnation)
+    : ProcessRecord{.name = process_name,
+                    .label = fmt::format("{}/{}", process_name, shared_world.processes.size()),
+                    .identity = {incarnation, shared_world.scheduler.draw_number()},
+                    .is_client = node_index >= shared_world.options.daemon_count,
+                    .max_message_bytes = get_max_message_bytes(shared_world.options, node_index)},
+      world(shared_world),
+      send_budget(world.options.limit_bytes, max_message_bytes),
+      inbox_budget(world.options.limit_bytes, max_message_bytes),
+      settings{.local_name = name,
+               .is_client = is_client,
+               .handshake_timeout = MessengerConfig().handshake_timeout,
+               .connection_timeout = MessengerConfig().connection_timeout,
+               .session_timeout = world.options.session_timeout,
+               .send_budget = &send_budget,
+               .inbox_budget = &inbox_budget},
+      stored_incarnation(incarnation),
+      node_index_(node_index) {
+  world.checker.record_identity(*this);
+  schedule_step(world.scheduler.draw_duration(Peer::get_tick_interval(settings)), [this] { handle_tick(); });
+  application.start_workload();
+}
+
+void Process::schedule_step(Duration delay, std::function<void()> action) {
+  world.scheduler.schedule_step(delay, [this, action = std::move(action)]() mutable {
+    if (!is_alive) return;
+    if (is_paused()) return deferred_steps_.push_back(std::move(action));
+    action();
+  });
+}
+
+Link& Process::get_link(const std::string& peer_name) {
+  Link*& link = links_[peer_name];
+  if (link != nullptr) return *link;
+  link = &link_storage_.emplace_back(*this, peer_name);
+  if (is_stopped)
+    link->peer.change_identity(std::nullopt, ResetReason::superseded, world.scheduler.get_time());
+  link->peer.set_dial_enabled(get_certificate_name(peer_name) == peer_name);
+  return *link;
+}
+
+std::vector<Link*> Process::list_links() const {
+  std::vector<Link*> links;
+  links.reserve(links_.size());
+  for (const auto& [peer_name, link] : links_) links.push_back(link);
+  return links;
+}
+
+void Process::remove_link(const Link& link) {
+  std::erase_if(links_, [&](const auto& entry) { return entry.second == &link; });
+}
+
+void Process::check_budgets() const {
+  check_that(send_budget.get_used_bytes() == queued_bytes,
+             "P4: {} counts {} bytes in send queues, expected {}", label, send_budget.get_used_bytes(),
+             queued_bytes);
+  check_that(std::max(queued_bytes, inbox_budget.get_peak_bytes()) <= world.options.limit_bytes,
+             "P4: {} exceeds limit_bytes with {} bytes in send queues and {} in inboxes", label, queued_bytes,
+             inbox_budget.get_peak_bytes());
+}
+
+void Process::handle_tick() {
+  const Duration stall = application.get_dispatch_stall();
+  for (Link* link : list_links()) {
+    link->update_peer([&](Peer& peer) { peer.handle_tick(world.scheduler.get_time(), stall); });
+  }
+  schedule_step(Peer::get_tick_interval(settings), [this] { handle_tick(); });
+}
+
+void Process::pause_process() {
+  world.scheduler.write_trace("{} pauses", label);
+  if (!paused_at_) paused_at_ = world.scheduler.get_time();
+}
+
+void Process::resume_process() {
+  if (!paused_at_) return;
+  world.scheduler.write_trace("{} resumes", label);
+  const TimePoint now = world.scheduler.get_time();
+  const Duration duration = now - *std::exchange(paused_at_, std::nullopt);
+  for (Link* link : list_links()) {
+    if (duration > 1s) link->peer.handle_local_pause(duration, now);
+  }
+  world.network.deliver_all_records();
+  for (auto& step : std::exchange(deferred_steps_, {})) schedule_step({}, std::move(step));
+}
+
+void Process::crash_process(bool is_silent) {
+  world.scheduler.write_trace("{} ends", label);
+  is_alive = false;
+  paused_at_.reset();
+  for (Socket* socket : world.network.list_open_sockets()) {
+    if (socket->owner != this) continue;
+    if (is_silent) socket->remote->is_severed = true;
+    world.network.close_socket(*socket);
+  }
+}
+
+void Process::shut_down() {
+  change_identity(std::nullopt, ResetReason::shutdown);
+  application.dispatch_remaining_events();
+  world.checker.check_notices(*this);
+  check_that(queued_bytes == 0, "P1: {} shuts down with {} unreported bytes", label, queued_bytes);
+  crash_process(false);
+}
+
+void Process::advance_incarnation(Incarnation floor) {
+  stored_incarnation = std::max(stored_incarnation, floor).get_next();
+  change_identity(stored_incarnation, ResetReason::incarnation_changed);
+}
+
+void Process::handle_superseded(Incarnation own, Incarnation reported) {
+  if (own != identity.incarnation || is_stopped) return;
+  world.scheduler.write_trace("{} is superseded by incarnation {}", label, reported.value);
+  stored_incarnation = std::max(stored_incarnation, reported);
+  // Once faults have stopped, the application rejoins at once.
+  if (!has_joined || !world.has_faults) return advance_incarnation(reported);
+  change_identity(std::nullopt, ResetReason::superseded);
+}
+
+void Process::change_identity(std::optional<Incarnation> incarnation, ResetReason reason) {
+  identity = {incarnation.value_or(identity.incarnation), world.scheduler.draw_number()};
+  is_stopped = !incarnation;
+  has_joined = false;
+  if (incarnation) world.checker.record_identity(*this);
+  for (Link* link : list_links()) {
+    link->update_peer([&](Peer& peer) {
+      peer.change_identity(incarnation ? std::optional(identity) : std::nullopt, reason,
+                           world.scheduler.get_time());
+    });
+  }
+}
+
+void Process::handle_record(Socket& socket, wire::Bytes frames) {
+  if (!is_alive) return;
+  if (world.scheduler.is_tracing()) {
+    world.scheduler.write_trace("{} reads connection {}:{}", label, socket.id.value, format_frames(frames));
+  }
+  const auto entry = socket_links.find(socket.id);
+  if (entry == socket_links.end()) return accept_connection(socket, frames);
+  entry->second->update_peer(
+      [&](Peer& peer) { peer.handle_frames(socket.id, frames, world.scheduler.get_time()); });
+}
+
+void Process::accept_connection(Socket& socket, wire::Bytes frames) {
+  const auto identify = std::get<wire::Identify>(wire::decode_frame(frames).value());
+  const TimePoint now = world.scheduler.get_time();
+  Link& link = get_link(std::string(identify.name));
+  socket_links[socket.id] = &link;
+  link.connections.push_back(socket.id);
+  link.update_peer([&](Peer& peer) {
+    peer.add_accepted_connection(socket.id, identify, now, now);
+    peer.handle_frames(socket.id, frames, now);
+  });
+}
+
+void Process::handle_remote_close(Socket& socket) {
+  if (socket.is_closed) return;
+  const auto entry = socket_links.find(socket.id);
+  if (entry == socket_links.end()) return world.network.close_socket(socket);
+  entry->second->update_peer([&](Peer& peer) {
+    peer.handle_connection_error(socket.id, "closed by the peer", world.scheduler.get_time());
+  });
+}
+
+void Process::handle_writable(Socket& socket) {
+  if (socket.is_closed) return;
+  schedule_step({}, [link = socket_links.at(socket.id)] { link->write_output(); });
+}
+
+}  // namespace seqlink::session::simulation

@@ -1,0 +1,112 @@
+// One process: it hosts the production Peer objects as the messenger does, on the virtual network.
+#pragma once
+
+#include <deque>
+
+#include "simulation/session/application.h"
+#include "simulation/session/network.h"
+
+namespace seqlink::session::simulation {
+
+class Process;
+
+// What all processes share.
+struct World {
+  World(std::uint64_t seed, Options run_options, bool is_tracing)
+      : options(std::move(run_options)), scheduler(seed, is_tracing) {}
+
+  const Options options;
+  Scheduler scheduler;
+  Network network{scheduler, options};
+  Checker checker{scheduler, options.session_timeout};
+  std::vector<std::string> daemon_names;
+  std::deque<Process> processes;  // Dead ones stay, because scheduled steps refer to them.
+  bool has_faults = true;
+};
+
+// A process's Peer for one name, and its host.
+class Link final : public PeerHost, public LinkRecord {
+ public:
+  Link(Process& host_process, const std::string& name);
+
+  // Runs one step of the Peer, then checks it and schedules its output and events.
+  template <typename Action>
+  void update_peer(Action action) {
+    action(peer);
+    finish_step();
+  }
+  void write_output();
+
+  std::shared_ptr<SessionState> create_session() override;
+  void start_dial(Duration delay, bool is_urgent) override;
+  void cancel_dial() override;
+  void send_frames(ConnectionId connection, wire::Bytes frames) override;
+  void close_connection(ConnectionId connection) override;
+  void handle_connection_activated() override;
+  void handle_superseded(Incarnation own, Incarnation reported) override;
+
+  Process& owner;
+  Peer peer;
+  std::vector<ConnectionId> connections;  // Those that are open on this side.
+
+ private:
+  void finish_step();
+  void begin_dial();
+  void continue_dial(Process* target, TimePoint started_at);
+  // The step is dropped if the dial is cancelled or rescheduled first.
+  void schedule_dial_step(Duration delay, std::function<void()> action);
+
+  std::uint64_t dial_generation_ = 0;
+  bool has_dial_begun_ = false;
+  bool is_write_scheduled_ = false;
+};
+
+class Process final : public SocketOwner, public ProcessRecord {
+ public:
+  Process(World& shared_world, std::size_t node_index, const std::string& process_name,
+          Incarnation incarnation);
+
+  // The step waits while the process is paused, and is dropped if the process is dead.
+  void schedule_step(Duration delay, std::function<void()> action);
+  Link& get_link(const std::string& peer_name);
+  [[nodiscard]] std::vector<Link*> list_links() const;
+  void remove_link(const Link& link);
+  void check_budgets() const;
+
+  void pause_process();
+  void resume_process();
+  // With `is_silent`, peers do not learn that the connections are gone.
+  void crash_process(bool is_silent);
+  void shut_down();
+  void advance_incarnation(Incarnation floor);
+  void handle_superseded(Incarnation own, Incarnation reported);
+
+  [[nodiscard]] std::size_t get_node_index() const override { return node_index_; }
+  [[nodiscard]] bool is_paused() const override { return paused_at_.has_value(); }
+  void handle_record(Socket& socket, wire::Bytes frames) override;
+  void handle_remote_close(Socket& socket) override;
+  void handle_writable(Socket& socket) override;
+
+  World& world;
+  MemoryBudget send_budget;
+  MemoryBudget inbox_budget;
+  const PeerSettings settings;
+  Application application{*this};
+  std::map<ConnectionId, Link*> socket_links;
+  Incarnation stored_incarnation;
+  bool has_joined = false;
+  bool is_stopped = false;
+
+ private:
+  void handle_tick();
+  void change_identity(std::optional<Incarnation> incarnation, ResetReason reason);
+  void accept_connection(Socket& socket, wire::Bytes frames);
+
+  const std::size_t node_index_;
+  std::deque<Link> link_storage_;
+  std::map<std::string, Link*> links_;
+  std::optional<TimePoint> paused_at_;
+  std::vector<std::function<void()>> deferred_steps_;
+};
+
+}  // namespace seqlink::session::simulation

@@ -1,0 +1,140 @@
+// Scripted faults that need long or exact timing. The checker runs throughout, and finish_run checks that
+// every accepted message is confirmed or reported and that sessions reconnect within 10 s.
+#include <gmock/gmock.h>
+
+#include "simulation/session/simulation.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+// The parameter is the seed. Its parity decides whether the faulty node is the controller.
+class SessionScenarioTest : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static bool is_connected(Process& process, const Process& peer) {
+    const SessionRecord* session = process.get_link(peer.name).current_session;
+    return session != nullptr && session->connection.state != ConnectionState::disconnected;
+  }
+
+  const std::size_t faulty_index = GetParam() % 2;
+  const std::size_t other_index = 1 - faulty_index;
+};
+
+TEST_P(SessionScenarioTest, ThousandSimultaneousRedialsEachEndWithOneConnection) {
+  Simulation simulation(GetParam(), {.send_interval = 20ms, .burst_count = 1, .payload_bytes = 64});
+  Process& first = simulation.get_process(0);
+  Process& second = simulation.get_process(1);
+  for (int round = 0; round < 1000; ++round) {
+    simulation.cut_all_connections();
+    simulation.run_for(400ms);
+    ASSERT_TRUE(is_connected(first, second) && is_connected(second, first)) << "round " << round;
+    ASSERT_EQ(first.get_link(second.name).connections.size(), 1U) << "round " << round;
+  }
+  EXPECT_THAT(simulation.finish_run().notices, IsEmpty());
+}
+
+TEST_P(SessionScenarioTest, PausesOf30SecondsLoseNothingAndACrashGivesANotice) {
+  Simulation simulation(GetParam(), {});
+  for (const std::size_t index : {faulty_index, other_index}) {
+    simulation.run_for(2s);
+    simulation.get_process(index).pause_process();
+    simulation.run_for(30s);
+    simulation.get_process(index).resume_process();
+  }
+  const std::uint64_t deliveries = simulation.get_statistics().deliveries;
+  simulation.run_for(10s);
+  EXPECT_GT(simulation.get_statistics().deliveries, deliveries);
+  EXPECT_THAT(simulation.get_statistics().notices, IsEmpty());
+  simulation.get_process(other_index).crash_process(true);
+  simulation.run_for(3s);
+  const Statistics statistics = simulation.finish_run();
+  EXPECT_THAT(statistics.notices, ElementsAre(Pair(ResetReason::peer_restarted, 1)));
+  EXPECT_GT(statistics.maybe_delivered_messages, 0U);
+}
+
+TEST_P(SessionScenarioTest, PausedDaemonDoesNotStopTheOthers) {
+  Simulation simulation(
+      GetParam(),
+      {.daemon_count = 3, .limit_bytes = 64 << 10, .max_message_bytes = 4096, .send_interval = 20ms});
+  simulation.run_for(2s);
+  simulation.get_process(faulty_index).pause_process();
+  for (int second = 0; second < 30; ++second) {
+    const std::uint64_t deliveries = simulation.get_statistics().deliveries;
+    simulation.run_for(1s);
+    ASSERT_GT(simulation.get_statistics().deliveries, deliveries + 20) << "second " << second;
+  }
+  const Statistics statistics = simulation.finish_run();
+  EXPECT_GT(statistics.refusals, 0U);
+  EXPECT_THAT(statistics.notices, IsEmpty());
+}
+
+TEST_P(SessionScenarioTest, PartitionOf30SecondsKeepsTheSessionAndOneOf5MinutesResetsIt) {
+  Simulation simulation(GetParam(), {});
+  for (const Duration duration : {30s, 310s}) {
+    simulation.run_for(2s);
+    EXPECT_THAT(simulation.get_statistics().notices, IsEmpty());
+    simulation.set_isolated(faulty_index, true);
+    simulation.run_for(duration);
+    EXPECT_FALSE(is_connected(simulation.get_process(0), simulation.get_process(1)));
+    simulation.set_isolated(faulty_index, false);
+    simulation.run_for(10s);
+    EXPECT_TRUE(is_connected(simulation.get_process(0), simulation.get_process(1)));
+  }
+  EXPECT_EQ(simulation.finish_run().notices[ResetReason::session_timeout], 2U);
+}
+
+TEST_P(SessionScenarioTest, RestartBesideAHalfEstablishedSessionNeedsFewHandshakes) {
+  for (Duration delay = 0ms; delay < 10ms; delay += 250us) {
+    Simulation simulation(GetParam(), {.send_interval = 1ms});
+    simulation.run_for(delay);
+    simulation.get_process(faulty_index).crash_process(true);
+    EXPECT_LE(simulation.finish_run().activations, 12U);
+  }
+}
+
+TEST_P(SessionScenarioTest, ThousandsOfCutsInsideMessagesLeakNoBudget) {
+  Simulation simulation(GetParam(), {.limit_bytes = 32 << 10,
+                                     .max_message_bytes = 16 << 10,
+                                     .record_bytes = 1024,
+                                     .socket_buffer_bytes = 2048,
+                                     .faulty_connection_percent = 100,
+                                     .send_interval = 200ms,
+                                     .payload_bytes = 16 << 10,
+                                     .channel_count = 2});
+  while (simulation.get_statistics().activations < 6000) simulation.run_for(10s);
+  const Statistics statistics = simulation.finish_run();
+  EXPECT_GT(statistics.replays, 1000U);
+  EXPECT_THAT(statistics.notices, IsEmpty());
+}
+
+TEST_P(SessionScenarioTest, HundredPeersBlackholedFor10MinutesStayWithinTheLimit) {
+  Simulation simulation(GetParam(), {.absent_peer_count = 100,
+                                     .session_timeout = 1h,
+                                     .limit_bytes = 16 << 20,
+                                     .max_message_bytes = 1 << 20});
+  simulation.run_for(5min);
+  const std::uint64_t deliveries = simulation.get_statistics().deliveries;
+  simulation.run_for(5min);
+  EXPECT_GT(simulation.get_statistics().deliveries, deliveries + 4000);
+  EXPECT_GT(simulation.get_process(0).queued_bytes, 8U << 20);
+  EXPECT_THAT(simulation.finish_run().notices, ElementsAre(Pair(ResetReason::local_close, 200)));
+}
+
+TEST_P(SessionScenarioTest, HundredsOfRestartsDuringThousandsOfDialsConverge) {
+  Simulation simulation(
+      GetParam(),
+      {.daemon_count = 20, .send_interval = 20ms, .fault_interval = 30ms, .faults = {Fault::crash}});
+  simulation.run_for(6s);
+  const Statistics statistics = simulation.finish_run();
+  EXPECT_GT(statistics.activations, 2000U);
+  EXPECT_GT(statistics.notices.at(ResetReason::peer_restarted), 200U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, SessionScenarioTest, testing::Range<std::uint64_t>(1, 5),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace seqlink::session::simulation

@@ -1,0 +1,45 @@
+// Fixed seeds with random options and faults.
+#include <gtest/gtest.h>
+
+#include "simulation/session/simulation.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+constexpr std::uint64_t kSeedsPerCase = 2500;
+
+class SessionSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(SessionSeedTest, KeepsEveryPromise) {
+  Statistics total;
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerCase; ++seed) {
+    ASSERT_NO_THROW(total.add_statistics(run_seed(seed)))
+        << "replay: session_simulator --trace --seed-count 1 --first-seed " << seed;
+  }
+  // The faults have to reach every outcome.
+  EXPECT_GT(total.deliveries, 10 * kSeedsPerCase);
+  EXPECT_GT(
+      std::min({total.refusals, total.replays, total.never_sent_messages, total.maybe_delivered_messages}),
+      100U);
+  EXPECT_EQ(total.notices.size(), static_cast<std::size_t>(ResetReason::shutdown) + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(From, SessionSeedTest,
+                         testing::Range<std::uint64_t>(1, 8 * kSeedsPerCase, kSeedsPerCase),
+                         testing::PrintToStringParamName());
+
+TEST(SessionDeterminismTest, SeedReproducesItsTrace) {
+  const auto capture_trace = [](std::uint64_t seed) {
+    testing::internal::CaptureStdout();
+    run_seed(seed, true);
+    return testing::internal::GetCapturedStdout();
+  };
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    const std::string trace = capture_trace(seed);
+    EXPECT_TRUE(trace == capture_trace(seed)) << "seed " << seed;
+    EXPECT_TRUE(trace != capture_trace(seed + 1)) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace seqlink::session::simulation

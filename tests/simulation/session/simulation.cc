@@ -1,0 +1,278 @@
+#include "simulation/session/simulation.h"
+
+#include "seqlink/log.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+constexpr Duration kReconnectBound = 10s;
+
+}  // namespace
+
+Simulation::Simulation(std::uint64_t seed, Options options, bool is_tracing)
+    : world_(seed, std::move(options), is_tracing),
+      nodes_(world_.options.daemon_count + world_.options.client_count) {
+  set_log_level(LogLevel::off);
+  world_.scheduler.write_trace("{}", to_string(world_.options));
+  for (std::size_t index = 0; index < world_.options.daemon_count; ++index) {
+    world_.daemon_names.push_back(fmt::format("daemon.{}", index));
+  }
+  for (std::size_t index = 0; index < nodes_.size(); ++index) start_process(index);
+  if (!world_.options.faults.empty()) inject_fault();
+}
+
+void Simulation::start_process(std::size_t node_index) {
+  Scheduler& scheduler = world_.scheduler;
+  // Clients are controllers under the first name, and followers under the second.
+  const std::string name = node_index < world_.options.daemon_count
+                               ? world_.daemon_names[node_index]
+                               : scheduler.draw_from({"admin.ops", "zone.ops"});
+  const Process* previous = nodes_[node_index];
+  // A correct wall clock is ahead of every earlier incarnation.
+  Incarnation incarnation = std::max(world_.checker.get_highest_incarnation(name),
+                                     previous == nullptr ? Incarnation{10} : previous->stored_incarnation);
+  incarnation.value += 1 + scheduler.draw_below(2);
+  if (world_.options.has_unreliable_disks && world_.has_faults && scheduler.draw_percent(50)) {
+    incarnation.value =
+        std::max<std::int64_t>(1, static_cast<std::int64_t>(incarnation.value - scheduler.draw_below(5)));
+  }
+  nodes_[node_index] = &world_.processes.emplace_back(world_, node_index, name, incarnation);
+}
+
+std::vector<Process*> Simulation::list_live_processes() {
+  std::vector<Process*> processes;
+  for (Process& process : world_.processes) {
+    if (process.is_alive) processes.push_back(&process);
+  }
+  return processes;
+}
+
+std::vector<Link*> Simulation::list_links_with_sessions() {
+  std::vector<Link*> links;
+  for (const Process* process : list_live_processes()) {
+    std::ranges::copy_if(process->list_links(), std::back_inserter(links),
+                         [](const Link* link) { return link->current_session != nullptr; });
+  }
+  return links;
+}
+
+void Simulation::set_isolated(std::size_t node_index, bool is_isolated) {
+  for (std::size_t other_index = 0; other_index < nodes_.size(); ++other_index) {
+    world_.network.set_partitioned(node_index, other_index, is_isolated);
+    world_.network.set_partitioned(other_index, node_index, is_isolated);
+  }
+}
+
+void Simulation::cut_all_connections() {
+  for (Socket* socket : world_.network.list_open_sockets()) world_.network.cut_connection(*socket, false);
+}
+
+void Simulation::inject_fault() {
+  if (!world_.has_faults) return;
+  Scheduler& scheduler = world_.scheduler;
+  // Some faults come in quick succession, so that one lands inside the handshake that the previous one
+  // caused.
+  const Duration interval =
+      scheduler.draw_percent(40) ? 4 * world_.options.latency : 2 * world_.options.fault_interval;
+  scheduler.schedule_step(scheduler.draw_duration(interval), [this] { inject_fault(); });
+
+  const Fault fault = scheduler.draw_from(world_.options.faults);
+  if (fault == Fault::cut || fault == Fault::blackhole) {
+    const std::vector<Socket*> sockets = world_.network.list_open_sockets();
+    if (!sockets.empty())
+      world_.network.cut_connection(*scheduler.draw_from(sockets), fault == Fault::blackhole);
+  } else if (fault == Fault::partition) {
+    const std::size_t source_index = scheduler.draw_below(nodes_.size());
+    const std::size_t target_index =
+        (source_index + 1 + scheduler.draw_below(nodes_.size() - 1)) % nodes_.size();
+    world_.network.set_partitioned(source_index, target_index, true);
+    scheduler.schedule_step(scheduler.draw_duration(30s, 10), [this, source_index, target_index] {
+      world_.network.set_partitioned(source_index, target_index, false);
+    });
+  } else if (const std::vector<Process*> processes = list_live_processes(); !processes.empty()) {
+    Process& process = *scheduler.draw_from(processes);
+    if (!process.is_paused() || fault == Fault::crash || fault == Fault::second_process ||
+        fault == Fault::retirement) {
+      inject_process_fault(fault, process);
+    }
+  }
+}
+
+void Simulation::inject_process_fault(Fault fault, Process& process) {
+  Scheduler& scheduler = world_.scheduler;
+  const std::size_t node_index = process.get_node_index();
+  const std::vector<Link*> links = process.list_links();
+  Link* link = links.empty() ? nullptr : scheduler.draw_from(links);
+  if (fault == Fault::pause) {
+    process.pause_process();
+    scheduler.schedule_step(scheduler.draw_duration(30s, 10), [&process] { process.resume_process(); });
+  } else if (fault == Fault::crash || fault == Fault::shutdown) {
+    fault == Fault::crash ? process.crash_process(scheduler.draw_percent(50)) : process.shut_down();
+    scheduler.schedule_step(scheduler.draw_duration(2s, 12), [this, node_index] {
+      if (!nodes_[node_index]->is_alive) start_process(node_index);
+    });
+  } else if (fault == Fault::second_process && list_live_processes().size() < nodes_.size() + 2) {
+    start_process(node_index);
+  } else if (fault == Fault::advance_incarnation && !process.is_client) {
+    process.advance_incarnation({});
+  } else if ((fault == Fault::retirement || fault == Fault::map_update) && !process.is_client) {
+    publish_incarnation(process, fault == Fault::retirement);
+  } else if (fault == Fault::rebind && !process.is_client) {
+    scheduler.write_trace("{} rebinds", process.label);
+    for (Link* each_link : links) each_link->update_peer([](Peer& peer) { peer.replace_connection(); });
+  } else if (fault == Fault::abort_connection && link != nullptr &&
+             link->peer.get_active_connection().value != 0) {
+    link->update_peer([&](Peer& peer) {
+      peer.handle_connection_error(peer.get_active_connection(), "aborted", scheduler.get_time());
+    });
+  } else if (fault == Fault::close_session && link != nullptr) {
+    process.application.close_session(*link);
+  } else if (fault == Fault::pause_delivery && link != nullptr) {
+    process.application.pause_delivery(*link, scheduler.draw_duration(20s, 8));
+  }
+}
+
+// The cluster map reaches each process after its own delay.
+void Simulation::publish_incarnation(const Process& subject, bool is_retired) {
+  const Incarnation incarnation = subject.identity.incarnation;
+  for (Process* process : list_live_processes()) {
+    if (process->name == subject.name) continue;
+    process->schedule_step(
+        world_.scheduler.draw_duration(2s, 12), [this, process, &subject, incarnation, is_retired] {
+          if (!world_.has_faults) return;
+          world_.scheduler.write_trace("{} learns incarnation {} of {}, is_retired {}", process->label,
+                                       incarnation.value, subject.name, is_retired);
+          Link& link = process->get_link(subject.name);
+          if (is_retired) world_.checker.record_retirement(link, incarnation);
+          link.update_peer([&](Peer& peer) {
+            peer.observe_incarnation(incarnation, is_retired, world_.scheduler.get_time());
+            peer.set_dial_enabled(true);
+          });
+        });
+  }
+}
+
+void Simulation::stop_faults() {
+  world_.scheduler.write_trace("faults stop");
+  world_.has_faults = false;
+  for (Process* process : list_live_processes()) {
+    if (nodes_[process->get_node_index()] != process)
+      process->crash_process(world_.scheduler.draw_percent(50));
+  }
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    if (!nodes_[index]->is_alive) start_process(index);
+  }
+  for (Process* process : nodes_) process->resume_process();
+  world_.network.stop_faults();
+  for (Process* process : nodes_) {
+    if (process->is_stopped) process->advance_incarnation({});
+    process->application.stop_faults();
+  }
+}
+
+bool Simulation::has_live_peer(const Link& link) {
+  if (get_certificate_name(link.peer_name) == link.peer_name) return !link.peer_name.starts_with("absent.");
+  const SessionRecord* client_session = link.current_session->connection_counterpart;
+  return client_session != nullptr && client_session->link->process->is_alive &&
+         !client_session->reset_reason;
+}
+
+bool Simulation::is_connected(const Link& link) {
+  if (link.current_session->connection.state == ConnectionState::disconnected) return false;
+  const Socket& socket = world_.network.get_socket(link.peer.get_active_connection());
+  return !socket.is_severed && !socket.remote->is_severed && !socket.remote->is_closed;
+}
+
+// Returns when every session that can connect has done so.
+void Simulation::wait_for_connections() {
+  const TimePoint start = world_.scheduler.get_time();
+  for (bool is_waiting = true; is_waiting; run_for(250ms)) {
+    is_waiting = false;
+    for (const Link* link : list_links_with_sessions()) {
+      const SessionRecord& session = *link->current_session;
+      if (!has_live_peer(*link) || is_connected(*link)) continue;
+      is_waiting = true;
+      const TimePoint now = world_.scheduler.get_time();
+      check_that(
+          now - std::max(start, session.created_at) < kReconnectBound && now - start < 3 * kReconnectBound,
+          "P3: session {} of {} with {} has no working connection after 10 s", session.id, link->owner.label,
+          link->peer_name);
+    }
+  }
+}
+
+void Simulation::wait_for_drained_queues() {
+  const auto is_drained = [](const Process* process) {
+    return process->queued_bytes == 0 && !process->application.has_refused_send();
+  };
+  TimePoint progress_time = world_.scheduler.get_time();
+  while (!std::ranges::all_of(nodes_, is_drained)) {
+    for (Link* link : list_links_with_sessions()) {
+      if (!has_live_peer(*link)) link->owner.application.close_session(*link);
+    }
+    const std::uint64_t deliveries = get_statistics().deliveries;
+    run_for(250ms);
+    if (get_statistics().deliveries != deliveries) progress_time = world_.scheduler.get_time();
+    check_that(world_.scheduler.get_time() - progress_time < kReconnectBound,
+               "P3: messages are waiting, and none was delivered for 10 s");
+  }
+}
+
+void Simulation::check_idle_state() {
+  for (const Process* process : nodes_) {
+    world_.checker.check_notices(*process);
+    check_that(process->inbox_budget.get_used_bytes() == 0 &&
+                   process->inbox_budget.get_borrowed_bytes() == 0 &&
+                   process->send_budget.get_borrowed_bytes() == 0,
+               "P4: the idle {} has {} inbox bytes, and borrows {} inbox bytes and {} send queue bytes",
+               process->label, process->inbox_budget.get_used_bytes(),
+               process->inbox_budget.get_borrowed_bytes(), process->send_budget.get_borrowed_bytes());
+    for (const Link* link : process->list_links()) {
+      const bool has_session = link->current_session != nullptr && has_live_peer(*link);
+      check_that(link->connections.size() == (has_session ? 1 : 0),
+                 "P3: the idle {} has {} connections with {}", process->label, link->connections.size(),
+                 link->peer_name);
+    }
+  }
+}
+
+Statistics Simulation::finish_run() {
+  stop_faults();
+  const TimePoint handshake_deadline = world_.scheduler.get_time() + kReconnectBound;
+  wait_for_connections();
+  wait_for_drained_queues();
+  // Every pair has to be able to start or continue a session, whatever the faults have left in its records.
+  for (Process* process : nodes_) process->application.send_to_all_daemons();
+  wait_for_connections();
+  wait_for_drained_queues();
+  wait_for_connections();
+  // The replacement that a rebind asked for can be waiting behind a half-open handshake.
+  run_for(std::max(Duration::zero(), handshake_deadline - world_.scheduler.get_time()));
+
+  // An idle cluster keeps its connections for longer than connection_timeout, and returns what it borrowed.
+  const std::uint64_t activations = get_statistics().activations;
+  run_for(7s);
+  check_that(get_statistics().activations == activations,
+             "P3: an idle cluster without faults replaces a connection");
+  check_idle_state();
+
+  Statistics statistics = get_statistics();
+  MessengerMetrics metrics;
+  for (const Process& process : world_.processes) {
+    for (const Link* link : process.list_links()) link->peer.add_metrics(metrics);
+  }
+  check_that(metrics.protocol_errors == 0, "protocol: correct peers caused {} protocol errors",
+             metrics.protocol_errors);
+  statistics.replays = metrics.messages_replayed;
+  statistics.steps = world_.scheduler.get_step_count();
+  return statistics;
+}
+
+Statistics run_seed(std::uint64_t seed, bool is_tracing) {
+  const Options options = draw_options(seed);
+  Simulation simulation(seed, options, is_tracing);
+  simulation.run_for(options.fault_phase);
+  return simulation.finish_run();
+}
+
+}  // namespace seqlink::session::simulation
