@@ -39,7 +39,7 @@ def run_server(directory: Path, connection: Connection) -> None:
                     event.session.send(payload, is_dependent=True)
 
 
-def time_python(directory: Path, payload_bytes: int, message_count: int, is_round_trip: bool) -> float:
+def time_python(directory: Path, payload_bytes: int, message_count: int, mode: str) -> float:
     connection, child_connection = multiprocessing.Pipe()
     server = multiprocessing.get_context("spawn").Process(
         target=run_server, args=(directory, child_connection)
@@ -52,7 +52,10 @@ def time_python(directory: Path, payload_bytes: int, message_count: int, is_roun
         session.flush()
         payload = bytes(payload_bytes)
         start_time = time.perf_counter()
-        if is_round_trip:
+        if mode == "batch":
+            for _ in range(message_count // 1000):
+                client.send_batch(session, [payload] * 1000)
+        elif mode == "round_trip":
             for _ in range(message_count):
                 session.send(payload, channel=1)
                 client.receive()
@@ -67,7 +70,7 @@ def time_python(directory: Path, payload_bytes: int, message_count: int, is_roun
 
 
 def time_pipe(directory: Path, byte_count: int) -> float:
-    """Times the sender's whole process. The input is a sparse file, and the output is discarded."""
+    """Times the sender's whole process. The input is in the page cache, and the output is discarded."""
     with (
         subprocess.Popen(
             [SEQLINK, "pipe", "receive", "127.0.0.1:0", "--name=server", f"--credentials={directory}"]
@@ -78,7 +81,8 @@ def time_pipe(directory: Path, byte_count: int) -> float:
         ) as receiver,
         tempfile.TemporaryFile(dir=directory) as input_file,
     ):
-        input_file.truncate(byte_count)
+        input_file.write(bytes(byte_count))
+        input_file.seek(0)
         assert receiver.stderr is not None
         address = receiver.stderr.readline().split()[-1]
         start_time = time.perf_counter()
@@ -100,12 +104,17 @@ def print_case(name: str, unit: str, measure_value: Callable[[], float]) -> None
 def measure_cases(directory: Path) -> None:
     subprocess.run([SEQLINK, "credentials", directory, "server", "client"], check=True, capture_output=True)
     time_messages = partial(time_python, directory)
-    print_case("Python, 64 B", "messages/s", lambda: 300_000 / time_messages(64, 300_000, False))
-    print_case("Python, 4 KiB", "messages/s", lambda: 100_000 / time_messages(4096, 100_000, False))
-    print_case("Python, 1 MiB", "MiB/s", lambda: 1000 / time_messages(1 << 20, 1000, False))
-    print_case("Python, 64 B round trip", "us", lambda: time_messages(64, 10_000, True) * 1e6 / 10_000)
+    print_case("Python, 64 B", "messages/s", lambda: 300_000 / time_messages(64, 300_000, "send"))
+    print_case(
+        "Python, 64 B, send_batch", "messages/s", lambda: 300_000 / time_messages(64, 300_000, "batch")
+    )
+    print_case("Python, 4 KiB", "messages/s", lambda: 100_000 / time_messages(4096, 100_000, "send"))
+    print_case("Python, 1 MiB", "MiB/s", lambda: 1000 / time_messages(1 << 20, 1000, "send"))
+    print_case(
+        "Python, 64 B round trip", "us", lambda: time_messages(64, 10_000, "round_trip") * 1e6 / 10_000
+    )
     print_case("pipe, 1 B", "ms", lambda: time_pipe(directory, 1) * 1e3)
-    print_case("pipe, 2 GiB", "MiB/s", lambda: 2048 / time_pipe(directory, 2 << 30))
+    print_case("pipe, 512 MiB", "MiB/s", lambda: 512 / time_pipe(directory, 512 << 20))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,72 @@
+"""The Python monitor client against real monitors."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import seqlink
+from processes import TIMEOUT_SECONDS, ProcessGroup
+
+
+def create_client(directory: Path, request_timeout: float = TIMEOUT_SECONDS) -> seqlink.MonitorClient:
+    return seqlink.MonitorClient(directory / "cluster/admin.0/seqlink.toml", request_timeout=request_timeout)
+
+
+def test_key_value_and_administration_calls(process_group: ProcessGroup, tmp_path: Path) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    with create_client(tmp_path) as client:
+        assert client.get_value("pool/a") is None
+        version = client.put_value("pool/a", b"\x00\xff").index
+        entry = client.get_value(b"pool/a")
+        assert entry is not None
+        assert (entry.key, entry.value, entry.version) == (b"pool/a", b"\x00\xff", version)
+
+        assert not client.compare_and_set("pool/a", "second", expected_version=0)
+        assert client.compare_and_set("pool/a", "second", expected_value=b"\x00\xff")
+        client.put_value("pool/b", "")
+        first_page = client.list_keys("pool/", limit=1)
+        assert ([item.value for item in first_page.entries], first_page.has_more) == ([b"second"], True)
+        assert [item.key for item in client.list_keys("pool/", start_after="pool/a").entries] == [b"pool/b"]
+        assert client.delete_key("pool/b")
+        assert not client.delete_key("pool/b")
+
+        assert [status.name for status in client.get_monitor_statuses()] == [f"monitor.{n}" for n in range(3)]
+        assert client.list_daemons() == []
+        with pytest.raises(seqlink.Error, match=r"daemon\.9") as raised:
+            client.retire_daemons(["daemon.9"])
+        assert raised.value.code == "not_found"
+        with pytest.raises(seqlink.InvalidArgumentError):
+            client.put_value("k" * 4097, "")
+        with pytest.raises(seqlink.InvalidArgumentError, match="exactly one"):
+            client.compare_and_set("pool/a", None)
+    with pytest.raises(seqlink.ClosedError):
+        client.get_value("pool/a")
+
+
+def test_threads_increment_a_counter_exactly(process_group: ProcessGroup, tmp_path: Path) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    with create_client(tmp_path) as client:
+
+        def increment_counter(_: int) -> None:
+            while entry := client.get_value("counter"):
+                if client.compare_and_set(
+                    "counter", str(int(entry.value) + 1), expected_version=entry.version
+                ):
+                    return
+
+        client.put_value("counter", "0")
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(increment_counter, range(20)))
+        assert client.list_keys("counter").entries[0].value == b"20"
+
+
+def test_read_without_monitors_is_unavailable(process_group: ProcessGroup, tmp_path: Path) -> None:
+    for monitor in process_group.start_monitors(tmp_path / "cluster"):
+        monitor.kill_process()
+    with create_client(tmp_path, request_timeout=0.2) as client, pytest.raises(seqlink.UnavailableError):
+        client.get_value("key")
+
+
+def test_missing_config_file_is_named(tmp_path: Path) -> None:
+    with pytest.raises(seqlink.Error, match=r"seqlink\.toml"):
+        create_client(tmp_path)
