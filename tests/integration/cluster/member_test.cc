@@ -1,0 +1,257 @@
+// The cluster library against real monitor processes. Members run in this process, or as load daemons where a
+// test kills or pauses them.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "seqlink/cluster.h"
+#include "support/cluster/test_cluster.h"
+
+namespace seqlink::test {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+
+std::string make_name(std::size_t index) { return "daemon." + std::to_string(index); }
+
+class ClusterMemberTest : public ClusterTest {
+ protected:
+  struct Observer {
+    std::atomic<int> message_count = 0;
+    std::atomic<int> reset_count = 0;
+    std::atomic<int> mark_down_count = 0;
+    std::atomic<int> retirement_count = 0;
+    std::atomic<std::uint64_t> reported_epoch = 0;
+    std::unique_ptr<ClusterMember> member;
+  };
+
+  ~ClusterMemberTest() override {
+    release_handlers.set_value();
+    observers.clear();
+  }
+
+  ClusterConfig load_config(std::size_t index) {
+    return unwrap_result(load_cluster_config(get_layout().get_config_path(make_name(index))));
+  }
+
+  Observer& start_member(ClusterConfig config) {
+    Observer& observer = *observers.emplace_back(std::make_unique<Observer>());
+    config.stall_threshold = 1s;
+    observer.member = unwrap_result(ClusterMember::create(
+        std::move(config),
+        {.on_message = [&observer](Delivery&) { ++observer.message_count; },
+         .on_reset = [&observer](const Session&, ResetNotice&) { ++observer.reset_count; }},
+        {.on_map_change =
+             [&observer](const DaemonList& changes) { observer.reported_epoch = changes.epoch.value; },
+         .on_marked_down = [&observer](StateCause) { ++observer.mark_down_count; },
+         .on_retired = [&observer](const RetirementNotice&) { ++observer.retirement_count; }}));
+    return observer;
+  }
+
+  // Starts daemons 0 to member_count - 1, each with a connected session to daemons 0 to peer_count - 1.
+  void start_mesh(std::size_t member_count, std::size_t peer_count) {
+    for (std::size_t index = 0; index < member_count; ++index) start_member(load_config(index));
+    for (std::size_t index = 0; index < member_count; ++index) {
+      for (std::size_t peer = 0; peer < peer_count; ++peer) {
+        if (peer == index) continue;
+        const Session session = unwrap_result(get_messenger(index).open_session(make_name(peer)));
+        wait_until("a connection", [&] { return session.get_status().connection.connection_count > 0; });
+      }
+    }
+  }
+
+  Messenger& get_messenger(std::size_t index) { return observers[index]->member->get_messenger(); }
+
+  DaemonInfo get_daemon(std::size_t index) {
+    return unwrap_result(get_client().list_daemons({make_name(index)})).daemons.at(0);
+  }
+
+  void wait_until_state(std::size_t index, std::string_view state) {
+    wait_until(state, [&] { return get_display_state(get_daemon(index)) == state; });
+  }
+
+  void send_and_confirm(std::size_t from, std::size_t to) {
+    const Session session = unwrap_result(get_messenger(from).open_session(make_name(to)));
+    ASSERT_TRUE(session.send({.payload = Payload::copy_from("hello")}));
+    ASSERT_TRUE(session.flush(kTimeout));
+  }
+
+  std::promise<void> release_handlers;
+  std::shared_future<void> handlers_released = release_handlers.get_future();
+  std::vector<std::unique_ptr<Observer>> observers;
+};
+
+TEST_F(ClusterMemberTest, SendsToAPeerByNameAndIsMarkedDownAtShutdown) {
+  start_cluster({.daemon_count = 2});
+  ClusterConfig config = load_config(0);
+  config.messenger.listen_address = {"0.0.0.0", 0};
+  start_member(config);
+  const Observer& receiver = start_member(load_config(1));
+  send_and_confirm(0, 1);
+  EXPECT_EQ(receiver.message_count, 1);
+  EXPECT_THAT(get_daemon(0).address.ip, ::testing::StartsWith("127."));
+  wait_until("on_map_change", [&] { return receiver.reported_epoch >= get_daemon(0).state_epoch.value; });
+  EXPECT_EQ(receiver.member->find_daemon("daemon.0"), get_daemon(0));
+  EXPECT_EQ(receiver.member->list_daemons().daemons.size(), 2);
+
+  observers[0]->member->shutdown();
+  wait_until_state(0, "down");
+  EXPECT_EQ(get_daemon(0).cause, StateCause::shutdown);
+}
+
+TEST_F(ClusterMemberTest, RebindsInItsPortRangeAfterEachMarkDownAndKeepsItsSessions) {
+  start_cluster({.daemon_count = 4, .daemon_toml = "[daemon]\nrebind_ports = [20000, 20999]\n"});
+  start_mesh(4, 4);
+  for (int round = 1; round <= 3; ++round) {
+    const DaemonInfo before = get_daemon(0);
+    unwrap_result(get_client().mark_daemons_down({"daemon.0", "daemon.1"}));
+    send_and_confirm(2, 0);
+    wait_until_state(0, "up");
+    wait_until_state(1, "up");
+    wait_until("on_marked_down", [&] { return observers[0]->mark_down_count == round; });
+    const DaemonInfo after = get_daemon(0);
+    EXPECT_EQ(after.incarnation, before.incarnation);
+    EXPECT_NE(after.address.port, before.address.port);
+    EXPECT_EQ(after.address.port / 1000, 20);
+    EXPECT_EQ(observers[0]->message_count, round);
+  }
+  for (const auto& observer : observers) EXPECT_EQ(observer->reset_count, 0);
+}
+
+TEST_F(ClusterMemberTest, RetirementResetsSessionsAndTheDaemonBootsAgainOnRequest) {
+  start_cluster({.daemon_count = 2});
+  start_mesh(2, 2);
+  const Incarnation incarnation = get_daemon(0).incarnation;
+  unwrap_result(get_client().retire_daemons({"daemon.0"}));
+  wait_until("the notices",
+             [&] { return observers[0]->retirement_count == 1 && observers[1]->reset_count >= 1; });
+  ClusterMember& member = *observers[0]->member;
+  EXPECT_EQ(member.wait_until_joined(kTimeout).error().code, ErrorCode::unavailable);
+
+  member.boot_again();
+  unwrap_result(member.wait_until_joined(kTimeout));
+  EXPECT_GT(get_daemon(0).incarnation, incarnation);
+  send_and_confirm(1, 0);
+  EXPECT_EQ(observers[0]->message_count, 1);
+}
+
+TEST_F(ClusterMemberTest, SecondProcessOfOneNameRetiresTheFirst) {
+  start_cluster({.daemon_count = 1});
+  const Observer& first = start_member(load_config(0));
+  unwrap_result(first.member->wait_until_joined(kTimeout));
+  ClusterConfig config = load_config(0);
+  config.messenger.data_directory = get_temporary_directory() / "empty_disk";
+  const Observer& second = start_member(config);
+  unwrap_result(second.member->wait_until_joined(kTimeout));
+  wait_until("on_retired", [&] { return first.retirement_count == 1; });
+  EXPECT_EQ(first.member->get_state(), MemberState::retired);
+  EXPECT_EQ(get_daemon(0).incarnation, second.member->get_messenger().get_incarnation());
+}
+
+TEST_F(ClusterMemberTest, BlockedHandlersAndOverloadMarkOnlyKilledAndPausedDaemonsDown) {
+  start_cluster({.daemon_count = 5});
+  start_process("daemon.3");
+  start_process("daemon.4");
+  start_mesh(3, 5);
+  for (std::size_t index = 0; index < 3; ++index) {
+    get_messenger(index).post_task([this] { handlers_released.wait(); });
+  }
+  std::vector<std::jthread> spinners;
+  spinners.reserve(8);
+  while (spinners.size() < 8) {
+    spinners.emplace_back([](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) continue;
+    });
+  }
+  for (std::size_t index = 0; index < 3; ++index) wait_until_state(index, "stalled");
+
+  kill_process("daemon.3");
+  pause_process("daemon.4");
+  const TimePoint fault_time = Clock::now();
+  wait_until_state(3, "down");
+  wait_until_state(4, "down");
+  EXPECT_LT(Clock::now() - fault_time, 10s);
+
+  resume_process("daemon.4");
+  wait_until_state(4, "up");
+  wait_until("a map that follows while handlers block",
+             [&] { return observers[0]->member->find_daemon("daemon.4")->cause == StateCause::recovery; });
+  wait_until("12 s of blocked handlers", [&] { return get_messenger(0).get_metrics().dispatch_stall > 12s; });
+  for (std::size_t index = 0; index < 3; ++index) EXPECT_EQ(get_daemon(index).cause, StateCause::boot);
+}
+
+TEST_F(ClusterMemberTest, HostCutFromItsPeersLosesOnlyItsOwnDaemons) {
+  start_cluster({.daemon_count = 6, .daemons_per_host = 2});
+  start_mesh(6, 6);
+  // Foreign credentials fail every handshake with a peer, and leave the sessions with monitors alone.
+  const CertificateAuthority authority = unwrap_result(create_certificate_authority("other"));
+  for (std::size_t index = 0; index < 2; ++index) {
+    unwrap_result(get_messenger(index).replace_credentials(
+        unwrap_result(issue_credentials(authority, make_name(index)))));
+  }
+  for (std::size_t index = 0; index < 2; ++index) get_messenger(index).abort_connections();
+  for (std::size_t index = 0; index < 2; ++index) wait_until_state(index, "down");
+  wait_until("10 s of silence",
+             [&] { return get_messenger(0).open_session("daemon.2")->get_status().silence > 10s; });
+  for (std::size_t index = 0; index < 6; ++index) {
+    EXPECT_EQ(get_daemon(index).cause, index < 2 ? StateCause::peer_reports : StateCause::boot) << index;
+  }
+
+  for (std::size_t index = 0; index < 2; ++index) {
+    unwrap_result(get_messenger(index).replace_credentials(load_config(index).messenger.credentials));
+    wait_until_state(index, "up");
+  }
+  send_and_confirm(0, 5);
+}
+
+TEST_F(ClusterMemberTest, SessionsDeliverWithoutMonitorsAndABootWaitsForThem) {
+  start_cluster({.daemon_count = 3});
+  start_mesh(2, 2);
+  for (const std::string& name : get_layout().list_names("monitor")) kill_process(name);
+  send_and_confirm(0, 1);
+  const Observer& late = start_member(load_config(2));
+  const auto result = late.member->wait_until_joined(500ms);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("the boot of daemon.2 was not committed within 500 ms"));
+
+  for (const std::string& name : get_layout().list_names("monitor")) start_process(name);
+  send_and_confirm(0, 2);
+  EXPECT_EQ(late.message_count, 1);
+}
+
+TEST_F(ClusterMemberTest, AnswersASessionQueryUnseenByTheApplication) {
+  start_cluster({.daemon_count = 2});
+  start_mesh(2, 2);
+  const deploy::ProgramResult result = run_seqlink({"sessions", "daemon.0", "--json"});
+  EXPECT_EQ(result.exit_status, 0) << result.standard_error;
+  EXPECT_THAT(result.standard_output, HasSubstr("daemon.1"));
+  wait_until("the end of the query's session", [&] { return get_messenger(0).list_sessions().size() == 1; });
+  EXPECT_EQ(observers[0]->message_count, 0);
+  EXPECT_EQ(observers[0]->reset_count, 0);
+}
+
+TEST_F(ClusterMemberTest, RefusesAnInvalidConfigAndNamesTheKey) {
+  create_cluster({.daemon_count = 1});
+  const auto expect_refusal = [&](const std::string& key,
+                                  const std::function<void(ClusterConfig&)>& edit_config) {
+    ClusterConfig config = load_config(0);
+    edit_config(config);
+    const auto member = ClusterMember::create(config, {});
+    ASSERT_FALSE(member) << key;
+    EXPECT_THAT(member.error().message, HasSubstr(key));
+  };
+  expect_refusal("monitors", [](ClusterConfig& config) { config.monitors.clear(); });
+  expect_refusal("host", [](ClusterConfig& config) { config.host = "a\nb"; });
+  expect_refusal("advertised_ip", [](ClusterConfig& config) { config.advertised_ip = "storage-7"; });
+  expect_refusal("rebind_ports", [](ClusterConfig& config) { config.rebind_ports = {9, 8}; });
+  expect_refusal("connection_timeout",
+                 [](ClusterConfig& config) { config.messenger.connection_timeout = 30s; });
+  expect_refusal("daemon name", [](ClusterConfig& config) { config.messenger.name = "monitor.9"; });
+}
+
+}  // namespace
+}  // namespace seqlink::test

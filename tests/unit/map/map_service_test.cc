@@ -1,0 +1,182 @@
+#include "map/map_service.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace seqlink::map {
+namespace {
+
+using namespace std::chrono_literals;
+using proto::AdminRequest;
+using proto::DaemonStatus;
+
+class MapServiceTest : public testing::Test, public MapHost {
+ protected:
+  MapServiceTest() { service.set_leader("monitor.0", 1, now); }
+
+  bool send_map_message(const std::string& peer_name, const Message& message) override {
+    if (decode_map_message(message.payload.get_text())->has_update())
+      updates[peer_name].push_back(message.payload);
+    return true;
+  }
+  void propose_map_command(std::string command) override { proposals.push_back(std::move(command)); }
+
+  static DaemonStatus make_boot(const std::string& name, std::uint64_t incarnation = 10) {
+    DaemonStatus status;
+    status.set_name(name);
+    status.set_incarnation(incarnation);
+    status.set_request(DaemonStatus::BOOT);
+    status.set_host("host.0");
+    status.set_ip("192.0.2.1");
+    status.set_port(7000);
+    return status;
+  }
+
+  void send_status(const DaemonStatus& status, const std::string& peer_name = "") {
+    proto::MapMessage body;
+    *body.mutable_status() = status;
+    service.handle_message(peer_name.empty() ? status.name() + "#1" : peer_name, encode_map_message(body),
+                           now);
+  }
+
+  void commit_proposals() {
+    service.handle_tick(now += 100ms);
+    for (const std::string& command : std::exchange(proposals, {})) {
+      last_command = command;
+      for (const StoreWrite& write : service.apply_command(command, now))
+        store[write.key] = write.value.value();
+    }
+    service.handle_tick(now);
+  }
+
+  void send_admin_request(AdminRequest::Operation operation, const std::vector<std::string>& names,
+                          std::string_view peer_name = "admin.0#1") {
+    AdminRequest request;
+    request.set_operation(operation);
+    request.mutable_names()->Assign(names.begin(), names.end());
+    reply.reset();
+    service.handle_admin_request(peer_name, request, now, [&](auto result) { reply = std::move(result); });
+  }
+
+  Result<void> load_store(MapService& target) {
+    return target.load_map(
+        [&](const StoreVisitor& visit) -> Result<void> {
+          for (const auto& [key, value] : store) visit(key, value);
+          return {};
+        },
+        now);
+  }
+
+  void boot_daemon(const std::string& name, std::uint64_t incarnation = 10) {
+    send_status(make_boot(name, incarnation));
+    commit_proposals();
+  }
+
+  TimePoint now{1h};
+  std::vector<std::string> proposals;
+  std::string last_command;
+  std::map<std::string, std::string> store;
+  std::map<std::string, std::vector<Payload>> updates;
+  std::optional<Result<proto::AdminReply>> reply;
+  MapService service{"monitor.0", *this};
+};
+
+TEST_F(MapServiceTest, BatchesBootsIntoOneEpochThatIsEncodedOnce) {
+  for (int index = 0; index < 100; ++index) send_status(make_boot("daemon." + std::to_string(index)));
+  commit_proposals();
+  EXPECT_EQ(service.get_summary().epoch.value, 1);
+  EXPECT_EQ(service.get_summary().up_count, 100);
+  ASSERT_EQ(updates["daemon.0#1"].size(), 1);
+  EXPECT_EQ(updates["daemon.0#1"][0].data(), updates["daemon.99#1"].at(0).data());
+}
+
+TEST_F(MapServiceTest, RefusesAStatusForAnotherNameOrWithInvalidFields) {
+  send_status(make_boot("daemon.1"), "daemon.2#1");
+  send_status(make_boot("admin.0"));
+  send_status(make_boot("daemon.1", 0));
+  send_status(make_boot("daemon.1", ~std::uint64_t{0}));
+  DaemonStatus status = make_boot("daemon.1");
+  status.set_port(70000);
+  send_status(status);
+  service.handle_message("daemon.1#1", make_map_message(Payload::copy_from("\xff\xff")), now);
+  commit_proposals();
+  EXPECT_TRUE(store.empty());
+}
+
+TEST_F(MapServiceTest, AcceptsABootOnlyAboveTheHeldAndTheRetiredIncarnation) {
+  boot_daemon("daemon.1", 10);
+  boot_daemon("daemon.1", 10);
+  boot_daemon("daemon.1", 9);
+  EXPECT_EQ(service.get_summary().epoch.value, 1);
+  send_admin_request(AdminRequest::RETIRE, {"daemon.1"});
+  commit_proposals();
+  boot_daemon("daemon.1", 11);
+  EXPECT_EQ(service.get_summary().retired_count, 1);
+  boot_daemon("daemon.1", 12);
+  EXPECT_EQ(service.get_summary().up_count, 1);
+}
+
+TEST_F(MapServiceTest, MarkUpAppliesOnlyToAMarkDownThatTheDaemonHasSeen) {
+  boot_daemon("daemon.1");
+  send_admin_request(AdminRequest::MARK_DOWN, {"daemon.1"});
+  commit_proposals();
+  DaemonStatus status = make_boot("daemon.1");
+  status.set_request(DaemonStatus::MARK_UP);
+  status.set_map_epoch(1);
+  send_status(status);
+  commit_proposals();
+  EXPECT_EQ(service.get_summary().down_count, 1);
+
+  // The administrator's answer shows it down, although its own request arrives at the same time.
+  status.set_map_epoch(2);
+  send_status(status);
+  send_admin_request(AdminRequest::MARK_DOWN, {"daemon.1"});
+  commit_proposals();
+  EXPECT_EQ(decode_admin_reply(reply.value().value())->daemons.at(0).state, DaemonState::down);
+  commit_proposals();
+  EXPECT_EQ(service.get_summary().up_count, 1);
+}
+
+TEST_F(MapServiceTest, FailedAdminRequestChangesNothingAndNamesItsCause) {
+  boot_daemon("daemon.1");
+  send_admin_request(AdminRequest::MARK_DOWN, {"daemon.1"}, "daemon.2#1");
+  EXPECT_EQ(reply.value().error().code, ErrorCode::permission_denied);
+  send_admin_request(AdminRequest::RETIRE, {});
+  EXPECT_EQ(reply.value().error().code, ErrorCode::invalid_argument);
+  send_admin_request(AdminRequest::MARK_DOWN, {"daemon.1", "daemon.9"});
+  commit_proposals();
+  EXPECT_EQ(reply.value().error().code, ErrorCode::not_found);
+  EXPECT_EQ(service.get_summary().epoch.value, 1);
+}
+
+TEST_F(MapServiceTest, LossOfLeadershipMakesAProposedRequestUnknown) {
+  boot_daemon("daemon.1");
+  send_admin_request(AdminRequest::MARK_DOWN, {"daemon.1"});
+  service.handle_tick(now += 100ms);
+  service.set_leader("monitor.1", 2, now);
+  EXPECT_EQ(reply.value().error().code, ErrorCode::outcome_unknown);
+  send_admin_request(AdminRequest::MARK_DOWN, {"daemon.1"});
+  EXPECT_EQ(reply.value().error().code, ErrorCode::unavailable);
+}
+
+TEST_F(MapServiceTest, RepeatedOrMalformedCommandChangesNothing) {
+  boot_daemon("daemon.1");
+  EXPECT_TRUE(service.apply_command(last_command, now).empty());
+  EXPECT_TRUE(service.apply_command("\xff\xff", now).empty());
+  EXPECT_EQ(service.get_summary().epoch.value, 1);
+}
+
+TEST_F(MapServiceTest, LoadsItsStoreAndRefusesACorruptOne) {
+  boot_daemon("daemon.1");
+  boot_daemon("daemon.2");
+  MapService other("monitor.1", *this);
+  ASSERT_TRUE(load_store(other));
+  EXPECT_EQ(other.get_summary().epoch.value, 2);
+  store["daemon/daemon.1"] = "\xff\xff";
+  EXPECT_EQ(load_store(other).error().code, ErrorCode::corrupt_data);
+  EXPECT_EQ(other.get_summary().up_count, 2);
+}
+
+}  // namespace
+}  // namespace seqlink::map
