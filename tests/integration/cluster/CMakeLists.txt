@@ -1,4 +1,4 @@
 seqlink_add_test(cluster_member_test LABEL integration PROCESSORS 2
   SOURCES member_test.cc
   LIBRARIES seqlink::cluster seqlink::test_cluster)
-add_dependencies(cluster_member_test seqlink seqlink-load seqlink-monitor)
+add_dependencies(cluster_member_test seqlink_cli seqlink-load seqlink-monitor)

@@ -102,6 +102,14 @@ TEST_P(ClusterScenarioTest, TwoHostsCutFromTheirPeersMarkNoOtherDaemonDown) {
   EXPECT_EQ(count_mark_downs(), 6);
 }
 
+TEST_P(ClusterScenarioTest, ReportersThatMissMostHostsAreDiscounted) {
+  start_cluster({.host_count = 4});
+  world->cut_host(0, Scope::peers, 30s);
+  world->cut_host(1, Scope::peers, 30s);
+  world->run_for(29s);
+  for (std::size_t index = 6; index < 12; ++index) EXPECT_EQ(world->get_entry(index).cause, StateCause::boot);
+}
+
 TEST_P(ClusterScenarioTest, HostWhoseDialsAreRefusedMarksNoDaemonDown) {
   create_world();
   // Only host 0 opens its sessions, so no peer's dial makes up for its own.

@@ -1,0 +1,13 @@
+# Bugs in the cluster map and the cluster library
+
+Seeds are those of `cluster_simulation_test`.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| An administrator's mark-down of a daemon that was already down was confirmed with an epoch in which that daemon's own request had marked it up | Seeds 922, 1017, 1125 | The daemon's request waits for the next epoch |
+| Dead daemons stayed up: the leader took itself for isolated, because it did not count the down daemons that it heard | Seed 856 | They count |
+| A daemon stayed down for good. Suspected cause: its clock stepped back, so its new connections seemed older than its rebind | Seeds 2585, 3036 and 8 more, which all pass with the fix | From 4 s after the rebind, any peer that it hears counts |
+| A reporter that had been paused claimed to hear a peer that died before the pause, which delayed detection past 10 s | Seed 6835 | Only a frame since the pause counts |
+| Reports did not age while the leader was paused, and marked a recovered daemon down 37 s later | Seed 7907 | Reports age in real time; only silence excludes the pause |
+| A late status could mark a recovered daemon down | Reading the trace of seed 849 | Statuses and batches echo the receiver's clock |
+| In the checker: a correct verdict that committed 11 s late, after an outage of the quorum, counted as a false mark-down | Seed 849 | The checker judges a verdict at the time of its proposal |
