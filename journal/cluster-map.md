@@ -37,3 +37,22 @@ Reports from several hosts cannot detect a daemon with no sessions, or any daemo
 
 Reporters are discounted by hosts, not by peers: with hosts of 12, 12 and 6 daemons, the loss of the first is "most peers" for
 every daemon of the second.
+
+## Does the simulation find bugs?
+
+One rule was removed at a time in a temporary copy. The table gives the first failing seed of 1 to 16,000; CTest runs 1 to
+2,000 and replays the later ones in `ReplaysSeedsThatFoundBugs`.
+
+| Rule removed | First failing seed | Scripted tests that fail |
+| --- | --- | --- |
+| A boot must be above the held incarnation | 6 | 2 |
+| The boot nonce is compared | 6 | 2 |
+| A mark-up must know the mark-down | 381 | none |
+| A peer on another host vetoes retirement | 1,469 | 1 |
+| Late reports are dropped (the echo) | 2,142 | none |
+| The leader recognizes its own command | 2,892 | none |
+| Reports expire | 7,907 | none |
+| Discounted reporters do not count | 12,693 | none |
+| A peer that hears a daemon keeps it up | none | 1 |
+
+The random checker excuses a `silence` mark-down while network faults reach the monitors, so only a script catches the last one.

@@ -185,6 +185,12 @@ TEST_P(ClusterSimulationTest, KeepsSafetyAndLivenessUnderRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, ClusterSimulationTest, testing::Range<std::uint64_t>(0, kShardCount));
 
+TEST(ClusterSimulationRegressionTest, ReplaysSeedsThatFoundBugs) {
+  for (const std::uint64_t seed : {2142, 2585, 2892, 3036, 6835, 7907, 12693}) {
+    EXPECT_EQ(RandomRun(seed).run_faults().get_environment().get_violation(), std::nullopt) << "seed " << seed;
+  }
+}
+
 TEST(ClusterSimulationDeterminismTest, OneSeedGivesOneHistory) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     RandomRun first(seed);
