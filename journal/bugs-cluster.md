@@ -10,4 +10,6 @@ Seeds are those of `cluster_simulation_test`.
 | A reporter that had been paused claimed to hear a peer that died before the pause, which delayed detection past 10 s | Seed 6835 | Only a frame since the pause counts |
 | Reports did not age while the leader was paused, and marked a recovered daemon down 37 s later | Seed 7907 | Reports age in real time; only silence excludes the pause |
 | A late status could mark a recovered daemon down | Reading the trace of seed 849 | Statuses and batches echo the receiver's clock |
+| When a partition between the leader and the daemons healed, those that returned last were marked down before any peer had seen the query | Seed 207324 | The leader must have heard most daemons for 5 s |
 | In the checker: a correct verdict that committed 11 s late, after an outage of the quorum, counted as a false mark-down | Seed 849 | The checker judges a verdict at the time of its proposal |
+| In the checker: a daemon that had not learned of its committed boot, and so answered no peer, counted as healthy | Seeds 80899, 93318, 243593 | That counts as a fault of the daemon |

@@ -88,7 +88,9 @@ bool FailureDetector::is_hearing_most_daemons() {
 std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
   advance_clock(now);
   const auto tallies = tally_reports();
-  const bool is_hearing_most = is_hearing_most_daemons();
+  // After a partition, the daemons return one by one, and none has seen the peer query yet.
+  if (!is_hearing_most_daemons()) isolation_time_ = clock_;
+  const bool is_hearing_most = clock_ - isolation_time_ >= kPeerQueryTimeout;
   const ReportTally empty_tally;
   unheard_daemons_.clear();
 

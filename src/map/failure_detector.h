@@ -72,6 +72,8 @@ class FailureDetector {
   const DaemonMap& map_;
   TimePoint last_call_time_;
   Duration clock_{};
+  Duration isolation_time_ =
+      -std::chrono::hours(1);  // When the leader last heard fewer than half of the daemons.
   std::unordered_map<const MapEntry*, Observation> observations_;  // Never iterated.
   std::vector<std::string> unheard_daemons_;
 };

@@ -168,6 +168,8 @@ void World::check_detection() {
     const DaemonProcess* process = find_process(entry);
     if (process == nullptr || !process->is_running()) continue;
     records_[parse_name_index(name)].last_running_time = now;
+    // It answers no peer until it learns that its boot is committed.
+    if (process->get_state() == MemberState::booting) record_daemon_fault(parse_name_index(name), {});
     ++running_count;
   }
   // The bound holds while at least half of the daemons run.
