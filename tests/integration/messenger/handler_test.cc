@@ -1,0 +1,284 @@
+// Handlers that block, call the library or race with other threads never stop the messenger.
+#include "integration/messenger/fixture.h"
+
+namespace seqlink::test {
+namespace {
+
+using HandlerTest = MessengerTest;
+
+TEST_F(HandlerTest, ConnectionIsReplacedWhileTheHandlerWaitsForALockWhoseHolderSendsAndCloses) {
+  std::mutex application_mutex;
+  const TestNode node(make_config(2),
+                      {.on_message = [&](Delivery&) { const std::lock_guard lock(application_mutex); }});
+  const TestNode peer(make_config(1));
+  const TestNode closed_peer(make_config(3));
+  std::unique_lock lock(application_mutex);
+  const Session inbound = peer.connect_to(node);
+  BackgroundSender sender(inbound);
+  ASSERT_TRUE(node.wait_for_deliveries(1));
+  const Session outbound = node.open_session("daemon.1");
+  establish_session(node, closed_peer);
+
+  for (std::uint64_t round = 0; round < 10; ++round) {
+    const std::uint64_t connection_count = get_connection_count(outbound);
+    (round % 2 == 0 ? inbound : outbound).abort_connection();
+    send_messages(outbound, round, 1);
+    node.open_session("daemon.3").close();
+    node.open_session("absent." + std::to_string(round)).close();
+    ASSERT_TRUE(wait_until([&] { return get_connection_count(outbound) > connection_count; }));
+    ASSERT_TRUE(outbound.flush(kTestTimeout));
+  }
+  EXPECT_EQ(closed_peer.wait_for_reset().reason, ResetReason::peer_closed);
+  EXPECT_EQ(node.get_delivery_count(), 1U);
+  EXPECT_EQ(inbound.get_confirmed_sequence().value, 0U);
+  EXPECT_GE(node->get_metrics().handshakes_during_handler_stall, 10U);
+
+  lock.unlock();
+  const std::uint64_t count = sender.stop_sending();
+  ASSERT_TRUE(inbound.flush(kTestTimeout));
+  EXPECT_EQ(node.get_delivery_count(), count);
+  EXPECT_EQ(peer.get_delivery_count(), 10U);
+  EXPECT_TRUE(wait_until([&] { return node.get_resets().size() == 11; }));
+}
+
+TEST_F(HandlerTest, BlockedConsumerCausesBackpressureWithoutReconnects) {
+  Gate gate;
+  MessengerConfig config = make_limited_config(0, 2 * kMiB);
+  config.connection_timeout = 3s;
+  const TestNode consumer(config, {.on_message = [&](Delivery&) { gate.wait_for_open(); }});
+  std::deque<TestNode> senders;
+  std::vector<std::uint64_t> counts;
+  for (std::size_t index = 1; index <= 8; ++index) {
+    config = make_limited_config(index, 2 * kMiB);
+    config.connection_timeout = 3s;
+    counts.push_back(fill_send_queue(senders.emplace_back(config).connect_to(consumer), kKiB));
+  }
+  const Session session = senders[0].open_session("daemon.0");
+  EXPECT_TRUE(wait_until([&] { return session.get_status().peer_dispatch_stall > 4s; }));
+  EXPECT_GT(consumer->get_metrics().dispatch_stall, 4s);
+  for (const TestNode& sender : senders) EXPECT_EQ(get_connection_count(sender.open_session("daemon.0")), 1U);
+  gate.open();
+  for (std::size_t index = 0; index < senders.size(); ++index) {
+    expect_clean_delivery(senders[index], senders[index].open_session("daemon.0"), consumer, counts[index]);
+  }
+  EXPECT_LE(consumer->get_metrics().peak_inbox_bytes, 2 * kMiB);
+}
+
+TEST_F(HandlerTest, ReplyFromAHandlerThatThenBlocksIsStillWritten) {
+  Gate gate;
+  const TestNode client(make_config(1));
+  const TestNode server(make_config(2), {.on_message = [&](Delivery& delivery) {
+                          EXPECT_TRUE(delivery.session.send(delivery.message));
+                          gate.wait_for_open();
+                        }});
+  send_messages(client.connect_to(server), 0, 1);
+  EXPECT_TRUE(client.wait_for_deliveries(1));
+  gate.open();
+}
+
+TEST_F(HandlerTest, HandlerClosesItsOwnSessionAndCannotWait) {
+  const TestNode sender(make_config(1));
+  const TestNode receiver(make_config(2), {.on_message = [](Delivery& delivery) {
+                            const Session& session = delivery.session;
+                            EXPECT_EQ(get_error_code(session.flush(1h)), ErrorCode::called_in_handler);
+                            EXPECT_EQ(get_error_code(session.send_wait({}, 1h)),
+                                      ErrorCode::called_in_handler);
+                            session.close();
+                            EXPECT_EQ(get_error_code(session.send({})), ErrorCode::session_reset);
+                          }});
+  send_messages(sender.open_session("daemon.2"), 0, 5);
+  sender.connect_to(receiver);
+  EXPECT_EQ(receiver.wait_for_reset().reason, ResetReason::local_close);
+  EXPECT_EQ(receiver.get_delivery_count(), 1U);
+  EXPECT_GE(sender.wait_for_reset().channels[0].unconfirmed.size(), 4U);
+}
+
+TEST_F(HandlerTest, HandlerRepliesWhileAnotherThreadCloses) {
+  const TestNode client(make_config(1));
+  const TestNode server(make_config(2), {.on_message = [](Delivery& delivery) {
+                          EXPECT_THAT(get_error_code(delivery.session.send(delivery.message)),
+                                      testing::AnyOf(std::nullopt, ErrorCode::session_reset));
+                        }});
+  for (std::size_t round = 1; round <= 30; ++round) {
+    const std::size_t delivery_count = server.get_delivery_count();
+    send_messages(client.connect_to(server), 0, 300);
+    ASSERT_TRUE(server.wait_for_deliveries(delivery_count + 1));
+    server.open_session("daemon.1").close();
+    ASSERT_TRUE(wait_until(
+        [&] { return client.get_resets().size() == round && server.get_resets().size() == round; }));
+  }
+}
+
+TEST_F(HandlerTest, OpenSessionReturnsTheResetHandleUntilOnResetBegins) {
+  Gate gate;
+  const TestNode node(make_config(1));
+  const Session session = node.open_session("daemon.2");
+  node->post_task([&] { gate.wait_for_open(); });
+  EXPECT_TRUE(gate.wait_for_arrival());
+  session.close();
+  EXPECT_TRUE(holds_for([&] { return node.open_session("daemon.2") == session; }));
+  gate.open();
+  EXPECT_EQ(node.wait_for_reset().reason, ResetReason::local_close);
+  EXPECT_FALSE(node.open_session("daemon.2").is_reset());
+}
+
+TEST_F(HandlerTest, ShutdownFromAHandlerReturns) {
+  std::atomic<bool> has_returned = false;
+  const TestNode node(make_config(1));
+  node.open_session("daemon.2");
+  node->post_task([&] {
+    node->shutdown();
+    has_returned = true;
+  });
+  EXPECT_TRUE(wait_until([&] { return has_returned.load(); }));
+  EXPECT_EQ(node.wait_for_reset().reason, ResetReason::shutdown);
+}
+
+TEST_F(HandlerTest, ShutdownWaitsForARunningHandler) {
+  Gate gate;
+  std::atomic<bool> has_returned = false;
+  const TestNode node(make_config(1));
+  node->post_task([&] { gate.wait_for_open(); });
+  EXPECT_TRUE(gate.wait_for_arrival());
+  const std::jthread thread([&] {
+    node->shutdown();
+    has_returned = true;
+  });
+  EXPECT_TRUE(holds_for([&] { return !has_returned; }));
+  gate.open();
+}
+
+TEST_F(HandlerTest, SeveralDispatchThreadsForwardBetweenShardsWhileConnectionsBreak) {
+  constexpr std::size_t kPeerCount = 12;
+  constexpr std::uint64_t kMessageCount = 1000;
+  std::mutex mutex;
+  std::set<std::thread::id> thread_ids;
+  std::map<std::string, Session> next_sessions;
+  MessengerConfig config = make_config(15);
+  config.dispatch_threads = 4;
+  const TestNode hub(config, {.on_message = [&](Delivery& delivery) {
+                       std::unique_lock lock(mutex);
+                       thread_ids.insert(std::this_thread::get_id());
+                       const Session next_session = next_sessions.at(delivery.session.get_peer_name());
+                       lock.unlock();
+                       EXPECT_TRUE(next_session.send(delivery.message));
+                     }});
+  std::deque<TestNode> peers;
+  for (std::size_t index = 0; index < kPeerCount; ++index) peers.emplace_back(make_config(index));
+  for (std::size_t index = 0; index < kPeerCount; ++index) {
+    const std::lock_guard lock(mutex);
+    next_sessions[peers[index]->get_name()] = hub.open_session(peers[(index + 1) % kPeerCount]->get_name());
+  }
+  for (std::uint64_t index = 0; index < kMessageCount; index += 100) {
+    for (const TestNode& peer : peers) send_messages(peer.connect_to(hub), index, 100, 500);
+    ASSERT_TRUE(hub.wait_for_deliveries(index * kPeerCount + 1));
+    hub->abort_connections();
+  }
+  for (const TestNode& peer : peers)
+    expect_clean_delivery(peer, peer.open_session("daemon.15"), hub, kMessageCount);
+  for (const TestNode& peer : peers)
+    expect_clean_delivery(hub, hub.open_session(peer->get_name()), peer, kMessageCount);
+  hub->shutdown();
+  EXPECT_GT(thread_ids.size(), 1U);
+}
+
+TEST_F(HandlerTest, ConcurrentSendersAreDeliveredInSequenceOrder) {
+  constexpr std::uint64_t kThreadCount = 4;
+  constexpr std::uint64_t kMessagesPerThread = 3000;
+  const TestNode sender(make_limited_config(1, kMiB));
+  const TestNode receiver(make_config(2));
+  const Session session = sender.connect_to(receiver);
+  std::vector<std::uint64_t> indexes_by_sequence(kThreadCount * kMessagesPerThread);
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
+  for (std::uint64_t first_index = 0; first_index < kThreadCount; ++first_index) {
+    threads.emplace_back([&, first_index] {
+      for (std::uint64_t index = first_index; index < indexes_by_sequence.size(); index += kThreadCount) {
+        indexes_by_sequence.at(session.send_wait(make_message(index, 500), kTestTimeout).value().value - 1) =
+            index;
+      }
+    });
+  }
+  threads.clear();
+  ASSERT_TRUE(session.flush(kTestTimeout));
+  EXPECT_EQ(receiver.get_delivered_indexes("daemon.1"), indexes_by_sequence);
+}
+
+// Forwards each message to the next node until its hop count is reached.
+// A refused forward keeps the delivery and pauses its session, as the API prescribes.
+class Forwarder {
+ public:
+  Forwarder(std::uint64_t hop_count, std::atomic<std::uint64_t>& finished_count)
+      : hop_count_(hop_count), finished_count_(finished_count) {}
+
+  Handlers make_handlers() {
+    return {.on_message = [this](Delivery& delivery) { forward_delivery(std::move(delivery)); },
+            .on_writable =
+                [this](const Session&) {
+                  if (!refused_delivery_) return;
+                  const Session session = refused_delivery_->session;
+                  forward_delivery(*std::exchange(refused_delivery_, std::nullopt));
+                  if (!refused_delivery_) session.resume_delivery();
+                }};
+  }
+
+  Session next_session;  // Set on the dispatch thread, before the first message.
+
+ private:
+  void forward_delivery(Delivery delivery) {
+    const std::uint64_t hop = get_message_index(delivery.message) + 1;
+    if (hop == hop_count_) {
+      ++finished_count_;
+    } else if (!next_session.send(make_message(hop, delivery.message.payload.size()))) {
+      delivery.session.pause_delivery();
+      refused_delivery_ = std::move(delivery);
+    }
+  }
+
+  std::uint64_t hop_count_;
+  std::atomic<std::uint64_t>& finished_count_;
+  std::optional<Delivery> refused_delivery_;
+};
+
+// The parameters are the node count and payload_bytes. Two nodes make a mutual flood.
+class RingTest : public MessengerTest,
+                 public testing::WithParamInterface<std::tuple<std::size_t, std::size_t>> {};
+
+TEST_P(RingTest, SaturatedRingOfHandlersThatMustSendKeepsMoving) {
+  const auto [node_count, payload_bytes] = GetParam();
+  const std::uint64_t message_count = 3 * kMiB / (payload_bytes + kMessageOverheadBytes);
+  std::atomic<std::uint64_t> finished_count = 0;
+  std::deque<Forwarder> forwarders;
+  std::deque<TestNode> nodes;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    nodes.emplace_back(make_limited_config(index, kMiB),
+                       forwarders.emplace_back(4, finished_count).make_handlers());
+  }
+  std::vector<Session> sessions;
+  std::atomic<std::size_t> ready_count = 0;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    sessions.push_back(nodes[index].connect_to(nodes[(index + 1) % node_count]));
+    nodes[index]->post_task([&, index, session = sessions.back()] {
+      forwarders[index].next_session = session;
+      ++ready_count;
+    });
+  }
+  ASSERT_TRUE(wait_until([&] { return ready_count == nodes.size(); }));
+  std::vector<std::jthread> threads;
+  threads.reserve(node_count);
+  for (const Session& session : sessions) {
+    threads.emplace_back([session, message_count, size = payload_bytes] {
+      for (std::uint64_t count = 0; count < message_count && !HasFailure(); ++count)
+        send_messages(session, 0, 1, size);
+    });
+  }
+  threads.clear();
+  EXPECT_TRUE(wait_until([&] { return finished_count == message_count * nodes.size(); })) << finished_count;
+  for (const TestNode& node : nodes) EXPECT_LE(node->get_metrics().peak_send_queue_bytes, kMiB);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, RingTest,
+                         testing::Combine(testing::Values(2, 5), testing::Values(200, 100 * kKiB)));
+
+}  // namespace
+}  // namespace seqlink::test

@@ -1,0 +1,178 @@
+// Memory limits, resident size and the descriptor limit.
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "integration/messenger/fixture.h"
+
+namespace seqlink::test {
+namespace {
+
+constexpr std::size_t kStuckPeerCount = 100;
+constexpr std::size_t kLimitBytes = 8 * kMiB;
+
+using MemoryTest = MessengerTest;
+
+TEST_F(MemoryTest, StuckPeersLeaveSendQueueSpaceForAHealthyOne) {
+  const TestNode node(make_limited_config(0, kLimitBytes));
+  TcpRelay blackhole(node->get_listen_address());
+  blackhole.set_stalled(Direction::to_target, true);
+  std::vector<Session> stuck_sessions;
+  std::uint64_t accepted_count = 0;
+  for (std::size_t index = 0; index < kStuckPeerCount; ++index) {
+    stuck_sessions.push_back(node.connect_to("stuck." + std::to_string(index), blackhole.get_address()));
+    const std::uint64_t count = fill_send_queue(stuck_sessions.back(), kKiB);
+    EXPECT_GT(count, 0U);
+    accepted_count += count;
+  }
+  const TestNode healthy(make_config(1));
+  const Session session = node.connect_to(healthy);
+  send_messages(session, 0, 5000, kKiB);
+  send_messages(session, 5000, 2, node->get_max_message_bytes());
+  expect_clean_delivery(node, session, healthy, 5002);
+  EXPECT_LE(node->get_metrics().peak_send_queue_bytes, kLimitBytes);
+  EXPECT_EQ(node->get_metrics().send_queue_bytes, accepted_count * (kKiB + kMessageOverheadBytes));
+
+  for (const Session& stuck_session : stuck_sessions) stuck_session.close();
+  ASSERT_TRUE(wait_until([&] { return node.get_resets().size() == kStuckPeerCount; }));
+  for (const ResetRecord& record : node.get_resets())
+    accepted_count -= record.notice.channels[0].unconfirmed.size();
+  EXPECT_EQ(accepted_count, 0U);
+  EXPECT_EQ(node->get_metrics().send_queue_bytes, 0U);
+}
+
+TEST_F(MemoryTest, PeersWithHeldMessagesLeaveInboxSpaceForAHealthyOne) {
+  std::mutex mutex;
+  std::optional<std::vector<DeliveryToken>> held_tokens(std::in_place);
+  const TestNode node(make_limited_config(0, kLimitBytes), {.on_message = [&](Delivery& delivery) {
+                        const std::lock_guard lock(mutex);
+                        if (!held_tokens || delivery.session.get_peer_name() == "daemon.1") return;
+                        held_tokens->push_back(std::move(delivery.token));
+                      }});
+  std::deque<TestNode> stuck_peers;
+  std::vector<std::uint64_t> counts;
+  for (std::size_t index = 0; index < kStuckPeerCount; ++index) {
+    const TestNode& peer = stuck_peers.emplace_back(make_limited_config(100 + index, kLimitBytes));
+    if (index % 2 == 0) node.open_session(peer->get_name()).pause_delivery();
+    counts.push_back(fill_send_queue(peer.connect_to(node), 4 * kKiB));
+  }
+  ASSERT_TRUE(wait_until([&] {
+    const std::vector<SessionStatus> sessions = node->list_sessions();
+    return sessions.size() == kStuckPeerCount &&
+           std::ranges::count(sessions, 0U, &SessionStatus::inbox_bytes) == 0;
+  }));
+  const TestNode healthy(make_config(1));
+  const Session session = healthy.connect_to(node);
+  send_messages(session, 0, 3000, kKiB);
+  send_messages(session, 3000, 2, node->get_max_message_bytes());
+  expect_clean_delivery(healthy, session, node, 3002);
+
+  std::unique_lock lock(mutex);
+  held_tokens.reset();
+  lock.unlock();
+  for (const TestNode& peer : stuck_peers) node.open_session(peer->get_name()).resume_delivery();
+  for (std::size_t index = 0; index < kStuckPeerCount; ++index) {
+    expect_clean_delivery(stuck_peers[index], stuck_peers[index].open_session("daemon.0"), node,
+                          counts[index]);
+  }
+  EXPECT_LE(node->get_metrics().peak_inbox_bytes, kLimitBytes);
+  EXPECT_EQ(node->get_metrics().inbox_bytes, 0U);
+}
+
+TEST_F(MemoryTest, CutsInsideMessagesLeakNoBudget) {
+  constexpr std::size_t kCutCount = 100;
+  RelayedPair pair(make_limited_config(1, kMiB), make_limited_config(2, kMiB));
+  pair.relay_to_first.set_refusing(true);
+  for (std::size_t index = 0; index < kCutCount; ++index) {
+    pair.relay_to_second.queue_connection_fault(
+        {FaultKind::cut, Direction::to_target, 80 * kKiB + 997 * index});
+  }
+  const Session session = pair.open_first_session();
+  const std::size_t payload_bytes = pair.first->get_max_message_bytes();
+  send_messages(session, 0, 1, payload_bytes);
+  // Setting the address restarts the backoff, which would otherwise grow to 1 s for each cut.
+  ASSERT_TRUE(wait_until([&, previous_count = std::size_t{0}]() mutable {
+    const std::size_t count = pair.relay_to_second.get_counters().triggered_faults;
+    if (std::exchange(previous_count, count) != count) {
+      pair.first->update_peer("daemon.2", {.address = pair.relay_to_first.get_address()});
+      pair.first->update_peer("daemon.2", {.address = pair.relay_to_second.get_address()});
+    }
+    return count == kCutCount;
+  }));
+  send_messages(session, 1, 20, payload_bytes);
+  expect_clean_delivery(pair.first, session, pair.second, 21);
+  EXPECT_EQ(pair.first->get_metrics().send_queue_bytes, 0U);
+  EXPECT_EQ(pair.second->get_metrics().inbox_bytes, 0U);
+}
+
+TEST_F(MemoryTest, AcceptsResumeAfterTheDescriptorLimit) {
+  const TestNode node(make_config(1));
+  const TestNode peer(make_config(2));
+  const TestNode late_peer(make_config(3));
+  const Session session = establish_session(peer, node);
+  TcpSocket spare_socket = TcpSocket::bind_free_port();
+
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit low_limit{256, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  std::vector<int> descriptors;
+  for (int descriptor = dup(0); descriptor >= 0; descriptor = dup(0)) descriptors.push_back(descriptor);
+  // The dialer takes the only free descriptor, so that the accept fails.
+  spare_socket = {};
+  const Session late_session = late_peer.connect_to(node);
+  send_messages(late_session, 0, 1);
+  EXPECT_TRUE(wait_until([&] { return node->get_metrics().accept_errors > 0; }));
+  EXPECT_TRUE(holds_for([&] { return node->get_metrics().accept_errors < 1000; }));
+  send_messages(session, 1, 100);
+  EXPECT_TRUE(session.flush(kTestTimeout));
+
+  for (const int descriptor : descriptors) close(descriptor);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  expect_clean_delivery(late_peer, late_session, node, 1);
+  expect_clean_delivery(peer, session, node, 101);
+}
+
+std::size_t read_resident_bytes(pid_t process_id) {
+  std::size_t virtual_pages = 0;
+  std::size_t resident_pages = 0;
+  std::ifstream("/proc/" + std::to_string(process_id) + "/statm") >> virtual_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
+TEST_F(MemoryTest, ProcessWith200IdleSessionsHasAtMost32MiBResident) {
+  if (!std::string_view(SEQLINK_SANITIZERS).empty())
+    GTEST_SKIP() << "a sanitizer's shadow memory counts as resident";
+  std::deque<TestNode> peers;
+  ASSERT_TRUE(save_credentials(environment.directory, "daemon.200", make_config(200).credentials));
+  std::vector<std::string> arguments = {SEQLINK_IDLE_DAEMON_PATH, environment.directory, "daemon.200"};
+  for (std::size_t index = 0; index < 200; ++index) {
+    const TestNode& peer = peers.emplace_back(make_config(101 + 2 * index));
+    arguments.insert(arguments.end(), {peer->get_name(), to_string(peer->get_listen_address())});
+  }
+  std::vector<char*> argv(arguments.size() + 1);
+  std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });
+  pid_t process_id = 0;
+  ASSERT_EQ(posix_spawn(&process_id, argv[0], nullptr, nullptr, argv.data(), environ), 0);
+
+  // Each session has carried a full record in each direction before it goes idle.
+  for (const TestNode& peer : peers) {
+    if (!peer.wait_for_deliveries(1)) break;
+    const Session session = peer.open_session("daemon.200");
+    send_messages(session, 0, 1, 64 * kKiB);
+    if (!peer.wait_for_deliveries(2)) break;
+  }
+  const std::size_t resident_bytes = read_resident_bytes(process_id);
+  kill(process_id, SIGKILL);
+  waitpid(process_id, nullptr, 0);
+  for (const TestNode& peer : peers) EXPECT_EQ(peer.get_delivery_count(), 2U);
+  std::cout << "resident_kib " << resident_bytes / kKiB << '\n';
+  EXPECT_GT(resident_bytes, kMiB);
+  EXPECT_LE(resident_bytes, 32 * kMiB);
+}
+
+}  // namespace
+}  // namespace seqlink::test
