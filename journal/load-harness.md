@@ -38,3 +38,16 @@ never sends it. They wait for the whole drain time instead, and treat resets fro
 
 Copying a 512 MiB store under SIGSTOP would stop every monitor long enough to start an election that the workload did not
 ask for. Table files are immutable, so they are hard-linked, and only the rest is copied.
+
+## 2,400 daemons on 32 cores
+
+Both attempts at `storm-full` shared the machine with compilers, and neither produced a report.
+
+1. All daemons started at once: connections stopped at 75,000 of 240,000 sessions, after 370,000 dials and 111,000 listen
+   overflows. The likely cause, not confirmed, is that a monitor with one daemon's share of the CPU spends it on
+   connections whose dialer has already timed out. That is open in the messenger, and `--start-all-at-once` reproduces it.
+2. At most 64 daemons connecting at a time: all sessions were up after 109.5 s (a first handshake costs about 3.6 ms of CPU,
+   estimated from 20,100 sessions in 2.3 s). The load then held 36,000 of the 76,000 operations/s offered, the monitors
+   answered neither mark-down within 10 s, and the run was interrupted.
+
+After the second attempt the daemons' nice value was raised by 15. Its effect at this size is not measured.

@@ -1,6 +1,7 @@
 #include "bench/daemon/load_daemon.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <condition_variable>
@@ -20,6 +21,9 @@ constexpr Duration kRecoveryCheckPeriod = 20ms;
 constexpr Duration kDrainCheckPeriod = 100ms;
 // The daemons' samples are spread over this interval, so that they do not cause a latency spike each second.
 constexpr Duration kSampleSpread = 100ms;
+// Monitors have machines of their own in a real cluster. Here they and the orchestrator share the cores with
+// thousands of daemons, and at equal priority each would get only one daemon's share.
+constexpr int kNiceIncrement = 15;
 
 Duration get_thread_cpu_time() {
   timespec time{};
@@ -250,6 +254,8 @@ void LoadDaemon::run_lock_holder(const std::stop_token& stop_token) {
 
 int run_workload_daemon(const DaemonArguments& arguments, const DaemonTransportFactory& create_transport) {
   block_signals({SIGUSR1});
+  // Threads inherit the value. A failure leaves the priority as it was.
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
   const Result<void> result = load_daemon_context(arguments).and_then(
       [&](const DaemonContext& context) { return LoadDaemon(context, create_transport).run(); });
   if (!result) fmt::print(stderr, "error: {}\n", result.error().message);

@@ -1,0 +1,4 @@
+seqlink_add_test(bench_integration_tests LABEL integration PROCESSORS 2
+  SOURCES fault_test.cc multi_host_test.cc run_test.cc
+  LIBRARIES seqlink::deploy seqlink::check)
+add_dependencies(bench_integration_tests seqlink_cli seqlink-load seqlink-monitor)

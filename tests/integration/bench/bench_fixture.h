@@ -1,0 +1,77 @@
+// Runs the `seqlink bench` program on small workloads in a temporary directory.
+#pragma once
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/deploy/child_process.h"
+#include "common/file.h"
+#include "support/temporary_directory.h"
+
+namespace seqlink::test {
+
+class BenchTest : public testing::Test {
+ protected:
+  static constexpr std::chrono::seconds kTimeout{120};
+  static constexpr const char* kProgram = SEQLINK_BINARY_DIRECTORY "/seqlink";
+
+  [[nodiscard]] std::string get_path(std::string_view name) const { return directory_.get_path() / name; }
+
+  // Writes a workload of 6 daemons on 3 hosts with one replicated stream, followed by `more_toml`. Returns
+  // the command that runs it.
+  [[nodiscard]] std::vector<std::string> prepare_command(double duration_s, int monitor_count,
+                                                         std::string_view more_toml = "") const {
+    EXPECT_TRUE(
+        write_file_atomically(get_path("workload.toml"), fmt::format(R"(
+      name = "test"
+      warmup_s = 0.5
+      duration_s = {}
+      [cluster]
+      daemons = 6
+      peers_per_daemon = 5
+      daemons_per_host = 2
+      monitors = {}
+      [[traffic]]
+      name = "writes"
+      pattern = "replicate"
+      fanout = 2
+      rate_per_daemon = 100
+      sizes = [[0, 1], [4096, 8], [65536, 1]]
+      {})",
+                                                                     duration_s, monitor_count, more_toml)));
+    return {kProgram, "bench", get_path("workload.toml"), "--data-directory", get_path("data")};
+  }
+
+  // Expects that every promise held.
+  static nlohmann::json run_for_report(std::vector<std::string> command) {
+    command.emplace_back("--json");
+    const deploy::ProgramResult result = deploy::run_program(command).value();
+    nlohmann::json report = nlohmann::json::parse(result.standard_output, nullptr, false);
+    if (report.is_object()) report.erase("timeline");
+    EXPECT_EQ(result.exit_status, 0) << result.standard_error << report.dump(1);
+    EXPECT_GT(report.at("checked_messages"), 0);
+    return report;
+  }
+
+  static bool wait_until(const std::function<bool()>& condition) {
+    for (const TimePoint deadline = Clock::now() + kTimeout; !condition();
+         std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+      if (Clock::now() > deadline) return false;
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool wait_for_log_text(std::string_view log_name, std::string_view text) const {
+    return wait_until(
+        [&] { return read_file(get_path(log_name)).value_or("").find(text) != std::string::npos; });
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+}  // namespace seqlink::test

@@ -1,0 +1,129 @@
+// Each fault kind hits its targets, has its visible effect, and breaks no promise.
+#include "integration/bench/bench_fixture.h"
+
+namespace seqlink::test {
+namespace {
+
+constexpr int kSessionCount = 15;
+constexpr int kPeerCount = 5;
+
+std::string format_fault(std::string_view kind, std::string_view target, double duration_s = 0,
+                         double at_s = 0.5) {
+  return fmt::format("[[fault]]\nat_s = {}\nkind = \"{}\"\ntarget = \"{}\"\ncount = 1\nduration_s = {}\n",
+                     at_s, kind, target, duration_s);
+}
+
+// The parameter is the monitor count.
+class DaemonFaultTest : public BenchTest, public testing::WithParamInterface<int> {
+ protected:
+  nlohmann::json run_fault(const std::string& fault, int expected_target_count = 1) {
+    nlohmann::json report = run_for_report(prepare_command(3, GetParam(), fault));
+    EXPECT_EQ(report.at("faults").at(0).at("targets"), expected_target_count);
+    return report;
+  }
+
+  void expect_delayed_writes(const std::string& fault, int expected_target_count = 1) {
+    const nlohmann::json report = run_fault(fault, expected_target_count);
+    EXPECT_GT(report.at("traffic").at("writes").at("max_ms"), 500);
+    EXPECT_EQ(report.at("session_resets"), 0);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Monitors, DaemonFaultTest, testing::Values(0, 3), testing::PrintToStringParamName());
+
+TEST_P(DaemonFaultTest, PauseDelaysWritesAndResetsNothing) {
+  expect_delayed_writes(format_fault("pause", "daemons", 1.5));
+}
+
+TEST_P(DaemonFaultTest, SlowConsumerDelaysWritesAndResetsNothing) {
+  expect_delayed_writes(format_fault("slow_consumer", "daemons", 1.5));
+}
+
+TEST_P(DaemonFaultTest, PartitionDelaysWritesAndResetsNothing) {
+  expect_delayed_writes(format_fault("partition", "hosts", 1.5), 2);
+}
+
+TEST_P(DaemonFaultTest, OneWayPartitionDelaysWritesAndResetsNothing) {
+  expect_delayed_writes(format_fault("partition", "daemons", 1.5) + "one_way = true");
+}
+
+TEST_P(DaemonFaultTest, KillLeavesOperationsToBeReset) {
+  EXPECT_GT(run_fault(format_fault("kill", "daemons")).at("traffic").at("writes").at("reset"), 0);
+}
+
+TEST_P(DaemonFaultTest, RestartResetsEverySessionOfTheTarget) {
+  EXPECT_GE(run_fault(format_fault("restart", "daemons", 0.2)).at("session_resets"), kPeerCount);
+}
+
+TEST_P(DaemonFaultTest, WipeResetsEverySessionOfTheTarget) {
+  EXPECT_GE(run_fault(format_fault("wipe", "daemons", 0.2)).at("session_resets"), kPeerCount);
+}
+
+TEST_P(DaemonFaultTest, RollbackResetsEverySessionOfTheTarget) {
+  EXPECT_GE(run_fault(format_fault("rollback", "daemons", 0.2)).at("session_resets"), kPeerCount);
+}
+
+TEST_P(DaemonFaultTest, MarkDownReplacesConnectionsAndResetsNothing) {
+  const nlohmann::json report = run_fault(format_fault("mark_down", "daemons"));
+  EXPECT_GE(report.at("handshakes"), kSessionCount + kPeerCount);
+  EXPECT_EQ(report.at("session_resets"), 0);
+}
+
+TEST_P(DaemonFaultTest, MarkDownResetClosesEachSessionFromOneSide) {
+  const nlohmann::json resets =
+      run_fault(format_fault("mark_down_reset", "daemons")).at("session_resets_by_reason");
+  EXPECT_EQ(resets.at("local_close"), kPeerCount);
+  EXPECT_EQ(resets.at("peer_closed"), kPeerCount);
+}
+
+TEST_P(DaemonFaultTest, DropConnectionsReplacesConnectionsAndResetsNothing) {
+  const nlohmann::json report = run_fault(format_fault("drop_connections", "daemons"));
+  EXPECT_GE(report.at("handshakes"), kSessionCount + kPeerCount);
+  EXPECT_EQ(report.at("session_resets"), 0);
+}
+
+constexpr std::string_view kMonitorTraffic =
+    "[monitor_traffic]\npreload_mib = 1\nwrites_per_s = 50\nreads_per_s = 50\nkeys = 10\n";
+
+struct MonitorFault {
+  std::string kind;
+  std::string target;
+  double duration_s = 0;
+
+  friend std::ostream& operator<<(std::ostream& stream, const MonitorFault& fault) {
+    return stream << fault.kind << "_" << fault.target;
+  }
+};
+
+class MonitorFaultTest : public BenchTest, public testing::WithParamInterface<MonitorFault> {};
+
+INSTANTIATE_TEST_SUITE_P(Kinds, MonitorFaultTest,
+                         testing::Values(MonitorFault{"kill", "leader"}, MonitorFault{"pause", "leader", 2},
+                                         MonitorFault{"partition", "leader", 2},
+                                         MonitorFault{"drop_connections", "leader"},
+                                         MonitorFault{"restart", "monitors", 0.2},
+                                         MonitorFault{"wipe", "monitors", 0.2},
+                                         MonitorFault{"rollback", "monitors", 0.2}),
+                         testing::PrintToStringParamName());
+
+TEST_P(MonitorFaultTest, HitsOneMonitorAndKeepsTheStoreLinearizable) {
+  const MonitorFault& fault = GetParam();
+  const nlohmann::json report = run_for_report(prepare_command(
+      4, 3, std::string(kMonitorTraffic) + format_fault(fault.kind, fault.target, fault.duration_s)));
+  EXPECT_EQ(report.at("faults").at(0).at("targets"), 1);
+  EXPECT_GT(report.at("monitor").at("commits"), 0);
+}
+
+TEST_F(BenchTest, FaultWithoutCandidatesReportsNoTargets) {
+  EXPECT_EQ(
+      run_for_report(prepare_command(1, 0, format_fault("kill", "leader"))).at("faults").at(0).at("targets"),
+      0);
+  EXPECT_EQ(run_for_report(prepare_command(1, 3, format_fault("kill", "sync_provider")))
+                .at("faults")
+                .at(0)
+                .at("targets"),
+            0);
+}
+
+}  // namespace
+}  // namespace seqlink::test
