@@ -1,0 +1,22 @@
+# Monitor storage and sync
+
+**Problem.** A sync must replace the store atomically without touching the log, in bounded memory, and a log fsync must
+not wait behind the store. The options below were decided by reasoning; none was built both ways or timed by itself.
+
+| Decision | Rejected | Why |
+| --- | --- | --- |
+| Two RocksDB instances, named by a superblock | One instance with column families | The switch becomes one rename, and a write stall of the store cannot stall the log |
+| No write-ahead log in the store; flush every 5 s | An unsynced write-ahead log | It writes each value a third time, and a power loss can cut an earlier log file and keep a later one. The cost: the dump of a killed monitor is up to 5 s old |
+| `kTolerateCorruptedTailRecords` for the log | The default, point-in-time recovery | The default turns a flipped byte into a silently shorter log, which is a stale disk |
+| Metadata in its own column family | A key beside the entries | That key makes every table file of the log overlap, so they would be rewritten by compaction |
+| Trim by metadata and `DeleteFilesInRange` | `DeleteRange`, or a delete for each entry | No tombstones, and RocksDB 7.8 has a known `DeleteRange` defect |
+| Table files written directly, 4 sealed in parallel | Write batches into staging | No memtable and no compaction. The files do not overlap and nothing compacts meanwhile |
+| Retry results in pages of 32 | One record for each request, or one for each client | The first needs a range scan for each write, the second rehashes kilobytes at 256 in flight |
+| Expiry by sampled log index | Timestamps in entries | No wall clock |
+| A diverged monitor keeps its disk | Setting it aside | If the leader is the wrong one, four good disks would be discarded |
+
+**Wrong guess.** The first plan had a lagging voter re-enter recovery, to have one path. With two monitors down that
+deadlocks, where Raft makes progress, so a voter syncs as a voter.
+
+**Measured.** One run of `monitor_benchmark --scenario throughput` on a shared machine gave 33,900 1 KiB writes/s at 256
+in flight against etcd's 23,000, and 33,800 against 24,200 on tmpfs. So the limit is not the disk. It was not profiled.
