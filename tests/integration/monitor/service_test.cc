@@ -1,0 +1,46 @@
+#include <latch>
+
+#include "integration/monitor/monitor_fixture.h"
+
+namespace seqlink::test {
+namespace {
+
+using MonitorServiceTest = MonitorTest;
+
+TEST_F(MonitorServiceTest, AnswersReadsWhoseResponsesExceedTheSendQueue) {
+  constexpr int kReadCount = 100;
+  start_monitors(1);
+  write_keys(1, 4 << 20);
+  const auto& [key, value] = *confirmed_values.begin();
+  std::latch pending(kReadCount);
+  for (int index = 0; index < kReadCount; ++index) {
+    get_client().get_value_async(key, [&](const Result<GetResult>& result) {
+      EXPECT_TRUE(result && result->entry && result->entry->value == value);
+      pending.count_down();
+    });
+  }
+  pending.wait();
+  EXPECT_THAT(read_log("monitor.0"), testing::Not(HasSubstr("closing the session")));
+}
+
+TEST_F(MonitorServiceTest, OfflineCommandsRefuseRunningMonitorAndExistingDisk) {
+  start_monitors(1);
+  EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("in use by another process"));
+  stop_process("monitor.0");
+  const deploy::ProgramResult result =
+      run_monitor_program({"init", "--data-directory", get_layout().get_data_directory("monitor.0"),
+                           "--cluster-id", "other", "--name", "monitor.0"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("already holds"));
+}
+
+TEST_F(MonitorServiceTest, BadSettingIsReportedWithFileAndKey) {
+  create_cluster({.monitor_count = 1, .monitor_toml = "[monitor]\nelection_timeout_ms = 100\n"});
+  const deploy::ProgramResult result =
+      run_monitor_program({"run", "--config", get_layout().get_config_path("monitor.0")});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, testing::ContainsRegex("seqlink.toml:[0-9]+: .*election_timeout_ms"));
+}
+
+}  // namespace
+}  // namespace seqlink::test
