@@ -17,6 +17,7 @@ class NodeCluster::Machine final : public Environment {
         {id_, static_cast<std::size_t>(monitor_name.back() - '0'), std::move(message)});
   }
   void send_to_client(const std::string& /*client_name*/, Message message) override {
+    if (map::is_map_message(message)) return;
     require_value(
         client::decode_message(message, client::MessageType::response, cluster_.responses_.emplace_back()));
   }

@@ -144,6 +144,38 @@ TEST_P(SyncTest, SlowTransferFinishesWhileCommitsPassTheRetainedLog) {
   EXPECT_EQ(scenario.get_status().completed_sync_count(), 1);
 }
 
+void boot_daemon(NodeCluster& cluster, int number) {
+  Node& leader = cluster.get_node(cluster.wait_for_leader());
+  const MapEpoch epoch = leader.get_map_summary().epoch;
+  map::proto::MapMessage body;
+  map::proto::DaemonStatus& status = *body.mutable_status();
+  status.set_name("daemon." + std::to_string(number));
+  status.set_incarnation(1);
+  status.set_boot_nonce(1);
+  status.set_request(map::proto::DaemonStatus::BOOT);
+  status.set_host("host");
+  status.set_ip("127.0.0.1");
+  status.set_port(7000);
+  leader.handle_client_message(status.name() + "#1", map::encode_map_message(body));
+  cluster.run_until([&] { return leader.get_map_summary().epoch > epoch; });
+}
+
+TEST_P(SyncTest, MapEpochsCommittedBeforeAndDuringSyncMatchTheQuorum) {
+  SyncScenario scenario(GetParam(), [](NodeConfig& config) { config.sync.max_bytes_per_second = 1024; });
+  NodeCluster& cluster = scenario.cluster;
+  cluster.filter_packet = [&](Packet& packet) { return packet.recipient != scenario.requester; };
+  for (int number = 0; number < 3; ++number) boot_daemon(cluster, number);
+  cluster.run_for(500ms);
+  cluster.filter_packet = nullptr;
+  scenario.wait_for_first_chunk();
+  for (int number = 3; number < 6; ++number) boot_daemon(cluster, number);
+  EXPECT_EQ(scenario.get_status().state(), "syncing");
+  cluster.wait_for_convergence();
+  const map::MapSummary summary = cluster.get_node(scenario.requester).get_map_summary();
+  EXPECT_EQ(summary.epoch, cluster.get_node(cluster.wait_for_leader()).get_map_summary().epoch);
+  EXPECT_EQ(summary.up_count + summary.down_count, 6);
+}
+
 TEST(SyncFaultTest, LogStaysWithinItsBoundDuringStalledTransfer) {
   SyncScenario scenario(Requester::empty_disk, [](NodeConfig& config) {
     config.sync.max_bytes_per_second = 16;

@@ -1,0 +1,18 @@
+# Failure scenarios: monitor store and sync
+
+Tests whose suite starts with `Monitor` run real processes. The others step nodes on memory disks that drop unsynced writes.
+
+| Row | Test |
+| --- | --- |
+| 39 | `SyncTest.SlowTransferFinishesWhileCommitsPassTheRetainedLog`, `SyncFaultTest.LogStaysWithinItsBoundDuringStalledTransfer` |
+| 40 | `MonitorSyncTest.EmptyMonitorSyncsTinyKeysAndLargestValueWithoutElection` (20,000 tiny keys, not millions) |
+| 41 | `SyncTest.CopiesFromFollowerAndEndsEqualToQuorum`, `SyncTest.MapEpochsCommittedBeforeAndDuringSyncMatchTheQuorum` |
+| 42 | `SyncTest.MapEpochsCommittedBeforeAndDuringSyncMatchTheQuorum` |
+| 43, 44 | `SyncTest.PowerLossOfRequesterAtEveryStepLeavesOldOrNewStore`, `MonitorSyncStepTest.KilledRequesterKeepsCompleteStoreAndRecovers` |
+| 45 | `MonitorRestartTest.RepeatedLeaderKillsApplyEachWriteOnce` |
+| 46 | `MonitorSyncTest.EmptyMonitorSyncsTinyKeysAndLargestValueWithoutElection`, `MonitorSyncStepTest.KilledProviderIsReplaced` |
+| 47 | `MonitorRestartTest.AllFiveRestartWithOneEmptyAndOneOldDisk` |
+| 48 | `MonitorRestartTest.WriteOnBareMajoritySurvivesWipeOfOneHolder` |
+| 49 | `MonitorSyncTest.HalfFilledMonitorRefusesToProvideAlsoAfterRestart`, `SyncTest.SyncingMonitorRefusesToProvide` |
+| 50 | `SyncFaultTest.InterruptedRequesterNeverSettlesOnOlderPeer`, `SyncFaultTest.RequesterRefusesManifestBelowItsOwnIndex` |
+| 51 | `MonitorDiskTest.*`, `SyncFaultTest.ProviderWithCorruptStoreStopsAndBothMonitorsRecover`, `RocksDiskTest.FlippedByte*` |
