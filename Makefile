@@ -31,8 +31,12 @@ test: test-packages $(RUFF)
 lint: build-all $(RUFF)
 	scripts/lint.sh
 
-audit benchmark: build-all
-	scripts/$@.sh
+audit: build-all
+	scripts/audit.sh
+
+benchmark: build-all
+	@scripts/install-packages.sh benchmark
+	scripts/benchmark.sh
 
 package: build
 	$(BUILD) --target package

@@ -38,9 +38,20 @@ function(seqlink_install_component component)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/seqlink-${component}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 endfunction()
 
+# Needed only to compile against the libraries or to import the Python module.
+set(development_packages libexpected-dev libfmt-dev libisal-dev libprotobuf-dev libspdlog-dev libssl-dev
+                         libtomlplusplus-dev pkg-config prometheus-cpp-dev python3)
+set(messenger_link_flags -pthread)
+# IPsec-MB exists only on x86-64, and has no pkg-config file.
+get_target_property(transport_dependencies seqlink::transport INTERFACE_LINK_LIBRARIES)
+if(transport_dependencies MATCHES "IPSec_MB")
+  list(APPEND development_packages libipsec-mb-dev)
+  string(APPEND messenger_link_flags " -lIPSec_MB")
+endif()
+
 set(installed_libraries "")
 seqlink_install_component(messenger LIBRARIES seqlink::messenger
-                          REQUIRES "libssl libcrypto libisal spdlog fmt" LINK_FLAGS "-pthread")
+                          REQUIRES "libssl libcrypto libisal spdlog fmt" LINK_FLAGS "${messenger_link_flags}")
 if(SEQLINK_BUILD_MONITOR)
   seqlink_install_component(cluster LIBRARIES seqlink::client seqlink::cluster seqlink::metrics
                             REQUIRES "seqlink-messenger protobuf-lite prometheus-cpp-pull tomlplusplus")
@@ -73,8 +84,6 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")
-# Needed only to compile against the libraries or to import the Python module.
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "libexpected-dev, libfmt-dev, libisal-dev, libprotobuf-dev, libspdlog-dev, \
-libssl-dev, libtomlplusplus-dev, pkg-config, prometheus-cpp-dev, python3")
+list(JOIN development_packages ", " CPACK_DEBIAN_PACKAGE_RECOMMENDS)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
 include(CPack)

@@ -18,6 +18,7 @@ run_linter() {
 
 run_linter clang-format-19 --dry-run --Werror "${cpp_files[@]}"
 run_linter shellcheck "${shell_files[@]}"
+run_linter scripts/check_links.py
 run_linter build/tools/bin/ruff check
 run_linter build/tools/bin/ruff format --check
 # One run for each directory, because modules in different directories may share a name.
