@@ -65,3 +65,4 @@ Most restart mutations are caught by an invariant of the proof (`voter_behind`, 
 | --- | --- | --- | --- | --- | --- | --- |
 | core | 1 to 700,000 | 0 | 44,238,664 | 3,980,716 | 3,639,001 | 3,054,191 |
 | node, before the fix for slow disks | 1 to 100,000 | 0 | 9,817,817 | 545,299 | 468,737 | 505,468 |
+| node | 100,001 to 196,000 | 0 | 9,434,792 | 521,453 | 447,014 | 481,614 |

@@ -1,12 +1,10 @@
-find_package(CLI11 REQUIRED)
-
 seqlink_add_library(monitor_simulation
   SOURCES checker.cc cluster.cc core_workload.cc fault_injector.cc history.cc network.cc node_process.cc
           node_workload.cc random_run.cc
   PUBLIC seqlink::monitor_core)
 target_include_directories(seqlink_monitor_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
-seqlink_add_executable(monitor_simulator SOURCES main.cc LIBRARIES seqlink::monitor_simulation CLI11::CLI11)
+seqlink_add_executable(monitor_simulator SOURCES main.cc LIBRARIES seqlink::monitor_simulation seqlink::seed_sweep)
 
 seqlink_add_test(monitor_simulation_test LABEL simulation
   SOURCES checker_test.cc random_run_test.cc restart_scenario_test.cc sync_scenario_test.cc
@@ -14,5 +12,5 @@ seqlink_add_test(monitor_simulation_test LABEL simulation
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_test(NAME MonitorMutations.EachAppliesToTheSource
-         COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/mutate.py --check)
+         COMMAND Python3::Interpreter ${PROJECT_SOURCE_DIR}/tests/support/simulation/mutate.py monitor --check)
 set_tests_properties(MonitorMutations.EachAppliesToTheSource PROPERTIES LABELS simulation)
