@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <ranges>
 
 #include "event_queue.h"
 #include "support.h"
@@ -40,10 +41,15 @@ class QueueMessenger {
     if (!try_pop(Duration::zero()) && !retry_until_timeout(timeout, try_pop)) return py::list();
     if (events.empty()) raise_error({ErrorCode::shutting_down, "the messenger is closed"});
 
+    // In reverse order, so that each channel's confirmation advances once for the whole batch.
+    for (Event& event : events | std::views::reverse) {
+      auto* delivery = std::get_if<Delivery>(&event);
+      if (delivery != nullptr && confirm_on_receive_) delivery->token.release();
+    }
+
     py::list objects;
     for (Event& event : events) {
       if (auto* delivery = std::get_if<Delivery>(&event)) {
-        if (confirm_on_receive_) delivery->token.release();
         objects.append(std::move(*delivery));
       } else {
         objects.append(std::move(std::get<std::unique_ptr<SessionReset>>(event)));

@@ -66,7 +66,9 @@ void set_bytes_field(Json& object, const std::string& field, const std::string& 
 std::string escape_text(std::string_view text) {
   std::string escaped;
   for (const unsigned char character : text) {
-    if (character < ' ' || character == 0x7f || character == '\\') {
+    if (character == '\\') {
+      escaped += R"(\\)";
+    } else if (character < ' ' || character == 0x7f) {
       escaped += fmt::format("\\x{:02x}", character);
     } else {
       escaped += static_cast<char>(character);

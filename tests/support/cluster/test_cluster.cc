@@ -30,8 +30,10 @@ ClusterTest::ClusterTest() {
 
 ClusterTest::~ClusterTest() {
   if (HasFailure() && client_) {
-    for (const MonitorStatus& status : client_->get_monitor_statuses().value_or(std::vector<MonitorStatus>())) {
-      fmt::print("{}: {} at index {}. {}\n", status.name, status.state, status.applied_index, status.wait_reason);
+    for (const MonitorStatus& status :
+         client_->get_monitor_statuses().value_or(std::vector<MonitorStatus>())) {
+      fmt::print("{}: {} at index {}. {}\n", status.name, status.state, status.applied_index,
+                 status.wait_reason);
     }
   }
   client_.reset();
@@ -76,7 +78,8 @@ void ClusterTest::start_process(const std::string& name) {
   kill_process(name);
   auto arguments = deploy::make_process_arguments(layout_, name);
   arguments.insert(arguments.begin(), {"env", "SEQLINK_LOG=info"});
-  processes_[name] = unwrap_result(deploy::ChildProcess::start_program(arguments, layout_.get_log_path(name)));
+  processes_[name] =
+      unwrap_result(deploy::ChildProcess::start_program(arguments, layout_.get_log_path(name)));
 }
 
 void ClusterTest::kill_process(const std::string& name) { processes_[name].kill_process(); }

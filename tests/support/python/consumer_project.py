@@ -1,5 +1,6 @@
 """Builds and runs the outside project in tests/integration/package/consumer."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -14,7 +15,9 @@ def build_consumer(directory: Path, *cmake_options: str) -> Path:
     """Builds a copy of the project under `directory`, and returns its build directory."""
     shutil.copytree(CONSUMER_DIRECTORY, directory / "consumer")
     run_program("cmake", "-GNinja", "-S", directory / "consumer", "-B", directory / "build", *cmake_options)
-    run_program("cmake", "--build", directory / "build", "--parallel", "2")
+    run_program(
+        "cmake", "--build", directory / "build", "--parallel", str(min(8, len(os.sched_getaffinity(0))))
+    )
     return directory / "build"
 
 
