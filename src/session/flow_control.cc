@@ -17,7 +17,8 @@ bool SendAccount::try_reserve_bytes(std::size_t cost, bool is_dependent) {
   if (used_bytes_ + cost <= account_.get_capacity()) return true;
   // Taking the whole share at once keeps later small sends away from the budget's mutex.
   budget_.grow_account_partially(account_, channel_, budget_.get_share_bytes(channel_), false);
-  Need need = is_dependent ? Need::dependent : Need::ordinary;
+  Need need = is_peer_silent_ ? Need::silent_peer : Need::ordinary;
+  if (is_dependent) need = Need::dependent;
   if (message_count_ == 1) need = Need::second_message;
   if (message_count_ == 0) need = Need::first_message;
   if (is_dependent && is_deadlock_suspected_) need = Need::deadlock;
@@ -43,6 +44,7 @@ void SendAccount::release_messages(std::size_t count, std::size_t cost) {
   used_bytes_ -= cost;
   message_count_ -= count;
   budget_.remove_used_bytes(cost);
+  is_peer_silent_ = false;
   if (message_count_ == 0) is_deadlock_suspected_ = false;
   if (account_.get_capacity() > account_.reserve_bytes) return_surplus();
 }
@@ -61,12 +63,13 @@ bool SendAccount::try_reserve_refused() {
 
 void SendAccount::cancel_refusals() {
   refused_cost_ = refused_dependent_cost_ = promised_bytes_ = 0;
-  is_deadlock_suspected_ = false;
+  is_deadlock_suspected_ = is_peer_silent_ = false;
   budget_.cancel_wait(account_);
   return_surplus();
 }
 
-void SendAccount::handle_tick() {
+void SendAccount::handle_tick(bool is_peer_silent) {
+  is_peer_silent_ = is_peer_silent;
   if (promise_tick_count_ > 0 && --promise_tick_count_ == 0) promised_bytes_ = 0;
   if (account_.get_capacity() > used_bytes_) return_surplus();
 }

@@ -24,7 +24,8 @@ class SendAccount {
   // Returns true once, when a refused message fits. Its space is then held for a few ticks.
   [[nodiscard]] bool try_reserve_refused();
   void cancel_refusals();
-  void handle_tick();
+  // While `is_peer_silent`, and until the next ack, new work borrows little, which leaves the pool to others.
+  void handle_tick(bool is_peer_silent);
   // The peer's application waits for something, perhaps for a dependent message of ours.
   void handle_withheld_acks() { is_deadlock_suspected_ = has_dependent_refusal(); }
 
@@ -45,6 +46,7 @@ class SendAccount {
   std::size_t promised_bytes_ = 0;  // Held for the retry that on_writable invites.
   std::uint8_t promise_tick_count_ = 0;
   bool is_deadlock_suspected_ = false;
+  bool is_peer_silent_ = false;
   Channel channel_;
 };
 

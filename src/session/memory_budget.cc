@@ -42,6 +42,9 @@ std::size_t MemoryBudget::get_pool_offer(const Account& account, Need need) cons
   const std::size_t ordinary = std::max(pool_free_ / 32, subtract_saturating(pool_free_, pool_size_ / 2) / 2);
   std::size_t allowance = 0;
   switch (need) {
+    case Need::silent_peer:
+      allowance = pool_free_ / 32;
+      break;
     case Need::ordinary:
       allowance = ordinary;
       break;

@@ -35,6 +35,7 @@ class MemoryBudget {
 
   // How much of the free pool an account may take, from least to most.
   enum class Need {
+    silent_peer,  // New work for a peer that may be stuck.
     ordinary,
     dependent,       // A reply or forward: twice the ordinary allowance.
     second_message,  // Keeps large messages pipelined.

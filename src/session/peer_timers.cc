@@ -32,7 +32,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   silence_ = now - std::max(last_heard_at_, active_.last_frame_at);
 
   for (Channel channel = 0; channel < current_->channel_count; ++channel) {
-    send_accounts_[channel].handle_tick();
+    send_accounts_[channel].handle_tick(silence_ >= settings_.connection_timeout / 2);
     update_writable(channel);
   }
   if (active_.id.value == 0) {

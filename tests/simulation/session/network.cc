@@ -41,7 +41,8 @@ void Network::send_record(Socket& socket, wire::Bytes frames) {
   check_that(!frames.empty(), "host: has_output is true, but write_frames wrote nothing");
   socket.remote->inbound_bytes += frames.size();
   enqueue_record(*socket.remote, frames);
-  if (has_faults_ && socket.records_until_fault > 0 && --socket.records_until_fault == 0) {
+  if (!has_faults_ || socket.records_until_fault == 0) return;
+  if (--socket.records_until_fault == 0) {
     cut_connection(socket, scheduler_.draw_percent(30));
   }
 }

@@ -71,6 +71,26 @@ TEST_P(SessionScenarioTest, PausedDaemonDoesNotStopTheOthers) {
   EXPECT_THAT(statistics.notices, IsEmpty());
 }
 
+TEST_P(SessionScenarioTest, NewWorkForASilentPeerBorrowsLittleUntilThePeerAnswers) {
+  // At about 100 KB/s, the queue would reach 3 MB during the pause, and the ordinary allowance is 1.8 MB.
+  constexpr std::size_t kLimitBytes = 16 << 20;
+  Simulation simulation(GetParam(), {.limit_bytes = kLimitBytes, .send_interval = 15ms});
+  const Process& sender = simulation.get_process(other_index);
+  simulation.run_for(2s);
+  simulation.get_process(faulty_index).pause_process();
+  simulation.run_for(30s);
+  EXPECT_TRUE(sender.application.has_refused_send());
+  EXPECT_LE(sender.queued_bytes, kLimitBytes / 32);
+
+  // The peer now answers but delivers nothing, so only the end of its silence can admit more.
+  Process& receiver = simulation.get_process(faulty_index);
+  receiver.resume_process();
+  receiver.application.pause_delivery(receiver.get_link(sender.name), 1h);
+  simulation.run_for(30s);
+  EXPECT_GT(sender.queued_bytes, kLimitBytes / 16);
+  EXPECT_THAT(simulation.finish_run().notices, IsEmpty());
+}
+
 TEST_P(SessionScenarioTest, PartitionOf30SecondsKeepsTheSessionAndOneOf5MinutesResetsIt) {
   Simulation simulation(GetParam(), {});
   for (const Duration duration : {30s, 310s}) {
