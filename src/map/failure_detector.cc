@@ -28,7 +28,10 @@ void FailureDetector::advance_clock(TimePoint now) {
 FailureDetector::Observation& FailureDetector::get_observation(const MapEntry& entry) {
   Observation& observation = observations_[&entry];
   if (observation.state_epoch != entry.state_epoch) {
-    observation = {.state_epoch = entry.state_epoch, .state_time = clock_, .status_time = clock_};
+    observation = {.state_epoch = entry.state_epoch,
+                   .state_time = clock_,
+                   .status_time = clock_,
+                   .contact_time = observation.contact_time};
   }
   return observation;
 }
@@ -40,6 +43,7 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
   Observation& observation = get_observation(*sender);
   observation.status = status;
   observation.status_time = clock_;
+  observation.contact_time = clock_;
   observation.report_expiry = now + kReportLifetime;
 
   for (const std::string& name : status.heard_peers()) {
@@ -76,9 +80,10 @@ bool FailureDetector::is_hearing_most_daemons() {
   std::size_t unheard_count = 0;
   for (const auto& [name, entry] : map_.get_entries()) {
     const Observation& observation = get_observation(entry);
-    if (clock_ - observation.status_time < kUnheardThreshold) {
-      heard_count += observation.status ? 1 : 0;
-    } else if (entry.state == DaemonState::up) {
+    const bool is_up = entry.state == DaemonState::up;
+    if (clock_ - (is_up ? observation.status_time : observation.contact_time) < kUnheardThreshold) {
+      ++heard_count;
+    } else if (is_up) {
       ++unheard_count;
     }
   }

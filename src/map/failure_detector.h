@@ -42,8 +42,9 @@ class FailureDetector {
   // Each Duration is a value of clock_.
   struct Observation {
     MapEpoch state_epoch;
-    Duration state_time{};  // When the leader first saw state_epoch.
-    Duration status_time{};
+    Duration state_time{};                           // When the leader first saw state_epoch.
+    Duration status_time{};                          // Of the last status, or state_time if that is later.
+    Duration contact_time = -std::chrono::hours(1);  // Of the last status, in any state.
     std::optional<proto::DaemonStatus> status;
     TimePoint report_expiry;  // Not a value of clock_: a report also ages during a pause of this monitor.
     std::optional<Duration> query_time;  // Since when it has been in unheard_daemons_.
