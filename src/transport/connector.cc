@@ -13,10 +13,10 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Few dials run at once, so that urgent ones finish first instead of all finishing last. A dial older than
-// kDialSlotDuration, such as one to a paused peer, no longer counts.
-constexpr std::size_t kDialSlotCount = 16;
-constexpr Duration kDialSlotDuration = milliseconds(50);
+// Dials without a waiting message start at random times, so that a storm's handshakes do not take the CPU
+// from the data path, and do not queue in front of urgent ones at a peer that lost all its connections.
+constexpr Duration kIdleDialSpreadPerPeer = milliseconds(1);
+constexpr Duration kMaxIdleDialSpread = milliseconds(500);
 
 // Further connections wait in the kernel's backlog. Once the oldest is kEvictionAge old, it makes room.
 constexpr std::size_t kMaxAcceptCount = 256;
@@ -85,8 +85,15 @@ void Connector::start_dial(const std::string& peer_name, const Address& address,
     if (dials_by_name_.contains(peer_name)) return;
     remove_queued_dial(peer_name);
     DialQueue& queue = is_urgent ? urgent_dials_ : idle_dials_;
-    queued_dials_[peer_name] = {address, &queue, queue.emplace(Clock::now() + delay, peer_name)};
+    const TimePoint start_at = Clock::now() + (is_urgent ? delay : std::max(delay, draw_idle_dial_delay()));
+    queued_dials_[peer_name] = {address, &queue, queue.emplace(start_at, peer_name)};
   });
+}
+
+Duration Connector::draw_idle_dial_delay() {
+  const auto peer_count = static_cast<Duration::rep>(tls_context_->get_peer_count());
+  const Duration spread = std::min(kIdleDialSpreadPerPeer * peer_count, kMaxIdleDialSpread);
+  return Duration(std::uniform_int_distribution<Duration::rep>(0, spread.count())(random_));
 }
 
 void Connector::cancel_dial(const std::string& peer_name) {
@@ -124,22 +131,23 @@ void Connector::run_loop() {
       if (event.data.ptr == this) {
         accept_connections();
       } else {
-        handle_attempt_event(*static_cast<Attempt*>(event.data.ptr));
+        handle_attempt_event(*static_cast<Attempt*>(event.data.ptr), event.events);
       }
     }
   }
 }
 
 TimePoint Connector::begin_due_dials(TimePoint now) {
+  if (dials_.empty() && queued_dials_.empty()) dial_window_.limit_estimate();
   TimePoint deadline = TimePoint::max();
   for (DialQueue* queue : {&urgent_dials_, &idle_dials_}) {
     // Urgent dials have twice the slots, so that idle ones never make them wait.
-    const std::size_t slot_count = queue == &urgent_dials_ ? 2 * kDialSlotCount : kDialSlotCount;
+    const std::size_t slot_count = dial_window_.get_slot_count() * (queue == &urgent_dials_ ? 2 : 1);
     while (!queue->empty()) {
       TimePoint start_at = queue->begin()->first;
       if (dials_.size() >= slot_count) {
         const Attempt& oldest_in_slot = *std::prev(dials_.end(), static_cast<std::ptrdiff_t>(slot_count));
-        start_at = std::max(start_at, oldest_in_slot.started_at + kDialSlotDuration);
+        start_at = std::max(start_at, oldest_in_slot.started_at + dial_window_.get_slot_duration());
       }
       if (start_at > now) {
         deadline = std::min(deadline, start_at);
@@ -183,9 +191,7 @@ void Connector::begin_dial(const std::string& peer_name, const Address& address)
     callbacks_.on_dial_failed(peer_name, fmt::format("{}: {}", to_string(address), socket.error().message));
     return;
   }
-  add_attempt(
-      dials_,
-      {.dialed_name = peer_name, .address = address, .socket = std::move(*socket), .events = EPOLLOUT});
+  add_attempt(dials_, {.dialed_name = peer_name, .address = address, .socket = std::move(*socket)}, EPOLLOUT);
 }
 
 void Connector::accept_connections() {
@@ -196,9 +202,13 @@ void Connector::accept_connections() {
     FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     const int error_number = errno;
     lock.unlock();
-    if (socket) {
+    if (socket && get_receive_idle_time(socket.get()) > handshake_timeout_ * 3 / 4) {
+      // Its dialer would time out before the handshake ends. In a long backlog, every dialer would.
+      ++failed_accept_count_;
+    } else if (socket) {
       Address address = get_remote_address(socket.get()).value_or(Address{});
-      add_attempt(accepts_, {.address = std::move(address), .socket = std::move(socket), .events = EPOLLIN});
+      add_attempt(accepts_, {.address = std::move(address), .socket = std::move(socket)},
+                  EPOLLIN | EPOLLRDHUP);
     } else if (error_number != ECONNABORTED) {
       if (error_number == EAGAIN) return;
       ++accept_error_count_;
@@ -210,12 +220,12 @@ void Connector::accept_connections() {
   }
 }
 
-void Connector::add_attempt(std::list<Attempt>& attempts, Attempt attempt) {
+void Connector::add_attempt(std::list<Attempt>& attempts, Attempt attempt, std::uint32_t events) {
   Attempt& added = attempts.emplace_back(std::move(attempt));
   added.position = std::prev(attempts.end());
   added.started_at = added.result.started_at = Clock::now();
   if (!added.dialed_name.empty()) dials_by_name_[added.dialed_name] = &added;
-  if (auto result = poller_.add_descriptor(added.socket.get(), added.events, &added); !result) {
+  if (auto result = poller_.add_descriptor(added.socket.get(), events, &added); !result) {
     fail_attempt(added, result.error());
   }
 }
@@ -224,14 +234,14 @@ Result<bool> Connector::continue_attempt(Attempt& attempt) {
   if (attempt.result.connection) return receive_first_record(attempt);
   const int socket = attempt.socket.get();
   if (!attempt.handshake) {
-    SEQLINK_RETURN_IF_ERROR(get_connect_result(socket));
+    if (!attempt.dialed_name.empty()) {
+      SEQLINK_RETURN_IF_ERROR(get_connect_result(socket));
+      poller_.modify_descriptor(socket, EPOLLIN, &attempt);
+    }
     attempt.handshake = std::make_unique<TlsHandshake>(tls_context_, socket, attempt.dialed_name);
   }
-  const auto progress = attempt.handshake->continue_handshake();
-  SEQLINK_RETURN_IF_ERROR(progress);
-  const std::uint32_t events = *progress == TlsHandshake::Progress::needs_write ? EPOLLOUT : EPOLLIN;
-  if (std::exchange(attempt.events, events) != events) poller_.modify_descriptor(socket, events, &attempt);
-  if (*progress != TlsHandshake::Progress::finished) return false;
+  if (auto is_finished = attempt.handshake->continue_handshake(); !is_finished || !*is_finished)
+    return is_finished;
 
   if (attempt.handshake->is_resumed()) ++resumed_count_;
   attempt.result.certificate_name = attempt.handshake->get_peer_name();
@@ -253,14 +263,20 @@ Result<bool> Connector::receive_first_record(Attempt& attempt) {
   return record_count == 1;
 }
 
-void Connector::handle_attempt_event(Attempt& attempt) {
+void Connector::handle_attempt_event(Attempt& attempt, std::uint32_t events) {
+  if ((events & EPOLLRDHUP) != 0 && !attempt.handshake && !attempt.result.connection) {
+    fail_attempt(attempt,
+                 {ErrorCode::io_error, "the dialer closed the connection before its handshake began"});
+    return;
+  }
   const Result<bool> is_finished = continue_attempt(attempt);
   if (!is_finished) {
     fail_attempt(attempt, is_finished.error());
+  } else if (*is_finished && attempt.dialed_name.empty()) {
+    callbacks_.on_accepted(remove_attempt(attempt).result);
   } else if (*is_finished) {
-    Attempt finished = remove_attempt(attempt);
-    (finished.dialed_name.empty() ? callbacks_.on_accepted
-                                  : callbacks_.on_dialed)(std::move(finished.result));
+    dial_window_.record_handshake_time(Clock::now() - attempt.started_at);
+    callbacks_.on_dialed(remove_attempt(attempt).result);
   }
 }
 

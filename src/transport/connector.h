@@ -9,10 +9,11 @@
 #include <list>
 #include <map>
 #include <mutex>
-
+#include <random>
 #include <thread>
 
 #include "seqlink/status.h"
+#include "transport/dial_window.h"
 #include "transport/poller.h"
 #include "transport/tls.h"
 
@@ -58,7 +59,6 @@ class Connector {
     TimePoint started_at;
     FileDescriptor socket;
     std::unique_ptr<TlsHandshake> handshake;
-    std::uint32_t events = 0;
     EstablishedConnection result;  // Has the socket once TLS has finished.
     std::list<Attempt>::iterator position;
   };
@@ -71,6 +71,7 @@ class Connector {
   };
 
   void run_loop();
+  [[nodiscard]] Duration draw_idle_dial_delay();
   void remove_queued_dial(const std::string& peer_name);
   // These three return when they next have work.
   [[nodiscard]] TimePoint begin_due_dials(TimePoint now);
@@ -78,11 +79,11 @@ class Connector {
   [[nodiscard]] TimePoint update_accepting(TimePoint now);
   void begin_dial(const std::string& peer_name, const Address& address);
   void accept_connections();
-  void add_attempt(std::list<Attempt>& attempts, Attempt attempt);
+  void add_attempt(std::list<Attempt>& attempts, Attempt attempt, std::uint32_t events);
   // Returns true when the attempt has its result.
   [[nodiscard]] Result<bool> continue_attempt(Attempt& attempt);
   [[nodiscard]] static Result<bool> receive_first_record(Attempt& attempt);
-  void handle_attempt_event(Attempt& attempt);
+  void handle_attempt_event(Attempt& attempt, std::uint32_t events);
   void fail_attempt(Attempt& attempt, const Error& error);
   Attempt remove_attempt(Attempt& attempt);
 
@@ -109,6 +110,8 @@ class Connector {
   std::map<std::string, QueuedDial> queued_dials_;
   DialQueue urgent_dials_;
   DialQueue idle_dials_;
+  DialWindow dial_window_;
+  std::minstd_rand random_{std::random_device()()};
   TimePoint accept_retry_at_;
 };
 

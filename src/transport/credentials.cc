@@ -12,6 +12,7 @@
 namespace seqlink {
 namespace {
 
+using transport::get_bio_text;
 using transport::OpenSslPointer;
 
 bool add_name_entry(X509* certificate, int nid, std::string_view text) {
@@ -25,12 +26,6 @@ bool add_extension(X509* certificate, X509* issuer, int nid, const char* value) 
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
   const OpenSslPointer<X509_EXTENSION> extension(X509V3_EXT_nconf_nid(nullptr, &context, nid, value));
   return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
-}
-
-std::string get_bio_text(BIO* bio) {
-  char* data = nullptr;
-  const long size = BIO_get_mem_data(bio, &data);
-  return {data, static_cast<std::size_t>(size)};
 }
 
 // Returns a new key and its certificate. Without an issuer, the certificate is a self-signed authority.

@@ -45,6 +45,13 @@ Result<Address> query_address(int socket, int (*query)(int, sockaddr*, socklen_t
                  ntohs(address.ipv6.sin6_port)};
 }
 
+tcp_info get_tcp_info(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 bool set_option(const FileDescriptor& socket, int level, int option, int value) {
   return ::setsockopt(socket.get(), level, option, &value, sizeof(value)) == 0;
 }
@@ -107,11 +114,10 @@ Result<void> get_connect_result(int socket) {
 Result<Address> get_local_address(int socket) { return query_address(socket, &::getsockname); }
 Result<Address> get_remote_address(int socket) { return query_address(socket, &::getpeername); }
 
-Duration get_round_trip_time(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::microseconds(info.tcpi_rtt);
+Duration get_round_trip_time(int socket) { return std::chrono::microseconds(get_tcp_info(socket).tcpi_rtt); }
+
+Duration get_receive_idle_time(int socket) {
+  return std::chrono::milliseconds(get_tcp_info(socket).tcpi_last_data_recv);
 }
 
 void set_abortive_close(int socket) {

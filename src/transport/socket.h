@@ -13,6 +13,8 @@ namespace seqlink::transport {
 [[nodiscard]] Result<Address> get_local_address(int socket);
 [[nodiscard]] Result<Address> get_remote_address(int socket);
 [[nodiscard]] Duration get_round_trip_time(int socket);
+// Since the last bytes arrived, or since the connection was made. Includes time in the listener's backlog.
+[[nodiscard]] Duration get_receive_idle_time(int socket);
 // Makes the socket's close send a reset and discard unsent bytes.
 void set_abortive_close(int socket);
 

@@ -1,8 +1,9 @@
 // Mutual TLS 1.3, used only to prove both names and to agree on the record layer's keys.
 //
-// A handshake with certificates also yields pre-shared keys for that peer. Later handshakes, in either
-// direction, use one of them with a fresh key exchange, and skip the signatures. A peer that no longer has
-// the key falls back to certificates in the same handshake.
+// Each handshake also yields pre-shared keys for that peer. The next one, in either direction, uses one of
+// them and skips the signatures and the key exchange (psk_ke). It replaces the keys, and the old ones cannot
+// be computed from the new ones, which keeps past connections secret. A peer that does not have the key
+// falls back to certificates in the same handshake.
 //
 // After TlsContext::create, a context and its handshakes belong to one thread.
 #pragma once
@@ -23,6 +24,11 @@ class TlsContext {
   [[nodiscard]] static Result<std::shared_ptr<TlsContext>> create(std::string_view name,
                                                                   const Credentials& credentials,
                                                                   Security security);
+
+  // The next handshake with that peer uses certificates.
+  void remove_keys(const std::string& peer_name);
+  // The peers with which a handshake has succeeded.
+  [[nodiscard]] std::size_t get_peer_count() const { return keys_by_peer_.size(); }
 
  private:
   friend class TlsHandshake;
@@ -50,15 +56,15 @@ class TlsContext {
 
 class TlsHandshake {
  public:
-  enum class Progress { needs_read, needs_write, finished };
-
   // A dialer passes the name that it expects; an acceptor passes an empty name.
   TlsHandshake(std::shared_ptr<TlsContext> context, int socket, std::string expected_name);
   TlsHandshake(const TlsHandshake&) = delete;
   TlsHandshake& operator=(const TlsHandshake&) = delete;
 
-  // Reads no byte beyond the handshake.
-  [[nodiscard]] Result<Progress> continue_handshake();
+  // Returns true once it has finished, and false if it waits for input. Reads no byte beyond the handshake.
+  // The kernel holds a dialer's last flight back for up to 200 ms, so that it shares a packet with the first
+  // record.
+  [[nodiscard]] Result<bool> continue_handshake();
 
   // Valid once finished.
   [[nodiscard]] const std::string& get_peer_name() const { return peer_name_; }
@@ -73,14 +79,19 @@ class TlsHandshake {
   static int find_key(SSL* ssl, const unsigned char* id, std::size_t id_size, SSL_SESSION** session);
   static int select_protocol(SSL* ssl, const unsigned char** selected, unsigned char* selected_size,
                              const unsigned char* offered, unsigned offered_size, void* argument);
+  [[nodiscard]] Result<void> send_flight(int flags);
+  [[nodiscard]] Error describe_failure() const;
   [[nodiscard]] Result<void> finish_handshake();
+  [[nodiscard]] Result<void> check_peer_certificate();
   [[nodiscard]] std::time_t get_key_expiry() const;
 
   std::shared_ptr<TlsContext> context_;
   OpenSslPointer<SSL> ssl_;
+  int socket_;
   bool is_dialer_;
   std::string peer_name_;
   TlsContext::KeyId offered_key_id_{};
+  std::time_t key_expires_at_ = 0;  // Of the key that was offered or found. 0 if there was none.
   ConnectionKeys keys_;
 };
 
