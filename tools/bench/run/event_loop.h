@@ -25,8 +25,8 @@ class EventLoop {
 
   // Runs the blocking `function` on another thread, and then `continuation` as an event.
   template <typename T>
-  void run_in_background(std::function<T()> function, std::function<Result<void>(T)> continuation) {
-    poll_future(std::async(std::launch::async, std::move(function)).share(), std::move(continuation));
+  void run_in_background(std::function<T()> function, const std::function<Result<void>(T)>& continuation) {
+    poll_future(std::async(std::launch::async, std::move(function)).share(), continuation);
   }
 
   // These run events meanwhile. They fail with shutting_down after SIGINT, SIGTERM or SIGHUP.
@@ -36,7 +36,8 @@ class EventLoop {
 
  private:
   template <typename T>
-  void poll_future(std::shared_future<T> future, std::function<Result<void>(T)> continuation) {
+  void poll_future(const std::shared_future<T>& future, const std::function<Result<void>(T)>& continuation) {
+    // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): events_ owns the closure.
     schedule_event(Clock::now() + std::chrono::milliseconds(1), [=, this]() -> Result<void> {
       if (future.wait_for(Duration::zero()) == std::future_status::ready) return continuation(future.get());
       poll_future(future, continuation);

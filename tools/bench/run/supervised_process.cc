@@ -14,6 +14,7 @@
 #include <cstring>
 #include <ctime>
 #include <fstream>
+#include <tuple>
 
 #include "bench/daemon/signals.h"
 #include "common/file.h"
@@ -58,7 +59,7 @@ void abort_if_tcp_connection(int socket) {
   if (::getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) != 0) return;
   // Connecting to AF_UNSPEC sends a reset and reports ECONNRESET to the socket's owner.
   const sockaddr unspecified{.sa_family = AF_UNSPEC};
-  (void)::connect(socket, &unspecified, sizeof(unspecified));
+  std::ignore = ::connect(socket, &unspecified, sizeof(unspecified));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "bench/workload/random.h"
 
@@ -33,16 +34,16 @@ Duration get_resume_time(const FaultSpec& spec) {
 
 std::vector<FaultOccurrence> list_fault_occurrences(const Workload& workload) {
   std::vector<FaultOccurrence> occurrences;
+  std::multimap<Duration, FaultSpec> specs;  // Equal times keep the file's order.
   for (FaultSpec spec : workload.faults) {
     do {
-      occurrences.push_back({.spec = spec});
+      specs.emplace(spec.start_time, spec);
       spec.start_time += spec.repeat_period;
     } while (spec.repeat_period > Duration::zero() && spec.start_time < workload.duration);
   }
-  std::ranges::stable_sort(occurrences, {},
-                           [](const FaultOccurrence& fault) { return fault.spec.start_time; });
-  std::uint32_t number = 0;
-  for (FaultOccurrence& occurrence : occurrences) occurrence.number = ++number;
+  occurrences.reserve(specs.size());
+  for (const auto& [time, spec] : specs)
+    occurrences.push_back({static_cast<std::uint32_t>(occurrences.size() + 1), spec});
   return occurrences;
 }
 
