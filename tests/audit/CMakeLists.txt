@@ -1,0 +1,10 @@
+find_package(nlohmann_json REQUIRED)
+
+seqlink_add_executable(audit_daemon
+  SOURCES client/daemon_main.cc client/endpoint.cc client/load_generator.cc client/receiver.cc client/recorder.cc
+          client/traffic.cc
+  LIBRARIES seqlink::cluster seqlink::client nlohmann_json::nlohmann_json)
+seqlink_add_executable(audit_store_client SOURCES client/store_client_main.cc client/recorder.cc
+                       LIBRARIES seqlink::client nlohmann_json::nlohmann_json)
+
+seqlink_add_pytest(test_audit_checks.py unit)

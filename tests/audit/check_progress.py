@@ -1,0 +1,102 @@
+"""P3: links that no fault affects keep delivering, and the others deliver again within 10 s."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from history import (
+    RING_CHANNEL,
+    SECOND,
+    Fault,
+    History,
+    Interval,
+    Violation,
+    format_time,
+    subtract_intervals,
+)
+from traffic_index import TrafficIndex
+
+RECONNECT_LIMIT_NS = 10 * SECOND
+# Every checked channel carries tens of messages a second, so a gap this long is a stop in delivery.
+GAP_LIMIT_NS = 5 * SECOND
+TIMER_TICK_NS = SECOND // 4
+SCHEDULING_TOLERANCE_NS = SECOND
+
+HARMLESS_FAULT_KINDS = ("rebind", "mark_down", "certificate_renewal", "disk_copy")
+RECEIVER_FAULT_KINDS = ("handler_block", "token_hold", "delivery_pause")
+
+
+def may_stop_link(history: History, fault: Fault, sender: str, receiver: str) -> bool:
+    if fault.kind in HARMLESS_FAULT_KINDS:
+        return False
+    if fault.affects_link(receiver, sender):
+        return True
+    if fault.kind == "handler_block" and sender in fault.nodes:
+        # The sender cannot open the next session until its on_reset has run.
+        return any(
+            history.node_names[notice["peer_index"]] == receiver
+            and fault.start_ns < notice["start_ns"] < fault.end_ns + SECOND
+            for process in history.list_daemons()
+            if process.name == sender
+            for notice in process.find_events("reset")
+        )
+    return fault.kind not in RECEIVER_FAULT_KINDS and fault.affects_link(sender, receiver)
+
+
+def find_gaps(times: list[int], window: Interval) -> Iterator[Interval]:
+    """Yields the intervals of `window` that contain none of the sorted `times`."""
+    return pairwise(
+        [window[0], *times[bisect_left(times, window[0]) : bisect_left(times, window[1])], window[1]]
+    )
+
+
+def list_checked_links(history: History) -> Iterator[tuple[str, str, int, list[Fault]]]:
+    """Yields a sender, a receiver, a channel with steady traffic, and the faults that may stop it."""
+    for sender, options in {process.name: process.options for process in history.list_daemons()}.items():
+        for receiver in options["target_names"]:
+            link_faults = [
+                fault for fault in history.faults if may_stop_link(history, fault, sender, receiver)
+            ]
+            # Messages above the guaranteed share, and the ring, depend on the other peers.
+            all_faults = [fault for fault in history.faults if fault.kind not in HARMLESS_FAULT_KINDS]
+            for channel in options["ordinary_channels"]:
+                yield (
+                    sender,
+                    receiver,
+                    channel,
+                    link_faults if channel in options["isolated_channels"] else all_faults,
+                )
+            if options["ring_rate"] and receiver == options["next_hop_name"]:
+                yield sender, receiver, RING_CHANNEL, all_faults
+
+
+def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
+    history = index.history
+    times: dict[tuple[str, str, int], list[int]] = defaultdict(list)
+    for (process_id, _, channel), deliveries in index.deliveries.items():
+        link = (history.node_names[deliveries[0].peer_index], history.processes[process_id].name, channel)
+        times[link] += [delivery.start_ns for delivery in deliveries]
+    for sender, receiver, channel, faults in list_checked_links(history):
+        link_times = sorted(times[sender, receiver, channel])
+        fault_intervals = [(fault.start_ns, fault.end_ns) for fault in faults]
+        for window in subtract_intervals((history.load_start_ns, history.load_end_ns), fault_intervals):
+            reconnect_deadline_ns = window[0] + (
+                RECONNECT_LIMIT_NS if window[0] > history.load_start_ns else 0
+            )
+            for start_ns, end_ns in find_gaps(link_times, window):
+                if end_ns > max(start_ns + GAP_LIMIT_NS, reconnect_deadline_ns):
+                    evidence = (
+                        f"{sender} to {receiver}, channel {channel}: no delivery from "
+                        f"{format_time(start_ns)} to {format_time(end_ns)}, "
+                        f"with no fault since {format_time(window[0])}"
+                    )
+                    yield Violation("delivery_stopped", evidence)
+
+
+def check_handshake_durations(index: TrafficIndex) -> Iterator[Violation]:
+    for process in index.history.list_daemons():
+        timeout_ns = process.options["messenger"].get("handshake_timeout_s", 5) * SECOND
+        longest_ns = max((sample["max_handshake_ns"] for sample in process.find_events("sample")), default=0)
+        if longest_ns > timeout_ns + TIMER_TICK_NS + SCHEDULING_TOLERANCE_NS:
+            yield Violation("slow_handshake", f"{process}: an attempt took {format_time(longest_ns)}")

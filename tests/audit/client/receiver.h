@@ -1,0 +1,71 @@
+// The application's handlers: they record each delivery and reset, reply, forward with the backpressure
+// pattern of docs/guides/messenger.md, and pass delivery tokens to a worker thread.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <set>
+#include <shared_mutex>
+#include <thread>
+
+#include "traffic.h"
+
+namespace audit {
+
+class Receiver {
+ public:
+  Receiver(const Json& options, Traffic& traffic);
+
+  [[nodiscard]] seqlink::Handlers make_handlers();
+  // Handlers wait for this call, because they may run before Messenger::create returns.
+  void set_messenger(seqlink::Messenger& messenger);
+
+  // Blocks every on_message for as long as the caller holds the lock.
+  [[nodiscard]] std::unique_lock<std::shared_mutex> block_handlers();
+  // For `duration`, keeps the tokens of that peer's messages, or pauses each channel on which one arrives.
+  void withhold_peer(std::uint32_t peer_index, seqlink::Duration duration, bool pauses_delivery);
+
+ private:
+  struct HeldDelivery {
+    seqlink::Delivery delivery;
+    TrafficRecord* record = nullptr;
+    MessageSpec spec;
+    bool is_paused = false;
+  };
+  struct Withholding {
+    seqlink::TimePoint end_time;
+    bool pauses_delivery = false;
+  };
+
+  void handle_message(seqlink::Delivery& delivery);
+  void handle_writable(const seqlink::Session& session);
+  void handle_reset(const seqlink::Session& session, const seqlink::ResetNotice& notice);
+
+  // These need mutex_.
+  void forward_delivery(HeldDelivery held);
+  void schedule_release(HeldDelivery held, std::uint32_t peer_index);
+  void pause_channel(HeldDelivery& held);
+  void release_delivery(HeldDelivery& held);
+
+  void run_worker(const std::stop_token& stop_token);
+
+  Traffic& traffic_;
+  const std::string next_hop_name_;
+  const std::uint32_t token_percent_;
+  const std::chrono::microseconds handler_delay_;
+  std::atomic<seqlink::Messenger*> messenger_ = nullptr;
+  std::shared_mutex handler_mutex_;
+
+  std::mutex mutex_;
+  std::condition_variable_any release_condition_;
+  std::multimap<seqlink::TimePoint, HeldDelivery> deliveries_by_release_time_;
+  std::map<std::uint64_t, std::deque<HeldDelivery>> blocked_forwards_;  // By the next hop's session ID.
+  std::map<std::uint32_t, Withholding> withholdings_;
+  std::set<std::pair<std::uint64_t, seqlink::Channel>> paused_channels_;
+
+  std::jthread worker_;
+};
+
+}  // namespace audit

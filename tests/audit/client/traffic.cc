@@ -1,0 +1,105 @@
+#include "traffic.h"
+
+#include <algorithm>
+#include <cstring>
+#include <random>
+
+namespace audit {
+namespace {
+
+// A prime, so that no fragment size divides it.
+constexpr std::size_t kPatternBytes = 1'000'003;
+
+// Calls visit(payload offset, pattern offset, size) for each contiguous part of a payload.
+template <typename Visitor>
+void visit_pattern_parts(const MessageSpec& spec, Visitor visit) {
+  for (std::size_t offset = 0; offset < spec.payload_bytes;) {
+    const std::size_t pattern_offset = (spec.pattern_offset + offset) % kPatternBytes;
+    const std::size_t size = std::min(spec.payload_bytes - offset, kPatternBytes - pattern_offset);
+    visit(offset, pattern_offset, size);
+    offset += size;
+  }
+}
+
+std::uint32_t hash_instance(const std::string& peer_name) {
+  return peer_name.find('#') == std::string::npos ? 0 : std::hash<std::string>{}(peer_name) | 1U;
+}
+
+}  // namespace
+
+Traffic::Traffic(const Json& options)
+    : recorder_(options.at("record_descriptor").get<int>()),
+      process_id_(options.at("process_id")),
+      node_names_(options.at("node_names")),
+      pattern_(kPatternBytes, '\0') {
+  std::mt19937 random(kPatternBytes);
+  std::ranges::generate(pattern_, [&] { return static_cast<char>(random()); });
+}
+
+seqlink::Payload Traffic::make_payload(const MessageSpec& spec) const {
+  seqlink::PayloadBuffer buffer(spec.payload_bytes);
+  visit_pattern_parts(spec, [&](std::size_t offset, std::size_t pattern_offset, std::size_t size) {
+    std::memcpy(buffer.get_bytes().data() + offset, pattern_.data() + pattern_offset, size);
+  });
+  return std::move(buffer).to_payload();
+}
+
+std::optional<TrafficHeader> Traffic::verify_message(const seqlink::Message& message) const {
+  TrafficHeader header;
+  if (!message.header.copy_to(header) || header.spec.payload_bytes != message.payload.size() ||
+      header.spec.channel != message.channel) {
+    return std::nullopt;
+  }
+  bool is_equal = true;
+  visit_pattern_parts(header.spec, [&](std::size_t offset, std::size_t pattern_offset, std::size_t size) {
+    is_equal &= std::memcmp(message.payload.data() + offset, pattern_.data() + pattern_offset, size) == 0;
+  });
+  return is_equal ? std::optional(header) : std::nullopt;
+}
+
+seqlink::SendResult Traffic::send_message(const seqlink::Session& session, const MessageSpec& spec,
+                                          const seqlink::Payload& payload,
+                                          std::optional<seqlink::Duration> timeout,
+                                          seqlink::SendPriority priority) {
+  TrafficRecord& record = start_record(session);
+  record.channel = spec.channel;
+  record.payload_bytes = spec.payload_bytes;
+  record.flags = timeout ? kWaitingSendFlag : 0;
+  publish_record(record, TrafficKind::send);
+
+  const TrafficHeader header{process_id_, recorder_.get_slot_index(&record), spec};
+  const seqlink::Message message{payload, seqlink::MessageHeader::copy_from(header), spec.channel};
+  const auto result =
+      timeout ? session.send_wait(message, *timeout, priority) : session.send(message, priority);
+  record.end_ns = get_time_ns();
+  record.sequence = result ? result->value : 0;
+  publish_field(record.result, result ? kOkResult : encode_error(result.error()));
+  return result;
+}
+
+TrafficRecord& Traffic::start_record(const seqlink::Session& session) {
+  auto& record = recorder_.allocate_record<TrafficRecord>();
+  record.start_ns = get_time_ns();
+  record.peer_index = find_peer_index(session);
+  record.peer_instance = hash_instance(session.get_peer_name());
+  record.session_id = session.get_id();
+  return record;
+}
+
+void Traffic::publish_record(TrafficRecord& record, TrafficKind kind) {
+  publish_field(record.kind, static_cast<std::uint8_t>(kind));
+}
+
+Json Traffic::describe_session(const seqlink::Session& session) const {
+  return {{"session_id", session.get_id()},
+          {"peer_index", find_peer_index(session)},
+          {"peer_instance", hash_instance(session.get_peer_name())}};
+}
+
+std::uint32_t Traffic::find_peer_index(const seqlink::Session& session) const {
+  const auto name = std::ranges::find(node_names_, seqlink::get_certificate_name(session.get_peer_name()));
+  if (name == node_names_.end()) exit_with_error("session with unknown peer " + session.get_peer_name());
+  return name - node_names_.begin();
+}
+
+}  // namespace audit

@@ -1,0 +1,126 @@
+"""The faults of monitors. All stay within the safety budget of docs/concepts/fault-budget.md, provided that
+one thread injects every kind in DISK_FAULT_KINDS."""
+
+import time
+
+import faults
+import network
+from deployment import VOTER_STATES, Deployment, Node
+from processes import wait_until
+
+DISK_FAULT_KINDS = ["wipe", "rollback", "clock_step", "interrupted_sync", "restart_storm", "bare_majority"]
+
+
+def get_tolerated_count(deployment: Deployment) -> int:
+    return (len(deployment.monitors) - 1) // 2
+
+
+def order_monitors(deployment: Deployment, leader_probability: float = 0.6) -> list[Node]:
+    monitors = deployment.random.sample(deployment.monitors, len(deployment.monitors))
+    if deployment.random.random() < leader_probability:
+        monitors.sort(key=lambda monitor: deployment.get_monitor_status(monitor).get("state") != "leader")
+    return monitors
+
+
+def wait_for_sync_progress(deployment: Deployment, monitor: Node) -> str:
+    """Returns the provider's name once a copy is in progress, or "" if the monitor votes before that."""
+
+    def is_copying() -> bool:
+        status = deployment.get_monitor_status(monitor)
+        return bool(status.get("sync_provider") and status["sync_received_bytes"])
+
+    wait_until(
+        lambda: is_copying() or deployment.get_monitor_status(monitor).get("state") in VOTER_STATES, 30
+    )
+    return str(deployment.get_monitor_status(monitor).get("sync_provider", ""))
+
+
+def interrupt_sync(deployment: Deployment, monitors: list[Node]) -> None:
+    """Kills the provider of a sync, and then its requester, while the store is half copied."""
+    requester = monitors[0]
+    with deployment.record_fault("interrupted_sync", [requester]) as fault:
+        faults.stop_nodes(deployment, "wipe", [requester])
+        deployment.start_node(requester)
+        provider_name = wait_for_sync_progress(deployment, requester)
+        faults.restart_nodes(deployment, "kill", [node for node in monitors if node.name == provider_name], 0)
+        wait_for_sync_progress(deployment, requester)
+        time.sleep(deployment.random.uniform(0, 0.5))
+        fault.is_verified = faults.stop_nodes(deployment, "kill", [requester]) and bool(provider_name)
+        faults.start_nodes(deployment, [requester])
+
+
+def run_restart_storm(deployment: Deployment, monitors: list[Node]) -> None:
+    """The brief's F3: all monitors restart, and for a while an empty one can reach only a half-filled one."""
+    tolerated_count = get_tolerated_count(deployment)
+    half_filled, late, complete = monitors[0], monitors[1:tolerated_count], monitors[tolerated_count:]
+    with deployment.record_fault("restart_storm", monitors) as fault:
+        fault.is_verified = faults.stop_nodes(deployment, "wipe", [half_filled, *late])
+        fault.is_verified &= faults.stop_nodes(deployment, "kill", complete)
+        for monitor in [*complete, half_filled]:
+            deployment.start_node(monitor)
+        if late:
+            time.sleep(deployment.random.uniform(0, 1))
+            deployment.start_node(late[0])
+            wait_for_sync_progress(deployment, half_filled)
+            faults.filter_packets(deployment, "partition", [half_filled, late[0]], complete, 3)
+        faults.start_nodes(deployment, late[1:])
+        for monitor in monitors:
+            deployment.wait_until_ready(monitor)
+
+
+def damage_bare_majority(deployment: Deployment, monitors: list[Node]) -> None:
+    """Commits on a bare majority, takes the writes from one member's disk, and stops the other members."""
+    tolerated_count = get_tolerated_count(deployment)
+    majority, minority = monitors[:-tolerated_count], monitors[-tolerated_count:]
+    deployment.random.shuffle(majority)
+    with deployment.record_fault("bare_majority", monitors) as fault:
+        faults.restart_nodes(deployment, "kill", majority[:1], 0)
+        table = network.add_filter(
+            [node.ip_address for node in minority],
+            [node.ip_address for node in majority],
+            network.REFUSE,
+            False,
+        )
+        time.sleep(3)
+        fault.is_verified = faults.stop_nodes(deployment, "kill", majority[1:])
+        fault.is_verified &= faults.stop_nodes(
+            deployment, deployment.random.choice(["wipe", "rollback", "rollback"]), majority[:1]
+        )
+        fault.is_verified &= network.remove_filter(table) > 0
+        deployment.start_node(majority[0])
+        time.sleep(6)
+        faults.start_nodes(deployment, majority[1:])
+        deployment.wait_until_ready(majority[0])
+
+
+def inject_monitor_fault(deployment: Deployment, kind: str, max_duration_s: float) -> None:
+    """Applies `kind` to random monitors. A kind with the prefix `client_` applies to a store client."""
+    random = deployment.random
+    duration_s = random.uniform(0.5, max_duration_s)
+    scripts = {
+        "interrupted_sync": interrupt_sync,
+        "restart_storm": run_restart_storm,
+        "bare_majority": damage_bare_majority,
+    }
+    candidates, count = order_monitors(deployment), random.randint(1, get_tolerated_count(deployment))
+    if kind.startswith("client_"):
+        candidates, count = random.sample(deployment.store_clients, 1), 1
+    elif kind in scripts or kind == "kill_all":
+        count = len(candidates)
+    elif kind == "rollback":
+        count = min(count, candidates[0].settings["monitor"]["max_stale_disks"])
+    kind = kind.removeprefix("client_").removesuffix("_all")
+    with deployment.reserve_nodes(candidates, count) as nodes:
+        if kind in scripts:
+            scripts[kind](deployment, nodes)
+        elif kind == "pause":
+            faults.pause_nodes(deployment, nodes, duration_s)
+        elif kind in faults.FILTER_ACTIONS:
+            # Clients usually still reach an isolated leader, which must then answer no read.
+            peers = [node for node in deployment.monitors if node not in nodes]
+            peers = peers[random.choice([0, 0, 1]) :] + deployment.store_clients[: random.choice([0, 0, 1])]
+            faults.filter_packets(deployment, kind, nodes, peers, duration_s)
+        elif kind == "socket_destruction":
+            faults.destroy_sockets(deployment, nodes[0], min(duration_s, 2))
+        else:
+            faults.restart_nodes(deployment, kind, nodes, random.choice([0, 0, duration_s]))

@@ -1,0 +1,369 @@
+"""Shows that each check can fail: a valid history passes, and each alteration of it gives its violation."""
+
+import re
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from checks import find_violations
+from history import (
+    CONFIRMATION,
+    CORRUPT_FLAG,
+    DELETE,
+    DELIVERY,
+    FLUSH,
+    GET,
+    IF_VALUE,
+    IF_VERSION,
+    MEBIBYTE,
+    MESSAGE_TOO_LARGE,
+    OK,
+    OUTCOME_UNKNOWN,
+    PAUSED_DELIVERY_FLAG,
+    PUT,
+    SECOND,
+    SEND,
+    SHUTTING_DOWN,
+    UNAVAILABLE,
+    WOULD_BLOCK,
+    WRITABLE,
+    Event,
+    Fault,
+    History,
+    ProcessHistory,
+    StoreDump,
+    StoreRecord,
+    TrafficRecord,
+)
+
+SENDER, RECEIVER, RESTARTED_SENDER, CLIENT = 1, 2, 3, 4
+Alteration = Callable[[History], object]
+
+
+def to_ns(seconds: float) -> int:
+    return int(seconds * SECOND)
+
+
+def make_event(name: str, seconds: float, /, **fields: Any) -> Event:
+    return {"event": name, "time_ns": to_ns(seconds), "start_ns": to_ns(seconds - 0.01), **fields}
+
+
+def make_notice(
+    seconds: float, session_id: int, peer_index: int, reason: str, last_confirmed: int, unconfirmed: list[Any]
+) -> Event:
+    channels = [{"last_confirmed": last_confirmed, "unconfirmed": unconfirmed}]
+    return make_event(
+        "reset",
+        seconds,
+        session_id=session_id,
+        peer_index=peer_index,
+        peer_instance=0,
+        reason=reason,
+        channels=channels,
+    )
+
+
+def make_daemon(
+    process_id: int, name: str, start_s: float, incarnation: int, target_names: list[str]
+) -> ProcessHistory:
+    process = ProcessHistory(process_id, name, to_ns(start_s), traffic=[TrafficRecord(0)])
+    process.options = {
+        "is_cluster_member": True,
+        "target_names": target_names,
+        "ordinary_channels": [0],
+        "isolated_channels": [0],
+        "ring_rate": 0,
+        "messenger": {"send_queue_limit_mib": 1, "inbox_limit_mib": 1, "session_timeout_s": 300},
+    }
+    counters = [
+        "memory_bytes",
+        "descriptor_count",
+        "peak_send_queue_bytes",
+        "peak_inbox_bytes",
+        "max_handshake_ns",
+    ]
+    process.events = [
+        make_event("started", start_s, incarnation=incarnation, max_message_bytes=MEBIBYTE // 2),
+        make_event(
+            "sample", start_s, **dict.fromkeys([*counters, "messages_replayed", "protocol_errors"], 0)
+        ),
+    ]
+    return process
+
+
+def add_send(sender: ProcessHistory, seconds: float, sequence: int, result: int = OK) -> None:
+    times = to_ns(seconds), to_ns(seconds + 0.01)
+    sender.traffic.append(
+        TrafficRecord(SEND, 0, result, 0, 1, 0, 100, *times, session_id=1, sequence=sequence)
+    )
+
+
+def add_delivery(receiver: ProcessHistory, sender: ProcessHistory, session_id: int) -> None:
+    send = sender.traffic[-1]
+    times = [send.start_ns + to_ns(delay) for delay in (0.1, 0.2, 0.3)]
+    origin = sender.events[0]["incarnation"], sender.process_id, len(sender.traffic) - 1
+    receiver.traffic.append(
+        TrafficRecord(
+            DELIVERY, 0, 0, 0, 0, 0, 100, times[0], times[1], times[2], session_id, send.sequence, *origin
+        )
+    )
+
+
+def make_daemons() -> list[ProcessHistory]:
+    """daemon.0 sends one message a second to daemon.1. It shuts down at 21 s, and restarts."""
+    sender = make_daemon(SENDER, "daemon.0", 0, 10, ["daemon.1"])
+    receiver = make_daemon(RECEIVER, "daemon.1", 0, 20, [])
+    restarted = make_daemon(RESTARTED_SENDER, "daemon.0", 22, 11, ["daemon.1"])
+    for process, session_id, start_s in ((sender, 1, 0), (restarted, 2, 22)):
+        for sequence in range(1, 19):  # The slot indexes of the sends equal their sequence numbers.
+            add_send(process, start_s + sequence, sequence)
+            add_delivery(receiver, process, session_id)
+    add_send(sender, 19, 19)
+    sender.traffic.append(
+        TrafficRecord(CONFIRMATION, peer_index=1, end_ns=to_ns(19.5), session_id=1, sequence=18)
+    )
+    sender.events += [
+        make_event("stopping", 20.5),
+        make_notice(21, 1, 1, "shutdown", 17, [[18, 18, False], [19, 19, True]]),
+    ]
+    sender.end_ns = to_ns(21.5)
+    add_send(restarted, 40.5, 0, WOULD_BLOCK)
+    restarted.traffic.append(
+        TrafficRecord(WRITABLE, peer_index=1, start_ns=to_ns(41), end_ns=to_ns(41.1), session_id=1)
+    )
+    restarted.traffic.append(
+        TrafficRecord(FLUSH, 0, OK, peer_index=1, start_ns=to_ns(40.1), end_ns=to_ns(41), session_id=1)
+    )
+    restarted.events += [make_event("stopping", 50.5), make_notice(51, 1, 1, "shutdown", 18, [])]
+    receiver.events += [
+        make_notice(22.5, 1, 0, "peer_restarted", 0, []),
+        make_notice(52, 2, 0, "peer_closed", 0, []),
+    ]
+    return [sender, receiver, restarted]
+
+
+def make_map_sample(seconds: float, epoch: int, **fields: Any) -> Event:
+    entry = {"name": "daemon.1", "incarnation": 20, "state": "up", "cause": "boot", "is_stalled": False}
+    return make_event("map", seconds, epoch=epoch, daemons=[entry | {"state_epoch": epoch} | fields])
+
+
+def make_client() -> ProcessHistory:
+    """Uses one key. The outcome of the third operation is unknown, and the fourth reveals it."""
+    client = ProcessHistory(CLIENT, "client.store", options={"request_timeout_ms": 1000})
+    operations = [
+        StoreRecord(PUT, result=OK, is_applied=True, log_index=10, value_id=101),
+        StoreRecord(GET, result=OK, log_index=11, version=10, value_id=101),
+        StoreRecord(PUT, result=OUTCOME_UNKNOWN, value_id=102),
+        StoreRecord(GET, result=OK, log_index=25, version=20, value_id=102),
+        StoreRecord(PUT, IF_VERSION, OK, log_index=30, version=20, value_id=103, expected=10),
+        StoreRecord(DELETE, IF_VALUE, OK, is_applied=True, log_index=40, version=20, expected=102),
+        StoreRecord(PUT, result=OK, is_applied=True, log_index=50, value_id=104),
+        StoreRecord(PUT, result=OK, is_applied=True, log_index=60, version=50, value_id=105),
+        StoreRecord(PUT, result=OK, is_applied=True, log_index=70, version=60, value_id=106),
+    ]
+    for operation, seconds in zip(operations, [1, 2, 3, 4, 9, 16, 23, 30, 37], strict=True):
+        client.operations.append(operation._replace(start_ns=to_ns(seconds), end_ns=to_ns(seconds + 0.5)))
+    for name, state in (("monitor.0", "leader"), ("monitor.1", "follower")):
+        sync = {"sync_provider": "", "sync_requesters": [], "completed_sync_count": 0}
+        client.events.append(
+            make_event(
+                "monitor_status", 1, name=name, state=state, term=1, applied_index=70, digest="a", **sync
+            )
+        )
+    client.events += [make_map_sample(seconds, 5) for seconds in (1, 20, 45)]
+    return client
+
+
+def make_history() -> History:
+    history = History(["daemon.0", "daemon.1"], ["monitor.0", "monitor.1", "monitor.2"])
+    history.processes = {process.process_id: process for process in [*make_daemons(), make_client()]}
+    history.faults = [Fault("shutdown", ("daemon.0",), to_ns(20), to_ns(22), is_verified=True)]
+    history.dumps = [
+        StoreDump("image", to_ns(60), False, 15, "b", {0: StoreRecord(GET, version=10, value_id=101)}),
+        StoreDump("final", to_ns(60), True, 70, "a", {0: StoreRecord(GET, version=70, value_id=106)}),
+    ]
+    history.load_end_ns, history.shutdown_ns = to_ns(41), to_ns(50)
+    return history
+
+
+def alter_traffic(process_id: int, slot: int, **fields: int) -> Alteration:
+    def alter(history: History) -> None:
+        traffic = history.processes[process_id].traffic
+        traffic[slot] = traffic[slot]._replace(**fields)
+
+    return alter
+
+
+def alter_operation(position: int, **fields: int) -> Alteration:
+    def alter(history: History) -> None:
+        operations = history.processes[CLIENT].operations
+        operations[position] = operations[position]._replace(**fields)
+
+    return alter
+
+
+def alter_event(process_id: int, event_name: str, position: int = 0, **fields: Any) -> Alteration:
+    return lambda history: history.processes[process_id].find_events(event_name)[position].update(fields)
+
+
+def alter_notice(process_id: int, last_confirmed: int, unconfirmed: list[Any]) -> Alteration:
+    return alter_event(
+        process_id, "reset", channels=[{"last_confirmed": last_confirmed, "unconfirmed": unconfirmed}]
+    )
+
+
+def alter_map(position: int, epoch: int, **fields: Any) -> Alteration:
+    return alter_event(
+        CLIENT, "map", position, epoch=epoch, daemons=make_map_sample(0, epoch, **fields)["daemons"]
+    )
+
+
+def alter_dump(position: int, applied_index: int, *entries: StoreRecord) -> Alteration:
+    return lambda history: vars(history.dumps[position]).update(
+        applied_index=applied_index, entries=dict(enumerate(entries))
+    )
+
+
+def add_event(process_id: int, event: Event) -> Alteration:
+    return lambda history: history.processes[process_id].events.append(event)
+
+
+def add_fault(kind: str, start_s: float, end_s: float) -> Alteration:
+    return lambda history: history.faults.append(Fault(kind, ("daemon.1",), to_ns(start_s), to_ns(end_s)))
+
+
+def remove_deliveries(first_slot: int, last_slot: int) -> Alteration:
+    return combine(*(alter_traffic(RECEIVER, slot, kind=0) for slot in range(first_slot, last_slot + 1)))
+
+
+def combine(*alterations: Alteration) -> Alteration:
+    return lambda history: [alter(history) for alter in alterations]
+
+
+ALTERATIONS: list[tuple[str, Alteration]] = [
+    ("sequence_number", alter_traffic(SENDER, 19, sequence=21)),
+    ("sequence_number", alter_traffic(SENDER, 5, start_ns=to_ns(7))),
+    ("altered_message", alter_traffic(RECEIVER, 3, flags=CORRUPT_FLAG)),
+    ("altered_message", alter_traffic(RECEIVER, 3, origin_slot=999)),
+    ("delivery_while_paused", alter_traffic(RECEIVER, 3, flags=PAUSED_DELIVERY_FLAG)),
+    ("refused_message_delivered", alter_traffic(SENDER, 3, result=WOULD_BLOCK)),
+    ("duplicate", alter_traffic(RECEIVER, 4, origin_slot=3)),
+    ("gap_or_reordering", remove_deliveries(3, 3)),
+    (
+        "gap_or_reordering",
+        combine(alter_traffic(RECEIVER, 3, origin_slot=4), alter_traffic(RECEIVER, 4, origin_slot=3)),
+    ),
+    ("wrong_session", alter_traffic(SENDER, 3, peer_index=0)),
+    ("wrong_session", alter_traffic(SENDER, 3, session_id=2)),
+    ("early_confirmation", alter_traffic(SENDER, 20, sequence=19)),
+    ("early_confirmation", alter_traffic(RECEIVER, 2, release_ns=0)),
+    ("early_confirmation", alter_traffic(RESTARTED_SENDER, 21, end_ns=to_ns(40.2))),
+    ("handler_overlap", alter_traffic(RECEIVER, 3, end_ns=to_ns(4.15))),
+    ("old_incarnation_after_new", alter_traffic(RECEIVER, 30, peer_incarnation=10)),
+    ("old_incarnation_after_new", alter_traffic(RECEIVER, 30, origin_process_id=SENDER)),
+    ("wrong_incarnation", alter_event(SENDER, "started", incarnation=9)),
+    ("repeated_notice", add_event(RECEIVER, make_notice(53, 2, 0, "peer_closed", 0, []))),
+    ("missing_notice", alter_event(SENDER, "reset", event="other")),
+    ("confirmed_message_lost", alter_notice(SENDER, 19, [])),
+    ("wrong_unconfirmed_list", alter_notice(SENDER, 17, [[18, 18, False]])),
+    ("wrong_unconfirmed_list", alter_notice(SENDER, 17, [[18, 0, False], [19, 19, True]])),
+    ("never_sent_delivered", alter_notice(SENDER, 17, [[18, 18, True], [19, 19, True]])),
+    ("never_confirmed", alter_notice(RESTARTED_SENDER, 17, [[18, 18, False]])),
+    ("delivery_outside_session", alter_event(RECEIVER, "reset", start_ns=to_ns(17.5))),
+    ("delivery_outside_session", alter_event(RECEIVER, "reset", start_ns=to_ns(23.5))),
+    ("session_opened_before_notice", alter_event(RECEIVER, "reset", start_ns=to_ns(26))),
+    *(
+        ("reset_without_cause", alter_event(RECEIVER, "reset", 1, reason=reason))
+        for reason in [
+            "peer_restarted",
+            "peer_retired",
+            "local_close",
+            "session_timeout",
+            "incarnation_changed",
+            "superseded",
+            "message_too_large",
+            "shutdown",
+        ]
+    ),
+    ("reset_without_cause", alter_event(RESTARTED_SENDER, "reset", reason="peer_closed")),
+    ("delivery_stopped", remove_deliveries(5, 10)),
+    ("delivery_stopped", remove_deliveries(19, 28)),
+    ("delivery_stopped", combine(remove_deliveries(5, 10), add_fault("rebind", 4, 5))),
+    ("slow_handshake", alter_event(SENDER, "sample", max_handshake_ns=to_ns(7))),
+    ("send_queue_limit", alter_event(SENDER, "sample", peak_send_queue_bytes=MEBIBYTE + 1)),
+    ("send_queue_limit", alter_traffic(SENDER, 19, payload_bytes=MEBIBYTE)),
+    ("inbox_limit", alter_event(RECEIVER, "sample", peak_inbox_bytes=MEBIBYTE + 1)),
+    (
+        "inbox_limit",
+        combine(
+            *(alter_traffic(RECEIVER, slot, payload_bytes=MEBIBYTE // 2, release_ns=0) for slot in (18, 19))
+        ),
+    ),
+    ("process_memory", alter_event(SENDER, "sample", memory_bytes=100 * MEBIBYTE)),
+    ("descriptor_count", alter_event(SENDER, "sample", descriptor_count=1000)),
+    ("wrong_send_result", alter_traffic(RESTARTED_SENDER, 19, result=MESSAGE_TOO_LARGE)),
+    ("wrong_send_result", alter_traffic(SENDER, 19, payload_bytes=MEBIBYTE // 2 + 1)),
+    ("send_blocked", alter_traffic(RESTARTED_SENDER, 19, end_ns=to_ns(45))),
+    ("missing_on_writable", alter_traffic(RESTARTED_SENDER, 20, kind=0)),
+    ("stale_index", alter_operation(3, log_index=10, version=10, value_id=101)),
+    ("stale_index", alter_dump(1, 60, StoreRecord(GET, version=60, value_id=105))),
+    ("reused_index", alter_operation(8, log_index=60, start_ns=0)),
+    # A refused write has an effect; one is applied twice, lost or seen early; a store is incomplete.
+    ("unexplained_version", alter_operation(2, result=UNAVAILABLE)),
+    ("unexplained_version", alter_operation(4, version=27)),
+    ("unexplained_version", alter_operation(8, version=50)),
+    ("unexplained_version", alter_operation(2, start_ns=to_ns(5))),
+    ("unexplained_version", alter_dump(0, 15)),
+    ("wrong_result", alter_operation(1, value_id=999)),
+    ("wrong_result", alter_operation(4, is_applied=True)),
+    ("wrong_result", alter_operation(5, expected=101)),
+    ("wrong_result", alter_dump(1, 70, StoreRecord(GET, version=70, value_id=105))),
+    ("wrong_error", alter_operation(1, result=OUTCOME_UNKNOWN)),
+    ("wrong_error", alter_operation(4, result=SHUTTING_DOWN)),
+    ("request_exceeds_timeout", alter_operation(2, end_ns=to_ns(8))),
+    ("digest_mismatch", alter_event(CLIENT, "monitor_status", 1, digest="c")),
+    ("two_leaders", alter_event(CLIENT, "monitor_status", 1, state="leader")),
+    ("monitor_failed", alter_event(CLIENT, "monitor_status", 1, state="failed")),
+    (
+        "sync_from_incomplete_store",
+        alter_event(CLIENT, "monitor_status", 1, state="syncing", sync_requesters=["monitor.2"]),
+    ),
+    ("store_unavailable", alter_operation(7, result=OUTCOME_UNKNOWN)),
+    ("map_regressed", alter_map(1, 4)),
+    ("map_regressed", alter_map(2, 6, incarnation=19)),
+    ("map_diverged", add_event(RECEIVER, make_map_sample(2, 5, incarnation=21) | {"event": "map_change"})),
+    ("late_detection", add_fault("pause", 9, 30)),
+    ("late_detection", add_fault("handler_block", 5, 30)),
+    *(
+        ("state_without_cause", alter_map(1, 6, state=state, cause=cause))
+        for state, cause in [
+            ("down", "silence"),
+            ("down", "shutdown"),
+            ("down", "administrator"),
+            ("retired", "down_timeout"),
+        ]
+    ),
+    ("daemon_not_recovered", alter_map(2, 6, is_stalled=True)),
+    ("orchestration_failure", lambda history: history.failures.append("timeout")),
+    ("unexpected_exit", lambda history: setattr(history.processes[SENDER], "exit_status", -6)),
+    ("fault_without_effect", add_fault("partition", 5, 6)),
+    ("missing_observation", lambda history: history.required_observations.append("completed_sync")),
+]
+
+
+def test_valid_history_has_no_violation() -> None:
+    assert find_violations(make_history()) == []
+
+
+@pytest.mark.parametrize(("expected_check", "alter"), ALTERATIONS, ids=[name for name, _ in ALTERATIONS])
+def test_altered_history_has_its_violation(expected_check: str, alter: Alteration) -> None:
+    history = make_history()
+    alter(history)
+    assert expected_check in {violation.check for violation in find_violations(history)}
+
+
+def test_every_check_has_an_alteration() -> None:
+    source = "".join(path.read_text() for path in Path(__file__).parent.glob("check_*.py"))
+    check_names = set(re.findall(r'(?:Violation\(\s*|check = )"(\w+)"', source))
+    assert check_names | {"send_queue_limit", "inbox_limit"} == {name for name, _ in ALTERATIONS}

@@ -1,0 +1,59 @@
+"""Joins the daemons' records: each send with its delivery, and each session with its reset notice."""
+
+import itertools
+from collections import defaultdict
+
+from history import DELIVERY, NEVER, OK, SEND, Event, History, TrafficRecord
+
+SessionKey = tuple[int, int]  # Process ID and session ID.
+StreamKey = tuple[int, int, int]  # The same, and a channel.
+
+
+class TrafficIndex:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.accepted_slots: dict[StreamKey, list[int]] = defaultdict(list)  # In sequence order.
+        self.deliveries: dict[StreamKey, list[TrafficRecord]] = defaultdict(list)  # In dispatch order.
+        self.delivery_by_origin: dict[tuple[int, int], TrafficRecord] = {}  # By process ID and slot.
+        self.first_records: dict[SessionKey, TrafficRecord] = {}
+        self.notices: dict[SessionKey, Event] = {}
+        for process in history.list_daemons():
+            process_id = process.process_id
+            for slot, record in enumerate(process.traffic):
+                if record.kind == SEND and record.result == OK:
+                    self.accepted_slots[process_id, record.session_id, record.channel].append(slot)
+                elif record.kind == DELIVERY:
+                    self.deliveries[process_id, record.session_id, record.channel].append(record)
+                    self.delivery_by_origin[record.origin_process_id, record.origin_slot] = record
+                if record.kind:
+                    self.first_records.setdefault((process_id, record.session_id), record)
+            for notice in process.find_events("reset"):
+                self.notices[process_id, notice["session_id"]] = notice
+        self._confirmable_times: dict[StreamKey, list[int]] = {}
+        for stream, slots in self.accepted_slots.items():
+            traffic = history.processes[stream[0]].traffic
+            slots[:] = [slot for _, slot in sorted((traffic[slot].sequence, slot) for slot in slots)]
+        for stream, deliveries in self.deliveries.items():
+            if send := self.find_send(deliveries[0]):
+                times = (max(record.end_ns or NEVER, record.release_ns or NEVER) for record in deliveries)
+                sender_stream = (deliveries[0].origin_process_id, send.session_id, stream[2])
+                self._confirmable_times[sender_stream] = list(itertools.accumulate(times, max))
+
+    def find_send(self, delivery: TrafficRecord) -> TrafficRecord | None:
+        sender = self.history.processes.get(delivery.origin_process_id)
+        if sender and delivery.origin_slot < len(sender.traffic):
+            send = sender.traffic[delivery.origin_slot]
+            return send if send.kind == SEND else None
+        return None
+
+    def get_confirmable_time(self, stream: StreamKey, sequence: int) -> int:
+        """Returns when the receiver had finished all of the sender's messages up to `sequence`."""
+        times = self._confirmable_times.get(stream, [])
+        return 0 if sequence == 0 else times[sequence - 1] if sequence <= len(times) else NEVER
+
+    def list_session_deliveries(self, session: SessionKey) -> list[list[TrafficRecord]]:
+        return [
+            self.deliveries[*session, channel]
+            for channel in range(4)
+            if (*session, channel) in self.deliveries
+        ]
