@@ -26,10 +26,8 @@ class QueueMessenger {
 
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
 
-  // Nobody may send on a new session before the application has been told of the gap.
   [[nodiscard]] Session open_session(const std::string& peer_name) {
-    if (Session session = queue_.find_unreported_reset(peer_name)) return session;
-    return get_value_or_raise(messenger_->open_session(peer_name));
+    return get_value_or_raise(queue_.open_session(*messenger_, peer_name));
   }
 
   py::list receive_events(std::size_t max_count, std::optional<double> timeout) {

@@ -13,7 +13,6 @@ void EventQueue::push_delivery(Delivery delivery) {
 void EventQueue::push_reset(const Session& session, ResetNotice notice) {
   {
     const std::lock_guard lock(mutex_);
-    unreported_resets_[session.get_peer_name()] = session;
     events_.emplace_back(std::make_unique<SessionReset>(SessionReset{session, std::move(notice)}));
   }
   event_available_.notify_one();
@@ -33,20 +32,26 @@ bool EventQueue::pop_events(std::vector<Event>& events, std::size_t max_count, D
 
   events.reserve(std::min(max_count, events_.size()));
   for (; events.size() < max_count && !events_.empty(); events_.pop_front()) {
-    if (const auto* reset = std::get_if<std::unique_ptr<SessionReset>>(&events_.front())) {
-      const auto entry = unreported_resets_.find((*reset)->session.get_peer_name());
-      if (entry != unreported_resets_.end() && entry->second == (*reset)->session)
-        unreported_resets_.erase(entry);
+    if (const auto* delivery = std::get_if<Delivery>(&events_.front())) {
+      known_sessions_.try_emplace(delivery->session.get_peer_name(), delivery->session);
+    } else {
+      const Session& session = std::get<std::unique_ptr<SessionReset>>(events_.front())->session;
+      const auto entry = known_sessions_.find(session.get_peer_name());
+      if (entry != known_sessions_.end() && entry->second == session) known_sessions_.erase(entry);
     }
     events.push_back(std::move(events_.front()));
   }
   return true;
 }
 
-Session EventQueue::find_unreported_reset(const std::string& peer_name) const {
+Result<Session> EventQueue::open_session(Messenger& messenger, const std::string& peer_name) {
+  // Held during the call, so that the new session's reset cannot be popped before the session is recorded.
   const std::lock_guard lock(mutex_);
-  const auto entry = unreported_resets_.find(peer_name);
-  return entry == unreported_resets_.end() ? Session{} : entry->second;
+  if (const auto entry = known_sessions_.find(peer_name); entry != known_sessions_.end())
+    return entry->second;
+  Result<Session> session = messenger.open_session(peer_name);
+  if (session) known_sessions_.emplace(peer_name, *session);
+  return session;
 }
 
 }  // namespace seqlink::python

@@ -6,8 +6,8 @@
 
 #include <condition_variable>
 #include <deque>
-#include <map>
 #include <mutex>
+#include <unordered_map>
 #include <variant>
 #include <vector>
 
@@ -34,14 +34,16 @@ class EventQueue {
   // timeout expired. Returns true with no event if the queue is closed and empty.
   bool pop_events(std::vector<Event>& events, std::size_t max_count, Duration timeout);
 
-  // The handle of a session with `peer_name` whose reset is still queued, or an empty handle.
-  [[nodiscard]] Session find_unreported_reset(const std::string& peer_name) const;
+  // Returns the session with `peer_name` that the application has a handle to and no reset notice for, or
+  // else opens one. The messenger alone would open a new session while the notice is still queued, and let
+  // the application send before it knows of the gap.
+  [[nodiscard]] Result<Session> open_session(Messenger& messenger, const std::string& peer_name);
 
  private:
-  mutable std::mutex mutex_;  // Guards every member below.
+  std::mutex mutex_;  // Guards every member below.
   std::condition_variable event_available_;
   std::deque<Event> events_;
-  std::map<std::string, Session> unreported_resets_;  // The latest for each peer.
+  std::unordered_map<std::string, Session> known_sessions_;  // By peer name. See open_session.
   bool is_closed_ = false;
 };
 

@@ -59,6 +59,21 @@ void raise_error(const Error& error) {
   throw py::error_already_set();
 }
 
+void add_representation(const py::object& python_class) {
+  const auto format_object = [](const py::object& self) {
+    constexpr py::ssize_t kMaxValueLength = 100;
+    py::list fields;
+    for (const auto& [name, member] : py::dict(py::type::of(self).attr("__dict__"))) {
+      if (!PyObject_TypeCheck(member.ptr(), &PyProperty_Type)) continue;
+      const py::str value = py::repr(self.attr(name));
+      fields.append(py::str("{}={}{}").format(name, value[py::slice(0, kMaxValueLength, 1)],
+                                              py::len(value) > kMaxValueLength ? "..." : ""));
+    }
+    return py::str("{}({})").format(py::type::of(self).attr("__name__"), py::str(", ").attr("join")(fields));
+  };
+  python_class.attr("__repr__") = py::cpp_function(format_object, py::is_method(python_class));
+}
+
 GilRelease::~GilRelease() { restore_thread_state(thread_state_); }
 
 Duration convert_seconds(const char* parameter_name, double seconds) {

@@ -88,6 +88,9 @@ class BufferView {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+// Adds a __repr__ that lists the properties of `python_class`, with long values shortened.
+void add_representation(const py::object& python_class);
+
 // Adds `with` support to a class that has a Python method `close`.
 void add_context_manager(auto& python_class) {
   python_class.def("__enter__", [](py::object self) { return self; })

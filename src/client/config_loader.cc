@@ -4,15 +4,12 @@
 
 #include <algorithm>
 
-#include "common/log.h"
 #include "common/result.h"
 
 namespace seqlink::client {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr auto kReloadInterval = std::chrono::seconds(1);
 
 std::optional<std::string> read_name(const TomlTable& table) {
   auto name = table.get_string("name");
@@ -89,78 +86,6 @@ void read_listen_address(const TomlTable& root, MessengerConfig& config) {
   if (const auto address = read_address(root, "listen_address")) config.listen_address = *address;
 }
 
-// Polls for edits. The task that is scheduled on the messenger owns it.
-struct ConfigReloader {
-  Messenger& messenger;
-  ProcessConfig config;
-  ReloadHandlers handlers;
-  std::vector<fs::file_time_type> write_times;
-
-  [[nodiscard]] std::vector<fs::file_time_type> read_write_times() const {
-    std::vector<fs::file_time_type> times;
-    const fs::path& directory = config.credentials_directory;
-    for (const fs::path& path :
-         {config.path, directory / "ca.crt", directory / (config.messenger.name + ".crt"),
-          directory / (config.messenger.name + ".key")}) {
-      std::error_code ignored_error;  // A missing file has the minimum time, and loading reports it.
-      times.push_back(fs::last_write_time(path, ignored_error));
-    }
-    return times;
-  }
-
-  Result<void> apply_credentials(const Credentials& credentials) {
-    Credentials& current = config.messenger.credentials;
-    if (credentials.ca_certificate_pem == current.ca_certificate_pem &&
-        credentials.certificate_pem == current.certificate_pem &&
-        credentials.private_key_pem == current.private_key_pem) {
-      return {};
-    }
-    SEQLINK_RETURN_IF_ERROR(messenger.replace_credentials(credentials));
-    current = credentials;
-    if (handlers.on_credentials_change) handlers.on_credentials_change(credentials);
-    SEQLINK_LOG(info, "reloaded the credentials of {}", config.messenger.name);
-    return {};
-  }
-
-  void apply_addresses(const std::map<std::string, Address>& addresses) {
-    if (addresses == config.messenger.peer_addresses) return;
-    for (const auto& [name, address] : addresses) {
-      if (address == config.messenger.peer_addresses.at(name) || name == config.messenger.name) continue;
-      SEQLINK_LOG(info, "the address of {} is now {}", name, to_string(address));
-      messenger.update_peer(name, {.address = address});
-    }
-    config.messenger.peer_addresses = addresses;
-    if (handlers.on_monitor_address_change) handlers.on_monitor_address_change(addresses);
-  }
-
-  Result<void> reload_files() {
-    // The times are read first, so an edit that overlaps the load is seen by the next poll.
-    if (std::exchange(write_times, read_write_times()) == write_times) return {};
-    const auto loaded = seqlink::load_process_config(config.path);
-    SEQLINK_RETURN_IF_ERROR(loaded);
-    const auto get_name = [](const auto& monitor) -> const std::string& { return monitor.first; };
-    if (loaded->messenger.name != config.messenger.name ||
-        !std::ranges::equal(loaded->messenger.peer_addresses, config.messenger.peer_addresses, {}, get_name,
-                            get_name)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "the process's name and the monitors' names cannot change");
-    }
-    config.credentials_directory = loaded->credentials_directory;
-    SEQLINK_RETURN_IF_ERROR(apply_credentials(loaded->messenger.credentials));
-    apply_addresses(loaded->messenger.peer_addresses);
-    return {};
-  }
-};
-
-void schedule_reload(const std::shared_ptr<ConfigReloader>& reloader) {
-  reloader->messenger.schedule_task(Clock::now() + kReloadInterval, [reloader] {
-    if (const auto result = reloader->reload_files(); !result) {
-      SEQLINK_LOG(warning, "{} was not reloaded: {}", reloader->config.path.string(), result.error().message);
-    }
-    schedule_reload(reloader);
-  });
-}
-
 }  // namespace
 
 std::string_view get_role(std::string_view name) {
@@ -203,11 +128,6 @@ Result<ProcessConfig> load_process_config(const fs::path& path,
   SEQLINK_RETURN_IF_ERROR(root->finish());
   messenger.credentials = std::move(*credentials);
   return config;
-}
-
-void start_config_reload(Messenger& messenger, const ProcessConfig& config, ReloadHandlers handlers) {
-  if (config.path.empty()) return;
-  schedule_reload(std::make_shared<ConfigReloader>(ConfigReloader{messenger, config, std::move(handlers)}));
 }
 
 }  // namespace seqlink::client

@@ -27,8 +27,8 @@ struct ReloadHandlers {
 
 // Until `messenger` shuts down, checks config.path and the credential files once a second on its first
 // dispatch thread. New credentials go to its replace_credentials, and new monitor addresses to its
-// update_peer, before the handlers. An invalid edit is logged and changes nothing. Does nothing if
-// config.path is empty.
+// update_peer, before the handlers. An invalid edit is logged and changes nothing. Credentials that expire
+// within 30 days are logged hourly. Does nothing if config.path is empty.
 void start_config_reload(Messenger& messenger, const ProcessConfig& config, ReloadHandlers handlers = {});
 
 }  // namespace seqlink::client

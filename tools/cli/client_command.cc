@@ -35,6 +35,7 @@ Result<std::unique_ptr<MonitorClient>> create_quiet_client(const ProcessConfig& 
 void add_directory_option(CLI::App& command, std::filesystem::path& directory) {
   directory = "seqlink-cluster";
   command.add_option("-d,--directory", directory, "The cluster's directory (default: seqlink-cluster)")
+      ->check(make_non_empty_validator())
       ->envname("SEQLINK_DIRECTORY");
 }
 
@@ -42,17 +43,19 @@ void set_client_action(CLI::App& command, int& exit_status,
                        std::function<Result<Report>(const ClientContext&)> run) {
   const auto arguments = std::make_shared<ClientArguments>();
   add_directory_option(command, arguments->directory);
-  command.add_option("-c,--config", arguments->config_path,
-                     "The client's configuration file (default: DIRECTORY/admin.0/seqlink.toml)");
+  command
+      .add_option("-c,--config", arguments->config_path,
+                  "The client's configuration file (default: DIRECTORY/admin.0/seqlink.toml)")
+      ->check(make_non_empty_validator());
   command.add_option("--timeout", arguments->timeout_s, "Seconds to retry a request (default: 10)")
-      ->check(CLI::Range(0.001, static_cast<double>(kMaxRequestTimeout.count())));
-  set_command_action(command, exit_status, [arguments, run = std::move(run)]() -> Result<Report> {
+      ->check(make_range_validator(0.001, static_cast<double>(kMaxRequestTimeout.count())));
+  set_command_action(command, exit_status, [&command, arguments, run = std::move(run)]() -> Result<Report> {
     const auto config = load_client_config(*arguments);
     SEQLINK_RETURN_IF_ERROR(config);
     const Duration timeout = to_duration(arguments->timeout_s);
     const auto client = create_quiet_client(*config, timeout);
     SEQLINK_RETURN_IF_ERROR(client);
-    return run({**client, *config, timeout});
+    return run({**client, *config, timeout, command.count("--json") > 0});
   });
 }
 

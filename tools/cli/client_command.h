@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "cli/options.h"
 #include "cli/output.h"
 #include "seqlink/monitor_client.h"
 
@@ -13,6 +14,7 @@ struct ClientContext {
   MonitorClient& client;
   const ProcessConfig& config;
   Duration timeout;
+  bool is_json;
 };
 
 // Adds --directory, which stores into `directory`.
@@ -25,9 +27,5 @@ void set_client_action(CLI::App& command, int& exit_status,
 // Creates a client that does not log connection errors, because a command's own error includes them.
 [[nodiscard]] Result<std::unique_ptr<MonitorClient>> create_quiet_client(const ProcessConfig& config,
                                                                          Duration timeout);
-
-[[nodiscard]] inline Duration to_duration(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-}
 
 }  // namespace seqlink::cli

@@ -4,12 +4,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "cli/client_command.h"
 #include "cli/cluster_status.h"
 #include "cli/deploy/local_processes.h"
-#include "common/file.h"
 #include "common/result.h"
 
 namespace seqlink::cli {
@@ -20,7 +18,7 @@ using deploy::ClusterLayout;
 struct ProcessArguments {
   std::filesystem::path directory;
   std::vector<std::string> names;
-  LocalClusterSize size;
+  CreationOptions creation;
   double rate_per_s = 20;
   double timeout_s = 60;
 };
@@ -34,35 +32,53 @@ std::vector<std::string> select_names(const ClusterLayout& layout, std::string_v
   return names;
 }
 
-Result<ClusterLayout> prepare_layout(const CLI::App& command, const ProcessArguments& arguments) {
+Result<ClusterLayout> prepare_layout(const CLI::App& command, const ProcessArguments& arguments,
+                                     const StopSignal& stop) {
+  const CreationOptions& options = arguments.creation;
   auto layout = open_cluster_layout(arguments.directory, arguments.names);
   if (!layout && arguments.names.empty()) {
-    const auto spec =
-        deploy::make_local_cluster_spec(arguments.size.monitor_count, arguments.size.daemon_count);
+    const auto spec = deploy::make_local_cluster_spec(options.monitor_count, options.daemon_count);
     SEQLINK_RETURN_IF_ERROR(spec);
-    return deploy::create_cluster_layout(arguments.directory, *spec);
+    return create_cluster(arguments.directory, *spec, options, stop);
   }
   SEQLINK_RETURN_IF_ERROR(layout);
-  const LocalClusterSize size{layout->list_names("monitor").size(), layout->list_names("daemon").size()};
-  if ((command.count("--monitors") > 0 && size.monitor_count != arguments.size.monitor_count) ||
-      (command.count("--daemons") > 0 && size.daemon_count != arguments.size.daemon_count)) {
+  const std::size_t monitor_count = layout->list_names("monitor").size();
+  const std::size_t daemon_count = layout->list_names("daemon").size();
+  if ((command.count("--monitors") > 0 && monitor_count != options.monitor_count) ||
+      (command.count("--daemons") > 0 && daemon_count != options.daemon_count)) {
     return make_error(
         ErrorCode::invalid_argument,
         fmt::format("{} already holds {} monitors and {} daemons. Use another --directory, or add a "
                     "daemon with `seqlink cluster issue`",
-                    layout->directory.string(), size.monitor_count, size.daemon_count));
+                    layout->directory.string(), monitor_count, daemon_count));
+  }
+  if (options.first_metrics_port != 0) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("--metrics-port applies to a new cluster. Set metrics_address in the files of {}",
+                    layout->directory.string()));
   }
   return layout;
+}
+
+// Returns the names of those that were running. Daemons go first, so that the monitors record their shutdown.
+Result<std::vector<std::string>> stop_processes(const ClusterLayout& layout,
+                                                const std::vector<std::string>& requested_names) {
+  std::vector<std::string> stopped_names;
+  for (const std::string_view role : {"daemon", "monitor"}) {
+    const auto names = deploy::stop_background_processes(layout, select_names(layout, role, requested_names));
+    SEQLINK_RETURN_IF_ERROR(names);
+    stopped_names.insert(stopped_names.end(), names->begin(), names->end());
+  }
+  return stopped_names;
 }
 
 Result<void> check_processes_running(const ClusterLayout& layout, const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     if (deploy::is_process_running(layout, name)) continue;
-    std::string log = read_file(layout.get_log_path(name)).value_or("");
-    log.erase(log.find_last_not_of('\n') + 1);
     return make_error(ErrorCode::io_error,
                       fmt::format("{} exited. The last line of {} is: {}", name,
-                                  layout.get_log_path(name).string(), log.substr(log.rfind('\n') + 1)));
+                                  layout.get_log_path(name).string(), layout.read_last_log_line(name)));
   }
   return {};
 }
@@ -85,13 +101,25 @@ bool is_process_ready(const ClusterStatus& status, const std::string& name,
 // Starts the monitors and then the daemons, and waits for each group.
 class ClusterStarter {
  public:
-  ClusterStarter(const ClusterLayout& layout, const ProcessArguments& arguments, MonitorClient& client)
+  ClusterStarter(const ClusterLayout& layout, const ProcessArguments& arguments, MonitorClient& client,
+                 const StopSignal& stop)
       : layout_(layout),
         arguments_(arguments),
         client_(client),
+        stop_(stop),
         deadline_(Clock::now() + to_duration(arguments.timeout_s)) {}
 
+  // After an error, stops the processes that it started, unless they only need more time.
   Result<Report> start_cluster() {
+    Result<Report> report = start_groups();
+    if (report || report.error().code == ErrorCode::unavailable || started_names_.empty()) return report;
+    SEQLINK_RETURN_IF_ERROR(stop_processes(layout_, started_names_));
+    report.error().message += ". The processes that this command started are stopped";
+    return report;
+  }
+
+ private:
+  Result<Report> start_groups() {
     const auto monitor_names = select_names(layout_, "monitor", arguments_.names);
     SEQLINK_RETURN_IF_ERROR(start_processes(monitor_names, {}));
     auto status = wait_until_ready(monitor_names, {});
@@ -116,11 +144,11 @@ class ClusterStarter {
                                       layout_.directory.string(), report.text)};
   }
 
- private:
   Result<void> start_processes(const std::vector<std::string>& names,
                                const std::vector<std::string>& extra_arguments) {
     for (const std::string& name : names) {
       if (deploy::is_process_running(layout_, name)) continue;
+      SEQLINK_RETURN_IF_ERROR(stop_.check_not_stopped());
       auto command_line = deploy::make_process_arguments(layout_, name);
       command_line.insert(command_line.end(), extra_arguments.begin(), extra_arguments.end());
       SEQLINK_RETURN_IF_ERROR(deploy::start_background_process(layout_, name, command_line));
@@ -134,6 +162,7 @@ class ClusterStarter {
     while (true) {
       auto status = collect_cluster_status(client_, std::chrono::milliseconds(500));
       SEQLINK_RETURN_IF_ERROR(status);
+      SEQLINK_RETURN_IF_ERROR(stop_.check_not_stopped());
       SEQLINK_RETURN_IF_ERROR(check_processes_running(layout_, names));
       std::vector<std::string> waiting_names = names;
       std::erase_if(waiting_names,
@@ -147,40 +176,39 @@ class ClusterStarter {
                 status->daemons ? fmt::format("{} not ready", fmt::join(waiting_names, ", ")) : "no quorum",
                 arguments_.timeout_s));
       }
-      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+      SEQLINK_RETURN_IF_ERROR(stop_.check_not_stopped(std::chrono::milliseconds(20)));
     }
   }
 
   const ClusterLayout& layout_;
   const ProcessArguments& arguments_;
   MonitorClient& client_;
+  const StopSignal& stop_;
   const TimePoint deadline_;
   std::vector<std::string> started_names_;
 };
 
 Result<Report> run_up(const CLI::App& command, const ProcessArguments& arguments) {
-  const auto layout = prepare_layout(command, arguments);
+  const auto lock = lock_cluster_directory(arguments.directory);
+  SEQLINK_RETURN_IF_ERROR(lock);
+  const auto stop = StopSignal::create();
+  SEQLINK_RETURN_IF_ERROR(stop);
+  const auto layout = prepare_layout(command, arguments, *stop);
   SEQLINK_RETURN_IF_ERROR(layout);
   const auto config = load_process_config(layout->get_config_path(deploy::kAdminName));
   SEQLINK_RETURN_IF_ERROR(config);
   const auto client = create_quiet_client(*config, std::chrono::seconds(2));
   SEQLINK_RETURN_IF_ERROR(client);
-  return ClusterStarter(*layout, arguments, **client).start_cluster();
+  return ClusterStarter(*layout, arguments, **client, *stop).start_cluster();
 }
 
 Result<Report> run_down(const ProcessArguments& arguments) {
   const auto layout = open_cluster_layout(arguments.directory, arguments.names);
   SEQLINK_RETURN_IF_ERROR(layout);
-  std::vector<std::string> stopped_names;
-  // Daemons go first, so that the monitors record their shutdown.
-  for (const std::string_view role : {"daemon", "monitor"}) {
-    const auto names =
-        deploy::stop_background_processes(*layout, select_names(*layout, role, arguments.names));
-    SEQLINK_RETURN_IF_ERROR(names);
-    stopped_names.insert(stopped_names.end(), names->begin(), names->end());
-  }
-  return Report{.json = {{"stopped", stopped_names}},
-                .text = fmt::format("stopped {} processes; their data stays in {}\n", stopped_names.size(),
+  const auto stopped_names = stop_processes(*layout, arguments.names);
+  SEQLINK_RETURN_IF_ERROR(stopped_names);
+  return Report{.json = {{"stopped", *stopped_names}},
+                .text = fmt::format("stopped {} processes; their data stays in {}\n", stopped_names->size(),
                                     layout->directory.string())};
 }
 
@@ -193,11 +221,11 @@ void add_cluster_commands(CLI::App& app, int& exit_status) {
   CLI::App* up = parent.add_subcommand("up", "Start monitors and load daemons here, after `init` if needed");
   add_directory_option(*up, arguments->directory);
   up->add_option("NAME", arguments->names, "Default: every monitor and daemon");
-  add_size_options(*up, arguments->size);
+  add_creation_options(*up, arguments->creation);
   up->add_option("--rate", arguments->rate_per_s, "Writes a second of each load daemon (default: 20)")
-      ->check(CLI::Range(0.0, 1e6));
+      ->check(make_range_validator(0, 1e6));
   up->add_option("--timeout", arguments->timeout_s, "Seconds to wait until they are ready (default: 60)")
-      ->check(CLI::Range(0.0, 1e6));
+      ->check(make_range_validator(0, 1e6));
   set_command_action(*up, exit_status, [=] { return run_up(*up, *arguments); });
 
   CLI::App& down = *parent.add_subcommand("down", "Stop the processes that `up` started");
@@ -209,27 +237,5 @@ void add_cluster_commands(CLI::App& app, int& exit_status) {
 const CommandRegistration kRegistration(add_cluster_commands);
 
 }  // namespace
-
-void add_size_options(CLI::App& command, LocalClusterSize& size) {
-  command.add_option("--monitors", size.monitor_count, "Monitors of a new local cluster (default: 5)")
-      ->check(CLI::Range(1, 9));
-  command.add_option("--daemons", size.daemon_count, "Daemons of a new local cluster (default: 8)")
-      ->check(CLI::Range(0, 10000));
-}
-
-Result<ClusterLayout> open_cluster_layout(const std::filesystem::path& directory,
-                                          const std::vector<std::string>& names) {
-  const ClusterLayout layout{std::filesystem::absolute(directory)};
-  const std::vector<std::string> known_names = layout.list_names("");
-  if (known_names.empty()) {
-    return make_error(ErrorCode::not_found, fmt::format("{} holds no cluster", layout.directory.string()));
-  }
-  for (const std::string& name : names) {
-    if (std::ranges::find(known_names, name) != known_names.end()) continue;
-    return make_error(ErrorCode::not_found,
-                      fmt::format("{} has no process {}", layout.directory.string(), name));
-  }
-  return layout;
-}
 
 }  // namespace seqlink::cli

@@ -1,5 +1,10 @@
 // seqlink cluster init|issue|renew|set-address: the commands that write a cluster's files.
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
 
 #include "cli/client_command.h"
 #include "cli/cluster_command.h"
@@ -12,7 +17,7 @@ using deploy::ClusterLayout;
 
 struct FileArguments {
   std::filesystem::path directory;
-  LocalClusterSize size;
+  CreationOptions creation;
   std::vector<std::string> monitor_addresses;
   std::vector<std::string> daemon_addresses;
   std::string security = "encrypted";
@@ -21,6 +26,7 @@ struct FileArguments {
   std::vector<std::string> names;
   std::string address = "0.0.0.0:0";
   std::string host;
+  std::string metrics_address;
   int validity_days = 3650;
 };
 
@@ -45,7 +51,7 @@ Result<std::vector<deploy::ProcessSpec>> parse_processes(std::string_view role,
 
 Result<deploy::ClusterSpec> make_cluster_spec(const FileArguments& arguments) {
   if (arguments.monitor_addresses.empty()) {
-    return deploy::make_local_cluster_spec(arguments.size.monitor_count, arguments.size.daemon_count);
+    return deploy::make_local_cluster_spec(arguments.creation.monitor_count, arguments.creation.daemon_count);
   }
   const auto monitors = parse_processes("monitor", arguments.monitor_addresses);
   SEQLINK_RETURN_IF_ERROR(monitors);
@@ -54,12 +60,26 @@ Result<deploy::ClusterSpec> make_cluster_spec(const FileArguments& arguments) {
   return deploy::ClusterSpec{.monitors = *monitors, .daemons = *daemons};
 }
 
+void assign_metrics_addresses(deploy::ClusterSpec& spec, std::uint16_t first_port) {
+  std::map<std::string, std::uint16_t> next_ports;  // By IP address.
+  for (auto* processes : {&spec.monitors, &spec.daemons}) {
+    for (deploy::ProcessSpec& process : *processes) {
+      const std::string& ip = process.address.ip;
+      process.metrics_address = Address{ip, next_ports.try_emplace(ip, first_port).first->second++};
+    }
+  }
+}
+
 Result<Report> run_init(const FileArguments& arguments) {
   auto spec = make_cluster_spec(arguments);
   SEQLINK_RETURN_IF_ERROR(spec);
   spec->security = arguments.security == "crc" ? Security::crc : Security::encrypted;
   spec->backup_file = arguments.backup_file;
-  const auto layout = deploy::create_cluster_layout(arguments.directory, *spec);
+  const auto lock = lock_cluster_directory(arguments.directory);
+  SEQLINK_RETURN_IF_ERROR(lock);
+  const auto stop = StopSignal::create();
+  SEQLINK_RETURN_IF_ERROR(stop);
+  const auto layout = create_cluster(arguments.directory, *spec, arguments.creation, *stop);
   SEQLINK_RETURN_IF_ERROR(layout);
   return make_files_report(*layout, layout->list_names(""),
                            fmt::format("created {} monitors, {} daemons and {}", spec->monitors.size(),
@@ -71,8 +91,13 @@ Result<Report> run_issue(const FileArguments& arguments) {
   SEQLINK_RETURN_IF_ERROR(layout);
   const auto address = parse_address(arguments.address);
   SEQLINK_RETURN_IF_ERROR(address);
-  SEQLINK_RETURN_IF_ERROR(
-      deploy::add_process(*layout, {.name = arguments.name, .address = *address, .host = arguments.host}));
+  deploy::ProcessSpec process{.name = arguments.name, .address = *address, .host = arguments.host};
+  if (!arguments.metrics_address.empty()) {
+    const auto metrics_address = parse_address(arguments.metrics_address);
+    SEQLINK_RETURN_IF_ERROR(metrics_address);
+    process.metrics_address = *metrics_address;
+  }
+  SEQLINK_RETURN_IF_ERROR(deploy::add_process(*layout, process));
   return make_files_report(*layout, {arguments.name}, "created " + arguments.name);
 }
 
@@ -99,6 +124,51 @@ Result<Report> run_set_address(const FileArguments& arguments) {
 
 }  // namespace
 
+void add_creation_options(CLI::App& command, CreationOptions& options) {
+  command.add_option("--monitors", options.monitor_count, "Monitors of a new local cluster (default: 5)")
+      ->check(make_range_validator(1, 9));
+  command.add_option("--daemons", options.daemon_count, "Daemons of a new local cluster (default: 8)")
+      ->check(make_range_validator(0, 10000));
+  command
+      .add_option("--metrics-port", options.first_metrics_port,
+                  "Serve Prometheus metrics on this port, and on the next ones for processes that share an "
+                  "IP address")
+      ->check(make_range_validator(1, 50000));
+}
+
+Result<FileDescriptor> lock_cluster_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) return make_system_error("create directory " + directory.string(), error.value());
+  FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_EX)) != 0) {
+    return make_system_error("lock " + directory.string());
+  }
+  return lock;
+}
+
+Result<ClusterLayout> create_cluster(const std::filesystem::path& directory, deploy::ClusterSpec spec,
+                                     const CreationOptions& options, const StopSignal& stop) {
+  if (options.first_metrics_port != 0) assign_metrics_addresses(spec, options.first_metrics_port);
+  spec.check_not_cancelled = [&] { return stop.check_not_stopped(); };
+  return deploy::create_cluster_layout(directory, spec);
+}
+
+Result<ClusterLayout> open_cluster_layout(const std::filesystem::path& directory,
+                                          const std::vector<std::string>& names) {
+  const ClusterLayout layout{std::filesystem::absolute(directory)};
+  const std::vector<std::string> known_names = layout.list_names("");
+  if (known_names.empty()) {
+    return make_error(ErrorCode::not_found, fmt::format("{} holds no cluster", layout.directory.string()));
+  }
+  for (const std::string& name : names) {
+    if (std::ranges::find(known_names, name) != known_names.end()) continue;
+    return make_error(ErrorCode::not_found,
+                      fmt::format("{} has no process {}", layout.directory.string(), name));
+  }
+  return layout;
+}
+
 void add_cluster_file_commands(CLI::App& parent, int& exit_status) {
   const auto arguments = std::make_shared<FileArguments>();
   const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
@@ -110,7 +180,7 @@ void add_cluster_file_commands(CLI::App& parent, int& exit_status) {
 
   CLI::App& init =
       add_command("init", "Create the authority, certificates, configurations and monitor disks", run_init);
-  add_size_options(init, arguments->size);
+  add_creation_options(init, arguments->creation);
   init.add_option("--monitor", arguments->monitor_addresses, "HOST:PORT of each monitor of a deployment")
       ->excludes("--monitors", "--daemons");
   init.add_option("--daemon", arguments->daemon_addresses,
@@ -127,6 +197,8 @@ void add_cluster_file_commands(CLI::App& parent, int& exit_status) {
   issue.add_option("--address", arguments->address, "Where a daemon listens (default: 0.0.0.0:0)");
   issue.add_option("--host", arguments->host,
                    "A daemon's failure domain (default: its IP address or host name)");
+  issue.add_option("--metrics-address", arguments->metrics_address,
+                   "Where a daemon serves Prometheus metrics");
 
   CLI::App& renew = add_command("renew", "Replace certificates, which running processes reload", run_renew);
   renew.add_option("NAME", arguments->names, "Default: every process");

@@ -23,14 +23,14 @@ struct KeyValueArguments {
 
 Result<std::string> read_value(const KeyValueArguments& arguments) {
   if (arguments.value_file.empty()) return arguments.value;
-  return client::read_limited_file(arguments.value_file == "-" ? "/dev/stdin" : arguments.value_file,
-                                   kMaxValueBytes);
+  if (arguments.value_file != "-") return client::read_limited_file(arguments.value_file, kMaxValueBytes);
+  return client::read_limited_stream(STDIN_FILENO, "standard input", kMaxValueBytes);
 }
 
-Json to_json(const KeyValue& entry, bool has_value) {
+Json to_json(KeyValue entry, bool has_value) {
   Json json;
-  set_bytes_field(json, "key", entry.key);
-  if (has_value) set_bytes_field(json, "value", entry.value);
+  set_bytes_field(json, "key", std::move(entry.key));
+  if (has_value) set_bytes_field(json, "value", std::move(entry.value));
   json["version"] = entry.version;
   return json;
 }
@@ -50,13 +50,13 @@ Report make_write_report(const WriteResult& result) {
           .exit_status = result.is_applied ? 0 : kExitFailure};
 }
 
-Result<Report> run_get(MonitorClient& client, const std::string& key) {
-  const auto result = client.get_value(key);
+Result<Report> run_get(const ClientContext& context, const std::string& key) {
+  auto result = context.client.get_value(key);
   SEQLINK_RETURN_IF_ERROR(result);
   if (!result->entry) return tl::make_unexpected(make_missing_key_error(key));
-  const std::string& value = result->entry->value;
-  return Report{.json = to_json(*result->entry, true),
-                .text = ::isatty(STDOUT_FILENO) ? value + "\n" : value};
+  if (context.is_json) return Report{.json = to_json(std::move(*result->entry), true)};
+  if (::isatty(STDOUT_FILENO)) result->entry->value += '\n';
+  return Report{.text = std::move(result->entry->value)};
 }
 
 Result<Report> run_delete(MonitorClient& client, const std::string& key) {
@@ -66,23 +66,46 @@ Result<Report> run_delete(MonitorClient& client, const std::string& key) {
   return make_write_report(*result);
 }
 
-Result<Report> run_list(MonitorClient& client, ListOptions options, std::uint64_t max_entries) {
-  Json entries = Json::array();
-  std::vector<std::vector<std::string>> rows{{"KEY", "VERSION", options.keys_only ? "" : "VALUE"}};
+std::string format_page_text(ListPage& page, bool has_values, bool is_first_page) {
+  std::vector<std::vector<std::string>> rows;
+  if (is_first_page) rows.push_back({"KEY", "VERSION", has_values ? "VALUE" : ""});
+  for (KeyValue& entry : page.entries) {
+    rows.push_back({std::move(entry.key), std::to_string(entry.version), std::move(entry.value)});
+  }
+  return format_table(std::move(rows));
+}
+
+std::string format_page_json(ListPage& page, bool has_values, bool is_first_page) {
+  std::string text = is_first_page ? "{\n  \"entries\": [" : "";
+  for (KeyValue& entry : page.entries) {
+    text += is_first_page && &entry == page.entries.data() ? "\n    " : ",\n    ";
+    text += format_json(to_json(std::move(entry), has_values));
+  }
+  return text;
+}
+
+// Ends the document that format_page_json began, with the members of `report`.
+Result<Report> finish_list_json(const Report& report) {
+  SEQLINK_RETURN_IF_ERROR(write_standard_output("\n  ]," + format_json(report.json, 2).substr(1) + "\n"));
+  return Report{.exit_status = report.exit_status};
+}
+
+// Prints each page when it arrives, so that the store may be larger than memory.
+Result<Report> run_list(const ClientContext& context, ListOptions options, std::uint64_t max_entries) {
+  const auto format_page = context.is_json ? format_page_json : format_page_text;
   bool has_more = true;
-  while (has_more && entries.size() < max_entries) {
-    options.limit = std::min<std::uint64_t>(max_entries - entries.size(), kMaxListEntries);
-    const auto page = client.list_keys(options);
+  for (std::uint64_t entry_count = 0; has_more && entry_count < max_entries;) {
+    options.limit = std::min<std::uint64_t>(max_entries - entry_count, kMaxListEntries);
+    auto page = context.client.list_keys(options);
+    if (!page && context.is_json && entry_count > 0) return finish_list_json(report_error(page.error()));
     SEQLINK_RETURN_IF_ERROR(page);
-    for (const KeyValue& entry : page->entries) {
-      entries.push_back(to_json(entry, !options.keys_only));
-      rows.push_back({entry.key, std::to_string(entry.version), entry.value});
-      options.start_after = entry.key;
-    }
+    if (!page->entries.empty()) options.start_after = page->entries.back().key;
+    SEQLINK_RETURN_IF_ERROR(write_standard_output(format_page(*page, !options.keys_only, entry_count == 0)));
+    entry_count += page->entries.size();
     has_more = page->has_more;
   }
-  return Report{.json = {{"entries", std::move(entries)}, {"has_more", has_more}},
-                .text = format_table(std::move(rows)) + (has_more ? "(more keys follow)\n" : "")};
+  if (context.is_json) return finish_list_json({.json = {{"has_more", has_more}}});
+  return Report{.text = has_more ? "(more keys follow)\n" : ""};
 }
 
 CLI::App& add_key_command(CLI::App& parent, const char* name, const char* description, std::string& key) {
@@ -94,6 +117,7 @@ CLI::App& add_key_command(CLI::App& parent, const char* name, const char* descri
 void add_value_options(CLI::App& command, KeyValueArguments& arguments) {
   command.add_option("VALUE", arguments.value, "At most 16 MiB");
   command.add_option("--file", arguments.value_file, "Read the value from a file, or - for standard input")
+      ->check(make_non_empty_validator())
       ->excludes("VALUE");
 }
 
@@ -130,7 +154,7 @@ void add_key_value_commands(CLI::App& app, int& exit_status) {
   const auto arguments = std::make_shared<KeyValueArguments>();
 
   set_client_action(add_key_command(parent, "get", "Print a key's value", arguments->key), exit_status,
-                    [=](const ClientContext& context) { return run_get(context.client, arguments->key); });
+                    [=](const ClientContext& context) { return run_get(context, arguments->key); });
 
   CLI::App* put = &add_key_command(parent, "put", "Set a key", arguments->key);
   add_value_options(*put, *arguments);
@@ -144,7 +168,7 @@ void add_key_value_commands(CLI::App& app, int& exit_status) {
   add_value_options(*cas, *arguments);
   cas->add_flag("--delete")->description("Delete the key instead of setting it");
   cas->add_option("--if-version", arguments->expected_version, "The key must have this version")
-      ->check(CLI::NonNegativeNumber);
+      ->transform(make_decimal_validator());
   cas->add_option("--if-value", arguments->expected_value, "The key must have this value");
   cas->add_flag("--if-absent")->description("The key must not exist");
   set_client_action(*cas, exit_status, [=](const ClientContext& context) {
@@ -154,10 +178,12 @@ void add_key_value_commands(CLI::App& app, int& exit_status) {
   CLI::App& list = *parent.add_subcommand("list", "List keys in byte order");
   list.add_option("PREFIX", arguments->list.prefix, "Only keys that start with this");
   list.add_option("--start-after", arguments->list.start_after, "Only keys that sort after this");
-  list.add_option("--limit", arguments->max_entries, "At most this many keys")->check(CLI::PositiveNumber);
+  list.add_option("--limit", arguments->max_entries, "At most this many keys")
+      ->transform(make_decimal_validator())
+      ->check(make_range_validator(1, 1e18));
   list.add_flag("--keys-only", arguments->list.keys_only, "Leave out the values");
   set_client_action(list, exit_status, [=](const ClientContext& context) {
-    return run_list(context.client, arguments->list, arguments->max_entries);
+    return run_list(context, arguments->list, arguments->max_entries);
   });
 }
 

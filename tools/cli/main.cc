@@ -1,6 +1,10 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
 #include <vector>
 
-#include "cli/command.h"
+#include "cli/output.h"
 
 namespace seqlink::cli {
 namespace {
@@ -8,6 +12,42 @@ namespace {
 auto& get_registered_commands() {
   static std::vector<void (*)(CLI::App&, int&)> commands;
   return commands;
+}
+
+// CLI11 reports a misspelled subcommand as a missing one, and lists no alternative.
+std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& error) {
+  const CLI::App* command = &app;
+  std::string command_line = app.get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    command_line += " " + command->get_name();
+  }
+  std::vector<std::string> names;
+  for (const CLI::App* subcommand : command->get_subcommands({})) names.push_back(subcommand->get_name());
+  std::string cause = error.what();
+  if (!names.empty()) {
+    const std::vector<std::string> remaining = command->remaining();
+    cause = fmt::format("expected one of {}{}", fmt::join(names, ", "),
+                        remaining.empty() ? "" : fmt::format(", found \"{}\"", remaining.front()));
+  }
+  return fmt::format("{}. See `{} --help`", cause, command_line);
+}
+
+int run_command(int argc, char** argv) {
+  CLI::App app("Operates, tests and measures a seqlink cluster.", "seqlink");
+  app.set_version_flag("--version", SEQLINK_VERSION);
+  app.require_subcommand(1);
+  int exit_status = 0;
+  for (const auto add_command : get_registered_commands()) add_command(app, exit_status);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    const bool is_json = std::ranges::count(std::span(argv, argc), std::string_view("--json")) > 0;
+    return print_report(make_error(ErrorCode::invalid_argument, describe_usage_error(app, error)), is_json);
+  }
+  return exit_status;
 }
 
 }  // namespace
@@ -18,16 +58,4 @@ CommandRegistration::CommandRegistration(void (*add_command)(CLI::App&, int&)) {
 
 }  // namespace seqlink::cli
 
-int main(int argc, char** argv) {
-  CLI::App app("Operates, tests and measures a seqlink cluster.", "seqlink");
-  app.set_version_flag("--version", SEQLINK_VERSION);
-  app.require_subcommand(1);
-  int exit_status = 0;
-  for (const auto add_command : seqlink::cli::get_registered_commands()) add_command(app, exit_status);
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : seqlink::cli::kExitUsageError;
-  }
-  return exit_status;
-}
+int main(int argc, char** argv) { return seqlink::cli::run_command(argc, argv); }

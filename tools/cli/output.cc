@@ -1,5 +1,6 @@
 #include "cli/output.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -25,25 +26,26 @@ int get_exit_status(ErrorCode code) {
   }
 }
 
-int print_error(const Error& error) {
+}  // namespace
+
+Result<void> write_standard_output(std::string_view bytes) {
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size() && std::fflush(stdout) == 0)
+    return {};
+  return make_system_error("write standard output");
+}
+
+Report report_error(const Error& error) {
   fmt::print(stderr, "seqlink: {}: {}\n", to_string(error.code), escape_text(error.message));
-  return get_exit_status(error.code);
+  return {.json = {{"error", {{"code", to_string(error.code)}, {"message", error.message}}}},
+          .exit_status = get_exit_status(error.code)};
 }
 
 int print_report(Result<Report> report, bool is_json) {
-  if (!report) {
-    const Json error{{"code", to_string(report.error().code)}, {"message", report.error().message}};
-    report = Report{.json = {{"error", error}}, .exit_status = print_error(report.error())};
-  }
-  const std::string output =
-      is_json ? report->json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n" : report->text;
-  if (std::fwrite(output.data(), 1, output.size(), stdout) != output.size() || std::fflush(stdout) != 0) {
-    return print_error(make_system_error("write standard output").value());
-  }
-  return report->exit_status;
+  if (!report) report = report_error(report.error());
+  if (is_json) report->text = report->json.is_null() ? "" : format_json(report->json, 2) + "\n";
+  const Result<void> result = write_standard_output(report->text);
+  return result ? report->exit_status : report_error(result.error()).exit_status;
 }
-
-}  // namespace
 
 void set_command_action(CLI::App& command, int& exit_status, std::function<Result<Report>()> run) {
   const auto is_json = std::make_shared<bool>(false);
@@ -52,24 +54,31 @@ void set_command_action(CLI::App& command, int& exit_status, std::function<Resul
       [&exit_status, is_json, run = std::move(run)] { exit_status = print_report(run(), *is_json); });
 }
 
-void set_bytes_field(Json& object, const std::string& field, const std::string& bytes) {
+std::string format_json(const Json& json, int indent) {
+  return json.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
+void set_bytes_field(Json& object, const std::string& field, std::string bytes) {
+  Json value = std::move(bytes);
+  const auto& text = value.get_ref<const std::string&>();
   try {
-    Json value = bytes;
-    (void)value.dump();  // Throws on invalid UTF-8.
+    const bool is_ascii = std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
+    if (!is_ascii) (void)value.dump();  // Throws on invalid UTF-8.
     object[field] = std::move(value);
   } catch (const Json::type_error&) {
-    const std::vector<unsigned char> octets(bytes.begin(), bytes.end());
-    object[field + "_hex"] = fmt::format("{:02x}", fmt::join(octets, ""));
+    object[field + "_hex"] = absl::BytesToHexString(text);
   }
 }
 
 std::string escape_text(std::string_view text) {
+  constexpr std::string_view kHexDigits = "0123456789abcdef";
   std::string escaped;
+  escaped.reserve(text.size());
   for (const unsigned char character : text) {
     if (character == '\\') {
       escaped += R"(\\)";
     } else if (character < ' ' || character == 0x7f) {
-      escaped += fmt::format("\\x{:02x}", character);
+      escaped += {'\\', 'x', kHexDigits[character >> 4], kHexDigits[character & 0xf]};
     } else {
       escaped += static_cast<char>(character);
     }
@@ -79,7 +88,7 @@ std::string escape_text(std::string_view text) {
 
 std::string format_table(std::vector<std::vector<std::string>> rows) {
   constexpr std::size_t kMaxAlignedWidth = 80;
-  std::vector<std::size_t> widths(rows.front().size());
+  std::vector<std::size_t> widths(rows.empty() ? 0 : rows.front().size());
   for (auto& row : rows) {
     for (std::size_t column = 0; column < row.size(); ++column) {
       row[column] = escape_text(row[column]);
@@ -90,9 +99,10 @@ std::string format_table(std::vector<std::vector<std::string>> rows) {
   for (auto& row : rows) {
     while (row.size() > 1 && row.back().empty()) row.pop_back();
     for (std::size_t column = 0; column + 1 < row.size(); ++column) {
-      table += fmt::format("{:{}}  ", row[column], widths[column]);
+      table.append(row[column])
+          .append(std::max(widths[column], row[column].size()) - row[column].size() + 2, ' ');
     }
-    table += row.back() + "\n";
+    table.append(row.back()).push_back('\n');
   }
   return table;
 }

@@ -18,21 +18,32 @@ inline constexpr int kExitOutcomeUnknown = 4;
 using Json = nlohmann::ordered_json;
 
 struct Report {
-  Json json;
+  Json json;  // Null if the command has written its JSON itself.
   std::string text;
   int exit_status = 0;
 };
 
+[[nodiscard]] Result<void> write_standard_output(std::string_view bytes);
+
+// Prints the error to standard error, and returns its JSON form and exit status.
+[[nodiscard]] Report report_error(const Error& error);
+
+// Returns the process's exit status.
+[[nodiscard]] int print_report(Result<Report> report, bool is_json);
+
 // Adds --json to `command`, and makes it print the report or the error of `run`.
 void set_command_action(CLI::App& command, int& exit_status, std::function<Result<Report>()> run);
 
+// Replaces invalid UTF-8. A negative `indent` gives one line.
+[[nodiscard]] std::string format_json(const Json& json, int indent = -1);
+
 // Sets object[field] to `bytes`, or object[field + "_hex"] if they are not UTF-8.
-void set_bytes_field(Json& object, const std::string& field, const std::string& bytes);
+void set_bytes_field(Json& object, const std::string& field, std::string bytes);
 
 // Replaces control characters and backslashes with escapes, so that a peer's text stays on one line.
 [[nodiscard]] std::string escape_text(std::string_view text);
 
-// Aligns and escapes the cells. The first row is the header.
+// Aligns and escapes the cells. No row may be longer than the first.
 [[nodiscard]] std::string format_table(std::vector<std::vector<std::string>> rows);
 
 }  // namespace seqlink::cli

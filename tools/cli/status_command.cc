@@ -30,7 +30,7 @@ void add_status_command(CLI::App& app, int& exit_status) {
   CLI::App& command = *app.add_subcommand("status", "Show the quorum, each monitor and the daemons' states");
   const auto wait_s = std::make_shared<double>(0);
   command.add_option("--wait", *wait_s, "Seconds to wait until every monitor votes and no daemon is down")
-      ->check(CLI::Range(0.0, 1e6));
+      ->check(make_range_validator(0, 1e6));
   set_client_action(command, exit_status,
                     [=](const ClientContext& context) { return run_status(context, *wait_s); });
 }

@@ -1,2 +1,2 @@
-target_sources(seqlink_cli PRIVATE credentials_command.cc pipe_command.cc receiver.cc sender.cc stop_signal.cc)
+target_sources(seqlink_cli PRIVATE credentials_command.cc pipe_command.cc receiver.cc sender.cc)
 target_link_libraries(seqlink_cli PRIVATE seqlink::messenger)

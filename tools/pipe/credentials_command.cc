@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "cli/command.h"
+#include "cli/options.h"
 #include "common/result.h"
 #include "seqlink/credentials.h"
 #include "seqlink/types.h"
@@ -48,6 +49,7 @@ void add_credentials_command(CLI::App& app, int& exit_status) {
   CLI::App* command = app.add_subcommand("credentials", "Issue certificates for use without a cluster");
   command
       ->add_option("directory", options->directory, "Holds ca.crt and ca.key, which are created if missing")
+      ->check(cli::make_non_empty_validator())
       ->required();
   command->add_option("names", options->names, "The process names to issue certificates for")->required();
   command->callback([options, &exit_status] {

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/command.h"
+#include "cli/options.h"
 #include "common/result.h"
 #include "pipe/pipe.h"
 
@@ -27,8 +28,7 @@ Result<void> run_pipe(const PipeOptions& options, bool is_sender) {
 
   MessengerConfig config{.name = options.name, .credentials = std::move(*credentials)};
   config.send_queue_limit_bytes = config.inbox_limit_bytes = kQueueLimitBytes;
-  config.session_timeout =
-      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_seconds));
+  config.session_timeout = cli::to_duration(options.timeout_seconds);
   if (is_sender) {
     config.is_client = true;
     config.peer_addresses[options.peer_name] = *address;
@@ -53,8 +53,10 @@ void add_pipe_command(CLI::App& app, int& exit_status) {
   receive->add_option("address", options->address, "IP:PORT to listen on; port 0 picks a free port")
       ->required();
   receive->add_option("--data-directory", options->data_directory, "Directory for the incarnation number")
+      ->check(cli::make_non_empty_validator())
       ->required();
-  receive->add_option("--from", options->peer_name, "Accept only this sender (default: any name of the CA)");
+  receive->add_option("--from", options->peer_name, "Accept only this sender (default: any name of the CA)")
+      ->check(cli::make_non_empty_validator());
 
   for (CLI::App* command : {send, receive}) {
     command->add_option("--name", options->name, "This process's name")->required();
@@ -63,7 +65,7 @@ void add_pipe_command(CLI::App& app, int& exit_status) {
                      "Directory that holds ca.crt, NAME.crt and NAME.key")
         ->required();
     command->add_option("--timeout", options->timeout_seconds, "Seconds without a connection before a reset")
-        ->check(CLI::Range(1.0, 1e6))
+        ->check(cli::make_range_validator(1, 1e6))
         ->capture_default_str();
     command->callback([options, is_sender = command == send, &exit_status] {
       if (const Result<void> result = run_pipe(*options, is_sender); !result) {

@@ -7,13 +7,15 @@
 #include <map>
 #include <optional>
 
+#include "cli/stop_signal.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "pipe/pipe.h"
-#include "pipe/stop_signal.h"
 
 namespace seqlink::pipe {
 namespace {
+
+using cli::StopSignal;
 
 // Owned by the single dispatch thread until the messenger has shut down.
 class Receiver {
@@ -59,7 +61,7 @@ class Receiver {
 
   [[nodiscard]] Result<void> get_result() const {
     if (is_complete_) return {};
-    const Error error = error_.value_or(Error{ErrorCode::shutting_down, "interrupted"});
+    const Error error = error_.value_or(cli::make_stop_error().value());
     return make_error(error.code, fmt::format("{}: the output is incomplete, {} bytes written", error.message,
                                               written_bytes_));
   }

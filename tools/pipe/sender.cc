@@ -4,12 +4,14 @@
 
 #include <optional>
 
+#include "cli/stop_signal.h"
 #include "common/result.h"
 #include "pipe/pipe.h"
-#include "pipe/stop_signal.h"
 
 namespace seqlink::pipe {
 namespace {
+
+using cli::StopSignal;
 
 constexpr std::size_t kChunkBytes = std::size_t{256} << 10;
 constexpr Duration kStopPollInterval = std::chrono::milliseconds(100);
@@ -36,15 +38,11 @@ class Sender {
   [[nodiscard]] std::uint64_t get_accepted_bytes() const { return accepted_bytes_; }
 
  private:
-  static tl::unexpected<Error> make_stop_error() {
-    return make_error(ErrorCode::shutting_down, "interrupted");
-  }
-
   // Returns the available input without waiting for a full chunk, or an empty payload at the end.
   Result<Payload> read_chunk() {
     ssize_t size = -1;
     while (size < 0) {
-      if (!stop_.wait_until_readable(STDIN_FILENO)) return make_stop_error();
+      if (!stop_.wait_until_readable(STDIN_FILENO)) return cli::make_stop_error();
       size = read(STDIN_FILENO, buffer_.get_bytes().data(), kChunkBytes);
       if (size < 0 && errno != EINTR && errno != EAGAIN) return make_system_error("read standard input");
     }
@@ -61,7 +59,7 @@ class Sender {
       if (result.error() != ErrorCode::timed_out) {
         return make_error(result.error(), std::string(to_string(result.error())));
       }
-      if (stop_.is_stopped()) return make_stop_error();
+      SEQLINK_RETURN_IF_ERROR(stop_.check_not_stopped());
     }
   }
 

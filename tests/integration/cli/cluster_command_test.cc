@@ -1,3 +1,6 @@
+#include <csignal>
+
+#include "cli/deploy/local_processes.h"
 #include "common/file.h"
 #include "support/cluster/command_test.h"
 
@@ -24,9 +27,57 @@ TEST_F(ClusterCommandTest, StartsStopsAndRestartsWithItsData) {
   EXPECT_EQ(run_json({"kv", "get", "key"}).at("value"), "value");
 }
 
-TEST_F(ClusterCommandTest, UpReportsWhyAProcessExited) {
-  create_cluster({.monitor_count = 1, .monitor_toml = "misspelled = 1"});
+TEST_F(ClusterCommandTest, UpReportsWhyAProcessExitedAndStopsTheOthers) {
+  create_cluster({.monitor_count = 1, .daemon_count = 1, .daemon_toml = "misspelled = 1"});
   expect_error({"cluster", "up"}, 1, "io_error", "misspelled: unknown key");
+  EXPECT_TRUE(run_json({"cluster", "down"}).at("stopped").empty());
+}
+
+TEST_F(ClusterCommandTest, InterruptedUpStopsOnlyTheProcessesThatItStarted) {
+  // Two of five monitors are no quorum, so `up` keeps waiting.
+  create_cluster({.monitor_count = 5});
+  expect_error({"cluster", "up", "monitor.0", "--timeout", "0"}, 3, "unavailable", "keep running");
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    deploy::ChildProcess command = start_seqlink({"cluster", "up", "monitor.0", "monitor.1"});
+    wait_until("monitor.1 runs", [&] { return deploy::is_process_running(get_layout(), "monitor.1"); });
+    command.send_signal(signal_number);
+    EXPECT_EQ(command.wait_for_exit(kTimeout), 1);
+    EXPECT_FALSE(deploy::is_process_running(get_layout(), "monitor.1"));
+    EXPECT_TRUE(deploy::is_process_running(get_layout(), "monitor.0"));
+  }
+}
+
+TEST_F(ClusterCommandTest, InterruptedInitLeavesAnEmptyDirectory) {
+  deploy::ChildProcess command = start_seqlink({"cluster", "init", "--daemons", "10000"});
+  wait_until("daemon.0 is written", [&] { return exists(get_layout().get_config_path("daemon.0")); });
+  command.send_signal(SIGINT);
+  EXPECT_EQ(command.wait_for_exit(kTimeout), 1);
+  EXPECT_TRUE(std::filesystem::is_empty(get_layout().directory));
+}
+
+TEST_F(ClusterCommandTest, ConcurrentUpCommandsStartEachProcessOnce) {
+  std::array<deploy::ChildProcess, 3> commands;
+  for (auto& command : commands) command = start_seqlink({"cluster", "up", "--monitors=1", "--daemons=1"});
+  for (auto& command : commands) EXPECT_EQ(command.wait_for_exit(kTimeout), 0);
+  EXPECT_EQ(run_json({"cluster", "down"}).at("stopped").size(), 2U);
+}
+
+TEST_F(ClusterCommandTest, SetAddressMovesTheMetricsAddressOrChangesNoFile) {
+  run_json({"cluster", "init", "--monitor", "127.0.0.2:7000", "127.0.0.3:7000", "--daemon", "127.0.0.3:0",
+            "--metrics-port", "9100"});
+  const auto load_config = [&](const char* name) {
+    return unwrap_result(load_process_config(get_layout().get_config_path(name)));
+  };
+  run_json({"cluster", "set-address", "monitor.1", "127.0.0.10:7001"});
+  EXPECT_EQ(load_config("monitor.1").messenger.listen_address, (Address{"127.0.0.10", 7001}));
+  EXPECT_EQ(load_config("monitor.1").metrics_address, (Address{"127.0.0.10", 9100}));
+  EXPECT_EQ(load_config("daemon.0").metrics_address, (Address{"127.0.0.3", 9101}));
+
+  expect_error({"cluster", "set-address", "daemon.0", "127.0.0.4:1"}, 2, "invalid_argument", "not a monitor");
+  unwrap_result(write_file_atomically(get_layout().get_config_path("monitor.1"), "invalid"));
+  expect_error({"cluster", "set-address", "monitor.0", "127.0.0.4:1"}, 2, "invalid_argument",
+               "monitor.1/seqlink.toml:1");
+  EXPECT_EQ(load_config("admin.0").messenger.peer_addresses.at("monitor.0"), (Address{"127.0.0.2", 7000}));
 }
 
 TEST_F(ClusterCommandTest, DownIgnoresAReusedProcessId) {
@@ -46,6 +97,7 @@ TEST_F(ClusterCommandTest, InitWritesRelocatableDirectoriesAndNeverOverwrites) {
   expect_error({"cluster", "init"}, 1, "already_exists", "not an empty directory");
   expect_error({"cluster", "issue", "daemon.0"}, 1, "already_exists", "daemon.0");
   expect_error({"cluster", "issue", "monitor.2"}, 2, "invalid_argument", "fixed");
+  expect_error({"cluster", "issue", "daemon.1", "--host", "a\nb"}, 2, "invalid_argument", "printable");
   expect_error({"cluster", "issue", ".."}, 2, "invalid_argument", "reserved");
 
   const auto destination = get_temporary_directory() / "machine";

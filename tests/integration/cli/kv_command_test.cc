@@ -49,6 +49,8 @@ TEST_F(KeyValueCommandTest, ListsAcrossPages) {
   EXPECT_EQ(page["entries"][0].at("key"), "a/2");
   EXPECT_FALSE(page["entries"][0].contains("value"));
   EXPECT_EQ(page.at("has_more"), true);
+  EXPECT_EQ(run_json({"kv", "list", "c"}), R"({"entries": [], "has_more": false})"_json);
+  EXPECT_EQ(std::ranges::count(run_seqlink({"kv", "list"}).standard_output, '\n'), 6);
 }
 
 TEST_F(KeyValueCommandTest, RefusesOversizedKeyAndValue) {
@@ -59,6 +61,29 @@ TEST_F(KeyValueCommandTest, RefusesOversizedKeyAndValue) {
   const auto result = run_seqlink({"kv", "put", "key", "--file", "-"}, std::string(kMaxValueBytes + 1, 'v'));
   EXPECT_EQ(result.exit_status, 2);
   EXPECT_THAT(result.standard_error, ::testing::HasSubstr("exceeds the limit of 16777216 bytes"));
+}
+
+TEST_F(KeyValueCommandTest, RefusesEmptyAndMalformedOptionsWithoutWriting) {
+  start_cluster({.monitor_count = 1});
+  run_json({"kv", "put", "key", "{}"});
+  expect_error({"kv", "put", "key", "--file", ""}, 2, "invalid_argument", "--file: the value is empty");
+  expect_error({"kv", "delete", "key", "--config", ""}, 2, "invalid_argument",
+               "--config: the value is empty");
+  expect_error({"kv", "delete", "key", "--timeout", "nan"}, 2, "invalid_argument", "--timeout: nan");
+  for (const char* version : {"", "-1", "0x2", "99999999999999999999"}) {
+    expect_error({"kv", "cas", "key", "new", "--if-version", version}, 2, "invalid_argument", "--if-version");
+  }
+  expect_error({"kv", "remove", "key"}, 2, "invalid_argument",
+               "expected one of get, put, delete, cas, list, found \"remove\"");
+  EXPECT_EQ(run_json({"kv", "cas", "key", "new", "--if-value", ""}, 1).at("is_applied"), false);
+  EXPECT_EQ(run_json({"kv", "get", "key"}).at("value"), "{}");
+}
+
+TEST_F(KeyValueCommandTest, ReportsUnknownOutcome) {
+  // The leader keeps its role for an election timeout after it loses its followers.
+  start_cluster({.monitor_toml = "[monitor]\nelection_timeout_ms = 10000"});
+  for (const std::string& name : list_followers()) pause_process(name);
+  expect_error({"kv", "put", "key", "value", "--timeout", "3"}, 4, "outcome_unknown", "may or may not");
 }
 
 TEST_F(KeyValueCommandTest, ReportsNoQuorum) {

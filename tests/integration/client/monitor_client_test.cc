@@ -10,14 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class MonitorClientTest : public ClusterTest {
- protected:
-  std::vector<std::string> list_followers() {
-    auto names = get_layout().list_names("monitor");
-    std::erase(names, wait_for_leader());
-    return names;
-  }
-};
+using MonitorClientTest = ClusterTest;
 
 template <typename T>
 std::optional<ErrorCode> get_error_code(const Result<T>& result) {

@@ -163,7 +163,7 @@ TEST_F(RunbookTest, BackupUnderLoadRestoresIntoANewCluster) {
   CounterLoad load(get_client());
   const std::uint64_t version = unwrap_result(get_client().put_value("before", "backup")).index;
   load.wait_for_writes();
-  const std::string name = wait_for_leader() == "monitor.0" ? "monitor.1" : "monitor.0";
+  const std::string name = list_followers().front();
   wait_until(name + " has applied the write",
              [&] { return get_monitor_status(name).applied_index >= version; });
   stop_process(name);

@@ -74,6 +74,7 @@ def test_delivers_fields_and_reply(server: seqlink.Messenger, client: seqlink.Me
     reply = receive_delivery(client)
     assert (reply.payload, reply.peer_incarnation) == (b"reply", server.incarnation)
     assert {reply.session} == {session}
+    assert repr(reply).startswith("Delivery(sequence=1, payload=b'reply', header=b'', channel=0, session=")
 
 
 def test_keeps_order_across_backpressure_and_cuts(
@@ -150,6 +151,14 @@ def test_restart_returns_unconfirmed_messages_before_a_new_session(tmp_path: Pat
             client.set_peer_address("server", restarted_server.listen_address)
             client.open_session("server").send(b"repair")
             assert receive_delivery(restarted_server).payload == b"repair"
+
+
+def test_open_session_never_passes_an_unreceived_notice(client: seqlink.Messenger) -> None:
+    for _ in range(200):
+        session = client.open_session("server")
+        session.close()  # The dispatch thread queues the notice during the following calls.
+        assert all(client.open_session("server") == session for _ in range(500))
+        assert receive_reset(client).session == session
 
 
 def test_close_wakes_a_receiving_thread(server: seqlink.Messenger) -> None:

@@ -25,6 +25,12 @@ class CommandTest : public ClusterTest {
     return nlohmann::json::parse(result.standard_output);
   }
 
+  // Starts the command in the background. Its output goes to the file `command.log`.
+  deploy::ChildProcess start_seqlink(Arguments arguments) {
+    return unwrap_result(deploy::ChildProcess::start_program(make_command_line(std::move(arguments)),
+                                                             get_temporary_directory() / "command.log"));
+  }
+
   void expect_error(Arguments arguments, int expected_status, const std::string& expected_code,
                     const std::string& expected_text) {
     const nlohmann::json error = run_json(std::move(arguments), expected_status).at("error");

@@ -139,6 +139,12 @@ std::string ClusterTest::wait_for_leader() {
   return leader_name;
 }
 
+std::vector<std::string> ClusterTest::list_followers() {
+  std::vector<std::string> names = layout_.list_names("monitor");
+  std::erase(names, wait_for_leader());
+  return names;
+}
+
 void ClusterTest::wait_for_voters() {
   wait_until("every running monitor votes", [&] {
     const auto statuses = get_running_monitor_statuses();
@@ -177,11 +183,15 @@ std::unique_ptr<MonitorClient> ClusterTest::create_client(const std::string& nam
       MonitorClient::create(unwrap_result(load_process_config(layout_.get_config_path(name))), options));
 }
 
-deploy::ProgramResult ClusterTest::run_seqlink(std::vector<std::string> arguments,
-                                               std::string_view standard_input) {
+std::vector<std::string> ClusterTest::make_command_line(std::vector<std::string> arguments) const {
   arguments.insert(arguments.begin(), deploy::get_sibling_program_path("seqlink"));
   arguments.insert(arguments.end(), {"--directory", layout_.directory});
-  return unwrap_result(deploy::run_program(arguments, standard_input));
+  return arguments;
+}
+
+deploy::ProgramResult ClusterTest::run_seqlink(std::vector<std::string> arguments,
+                                               std::string_view standard_input) {
+  return unwrap_result(deploy::run_program(make_command_line(std::move(arguments)), standard_input));
 }
 
 std::string ClusterTest::read_log(const std::string& name) const {

@@ -57,6 +57,8 @@ class ClusterTest : public ::testing::Test {
   void wait_until(std::string_view description, const std::function<bool()>& condition);
   // Returns the leader's name.
   std::string wait_for_leader();
+  // Waits for a leader, and returns the names of the other monitors.
+  std::vector<std::string> list_followers();
   // Waits until each running monitor follows or leads, and all have one applied index and digest. Stop
   // the writers first.
   void wait_for_convergence();
@@ -69,7 +71,8 @@ class ClusterTest : public ::testing::Test {
   // Issues the certificate `name` if the layout does not have it.
   [[nodiscard]] std::unique_ptr<MonitorClient> create_client(const std::string& name,
                                                              MonitorClientOptions options = {kTimeout});
-  // Runs `seqlink ARGUMENTS --directory DIRECTORY`.
+  // `seqlink ARGUMENTS --directory DIRECTORY`
+  [[nodiscard]] std::vector<std::string> make_command_line(std::vector<std::string> arguments) const;
   deploy::ProgramResult run_seqlink(std::vector<std::string> arguments, std::string_view standard_input = {});
 
   [[nodiscard]] const deploy::ClusterLayout& get_layout() const { return layout_; }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <random>
 #include <sstream>
 
@@ -13,6 +14,7 @@
 #include "client/config_loader.h"
 #include "common/file.h"
 #include "common/result.h"
+#include "map/map_message.h"
 
 namespace seqlink::deploy {
 namespace {
@@ -27,6 +29,8 @@ struct SharedSettings {
   CertificateAuthority authority;
 };
 
+bool is_wildcard(const Address& address) { return address.ip == "0.0.0.0" || address.ip == "::"; }
+
 std::string quote_string(const std::string& text) {
   std::ostringstream quoted;
   quoted << toml::toml_formatter(toml::value<std::string>(text), toml::format_flags::none);
@@ -39,12 +43,15 @@ std::string format_config(const SharedSettings& settings, const ProcessSpec& pro
                                  quote_string(settings.cluster_id), quote_string(process.name));
   if (role == "monitor" || role == "daemon") text += "data_directory = \"data\"\n";
   if (role == "daemon") {
-    const bool is_wildcard = process.address.ip == "0.0.0.0" || process.address.ip == "::";
-    const std::string host = process.host.empty() && !is_wildcard ? process.address.ip : process.host;
+    const std::string host =
+        process.host.empty() && !is_wildcard(process.address) ? process.address.ip : process.host;
     if (!host.empty()) text += fmt::format("host = {}\n", quote_string(host));
     text += fmt::format("listen_address = {}\n", quote_string(to_string(process.address)));
   }
   text += fmt::format("security = \"{}\"\n", settings.security == Security::crc ? "crc" : "encrypted");
+  if (process.metrics_address) {
+    text += fmt::format("metrics_address = {}\n", quote_string(to_string(*process.metrics_address)));
+  }
   if (!process.extra_toml.empty()) text += process.extra_toml + "\n";
   for (const auto& [name, address] : settings.monitors) {
     text += fmt::format("\n[[monitors]]\nname = {}\naddress = {}\n", quote_string(name),
@@ -69,6 +76,7 @@ Result<void> validate_process_name(std::string_view name) {
 Result<void> write_process(const ClusterLayout& layout, const SharedSettings& settings,
                            const ProcessSpec& process) {
   SEQLINK_RETURN_IF_ERROR(validate_process_name(process.name));
+  if (!process.host.empty()) SEQLINK_RETURN_IF_ERROR(map::validate_host(process.host));
   const fs::path path = layout.get_config_path(process.name);
   if (std::error_code error; fs::exists(path, error)) {
     return make_error(ErrorCode::already_exists, fmt::format("{} already exists", path.string()));
@@ -77,8 +85,8 @@ Result<void> write_process(const ClusterLayout& layout, const SharedSettings& se
   return write_file_atomically(path, format_config(settings, process));
 }
 
-Result<void> initialize_monitor_disk(const ClusterLayout& layout, const ClusterSpec& spec,
-                                     const std::string& cluster_id, const std::string& name) {
+Result<ChildProcess> start_disk_initialization(const ClusterLayout& layout, const ClusterSpec& spec,
+                                               const std::string& cluster_id, const std::string& name) {
   const fs::path program =
       spec.monitor_program.empty() ? get_sibling_program_path("seqlink-monitor") : spec.monitor_program;
   std::vector<std::string> arguments{program,
@@ -90,53 +98,84 @@ Result<void> initialize_monitor_disk(const ClusterLayout& layout, const ClusterS
                                      "--data-directory",
                                      layout.get_data_directory(name)};
   if (!spec.backup_file.empty()) arguments.insert(arguments.end(), {"--input", spec.backup_file});
-  const auto result = run_program(arguments);
-  SEQLINK_RETURN_IF_ERROR(result);
-  if (result->exit_status == 0) return {};
-  const std::string& errors = result->standard_error;
-  return make_error(ErrorCode::io_error,
-                    fmt::format("seqlink-monitor {} for {} exited with status {}: {}", arguments[1], name,
-                                result->exit_status, errors.substr(0, errors.find_last_not_of('\n') + 1)));
+  return ChildProcess::start_program(arguments, layout.get_log_path(name));
 }
 
-Result<void> validate_monitor_address(const std::map<std::string, Address>& monitors, std::string_view name,
-                                      const Address& address) {
-  if (address.port == 0 || address.ip == "0.0.0.0" || address.ip == "::") {
+Result<void> wait_for_disk_initialization(const ClusterLayout& layout, const ClusterSpec& spec,
+                                          const std::string& name, ChildProcess& process) {
+  std::optional<int> exit_status;
+  while (!exit_status) {
+    exit_status = process.wait_for_exit(std::chrono::milliseconds(20));
+    SEQLINK_RETURN_IF_ERROR(spec.check_not_cancelled());
+  }
+  if (*exit_status != 0) {
+    return make_error(ErrorCode::io_error, fmt::format("cannot {} the disk of {} (exit status {}): {}",
+                                                       spec.backup_file.empty() ? "initialize" : "restore",
+                                                       name, *exit_status, layout.read_last_log_line(name)));
+  }
+  std::error_code ignored_error;
+  fs::remove(layout.get_log_path(name), ignored_error);
+  return {};
+}
+
+// A process with a fixed port cannot start if another one has its address.
+Result<void> validate_distinct_addresses(const ClusterSpec& spec) {
+  std::map<std::string, std::string> owners;
+  for (const auto* processes : {&spec.monitors, &spec.daemons}) {
+    for (const ProcessSpec& process : *processes) {
+      for (const Address& address : {process.address, process.metrics_address.value_or(Address{})}) {
+        if (address.port == 0 || is_wildcard(address)) continue;
+        const auto [owner, is_new] = owners.emplace(to_string(address), process.name);
+        if (is_new) continue;
+        return make_error(
+            ErrorCode::invalid_argument,
+            fmt::format("{} and {} have the same address {}", owner->second, process.name, owner->first));
+      }
+    }
+  }
+  return {};
+}
+
+Result<void> validate_monitors(const std::vector<ProcessSpec>& monitors) {
+  if (monitors.empty()) return make_error(ErrorCode::invalid_argument, "a cluster needs a monitor");
+  for (const ProcessSpec& monitor : monitors) {
+    if (monitor.address.port != 0 && !is_wildcard(monitor.address)) continue;
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("address {} of {} needs a specific IP address and a fixed port",
-                                  to_string(address), name));
-  }
-  for (const auto& [other_name, other_address] : monitors) {
-    if (other_name == name || other_address != address) continue;
-    return make_error(ErrorCode::invalid_argument, fmt::format("{} and {} have the same address {}",
-                                                               other_name, name, to_string(address)));
+                                  to_string(monitor.address), monitor.name));
   }
   return {};
 }
 
 Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec) {
-  if (spec.monitors.empty()) return make_error(ErrorCode::invalid_argument, "a cluster needs a monitor");
+  SEQLINK_RETURN_IF_ERROR(validate_monitors(spec.monitors));
+  SEQLINK_RETURN_IF_ERROR(validate_distinct_addresses(spec));
   std::random_device device;
   SharedSettings settings{fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device()),
                           spec.security};
-  for (const ProcessSpec& monitor : spec.monitors) {
-    SEQLINK_RETURN_IF_ERROR(validate_monitor_address(settings.monitors, monitor.name, monitor.address));
-    settings.monitors[monitor.name] = monitor.address;
-  }
+  for (const ProcessSpec& monitor : spec.monitors) settings.monitors[monitor.name] = monitor.address;
   auto authority = create_certificate_authority(settings.cluster_id);
   SEQLINK_RETURN_IF_ERROR(authority);
   settings.authority = std::move(*authority);
   SEQLINK_RETURN_IF_ERROR(save_certificate_authority(layout.get_authority_directory(), settings.authority));
+  std::map<std::string, ChildProcess> initializations;
   for (const ProcessSpec& monitor : spec.monitors) {
     SEQLINK_RETURN_IF_ERROR(write_process(layout, settings, monitor));
-    SEQLINK_RETURN_IF_ERROR(initialize_monitor_disk(layout, spec, settings.cluster_id, monitor.name));
+    auto process = start_disk_initialization(layout, spec, settings.cluster_id, monitor.name);
+    SEQLINK_RETURN_IF_ERROR(process);
+    initializations[monitor.name] = std::move(*process);
   }
   for (const ProcessSpec& daemon : spec.daemons) {
     if (client::get_role(daemon.name) != "daemon") {
       return make_error(ErrorCode::invalid_argument, fmt::format("{} is not a daemon's name", daemon.name));
     }
     SEQLINK_RETURN_IF_ERROR(write_process(layout, settings, daemon));
+    SEQLINK_RETURN_IF_ERROR(spec.check_not_cancelled());
   }
+  for (auto& [name, process] : initializations) {
+    SEQLINK_RETURN_IF_ERROR(wait_for_disk_initialization(layout, spec, name, process));
+  }
+  // Last, so that a layout with this file is complete.
   return write_process(layout, settings, {.name = std::string(kAdminName)});
 }
 
@@ -150,21 +189,41 @@ Result<SharedSettings> load_shared_settings(const ClusterLayout& layout) {
 }
 
 // Rewrites one value in place, so that the file's comments and layout stay.
-Result<void> replace_monitor_address(const fs::path& path, std::string_view name, const Address& address) {
+Result<void> replace_address(std::string& text, const client::TomlTable& table, std::string_view key,
+                             const Address& address) {
+  const std::string old_value = table.get_string(key).value_or("");
+  std::size_t line_offset = 0;
+  for (std::size_t line = 1; line < table.get_line(key); ++line)
+    line_offset = text.find('\n', line_offset) + 1;
+  const std::size_t offset = text.find(old_value, line_offset);
+  if (old_value.empty() || offset == std::string::npos) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("{}: expected a string without escape sequences", key));
+  }
+  text.replace(offset, old_value.size(), to_string(address));
+  return {};
+}
+
+// Returns the new contents of the configuration file at `path`.
+Result<std::string> edit_monitor_address(const fs::path& path, std::string_view name,
+                                         const Address& old_address, const Address& address) {
   auto text = read_file(path);
   SEQLINK_RETURN_IF_ERROR(text);
   const auto root = client::TomlTable::parse_text(*text, path);
   SEQLINK_RETURN_IF_ERROR(root);
+  for (const std::string_view key : {"listen_address", "metrics_address"}) {
+    if (root->get_string("name") != name || !root->has_key(key)) continue;
+    const auto own_address = parse_address(root->get_string(key).value_or(""));
+    if (!own_address) continue;
+    const bool has_monitor_port = own_address->port == old_address.port;
+    SEQLINK_RETURN_IF_ERROR(replace_address(*text, *root, key,
+                                            {own_address->ip == old_address.ip ? address.ip : own_address->ip,
+                                             has_monitor_port ? address.port : own_address->port}));
+  }
   for (const client::TomlTable& table : root->get_table_array("monitors")) {
-    const auto old_address = table.get_string("address");
-    if (table.get_string("name") != name || !old_address) continue;
-    std::size_t line_offset = 0;
-    for (std::size_t line = 1; line < table.get_line("address"); ++line) {
-      line_offset = text->find('\n', line_offset) + 1;
-    }
-    const std::size_t offset = text->find(*old_address, line_offset);
-    if (offset == std::string::npos) break;
-    return write_file_atomically(path, text->replace(offset, old_address->size(), to_string(address)));
+    if (table.get_string("name") != name) continue;
+    SEQLINK_RETURN_IF_ERROR(replace_address(*text, table, "address", address));
+    return text;
   }
   return make_error(ErrorCode::not_found, fmt::format("{} has no address for {}", path.string(), name));
 }
@@ -182,6 +241,12 @@ std::vector<std::string> ClusterLayout::list_names(std::string_view role) const 
   }
   std::ranges::sort(names, is_name_less);
   return names;
+}
+
+std::string ClusterLayout::read_last_log_line(std::string_view name) const {
+  std::string log = read_file(get_log_path(name)).value_or("");
+  log.erase(log.find_last_not_of('\n') + 1);
+  return log.substr(log.rfind('\n') + 1);
 }
 
 bool is_name_less(const std::string& left, const std::string& right) {
@@ -230,10 +295,26 @@ Result<void> renew_certificate(const ClusterLayout& layout, std::string_view nam
 Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name, const Address& address) {
   const auto config = load_process_config(layout.get_config_path(kAdminName));
   SEQLINK_RETURN_IF_ERROR(config);
-  SEQLINK_RETURN_IF_ERROR(validate_monitor_address(config->messenger.peer_addresses, name, address));
-  for (const std::string& process_name : layout.list_names("")) {
-    SEQLINK_RETURN_IF_ERROR(replace_monitor_address(layout.get_config_path(process_name), name, address));
+  const std::map<std::string, Address>& monitors = config->messenger.peer_addresses;
+  const auto old_entry = monitors.find(std::string(name));
+  if (old_entry == monitors.end()) {
+    return make_error(ErrorCode::invalid_argument, fmt::format("{} is not a monitor", name));
   }
+  ClusterSpec spec;
+  for (const auto& monitor : monitors) {
+    spec.monitors.push_back({monitor.first, monitor.first == name ? address : monitor.second});
+  }
+  SEQLINK_RETURN_IF_ERROR(validate_monitors(spec.monitors));
+  SEQLINK_RETURN_IF_ERROR(validate_distinct_addresses(spec));
+  // Every file is edited in memory first, so that an invalid one leaves all unchanged.
+  std::map<fs::path, std::string> texts;
+  for (const std::string& process_name : layout.list_names("")) {
+    const fs::path path = layout.get_config_path(process_name);
+    auto text = edit_monitor_address(path, name, old_entry->second, address);
+    SEQLINK_RETURN_IF_ERROR(text);
+    texts[path] = std::move(*text);
+  }
+  for (const auto& [path, text] : texts) SEQLINK_RETURN_IF_ERROR(write_file_atomically(path, text));
   return {};
 }
 

@@ -5,7 +5,8 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
+#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct ProcessSpec {
   Address address;         // Where a monitor or daemon listens. A daemon's port may be 0.
   std::string host;        // A daemon's failure domain. Empty: its IP address.
   std::string extra_toml;  // Inserted after the top-level keys: more keys, then tables such as [monitor].
+  std::optional<Address> metrics_address;
 };
 
 struct ClusterSpec {
@@ -28,6 +30,8 @@ struct ClusterSpec {
   Security security = Security::encrypted;
   std::filesystem::path monitor_program;  // Empty: seqlink-monitor beside the running program.
   std::filesystem::path backup_file;      // If set, the monitors' disks are restored from it.
+  // Called between steps. Its error cancels the creation.
+  std::function<Result<void>()> check_not_cancelled = [] { return Result<void>(); };
 };
 
 struct ClusterLayout {
@@ -46,6 +50,7 @@ struct ClusterLayout {
   [[nodiscard]] std::filesystem::path get_log_path(std::string_view name) const {
     return directory / name / "log";
   }
+  [[nodiscard]] std::string read_last_log_line(std::string_view name) const;
   // The processes of one role, or all if `role` is empty, in numeric order.
   [[nodiscard]] std::vector<std::string> list_names(std::string_view role) const;
 };
@@ -65,7 +70,8 @@ struct ClusterLayout {
 [[nodiscard]] Result<void> renew_certificate(const ClusterLayout& layout, std::string_view name,
                                              CertificateValidity validity = {});
 
-// Changes the monitor's address in every configuration file of the layout.
+// Changes the monitor's address in every configuration file of the layout. In the monitor's own file,
+// listen_address and metrics_address follow if they have its old IP address.
 [[nodiscard]] Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name,
                                                const Address& address);
 

@@ -1,4 +1,4 @@
-#include "pipe/stop_signal.h"
+#include "cli/stop_signal.h"
 
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -8,7 +8,7 @@
 #include <array>
 #include <csignal>
 
-namespace seqlink::pipe {
+namespace seqlink::cli {
 namespace {
 
 sigset_t get_stop_signals() {
@@ -16,6 +16,10 @@ sigset_t get_stop_signals() {
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
+  // A signalfd also receives a blocked signal that is ignored, as SIGHUP is under nohup.
+  struct sigaction hangup_action{};
+  sigaction(SIGHUP, nullptr, &hangup_action);
+  if (hangup_action.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
   return signals;
 }
 
@@ -34,6 +38,11 @@ Result<StopSignal> StopSignal::create() {
 
 void StopSignal::request_stop() const { eventfd_write(event_descriptor_.get(), 1); }
 
+Result<void> StopSignal::check_not_stopped(std::chrono::milliseconds timeout) const {
+  if (poll_for_stop(-1, static_cast<int>(timeout.count()))) return make_stop_error();
+  return {};
+}
+
 bool StopSignal::poll_for_stop(int descriptor, int timeout_ms) const {
   std::array<pollfd, 3> entries{
       {{signal_descriptor_.get(), POLLIN}, {event_descriptor_.get(), POLLIN}, {descriptor, POLLIN}}};
@@ -47,4 +56,4 @@ bool StopSignal::poll_for_stop(int descriptor, int timeout_ms) const {
   return true;
 }
 
-}  // namespace seqlink::pipe
+}  // namespace seqlink::cli

@@ -1,4 +1,4 @@
-// What ends a transfer early: SIGINT, SIGTERM, or a request from a handler.
+// What ends a command early: SIGINT, SIGTERM, SIGHUP unless it is ignored, or a request from a handler.
 //
 // Construct it before any thread, so that every thread inherits the signal mask. request_stop is safe from
 // any thread; the other functions belong to the constructing thread.
@@ -7,7 +7,7 @@
 #include "common/file.h"
 #include "seqlink/types.h"
 
-namespace seqlink::pipe {
+namespace seqlink::cli {
 
 class StopSignal {
  public:
@@ -19,7 +19,8 @@ class StopSignal {
   // further signal terminates the process.
   [[nodiscard]] bool wait_until_readable(int descriptor) const { return !poll_for_stop(descriptor, -1); }
   void wait_for_stop() const { static_cast<void>(wait_until_readable(-1)); }
-  [[nodiscard]] bool is_stopped() const { return poll_for_stop(-1, 0); }
+  // Fails with shutting_down if a stop occurs before `timeout` expires.
+  [[nodiscard]] Result<void> check_not_stopped(std::chrono::milliseconds timeout = {}) const;
 
  private:
   [[nodiscard]] bool poll_for_stop(int descriptor, int timeout_ms) const;
@@ -28,4 +29,8 @@ class StopSignal {
   FileDescriptor event_descriptor_;
 };
 
-}  // namespace seqlink::pipe
+[[nodiscard]] inline tl::unexpected<Error> make_stop_error() {
+  return make_error(ErrorCode::shutting_down, "interrupted");
+}
+
+}  // namespace seqlink::cli
