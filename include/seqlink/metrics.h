@@ -17,8 +17,7 @@ enum class MetricType { counter, gauge };
 
 // One time series. Series with the same name form one family, which takes the first one's help and type.
 struct Metric {
-  std::string
-      name;  // In full, such as "seqlink_monitor_commits_total". An invalid name is logged and omitted.
+  std::string name;  // In full, such as "store_writes_total". An invalid name is logged and omitted.
   std::string help;
   MetricType type = MetricType::gauge;
   double value = 0;
@@ -36,7 +35,7 @@ class MetricsServer {
                                                                      const Messenger& messenger,
                                                                      MetricsCollector collector = {});
 
-  // Waits for running scrapes, and up to 2 s for the listening thread.
+  // Waits for running scrapes.
   virtual ~MetricsServer() = default;
 
   [[nodiscard]] virtual Address get_listen_address() const = 0;

@@ -45,8 +45,12 @@ bool has_certificate_error(const RequestRouter::MonitorLink& link) {
 std::string describe_link(const RequestRouter::MonitorLink& link) {
   const SessionStatus status = link.session.get_status();
   if (status.connection.state == ConnectionState::disconnected) {
-    return fmt::format("no connection to {}{}{}", to_string(link.address),
-                       status.last_connection_error.empty() ? "" : ": ", status.last_connection_error);
+    // A failed dial's description starts with the address.
+    const std::string address = to_string(link.address);
+    const std::string& error = status.last_connection_error;
+    return "no connection to " + (error.starts_with(address) ? error
+                                  : error.empty()            ? address
+                                                             : address + ": " + error);
   }
   return link.is_probe_outstanding || link.wait_reason.empty() ? "no answer" : link.wait_reason;
 }

@@ -5,10 +5,13 @@
 
 #include <algorithm>
 #include <exception>
+#include <optional>
+#include <thread>
 
 #include "common/log.h"
 #include "metrics/messenger_metrics.h"
 #include "seqlink/metrics.h"
+#include "transport/socket.h"
 
 namespace seqlink::metrics {
 namespace {
@@ -53,25 +56,37 @@ class MessengerCollectable : public prometheus::Collectable {
   MetricsCollector collector_;
 };
 
-class PrometheusServer : public MetricsServer {
+class PrometheusServer final : public MetricsServer {
  public:
   PrometheusServer(const Address& listen_address, const Messenger& messenger, MetricsCollector collector)
       : listen_ip_(listen_address.ip),
         collectable_(std::make_shared<MessengerCollectable>(messenger, std::move(collector))),
         // request_timeout_ms bounds how long an idle client occupies one of the two worker threads.
-        exposer_(std::vector<std::string>{"listening_ports", to_string(listen_address), "num_threads", "2",
-                                          "request_timeout_ms", "3000"}) {
-    exposer_.RegisterCollectable(collectable_);
+        exposer_(std::in_place, std::vector<std::string>{"listening_ports", to_string(listen_address),
+                                                         "num_threads", "2", "request_timeout_ms", "3000"}) {
+    exposer_->RegisterCollectable(collectable_);
+  }
+
+  // The listening thread checks its stop flag only after a connection or a 2 s poll, so this makes
+  // connections.
+  ~PrometheusServer() override {
+    const std::jthread waker([address = get_listen_address()](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        std::ignore = transport::start_connect(address.ip, address);
+        std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      }
+    });
+    exposer_.reset();
   }
 
   Address get_listen_address() const override {
-    return {listen_ip_, static_cast<std::uint16_t>(exposer_.GetListeningPorts().front())};
+    return {listen_ip_, static_cast<std::uint16_t>(exposer_->GetListeningPorts().front())};
   }
 
  private:
   std::string listen_ip_;
   std::shared_ptr<MessengerCollectable> collectable_;
-  prometheus::Exposer exposer_;
+  std::optional<prometheus::Exposer> exposer_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "check/report_sections.h"
@@ -15,7 +16,7 @@ constexpr double kPlotWidth = 860;
 constexpr double kPlotTop = 36;
 constexpr double kPlotHeight = 190;
 constexpr double kPlotBottom = kPlotTop + kPlotHeight;
-constexpr std::size_t kMaxLabeledFaults = 12;
+constexpr double kLabelCharacterWidth = 7;  // An upper estimate for the 12 px font.
 
 constexpr std::string_view kStyle = R"(
 :root { color-scheme: light dark; }
@@ -30,11 +31,12 @@ section { max-width: 100%; overflow-x: auto; }
 table { border-collapse: collapse; font-variant-numeric: tabular-nums; }
 td, th { padding: .2em .55em; text-align: right; border-bottom: 1px solid #8884; }
 td:first-child, th:first-child { text-align: left; padding-left: 0; }
-svg { width: 100%; font-size: 12px; fill: currentColor; }
+svg { width: 100%; min-width: 640px; font-size: 12px; fill: currentColor; }
 .grid { stroke: #8884; }
 .fault { fill: #d33; fill-opacity: .12; }
 .onset { stroke: #d33; stroke-dasharray: 4 3; }
 .label { fill: #d33; }
+.second { fill: transparent; } .second:hover { fill: #8883; }
 polyline { fill: none; stroke: currentColor; stroke-width: 2; stroke-linejoin: round; }
 .series0 { color: #2878d0; } .series1 { color: #e07b00; } .series2 { color: #2a9d55; stroke-dasharray: 5 3; }
 h2 span { font-weight: normal; margin-left: 1.2em; }
@@ -106,24 +108,30 @@ std::string draw_axes(const ValueAxis& axis, double duration_s) {
   return svg;
 }
 
+std::string describe_fault(const Report& fault) {
+  return fmt::format("{} \u00d7{}", fault.at("kind").get<std::string>(), format_number(fault.at("targets")));
+}
+
 std::string draw_faults(const Report& faults, double duration_s) {
   std::string svg;
-  for (std::size_t index = 0; index < faults.size(); ++index) {
-    const Report& fault = faults[index];
+  std::array<double, 2> row_ends{};  // The x coordinate at which each row of labels is free.
+  for (const Report& fault : faults) {
     const double at_s = fault.at("at_s");
     const double x = get_x(at_s, duration_s);
     const double end_s =
         at_s + fault.at("duration_s").get<double>() + fault.at("recovery_ms").get<double>() / 1000;
-    const std::string label =
-        fmt::format("{} &#215;{}", escape_html(fault.at("kind")), format_number(fault.at("targets")));
-    svg += fmt::format(
-        R"(<g><title>{0}</title><rect class="fault" x="{1:.1f}" y="{2}" width="{3:.1f}" height="{4}"/>)"
-        R"(<line class="onset" x1="{1:.1f}" x2="{1:.1f}" y1="{2}" y2="{5}"/></g>)",
-        label, x, kPlotTop, get_x(end_s, duration_s) - x, kPlotHeight, kPlotBottom);
-    if (faults.size() > kMaxLabeledFaults) continue;
-    svg += fmt::format(R"(<text class="label" x="{:.1f}" y="{}" text-anchor="{}">{}</text>)", x,
-                       kPlotTop - (index % 2 == 0 ? 6 : 21),
-                       x > kPlotLeft + 0.88 * kPlotWidth ? "end" : "start", label);
+    const std::string label = describe_fault(fault);
+    svg += fmt::format(R"(<rect class="fault" x="{0:.1f}" y="{1}" width="{2:.1f}" height="{3}"/>)"
+                       R"(<line class="onset" x1="{0:.1f}" x2="{0:.1f}" y1="{1}" y2="{4}"/>)",
+                       x, kPlotTop, get_x(end_s, duration_s) - x, kPlotHeight, kPlotBottom);
+    // A label that fits in neither row is omitted. The tooltip of its second still names the fault.
+    const double label_width = kLabelCharacterWidth * static_cast<double>(label.size());
+    const double label_x = std::min(x, kPlotLeft + kPlotWidth - label_width);
+    auto* const row_end = std::ranges::find_if(row_ends, [&](double end) { return end <= label_x; });
+    if (row_end == row_ends.end()) continue;
+    *row_end = label_x + label_width;
+    svg += fmt::format(R"(<text class="label" x="{:.1f}" y="{}">{}</text>)", label_x,
+                       kPlotTop - (row_end == row_ends.begin() ? 6 : 21), escape_html(label));
   }
   return svg;
 }
@@ -143,6 +151,26 @@ std::string draw_series(const Series& series, const ValueAxis& axis, double dura
   return svg + R"("/>)";
 }
 
+// One invisible column for each second, whose tooltip has its values and the faults that start in it.
+std::string draw_tooltips(const std::vector<Series>& all_series, const Report& faults, double duration_s) {
+  std::string svg;
+  for (std::size_t second = 0; second < all_series.front().values.size(); ++second) {
+    const auto start_s = static_cast<double>(second);
+    std::string text = fmt::format("{} s", second);
+    for (const Series& series : all_series) {
+      text += fmt::format("\n{}: {}", series.name, format_number(series.values.at(second)));
+    }
+    for (const Report& fault : faults) {
+      if (std::floor(fault.at("at_s").get<double>()) == start_s) text += "\n" + describe_fault(fault);
+    }
+    const double x = get_x(start_s, duration_s);
+    svg += fmt::format(
+        R"(<rect class="second" x="{:.1f}" y="{}" width="{:.1f}" height="{}"><title>{}</title></rect>)", x,
+        kPlotTop, get_x(start_s + 1, duration_s) - x, kPlotHeight, escape_html(text));
+  }
+  return svg;
+}
+
 std::string draw_chart(const Report& report, const std::string& title, const std::vector<Series>& all_series,
                        bool is_logarithmic) {
   const double duration_s = report.at("duration_s");
@@ -155,8 +183,10 @@ std::string draw_chart(const Report& report, const std::string& title, const std
       legend += fmt::format(R"(<span class="series{}">&#9632; {}</span>)", index, series.name);
     svg += fmt::format(R"(<g class="series{}">{}</g>)", index, draw_series(series, axis, duration_s));
   }
+  svg += draw_tooltips(all_series, report.at("faults"), duration_s);
   return fmt::format(
-      "<h2>{0}{1}</h2>\n<svg viewBox=\"0 0 960 250\" role=\"img\" aria-label=\"{0}\">{2}</svg>\n",
+      "<h2>{0}{1}</h2>\n<section><svg viewBox=\"0 0 960 250\" role=\"img\" "
+      "aria-label=\"{0}\">{2}</svg></section>\n",
       escape_html(title), legend, svg);
 }
 
@@ -186,7 +216,8 @@ std::string format_report_html(const Report& report) {
   if (!report.at("faults").empty()) {
     html +=
         "<p>A dashed line marks the start of a fault. The shading lasts until its targets have "
-        "recovered.</p>\n";
+        "recovered. Healthy p99 leaves out the operations that involve a target. Hover over a chart for its "
+        "values.</p>\n";
   }
 
   const Report& timeline = report.at("timeline");

@@ -33,10 +33,13 @@ Result<std::unique_ptr<MonitorClient>> create_quiet_client(const ProcessConfig& 
 }
 
 void add_directory_option(CLI::App& command, std::filesystem::path& directory) {
-  directory = "seqlink-cluster";
-  command.add_option("-d,--directory", directory, "The cluster's directory (default: seqlink-cluster)")
-      ->check(make_non_empty_validator())
-      ->envname("SEQLINK_DIRECTORY");
+  // With Option::envname, a sibling subcommand that shares `directory` would overwrite the argument.
+  const char* variable = std::getenv("SEQLINK_DIRECTORY");
+  directory = variable != nullptr && *variable != '\0' ? variable : "seqlink-cluster";
+  command
+      .add_option("-d,--directory", directory,
+                  "The cluster's directory (default: $SEQLINK_DIRECTORY, or seqlink-cluster)")
+      ->check(make_non_empty_validator());
 }
 
 void set_client_action(CLI::App& command, int& exit_status,

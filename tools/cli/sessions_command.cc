@@ -114,17 +114,25 @@ Result<Report> run_sessions(const ClientContext& context, const std::string& nam
     return make_error(ErrorCode::permission_denied,
                       fmt::format("listing sessions needs an admin.* certificate, not {}", own_name));
   }
+  if (client::get_role(name) != "daemon") {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("{} is not a daemon. `seqlink status` shows the monitors", name));
+  }
   DaemonInfo daemon{.name = name};
   if (address_text.empty()) {
     const auto list = context.client.list_daemons({name});
     SEQLINK_RETURN_IF_ERROR(list);
-    daemon.address = list->daemons.at(0).address;
+    daemon = list->daemons.at(0);
   } else {
     const auto address = parse_address(address_text);
     SEQLINK_RETURN_IF_ERROR(address);
     daemon.address = *address;
   }
   auto report = query_daemon(context, daemon);
+  if (!report && daemon.state != DaemonState::up) {
+    report.error().message +=
+        fmt::format(". The map shows it {}, cause {}", to_string(daemon.state), to_string(daemon.cause));
+  }
   SEQLINK_RETURN_IF_ERROR(report);
   return make_sessions_report(*report);
 }

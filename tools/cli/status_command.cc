@@ -11,15 +11,18 @@
 namespace seqlink::cli {
 namespace {
 
-Result<Report> run_status(const ClientContext& context, double wait_s) {
+Result<Report> run_status(const ClientContext& context, double wait_s, std::int64_t min_up_count) {
   const TimePoint deadline = Clock::now() + to_duration(wait_s);
   while (true) {
     const auto status =
         collect_cluster_status(context.client, std::min<Duration>(context.timeout, std::chrono::seconds(2)));
     SEQLINK_RETURN_IF_ERROR(status);
-    if (status->is_healthy() || Clock::now() >= deadline) {
+    const bool is_ready =
+        status->is_healthy() &&
+        std::ranges::count(status->daemons->daemons, DaemonState::up, &DaemonInfo::state) >= min_up_count;
+    if (is_ready || Clock::now() >= deadline) {
       Report report = make_status_report(*status);
-      if (wait_s > 0 && !status->is_healthy()) report.exit_status = kExitUnavailable;
+      if (wait_s > 0 && !is_ready) report.exit_status = kExitUnavailable;
       return report;
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
@@ -31,8 +34,13 @@ void add_status_command(CLI::App& app, int& exit_status) {
   const auto wait_s = std::make_shared<double>(0);
   command.add_option("--wait", *wait_s, "Seconds to wait until every monitor votes and no daemon is down")
       ->check(make_range_validator(0, 1e6));
-  set_client_action(command, exit_status,
-                    [=](const ClientContext& context) { return run_status(context, *wait_s); });
+  const auto min_up_count = std::make_shared<std::int64_t>(0);
+  command.add_option("--daemons", *min_up_count, "Also wait until this many daemons are up")
+      ->check(make_range_validator(0, 1e6))
+      ->needs("--wait");
+  set_client_action(command, exit_status, [=](const ClientContext& context) {
+    return run_status(context, *wait_s, *min_up_count);
+  });
 }
 
 void add_daemon_commands(CLI::App& app, int& exit_status) {

@@ -80,6 +80,30 @@ TEST_F(ClusterCommandTest, SetAddressMovesTheMetricsAddressOrChangesNoFile) {
   EXPECT_EQ(load_config("admin.0").messenger.peer_addresses.at("monitor.0"), (Address{"127.0.0.2", 7000}));
 }
 
+TEST_F(ClusterCommandTest, DirectoryOptionOverridesTheEnvironment) {
+  const std::string other_directory = get_temporary_directory() / "other";
+  const auto run_with_variable = [&](Arguments command_line) {
+    command_line.insert(command_line.begin(), {"env", "SEQLINK_DIRECTORY=" + other_directory});
+    return unwrap_result(deploy::run_program(command_line)).standard_output;
+  };
+  EXPECT_THAT(
+      run_with_variable({deploy::get_sibling_program_path("seqlink"), "cluster", "init", "--monitors=1"}),
+      HasSubstr(other_directory));
+  for (const Arguments& arguments : {Arguments{"cluster", "init", "--monitors=1", "--daemons=0"},
+                                     {"cluster", "renew"},
+                                     {"cluster", "up"},
+                                     {"cluster", "down"}}) {
+    EXPECT_THAT(run_with_variable(make_command_line(arguments)), HasSubstr(get_layout().directory.string()));
+  }
+}
+
+TEST_F(ClusterCommandTest, StatusWaitsForTheExpectedDaemonCount) {
+  start_cluster({.monitor_count = 1, .daemon_count = 1});
+  run_json({"status", "--wait", "0.2", "--daemons", "1"}, 3);
+  start_process("daemon.0");
+  EXPECT_EQ(run_json({"status", "--wait", "60", "--daemons", "1"}).at("daemons").at("up"), 1);
+}
+
 TEST_F(ClusterCommandTest, DownIgnoresAReusedProcessId) {
   create_cluster({.monitor_count = 1});
   auto other_process =
