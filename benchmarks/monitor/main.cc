@@ -78,6 +78,10 @@ int main(int argc, char** argv) {
       ->check(CLI::ExistingDirectory);
   app.add_option("--duration", arguments.options.duration_s, "Seconds for each throughput figure")
       ->check(CLI::Range(0.1, 3600.0));
+  app.add_option("--value-bytes", arguments.options.value_bytes, "Value size for the throughput figures")
+      ->check(CLI::Range(1, 1 << 20));
+  app.add_option("--in-flight", arguments.options.concurrencies, "Requests in flight for the throughput figures")
+      ->check(CLI::Range(1, 4096));
   app.add_option("--kills", arguments.options.kill_count, "Leader kills in a failover run")
       ->check(CLI::PositiveNumber);
   app.add_option("--store-mib", arguments.options.store_mib, "Size of the store to sync")

@@ -1,6 +1,7 @@
 #include "scenarios.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -22,6 +23,7 @@ using std::chrono::milliseconds;
 
 constexpr std::size_t kValueBytes = 1024;
 constexpr std::size_t kKeyCount = 10000;
+constexpr std::size_t kMaxWorkingSetBytes = std::size_t{256} << 20;
 
 double get_seconds_since(TimePoint start_time) {
   return std::chrono::duration<double>(Clock::now() - start_time).count();
@@ -151,6 +153,15 @@ void run_operation_count(const Operation& operation, std::size_t concurrency, st
   ClosedLoop().run_operations(operation, concurrency, count, 3600);
 }
 
+double read_cpu_seconds(pid_t pid) {
+  clockid_t clock_id = 0;
+  timespec time{};
+  if (::clock_getcpuclockid(pid, &clock_id) != 0 || ::clock_gettime(clock_id, &time) != 0) {
+    throw std::runtime_error(fmt::format("cannot read the CPU time of process {}", pid));
+  }
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+}
+
 double read_peak_resident_mib(pid_t pid) {
   const std::string status = test::unwrap_result(read_file(fmt::format("/proc/{}/status", pid)));
   return std::stod(status.substr(status.find("VmHWM:") + std::strlen("VmHWM:"))) / 1024;
@@ -189,23 +200,25 @@ double compute_percentile(std::vector<double> samples, double fraction) {
 
 Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options) {
   start_members(cluster);
-  const Operation write = make_write_operation(cluster, "key", kKeyCount, kValueBytes);
-  const Operation read = make_read_operation(cluster, "key", kKeyCount, kValueBytes);
-  run_operation_count(write, 256, kKeyCount);
+  const std::size_t key_count = std::min(kKeyCount, kMaxWorkingSetBytes / options.value_bytes);
+  const Operation write = make_write_operation(cluster, "key", key_count, options.value_bytes);
+  const Operation read = make_read_operation(cluster, "key", key_count, options.value_bytes);
+  run_operation_count(write, 256, key_count);
   Figures figures;
   for (const auto& [kind, operation] : {std::pair("writes", &write), std::pair("reads", &read)}) {
-    for (const std::size_t concurrency : {1, 256}) {
-      wait_for_members(cluster);
+    for (const std::size_t concurrency : options.concurrencies) {
+      const pid_t leader_pid = cluster.get_process(wait_for_members(cluster)).get_pid();
       const TimePoint start_time = Clock::now();
-      const std::clock_t start_cpu_time = std::clock();
+      const double client_start_s = read_cpu_seconds(::getpid());
+      const double leader_start_s = read_cpu_seconds(leader_pid);
       const auto latencies_ms =
           ClosedLoop().run_operations(*operation, concurrency, UINT64_MAX, options.duration_s);
       const double elapsed_s = get_seconds_since(start_time);
       const std::string name = fmt::format("{}_{}_in_flight", kind, concurrency);
       figures[name + "_per_s"] = static_cast<double>(latencies_ms.size()) / elapsed_s;
       figures[name + "_p99_ms"] = compute_percentile(latencies_ms, 0.99);
-      figures[name + "_client_cores"] =
-          static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC / elapsed_s;
+      figures[name + "_client_cores"] = (read_cpu_seconds(::getpid()) - client_start_s) / elapsed_s;
+      figures[name + "_leader_cores"] = (read_cpu_seconds(leader_pid) - leader_start_s) / elapsed_s;
     }
   }
   return figures;

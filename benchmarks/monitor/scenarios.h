@@ -13,12 +13,14 @@ using Figures = std::map<std::string, double>;
 
 struct ScenarioOptions {
   double duration_s = 5;
+  std::size_t value_bytes = 1024;
+  std::vector<std::size_t> concurrencies{1, 256};
   std::size_t store_mib = 4096;
   std::size_t preload_value_bytes = 65536;
   std::size_t kill_count = 5;
 };
 
-// Closed-loop 1 KiB writes and reads, with 1 and with 256 in flight.
+// Closed-loop writes and reads of value_bytes, at each of the concurrencies.
 Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options);
 // From SIGKILL of the leader until a write that was issued afterwards commits.
 Figures measure_failover(StoreCluster& cluster, const ScenarioOptions& options);
