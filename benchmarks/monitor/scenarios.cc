@@ -200,7 +200,7 @@ double compute_percentile(std::vector<double> samples, double fraction) {
 
 Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options) {
   start_members(cluster);
-  const std::size_t key_count = std::min(kKeyCount, kMaxWorkingSetBytes / options.value_bytes);
+  const std::size_t key_count = std::min(options.key_count, kMaxWorkingSetBytes / options.value_bytes);
   const Operation write = make_write_operation(cluster, "key", key_count, options.value_bytes);
   const Operation read = make_read_operation(cluster, "key", key_count, options.value_bytes);
   run_operation_count(write, 256, key_count);

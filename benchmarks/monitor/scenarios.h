@@ -14,6 +14,7 @@ using Figures = std::map<std::string, double>;
 struct ScenarioOptions {
   double duration_s = 5;
   std::size_t value_bytes = 1024;
+  std::size_t key_count = 10000;
   std::vector<std::size_t> concurrencies{1, 256};
   std::size_t store_mib = 4096;
   std::size_t preload_value_bytes = 65536;

@@ -11,6 +11,6 @@ seqlink_add_library(monitor_core
 
 seqlink_add_library(monitor
   SOURCES lane_thread.cc node_metrics.cc outbox.cc rocksdb_database.cc rocksdb_disk.cc server.cc
-          server_config.cc
+          server_config.cc write_cache.cc
   PUBLIC seqlink::monitor_core seqlink::metrics
   PRIVATE PkgConfig::ROCKSDB)

@@ -91,6 +91,7 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
   ~RocksSnapshot() override { owner_->database_->ReleaseSnapshot(options_.snapshot); }
 
   Result<std::optional<std::string>> read_value(std::string_view key) const override {
+    if (auto value = owner_->write_cache_.find_value(key, options_.snapshot->GetSequenceNumber())) return value;
     return read_from_family(owner_->families_[0], key);
   }
 
@@ -249,7 +250,10 @@ Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability dura
   rocksdb::WriteOptions options;
   options.disableWAL = kind_ == DatabaseKind::store;
   options.sync = durability == Durability::synced && !options.disableWAL;
-  SEQLINK_RETURN_IF_ERROR(check_status(database_->Write(options, &native_batch), "write"));
+  if (kind_ == DatabaseKind::store) write_cache_.add_batch(batch, database_->GetLatestSequenceNumber() + 1);
+  const rocksdb::Status status = database_->Write(options, &native_batch);
+  if (!status.ok()) write_cache_.remove_batch(batch);
+  SEQLINK_RETURN_IF_ERROR(check_status(status, "write"));
   return durability == Durability::synced && options.disableWAL ? sync_writes() : Result<void>{};
 }
 

@@ -1,7 +1,8 @@
 // The storage interface below the monitor: one small superblock and numbered ordered key-value databases.
 // RocksDB implements it in production, and MemoryDisk in tests.
 //
-// Every function may block and is safe from any thread, except those of one BulkLoader.
+// Every function may block and is safe from any thread, except those of one BulkLoader. One thread at a
+// time writes batches to a database.
 // Errors: corrupt_data for a failed checksum or a missing file, io_error otherwise.
 #pragma once
 
