@@ -7,9 +7,12 @@
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 
+#include <array>
+#include <cstdio>
 #include <deque>
 #include <future>
 
+#include "common/log.h"
 #include "common/result.h"
 
 namespace seqlink::monitor {
@@ -19,7 +22,27 @@ constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 constexpr std::size_t kTableFileBytes = 64 * kMebibyte;
 // Table files that a bulk load flushes, verifies and ingests in parallel.
 constexpr std::size_t kMaxSealingTableCount = 4;
+constexpr std::size_t kRecordOverheadBytes = 32;  // An upper bound, in a rocksdb::WriteBatch.
 constexpr const char* kMetadataName = "metadata";
+
+// Replaces RocksDB's LOG file, whose writer aborts the process on the second write to a full disk.
+class ForwardingLogger final : public rocksdb::Logger {
+ public:
+  ForwardingLogger() : Logger(rocksdb::InfoLogLevel::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level < GetInfoLogLevel() || level == rocksdb::InfoLogLevel::HEADER_LEVEL) return;
+    std::array<char, 512> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    // RocksDB's warnings report routine events, such as a delayed write.
+    if (level == rocksdb::InfoLogLevel::WARN_LEVEL) {
+      SEQLINK_LOG(debug, "RocksDB: {}", text.data());
+    } else {
+      SEQLINK_LOG(warning, "RocksDB: {}", text.data());
+    }
+  }
+};
 
 rocksdb::DBOptions make_database_options(OpenMode mode) {
   rocksdb::DBOptions options;
@@ -38,8 +61,7 @@ rocksdb::DBOptions make_database_options(OpenMode mode) {
   options.max_bgerror_resume_count = 0;
   options.avoid_unnecessary_blocking_io = true;
   options.avoid_flush_during_shutdown = true;
-  options.info_log_level = rocksdb::InfoLogLevel::WARN_LEVEL;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<ForwardingLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
@@ -91,7 +113,8 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
   ~RocksSnapshot() override { owner_->database_->ReleaseSnapshot(options_.snapshot); }
 
   Result<std::optional<std::string>> read_value(std::string_view key) const override {
-    if (auto value = owner_->write_cache_.find_value(key, options_.snapshot->GetSequenceNumber())) return value;
+    if (auto value = owner_->write_cache_.find_value(key, options_.snapshot->GetSequenceNumber()))
+      return value;
     return read_from_family(owner_->families_[0], key);
   }
 
@@ -240,7 +263,11 @@ std::shared_ptr<const Snapshot> RocksDatabase::create_snapshot() {
 }
 
 Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability durability) {
-  rocksdb::WriteBatch native_batch;
+  std::size_t batch_bytes = kRecordOverheadBytes + batch.metadata.size();
+  for (const auto& [key, value] : batch.mutations) {
+    batch_bytes += kRecordOverheadBytes + key.size() + (value ? value->size() : 0);
+  }
+  rocksdb::WriteBatch native_batch(batch_bytes);
   for (const auto& [key, value] : batch.mutations) {
     SEQLINK_RETURN_IF_ERROR(
         check_status(value ? native_batch.Put(key, *value) : native_batch.Delete(key), "write"));

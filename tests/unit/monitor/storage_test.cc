@@ -1,3 +1,7 @@
+#include <sys/resource.h>
+
+#include <csignal>
+
 #include "common/file.h"
 #include "monitor/encoding.h"
 #include "monitor/memory_disk.h"
@@ -19,6 +23,22 @@ consensus::LogWrite make_log_write(std::uint64_t first, std::uint64_t last, std:
   for (std::uint64_t index = first; index <= last; ++index) write.entries.push_back({{term}, {index}, data});
   return write;
 }
+
+// While it exists, a write past `byte_count` in any file fails, as on a full disk.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t byte_count) {
+    std::signal(SIGXFSZ, SIG_IGN);
+    ::getrlimit(RLIMIT_FSIZE, &previous_);
+    const rlimit limit{byte_count, previous_.rlim_max};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+  }
+  FileSizeLimit(const FileSizeLimit&) = delete;
+  ~FileSizeLimit() { ::setrlimit(RLIMIT_FSIZE, &previous_); }
+
+ private:
+  rlimit previous_{};
+};
 
 class RocksDiskTest : public TemporaryDirectoryTest {
  protected:
@@ -158,6 +178,54 @@ TEST_F(RocksDiskTest, MissingPartsAreCorruption) {
   EXPECT_EQ(get_error_code(reopen_volume()), ErrorCode::corrupt_data);
   flip_byte(directory / "superblock", 12);
   EXPECT_THAT(reopen_volume().error().message, HasSubstr("superblock fails its checksum"));
+}
+
+// Debian's RocksDB has assertions, and aborts if it writes to a file again after a failed write.
+TEST_F(RocksDiskTest, EveryOperationOnFullDiskReturnsAnErrorAndKeepsSyncedWrites) {
+  const std::string value(100'000, 'v');
+  std::string chunk;
+  append_record(chunk, "key", value);
+  std::uint64_t index = 0;
+  for (const rlim_t byte_count : {0, 16, 200, 1000, 5000, 20'000, 50'000}) {
+    ++index;
+    require_value(volume->get_log().write_log(make_log_write(index, index, 1)));
+    std::vector<bool> successes;
+    {
+      StoreLoader loader(require_value(volume->create_staging_store()).database);
+      const FileSizeLimit limit(byte_count);
+      for (int attempt = 0; attempt < 2; ++attempt) {
+        const consensus::LogWrite write = make_log_write(index + 1, index + 1, 1, value.size());
+        successes.push_back(volume->get_log().write_log(write).has_value());
+        std::ignore = volume->get_log().discard_trimmed_entries({0});
+        const WriteBatch batch{.mutations = {{"key", value}}};
+        successes.push_back(volume->get_store()->write_batch(batch, Durability::synced).has_value());
+        successes.push_back(volume->get_store()->sync_writes().has_value());
+        std::ignore = volume->create_staging_store();
+      }
+      successes.push_back(loader.add_chunk(chunk) && loader.finish_loading({}));
+    }
+    {
+      const FileSizeLimit limit(byte_count);
+      std::ignore = reopen_volume();
+      volume.reset();
+    }
+    EXPECT_THAT(successes, testing::Each(false)) << "limit " << byte_count;
+    require_value(reopen_volume());
+    EXPECT_EQ(require_value(volume->get_log().read_metadata()).last_index.value, index);
+  }
+}
+
+TEST_F(RocksDiskTest, SnapshotsSeeTheirOwnVersionOfARecentlyWrittenRecord) {
+  const std::vector<std::optional<std::string>> values{"first", std::nullopt, "second",
+                                                       std::string(100'000, 'v'), ""};
+  std::vector<std::shared_ptr<const Snapshot>> snapshots;
+  for (const std::optional<std::string>& value : values) {
+    require_value(volume->get_store()->write_batch({.mutations = {{"key", value}}}, Durability::buffered));
+    snapshots.push_back(volume->get_store()->create_snapshot());
+    for (std::size_t index = 0; index < snapshots.size(); ++index) {
+      EXPECT_TRUE(require_value(snapshots[index]->read_value("key")) == values[index]) << index;
+    }
+  }
 }
 
 TEST_F(RocksDiskTest, SecondUserOfDirectoryIsRefused) {
