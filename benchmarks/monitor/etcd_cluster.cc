@@ -104,6 +104,7 @@ class EtcdCluster : public StoreCluster {
 
   void start_member(std::size_t index) override {
     std::vector<std::string> members;
+    members.reserve(kMemberCount);
     for (std::size_t peer = 0; peer < kMemberCount; ++peer)
       members.push_back(fmt::format("member{}={}", peer, get_peer_url(peer)));
     const std::string client_url = "http://" + to_string(addresses_[index]);

@@ -80,9 +80,11 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.1, 3600.0));
   app.add_option("--value-bytes", arguments.options.value_bytes, "Value size for the throughput figures")
       ->check(CLI::Range(1, 1 << 20));
-  app.add_option("--keys", arguments.options.key_count, "Keys for the throughput figures, up to 256 MiB of values")
+  app.add_option("--keys", arguments.options.key_count,
+                 "Keys for the throughput figures, up to 256 MiB of values")
       ->check(CLI::PositiveNumber);
-  app.add_option("--in-flight", arguments.options.concurrencies, "Requests in flight for the throughput figures")
+  app.add_option("--in-flight", arguments.options.concurrencies,
+                 "Requests in flight for the throughput figures")
       ->check(CLI::Range(1, 4096));
   app.add_option("--kills", arguments.options.kill_count, "Leader kills in a failover run")
       ->check(CLI::PositiveNumber);

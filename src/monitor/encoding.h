@@ -1,19 +1,30 @@
 // Big-endian integers and length-prefixed records, for disk keys, sync chunks and backup files. Stateless.
 #pragma once
 
+#include <endian.h>
+
+#include <bit>
 #include <concepts>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
 
 namespace seqlink::monitor {
 
+static_assert(std::endian::native == std::endian::little);
+
+// Converts between host order and big-endian order.
+template <std::unsigned_integral T>
+[[nodiscard]] T swap_bytes(T value) {
+  return static_cast<T>(htobe64(std::uint64_t{value} << (64 - 8 * sizeof(T))));
+}
+
 template <std::unsigned_integral T>
 void append_integer(std::string& output, T value) {
-  for (std::size_t remaining = sizeof(T); remaining > 0; --remaining) {
-    output.push_back(static_cast<char>(value >> (8 * (remaining - 1))));
-  }
+  value = swap_bytes(value);
+  output.append(reinterpret_cast<const char*>(&value), sizeof(T));
 }
 
 [[nodiscard]] inline std::string encode_integer(std::uint64_t value) {
@@ -27,11 +38,18 @@ template <std::unsigned_integral T>
 [[nodiscard]] std::optional<T> consume_integer(std::string_view& input) {
   if (input.size() < sizeof(T)) return std::nullopt;
   T value = 0;
-  for (const char byte : input.substr(0, sizeof(T))) {
-    value = static_cast<T>(value << 8 | static_cast<unsigned char>(byte));
-  }
+  std::memcpy(&value, input.data(), sizeof(T));
   input.remove_prefix(sizeof(T));
-  return value;
+  return swap_bytes(value);
+}
+
+// Allocates once.
+template <typename... Parts>
+[[nodiscard]] std::string concatenate(const Parts&... parts) {
+  std::string output;
+  output.reserve((std::string_view(parts).size() + ...));
+  (output.append(parts), ...);
+  return output;
 }
 
 struct RecordView {

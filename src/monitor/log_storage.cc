@@ -51,9 +51,8 @@ Result<void> LogStorage::write_log(const consensus::LogWrite& write) {
   WriteBatch batch;
   batch.mutations.reserve(write.entries.size());
   for (const consensus::Entry& entry : write.entries) {
-    std::string value = encode_integer(entry.term.value);
-    value.append(entry.data.get_text());
-    batch.mutations.push_back({encode_integer(entry.index.value), std::move(value)});
+    batch.mutations.push_back({encode_integer(entry.index.value),
+                               concatenate(encode_integer(entry.term.value), entry.data.get_text())});
   }
   proto::LogMetadata record;
   record.set_is_initialized(write.metadata.is_initialized);

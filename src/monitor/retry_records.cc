@@ -20,33 +20,35 @@ struct ClientRecord {
   std::vector<std::uint64_t> pages;  // Ascending.
 };
 
-std::string make_client_key(std::string_view client_id) {
-  return std::string(kClientPrefix).append(client_id);
-}
+std::string make_client_key(std::string_view client_id) { return concatenate(kClientPrefix, client_id); }
 
 std::string make_page_key(std::string_view client_id, std::uint64_t page) {
-  return std::string(kPagePrefix).append(client_id).append(encode_integer(page));
+  return concatenate(kPagePrefix, client_id, encode_integer(page));
 }
 
 ClientRecord decode_client(std::string_view encoded) {
   ClientRecord record;
   record.last_write_index = consume_integer<std::uint64_t>(encoded).value_or(0);
   record.first_pending_number = consume_integer<std::uint64_t>(encoded).value_or(0);
+  record.pages.reserve(encoded.size() / sizeof(std::uint64_t) + 1);
   while (const auto page = consume_integer<std::uint64_t>(encoded)) record.pages.push_back(*page);
   return record;
 }
 
 std::string encode_client(const ClientRecord& record) {
-  std::string encoded = encode_integer(record.last_write_index);
+  std::string encoded;
+  encoded.reserve((2 + record.pages.size()) * sizeof(std::uint64_t));
+  append_integer(encoded, record.last_write_index);
   append_integer(encoded, record.first_pending_number);
   for (const std::uint64_t page : record.pages) append_integer(encoded, page);
   return encoded;
 }
 
-Result<std::string> read_record(StoreTransaction& transaction, std::string_view key) {
+// The result is valid until the key is next written, and is empty if there is no record.
+Result<std::string_view> read_record(StoreTransaction& transaction, std::string_view key) {
   const auto value = transaction.read_value(Family::retry, key);
   SEQLINK_RETURN_IF_ERROR(value);
-  return (*value)->value_or("");
+  return **value ? std::string_view(***value) : std::string_view();
 }
 
 // A result is one byte with the slot in its low bits and is_applied in its top bit, and two integers.
@@ -65,10 +67,14 @@ std::optional<WriteResult> find_result(std::string_view page, std::uint64_t slot
   return std::nullopt;
 }
 
-void append_result(std::string& page, std::uint64_t slot, const WriteResult& result) {
-  append_integer(page, static_cast<std::uint8_t>(slot | (result.is_applied ? kAppliedBit : 0)));
-  append_integer(page, result.index.value);
-  append_integer(page, result.previous_version);
+std::string add_result(std::string_view page, std::uint64_t slot, const WriteResult& result) {
+  std::string extended;
+  extended.reserve(page.size() + kResultBytes);
+  extended.append(page);
+  append_integer(extended, static_cast<std::uint8_t>(slot | (result.is_applied ? kAppliedBit : 0)));
+  append_integer(extended, result.index.value);
+  append_integer(extended, result.previous_version);
+  return extended;
 }
 
 Result<void> delete_pages(StoreTransaction& transaction, std::string_view client_id,
@@ -98,7 +104,7 @@ Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdent
   const std::uint64_t page_number = identity.request_number / kResultsPerPage;
   const std::uint64_t slot = identity.request_number % kResultsPerPage;
   const std::string page_key = make_page_key(identity.client_id, page_number);
-  Result<std::string> page = read_record(transaction, page_key);
+  const Result<std::string_view> page = read_record(transaction, page_key);
   SEQLINK_RETURN_IF_ERROR(page);
   if (const std::optional<WriteResult> stored = find_result(*page, slot)) return *stored;
 
@@ -115,8 +121,7 @@ Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdent
 
   Result<WriteResult> result = apply_write();
   SEQLINK_RETURN_IF_ERROR(result);
-  append_result(*page, slot, *result);
-  SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, page_key, std::move(*page)));
+  SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, page_key, add_result(*page, slot, *result)));
   SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, client_key, encode_client(*record)));
   return result;
 }

@@ -38,7 +38,7 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   DatabaseKind kind_ = DatabaseKind::store;
   std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;  // Records, then metadata.
-  WriteCache write_cache_;  // Empty in the log, which is read by scans only.
+  WriteCache write_cache_;                              // Empty in the log, which is read by scans only.
   std::atomic<bool> is_marked_for_removal_ = false;
 };
 

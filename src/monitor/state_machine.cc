@@ -25,13 +25,15 @@ Result<WriteResult> apply_write(StoreTransaction& transaction, const Write& writ
   if (!write.has_value() && !is_present) return result;
 
   std::optional<std::string> value;
-  if (write.has_value()) value = encode_integer(index.value) + write.value();
+  if (write.has_value()) value = concatenate(encode_integer(index.value), write.value());
   SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::key_value, write.key(), std::move(value)));
   result.is_applied = true;
   return result;
 }
 
-Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEntry& committed) {
+// `request` is only a buffer, which keeps its allocations from one entry to the next.
+Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEntry& committed,
+                                Request& request) {
   const consensus::Entry& entry = committed.entry;
   if (entry.data.empty()) return {};
   if (match_command(entry, CommandKind::map)) {
@@ -46,15 +48,15 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
     return {};
   }
   const auto body = match_command(entry, CommandKind::write);
-  const auto request = body ? parse_proto<Request>(*body) : std::nullopt;
-  if (!request || !request->has_write()) {
+  if (!body || !request.ParseFromArray(body->data(), static_cast<int>(body->size())) ||
+      !request.has_write()) {
     // Skipping it would make this store diverge from those that understand it.
     return make_error(ErrorCode::protocol_error,
                       fmt::format("log entry {} is not a command of this version", entry.index.value));
   }
   return apply_once(transaction,
-                    {request->client_id(), request->request_number(), request->first_pending_number()},
-                    entry.index, [&] { return apply_write(transaction, request->write(), entry.index); });
+                    {request.client_id(), request.request_number(), request.first_pending_number()},
+                    entry.index, [&] { return apply_write(transaction, request.write(), entry.index); });
 }
 
 void add_entry(Response& response, std::string_view key, std::string_view stored, bool is_key_only) {
@@ -86,7 +88,10 @@ Result<void> list_entries(const Snapshot& snapshot, const client::proto::List& l
 }  // namespace
 
 Payload encode_command(CommandKind kind, std::string_view body) {
-  return Payload::adopt_string(std::string(1, static_cast<char>(kind)).append(body));
+  PayloadBuffer buffer(1 + body.size());
+  buffer.get_bytes().front() = static_cast<std::byte>(kind);
+  std::ranges::copy(std::as_bytes(std::span(body)), buffer.get_bytes().begin() + 1);
+  return std::move(buffer).to_payload();
 }
 
 std::optional<std::string_view> match_command(const consensus::Entry& entry, CommandKind kind) {
@@ -100,6 +105,7 @@ Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vect
   SEQLINK_RETURN_IF_ERROR(transaction);
   std::vector<AppliedEntry> applied;
   applied.reserve(entries.size());
+  Request request;
   for (const CommittedEntry& committed : entries) {
     // A batch that follows a failed one must not leave a hole.
     if (const consensus::LogIndex index = transaction->get_state().applied.index;
@@ -107,7 +113,7 @@ Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vect
       return make_error(ErrorCode::io_error, fmt::format("log entry {} does not follow applied_index {}",
                                                          committed.entry.index.value, index.value));
     }
-    Result<WriteResult> result = apply_entry(*transaction, committed);
+    Result<WriteResult> result = apply_entry(*transaction, committed, request);
     if (!result && result.error().code != ErrorCode::outcome_unknown &&
         result.error().code != ErrorCode::would_block) {
       return tl::make_unexpected(result.error());

@@ -51,12 +51,12 @@ Result<StoreTransaction> StoreTransaction::begin(Database& database) {
 }
 
 Result<StoreTransaction::Cache::iterator> StoreTransaction::load_value(Family family, std::string_view key) {
-  std::string store_key = make_store_key(family, key);
-  const auto position = cache_.lower_bound(store_key);
-  if (position != cache_.end() && position->first == store_key) return position;
-  auto value = snapshot_->read_value(store_key);
+  store_key_.assign(1, static_cast<char>(family)).append(key);
+  const auto position = cache_.lower_bound(store_key_);
+  if (position != cache_.end() && position->first == store_key_) return position;
+  auto value = snapshot_->read_value(store_key_);
   SEQLINK_RETURN_IF_ERROR(value);
-  return cache_.emplace_hint(position, std::move(store_key), CachedValue{std::move(*value)});
+  return cache_.emplace_hint(position, store_key_, CachedValue{std::move(*value)});
 }
 
 Result<const std::optional<std::string>*> StoreTransaction::read_value(Family family, std::string_view key) {

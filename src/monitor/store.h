@@ -61,6 +61,7 @@ class StoreTransaction {
   std::shared_ptr<const Snapshot> snapshot_;
   StoreState state_;
   Cache cache_;
+  std::string store_key_;  // A buffer of load_value.
 };
 
 // A run of consecutive records, encoded by append_record.

@@ -21,7 +21,8 @@ void WriteCache::add_batch(const WriteBatch& batch, std::uint64_t sequence_numbe
     cache_->Erase(key);
     if (!value || value->size() > kMaxCachedValueBytes) continue;
     cache_
-        ->Insert(key, new CachedRecord{sequence_number, *value}, sizeof(CachedRecord) + value->size(), delete_record)
+        ->Insert(key, new CachedRecord{sequence_number, *value}, sizeof(CachedRecord) + value->size(),
+                 delete_record)
         .PermitUncheckedError();
   }
 }

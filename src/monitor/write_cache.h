@@ -1,7 +1,8 @@
 // The most recently written records of one RocksDB instance, so that a point read of them is one hash lookup
 // instead of a search of the memtables and table files. Safe from any thread, with one writer at a time.
 //
-// Invariant: a cached record is the latest write of its key. The writer caches it before RocksDB publishes it.
+// Invariant: a cached record is the latest write of its key. The writer caches it before RocksDB publishes
+// it.
 #pragma once
 
 #include <rocksdb/cache.h>
@@ -18,7 +19,8 @@ class WriteCache {
   void remove_batch(const WriteBatch& batch);
 
   // Returns nothing if the record is not cached, or is newer than a snapshot at `sequence_number`.
-  [[nodiscard]] std::optional<std::string> find_value(std::string_view key, std::uint64_t sequence_number) const;
+  [[nodiscard]] std::optional<std::string> find_value(std::string_view key,
+                                                      std::uint64_t sequence_number) const;
 
  private:
   static constexpr std::size_t kCapacityBytes = std::size_t{32} << 20;
