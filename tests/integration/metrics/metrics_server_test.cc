@@ -1,7 +1,12 @@
 #include <curl/curl.h>
 #include <gmock/gmock.h>
 
+#include <regex>
+#include <set>
+
+#include "common/file.h"
 #include "seqlink/metrics.h"
+#include "support/cluster/test_cluster.h"
 
 namespace seqlink::metrics {
 namespace {
@@ -9,14 +14,14 @@ namespace {
 using testing::HasSubstr;
 using testing::Not;
 
-std::string scrape_metrics(const MetricsServer& server) {
+std::string scrape_metrics(const Address& address) {
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> request(curl_easy_init(), &curl_easy_cleanup);
   std::string body;
   const curl_write_callback append_body = [](char* bytes, std::size_t, std::size_t size, void* output) {
     static_cast<std::string*>(output)->append(bytes, size);
     return size;
   };
-  const std::string url = "http://" + to_string(server.get_listen_address()) + "/metrics";
+  const std::string url = "http://" + to_string(address) + "/metrics";
   curl_easy_setopt(request.get(), CURLOPT_URL, url.c_str());
   curl_easy_setopt(request.get(), CURLOPT_PROXY, "");
   curl_easy_setopt(request.get(), CURLOPT_WRITEFUNCTION, append_body);
@@ -42,10 +47,11 @@ class MetricsServerTest : public testing::Test {
 
 TEST_F(MetricsServerTest, ExportsCurrentMessengerValuesWithoutPeerNames) {
   const auto server = start_server();
-  EXPECT_THAT(scrape_metrics(*server), HasSubstr("\nseqlink_messages_accepted_total 0\n"));
+  EXPECT_THAT(scrape_metrics(server->get_listen_address()),
+              HasSubstr("\nseqlink_messages_accepted_total 0\n"));
 
   ASSERT_TRUE(messenger->open_session("daemon.7").value().send({Payload::copy_from("12345")}));
-  const std::string text = scrape_metrics(*server);
+  const std::string text = scrape_metrics(server->get_listen_address());
   EXPECT_THAT(text, HasSubstr("# TYPE seqlink_messages_accepted_total counter\n"));
   EXPECT_THAT(text, HasSubstr("\nseqlink_messages_accepted_total 1\n"));
   EXPECT_THAT(text, HasSubstr("\nseqlink_accepted_payload_bytes_total 5\n"));
@@ -59,7 +65,7 @@ TEST_F(MetricsServerTest, GroupsAndEscapesApplicationSeries) {
                                {"invalid name", "", MetricType::gauge, 9},
                                {"pools", "", MetricType::gauge, 2, {{"state", "up"}}}};
   });
-  const std::string text = scrape_metrics(*server);
+  const std::string text = scrape_metrics(server->get_listen_address());
   EXPECT_THAT(text, HasSubstr("# HELP pools Two lines.\n# TYPE pools gauge\n"
                               "pools{state=\"a\\\"\\nb\"} 1\npools{state=\"up\"} 2\n"));
   EXPECT_THAT(text, Not(HasSubstr("invalid name")));
@@ -70,6 +76,34 @@ TEST_F(MetricsServerTest, ReportsAnAddressInUse) {
   const auto second_server = MetricsServer::create(server->get_listen_address(), *messenger);
   ASSERT_FALSE(second_server);
   EXPECT_THAT(second_server.error().message, HasSubstr(to_string(server->get_listen_address())));
+}
+
+// The first group of each match.
+std::set<std::string> find_matches(const std::string& text, const char* pattern) {
+  const std::regex expression(pattern);
+  return {std::sregex_token_iterator(text.begin(), text.end(), expression, 1), {}};
+}
+
+using ClusterMetricsTest = test::ClusterTest;
+
+TEST_F(ClusterMetricsTest, ProcessesExportTheDocumentedMetricsWithNoPeerLabel) {
+  ASSERT_EQ(run_seqlink({"cluster", "up", "--monitors=1", "--daemons=2", "--metrics-port=9100"}).exit_status,
+            0);
+  const auto scrape_process = [&](const char* name) {
+    return scrape_metrics(
+        load_process_config(get_layout().get_config_path(name)).value().metrics_address.value());
+  };
+  std::string text;
+  wait_until("daemon.0 is up and has a session", [&] {
+    text = scrape_process("daemon.0");
+    return testing::Value(text, testing::AllOf(HasSubstr("\nseqlink_cluster_up 1\n"),
+                                               HasSubstr("\nseqlink_connected_sessions 1\n")));
+  });
+  text += scrape_process("monitor.0");
+  EXPECT_THAT(text, HasSubstr("\nseqlink_monitor_daemons{state=\"up\"} 2\n"));
+  EXPECT_THAT(find_matches(text, R"((\w+)=")"), testing::ElementsAre("quantile", "state"));
+  const std::string manual = read_file(SEQLINK_SOURCE_DIRECTORY "/docs/operating/metrics.md").value();
+  EXPECT_EQ(find_matches(text, R"(# TYPE (seqlink_\w+))"), find_matches(manual, R"(`(seqlink_\w+))"));
 }
 
 }  // namespace

@@ -21,17 +21,6 @@ class RunbookTest : public CommandTest {
     original_map_ = unwrap_result(get_client().list_daemons());
   }
 
-  // The connection count of each connected session.
-  std::map<std::string, int> list_connected_peers(const std::string& name) {
-    std::map<std::string, int> peers;
-    const auto report = run_json({"sessions", name});
-    for (const auto& session : report.at("sessions")) {
-      if (session.at("state") == "connected")
-        peers[session.at("peer")] = session.at("reconnects").get<int>() + 1;
-    }
-    return peers;
-  }
-
   void expect_no_daemon_session_reset() {
     const DaemonList map = unwrap_result(get_client().list_daemons());
     for (std::size_t index = 0; index < map.daemons.size(); ++index) {
@@ -121,19 +110,12 @@ TEST_F(RunbookTest, DaemonsAndClientsFollowMonitorsToNewMachines) {
 TEST_F(RunbookTest, RenewalResetsNoSessionAndOutlivesTheOldCertificates) {
   start_loaded_cluster(3);
   CounterLoad load(get_client());
-  const auto count_reloads = [&](const std::string& name) {
-    const std::string log = read_log(name);
-    std::size_t count = 0;
-    for (std::size_t offset = 0;
-         (offset = log.find("reloaded the credentials", offset + 1)) != std::string::npos;)
-      ++count;
-    return count;
-  };
   auto names = get_layout().list_names("");
   std::erase(names, deploy::kAdminName);
   const auto wait_for_reloads = [&](std::size_t count) {
     for (const std::string& name : names)
-      wait_until(name + " has reloaded", [&] { return count_reloads(name) >= count; });
+      wait_until(name + " has reloaded",
+                 [&] { return count_log_matches(name, "reloaded the credentials") >= count; });
   };
   constexpr auto kShortValidity = 6s;
   for (const std::string& name : names)

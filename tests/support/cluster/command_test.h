@@ -31,6 +31,25 @@ class CommandTest : public ClusterTest {
                                                              get_temporary_directory() / "command.log"));
   }
 
+  // The connection count of each connected session.
+  std::map<std::string, int> list_connected_peers(const std::string& name) {
+    std::map<std::string, int> peers;
+    const auto report = run_json({"sessions", name});
+    for (const auto& session : report.at("sessions")) {
+      if (session.at("state") == "connected")
+        peers[session.at("peer")] = session.at("reconnects").get<int>() + 1;
+    }
+    return peers;
+  }
+
+  std::size_t count_log_matches(const std::string& name, const std::string& text) {
+    const std::string log = read_log(name);
+    std::size_t count = 0;
+    for (auto offset = log.find(text); offset != std::string::npos; offset = log.find(text, offset + 1))
+      ++count;
+    return count;
+  }
+
   void expect_error(Arguments arguments, int expected_status, const std::string& expected_code,
                     const std::string& expected_text) {
     const nlohmann::json error = run_json(std::move(arguments), expected_status).at("error");
