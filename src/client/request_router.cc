@@ -32,6 +32,7 @@ std::string generate_client_id() {
 
 std::vector<std::string> list_monitor_names(const ProcessConfig& config) {
   std::vector<std::string> names;
+  names.reserve(config.messenger.peer_addresses.size());
   for (const auto& [name, address] : config.messenger.peer_addresses) names.push_back(name);
   return names;
 }

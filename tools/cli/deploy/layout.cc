@@ -260,7 +260,7 @@ Result<ClusterLayout> create_cluster_layout(const fs::path& directory, const Clu
     return make_error(ErrorCode::already_exists,
                       fmt::format("{} exists and is not an empty directory", directory.string()));
   }
-  const ClusterLayout layout{fs::absolute(directory)};
+  ClusterLayout layout{fs::absolute(directory)};
   const auto result = write_cluster(layout, spec);
   if (result) return layout;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
