@@ -4,6 +4,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
+from check_progress import HARMLESS_FAULT_KINDS
 from history import (
     DELIVERY,
     MEBIBYTE,
@@ -17,20 +18,22 @@ from history import (
     SESSION_RESET,
     SHUTTING_DOWN,
     TIMED_OUT,
-    WAITING_SEND_FLAG,
     WOULD_BLOCK,
     WRITABLE,
     ProcessHistory,
     TrafficRecord,
     Violation,
+    subtract_intervals,
 )
 from traffic_index import TrafficIndex
 
 # The program, thread stacks, record buffers, TLS state and the allocator's free lists.
 MEMORY_SLACK_BYTES = 64 * MEBIBYTE
-MAX_DESCRIPTOR_COUNT = 100
-# The client's send_wait timeouts are at most 1 s.
-SEND_DURATION_LIMIT_NS = 3 * SECOND
+BASE_DESCRIPTOR_COUNT = 60
+DESCRIPTORS_PER_PEER = 4
+SEND_TOLERANCE_NS = 2 * SECOND
+# With no fault, the messages ahead of a send_wait are confirmed in far less time.
+STARVATION_LIMIT_NS = 15 * SECOND
 # The library frees a session's queue just before on_reset reads the clock.
 NOTICE_TOLERANCE_NS = SECOND // 10
 
@@ -88,12 +91,9 @@ def check_process_resources(index: TrafficIndex) -> Iterator[Violation]:
         samples = process.find_events("sample")
         if (peak := max((sample["memory_bytes"] for sample in samples), default=0)) > limit:
             yield Violation("process_memory", f"{process}: {peak} bytes of anonymous memory, limit {limit}")
-        if (
-            peak := max((sample["descriptor_count"] for sample in samples), default=0)
-        ) > MAX_DESCRIPTOR_COUNT:
-            yield Violation(
-                "descriptor_count", f"{process}: {peak} descriptors, limit {MAX_DESCRIPTOR_COUNT}"
-            )
+        limit = BASE_DESCRIPTOR_COUNT + DESCRIPTORS_PER_PEER * len(index.history.node_names)
+        if (peak := max((sample["descriptor_count"] for sample in samples), default=0)) > limit:
+            yield Violation("descriptor_count", f"{process}: {peak} descriptors, limit {limit}")
 
 
 def check_send_results(index: TrafficIndex) -> Iterator[Violation]:
@@ -109,15 +109,33 @@ def check_send_results(index: TrafficIndex) -> Iterator[Violation]:
             elif send.payload_bytes > max_bytes:
                 is_valid = send.result == MESSAGE_TOO_LARGE
             else:
-                is_valid = send.result in (OK, TIMED_OUT if send.flags & WAITING_SEND_FLAG else WOULD_BLOCK)
+                is_valid = send.result in (OK, TIMED_OUT if send.release_ns else WOULD_BLOCK)
             if not is_valid:
                 yield Violation("wrong_send_result", f"{process}: {send}")
+
+
+def check_send_durations(index: TrafficIndex) -> Iterator[Violation]:
+    """send never blocks. send_wait keeps its timeout, and other traffic does not starve it."""
+    history = index.history
+    fault_intervals = [
+        (fault.start_ns, fault.end_ns) for fault in history.faults if fault.kind not in HARMLESS_FAULT_KINDS
+    ]
+    for process in history.list_daemons():
+        for send in process.traffic:
+            if send.kind != SEND:
+                continue
+            if send.result == TIMED_OUT and send.end_ns < send.release_ns:
+                yield Violation("early_timeout", f"{process}: {send}")
+            if send.end_ns - send.start_ns < SEND_TOLERANCE_NS:
+                continue
             if (
-                send.end_ns - send.start_ns
-                > SEND_DURATION_LIMIT_NS
-                < index.history.get_running_time(process.name, send.start_ns, send.end_ns)
+                history.get_running_time(process.name, send.release_ns or send.start_ns, send.end_ns)
+                > SEND_TOLERANCE_NS
             ):
                 yield Violation("send_blocked", f"{process}: {send}")
+            windows = subtract_intervals((send.start_ns, send.end_ns), fault_intervals)
+            if any(end_ns - start_ns > STARVATION_LIMIT_NS for start_ns, end_ns in windows):
+                yield Violation("send_starved", f"{process}: {send}")
 
 
 def check_writable_notifications(index: TrafficIndex) -> Iterator[Violation]:

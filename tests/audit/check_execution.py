@@ -31,7 +31,11 @@ def count_traffic_observations(process: ProcessHistory, counts: Counter[str]) ->
     counts["blocked_handler"] += sum(record.end_ns - record.start_ns > SECOND // 4 for record in deliveries)
     counts["held_token"] += sum(record.release_ns - record.end_ns > SECOND // 4 for record in deliveries)
     for sample in process.find_events("sample")[-1:]:
-        counts.update(replay=sample["messages_replayed"], rejected_record=sample["protocol_errors"])
+        counts.update(
+            replay=sample["messages_replayed"],
+            rejected_record=sample["protocol_errors"],
+            accept_error=sample["accept_errors"],
+        )
     for notice in process.find_events("reset"):
         counts[notice["reason"]] += 1
         for channel in notice["channels"]:
@@ -62,6 +66,7 @@ def count_observations(history: History) -> Counter[str]:
     entries = [entry for sample in history.find_events("map") for entry in sample["daemons"]]
     counts["stalled"] = len({entry["name"] for entry in entries if entry["is_stalled"]})
     counts["down_timeout"] = len({entry["name"] for entry in entries if entry["cause"] == "down_timeout"})
+    counts.update(f"pipe_{transfer.outcome}" for transfer in history.pipe_transfers)
     counts["dump"] = len(history.dumps)
     return +counts
 

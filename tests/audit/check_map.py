@@ -22,11 +22,13 @@ def list_samples(history: History, name: str) -> Iterator[tuple[Event, Event]]:
 
 
 def is_leader_stable(history: History, start_ns: int, end_ns: int) -> bool:
-    return not any(
-        fault.start_ns < end_ns and fault.end_ns + DETECTION_LIMIT_NS > start_ns
-        for fault in history.faults
-        if fault.kind != "disk_copy" and set(fault.nodes) & set(history.monitor_names)
-    )
+    """A change of leader restarts the timers, and a new leader first waits to hear from the daemons."""
+    terms = {
+        status["term"]
+        for status in history.find_events("monitor_status")
+        if start_ns - DETECTION_LIMIT_NS < status["time_ns"] < end_ns
+    }
+    return len(terms) <= 1
 
 
 def check_map_history(history: History) -> Iterator[Violation]:
@@ -51,8 +53,7 @@ def check_map_history(history: History) -> Iterator[Violation]:
 
 def check_detection_times(history: History) -> Iterator[Violation]:
     """A killed, paused or isolated daemon is down within 10 s. A blocked handler shows as stalled."""
-    for fault in history.faults:
-        name = fault.nodes[0]
+    for fault, name in [(each, node) for each in history.faults for node in each.nodes]:
         if fault.kind in ("kill", "pause", "isolation"):
             starts = [process.start_ns for process in history.list_daemons() if process.name == name]
             end_ns = min([fault.end_ns, *(start_ns for start_ns in starts if start_ns > fault.start_ns)])
@@ -67,8 +68,11 @@ def check_detection_times(history: History) -> Iterator[Violation]:
         for sample, entry in list_samples(history, name):
             is_due = deadline_ns < sample["start_ns"] and sample["time_ns"] < end_ns
             is_detected = entry["is_stalled"] if fault.kind == "handler_block" else entry["state"] != "up"
-            if is_due and not is_detected and is_leader_stable(history, fault.start_ns, sample["time_ns"]):
-                yield Violation("late_detection", f"{fault}: {entry} at {format_time(sample['start_ns'])}")
+            if is_due and not is_detected:
+                if is_leader_stable(history, fault.start_ns, sample["time_ns"]):
+                    yield Violation(
+                        "late_detection", f"{fault}: {entry} at {format_time(sample['start_ns'])}"
+                    )
                 break
 
 

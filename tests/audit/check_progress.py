@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from history import (
-    RING_CHANNEL,
+    CONFIRMATION,
     SECOND,
     Fault,
     History,
@@ -51,8 +51,8 @@ def find_gaps(times: list[int], window: Interval) -> Iterator[Interval]:
     )
 
 
-def list_checked_links(history: History) -> Iterator[tuple[str, str, int, list[Fault]]]:
-    """Yields a sender, a receiver, a channel with steady traffic, and the faults that may stop it."""
+def list_checked_links(history: History) -> Iterator[tuple[str, str, list[int], list[Fault]]]:
+    """Yields a sender, a receiver, channels with steady traffic, and the faults that may stop them."""
     for sender, options in {process.name: process.options for process in history.list_daemons()}.items():
         for receiver in options["target_names"]:
             link_faults = [
@@ -61,14 +61,10 @@ def list_checked_links(history: History) -> Iterator[tuple[str, str, int, list[F
             # Messages above the guaranteed share, and the ring, depend on the other peers.
             all_faults = [fault for fault in history.faults if fault.kind not in HARMLESS_FAULT_KINDS]
             for channel in options["ordinary_channels"]:
-                yield (
-                    sender,
-                    receiver,
-                    channel,
-                    link_faults if channel in options["isolated_channels"] else all_faults,
-                )
+                is_isolated = channel in options["isolated_channels"]
+                yield sender, receiver, [channel], link_faults if is_isolated else all_faults
             if options["ring_rate"] and receiver == options["next_hop_name"]:
-                yield sender, receiver, RING_CHANNEL, all_faults
+                yield sender, receiver, options["ring_channels"], all_faults
 
 
 def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
@@ -77,8 +73,8 @@ def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
     for (process_id, _, channel), deliveries in index.deliveries.items():
         link = (history.node_names[deliveries[0].peer_index], history.processes[process_id].name, channel)
         times[link] += [delivery.start_ns for delivery in deliveries]
-    for sender, receiver, channel, faults in list_checked_links(history):
-        link_times = sorted(times[sender, receiver, channel])
+    for sender, receiver, channels, faults in list_checked_links(history):
+        link_times = sorted(time_ns for channel in channels for time_ns in times[sender, receiver, channel])
         fault_intervals = [(fault.start_ns, fault.end_ns) for fault in faults]
         for window in subtract_intervals((history.load_start_ns, history.load_end_ns), fault_intervals):
             reconnect_deadline_ns = window[0] + (
@@ -87,11 +83,39 @@ def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
             for start_ns, end_ns in find_gaps(link_times, window):
                 if end_ns > max(start_ns + GAP_LIMIT_NS, reconnect_deadline_ns):
                     evidence = (
-                        f"{sender} to {receiver}, channel {channel}: no delivery from "
+                        f"{sender} to {receiver}, channels {channels}: no delivery from "
                         f"{format_time(start_ns)} to {format_time(end_ns)}, "
                         f"with no fault since {format_time(window[0])}"
                     )
                     yield Violation("delivery_stopped", evidence)
+
+
+def check_confirmation_delays(index: TrafficIndex) -> Iterator[Violation]:
+    """A finished message is confirmed within a third of connection_timeout, also while handlers block."""
+    history = index.history
+    for process in history.list_daemons():
+        limit_ns = process.options["messenger"].get("connection_timeout_s", 6) * SECOND // 3
+        limit_ns += TIMER_TICK_NS + SCHEDULING_TOLERANCE_NS
+        for sample in process.traffic:
+            if sample.kind != CONFIRMATION:
+                continue
+            stream = (process.process_id, sample.session_id, sample.channel)
+            finished_ns = index.get_confirmable_time(stream, sample.sequence + 1)
+            notice = index.notices.get(stream[:2])
+            if (
+                sample.start_ns < finished_ns + limit_ns
+                or not notice
+                or notice["start_ns"] < history.shutdown_ns
+            ):
+                continue
+            peer = history.node_names[sample.peer_index]
+            if not any(
+                fault.kind not in RECEIVER_FAULT_KINDS
+                and may_stop_link(history, fault, process.name, peer)
+                and fault.start_ns < sample.start_ns < fault.end_ns + RECONNECT_LIMIT_NS + limit_ns
+                for fault in history.faults
+            ):
+                yield Violation("late_confirmation", f"{process}: {sample}, finished at {finished_ns}")
 
 
 def check_handshake_durations(index: TrafficIndex) -> Iterator[Violation]:

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from check_delivery import list_incarnations
-from history import PENDING, SECOND, SEND, Event, ProcessHistory, Violation
+from history import PENDING, SECOND, SEND, Event, History, ProcessHistory, Violation
 from traffic_index import SessionKey, TrafficIndex
 
 # open_session may return a new handle just before on_reset reads the clock.
@@ -117,11 +117,32 @@ def has_remote_cause(index: TrafficIndex, session: SessionKey, notice: Event) ->
             other.name == peer_name and peer.start_ns < other.start_ns < notice_ns
             for other in history.processes.values()
         )
-    return notice_ns > history.shutdown_ns or any(
+    if reason == "peer_closed" and any(
+        history.processes[process_id].name == peer_name
+        and history.node_names[peer_notice["peer_index"]] == process.name
+        and peer_notice["reason"] != "peer_closed"
+        and abs(peer_notice["start_ns"] - notice_ns) < CAUSE_WINDOW_NS
+        for (process_id, _), peer_notice in index.notices.items()
+    ):
+        return True
+    return any(
         (fault.affects_link(process.name, peer_name) or fault.affects_link(peer_name, process.name))
         and fault.start_ns < notice_ns < fault.end_ns + CAUSE_WINDOW_NS
         for fault in history.faults
     )
+
+
+def has_oversized_message(history: History, sender: str, receiver: str) -> bool:
+    """Returns whether the options let `sender` send a message above the maximum of `receiver`."""
+    max_bytes = {
+        process.name: event["max_message_bytes"]
+        for process in history.list_daemons()
+        for event in process.find_events("started")
+    }
+    sends_large = any(
+        process.options["large_rate"] for process in history.list_daemons() if process.name == sender
+    )
+    return sends_large and bool(max_bytes[sender] > max_bytes[receiver])
 
 
 def has_cause(index: TrafficIndex, session: SessionKey, notice: Event) -> bool:
@@ -143,6 +164,11 @@ def has_cause(index: TrafficIndex, session: SessionKey, notice: Event) -> bool:
         case "peer_retired":
             peer_faults = history.find_faults(peer_name, "retirement", "isolation")
             return any(fault.start_ns < notice["start_ns"] for fault in peer_faults)
+        case "message_too_large":
+            return any(
+                has_oversized_message(history, sender, receiver)
+                for sender, receiver in ((process.name, peer_name), (peer_name, process.name))
+            )
         case "peer_restarted" | "peer_closed" | "session_timeout":
             return has_remote_cause(index, session, notice)
     return False

@@ -44,7 +44,7 @@ class RealTimeOrder:
             (operation.end_ns, operation.log_index) for operation in operations if operation.result == OK
         )
         self._end_times = [end_ns for end_ns, _ in finished]
-        self._highest_indexes: list[int] = [0, *accumulate((log_index for _, log_index in finished), max)]
+        self._highest_indexes: list[int] = list(accumulate((index for _, index in finished), max, initial=0))
 
     def get_index_before(self, time_ns: int) -> int:
         """Returns the highest log index in any result that arrived before `time_ns`."""
@@ -191,6 +191,22 @@ def check_monitor_statuses(history: History) -> Iterator[Violation]:
             yield Violation("monitor_failed", str(status))
         if status["sync_requesters"] and (status["state"] == "syncing" or status["sync_provider"]):
             yield Violation("sync_from_incomplete_store", str(status))
+
+
+def check_store_indexes(history: History) -> Iterator[Violation]:
+    """A running monitor's applied index never decreases, so no sync installs an older store."""
+    statuses = list(history.find_events("monitor_status"))
+    for process in history.processes.values():
+        applied_index = 0
+        for status in statuses if process.name in history.monitor_names else []:
+            if (
+                status["name"] == process.name
+                and process.start_ns < status["start_ns"]
+                and status["time_ns"] < process.end_ns
+            ):
+                if status["applied_index"] < applied_index:
+                    yield Violation("store_index_decreased", f"{process}: {status} follows {applied_index}")
+                applied_index = status["applied_index"]
 
 
 def check_availability(history: History) -> Iterator[Violation]:

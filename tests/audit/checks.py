@@ -9,6 +9,7 @@ import check_progress
 import check_resets
 import check_store
 from check_execution import check_execution, count_observations
+from check_pipe import check_pipe_transfers
 from history import History, Violation, format_time
 from traffic_index import TrafficIndex
 
@@ -24,20 +25,24 @@ TRAFFIC_CHECKS = (
     check_resets.check_notice_order,
     check_resets.check_reset_causes,
     check_progress.check_link_progress,
+    check_progress.check_confirmation_delays,
     check_progress.check_handshake_durations,
     check_backpressure.check_queue_limits,
     check_backpressure.check_process_resources,
     check_backpressure.check_send_results,
+    check_backpressure.check_send_durations,
     check_backpressure.check_writable_notifications,
 )
 HISTORY_CHECKS = (
     check_store.check_linearizability,
     check_store.check_request_results,
     check_store.check_monitor_statuses,
+    check_store.check_store_indexes,
     check_store.check_availability,
     check_map.check_map_history,
     check_map.check_detection_times,
     check_map.check_state_causes,
+    check_pipe_transfers,
     check_execution,
 )
 PRINTED_VIOLATIONS_PER_CHECK = 4

@@ -5,6 +5,7 @@ import time
 from typing import Any
 
 import faults
+import network
 from deployment import Deployment, Node
 
 
@@ -42,6 +43,23 @@ def run_second_process(deployment: Deployment, node: Node) -> bool:
         old_process.resume()
     time.sleep(2)
     return old_process.stop()
+
+
+def hoard_tokens(deployment: Deployment, node: Node, duration_s: float) -> bool:
+    """Keeps every token and closes sessions repeatedly, so each new session meets a fuller inbox."""
+    deadline = time.monotonic() + duration_s
+    peers = [peer for peer in deployment.daemons if peer is not node]
+    for peer in peers:
+        peer_index = deployment.history.node_names.index(peer.name)
+        node.process.send_command(
+            "withhold_peer", peer_index=peer_index, duration_ms=int(duration_s * 1000), pauses_delivery=False
+        )
+    is_verified = False
+    while time.monotonic() < deadline:
+        is_verified = run_command(
+            deployment, node, "close_session", peer=deployment.random.choice(peers).name, is_in_handler=False
+        )
+    return is_verified
 
 
 def administer_daemons(deployment: Deployment, action: str, nodes: list[Node]) -> None:
@@ -88,6 +106,13 @@ def run_application_fault(
                     )
                     if index % 3 == 0:
                         peer.process.send_command("close_session", peer=node.name, is_in_handler=False)
+            case "token_hoard":
+                fault.is_verified = hoard_tokens(deployment, node, duration_s)
+            case "descriptor_limit":
+                previous_limit = node.process.set_descriptor_limit(3)
+                fault.is_verified = network.destroy_sockets(node.ip_address) > 0
+                time.sleep(duration_s)
+                node.process.set_descriptor_limit(previous_limit)
             case "incarnation_advance":
                 fault.is_verified = run_command(deployment, node, "advance_incarnation")
             case "certificate_renewal":
@@ -106,7 +131,7 @@ def inject_daemon_fault(deployment: Deployment, kind: str, max_duration_s: float
     random = deployment.random
     candidates = deployment.messenger_clients if kind.startswith("client_") else deployment.daemons
     kind = kind.removeprefix("client_")
-    count = random.randint(1, 3) if kind == "mark_down" else 1
+    count = random.randint(1, len(candidates) // 3) if kind == "mark_down" else 1
     duration_s = random.uniform(0.5, max_duration_s)
     with deployment.reserve_nodes(random.sample(candidates, len(candidates)), count) as nodes:
         peers = [peer for peer in deployment.daemons if peer not in nodes]

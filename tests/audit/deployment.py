@@ -47,6 +47,7 @@ class Deployment:
         self.store_clients: list[Node] = []
         self.observer: Node | None = None
         self.processes: list[Process] = []
+        self.uses_file_system_images = False
         self.ports = itertools.count(10000)
         self._numbers = itertools.count(1)
         self._reserved_nodes: set[Node] = set()

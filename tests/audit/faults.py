@@ -3,6 +3,7 @@
 import shutil
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import network
 from deployment import Deployment, Node
@@ -50,10 +51,14 @@ def keep_disk(deployment: Deployment, node: Node) -> None:
         deployment.save_disk_image(node)
 
 
+def erase_directory(directory: Path) -> None:
+    for path in directory.iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
 def wipe_disk(deployment: Deployment, node: Node) -> None:
     keep_disk(deployment, node)
-    for path in node.data_directory.iterdir():
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    erase_directory(node.data_directory)
 
 
 def roll_back_disk(deployment: Deployment, node: Node) -> None:
@@ -92,6 +97,9 @@ def start_nodes(deployment: Deployment, nodes: list[Node]) -> None:
         deployment.start_node(node)
     for node in nodes:
         deployment.wait_until_ready(node)
+        if node.options.get("joins_manually"):
+            time.sleep(0.5)
+            node.process.send_command("mark_joined")
 
 
 def restart_nodes(deployment: Deployment, kind: str, nodes: list[Node], downtime_s: float) -> None:

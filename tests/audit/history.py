@@ -13,14 +13,12 @@ SECOND = 1_000_000_000
 NEVER = 1 << 63
 MEBIBYTE = 1 << 20
 MESSAGE_OVERHEAD_BYTES = 256
-RING_CHANNEL = 2
-LARGE_CHANNEL = 3
 
 PENDING, OK, WOULD_BLOCK, SESSION_RESET, MESSAGE_TOO_LARGE, SHUTTING_DOWN, TIMED_OUT = range(7)
 UNAVAILABLE, OUTCOME_UNKNOWN = 12, 13
 
 SEND, DELIVERY, CONFIRMATION, FLUSH, WRITABLE = range(1, 6)
-WAITING_SEND_FLAG, CORRUPT_FLAG, PAUSED_DELIVERY_FLAG = 1, 2, 4
+CORRUPT_FLAG, PAUSED_DELIVERY_FLAG = 1, 2
 
 GET, PUT, DELETE = range(1, 4)
 UNCONDITIONAL, IF_VERSION, IF_VALUE = range(3)
@@ -122,12 +120,26 @@ class StoreDump:
 
 
 @dataclass
+class PipeTransfer:
+    """One run of `seqlink pipe`. `outcome` is complete, sender_killed or receiver_killed."""
+
+    outcome: str
+    input_bytes: int
+    output_bytes: int
+    is_output_prefix: bool
+    sender_status: int
+    receiver_status: int
+    sender_message: str
+
+
+@dataclass
 class History:
     node_names: list[str] = field(default_factory=list)
     monitor_names: list[str] = field(default_factory=list)
     processes: dict[int, ProcessHistory] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
     dumps: list[StoreDump] = field(default_factory=list)
+    pipe_transfers: list[PipeTransfer] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)  # Timeouts and failed commands of the orchestrator.
     required_observations: list[str] = field(default_factory=list)
     load_start_ns: int = 0

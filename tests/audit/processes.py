@@ -3,6 +3,7 @@
 import json
 import mmap
 import os
+import resource
 import signal
 import subprocess
 import threading
@@ -100,6 +101,11 @@ class Process:
         self._child.send_signal(signal.SIGSTOP)
         stat_path = Path(f"/proc/{self._child.pid}/stat")
         return wait_until(lambda: stat_path.read_text().rpartition(")")[2].split()[0] == "T", 10)
+
+    def set_descriptor_limit(self, limit: int) -> int:
+        """Returns the previous soft limit."""
+        hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        return resource.prlimit(self._child.pid, resource.RLIMIT_NOFILE, (limit, hard_limit))[0]
 
     def resume(self) -> None:
         self._child.send_signal(signal.SIGCONT)

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checks import print_report
-from scenarios import SCENARIOS
+from scenarios import ROOT_SCENARIOS, SCENARIOS
 
 SCENARIO_TIMEOUT_S = 900
 
@@ -65,6 +65,8 @@ def run_scenario(arguments: argparse.Namespace, name: str, seed: int) -> bool:
         else f"FAILED with exit status {result.returncode}, see {directory}"
     )
     print(f"=== {name} --seed {seed}: {verdict}\n{result.stdout}", end="", flush=True)
+    if result.returncode == 0:
+        shutil.rmtree(directory / "cluster")
     return result.returncode == 0
 
 
@@ -73,13 +75,17 @@ def main() -> int:
     if arguments.check:
         return 0 if print_report(pickle.loads(arguments.check.read_bytes())) else 1
     seeds = range(arguments.seed, arguments.seed + arguments.seed_count)
-    runs = [(name, seed) for seed in seeds for name in arguments.scenarios or SCENARIOS]
+    skipped_names = ROOT_SCENARIOS if os.geteuid() != 0 and not arguments.scenarios else set()
+    names = [name for name in arguments.scenarios or SCENARIOS if name not in skipped_names]
+    runs = [(name, seed) for seed in seeds for name in names]
     print(f"Running {len(runs)} scenarios of about 2 minutes, {arguments.jobs} at a time", flush=True)
     with ThreadPoolExecutor(arguments.jobs) as executor:
         results = list(executor.map(lambda run: run_scenario(arguments, *run), runs))
     print(
         f"Audit {'passed' if all(results) else 'FAILED'}: {sum(results)} of {len(results)} scenarios passed"
     )
+    if skipped_names:
+        print("Not run, because they need root:", *sorted(skipped_names))
     return 0 if all(results) else 1
 
 

@@ -2,7 +2,6 @@
 
 import gc
 import pickle
-import shutil
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +12,7 @@ import network
 from checks import print_report
 from daemon_faults import run_command
 from deployment import Deployment
+from disk_faults import move_to_file_system
 from scenarios import SCENARIOS
 from store_dumps import dump_stores
 
@@ -24,6 +24,8 @@ DRAIN_TIMEOUT_S = 30
 
 def start_deployment(deployment: Deployment) -> None:
     deployment.create_files()
+    for monitor in deployment.monitors if deployment.uses_file_system_images else []:
+        move_to_file_system(monitor)
     faults.start_nodes(deployment, deployment.list_nodes())
     deployment.history.load_start_ns = time.monotonic_ns()
     time.sleep(WARMUP_S)
@@ -90,7 +92,6 @@ def main() -> int:
     stop_deployment(deployment)
     dump_stores(deployment)
     if print_report(deployment.history):
-        shutil.rmtree(deployment.directory / "cluster")
         return 0
     (deployment.directory / "history.pickle").write_bytes(pickle.dumps(deployment.history))
     return 1

@@ -25,12 +25,14 @@ from history import (
     SECOND,
     SEND,
     SHUTTING_DOWN,
+    TIMED_OUT,
     UNAVAILABLE,
     WOULD_BLOCK,
     WRITABLE,
     Event,
     Fault,
     History,
+    PipeTransfer,
     ProcessHistory,
     StoreDump,
     StoreRecord,
@@ -74,6 +76,7 @@ def make_daemon(
         "ordinary_channels": [0],
         "isolated_channels": [0],
         "ring_rate": 0,
+        "large_rate": 0,
         "messenger": {"send_queue_limit_mib": 1, "inbox_limit_mib": 1, "session_timeout_s": 300},
     }
     counters = [
@@ -86,7 +89,9 @@ def make_daemon(
     process.events = [
         make_event("started", start_s, incarnation=incarnation, max_message_bytes=MEBIBYTE // 2),
         make_event(
-            "sample", start_s, **dict.fromkeys([*counters, "messages_replayed", "protocol_errors"], 0)
+            "sample",
+            start_s,
+            **dict.fromkeys([*counters, "messages_replayed", "protocol_errors", "accept_errors"], 0),
         ),
     ]
     return process
@@ -183,6 +188,8 @@ def make_history() -> History:
         StoreDump("image", to_ns(60), False, 15, "b", {0: StoreRecord(GET, version=10, value_id=101)}),
         StoreDump("final", to_ns(60), True, 70, "a", {0: StoreRecord(GET, version=70, value_id=106)}),
     ]
+    message = "40 bytes confirmed, 20 more may have been delivered"
+    history.pipe_transfers = [PipeTransfer("receiver_killed", 100, 50, True, 1, -9, message)]
     history.load_end_ns, history.shutdown_ns = to_ns(41), to_ns(50)
     return history
 
@@ -223,6 +230,10 @@ def alter_dump(position: int, applied_index: int, *entries: StoreRecord) -> Alte
     return lambda history: vars(history.dumps[position]).update(
         applied_index=applied_index, entries=dict(enumerate(entries))
     )
+
+
+def alter_transfer(**fields: Any) -> Alteration:
+    return lambda history: vars(history.pipe_transfers[0]).update(fields)
 
 
 def add_event(process_id: int, event: Event) -> Alteration:
@@ -305,6 +316,24 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
     ("wrong_send_result", alter_traffic(RESTARTED_SENDER, 19, result=MESSAGE_TOO_LARGE)),
     ("wrong_send_result", alter_traffic(SENDER, 19, payload_bytes=MEBIBYTE // 2 + 1)),
     ("send_blocked", alter_traffic(RESTARTED_SENDER, 19, end_ns=to_ns(45))),
+    ("early_timeout", alter_traffic(RESTARTED_SENDER, 19, result=TIMED_OUT, release_ns=to_ns(41))),
+    (
+        "send_starved",
+        alter_traffic(RESTARTED_SENDER, 19, result=TIMED_OUT, release_ns=to_ns(60), end_ns=to_ns(60)),
+    ),
+    ("late_confirmation", alter_traffic(RESTARTED_SENDER, 21, kind=CONFIRMATION, sequence=13)),
+    (
+        "store_index_decreased",
+        combine(
+            lambda history: history.processes.update({5: ProcessHistory(5, "monitor.0")}),
+            alter_event(CLIENT, "monitor_status", 1, name="monitor.0", applied_index=15),
+        ),
+    ),
+    ("pipe_output", alter_transfer(is_output_prefix=False)),
+    ("pipe_exit_status", alter_transfer(sender_status=0)),
+    ("pipe_exit_status", alter_transfer(outcome="complete", sender_status=0, receiver_status=0)),
+    ("pipe_progress", alter_transfer(output_bytes=39)),
+    ("pipe_progress", alter_transfer(output_bytes=61)),
     ("missing_on_writable", alter_traffic(RESTARTED_SENDER, 20, kind=0)),
     ("stale_index", alter_operation(3, log_index=10, version=10, value_id=101)),
     ("stale_index", alter_dump(1, 60, StoreRecord(GET, version=60, value_id=105))),

@@ -25,23 +25,29 @@ std::uint64_t read_anonymous_memory_bytes() {
   return kibibytes * 1024;
 }
 
+// Returns 0 at the descriptor limit.
+std::ptrdiff_t count_descriptors() {
+  std::error_code error;
+  return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd", error));
+}
+
 void write_sample(const seqlink::Messenger& messenger) {
   const seqlink::MessengerMetrics metrics = messenger.get_metrics();
-  write_event(
-      "sample",
-      {{"memory_bytes", read_anonymous_memory_bytes()},
-       {"descriptor_count", std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"))},
-       {"port", messenger.get_listen_address().port},
-       {"send_queue_bytes", metrics.send_queue_bytes},
-       {"peak_send_queue_bytes", metrics.peak_send_queue_bytes},
-       {"inbox_bytes", metrics.inbox_bytes},
-       {"peak_inbox_bytes", metrics.peak_inbox_bytes},
-       {"session_count", metrics.session_count},
-       {"connected_session_count", metrics.connected_session_count},
-       {"handshakes", metrics.handshakes},
-       {"messages_replayed", metrics.messages_replayed},
-       {"protocol_errors", metrics.protocol_errors},
-       {"max_handshake_ns", std::chrono::nanoseconds(metrics.max_handshake_duration).count()}});
+  write_event("sample",
+              {{"memory_bytes", read_anonymous_memory_bytes()},
+               {"descriptor_count", count_descriptors()},
+               {"port", messenger.get_listen_address().port},
+               {"send_queue_bytes", metrics.send_queue_bytes},
+               {"peak_send_queue_bytes", metrics.peak_send_queue_bytes},
+               {"inbox_bytes", metrics.inbox_bytes},
+               {"peak_inbox_bytes", metrics.peak_inbox_bytes},
+               {"session_count", metrics.session_count},
+               {"connected_session_count", metrics.connected_session_count},
+               {"handshakes", metrics.handshakes},
+               {"messages_replayed", metrics.messages_replayed},
+               {"accept_errors", metrics.accept_errors},
+               {"protocol_errors", metrics.protocol_errors},
+               {"max_handshake_ns", std::chrono::nanoseconds(metrics.max_handshake_duration).count()}});
 }
 
 class Daemon {
@@ -49,13 +55,19 @@ class Daemon {
   explicit Daemon(const Json& options)
       : traffic_(options), receiver_(options, traffic_), endpoint_(options, receiver_.make_handlers()) {
     receiver_.set_messenger(endpoint_.get_messenger());
-    load_generator_.emplace(options, traffic_, endpoint_.get_messenger());
+    load_generator_.emplace(options.get<LoadOptions>(), traffic_, endpoint_.get_messenger());
     threads_.emplace_back([this](const std::stop_token& stop_token) {
       for (; !stop_token.stop_requested(); std::this_thread::sleep_for(200ms)) {
         endpoint_.recover_incarnation();
         write_sample(endpoint_.get_messenger());
       }
     });
+  }
+
+  // The load continues during the shutdown.
+  ~Daemon() {
+    threads_.clear();
+    endpoint_.shut_down();
   }
 
   void run_command(const Json& command) {

@@ -38,7 +38,7 @@ Endpoint::Endpoint(const Json& options, seqlink::Handlers handlers)
                           {"max_message_bytes", get_messenger().get_max_message_bytes()}});
 }
 
-Endpoint::~Endpoint() {
+void Endpoint::shut_down() {
   write_event("stopping");
   member_ ? member_->shutdown() : messenger_->shutdown();
   write_event("stopped");

@@ -12,7 +12,6 @@ namespace audit {
 class Endpoint {
  public:
   Endpoint(const Json& options, seqlink::Handlers handlers);
-  ~Endpoint();
 
   [[nodiscard]] seqlink::Messenger& get_messenger() const;
   // Call periodically from one thread.
@@ -20,6 +19,7 @@ class Endpoint {
   // Leaves a superseded process superseded, because another one now runs under its name.
   void disable_recovery() { is_recovery_enabled_ = false; }
   void reload_credentials() const;
+  void shut_down();
 
  private:
   const std::filesystem::path config_path_;

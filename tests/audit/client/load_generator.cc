@@ -7,8 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// scenarios.py keeps ordinary messages off these channels when it enables their traffic.
-constexpr seqlink::Channel kRingChannel = 2;
 constexpr seqlink::Channel kLargeChannel = 3;
 
 // Log-uniform, from 0 to max_bytes.
@@ -17,73 +15,74 @@ std::uint32_t draw_size(std::mt19937& random, std::uint32_t max_bytes) {
          1;
 }
 
+template <typename T>
+const T& draw_element(std::mt19937& random, const std::vector<T>& elements) {
+  return elements[random() % elements.size()];
+}
+
 }  // namespace
 
-LoadGenerator::LoadGenerator(const Json& options, Traffic& traffic, seqlink::Messenger& messenger)
-    : traffic_(traffic),
-      messenger_(messenger),
-      target_names_(options.at("target_names")),
-      next_hop_name_(options.at("next_hop_name")),
-      ordinary_channels_(options.at("ordinary_channels").get<std::vector<seqlink::Channel>>()),
-      ordinary_max_bytes_(options.at("ordinary_max_bytes")),
-      ring_max_bytes_(options.at("ring_max_bytes")),
-      seed_(options.at("seed")) {
-  const auto get_interval = [&](const char* rate_key) {
-    return std::chrono::duration_cast<seqlink::Duration>(1s / options.at(rate_key).get<double>());
-  };
-  const int thread_count = options.at("send_threads");
-  for (int index = 0; index < thread_count; ++index) {
-    start_thread(&LoadGenerator::send_ordinary_message, get_interval("ordinary_rate") * thread_count);
+LoadGenerator::LoadGenerator(LoadOptions options, Traffic& traffic, seqlink::Messenger& messenger)
+    : traffic_(traffic), messenger_(messenger), options_(std::move(options)) {
+  for (int index = 0; index < options_.send_threads; ++index) {
+    start_thread(&LoadGenerator::send_ordinary_message, options_.ordinary_rate / options_.send_threads);
   }
-  if (options.at("ring_rate") > 0) start_thread(&LoadGenerator::send_ring_message, get_interval("ring_rate"));
-  if (options.at("large_rate") > 0)
-    start_thread(&LoadGenerator::send_large_message, get_interval("large_rate"));
-  start_thread(&LoadGenerator::sample_confirmations, 50ms);
+  start_thread(&LoadGenerator::send_ring_message, options_.ring_rate);
+  start_thread(&LoadGenerator::send_large_message, options_.large_rate);
+  start_thread(&LoadGenerator::sample_confirmations, 20);
 }
 
 LoadGenerator::~LoadGenerator() {
   for (std::jthread& thread : threads_) thread.request_stop();
 }
 
-void LoadGenerator::start_thread(Step step, seqlink::Duration interval) {
-  threads_.emplace_back([this, step, interval, seed = seed_ + threads_.size()](const std::stop_token& stop) {
-    Random random(seed);
-    seqlink::TimePoint due_time = seqlink::Clock::now();
-    while (!stop.stop_requested()) {
-      const seqlink::TimePoint now = seqlink::Clock::now();
-      if (now < due_time) {
-        std::this_thread::sleep_for(std::clamp<seqlink::Duration>(due_time - now, 4ms, 100ms));
-        continue;
-      }
-      (this->*step)(random);
-      due_time = std::max(due_time, now - 50ms) + interval;
-    }
-  });
+void LoadGenerator::start_thread(Step step, double rate) {
+  if (rate == 0) return;
+  const auto interval = std::chrono::duration_cast<seqlink::Duration>(1s / rate);
+  threads_.emplace_back(
+      [this, step, interval, seed = options_.seed + threads_.size()](const std::stop_token& stop) {
+        Random random(seed);
+        seqlink::TimePoint due_time = seqlink::Clock::now();
+        while (!stop.stop_requested()) {
+          const seqlink::TimePoint now = seqlink::Clock::now();
+          if (now < due_time) {
+            std::this_thread::sleep_for(std::clamp<seqlink::Duration>(due_time - now, 4ms, 100ms));
+            continue;
+          }
+          (this->*step)(random);
+          due_time = std::max(due_time, now - 50ms) + interval;
+        }
+      });
 }
 
 seqlink::Result<seqlink::Session> LoadGenerator::open_random_session(Random& random) {
-  return messenger_.open_session(target_names_[random() % target_names_.size()]);
+  return messenger_.open_session(draw_element(random, options_.target_names));
 }
 
 void LoadGenerator::send_ordinary_message(Random& random) {
   const auto session = open_random_session(random);
   if (!session) return;
-  const MessageSpec spec{.payload_bytes = draw_size(random, random() % 10 == 0 ? ordinary_max_bytes_ : 4096),
-                         .pattern_offset = static_cast<std::uint32_t>(random()),
-                         .channel = ordinary_channels_[random() % ordinary_channels_.size()],
-                         .action = random() % 4 == 0 ? Action::reply : Action::consume};
+  const seqlink::Channel channel = draw_element(random, options_.ordinary_channels);
+  const std::uint32_t max_bytes = options_.ordinary_max_bytes[channel];
+  const MessageSpec spec{
+      .payload_bytes = draw_size(random, random() % 4 == 0 ? max_bytes : std::min(max_bytes, 4096U)),
+      .pattern_offset = static_cast<std::uint32_t>(random()),
+      .channel = channel,
+      .action = random() % 4 == 0 ? Action::reply : Action::consume};
   const auto timeout = random() % 20 == 0 ? std::optional<seqlink::Duration>(2ms) : std::nullopt;
   traffic_.send_message(*session, spec, traffic_.make_payload(spec), timeout);
 }
 
 void LoadGenerator::send_ring_message(Random& random) {
-  const auto session = messenger_.open_session(next_hop_name_);
+  const auto session = messenger_.open_session(options_.next_hop_name);
   if (!session) return;
-  const MessageSpec spec{.payload_bytes = draw_size(random, ring_max_bytes_),
-                         .pattern_offset = static_cast<std::uint32_t>(random()),
-                         .channel = kRingChannel,
-                         .action = Action::forward,
-                         .remaining_hops = static_cast<std::uint16_t>(1 + random() % 8)};
+  const bool has_max_size = random() % 100 < options_.ring_max_size_percent;
+  const MessageSpec spec{
+      .payload_bytes = has_max_size ? options_.ring_max_bytes : draw_size(random, options_.ring_max_bytes),
+      .pattern_offset = static_cast<std::uint32_t>(random()),
+      .channel = draw_element(random, options_.ring_channels),
+      .action = Action::forward,
+      .remaining_hops = static_cast<std::uint16_t>(1 + random() % options_.ring_max_hops)};
   traffic_.send_message(*session, spec, traffic_.make_payload(spec), 100ms);
 }
 
@@ -91,13 +90,13 @@ void LoadGenerator::send_large_message(Random& random) {
   const auto session = open_random_session(random);
   if (!session) return;
   const auto max_bytes = static_cast<std::uint32_t>(messenger_.get_max_message_bytes());
-  const std::uint32_t sizes[] = {max_bytes, max_bytes, max_bytes + 1,
-                                 max_bytes - draw_size(random, max_bytes),
-                                 static_cast<std::uint32_t>(random() % max_bytes)};
-  const MessageSpec spec{.payload_bytes = sizes[random() % std::size(sizes)],
+  const std::vector<std::uint32_t> sizes{max_bytes, max_bytes, max_bytes + 1,
+                                         max_bytes - draw_size(random, max_bytes),
+                                         static_cast<std::uint32_t>(random() % max_bytes)};
+  const MessageSpec spec{.payload_bytes = draw_element(random, sizes),
                          .pattern_offset = static_cast<std::uint32_t>(random()),
                          .channel = kLargeChannel};
-  traffic_.send_message(*session, spec, traffic_.make_payload(spec), 1s);
+  traffic_.send_message(*session, spec, traffic_.make_payload(spec), options_.large_timeout_ms * 1ms);
 }
 
 void LoadGenerator::sample_confirmations(Random& random) {

@@ -9,6 +9,7 @@ Receiver::Receiver(const Json& options, Traffic& traffic)
     : traffic_(traffic),
       next_hop_name_(options.at("next_hop_name")),
       token_percent_(options.at("token_percent")),
+      pauses_whole_session_(options.at("pauses_whole_session")),
       handler_delay_(options.at("handler_delay_us").get<int>()),
       worker_([this](const std::stop_token& stop_token) { run_worker(stop_token); }) {}
 
@@ -52,7 +53,8 @@ void Receiver::handle_message(seqlink::Delivery& delivery) {
   }
 
   const std::scoped_lock lock(mutex_);
-  if (paused_channels_.contains({record.session_id, record.channel})) record.flags |= kPausedDeliveryFlag;
+  if (paused_channels_.contains({record.session_id, get_pause_scope(record.channel)}))
+    record.flags |= kPausedDeliveryFlag;
   const bool is_withheld = withholdings_[record.peer_index].end_time > Clock::now();
   if (header.spec.action == Action::forward && header.spec.remaining_hops > 0) {
     forward_delivery({std::move(delivery), &record, header.spec});
@@ -89,8 +91,8 @@ void Receiver::schedule_release(HeldDelivery held, std::uint32_t peer_index) {
 
 void Receiver::pause_channel(HeldDelivery& held) {
   held.is_paused = true;
-  paused_channels_.emplace(held.delivery.session.get_id(), held.spec.channel);
-  held.delivery.session.pause_delivery(held.spec.channel);
+  paused_channels_.emplace(held.delivery.session.get_id(), get_pause_scope(held.spec.channel));
+  held.delivery.session.pause_delivery(get_pause_scope(held.spec.channel));
 }
 
 void Receiver::release_delivery(HeldDelivery& held) {
@@ -98,8 +100,8 @@ void Receiver::release_delivery(HeldDelivery& held) {
   held.record->release_ns = get_time_ns();
   held.delivery.token.release();
   if (held.is_paused) {
-    paused_channels_.erase({held.delivery.session.get_id(), held.spec.channel});
-    held.delivery.session.resume_delivery(held.spec.channel);
+    paused_channels_.erase({held.delivery.session.get_id(), get_pause_scope(held.spec.channel)});
+    held.delivery.session.resume_delivery(get_pause_scope(held.spec.channel));
   }
 }
 

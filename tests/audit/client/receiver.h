@@ -43,6 +43,11 @@ class Receiver {
   void handle_writable(const seqlink::Session& session);
   void handle_reset(const seqlink::Session& session, const seqlink::ResetNotice& notice);
 
+  // The argument of pause_delivery that stops `channel`.
+  [[nodiscard]] std::optional<seqlink::Channel> get_pause_scope(seqlink::Channel channel) const {
+    return pauses_whole_session_ ? std::nullopt : std::optional(channel);
+  }
+
   // These need mutex_.
   void forward_delivery(HeldDelivery held);
   void schedule_release(HeldDelivery held, std::uint32_t peer_index);
@@ -54,6 +59,7 @@ class Receiver {
   Traffic& traffic_;
   const std::string next_hop_name_;
   const std::uint32_t token_percent_;
+  const bool pauses_whole_session_;
   const std::chrono::microseconds handler_delay_;
   std::atomic<seqlink::Messenger*> messenger_ = nullptr;
   std::shared_mutex handler_mutex_;
@@ -63,7 +69,7 @@ class Receiver {
   std::multimap<seqlink::TimePoint, HeldDelivery> deliveries_by_release_time_;
   std::map<std::uint64_t, std::deque<HeldDelivery>> blocked_forwards_;  // By the next hop's session ID.
   std::map<std::uint32_t, Withholding> withholdings_;
-  std::set<std::pair<std::uint64_t, seqlink::Channel>> paused_channels_;
+  std::set<std::pair<std::uint64_t, std::optional<seqlink::Channel>>> paused_channels_;
 
   std::jthread worker_;
 };

@@ -21,6 +21,15 @@ void visit_pattern_parts(const MessageSpec& spec, Visitor visit) {
   }
 }
 
+// Pads the header to a size that varies, up to the maximum.
+seqlink::MessageHeader encode_header(const TrafficHeader& header) {
+  std::array<std::byte, seqlink::MessageHeader::kMaxBytes> bytes{};
+  bytes.fill(static_cast<std::byte>(header.slot));
+  std::memcpy(bytes.data(), &header, sizeof header);
+  return seqlink::MessageHeader(
+      std::span(bytes).first(sizeof header + header.slot % (bytes.size() - sizeof header + 1)));
+}
+
 std::uint32_t hash_instance(const std::string& peer_name) {
   return peer_name.find('#') == std::string::npos ? 0 : std::hash<std::string>{}(peer_name) | 1U;
 }
@@ -46,8 +55,11 @@ seqlink::Payload Traffic::make_payload(const MessageSpec& spec) const {
 
 std::optional<TrafficHeader> Traffic::verify_message(const seqlink::Message& message) const {
   TrafficHeader header;
-  if (!message.header.copy_to(header) || header.spec.payload_bytes != message.payload.size() ||
-      header.spec.channel != message.channel) {
+  const auto header_bytes = message.header.get_bytes();
+  if (header_bytes.size() < sizeof header) return std::nullopt;
+  std::memcpy(&header, header_bytes.data(), sizeof header);
+  if (!std::ranges::equal(header_bytes, encode_header(header).get_bytes()) ||
+      header.spec.payload_bytes != message.payload.size() || header.spec.channel != message.channel) {
     return std::nullopt;
   }
   bool is_equal = true;
@@ -64,11 +76,11 @@ seqlink::SendResult Traffic::send_message(const seqlink::Session& session, const
   TrafficRecord& record = start_record(session);
   record.channel = spec.channel;
   record.payload_bytes = spec.payload_bytes;
-  record.flags = timeout ? kWaitingSendFlag : 0;
+  record.release_ns = timeout ? record.start_ns + std::chrono::nanoseconds(*timeout).count() : 0;
   publish_record(record, TrafficKind::send);
 
   const TrafficHeader header{process_id_, recorder_.get_slot_index(&record), spec};
-  const seqlink::Message message{payload, seqlink::MessageHeader::copy_from(header), spec.channel};
+  const seqlink::Message message{payload, encode_header(header), spec.channel};
   const auto result =
       timeout ? session.send_wait(message, *timeout, priority) : session.send(message, priority);
   record.end_ns = get_time_ns();

@@ -12,9 +12,8 @@ namespace audit {
 
 enum class TrafficKind : std::uint8_t { send = 1, delivery, confirmation, flush, writable };
 
-inline constexpr std::uint8_t kWaitingSendFlag = 1;     // send: it was a send_wait.
-inline constexpr std::uint8_t kCorruptFlag = 2;         // delivery: header or payload differ from those sent.
-inline constexpr std::uint8_t kPausedDeliveryFlag = 4;  // delivery: its channel was paused.
+inline constexpr std::uint8_t kCorruptFlag = 1;         // The header or payload differs from the one sent.
+inline constexpr std::uint8_t kPausedDeliveryFlag = 2;  // The delivery's channel was paused.
 
 // A start time is read before the call or at the start of the handler. `release_ns` and a handler's `end_ns`
 // are read before the library can know of them.
@@ -28,7 +27,7 @@ struct TrafficRecord {
   std::uint32_t payload_bytes;
   std::uint64_t start_ns;
   std::uint64_t end_ns;
-  std::uint64_t release_ns;
+  std::uint64_t release_ns;  // Of a delivery's token. For a send_wait, when its timeout expires.
   std::uint64_t session_id;
   std::uint64_t sequence;
   std::uint64_t peer_incarnation;

@@ -1,0 +1,138 @@
+"""Scenarios with monitors. Each adds its nodes and returns its concurrent fault threads."""
+
+import time
+
+import faults
+from daemon_faults import administer_daemons, inject_daemon_fault, run_application_fault
+from deployment import Deployment, Node
+from disk_faults import inject_disk_fault
+from monitor_faults import DISK_FAULT_KINDS, inject_monitor_fault, order_monitors
+from scenario_setup import (
+    NETWORK_FAULT_KINDS,
+    FaultThread,
+    add_daemons,
+    add_monitors,
+    make_random_threads,
+    pause_for_30_seconds,
+)
+
+
+def plan_cluster(deployment: Deployment) -> list[FaultThread]:
+    """Cluster members under mark-downs, retirements and restarts, while monitors fail."""
+    add_monitors(deployment, 3, {"retained_log_mib": 1}, 30)
+    add_daemons(deployment, 8, {}, ordinary_rate=600)
+    deployment.history.required_observations += ["replay", "marked_down", "retired", "peer_restarted"]
+    kinds = [*faults.DISK_ACTIONS, "mark_down", "mark_down", "mark_down", "retirement", "second_process"]
+    kinds += [
+        "pause",
+        "partition",
+        "one_way_partition",
+        "socket_destruction",
+        "handler_block",
+        "session_close",
+    ]
+    monitor_kinds = ["kill", "pause", "partition", "wipe", "rollback", "kill_all"]
+    return [
+        *make_random_threads(deployment, inject_daemon_fault, kinds, 2, 9),
+        *make_random_threads(deployment, inject_monitor_fault, monitor_kinds, 1, 4),
+    ]
+
+
+def plan_storm(deployment: Deployment) -> list[FaultThread]:
+    """The brief's F1: repeated mass mark-downs among 30 daemons, while stuck peers hold the memory pool."""
+    add_monitors(deployment, 3, {}, 100)
+    limits = {"send_queue_limit_mib": 8, "inbox_limit_mib": 8}
+    options = {"ordinary_rate": 400, "ordinary_channels": [0, 0, 1], "ordinary_max_bytes": [2000, 200_000]}
+    add_daemons(deployment, 30, limits, 0, **options, isolated_channels=[0], send_threads=1)
+    deployment.history.required_observations += ["marked_down", "would_block"]
+    return [
+        lambda: pause_for_30_seconds(deployment, 9),
+        *make_random_threads(deployment, inject_daemon_fault, ["mark_down"], 1, 1, 35),
+    ]
+
+
+def plan_detection(deployment: Deployment) -> list[FaultThread]:
+    """The rows of docs/concepts/failure-detection.md, under one monitor leader until the last."""
+    add_monitors(deployment, 3, {}, 100)
+    add_daemons(deployment, 12, {}, ordinary_rate=300)
+    deployment.history.required_observations += ["down_timeout", "stalled", "marked_down", "peer_retired"]
+    random = deployment.random
+    isolated, paused, blocked, unheard, unreachable, *others = random.sample(deployment.daemons, 12)
+
+    def cut_off(node: Node, peers: list[Node], duration_s: float) -> None:
+        faults.filter_packets(
+            deployment, "partition", [node], [peer for peer in peers if peer is not node], duration_s
+        )
+
+    def outlast_retirement() -> None:
+        with deployment.record_fault("isolation", [isolated]) as fault:
+            cut_off(isolated, deployment.daemons + deployment.monitors, 74)
+        fault.is_verified = deployment.wait_for_event(isolated, "joined", fault.start_ns)
+        faults.restart_nodes(deployment, "kill", deployment.monitors, 12)
+
+    def stop_daemons() -> None:
+        time.sleep(8)
+        faults.restart_nodes(deployment, "kill", others[: random.randint(1, 3)], 13)
+        faults.pause_nodes(deployment, [paused], 30)
+        cut_off(unreachable, deployment.daemons, 14)
+
+    def disturb_live_daemons() -> None:
+        run_application_fault(deployment, "handler_block", blocked, unheard, 16)
+        cut_off(unheard, deployment.monitors, 20)
+        time.sleep(3)
+        administer_daemons(deployment, "down", [blocked, unheard])
+
+    def pause_follower() -> None:
+        time.sleep(random.uniform(5, 30))
+        faults.pause_nodes(deployment, order_monitors(deployment, leader_probability=1)[-1:], 15)
+
+    return [outlast_retirement, stop_daemons, disturb_live_daemons, pause_follower]
+
+
+def plan_store(deployment: Deployment) -> list[FaultThread]:
+    """Key-value clients while monitors lose processes, links and disks. A short log forces syncs."""
+    settings = {"retained_log_mib": 1, "sync_rate_limit_mib_per_s": 8}
+    add_monitors(deployment, 5, settings | {"max_stale_disks": deployment.random.choice([1, 1, 2])}, 4)
+    deployment.history.required_observations += [
+        "completed_sync",
+        "outcome_unknown",
+        "leader_change",
+        "failed_condition",
+    ]
+    kinds = ["kill", "kill_all", "shutdown", "pause", *NETWORK_FAULT_KINDS]
+    client_kinds = ["client_kill", "client_pause", "client_socket_destruction", "client_one_way_partition"]
+    return [
+        *make_random_threads(deployment, inject_monitor_fault, DISK_FAULT_KINDS, 1, 3),
+        *make_random_threads(deployment, inject_monitor_fault, kinds, 1, 6),
+        *make_random_threads(deployment, inject_monitor_fault, client_kinds, 1, 3),
+    ]
+
+
+def plan_disks(deployment: Deployment) -> list[FaultThread]:
+    """Key-value clients while monitors lose power, run out of space and find damaged files."""
+    settings = {"retained_log_mib": 1, "heartbeat_interval_ms": 50, "election_timeout_ms": 600}
+    add_monitors(deployment, 3, settings, 4)
+    deployment.uses_file_system_images = True
+    deployment.history.required_observations += ["completed_sync", "leader_change"]
+    kinds = ["power_loss", "power_loss_of_all", "power_loss_in_sync", "file_damage"] * 2 + ["disk_full"]
+
+    def outlast_commit_gap_limit() -> None:
+        for kind in ("pause", "partition"):
+            with deployment.reserve_nodes(order_monitors(deployment, leader_probability=1)) as leaders:
+                followers = [monitor for monitor in deployment.monitors if monitor not in leaders]
+                if kind == "pause":
+                    faults.pause_nodes(deployment, leaders, 11)
+                else:
+                    faults.filter_packets(
+                        deployment,
+                        deployment.random.choice([kind, "one_way_partition"]),
+                        leaders,
+                        followers,
+                        11,
+                    )
+
+    def run_faults() -> None:
+        outlast_commit_gap_limit()
+        make_random_threads(deployment, inject_disk_fault, kinds, 1, 3, 30)[0]()
+
+    return [run_faults]
