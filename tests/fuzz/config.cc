@@ -1,0 +1,29 @@
+// Any text loads as the configuration of a daemon and of a monitor, or gives an error.
+#include <netdb.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "common/assert.h"
+#include "common/file.h"
+#include "monitor/server_config.h"
+#include "seqlink/cluster.h"
+
+// The linker redirects getaddrinfo here, so that no host name in an input is sent to a resolver.
+// NOLINTNEXTLINE(bugprone-reserved-identifier)
+extern "C" int __wrap_getaddrinfo(const char* /*host*/, const char* /*service*/, const addrinfo* /*hints*/,
+                                  addrinfo** /*result*/) {
+  return EAI_NONAME;
+}
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  // A second credentials_directory is a syntax error, so an input cannot choose which files are read.
+  const std::string text =
+      "credentials_directory = \"absent\"\n" + std::string(reinterpret_cast<const char*>(data), size);
+  const seqlink::FileDescriptor file(memfd_create("config", MFD_CLOEXEC));
+  const ssize_t written = write(file.get(), text.data(), text.size());
+  SEQLINK_ASSERT(written == std::ssize(text));
+  const std::string path = fmt::format("/proc/self/fd/{}", file.get());
+  SEQLINK_ASSERT(!seqlink::load_cluster_config(path), "the configuration loads without credentials");
+  SEQLINK_ASSERT(!seqlink::monitor::load_server_config(path), "the configuration loads without credentials");
+  return 0;
+}

@@ -1,0 +1,109 @@
+// A Peer takes any frames from an authenticated peer, between any calls of its application. It never fails
+// an assertion, exceeds a memory limit, or writes without end.
+#include "fuzz/input_reader.h"
+#include "seqlink/log.h"
+#include "session/peer.h"
+
+namespace seqlink::session {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kLimitBytes = 1 << 20;
+
+class FuzzedHost final : public PeerHost {
+ public:
+  FuzzedHost(const std::uint8_t* data, std::size_t size) : reader_(data, size) {}
+
+  void run_steps() {
+    peer_.set_dial_enabled(true);
+    while (!reader_.is_empty()) {
+      run_step();
+      for (int record_count = 0; peer_.has_output(); ++record_count) {
+        SEQLINK_ASSERT(record_count < 10'000);
+        wire::FrameWriter writer(buffer_);
+        peer_.write_frames(writer, now_);
+      }
+      SEQLINK_ASSERT(std::max(send_budget_.get_peak_bytes(), inbox_budget_.get_peak_bytes()) <= kLimitBytes);
+    }
+  }
+
+  std::shared_ptr<SessionState> create_session() override { return std::make_shared<SessionState>(); }
+  void start_dial(Duration /*delay*/, bool /*is_urgent*/) override {}
+  void cancel_dial() override {}
+  void send_frames(ConnectionId /*connection*/, wire::Bytes /*frames*/) override {}
+  void close_connection(ConnectionId /*connection*/) override {}
+  void handle_connection_activated() override {}
+  void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/) override {}
+
+ private:
+  void run_step() {
+    const std::size_t step = reader_.read_index(12);
+    if (step == 0) {
+      peer_.add_accepted_connection(connection_ = connection_.get_next(), {}, now_, now_);
+    } else if (step == 1) {
+      peer_.handle_tick(now_ += 1s, {});
+    } else if (step == 2 && peer_.has_event()) {
+      const Event event = peer_.take_event();
+      if (event.kind == Event::Kind::message)
+        peer_.release_message(*event.session, event.message.channel, event.sequence);
+    } else if (step == 3 || step == 4) {
+      const auto session = peer_.open_session(now_);
+      if (!session) return;
+      if (step == 4) return peer_.close_session(*session, now_);
+      Message message{Payload::adopt_string(std::string(reader_.read_integer<std::uint16_t>(), 'x'))};
+      fill_field(message.channel);
+      std::ignore = peer_.send_message(*session, message, reader_.read_bool());
+    } else {
+      receive_frame(std::make_index_sequence<std::variant_size_v<wire::Frame>>());
+    }
+  }
+
+  // Builds a well-formed frame, so that the input is spent on values and not on framing.
+  template <std::size_t... Types>
+  void receive_frame(std::index_sequence<Types...> /*types*/) {
+    wire::Frame frame = reader_.choose_from({wire::Frame(std::in_place_index<Types>)...});
+    wire::FrameWriter writer(buffer_);
+    std::visit(
+        [&](auto& typed_frame) {
+          typed_frame.visit_fields([&](auto&... fields) { (this->fill_field(fields), ...); });
+          writer.write_frame(typed_frame);
+        },
+        frame);
+    peer_.handle_frames({connection_.value - reader_.read_index(2)}, writer.get_written_bytes(), now_);
+  }
+
+  template <typename Field>
+  void fill_field(Field& field) {
+    if constexpr (std::is_integral_v<Field>) {
+      const auto value = reader_.read_integer<std::uint8_t>();
+      field = value < 240 ? value : reader_.read_integer<Field>();
+    } else if constexpr (requires { field.value; }) {
+      fill_field(field.value);
+    } else if constexpr (std::is_same_v<Field, wire::Bytes>) {
+      static constexpr std::array<std::byte, 255> kZeros{};
+      field = std::span(kZeros).first(reader_.read_integer<std::uint8_t>());
+    } else if constexpr (!std::is_same_v<Field, std::string_view>) {
+      for (auto& element : field) fill_field(element);
+    }
+  }
+
+  test::InputReader reader_;
+  MemoryBudget send_budget_{kLimitBytes, kLimitBytes / 8};
+  MemoryBudget inbox_budget_{kLimitBytes, kLimitBytes / 8};
+  const PeerSettings settings_{"daemon.2", reader_.read_bool(), 5s, 6s, 20s, &send_budget_, &inbox_budget_};
+  Peer peer_{
+      settings_, *this, reader_.choose_from({"daemon.1", "daemon.3", "admin.a#1", "zone.a#1"}), {{5}, 7}, 1};
+  ConnectionId connection_{2};
+  TimePoint now_{1h};
+  std::array<std::byte, 2048> buffer_{};
+};
+
+}  // namespace
+}  // namespace seqlink::session
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  seqlink::set_log_level(seqlink::LogLevel::off);
+  seqlink::session::FuzzedHost(data, size).run_steps();
+  return 0;
+}
