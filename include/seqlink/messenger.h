@@ -26,8 +26,9 @@ class SessionHandle;
 }  // namespace detail
 
 // Dependent messages may use queue space that new work may not, so that a cycle of processes that must
-// each send in order to finish a handler keeps moving. That holds for dependent messages of up to 1/16 of
-// send_queue_limit_bytes. Put replies that are much larger than their requests on a channel of their own.
+// each send in order to finish a handler keeps moving. A cycle that needs more than send_queue_limit_bytes
+// ends in ResetReason::deadlock; docs/concepts/guarantees.md has the bounds. Put replies that are much larger
+// than their requests on a channel of their own.
 enum class SendPriority {
   automatic,  // dependent in on_message, and in on_writable after a refused dependent send; else new_work.
   new_work,

@@ -21,6 +21,7 @@ enum class ResetReason {
   incarnation_changed,  // This process took a new incarnation.
   superseded,           // A peer knows a higher incarnation of this process's name.
   message_too_large,    // A message exceeds the receiver's maximum.
+  deadlock,             // Handlers that must send wait for each other, and no send queue has space.
   shutdown,             // Messenger::shutdown.
 };
 [[nodiscard]] std::string_view to_string(ResetReason reason);

@@ -1,4 +1,4 @@
 seqlink_add_library(session
-  SOURCES flow_control.cc memory_budget.cc peer_application.cc peer_handshake.cc peer_receive.cc peer_timers.cc
-          peer_transmit.cc
+  SOURCES deadlock_detector.cc flow_control.cc memory_budget.cc peer_application.cc peer_handshake.cc
+          peer_receive.cc peer_timers.cc peer_transmit.cc
   PUBLIC seqlink::wire)

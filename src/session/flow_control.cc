@@ -21,21 +21,24 @@ bool SendAccount::try_reserve_bytes(std::size_t cost, bool is_dependent) {
   if (is_dependent) need = Need::dependent;
   if (message_count_ == 1) need = Need::second_message;
   if (message_count_ == 0) need = Need::first_message;
-  if (is_dependent && is_deadlock_suspected_) need = Need::deadlock;
+  if (is_dependent && escalation_tick_count_ > 0) need = escalated_need_;
   return budget_.try_grow_account(account_, channel_, used_bytes_ + cost, need);
 }
 
 bool SendAccount::try_admit_message(std::size_t cost, bool is_dependent) {
-  // New work must not take the space that a dependent message waits for.
-  const bool must_yield = !is_dependent && has_dependent_refusal();
+  // New work must not take the space that a dependent message waits for, or that is held for its retry.
+  const bool must_yield = !is_dependent && (has_dependent_refusal() || is_promise_dependent_);
   if (must_yield || !try_reserve_bytes(cost, is_dependent)) {
-    std::size_t& refused_cost = is_dependent ? refused_dependent_cost_ : refused_cost_;
-    refused_cost = std::max(refused_cost, cost);
+    if (is_dependent) {
+      refused_dependent_cost_ = has_dependent_refusal() ? std::min(refused_dependent_cost_, cost) : cost;
+    } else {
+      refused_cost_ = std::max(refused_cost_, cost);
+    }
     return false;
   }
   used_bytes_ += cost;
   ++message_count_;
-  if (cost >= promised_bytes_) promised_bytes_ = 0;
+  if (cost >= promised_bytes_) cancel_promise();
   budget_.add_used_bytes(cost);
   return true;
 }
@@ -45,33 +48,51 @@ void SendAccount::release_messages(std::size_t count, std::size_t cost) {
   message_count_ -= count;
   budget_.remove_used_bytes(cost);
   is_peer_silent_ = false;
-  if (message_count_ == 0) is_deadlock_suspected_ = false;
-  if (account_.get_capacity() > account_.reserve_bytes) return_surplus();
+  has_released_since_tick_ = true;
+  if (is_borrowing()) return_surplus();
 }
 
 bool SendAccount::try_reserve_refused() {
   const bool is_dependent = has_dependent_refusal();
   std::size_t& refused_cost = is_dependent ? refused_dependent_cost_ : refused_cost_;
-  if (refused_cost == 0 || !try_reserve_bytes(refused_cost, is_dependent)) return false;
+  if (refused_cost == 0 || (!is_dependent && is_promise_dependent_)) return false;
+  if (!try_reserve_bytes(refused_cost, is_dependent)) return false;
   constexpr std::uint8_t kPromiseTickCount = 4;
   budget_.cancel_wait(account_);
   promised_bytes_ = refused_cost;
+  is_promise_dependent_ = is_dependent;
   promise_tick_count_ = kPromiseTickCount;
   refused_cost = 0;
   return true;
 }
 
 void SendAccount::cancel_refusals() {
-  refused_cost_ = refused_dependent_cost_ = promised_bytes_ = 0;
-  is_deadlock_suspected_ = is_peer_silent_ = false;
+  refused_cost_ = refused_dependent_cost_ = escalation_tick_count_ = 0;
+  is_peer_silent_ = false;
+  cancel_promise();
   budget_.cancel_wait(account_);
   return_surplus();
 }
 
 void SendAccount::handle_tick(bool is_peer_silent) {
   is_peer_silent_ = is_peer_silent;
-  if (promise_tick_count_ > 0 && --promise_tick_count_ == 0) promised_bytes_ = 0;
+  if (promise_tick_count_ == 1) cancel_promise();
+  if (promise_tick_count_ > 0) --promise_tick_count_;
+  if (escalation_tick_count_ > 0) --escalation_tick_count_;
+  has_released_since_tick_ = false;
   if (account_.get_capacity() > used_bytes_) return_surplus();
+}
+
+void SendAccount::escalate_need(Need need) {
+  constexpr std::uint8_t kEscalationTickCount = 8;
+  if (!has_dependent_refusal() || (escalation_tick_count_ > 0 && need < escalated_need_)) return;
+  escalated_need_ = need;
+  escalation_tick_count_ = kEscalationTickCount;
+}
+
+void SendAccount::cancel_promise() {
+  promised_bytes_ = 0;
+  is_promise_dependent_ = false;
 }
 
 void SendAccount::return_surplus() {
@@ -115,6 +136,10 @@ void ReceiveCredit::serve_request() {
   const Need need = held_bytes_ == 0 ? Need::first_message : Need::ordinary;
   // is_grant_urgent reports a success. After a failure, a release or a tick retries.
   std::ignore = budget_.try_grow_account(account_, channel_, held_bytes_ + needed_bytes_, need);
+}
+
+void ReceiveCredit::escalate_request() {
+  std::ignore = budget_.try_grow_account(account_, channel_, held_bytes_ + needed_bytes_, Need::deadlock);
 }
 
 void ReceiveCredit::release_message(std::size_t cost) {

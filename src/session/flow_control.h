@@ -26,26 +26,35 @@ class SendAccount {
   void cancel_refusals();
   // While `is_peer_silent`, and until the next ack, new work borrows little, which leaves the pool to others.
   void handle_tick(bool is_peer_silent);
-  // The peer's application waits for something, perhaps for a dependent message of ours.
-  void handle_withheld_acks() { is_deadlock_suspected_ = has_dependent_refusal(); }
+  // If a dependent message is refused, lets dependent messages borrow with `need` for the next few ticks.
+  void escalate_need(MemoryBudget::Need need);
 
   [[nodiscard]] bool has_refusal() const { return refused_cost_ > 0 || has_dependent_refusal(); }
   [[nodiscard]] bool has_dependent_refusal() const { return refused_dependent_cost_ > 0; }
+  // Whether a dependent message waits for space that only other accounts can free.
+  [[nodiscard]] bool is_starved() const { return has_dependent_refusal() && message_count_ == 0; }
+  // Whether messages are queued, and none was released since the last handle_tick.
+  [[nodiscard]] bool is_stalled() const { return message_count_ > 0 && !has_released_since_tick_; }
+  [[nodiscard]] bool is_borrowing() const { return account_.get_capacity() > account_.reserve_bytes; }
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
 
  private:
   [[nodiscard]] bool try_reserve_bytes(std::size_t cost, bool is_dependent);
+  void cancel_promise();
   void return_surplus();
 
   MemoryBudget& budget_;
   MemoryBudget::Account account_;
   std::size_t used_bytes_ = 0;
   std::size_t message_count_ = 0;
-  std::size_t refused_cost_ = 0;
-  std::size_t refused_dependent_cost_ = 0;
-  std::size_t promised_bytes_ = 0;  // Held for the retry that on_writable invites.
+  std::size_t refused_cost_ = 0;            // The largest, so that any retry fits.
+  std::size_t refused_dependent_cost_ = 0;  // The smallest, so that none waits behind one that cannot fit.
+  std::size_t promised_bytes_ = 0;          // Held for the retry that on_writable invites.
   std::uint8_t promise_tick_count_ = 0;
-  bool is_deadlock_suspected_ = false;
+  bool is_promise_dependent_ = false;
+  MemoryBudget::Need escalated_need_ = MemoryBudget::Need::waiting_peer;
+  std::uint8_t escalation_tick_count_ = 0;  // Until escalated_need_ ends.
+  bool has_released_since_tick_ = false;
   bool is_peer_silent_ = false;
   Channel channel_;
 };
@@ -66,6 +75,8 @@ class ReceiveCredit {
   void revoke_credit();
   // Retries a waiting request, and follows changes of the guaranteed share.
   void refresh_capacity();
+  // Retries a waiting request with Need::deadlock.
+  void escalate_request();
 
   // Returns the credit to add in the next frame, and counts it as granted.
   [[nodiscard]] std::size_t take_grant();
@@ -74,6 +85,7 @@ class ReceiveCredit {
   }
   // Whether the grant deserves a packet of its own.
   [[nodiscard]] bool is_grant_urgent() const;
+  [[nodiscard]] bool has_request() const { return needed_bytes_ > 0; }
   [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_; }
   [[nodiscard]] std::size_t get_standing_bytes() const {
     return channel_ == 0 ? budget_.get_share_bytes(0) : 0;

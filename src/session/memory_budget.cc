@@ -37,13 +37,14 @@ std::size_t MemoryBudget::get_reserve_offer(const Account& account, Channel chan
 }
 
 std::size_t MemoryBudget::get_pool_offer(const Account& account, Need need) const {
-  // The upper half of the pool is lent generously. In the lower half each stuck account takes 1/33 of what
-  // is free, so 100 of them leave 4% of it.
-  const std::size_t ordinary = std::max(pool_free_ / 32, subtract_saturating(pool_free_, pool_size_ / 2) / 2);
+  const std::size_t lendable = subtract_saturating(pool_free_, pool_size_ / 4);
+  // The upper half of the pool is lent generously. Below that each stuck account takes 1/33 of what is
+  // lendable, so 100 of them leave 4% of it.
+  const std::size_t ordinary = std::max(lendable / 32, subtract_saturating(pool_free_, pool_size_ / 2) / 2);
   std::size_t allowance = 0;
   switch (need) {
     case Need::silent_peer:
-      allowance = pool_free_ / 32;
+      allowance = lendable / 32;
       break;
     case Need::ordinary:
       allowance = ordinary;
@@ -52,14 +53,16 @@ std::size_t MemoryBudget::get_pool_offer(const Account& account, Need need) cons
       allowance = 2 * ordinary;
       break;
     case Need::second_message:
-      allowance = std::max(2 * ordinary, pool_free_ / 2);
+      allowance = std::max(2 * ordinary, lendable / 2);
       break;
     case Need::first_message:
-      return pool_free_ - pool_free_ / 4;
+      return lendable - lendable / 4;
+    case Need::waiting_peer:
+      return std::max(subtract_saturating(lendable, pool_size_ / 8), lendable / 32);
     case Need::deadlock:
-      return std::max(subtract_saturating(pool_free_, pool_size_ / 8), pool_free_ / 32);
+      return pool_free_;
   }
-  return std::min(pool_free_, subtract_saturating(allowance, account.pool_bytes + account.overflow_bytes));
+  return std::min(lendable, subtract_saturating(allowance, account.pool_bytes + account.overflow_bytes));
 }
 
 bool MemoryBudget::try_grow_account(Account& account, Channel channel, std::size_t capacity, Need need) {
@@ -69,20 +72,23 @@ bool MemoryBudget::try_grow_account(Account& account, Channel channel, std::size
   const std::size_t reserve_bytes = std::min(missing, get_reserve_offer(account, channel));
   std::size_t pool_bytes = missing - reserve_bytes;
   if (pool_bytes > get_pool_offer(account, need)) {
-    if (need < Need::first_message || !try_take_overflow(account, pool_bytes)) return false;
-    pool_bytes = 0;
+    const std::size_t overflow_bytes = pool_bytes - (need == Need::deadlock ? pool_free_ : 0);
+    if (need < Need::first_message || !try_take_overflow(account, overflow_bytes, need)) return false;
+    pool_bytes -= overflow_bytes;
   }
   remove_waiter(account);
   take_bytes(account, reserve_bytes, pool_bytes);
   return true;
 }
 
-bool MemoryBudget::try_take_overflow(Account& account, std::size_t bytes) {
+bool MemoryBudget::try_take_overflow(Account& account, std::size_t bytes, Need need) {
   if (!account.is_waiting) {
     account.is_waiting = true;
     overflow_waiters_.push_back(&account);
   }
-  if (overflow_waiters_.front() != &account || bytes > overflow_free_) return false;
+  // In a deadlock, the first waiter may need the very bytes that only this account's progress can free.
+  const bool is_next = overflow_waiters_.front() == &account || need == Need::deadlock;
+  if (!is_next || bytes > overflow_free_) return false;
   overflow_free_ -= bytes;
   account.overflow_bytes += bytes;
   return true;

@@ -5,6 +5,7 @@
 // - The overflow holds one maximum-size message. It serves, in FIFO order, accounts that can make no
 //   progress otherwise, so every message gets through eventually.
 // - The pool is the rest. An account may borrow a fraction of what is free, so stuck accounts leave space.
+//   Its last quarter is lent only in a deadlock.
 //
 // Invariant: the capacities of all accounts add up to at most the limit.
 #pragma once
@@ -40,7 +41,8 @@ class MemoryBudget {
     dependent,       // A reply or forward: twice the ordinary allowance.
     second_message,  // Keeps large messages pipelined.
     first_message,   // The account is empty. May wait for the overflow.
-    deadlock,        // A dependent message to a peer that withholds acks. May wait for the overflow.
+    waiting_peer,    // A dependent message to a peer that waits for acks itself. May wait for the overflow.
+    deadlock,  // May take every free byte of the pool and the overflow, ahead of the accounts that wait.
   };
 
   // Precondition: get_message_cost(max_message_bytes) <= limit_bytes * 3 / 4.
@@ -71,7 +73,7 @@ class MemoryBudget {
  private:
   [[nodiscard]] std::size_t get_reserve_offer(const Account& account, Channel channel) const;
   [[nodiscard]] std::size_t get_pool_offer(const Account& account, Need need) const;
-  [[nodiscard]] bool try_take_overflow(Account& account, std::size_t bytes);
+  [[nodiscard]] bool try_take_overflow(Account& account, std::size_t bytes, Need need);
   void take_bytes(Account& account, std::size_t reserve_bytes, std::size_t pool_bytes);
   void remove_waiter(Account& account);
 

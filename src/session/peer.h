@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "seqlink/messenger.h"
+#include "session/deadlock_detector.h"
 #include "session/flow_control.h"
 #include "session/session_state.h"
 #include "wire/frames.h"
@@ -55,6 +56,7 @@ struct PeerSettings {
   Duration session_timeout;
   MemoryBudget* send_budget = nullptr;
   MemoryBudget* inbox_budget = nullptr;
+  std::shared_ptr<DeadlockDetector> deadlock_detector = std::make_shared<DeadlockDetector>();
 };
 
 struct Event {
@@ -202,7 +204,7 @@ class Peer {
   [[nodiscard]] Result<void> handle_data(const wire::Data& data);
   [[nodiscard]] Result<void> append_fragment(Channel channel, wire::Bytes fragment);
   [[nodiscard]] Result<void> handle_ack(const wire::Ack& ack);
-  void handle_keepalive(const wire::Keepalive& keepalive);
+  void handle_keepalive(const wire::Keepalive& keepalive, TimePoint now);
   void trim_acked_messages(Channel channel, SequenceNumber delivered);
 
   // peer_transmit.cc
@@ -210,12 +212,15 @@ class Peer {
   [[nodiscard]] bool needs_credit_request(Channel channel) const;
   void write_acks(wire::FrameWriter& writer);
   void write_requests(wire::FrameWriter& writer, Channel channel);
+  [[nodiscard]] WaitReport make_wait_report() const;
   void write_keepalive(wire::FrameWriter& writer);
   [[nodiscard]] bool write_fragment(wire::FrameWriter& writer, Channel channel);
   void update_replay_state(TimePoint now);
 
   // peer_timers.cc
   void handle_connection_tick(TimePoint now);
+  void handle_send_tick();
+  [[nodiscard]] bool is_deadlock_suspected() const;
 
   // peer_application.cc
   void create_current_session(TimePoint now);
@@ -263,6 +268,7 @@ class Peer {
   TimePoint last_heard_at_;
   TimePoint disconnected_at_;
   Duration silence_{};  // As of the last tick.
+  DeadlockDetector::Edge wait_edge_{*settings_.deadlock_detector};
   Duration dispatch_stall_{};
   Duration peer_dispatch_stall_{};
   std::uint64_t tick_count_ = 0;

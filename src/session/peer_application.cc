@@ -81,6 +81,7 @@ SendResult Peer::send_message(SessionState& session, const Message& message, boo
   SendQueue& queue = session.channels[message.channel].send_queue;
   if (!send_accounts_[message.channel].try_admit_message(get_message_cost(payload_size), is_dependent)) {
     ++would_block_count_;
+    if (is_dependent) settings_.deadlock_detector->record_refusal();
     queue.ack_requested = queue.get_last_accepted();
     return tl::unexpected(ErrorCode::would_block);
   }
@@ -102,6 +103,7 @@ void Peer::update_writable(Channel channel) {
   if (account.try_reserve_refused()) {
     current_->has_writable_event = true;
     current_->has_dependent_writable_event |= is_dependent;
+    if (is_dependent) settings_.deadlock_detector->record_progress();
   }
   if (account.has_refusal()) {
     SendQueue& queue = current_->channels[channel].send_queue;
@@ -116,7 +118,11 @@ void Peer::request_confirmation(SessionState& session) {
 
 void Peer::set_paused(SessionState& session, std::optional<Channel> channel, bool is_paused) {
   for (Channel index = 0; index < kChannelCount; ++index) {
-    if (!channel || channel == index) session.channels[index].inbox.is_paused = is_paused;
+    if (channel && channel != index) continue;
+    Inbox& inbox = session.channels[index].inbox;
+    inbox.is_paused = is_paused;
+    inbox.is_paused_after_refusal =
+        is_paused && (inbox.is_paused_after_refusal || wait_edge_.has_recent_refusal());
   }
 }
 
@@ -133,6 +139,7 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
   std::shared_ptr<SessionState> session = std::move(current_);
   session->reset_reason = last_reset_reason_ = reason;
   ++session_resets_;
+  wait_edge_.cancel_wait();
   std::size_t unconfirmed_count = 0;
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     send_accounts_[channel].cancel_refusals();
@@ -146,7 +153,9 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
     return fmt::format("{}: session with {} reset: {}, {} messages unconfirmed", settings_.local_name,
                        peer_name_, to_string(reason), unconfirmed_count);
   };
-  if (is_requested) {
+  if (is_requested && is_peer_client_) {
+    SEQLINK_LOG(debug, "{}", describe_reset());
+  } else if (is_requested) {
     SEQLINK_LOG(info, "{}", describe_reset());
   } else {
     SEQLINK_LOG(warning, "{}", describe_reset());

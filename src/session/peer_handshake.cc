@@ -220,6 +220,7 @@ void Peer::release_active_connection() {
     }
     receive_credits_[channel].revoke_credit();
   }
+  wait_edge_.handle_report({});
   last_heard_at_ = std::max(last_heard_at_, active_.last_frame_at);
   active_ = {};
 }
@@ -270,6 +271,8 @@ void Peer::reset_session(ResetReason reason, TimePoint now) {
       writer.write_frame(wire::Close{});
     } else if (reason == ResetReason::message_too_large) {
       writer.write_frame(wire::Close{wire::Close::kMessageTooLarge});
+    } else if (reason == ResetReason::deadlock) {
+      writer.write_frame(wire::Close{wire::Close::kDeadlock});
     }
     if (!writer.get_written_bytes().empty()) host_.send_frames(connection, writer.get_written_bytes());
     release_active_connection();

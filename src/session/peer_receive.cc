@@ -13,6 +13,11 @@ tl::unexpected<Error> make_protocol_error(fmt::format_string<Arguments...> forma
   return make_error(ErrorCode::protocol_error, fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
+ResetReason get_reset_reason(const wire::Close& close) {
+  if (close.cause == wire::Close::kMessageTooLarge) return ResetReason::message_too_large;
+  return close.cause == wire::Close::kDeadlock ? ResetReason::deadlock : ResetReason::peer_closed;
+}
+
 }  // namespace
 
 void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now) {
@@ -49,7 +54,7 @@ Result<void> Peer::handle_active_frame(const wire::Frame& frame, TimePoint now) 
   } else if (const auto* continuation = std::get_if<wire::Continuation>(&frame)) {
     return append_fragment(continuation->channel, continuation->fragment);
   } else if (const auto* keepalive = std::get_if<wire::Keepalive>(&frame)) {
-    handle_keepalive(*keepalive);
+    handle_keepalive(*keepalive, now);
   } else if (const auto* ack_request = std::get_if<wire::AckRequest>(&frame)) {
     active_.cursors[ack_request->channel].prompt_ack_end = ack_request->sequence;
   } else if (const auto* request = std::get_if<wire::CreditRequest>(&frame)) {
@@ -64,8 +69,7 @@ Result<void> Peer::handle_active_frame(const wire::Frame& frame, TimePoint now) 
       return make_protocol_error("returned_bytes {} exceeds the credit", credit_return->returned_bytes);
     }
   } else if (const auto* close = std::get_if<wire::Close>(&frame)) {
-    const bool is_too_large = close->cause == wire::Close::kMessageTooLarge;
-    reset_session(is_too_large ? ResetReason::message_too_large : ResetReason::peer_closed, now);
+    reset_session(get_reset_reason(*close), now);
   } else {
     return make_protocol_error("frame of type {} after the handshake", frame.index());
   }
@@ -164,18 +168,19 @@ void Peer::trim_acked_messages(Channel channel, SequenceNumber delivered) {
   update_writable(channel);
 }
 
-void Peer::handle_keepalive(const wire::Keepalive& keepalive) {
+void Peer::handle_keepalive(const wire::Keepalive& keepalive, TimePoint now) {
   peer_dispatch_stall_ = std::chrono::milliseconds(keepalive.dispatch_stall_ms);
   active_.peer_standing_credit_bytes = keepalive.standing_credit_bytes;
   if ((keepalive.flags & wire::Keepalive::kReplyRequested) != 0) {
     active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
   }
-  if ((keepalive.flags & wire::Keepalive::kWithholdingAcks) != 0) {
-    for (Channel channel = 0; channel < current_->channel_count; ++channel) {
-      send_accounts_[channel].handle_withheld_acks();
-      update_writable(channel);
-    }
+  wait_edge_.handle_report({keepalive.wait_depth, keepalive.wait_label});
+  if (keepalive.wait_depth == 0) return;
+  for (Channel channel = 0; channel < current_->channel_count; ++channel) {
+    send_accounts_[channel].escalate_need(MemoryBudget::Need::waiting_peer);
+    update_writable(channel);
   }
+  if (wait_edge_.is_victim(identity_.nonce)) reset_session(ResetReason::deadlock, now);
 }
 
 }  // namespace seqlink::session

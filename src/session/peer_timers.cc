@@ -31,10 +31,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   if (!current_) return;
   silence_ = now - std::max(last_heard_at_, active_.last_frame_at);
 
-  for (Channel channel = 0; channel < current_->channel_count; ++channel) {
-    send_accounts_[channel].handle_tick(silence_ >= settings_.connection_timeout / 2);
-    update_writable(channel);
-  }
+  handle_send_tick();
   if (active_.id.value == 0) {
     if (now - disconnected_at_ < settings_.session_timeout) return;
     reset_session(ResetReason::session_timeout, now);
@@ -46,6 +43,28 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   } else if (active_.has_resume) {
     handle_connection_tick(now);
   }
+}
+
+bool Peer::is_deadlock_suspected() const {
+  return settings_.deadlock_detector->get_report(identity_.nonce).depth >= DeadlockDetector::kEscalationDepth;
+}
+
+void Peer::handle_send_tick() {
+  const bool has_starved_peer = settings_.deadlock_detector->has_starved_peer();
+  bool is_waiting = false;
+  bool is_starved = false;
+  for (Channel channel = 0; channel < current_->channel_count; ++channel) {
+    SendAccount& account = send_accounts_[channel];
+    const bool is_stalled = account.is_stalled();
+    account.handle_tick(silence_ >= settings_.connection_timeout / 2);
+    if (account.has_dependent_refusal() && is_deadlock_suspected())
+      account.escalate_need(MemoryBudget::Need::deadlock);
+    update_writable(channel);
+    is_waiting |=
+        is_stalled && (account.has_dependent_refusal() || (has_starved_peer && account.is_borrowing()));
+    is_starved |= account.is_starved();
+  }
+  wait_edge_.handle_tick(is_waiting, is_starved);
 }
 
 void Peer::handle_connection_tick(TimePoint now) {
@@ -61,13 +80,18 @@ void Peer::handle_connection_tick(TimePoint now) {
   }
   if (now >= active_.idle_deadline) active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
 
+  // The reply carries the peer's WaitReport.
+  if (wait_edge_.is_waiting())
+    active_.is_probe_pending = active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
+
   constexpr std::uint64_t kCreditReturnTickCount = 8;
   for (Channel channel = 0; channel < current_->channel_count; ++channel) {
-    receive_credits_[channel].refresh_capacity();
-    if (send_accounts_[channel].has_dependent_refusal()) {
-      // The reply says whether the peer's application is waiting too.
-      active_.is_probe_pending = active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
-    }
+    ReceiveCredit& credit = receive_credits_[channel];
+    credit.refresh_capacity();
+    // Only a message that would be dispatched at once can end a deadlock.
+    const Inbox& inbox = current_->channels[channel].inbox;
+    if (credit.has_request() && inbox.can_dispatch_on_receipt() && is_deadlock_suspected())
+      credit.escalate_request();
     ChannelCursor& cursor = active_.cursors[channel];
     if (tick_count_ % kCreditReturnTickCount != 0) continue;
     // Credit that stayed unused for the whole period goes back, unless a waiting request counts on it.

@@ -89,16 +89,33 @@ void Peer::write_requests(wire::FrameWriter& writer, Channel channel) {
   }
 }
 
+WaitReport Peer::make_wait_report() const {
+  bool is_withholding = false;
+  bool is_blocked_by_budget = false;
+  for (Channel channel = 0; channel < current_->channel_count; ++channel) {
+    const Inbox& inbox = current_->channels[channel].inbox;
+    const bool has_token = inbox.delivered < inbox.dispatched;
+    const bool needs_credit = inbox.can_dispatch_on_receipt() && receive_credits_[channel].has_request();
+    // A handler that is still running waits for no send.
+    is_withholding |= inbox.is_paused || ((has_token || needs_credit) && dispatch_stall_ == Duration::zero());
+    is_blocked_by_budget |= needs_credit || (has_token && inbox.is_paused_after_refusal);
+  }
+  if (!is_withholding) return {};
+  const WaitReport report = settings_.deadlock_detector->get_report(identity_.nonce);
+  if (is_blocked_by_budget) return report;
+  // The application may have reasons of its own, so the peer may use more memory but must not reset.
+  return {.depth = std::min(report.depth, DeadlockDetector::kEscalationDepth)};
+}
+
 void Peer::write_keepalive(wire::FrameWriter& writer) {
+  const WaitReport report = make_wait_report();
   wire::Keepalive keepalive{
       .dispatch_stall_ms = static_cast<std::uint32_t>(dispatch_stall_ / std::chrono::milliseconds(1)),
-      .standing_credit_bytes = receive_credits_[0].get_standing_bytes()};
+      .standing_credit_bytes = receive_credits_[0].get_standing_bytes(),
+      .wait_depth = report.depth,
+      .wait_label = report.label};
   if (std::exchange(active_.is_probe_pending, false)) keepalive.flags |= wire::Keepalive::kReplyRequested;
-  const bool is_withholding = std::ranges::any_of(current_->channels, [&](const auto& channel) {
-    const Inbox& inbox = channel.inbox;
-    return inbox.is_paused || (inbox.delivered < inbox.dispatched && dispatch_stall_ == Duration::zero());
-  });
-  if (is_withholding) keepalive.flags |= wire::Keepalive::kWithholdingAcks;
+
   writer.write_frame(keepalive);
   active_.is_keepalive_pending = active_.is_keepalive_urgent = false;
 }

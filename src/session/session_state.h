@@ -31,8 +31,10 @@ struct Inbox {
   SequenceNumber delivered;
   SequenceNumber dispatched;
   bool is_paused = false;
+  bool is_paused_after_refusal = false;  // A dependent send was refused just before the pause.
 
   [[nodiscard]] SequenceNumber get_received() const { return {delivered.value + entries.size()}; }
+  [[nodiscard]] bool can_dispatch_on_receipt() const { return entries.empty() && !is_paused; }
   [[nodiscard]] bool has_undispatched() const { return dispatched < get_received(); }
 };
 

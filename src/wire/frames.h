@@ -118,17 +118,22 @@ struct CreditReturn {
 
 struct Keepalive {
   static constexpr std::uint8_t kReplyRequested = 1;
-  // The application runs, but has paused delivery or holds a delivery token.
+  // The application has paused delivery or holds a delivery token, or the inbox has no credit to grant.
   static constexpr std::uint8_t kWithholdingAcks = 2;
 
   std::uint8_t flags = 0;
   std::uint32_t dispatch_stall_ms = 0;
   std::uint64_t standing_credit_bytes = 0;  // Unused channel 0 credit above this is to be returned.
-  void visit_fields(auto&& visit) { visit(flags, dispatch_stall_ms, standing_credit_bytes); }
+  std::uint32_t wait_depth = 0;             // See session/deadlock_detector.h.
+  std::uint64_t wait_label = 0;
+  void visit_fields(auto&& visit) {
+    visit(flags, dispatch_stall_ms, standing_credit_bytes, wait_depth, wait_label);
+  }
 };
 
 struct Close {
   static constexpr std::uint8_t kMessageTooLarge = 1;
+  static constexpr std::uint8_t kDeadlock = 2;
 
   std::uint8_t cause = 0;
   void visit_fields(auto&& visit) { visit(cause); }

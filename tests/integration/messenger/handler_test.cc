@@ -159,7 +159,7 @@ TEST_F(HandlerTest, SeveralDispatchThreadsForwardBetweenShardsWhileConnectionsBr
   const TestNode hub(config, {.on_message = [&](Delivery& delivery) {
                        std::unique_lock lock(mutex);
                        thread_ids.insert(std::this_thread::get_id());
-                       const Session next_session = next_sessions.at(delivery.session.get_peer_name());
+                       const Session& next_session = next_sessions.at(delivery.session.get_peer_name());
                        lock.unlock();
                        EXPECT_TRUE(next_session.send(delivery.message));
                      }});
@@ -203,82 +203,6 @@ TEST_F(HandlerTest, ConcurrentSendersAreDeliveredInSequenceOrder) {
   ASSERT_TRUE(session.flush(kTestTimeout));
   EXPECT_EQ(receiver.get_delivered_indexes("daemon.1"), indexes_by_sequence);
 }
-
-// Forwards each message to the next node until its hop count is reached.
-// A refused forward keeps the delivery and pauses its session, as the API prescribes.
-class Forwarder {
- public:
-  Forwarder(std::uint64_t hop_count, std::atomic<std::uint64_t>& finished_count)
-      : hop_count_(hop_count), finished_count_(finished_count) {}
-
-  Handlers make_handlers() {
-    return {.on_message = [this](Delivery& delivery) { forward_delivery(std::move(delivery)); },
-            .on_writable =
-                [this](const Session&) {
-                  if (!refused_delivery_) return;
-                  const Session session = refused_delivery_->session;
-                  forward_delivery(*std::exchange(refused_delivery_, std::nullopt));
-                  if (!refused_delivery_) session.resume_delivery();
-                }};
-  }
-
-  Session next_session;  // Set on the dispatch thread, before the first message.
-
- private:
-  void forward_delivery(Delivery delivery) {
-    const std::uint64_t hop = get_message_index(delivery.message) + 1;
-    if (hop == hop_count_) {
-      ++finished_count_;
-    } else if (!next_session.send(make_message(hop, delivery.message.payload.size()))) {
-      delivery.session.pause_delivery();
-      refused_delivery_ = std::move(delivery);
-    }
-  }
-
-  std::uint64_t hop_count_;
-  std::atomic<std::uint64_t>& finished_count_;
-  std::optional<Delivery> refused_delivery_;
-};
-
-// The parameters are the node count and payload_bytes. Two nodes make a mutual flood.
-class RingTest : public MessengerTest,
-                 public testing::WithParamInterface<std::tuple<std::size_t, std::size_t>> {};
-
-TEST_P(RingTest, SaturatedRingOfHandlersThatMustSendKeepsMoving) {
-  const auto [node_count, payload_bytes] = GetParam();
-  const std::uint64_t message_count = 3 * kMiB / (payload_bytes + kMessageOverheadBytes);
-  std::atomic<std::uint64_t> finished_count = 0;
-  std::deque<Forwarder> forwarders;
-  std::deque<TestNode> nodes;
-  for (std::size_t index = 0; index < node_count; ++index) {
-    nodes.emplace_back(make_limited_config(index, kMiB),
-                       forwarders.emplace_back(4, finished_count).make_handlers());
-  }
-  std::vector<Session> sessions;
-  std::atomic<std::size_t> ready_count = 0;
-  for (std::size_t index = 0; index < node_count; ++index) {
-    sessions.push_back(nodes[index].connect_to(nodes[(index + 1) % node_count]));
-    nodes[index]->post_task([&, index, session = sessions.back()] {
-      forwarders[index].next_session = session;
-      ++ready_count;
-    });
-  }
-  ASSERT_TRUE(wait_until([&] { return ready_count == nodes.size(); }));
-  std::vector<std::jthread> threads;
-  threads.reserve(node_count);
-  for (const Session& session : sessions) {
-    threads.emplace_back([session, message_count, size = payload_bytes] {
-      for (std::uint64_t count = 0; count < message_count && !HasFailure(); ++count)
-        send_messages(session, 0, 1, size);
-    });
-  }
-  threads.clear();
-  EXPECT_TRUE(wait_until([&] { return finished_count == message_count * nodes.size(); })) << finished_count;
-  for (const TestNode& node : nodes) EXPECT_LE(node->get_metrics().peak_send_queue_bytes, kMiB);
-}
-
-INSTANTIATE_TEST_SUITE_P(Sizes, RingTest,
-                         testing::Combine(testing::Values(2, 5), testing::Values(200, 100 * kKiB)));
 
 }  // namespace
 }  // namespace seqlink::test

@@ -5,9 +5,6 @@
 namespace seqlink::session::simulation {
 namespace {
 
-// No bounded queue can keep a cycle of handlers moving if their messages are about as large as the queue.
-constexpr std::size_t kLimitPerDependentMessage = 16;
-
 Link& get_link(const SessionRecord& session) { return static_cast<Link&>(*session.link); }
 
 }  // namespace
@@ -30,14 +27,21 @@ void Application::send_burst() {
   if (session == nullptr) return;
   for (std::size_t count = 1 + scheduler.draw_below(world.options.burst_count); count > 0; --count) {
     const auto channel = static_cast<Channel>(scheduler.draw_below(world.options.channel_count));
-    const std::size_t payload_bytes = scheduler.draw_scaled(world.options.payload_bytes, 6);
-    const bool is_forwarded = payload_bytes <= world.options.limit_bytes / kLimitPerDependentMessage &&
-                              scheduler.draw_percent(world.options.forward_percent);
-    start_send({session, channel, std::min(payload_bytes, process_.max_message_bytes),
-                static_cast<std::uint32_t>(is_forwarded ? 1 + scheduler.draw_below(2) : 0)});
+
+    const bool is_forwarded = scheduler.draw_percent(world.options.forward_percent);
+
+    start_send({session, channel, draw_payload_bytes(),
+                static_cast<std::uint32_t>(
+                    is_forwarded ? 1 + scheduler.draw_below(world.options.max_hop_count) : 0)});
   }
   if (scheduler.draw_percent(30))
     get_link(*session).update_peer([&](Peer& peer) { peer.request_confirmation(*session); });
+}
+
+std::size_t Application::draw_payload_bytes() {
+  const Options& options = process_.world.options;
+  if (options.forwarding == Forwarding::equal_size_ring) return options.payload_bytes;
+  return std::min(process_.world.scheduler.draw_scaled(options.payload_bytes, 6), process_.max_message_bytes);
 }
 
 void Application::send_to_all_daemons() {
@@ -71,6 +75,9 @@ void Application::fill_absent_peer_queues() {
 // Returns the link to another daemon or to a known client instance.
 Link& Application::draw_link() {
   World& world = process_.world;
+  if (world.options.is_ring()) {
+    return process_.get_link(world.daemon_names[(process_.get_node_index() + 1) % world.daemon_names.size()]);
+  }
   std::vector<Link*> links = process_.list_links();
   std::erase_if(links,
                 [](const Link* link) { return get_certificate_name(link->peer_name) == link->peer_name; });
@@ -188,9 +195,13 @@ void Application::handle_message(SessionRecord& session, const Event& event) {
   const Token token{&session, event.message.channel,
                     world.checker.record_delivery(session, event.sequence, event.message)};
   if (token.tag.remaining_hops > 0) {
-    SessionRecord* target = world.scheduler.draw_percent(50) ? &session : open_session(draw_link());
+    const bool is_reply = !world.options.is_ring() && world.scheduler.draw_percent(50);
+    SessionRecord* target = is_reply ? &session : open_session(draw_link());
     if (target == nullptr) return release_token(token);
-    start_send({target, token.channel, event.message.payload.size(), token.tag.remaining_hops - 1, token});
+    const std::size_t payload_bytes = world.options.forwarding == Forwarding::any_size
+                                          ? draw_payload_bytes()
+                                          : event.message.payload.size();
+    start_send({target, token.channel, payload_bytes, token.tag.remaining_hops - 1, token});
   } else if (world.has_faults && world.scheduler.draw_percent(world.options.blocked_handler_percent)) {
     handler_blocked_at_ = world.scheduler.get_time();
     defer_action(world.scheduler.draw_duration(20s, 10), [this, token] {
@@ -223,6 +234,21 @@ void Application::stop_faults() {
   for (auto& action : deferred_actions_) {
     if (action) std::exchange(action, nullptr)();
   }
+}
+
+void Application::check_deadlock_reset() const {
+  const Options& options = process_.world.options;
+  check_that(!options.is_ring(), "P4: a ring within the documented bounds is deadlocked");
+  const std::size_t shared_bytes = options.limit_bytes - options.limit_bytes / 4;
+  bool has_dependent_refusal = false;
+  for (const Send& send : refused_sends_) {
+    if (!send.cause) continue;
+    has_dependent_refusal = true;
+    check_that(process_.queued_bytes + get_message_cost(send.payload_bytes) > shared_bytes,
+               "cause: {} reports a deadlock with {} queued bytes, although a payload of {} bytes fits",
+               process_.label, process_.queued_bytes, send.payload_bytes);
+  }
+  check_that(has_dependent_refusal, "cause: {} reports a deadlock without a refused send", process_.label);
 }
 
 Duration Application::get_dispatch_stall() const {

@@ -25,6 +25,8 @@ class Application {
 
   void schedule_dispatch();
   void dispatch_remaining_events();
+  // Checks that this process had to reset a session: it has refused dependent sends, and none of them fits.
+  void check_deadlock_reset() const;
   [[nodiscard]] Duration get_dispatch_stall() const;
   [[nodiscard]] bool has_refused_send() const { return !refused_sends_.empty(); }
 
@@ -45,6 +47,7 @@ class Application {
 
   void send_burst();
   void fill_absent_peer_queues();
+  [[nodiscard]] std::size_t draw_payload_bytes();
   [[nodiscard]] Link& draw_link();
   [[nodiscard]] SessionRecord* open_session(Link& link);
   // Returns false if the result is would_block.

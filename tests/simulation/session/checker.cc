@@ -182,6 +182,11 @@ void Checker::check_reset_cause(const SessionRecord& session) const {
       has_cause = counterpart != nullptr && (has_oversized_message(session, *counterpart) ||
                                              has_oversized_message(*counterpart, session));
       break;
+    case ResetReason::deadlock:
+      if (counterpart == nullptr || counterpart->reset_reason != ResetReason::deadlock)
+        process.check_deadlock_reset();
+      has_cause = true;
+      break;
     case ResetReason::incarnation_changed:
     case ResetReason::superseded:
     case ResetReason::shutdown:

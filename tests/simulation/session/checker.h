@@ -19,7 +19,8 @@ struct ProcessRecord {
   bool is_client = false;
   bool is_alive = true;
   std::size_t max_message_bytes = 0;
-  std::size_t queued_bytes = 0;  // Accepted, and neither confirmed nor returned in a notice.
+  std::size_t queued_bytes = 0;                // Accepted, and neither confirmed nor returned in a notice.
+  std::function<void()> check_deadlock_reset;  // Called when this process is the first to report a deadlock.
 };
 
 // What one process has seen of one peer name.

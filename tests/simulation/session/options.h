@@ -27,6 +27,15 @@ enum class Fault {
 };
 inline constexpr std::size_t kFaultCount = 14;
 
+// Where handlers that must send in order to finish send, and how much.
+enum class Forwarding {
+  same_size,  // To a random peer.
+  any_size,   // To a random peer, so that a cycle can need more memory than exists.
+  // Every message goes to the next daemon on channel 0. Within the documented bounds, no deadlock may occur.
+  mixed_size_ring,
+  equal_size_ring,  // Every payload has payload_bytes.
+};
+
 struct Options {
   std::size_t daemon_count = 2;
   std::size_t client_count = 0;
@@ -48,6 +57,8 @@ struct Options {
   std::size_t payload_bytes = 2048;  // Sizes are drawn below this.
   Channel channel_count = 1;
   unsigned forward_percent = 0;  // New messages whose handlers must send in order to finish.
+  Forwarding forwarding = Forwarding::same_size;
+  std::size_t max_hop_count = 2;
   unsigned token_percent = 0;
   unsigned blocked_handler_percent = 0;
 
@@ -55,6 +66,8 @@ struct Options {
   Duration fault_interval = 1s;
   std::vector<Fault> faults;          // Drawn with equal probability.
   bool has_unreliable_disks = false;  // A process may start with an empty or old disk and a stepped clock.
+
+  [[nodiscard]] bool is_ring() const { return forwarding >= Forwarding::mixed_size_ring; }
 };
 
 // Each seed enables a random subset of the faults and features, so that none hides the effect of another.

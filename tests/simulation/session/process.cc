@@ -113,7 +113,7 @@ void Link::continue_dial(Process* target, TimePoint started_at) {
   const TimePoint now = world.scheduler.get_time();
   const bool has_failed =
       (target != nullptr && !target->is_alive) || now - started_at >= owner.settings.handshake_timeout;
-  if (!has_failed && (target == nullptr || target->is_paused() ||
+  if (!has_failed && (target == nullptr || target->is_paused() || world.dial_fault == DialFault::unanswered ||
                       !world.network.is_reachable(owner.get_node_index(), target->get_node_index()) ||
                       !world.network.is_reachable(target->get_node_index(), owner.get_node_index()))) {
     return schedule_dial_step(1s, [this, target, started_at] { continue_dial(target, started_at); });
@@ -122,7 +122,8 @@ void Link::continue_dial(Process* target, TimePoint started_at) {
   if (has_failed) {
     peer.handle_dial_failure("the dial failed", now);
   } else {
-    const Socket& socket = world.network.create_connection(owner, *target);
+    Socket& socket = world.network.create_connection(owner, *target);
+    socket.is_severed = socket.remote->is_severed = world.dial_fault == DialFault::stalled_handshake;
     world.scheduler.write_trace("{} dials {}: connection {}/{}", owner.label, target->label, socket.id.value,
                                 socket.remote->id.value);
     connections.push_back(socket.id);
@@ -161,7 +162,8 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                     .label = fmt::format("{}/{}", process_name, shared_world.processes.size()),
                     .identity = {incarnation, shared_world.scheduler.draw_number()},
                     .is_client = node_index >= shared_world.options.daemon_count,
-                    .max_message_bytes = get_max_message_bytes(shared_world.options, node_index)},
+                    .max_message_bytes = get_max_message_bytes(shared_world.options, node_index),
+                    .check_deadlock_reset = [this] { application.check_deadlock_reset(); }},
       world(shared_world),
       send_budget(world.options.limit_bytes, max_message_bytes),
       inbox_budget(world.options.limit_bytes, max_message_bytes),

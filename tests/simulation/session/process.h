@@ -10,6 +10,9 @@ namespace seqlink::session::simulation {
 
 class Process;
 
+// A fault of new connections only.
+enum class DialFault { none, unanswered, stalled_handshake };
+
 // What all processes share.
 struct World {
   World(std::uint64_t seed, Options run_options, bool is_tracing)
@@ -22,6 +25,7 @@ struct World {
   std::vector<std::string> daemon_names;
   std::deque<Process> processes;  // Dead ones stay, because scheduled steps refer to them.
   bool has_faults = true;
+  DialFault dial_fault = DialFault::none;
 };
 
 // A process's Peer for one name, and its host.

@@ -106,6 +106,70 @@ TEST_P(SessionScenarioTest, PartitionOf30SecondsKeepsTheSessionAndOneOf5MinutesR
   EXPECT_EQ(simulation.finish_run().notices[ResetReason::session_timeout], 2U);
 }
 
+TEST_P(SessionScenarioTest, LongSaturatedRingSurvivesAPausedDaemonAndAPausedConsumer) {
+  // The chain of waiting daemons is longer than DeadlockDetector::kResetDepth.
+  Simulation simulation(GetParam(), {.daemon_count = 30,
+                                     .limit_bytes = 32 << 10,
+                                     .max_message_bytes = 8 << 10,
+                                     .send_interval = 100ms,
+                                     .payload_bytes = 8 << 10,
+                                     .forward_percent = 100,
+                                     .forwarding = Forwarding::equal_size_ring,
+                                     .max_hop_count = 40});
+  Process& faulty = simulation.get_process(faulty_index + 1);
+  simulation.run_for(2s);
+  faulty.pause_process();
+  simulation.run_for(30s);
+  faulty.resume_process();
+  faulty.application.pause_delivery(faulty.get_link(simulation.get_process(faulty_index).name), 1h);
+  simulation.run_for(30s);
+  const Process& farthest = simulation.get_process(faulty_index + 4);
+  EXPECT_GT(farthest.settings.deadlock_detector->get_report(0).depth, DeadlockDetector::kResetDepth);
+  EXPECT_THAT(simulation.finish_run().notices, IsEmpty());
+}
+
+TEST_P(SessionScenarioTest, OldConnectionCarriesTrafficUntilItsReplacementIsAccepted) {
+  Simulation simulation(GetParam(), {.send_interval = 10ms});
+  Link& link = simulation.get_process(faulty_index).get_link(simulation.get_process(other_index).name);
+  simulation.run_for(2s);
+  const ConnectionId old_connection = link.peer.get_active_connection();
+  // The first dial gets no answer, and the second one stalls in its handshake.
+  simulation.set_dial_fault(DialFault::unanswered);
+  link.update_peer([](Peer& peer) { peer.replace_connection(); });
+  for (int second = 0; second < 12; ++second) {
+    if (second == 6) simulation.set_dial_fault(DialFault::stalled_handshake);
+    const std::uint64_t deliveries = simulation.get_statistics().deliveries;
+    simulation.run_for(1s);
+    ASSERT_GT(simulation.get_statistics().deliveries, deliveries + 100) << "second " << second;
+    ASSERT_EQ(link.peer.get_active_connection(), old_connection) << "second " << second;
+  }
+  EXPECT_EQ(link.connections.size(), 2U);
+  simulation.set_dial_fault(DialFault::none);
+  simulation.run_for(10s);
+  EXPECT_NE(link.peer.get_active_connection(), old_connection);
+  EXPECT_EQ(link.current_session->connection.connection_count, 2U);
+  EXPECT_THAT(simulation.finish_run().notices, IsEmpty());
+}
+
+TEST_P(SessionScenarioTest, CutOfTheSurvivingOfTwoCrossingDialsNeedsNoFurtherSend) {
+  for (Duration delay = 0ms; delay < 6ms; delay += 100us) {
+    Simulation simulation(GetParam(), {.send_interval = 1000h});
+    Process& sender = simulation.get_process(faulty_index);
+    Process& receiver = simulation.get_process(other_index);
+    // Both dial at once, and only the sender has a message.
+    receiver.get_link(sender.name).update_peer([&](Peer& peer) {
+      std::ignore = peer.open_session(receiver.world.scheduler.get_time());
+      peer.replace_connection();
+    });
+    sender.application.send_to_all_daemons();
+    simulation.run_for(delay);
+    simulation.cut_all_connections();
+    simulation.run_for(10s);
+    ASSERT_EQ(simulation.get_statistics().deliveries, 1U) << "delay " << delay.count() << " ns";
+    ASSERT_THAT(simulation.get_statistics().notices, IsEmpty());
+  }
+}
+
 TEST_P(SessionScenarioTest, RestartBesideAHalfEstablishedSessionNeedsFewHandshakes) {
   for (Duration delay = 0ms; delay < 10ms; delay += 250us) {
     Simulation simulation(GetParam(), {.send_interval = 1ms});

@@ -23,6 +23,7 @@ class Simulation {
   void start_process(std::size_t node_index);
   void set_isolated(std::size_t node_index, bool is_isolated);
   void cut_all_connections();
+  void set_dial_fault(DialFault fault) { world_.dial_fault = fault; }
 
  private:
   void inject_fault();
