@@ -14,6 +14,7 @@ namespace seqlink::cluster {
 namespace {
 
 constexpr Duration kShutdownAnnouncementTimeout = std::chrono::milliseconds(500);
+constexpr Duration kFirstDialCheckDelay = std::chrono::milliseconds(50);
 
 bool is_admin_session(const Session& session) {
   return session.get_peer_name().starts_with(map::kAdminPrefix);
@@ -196,7 +197,14 @@ void MemberRuntime::run_agent() {
 void MemberRuntime::send_to_monitor(const std::string& monitor_name, const Message& message) {
   const auto session = monitor_messenger_->open_session(monitor_name);
   if (!session) return;  // The messenger is shutting down.
-  monitor_sessions_[monitor_name] = *session;
+  if (std::exchange(monitor_sessions_[monitor_name], *session) != *session) {
+    // A failed dial is not a connection change, and the agent would wait for its silence timeout.
+    monitor_messenger_->schedule_task(Clock::now() + kFirstDialCheckDelay, [this, session = *session] {
+      const SessionStatus status = session.get_status();
+      if (status.connection.connection_count == 0 && !status.last_connection_error.empty())
+        handle_monitor_connection(session, false);
+    });
+  }
   const SessionStatus status = session->get_status();
   if (status.connection.state == ConnectionState::disconnected && status.queued_messages > 0) return;
   // The next status replaces a refused one.

@@ -6,6 +6,10 @@
 
 namespace seqlink::map {
 
+DaemonMap::DaemonMap(const DaemonMap& other) : epoch_(other.epoch_), entries_(other.entries_) {
+  for (auto& [name, entry] : entries_) index_.emplace(name, &entry);
+}
+
 Result<std::vector<const MapEntry*>> DaemonMap::apply_update(const proto::MapUpdate& update) {
   if (update.base_epoch() > epoch_.value || update.epoch() <= epoch_.value) {
     return make_error(ErrorCode::invalid_argument,
@@ -29,9 +33,14 @@ Result<std::vector<const MapEntry*>> DaemonMap::apply_update(const proto::MapUpd
   std::vector<const MapEntry*> changed;
   changed.reserve(decoded.size());
   for (MapEntry& entry : decoded) {
-    MapEntry& stored = entries_[entry.name];
-    stored = std::move(entry);
-    changed.push_back(&stored);
+    auto found = index_.find(entry.name);
+    if (found == index_.end()) {
+      // Updates are sorted by name, so the hint is right for each entry of a whole map.
+      auto& [name, added] = *entries_.try_emplace(entries_.end(), entry.name);
+      found = index_.emplace(name, &added).first;
+    }
+    *found->second = std::move(entry);
+    changed.push_back(found->second);
   }
   epoch_ = {update.epoch()};
   return changed;
@@ -48,8 +57,8 @@ proto::MapUpdate DaemonMap::make_update(MapEpoch base_epoch) const {
 }
 
 const MapEntry* DaemonMap::find_entry(std::string_view name) const {
-  const auto found = entries_.find(name);
-  return found == entries_.end() ? nullptr : &found->second;
+  const auto found = index_.find(name);
+  return found == index_.end() ? nullptr : found->second;
 }
 
 Incarnation get_boot_floor(const DaemonInfo& daemon) {

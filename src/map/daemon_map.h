@@ -8,6 +8,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "map/map_message.h"
@@ -17,6 +18,11 @@ namespace seqlink::map {
 class DaemonMap {
  public:
   using Entries = std::map<std::string, MapEntry, std::less<>>;
+
+  DaemonMap() = default;
+  DaemonMap(const DaemonMap& other);
+  DaemonMap(DaemonMap&&) = default;
+  DaemonMap& operator=(DaemonMap&&) = default;
 
   // Returns the entries that changed. An error leaves the map unchanged.
   // Errors: invalid_argument (the map's epoch is outside the update's range), corrupt_data.
@@ -30,6 +36,9 @@ class DaemonMap {
  private:
   MapEpoch epoch_;
   Entries entries_;
+  // A daemon looks up each of its peers every second, and a search of entries_ misses the cache at each
+  // level.
+  std::unordered_map<std::string_view, MapEntry*> index_;
 };
 
 // A boot is accepted only above this. Peers record a retired incarnation n as n + 1.

@@ -120,6 +120,11 @@ Duration get_receive_idle_time(int socket) {
   return std::chrono::milliseconds(get_tcp_info(socket).tcpi_last_data_recv);
 }
 
+void set_readable_threshold(int socket, std::size_t byte_count) {
+  const auto value = static_cast<int>(byte_count);
+  ::setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &value, sizeof(value));
+}
+
 void set_abortive_close(int socket) {
   const linger value{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &value, sizeof(value));

@@ -15,6 +15,8 @@ namespace seqlink::transport {
 [[nodiscard]] Duration get_round_trip_time(int socket);
 // Since the last bytes arrived, or since the connection was made. Includes time in the listener's backlog.
 [[nodiscard]] Duration get_receive_idle_time(int socket);
+// The socket counts as readable only with at least `byte_count` bytes, or at its end. Reads ignore this.
+void set_readable_threshold(int socket, std::size_t byte_count);
 // Makes the socket's close send a reset and discard unsent bytes.
 void set_abortive_close(int socket);
 

@@ -219,9 +219,9 @@ Error TlsHandshake::describe_failure() const {
   const bool is_closed =
       first_error == 0 || ERR_SYSTEM_ERROR(first_error) || reason == SSL_R_UNEXPECTED_EOF_WHILE_READING;
   const std::string description = take_openssl_error();
-  // A resumed handshake verifies no certificate, and its verification result is a placeholder.
-  const long verify_result = is_resumed() ? X509_V_OK : SSL_get_verify_result(ssl_.get());
-  if (verify_result == X509_V_OK)
+  const long verify_result = SSL_get_verify_result(ssl_.get());
+  // The second value means that no certificate has been verified.
+  if (verify_result == X509_V_OK || verify_result == X509_V_ERR_UNSPECIFIED)
     return {is_closed ? ErrorCode::io_error : ErrorCode::protocol_error, "TLS handshake: " + description};
   const bool is_time_error =
       verify_result == X509_V_ERR_CERT_HAS_EXPIRED || verify_result == X509_V_ERR_CERT_NOT_YET_VALID;

@@ -141,6 +141,16 @@ TEST_F(TlsTest, ClosedConnectionKeepsTheKeyAndIsNotACertificateError) {
   }
 }
 
+TEST_F(TlsTest, AbandonedFirstHandshakeIsNotACertificateError) {
+  HandshakePair pair(first, second);
+  EXPECT_FALSE(unwrap_result(pair.dialer.continue_handshake()));
+  EXPECT_FALSE(unwrap_result(pair.acceptor.continue_handshake()));
+  ::shutdown(pair.sockets[0].get(), SHUT_WR);
+  const Result<bool> result = pair.acceptor.continue_handshake();
+  ASSERT_FALSE(result.has_value());
+  EXPECT_EQ(result.error().code, ErrorCode::io_error) << result.error().message;
+}
+
 TEST_F(TlsTest, KeyOfOnePeerDoesNotAuthenticateAnother) {
   const Process third = create_process("daemon.3");
   EXPECT_FALSE(is_handshake_resumed(first, second));

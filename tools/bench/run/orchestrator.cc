@@ -190,6 +190,7 @@ class Orchestrator {
                                                              : start_daemons_in_window());
     SEQLINK_RETURN_IF_ERROR(wait_for_sessions(session_count));
     outcome_.measurements["cold_start_ms"] = to_milliseconds(Clock::now() - launch_time);
+    outcome_.measurements["cold_start_cpu_s"] = to_seconds(sum_cpu_time(cluster_.get_local_daemons()));
     print_progress(
         fmt::format("all sessions connected after {:.1f} s", to_seconds(Clock::now() - launch_time)));
     if (config_.idle_time > Duration::zero()) SEQLINK_RETURN_IF_ERROR(measure_idle_daemons());
