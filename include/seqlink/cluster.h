@@ -79,6 +79,8 @@ struct ClusterHandlers {
   // The latest entry of each daemon that changed since the previous call; the whole map in the first call.
   // Changes that occur before the handler runs are merged. The messenger already knows the addresses.
   std::function<void(const DaemonList&)> on_map_change;
+  // After one of the next three handlers, on_map_change repeats this daemon's entry if it has changed since.
+
   // The boot of this incarnation is committed.
   std::function<void(Incarnation)> on_joined;
   // The map shows this daemon down. The member recovers by itself, and no session is reset.

@@ -28,11 +28,6 @@ void hide_admin_sessions(std::function<void(const Session&, Arguments...)>& hand
   };
 }
 
-template <typename Handler, typename Argument>
-void post_handler(Messenger& messenger, const Handler& handler, const Argument& argument) {
-  if (handler) messenger.post_task([&handler, argument] { handler(argument); });
-}
-
 }  // namespace
 
 MemberRuntime::MemberRuntime(ClusterConfig config, ClusterHandlers cluster_handlers)
@@ -262,6 +257,20 @@ void MemberRuntime::dispatch_map_changes() {
   cluster_handlers_.on_map_change(changes);
 }
 
+template <typename Handler, typename Argument>
+void MemberRuntime::post_notice(const Handler& handler, const Argument& argument) {
+  if (!handler) return;
+  messenger_->post_task([this, &handler, argument, epoch = map_.get_epoch()] {
+    handler(argument);
+    // An earlier task may have reported a later state of this daemon, and the latest state must come last.
+    std::unique_lock lock(mutex_);
+    const map::MapEntry* entry = map_.find_entry(config_.messenger.name);
+    if (entry == nullptr || entry->changed_epoch <= epoch) return;
+    lock.unlock();
+    report_map_changes({entry});
+  });
+}
+
 void MemberRuntime::report_state(MemberState state) {
   const std::lock_guard lock(mutex_);
   state_ = state;
@@ -269,17 +278,17 @@ void MemberRuntime::report_state(MemberState state) {
 }
 
 void MemberRuntime::report_join(Incarnation incarnation) {
-  post_handler(*messenger_, cluster_handlers_.on_joined, incarnation);
+  post_notice(cluster_handlers_.on_joined, incarnation);
 }
 
 void MemberRuntime::report_mark_down(StateCause cause) {
   ++mark_down_count_;
-  post_handler(*messenger_, cluster_handlers_.on_marked_down, cause);
+  post_notice(cluster_handlers_.on_marked_down, cause);
 }
 
 void MemberRuntime::report_retirement(const RetirementNotice& notice) {
   ++retirement_count_;
-  post_handler(*messenger_, cluster_handlers_.on_retired, notice);
+  post_notice(cluster_handlers_.on_retired, notice);
 }
 
 }  // namespace seqlink::cluster

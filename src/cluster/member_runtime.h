@@ -42,6 +42,8 @@ class MemberRuntime final : private AgentHost {
   void handle_monitor_message(const Delivery& delivery);
   void handle_monitor_connection(const Session& session, bool is_connected);
   void run_agent();
+  template <typename Handler, typename Argument>
+  void post_notice(const Handler& handler, const Argument& argument);
 
   void send_to_monitor(const std::string& monitor_name, const Message& message) override;
   void close_monitor_session(const std::string& monitor_name) override;

@@ -26,6 +26,7 @@ class ClusterMemberTest : public ClusterTest {
     std::atomic<int> mark_down_count = 0;
     std::atomic<int> retirement_count = 0;
     std::atomic<std::uint64_t> reported_epoch = 0;
+    std::atomic<bool> is_reported_up = false;  // According to the last handler call about this daemon.
     std::unique_ptr<ClusterMember> member;
   };
 
@@ -41,13 +42,21 @@ class ClusterMemberTest : public ClusterTest {
   Observer& start_member(ClusterConfig config) {
     Observer& observer = *observers.emplace_back(std::make_unique<Observer>());
     config.stall_threshold = 1s;
+    const auto record_map_change = [&observer, name = config.messenger.name](const DaemonList& changes) {
+      const auto own_entry = std::ranges::find(changes.daemons, name, &DaemonInfo::name);
+      if (own_entry != changes.daemons.end()) observer.is_reported_up = own_entry->state == DaemonState::up;
+      observer.reported_epoch = changes.epoch.value;
+    };
     observer.member = unwrap_result(ClusterMember::create(
         std::move(config),
         {.on_message = [&observer](Delivery&) { ++observer.message_count; },
          .on_reset = [&observer](const Session&, ResetNotice&) { ++observer.reset_count; }},
-        {.on_map_change =
-             [&observer](const DaemonList& changes) { observer.reported_epoch = changes.epoch.value; },
-         .on_marked_down = [&observer](StateCause) { ++observer.mark_down_count; },
+        {.on_map_change = record_map_change,
+         .on_marked_down =
+             [&observer](StateCause) {
+               observer.is_reported_up = false;
+               ++observer.mark_down_count;
+             },
          .on_retired = [&observer](const RetirementNotice&) { ++observer.retirement_count; }}));
     return observer;
   }
@@ -120,6 +129,19 @@ TEST_F(ClusterMemberTest, RebindsInItsPortRangeAfterEachMarkDownAndKeepsItsSessi
     EXPECT_EQ(observers[0]->message_count, round);
   }
   for (const auto& observer : observers) EXPECT_EQ(observer->reset_count, 0);
+}
+
+TEST_F(ClusterMemberTest, LateHandlersReportTheMarkUpAfterTheMarkDown) {
+  start_cluster({.daemon_count = 1});
+  const Observer& observer = start_member(load_config(0));
+  wait_until("on_map_change", [&] { return observer.is_reported_up.load(); });
+  std::promise<void> unblock_dispatch;
+  get_messenger(0).post_task([unblocked = unblock_dispatch.get_future().share()] { unblocked.wait(); });
+  const MapEpoch down_epoch = unwrap_result(get_client().mark_daemons_down({"daemon.0"}));
+  wait_until("the mark-up",
+             [&] { return observer.member->find_daemon("daemon.0")->state_epoch > down_epoch; });
+  unblock_dispatch.set_value();
+  wait_until("the handlers", [&] { return observer.mark_down_count == 1 && observer.is_reported_up; });
 }
 
 TEST_F(ClusterMemberTest, RetirementResetsSessionsAndTheDaemonBootsAgainOnRequest) {
