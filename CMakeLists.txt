@@ -8,6 +8,8 @@ option(SEQLINK_BUILD_PYTHON "Build the Python module (needs SEQLINK_BUILD_MONITO
 option(SEQLINK_BUILD_TESTS "Build the tests and examples (needs SEQLINK_BUILD_TOOLS)" OFF)
 option(SEQLINK_BUILD_FUZZERS "Build the libFuzzer targets (needs SEQLINK_BUILD_TESTS and clang)" OFF)
 set(SEQLINK_SANITIZERS "" CACHE STRING "Value of -fsanitize for every target, such as address,undefined")
+set(SEQLINK_ON_DEMAND_DIRECTORIES "^$" CACHE STRING
+    "Regular expression of the test and benchmark directories that the default target does not build")
 
 include(cmake/targets.cmake)
 
@@ -43,10 +45,10 @@ endif()
 
 if(SEQLINK_BUILD_TESTS)
   enable_testing()
-  add_subdirectory(benchmarks/monitor)
   add_subdirectory(examples)
-  add_subdirectory(benchmarks/messenger)
   add_subdirectory(tests)
+  file(GLOB benchmark_lists CONFIGURE_DEPENDS benchmarks/*/CMakeLists.txt)
+  seqlink_add_subdirectories(${benchmark_lists})
 endif()
 
 if(PROJECT_IS_TOP_LEVEL)

@@ -63,3 +63,17 @@ function(seqlink_add_proto_library name proto_file)
                       PUBLIC protobuf::libprotobuf-lite ${ARG_PUBLIC})
   target_compile_options(seqlink_${name} PRIVATE -w)
 endfunction()
+
+# seqlink_add_subdirectories(PATH/CMakeLists.txt ...) adds each PATH. The targets of a PATH that matches
+# SEQLINK_ON_DEMAND_DIRECTORIES are built only by name or as a dependency.
+function(seqlink_add_subdirectories)
+  foreach(list_file IN LISTS ARGN)
+    cmake_path(GET list_file PARENT_PATH directory)
+    cmake_path(RELATIVE_PATH directory BASE_DIRECTORY ${PROJECT_SOURCE_DIR} OUTPUT_VARIABLE relative_directory)
+    if(relative_directory MATCHES "${SEQLINK_ON_DEMAND_DIRECTORIES}")
+      add_subdirectory(${directory} EXCLUDE_FROM_ALL)
+    else()
+      add_subdirectory(${directory})
+    endif()
+  endforeach()
+endfunction()

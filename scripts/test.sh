@@ -9,12 +9,19 @@ export JOBS=${JOBS:-$(nproc)}
 summary=()
 exit_status=0
 
+# Prints the CPU seconds of this script's finished descendants.
+get_cpu_seconds() {
+  awk -v ticks_per_second="$(getconf CLK_TCK)" '{ print int(($16 + $17) / ticks_per_second) }' "/proc/$$/stat"
+}
+
 run_step() {
-  local name=$1 start_time=$SECONDS result=passed
+  local name=$1 start_time=$SECONDS start_cpu_seconds result=passed
+  start_cpu_seconds=$(get_cpu_seconds)
   shift
   echo "=== $name"
   "$@" || { result=FAILED; exit_status=1; }
-  summary+=("$(printf '%-14s %-6s %5d s' "$name" "$result" $((SECONDS - start_time)))")
+  summary+=("$(printf '%-14s %-6s %5d s %6d CPU s' "$name" "$result" $((SECONDS - start_time)) \
+    $(($(get_cpu_seconds) - start_cpu_seconds)))")
   [[ $result == passed ]]
 }
 

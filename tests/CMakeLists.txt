@@ -49,7 +49,4 @@ endfunction()
 
 # One directory for each kind of test and component, such as unit/consensus.
 file(GLOB test_lists CONFIGURE_DEPENDS */CMakeLists.txt */*/CMakeLists.txt)
-foreach(test_list IN LISTS test_lists)
-  cmake_path(GET test_list PARENT_PATH test_directory)
-  add_subdirectory(${test_directory})
-endforeach()
+seqlink_add_subdirectories(${test_lists})
