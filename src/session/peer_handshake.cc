@@ -50,12 +50,13 @@ wire::Hello Peer::make_hello() const {
 
 void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_port, TimePoint started_at,
                                  TimePoint /*now*/) {
-  is_dialing_ = false;
-  if (!current_) {
-    // The session was closed during the dial. A handshake would open one that nobody uses.
+  if (!is_dialing_) {
+    // The dial finished before its cancellation took effect: the session has ended, or has another
+    // connection.
     host_.close_connection(connection);
     return;
   }
+  // This cancels the dial, because a start_dial that raced with its end would begin another one.
   if (!begin_handshake(connection, started_at)) return;
   const std::string name =
       settings_.is_client ? fmt::format("{}#{:016x}", settings_.local_name, instance_) : settings_.local_name;

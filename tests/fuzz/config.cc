@@ -1,10 +1,9 @@
-// Any text loads as the configuration of a daemon and of a monitor, or gives an error.
+// Any text loads as the configuration of a daemon and of a monitor, and as a hosts file, or gives an error.
 #include <netdb.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
+#include "bench/run/placement.h"
 #include "common/assert.h"
-#include "common/file.h"
+#include "fuzz/memory_file.h"
 #include "monitor/server_config.h"
 #include "seqlink/cluster.h"
 
@@ -19,10 +18,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   // A second credentials_directory is a syntax error, so an input cannot choose which files are read.
   const std::string text =
       "credentials_directory = \"absent\"\n" + std::string(reinterpret_cast<const char*>(data), size);
-  const seqlink::FileDescriptor file(memfd_create("config", MFD_CLOEXEC));
-  const ssize_t written = write(file.get(), text.data(), text.size());
-  SEQLINK_ASSERT(written == std::ssize(text));
-  const std::string path = fmt::format("/proc/self/fd/{}", file.get());
+  const seqlink::test::MemoryFile file(text);
+  const std::string path = file.get_path();
+  const seqlink::test::MemoryFile hosts_file({reinterpret_cast<const char*>(data), size});
+  std::ignore = seqlink::bench::load_multi_host_placement(hosts_file.get_path(),
+                                                          {.daemon_count = 24, .monitor_count = 3}, 0);
   SEQLINK_ASSERT(!seqlink::load_cluster_config(path), "the configuration loads without credentials");
   SEQLINK_ASSERT(!seqlink::monitor::load_server_config(path), "the configuration loads without credentials");
   return 0;

@@ -76,14 +76,17 @@ std::shared_ptr<SessionState> Link::create_session() { return owner.world.checke
 
 void Link::start_dial(Duration delay, bool /*is_urgent*/) {
   check_that(delay <= 1s, "P3: a backoff of {} ms exceeds 1 s", delay / 1ms);
-  if (has_dial_begun_) return;
+  if (has_dial_begun_) {
+    is_dial_repeated_ = owner.world.scheduler.draw_percent(50);
+    return;
+  }
   ++dial_generation_;
   schedule_dial_step(delay, [this] { begin_dial(); });
 }
 
 void Link::cancel_dial() {
   ++dial_generation_;
-  has_dial_begun_ = false;
+  has_dial_begun_ = is_dial_repeated_ = false;
 }
 
 void Link::schedule_dial_step(Duration delay, std::function<void()> action) {
@@ -118,7 +121,9 @@ void Link::continue_dial(Process* target, TimePoint started_at) {
                       !world.network.is_reachable(target->get_node_index(), owner.get_node_index()))) {
     return schedule_dial_step(1s, [this, target, started_at] { continue_dial(target, started_at); });
   }
+  const bool is_repeated = is_dial_repeated_;
   cancel_dial();
+  if (is_repeated && !has_failed) start_dial({}, true);
   if (has_failed) {
     peer.handle_dial_failure("the dial failed", now);
   } else {

@@ -62,6 +62,8 @@ class Link final : public PeerHost, public LinkRecord {
 
   std::uint64_t dial_generation_ = 0;
   bool has_dial_begun_ = false;
+  bool is_dial_repeated_ =
+      false;  // A start_dial reaches the connector only after the running dial has ended.
   bool is_write_scheduled_ = false;
 };
 

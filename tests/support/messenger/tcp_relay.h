@@ -1,5 +1,5 @@
-// A TCP relay on 127.0.0.1 that cuts, stalls, blackholes or corrupts its connections at a given byte.
-// It runs one thread. Every function is safe from any thread.
+// A TCP relay on the loopback interface that cuts, stalls, blackholes or corrupts its connections at a given
+// byte. It runs one thread. Every function is safe from any thread.
 #pragma once
 
 #include <array>

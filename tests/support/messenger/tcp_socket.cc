@@ -1,6 +1,7 @@
 #include "support/messenger/tcp_socket.h"
 
 #include <arpa/inet.h>
+#include <fmt/core.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -18,10 +19,16 @@ int check_result(int result, const char* operation) {
 }
 
 sockaddr_in make_loopback_address(std::uint16_t port) {
-  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(get_loopback_ip().c_str())}};
 }
 
 }  // namespace
+
+std::string get_loopback_ip() {
+  // A process ID has at most 22 bits, so the addresses lie in 127.128.0.0/10.
+  const auto id = static_cast<unsigned>(getpid());
+  return fmt::format("127.{}.{}.{}", 128 + (id >> 16), id >> 8 & 255, id & 255);
+}
 
 TcpSocket::TcpSocket(int descriptor) : descriptor_(descriptor) {
   const int enabled = 1;
@@ -41,6 +48,12 @@ TcpSocket TcpSocket::bind_free_port() {
 
 TcpSocket TcpSocket::connect_to(const Address& address) {
   TcpSocket result(check_result(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  // The source address is bound too, because a messenger takes it as the address of its peer.
+  const int enabled = 1;
+  check_result(setsockopt(result.descriptor_, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &enabled, sizeof enabled),
+               "setsockopt");
+  const sockaddr_in source = make_loopback_address(0);
+  check_result(bind(result.descriptor_, reinterpret_cast<const sockaddr*>(&source), sizeof source), "bind");
   const sockaddr_in target = make_loopback_address(address.port);
   if (connect(result.descriptor_, reinterpret_cast<const sockaddr*>(&target), sizeof target) != 0) return {};
   return result;
@@ -69,7 +82,7 @@ Address TcpSocket::get_local_address() const {
   sockaddr_in address{};
   socklen_t size = sizeof address;
   check_result(getsockname(descriptor_, reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
-  return {"127.0.0.1", ntohs(address.sin_port)};
+  return {get_loopback_ip(), ntohs(address.sin_port)};
 }
 
 }  // namespace seqlink::test

@@ -1,4 +1,5 @@
-// A TCP socket on 127.0.0.1 with one owner. A failure of the test's own setup throws std::system_error.
+// A TCP socket on the loopback interface, with one owner. A failure of the test's own setup throws
+// std::system_error.
 #pragma once
 
 #include <string>
@@ -8,6 +9,10 @@
 #include "seqlink/types.h"
 
 namespace seqlink::test {
+
+// An address that only this process uses, so that the closed connections of other tests take none of its
+// ports.
+[[nodiscard]] std::string get_loopback_ip();
 
 class TcpSocket {
  public:

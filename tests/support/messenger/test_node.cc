@@ -85,7 +85,7 @@ MessengerConfig TestEnvironment::make_config(const std::string& name) const {
   return {.name = name,
           .credentials = unwrap_result(issue_credentials(authority, name)),
           .data_directory = directory / name,
-          .listen_address = {"127.0.0.1", 0}};
+          .listen_address = {get_loopback_ip(), 0}};
 }
 
 MessengerConfig TestEnvironment::make_client_config(const std::string& name) const {
