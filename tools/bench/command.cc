@@ -3,6 +3,7 @@
 
 #include "bench/run/benchmark.h"
 #include "bench/run/progress.h"
+#include "cli/options.h"
 
 namespace seqlink::bench {
 namespace {
@@ -10,18 +11,6 @@ namespace {
 int get_exit_status(const Result<int>& result) {
   if (!result) print_progress("error: " + result.error().message);
   return result.value_or(cli::kExitUsageError);
-}
-
-// CLI::Range accepts NaN.
-CLI::Validator make_range_validator(double minimum, double maximum) {
-  return {[=](const std::string& text) {
-            double value = 0;
-            const bool is_valid =
-                CLI::detail::lexical_cast(text, value) && value >= minimum && value <= maximum;
-            return is_valid ? std::string()
-                            : fmt::format("{} is not a number from {} to {}", text, minimum, maximum);
-          },
-          ""};
 }
 
 void add_multi_host_options(CLI::App& command, BenchOptions& options) {
@@ -34,7 +23,7 @@ void add_multi_host_options(CLI::App& command, BenchOptions& options) {
                               "This machine's position in the hosts file, from 0"),
            command
                .add_option("--start-at", options.start_unix_seconds, "Start of the warm-up, in Unix seconds")
-               ->check(make_range_validator(1, 8e9)),
+               ->check(cli::make_range_validator(1, 8e9)),
            command.add_option("--credentials", options.credentials_directory,
                               "Directory from `seqlink bench-credentials`"),
        }) {
@@ -51,9 +40,9 @@ void add_bench_command(CLI::App& app, int& exit_status) {
   command->add_flag("--json", options->is_json, "Print the report as JSON");
   command->add_option("--html", options->html_path, "Also write the report as a web page to this file");
   command->add_option("--seed", options->seed, "Replace the file's seed")
-      ->check(make_range_validator(0, 0x1p64));
+      ->check(cli::make_range_validator(0, 0x1p64));
   command->add_option("--rate-scale", options->rate_scale, "Multiply every rate_per_daemon")
-      ->check(make_range_validator(1e-6, 1e6));
+      ->check(cli::make_range_validator(1e-6, 1e6));
   command->add_flag("--find-max-rate", options->should_find_max_rate,
                     "Report the highest rate scale with p99 at most 10 ms and under 0.1% refused");
   command->add_option("--transport", options->transport, "Messaging layer under the load")
@@ -73,7 +62,7 @@ void add_bench_command(CLI::App& app, int& exit_status) {
   command
       ->add_option("--idle-time", options->idle_seconds,
                    "Measure the idle daemons for this many seconds before the warm-up")
-      ->check(make_range_validator(0, 3600));
+      ->check(cli::make_range_validator(0, 3600));
   command->add_flag("--start-all-at-once", options->should_start_all_at_once,
                     "Start the daemons without waiting for earlier ones to connect");
   add_multi_host_options(*command, *options);

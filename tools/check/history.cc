@@ -18,6 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunManifest, workload, transport, security, r
                                    core_count, local_daemons, local_monitors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, fault_index, kind, at_s, start_unix_s, end_unix_s, daemons,
                                    monitors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureRecord, host_index, descriptions)
 
 namespace {
 
@@ -167,6 +168,12 @@ fs::path find_unused_path(const fs::path& directory, std::string_view prefix, st
 
 }  // namespace
 
+bool Fault::ends_process() const {
+  constexpr std::array<std::string_view, 6> kKinds = {"kill",     "restart",    "wipe",
+                                                      "rollback", "power_loss", "destroy"};
+  return std::ranges::count(kKinds, kind) > 0;
+}
+
 std::int64_t to_microseconds(double seconds) { return std::llround(std::clamp(seconds, -9e9, 9e9) * 1e6); }
 std::int64_t History::get_start_us() const { return to_microseconds(run.start_unix_s); }
 std::int64_t History::get_end_us() const { return get_start_us() + to_microseconds(run.duration_s); }
@@ -179,6 +186,12 @@ Result<void> append_fault(const fs::path& history_directory, std::uint32_t host_
                           const FaultRecord& fault) {
   const std::string prefix = fmt::format("fault-{}-{}-{}", host_index, fault.fault_index, fault.at_s);
   return write_json(find_unused_path(history_directory, prefix, ".json"), fault);
+}
+
+Result<void> append_failures(const fs::path& history_directory, const FailureRecord& failures) {
+  if (failures.descriptions.empty()) return {};
+  const std::string prefix = fmt::format("failures-{}", failures.host_index);
+  return write_json(find_unused_path(history_directory, prefix, ".json"), failures);
 }
 
 fs::path get_monitor_dump_path(const fs::path& history_directory, std::uint32_t monitor_index) {
@@ -234,6 +247,10 @@ Result<History> load_history(const std::vector<fs::path>& history_directories,
       const auto fault = read_json<FaultRecord>(path);
       SEQLINK_RETURN_IF_ERROR(fault);
       merge_fault(history, *fault);
+    } else if (has_file_name(path, "failures-", ".json")) {
+      auto failures = read_json<FailureRecord>(path);
+      SEQLINK_RETURN_IF_ERROR(failures);
+      history.failures.push_back(*std::move(failures));
     } else if (has_file_name(path, "monitor-", ".dump") || has_file_name(path, "monitor-", ".dump.zst")) {
       history.dump_paths.push_back(path);
     } else {

@@ -16,6 +16,9 @@ struct Fault : FaultRecord {
   bool is_external = false;
   std::vector<std::uint32_t> hosts;  // Only for an external fault.
   double clock_offset_s = 0;         // Only for clock_step.
+
+  // Whether the targets' processes end without a clean exit.
+  [[nodiscard]] bool ends_process() const;
 };
 
 struct History {
@@ -24,6 +27,7 @@ struct History {
   std::vector<std::vector<ProcessHistory>> daemons;  // By daemon index, each in process order.
   std::vector<ProcessHistory> clients;
   std::vector<Fault> faults;  // In order of their scheduled times.
+  std::vector<FailureRecord> failures;
   std::vector<std::filesystem::path> dump_paths;
 
   [[nodiscard]] std::int64_t get_start_us() const;

@@ -19,18 +19,14 @@ struct Interval {
   std::int64_t end_us;
 };
 
-bool ends_process(const Fault& fault) {
-  return std::ranges::count(
-             std::array<std::string_view, 6>{"kill", "restart", "wipe", "rollback", "power_loss", "destroy"},
-             fault.kind) > 0;
-}
-
 bool replaces_connections(const Fault& fault) {
-  return ends_process(fault) || fault.kind.starts_with("mark_down") || fault.kind == "drop_connections";
+  return fault.ends_process() || fault.kind.starts_with("mark_down") || fault.kind == "drop_connections";
 }
 
 // These faults excuse no stall, slow reconnect or mark-down.
-bool is_transparent(const Fault& fault) { return fault.kind == "clock_step" || fault.kind == "slow_network"; }
+bool is_transparent(const Fault& fault) {
+  return fault.kind == "clock_step" || fault.kind == "slow_network" || fault.kind == "disk_full";
+}
 
 Interval get_interval(const Fault& fault) {
   return {to_microseconds(fault.start_unix_s), to_microseconds(fault.end_unix_s)};
@@ -130,7 +126,7 @@ std::int64_t find_session_recovery_us(std::span<const EventRecord> events, const
 std::int64_t find_map_recovery_us(const DaemonTimeline& target, const Fault& fault) {
   const Interval interval = get_interval(fault);
   const std::int64_t horizon_us = target.get_horizon_us(interval);
-  std::int64_t up_us = ends_process(fault) && !target.map_events.empty() ? kNever : interval.end_us;
+  std::int64_t up_us = fault.ends_process() && !target.map_events.empty() ? kNever : interval.end_us;
   for (const EventRecord& event : target.map_events) {
     if (event.time_us < interval.start_us) continue;
     if (event.kind == EventKind::marked_down && event.time_us < horizon_us) up_us = kNever;
@@ -151,7 +147,7 @@ FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, con
       for (const Fault* other : timeline->faults) {
         const Interval other_interval = get_interval(*other);
         if (other == &fault || other_interval.start_us >= recovered_us) continue;
-        const bool is_final = ends_process(*other) && timeline->end_us <= other_interval.start_us;
+        const bool is_final = other->ends_process() && timeline->end_us <= other_interval.start_us;
         if (is_final || other_interval.end_us > std::max(interval.end_us, other_interval.start_us)) return;
       }
     }
@@ -212,6 +208,28 @@ std::int64_t check_reconnects(const std::vector<DaemonTimeline>& timelines, Find
   return max_outage_us;
 }
 
+// Counts the sessions that both ends saw connected, and measures the first connections of the run.
+void measure_first_connections(const History& history, const std::vector<DaemonTimeline>& timelines,
+                               LivenessSummary& summary) {
+  std::int64_t last_start_us = 0;
+  for (const auto& processes : history.daemons) {
+    if (!processes.empty()) last_start_us = std::max(last_start_us, processes.front().record.start_us);
+  }
+  const auto find_connected_us = [](std::span<const EventRecord> events) {
+    const auto event = std::ranges::find(events, EventKind::connected, &EventRecord::kind);
+    return event != events.end() ? event->time_us : kNever;
+  };
+  for (std::uint32_t daemon = 0; daemon < timelines.size(); ++daemon) {
+    for (const auto& [peer, events] : timelines[daemon].connection_events) {
+      const std::int64_t connected_us =
+          std::max(find_connected_us(events), find_connected_us(timelines[peer].get_events(daemon)));
+      if (peer < daemon || connected_us == kNever) continue;
+      ++summary.connected_session_count;
+      summary.first_connect_us = std::max(summary.first_connect_us, connected_us - last_start_us);
+    }
+  }
+}
+
 void check_process_events(const History& history, const ProcessHistory& process,
                           const std::vector<DaemonTimeline>& timelines, LivenessSummary& summary,
                           Findings& findings) {
@@ -257,6 +275,7 @@ LivenessSummary check_liveness(const History& history, Findings& findings) {
     interval.end_us += std::min(recovery.duration_us, kMaxRecoveryUs);
     for (const std::uint32_t daemon : fault.daemons) timelines[daemon].unhealthy.push_back(interval);
   }
+  measure_first_connections(history, timelines, summary);
   summary.max_reconnect_us = check_reconnects(timelines, findings);
   for (const auto& processes : history.daemons) {
     for (const ProcessHistory& process : processes) {
@@ -282,28 +301,6 @@ void check_memory(const History& history, Findings& findings) {
         Violation::memory, 1, "daemon {}: send queues {} of {} bytes, inboxes {} of {}, resident {} of {}",
         record.daemon_index, record.peak_send_queue_bytes, run.send_queue_limit_bytes,
         record.peak_inbox_bytes, run.inbox_limit_bytes, record.max_rss_bytes, rss_limit_bytes);
-  }
-}
-
-void check_completeness(const History& history, Findings& findings) {
-  std::vector<std::size_t> kill_counts(history.daemons.size());
-  bool has_destroyed_host = false;
-  for (const Fault& fault : history.faults) {
-    has_destroyed_host |= fault.kind == "destroy";
-    for (const std::uint32_t daemon : fault.daemons) kill_counts[daemon] += ends_process(fault) ? 1 : 0;
-  }
-  for (std::uint32_t daemon = 0; daemon < history.daemons.size(); ++daemon) {
-    const auto& processes = history.daemons[daemon];
-    if (processes.empty() &&
-        !(has_destroyed_host && std::ranges::count(history.run.local_daemons, daemon) == 0)) {
-      findings.add_error(fmt::format("daemon {} has no records", daemon));
-    }
-    const auto killed_count = static_cast<std::size_t>(std::ranges::count_if(
-        processes, [](const ProcessHistory& process) { return process.record.has_clean_exit == 0; }));
-    if (killed_count > kill_counts[daemon]) {
-      findings.add_error(fmt::format("{} processes of daemon {} had no clean exit, but faults killed only {}",
-                                     killed_count, daemon, kill_counts[daemon]));
-    }
   }
 }
 

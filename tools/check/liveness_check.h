@@ -21,6 +21,8 @@ struct FaultRecovery {
 
 struct LivenessSummary {
   std::vector<FaultRecovery> recoveries;  // In the order of History::faults.
+  std::uint64_t connected_session_count = 0;
+  std::int64_t first_connect_us = 0;  // From the start of the last daemon to the last first connection.
   std::int64_t max_reconnect_us = 0;
   std::uint64_t false_mark_down_count = 0;
   std::map<std::string, std::uint64_t> reset_counts;  // By reason. Both ends of a session count.
@@ -29,8 +31,5 @@ struct LivenessSummary {
 LivenessSummary check_liveness(const History& history, Findings& findings);
 
 void check_memory(const History& history, Findings& findings);
-
-// Reports daemons that have no records, or that ended without a clean exit or a fault to explain it.
-void check_completeness(const History& history, Findings& findings);
 
 }  // namespace seqlink::check

@@ -1,4 +1,4 @@
-// What the orchestrator adds to a history directory: the run's parameters and the faults it injected.
+// What the orchestrator adds to a history directory: parameters, injected faults and failed processes.
 #pragma once
 
 #include <cstdint>
@@ -45,6 +45,12 @@ struct FaultRecord {
   std::vector<std::uint32_t> monitors;  // Targets that were hit.
 };
 
+// The processes of one machine that ended by themselves, or did not end when told to.
+struct FailureRecord {
+  std::uint32_t host_index = 0;
+  std::vector<std::string> descriptions;
+};
+
 // Writes or replaces manifest-HOST_INDEX.json, and creates `history_directory` if it is missing.
 [[nodiscard]] Result<void> write_manifest(const std::filesystem::path& history_directory,
                                           const RunManifest& manifest);
@@ -53,6 +59,9 @@ struct FaultRecord {
 // equal fault_index and at_s are merged: the union of the targets, the first start and the last end.
 [[nodiscard]] Result<void> append_fault(const std::filesystem::path& history_directory,
                                         std::uint32_t host_index, const FaultRecord& fault);
+
+[[nodiscard]] Result<void> append_failures(const std::filesystem::path& history_directory,
+                                           const FailureRecord& failures);
 
 // Where the output of `seqlink-monitor dump` for `monitor_index` belongs.
 [[nodiscard]] std::filesystem::path get_monitor_dump_path(const std::filesystem::path& history_directory,

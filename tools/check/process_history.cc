@@ -14,7 +14,7 @@
 namespace seqlink::check {
 namespace {
 
-constexpr std::string_view kPackMagic = "SQLPACK1";
+constexpr std::string_view kPackMagic = "SQLPACK2";
 constexpr std::uint64_t kMaxDecompressedBytes = std::uint64_t{8} << 30;
 // A time after 2255 or before 1970 is corrupt, and sums of valid times cannot overflow.
 constexpr std::int64_t kMaxTimeUs = std::int64_t{1} << 53;
@@ -63,6 +63,42 @@ bool read_table(std::string_view& input, std::vector<T>& rows) {
     input.remove_prefix(row_count);
   }
   return true;
+}
+
+// Calls `visit(field, base)` for each 64-bit field that is usually close to `base`. A pack holds their
+// difference. With `is_reversed`, a field is visited before its base, and otherwise after it.
+void visit_correlated_fields(ProcessHistory& process, bool is_reversed, const auto& visit) {
+  const auto visit_column = [&](auto& rows, auto member) {
+    for (std::size_t step = 1; step < rows.size(); ++step) {
+      const std::size_t index = is_reversed ? rows.size() - step : step;
+      visit(rows[index].*member, rows[index - 1].*member);
+    }
+  };
+  visit_column(process.events, &EventRecord::time_us);
+  visit_column(process.samples, &SampleRecord::time_us);
+  visit_column(process.samples, &SampleRecord::message_count);
+  visit_column(process.samples, &SampleRecord::payload_bytes);
+  visit_column(process.samples, &SampleRecord::cpu_us);
+  visit_column(process.requests, &RequestRecord::invoke_us);
+  for (OutboundRecord& stream : process.outbound_streams) {
+    visit(stream.confirmed, stream.accepted);
+    visit(stream.notice_confirmed, stream.accepted);
+  }
+}
+
+// Zigzag encoding keeps the high bytes of a small negative difference at 0.
+void encode_differences(ProcessHistory& process) {
+  visit_correlated_fields(process, true, []<typename T>(T& field, T base) {
+    const std::uint64_t difference = static_cast<std::uint64_t>(field) - static_cast<std::uint64_t>(base);
+    field = static_cast<T>((difference << 1) ^ (0 - (difference >> 63)));
+  });
+}
+
+void decode_differences(ProcessHistory& process) {
+  visit_correlated_fields(process, false, []<typename T>(T& field, T base) {
+    const auto code = static_cast<std::uint64_t>(field);
+    field = static_cast<T>(static_cast<std::uint64_t>(base) + ((code >> 1) ^ (0 - (code & 1))));
+  });
 }
 
 bool is_valid_time(std::int64_t time_us) { return time_us >= 0 && time_us < kMaxTimeUs; }
@@ -137,6 +173,10 @@ std::string encode_pack(std::vector<ProcessHistory> processes) {
   std::vector<ProcessRecord> process_records;
   for (ProcessHistory& process : processes) {
     process_records.push_back(process.record);
+    // Sorted peer columns compress better. The checks depend only on the order of one sender's runs.
+    std::ranges::stable_sort(process.outbound_streams, {}, &OutboundRecord::peer);
+    std::ranges::stable_sort(process.runs, {}, &RunRecord::sender);
+    encode_differences(process);
     for (const LatencyRecord& record : std::exchange(process.latencies, {})) {
       const auto [entry, is_new] = latencies.try_emplace(record.get_key(), record);
       if (!is_new) merge_latency_record(entry->second, record);
@@ -187,6 +227,7 @@ Result<std::vector<ProcessHistory>> decode_pack(std::string_view bytes) {
   if (!is_valid) return make_corrupt_error("a table is truncated");
   for (std::size_t index = 0; index < processes.size(); ++index) {
     processes[index].record = process_records[index];
+    decode_differences(processes[index]);
     SEQLINK_RETURN_IF_ERROR(validate_process(processes[index]));
   }
   return processes;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "check/completeness_check.h"
 #include "check/liveness_check.h"
 #include "check/statistics.h"
 #include "check/store_check.h"
@@ -35,6 +36,8 @@ void add_process_totals(const History& history, const LivenessSummary& liveness,
   report["session_resets"] = reset_count;
   report["session_resets_by_reason"] = liveness.reset_counts;
   report["would_block_count"] = total.would_block_count;
+  report["connected_sessions"] = liveness.connected_session_count;
+  report["first_connect_ms"] = static_cast<double>(liveness.first_connect_us) / 1000;
   report["max_reconnect_ms"] = static_cast<double>(liveness.max_reconnect_us) / 1000;
   report["max_handshake_ms"] = static_cast<double>(total.max_handshake_us) / 1000;
   report["false_mark_downs"] = liveness.false_mark_down_count;
@@ -51,6 +54,10 @@ Report list_faults(const History& history, const LivenessSummary& liveness) {
                       {"recovery_ms", static_cast<double>(liveness.recoveries[index].duration_us) / 1000},
                       {"recovered", liveness.recoveries[index].is_complete},
                       {"external", fault.is_external}});
+    if (fault.monitors.empty()) continue;
+    const std::int64_t end_us = to_microseconds(fault.end_unix_s);
+    if (const auto commit_us = find_next_commit_us(history, end_us))
+      faults.back()["next_commit_ms"] = static_cast<double>(*commit_us - end_us) / 1000;
   }
   return faults;
 }

@@ -235,6 +235,17 @@ void check_monitor_dumps(std::span<const RequestRecord> requests, std::span<cons
                          newest_index);
 }
 
+std::optional<std::int64_t> find_next_commit_us(const History& history, std::int64_t time_us) {
+  std::int64_t commit_us = kNever;
+  for (const ProcessHistory& client : history.clients) {
+    for (const RequestRecord& request : client.requests) {
+      if (is_confirmed_write(request) && get_completion_us(request) >= time_us)
+        commit_us = std::min(commit_us, get_completion_us(request));
+    }
+  }
+  return commit_us != kNever ? std::optional(commit_us) : std::nullopt;
+}
+
 Report summarize_monitor_load(const History& history, std::span<const RequestRecord> requests) {
   RequestList writes;
   std::vector<std::int64_t> commit_latencies_us;

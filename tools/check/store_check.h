@@ -30,4 +30,7 @@ void check_monitor_dumps(std::span<const RequestRecord> requests, std::span<cons
 // The report's "monitor" object.
 [[nodiscard]] Report summarize_monitor_load(const History& history, std::span<const RequestRecord> requests);
 
+// Returns when the first write was confirmed at or after `time_us`.
+[[nodiscard]] std::optional<std::int64_t> find_next_commit_us(const History& history, std::int64_t time_us);
+
 }  // namespace seqlink::check

@@ -1,7 +1,7 @@
 pkg_check_modules(check_test_xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 seqlink_add_test(check_test LABEL unit
-  SOURCES framing_test.cc history_test.cc liveness_check_test.cc report_test.cc store_check_test.cc
+  SOURCES completeness_check_test.cc framing_test.cc history_test.cc liveness_check_test.cc report_test.cc store_check_test.cc
           stream_check_test.cc
   LIBRARIES seqlink::check PkgConfig::check_test_xxhash)
 

@@ -12,6 +12,7 @@
 #include "check/manifest.h"
 #include "check/recorder.h"
 #include "check/report.h"
+#include "common/file.h"
 
 namespace seqlink::check {
 
@@ -53,6 +54,11 @@ class HistoryFixture : public testing::Test {
     ASSERT_TRUE(append_fault(
         directory, 0,
         {fault_count++, kind, at_s, start_unix_s, start_unix_s + duration_s, std::move(daemons)}));
+  }
+
+  std::filesystem::path write_external_faults(const std::string& text) {
+    EXPECT_TRUE(write_file_atomically(directory / "external.jsonl", text));
+    return directory / "external.jsonl";
   }
 
   void kill_daemon(std::uint32_t daemon) {

@@ -28,6 +28,30 @@ TEST_F(HistoryDeathTest, RecordsSurviveSigkill) {
   EXPECT_EQ(get_exit_status(report), 0);
 }
 
+TEST(PackTest, RestoresDecreasingAndExtremeValuesAndKeepsTheOrderOfOneSendersRuns) {
+  constexpr std::uint64_t kMaxValue = std::numeric_limits<std::uint64_t>::max();
+  const ProcessHistory process{
+      .outbound_streams = {{.accepted = 1, .confirmed = kMaxValue, .notice_confirmed = 0}},
+      .runs = {{.sender = 9, .handle = 2, .first = 1, .last = 1},
+               {.sender = 3, .handle = 5, .first = 1, .last = 1},
+               {.sender = 9, .handle = 1, .first = 1, .last = 1}},
+      .events = {{.time_us = 900}, {.time_us = 100}, {.time_us = 500}},
+      .samples = {{.message_count = kMaxValue}, {.message_count = kMaxValue / 2}, {.message_count = 7}}};
+  const ProcessHistory decoded = decode_pack(encode_pack({process})).value().at(0);
+  const auto list_column = [](const auto& rows, auto member) {
+    std::vector<std::uint64_t> values;
+    values.reserve(rows.size());
+    for (const auto& row : rows) values.push_back(row.*member);
+    return values;
+  };
+  EXPECT_EQ(decoded.outbound_streams.at(0).confirmed, kMaxValue);
+  EXPECT_EQ(decoded.outbound_streams.at(0).notice_confirmed, 0U);
+  EXPECT_THAT(list_column(decoded.runs, &RunRecord::handle), testing::ElementsAre(5, 2, 1));
+  EXPECT_THAT(list_column(decoded.events, &EventRecord::time_us), testing::ElementsAre(900, 100, 500));
+  EXPECT_THAT(list_column(decoded.samples, &SampleRecord::message_count),
+              testing::ElementsAre(kMaxValue, kMaxValue / 2, 7));
+}
+
 TEST_F(HistoryTest, PackingKeepsTheReport) {
   deliver_counters(send_messages(0, recorders[0]->open_handle(1), 4), {1, 3, 3});
   for (const std::uint32_t daemon : {0, 1}) {

@@ -1,4 +1,3 @@
-#include "common/file.h"
 #include "unit/check/history_fixture.h"
 
 namespace seqlink::check {
@@ -30,11 +29,6 @@ class LivenessCheckTest : public HistoryFixture {
     }
     recorders[0]->record_confirmed(handle, {1}, get_time(to_s + 1));
     ASSERT_FALSE(Recorder::has_unconfirmed_messages(handle));
-  }
-
-  std::filesystem::path write_external_faults(const std::string& text) {
-    EXPECT_TRUE(write_file_atomically(directory / "external.jsonl", text));
-    return directory / "external.jsonl";
   }
 
   double get_recovery_ms() { return finish_and_report()["faults"][0]["recovery_ms"]; }
@@ -168,14 +162,22 @@ TEST_F(LivenessCheckTest, DetectsResidentMemoryAboveTheAllowance) {
   expect_violations({{"memory", 2}});
 }
 
-TEST_F(LivenessCheckTest, ReportsACrashAndAMissingDaemonAsErrors) {
+TEST_F(LivenessCheckTest, FullDiskExcusesNoStall) {
+  add_fault("disk_full", 5, 30, {0, 1});
+  delay_confirmation(10, 16);
+  expect_violations({{"stalled", 1}});
+}
+
+TEST_F(LivenessCheckTest, CountsASessionAsConnectedOnlyIfBothEndsSawIt) {
   manifest.daemon_count = 3;
-  recorders.erase(1);
+  start_daemon(2);
+  const double last_start_s = to_unix_seconds(Clock::now()) - manifest.start_unix_s;
+  recorders[2]->record_connection_change(0, {ConnectionState::connected, get_time(3), get_time(3), 1});
+  record_outage(5, 6);
   const Report report = finish_and_report();
-  EXPECT_EQ(get_exit_status(report), 2);
-  EXPECT_THAT(
-      report["errors"].get<std::vector<std::string>>(),
-      testing::ElementsAre(testing::HasSubstr("daemon 1 had no clean exit"), "daemon 2 has no records"));
+  EXPECT_EQ(report["connected_sessions"], 1);
+  EXPECT_GE(report["first_connect_ms"], 1000 * (-1 - last_start_s) - 0.01);
+  EXPECT_LT(report["first_connect_ms"], 1000 * 3600);
 }
 
 }  // namespace

@@ -122,6 +122,17 @@ TEST(LinearizabilityTest, AgreesWithExhaustiveSearch) {
   EXPECT_LT(linearizable_count, kHistoryCount * 9 / 10);
 }
 
+TEST(NextCommitTest, SkipsEarlierWritesReadsAndUnknownOutcomes) {
+  History history;
+  history.clients.emplace_back().requests = {
+      {.invoke_us = 10, .latency_us = 5, .is_write = 1, .outcome = RequestOutcome::succeeded},
+      {.invoke_us = 20, .latency_us = 50, .is_write = 1, .outcome = RequestOutcome::succeeded},
+      {.invoke_us = 30, .latency_us = 5, .is_write = 0, .outcome = RequestOutcome::succeeded},
+      {.invoke_us = 40, .latency_us = 5, .is_write = 1, .outcome = RequestOutcome::unknown}};
+  EXPECT_EQ(find_next_commit_us(history, 25), 70);
+  EXPECT_EQ(find_next_commit_us(history, 71), std::nullopt);
+}
+
 // A dump in which load/0 has `value_id` and `version`, or is absent if `version` is 0.
 MonitorDump make_dump(std::uint64_t applied_index, std::uint64_t value_id, std::uint64_t version,
                       std::string_view digest = "00") {
