@@ -10,7 +10,7 @@ seqlink_add_library(monitor_core
   PUBLIC seqlink::client seqlink::consensus seqlink::map seqlink::monitor_proto)
 
 seqlink_add_library(monitor
-  SOURCES lane_thread.cc node_metrics.cc outbox.cc rocksdb_database.cc rocksdb_disk.cc server.cc
-          server_config.cc write_cache.cc
+  SOURCES lane_thread.cc log_record.cc node_metrics.cc outbox.cc rocksdb_database.cc rocksdb_disk.cc
+          segment_log.cc server.cc server_config.cc write_cache.cc
   PUBLIC seqlink::monitor_core seqlink::metrics
   PRIVATE PkgConfig::ROCKSDB)

@@ -1,25 +1,46 @@
-// The replicated log in a Database: one record for each entry, keyed by its index. Safe from any thread.
+// The replicated log on a Disk. One thread at a time writes; reads and discards are safe from any thread.
+//
+// The metadata bounds the log, so LogWrite::removed needs no deletes: an entry outside the bounds is never
+// read, and is overwritten before the bounds include its index again.
 #pragma once
 
+#include <string>
+#include <string_view>
+
 #include "consensus/storage.h"
-#include "monitor/storage.h"
 
 namespace seqlink::monitor {
 
-class LogStorage final : public consensus::LogReader {
+class LogStorage : public consensus::LogReader {
  public:
-  explicit LogStorage(std::shared_ptr<Database> database) : database_(std::move(database)) {}
-
-  [[nodiscard]] Result<consensus::LogMetadata> read_metadata() const;
-  Result<std::vector<consensus::Entry>> read_entries(consensus::IndexRange range,
-                                                     std::size_t max_bytes) override;
+  [[nodiscard]] virtual Result<consensus::LogMetadata> read_metadata() const = 0;
   // Atomic and durable. Trimmed entries keep their space until discard_trimmed_entries.
-  [[nodiscard]] Result<void> write_log(const consensus::LogWrite& write);
+  [[nodiscard]] virtual Result<void> write_log(const consensus::LogWrite& write) = 0;
   // Precondition: a durable write has a base at or above `base_index`.
-  [[nodiscard]] Result<void> discard_trimmed_entries(consensus::LogIndex base_index);
+  [[nodiscard]] virtual Result<void> discard_trimmed_entries(consensus::LogIndex base_index) = 0;
+};
+
+// Gathers the result of LogReader::read_entries.
+class EntryCollector {
+ public:
+  EntryCollector(consensus::IndexRange range, std::size_t max_bytes) : range_(range), max_bytes_(max_bytes) {}
+
+  [[nodiscard]] bool is_complete() const;
+  [[nodiscard]] consensus::LogIndex get_next_index() const { return {range_.first.value + entries_.size()}; }
+  // Copies the entry at get_next_index.
+  void add_entry(consensus::Term term, std::string_view data);
+  // Errors: corrupt_data unless is_complete.
+  [[nodiscard]] Result<std::vector<consensus::Entry>> take_entries() &&;
 
  private:
-  std::shared_ptr<Database> database_;
+  consensus::IndexRange range_;
+  std::size_t max_bytes_;
+  std::size_t charged_bytes_ = 0;
+  std::vector<consensus::Entry> entries_;
 };
+
+[[nodiscard]] std::string encode_log_metadata(const consensus::LogMetadata& metadata);
+// Errors: corrupt_data if `encoded` is empty or malformed.
+[[nodiscard]] Result<consensus::LogMetadata> decode_log_metadata(std::string_view encoded);
 
 }  // namespace seqlink::monitor

@@ -4,6 +4,7 @@
 
 #include "common/assert.h"
 #include "common/result.h"
+#include "monitor/encoding.h"
 
 namespace seqlink::monitor {
 
@@ -104,11 +105,10 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
     return {};
   }
 
-  Result<void> discard_records_below(std::string_view end_key) override {
+  void discard_records_below(std::string_view end_key) {
     for (auto* records : {&state_->durable.records, &state_->current->records}) {
       records->erase(records->begin(), records->lower_bound(end_key));
     }
-    return {};
   }
 
   std::unique_ptr<BulkLoader> create_bulk_loader() override {
@@ -118,6 +118,47 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
  private:
   std::shared_ptr<MemoryDisk::DatabaseState> state_;
   std::shared_ptr<const bool> is_full_;
+};
+
+// One record for each entry, keyed by its index.
+class MemoryLog final : public LogStorage {
+ public:
+  explicit MemoryLog(std::shared_ptr<MemoryDatabase> database) : database_(std::move(database)) {}
+
+  Result<consensus::LogMetadata> read_metadata() const override {
+    return database_->create_snapshot()->read_metadata().and_then(decode_log_metadata);
+  }
+
+  Result<std::vector<consensus::Entry>> read_entries(consensus::IndexRange range,
+                                                     std::size_t max_bytes) override {
+    EntryCollector collector(range, max_bytes);
+    const auto add_entry = [&](std::string_view key, std::string_view value) {
+      if (consume_integer<std::uint64_t>(key) != collector.get_next_index().value) return false;
+      const consensus::Term term{consume_integer<std::uint64_t>(value).value_or(0)};
+      collector.add_entry(term, value);
+      return !collector.is_complete();
+    };
+    SEQLINK_RETURN_IF_ERROR(
+        database_->create_snapshot()->scan_records(encode_integer(range.first.value), add_entry));
+    return std::move(collector).take_entries();
+  }
+
+  Result<void> write_log(const consensus::LogWrite& write) override {
+    WriteBatch batch{.metadata = encode_log_metadata(write.metadata)};
+    for (const consensus::Entry& entry : write.entries) {
+      batch.mutations.push_back({encode_integer(entry.index.value),
+                                 concatenate(encode_integer(entry.term.value), entry.data.get_text())});
+    }
+    return database_->write_batch(batch, Durability::synced);
+  }
+
+  Result<void> discard_trimmed_entries(consensus::LogIndex base_index) override {
+    database_->discard_records_below(encode_integer(base_index.value + 1));
+    return {};
+  }
+
+ private:
+  std::shared_ptr<MemoryDatabase> database_;
 };
 
 }  // namespace
@@ -158,8 +199,13 @@ Result<std::vector<DatabaseId>> MemoryDisk::list_databases() {
   return ids;
 }
 
-Result<std::shared_ptr<Database>> MemoryDisk::open_database(DatabaseId id, DatabaseKind /*kind*/,
-                                                            OpenMode mode) {
+Result<std::unique_ptr<LogStorage>> MemoryDisk::open_log(DatabaseId id, OpenMode mode) {
+  const auto database = open_database(id, mode);
+  SEQLINK_RETURN_IF_ERROR(database);
+  return std::make_unique<MemoryLog>(std::static_pointer_cast<MemoryDatabase>(*database));
+}
+
+Result<std::shared_ptr<Database>> MemoryDisk::open_database(DatabaseId id, OpenMode mode) {
   if (mode == OpenMode::create) {
     SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
     SEQLINK_ASSERT(!databases_.contains(id), "database {}", id.value);

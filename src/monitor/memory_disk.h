@@ -37,7 +37,8 @@ class MemoryDisk final : public Disk {
   Result<std::optional<std::string>> read_superblock() override { return superblock_; }
   Result<void> write_superblock(std::string_view contents) override;
   Result<std::vector<DatabaseId>> list_databases() override;
-  Result<std::shared_ptr<Database>> open_database(DatabaseId id, DatabaseKind kind, OpenMode mode) override;
+  Result<std::unique_ptr<LogStorage>> open_log(DatabaseId id, OpenMode mode) override;
+  Result<std::shared_ptr<Database>> open_database(DatabaseId id, OpenMode mode) override;
   Result<void> remove_database(DatabaseId id) override;
 
  private:

@@ -1,7 +1,6 @@
 #include "monitor/rocksdb_database.h"
 
 #include <fmt/core.h>
-#include <rocksdb/convenience.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/sst_file_writer.h>
@@ -49,9 +48,8 @@ rocksdb::DBOptions make_database_options(OpenMode mode) {
   options.create_if_missing = mode == OpenMode::create;
   options.create_missing_column_families = mode == OpenMode::create;
   options.error_if_exists = mode == OpenMode::create;
-  // The default mode would silently drop synced log entries that follow a failed checksum.
-  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
-  options.max_total_wal_size = 128 * kMebibyte;
+  // There is no write-ahead log, because the replicated log is one. So both families must flush together.
+  options.atomic_flush = true;
   options.max_background_jobs = 4;
   // Incremental writeback keeps a large flush from delaying the log's next fsync.
   options.bytes_per_sync = 2 * kMebibyte;
@@ -67,29 +65,24 @@ rocksdb::DBOptions make_database_options(OpenMode mode) {
   return options;
 }
 
-rocksdb::ColumnFamilyOptions make_family_options(DatabaseKind kind,
-                                                 const std::shared_ptr<rocksdb::Cache>& block_cache) {
+rocksdb::ColumnFamilyOptions make_family_options(const std::shared_ptr<rocksdb::Cache>& block_cache) {
   // Partitioned indexes and filters are paged through the cache, so memory does not grow with the store.
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = block_cache;
   table.block_size = 16 << 10;
   table.cache_index_and_filter_blocks = true;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.partition_filters = true;
   rocksdb::ColumnFamilyOptions options;
-  if (kind == DatabaseKind::store) {
-    table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-    table.partition_filters = true;
-    options.memtable_prefix_bloom_size_ratio = 0.02;
-    options.memtable_whole_key_filtering = true;
-    options.level_compaction_dynamic_level_bytes = true;
-  }
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.memtable_whole_key_filtering = true;
+  options.level_compaction_dynamic_level_bytes = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = 32 * kMebibyte;
   options.max_write_buffer_number = 3;
   options.target_file_size_base = kTableFileBytes;
-  // Only files below level 0 can be discarded.
-  if (kind == DatabaseKind::log) options.level0_file_num_compaction_trigger = 1;
   return options;
 }
 
@@ -218,18 +211,15 @@ class RocksDatabase::TableLoader final : public BulkLoader {
 };
 
 Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
-    const std::filesystem::path& directory, DatabaseKind kind, OpenMode mode,
+    const std::filesystem::path& directory, OpenMode mode,
     const std::shared_ptr<rocksdb::Cache>& block_cache) {
   if (std::error_code error; mode != OpenMode::create && !exists(directory / "CURRENT", error) && !error) {
     return make_error(ErrorCode::corrupt_data, fmt::format("{}/CURRENT is missing", directory.string()));
   }
   auto result = std::make_shared<RocksDatabase>();
   result->directory_ = directory;
-  result->kind_ = kind;
-  rocksdb::DBOptions options = make_database_options(mode);
-  // The store has no write-ahead log, because the replicated log is one. Both families flush together.
-  options.atomic_flush = kind == DatabaseKind::store;
-  const rocksdb::ColumnFamilyOptions family_options = make_family_options(kind, block_cache);
+  const rocksdb::DBOptions options = make_database_options(mode);
+  const rocksdb::ColumnFamilyOptions family_options = make_family_options(block_cache);
   const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
       {rocksdb::kDefaultColumnFamilyName, family_options}, {kMetadataName, family_options}};
   rocksdb::DB* database = nullptr;
@@ -275,26 +265,15 @@ Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability dura
   SEQLINK_RETURN_IF_ERROR(
       check_status(native_batch.Put(families_[1], kMetadataName, batch.metadata), "write"));
   rocksdb::WriteOptions options;
-  options.disableWAL = kind_ == DatabaseKind::store;
-  options.sync = durability == Durability::synced && !options.disableWAL;
-  if (kind_ == DatabaseKind::store) write_cache_.add_batch(batch, database_->GetLatestSequenceNumber() + 1);
+  options.disableWAL = true;
+  write_cache_.add_batch(batch, database_->GetLatestSequenceNumber() + 1);
   const rocksdb::Status status = database_->Write(options, &native_batch);
   if (!status.ok()) write_cache_.remove_batch(batch);
   SEQLINK_RETURN_IF_ERROR(check_status(status, "write"));
-  return durability == Durability::synced && options.disableWAL ? sync_writes() : Result<void>{};
+  return durability == Durability::synced ? sync_writes() : Result<void>{};
 }
 
-Result<void> RocksDatabase::sync_writes() {
-  return check_status(kind_ == DatabaseKind::store ? database_->Flush({}, families_) : database_->SyncWAL(),
-                      "sync");
-}
-
-Result<void> RocksDatabase::discard_records_below(std::string_view end_key) {
-  const rocksdb::Slice end(end_key);
-  return check_status(
-      rocksdb::DeleteFilesInRange(database_.get(), families_[0], nullptr, &end, /*include_end=*/false),
-      "trim");
-}
+Result<void> RocksDatabase::sync_writes() { return check_status(database_->Flush({}, families_), "sync"); }
 
 std::unique_ptr<BulkLoader> RocksDatabase::create_bulk_loader() {
   return std::make_unique<TableLoader>(shared_from_this());

@@ -1,5 +1,5 @@
 // One RocksDB instance as a Database. Records are in the default column family. The metadata record has a
-// column family of its own, so that the table files of the log never overlap and need no compaction.
+// column family of its own, so that every key remains free for the records.
 #pragma once
 
 #include <rocksdb/db.h>
@@ -15,7 +15,7 @@ namespace seqlink::monitor {
 class RocksDatabase final : public Database, public std::enable_shared_from_this<RocksDatabase> {
  public:
   [[nodiscard]] static Result<std::shared_ptr<RocksDatabase>> open(
-      const std::filesystem::path& directory, DatabaseKind kind, OpenMode mode,
+      const std::filesystem::path& directory, OpenMode mode,
       const std::shared_ptr<rocksdb::Cache>& block_cache);
   ~RocksDatabase() override;
 
@@ -25,7 +25,6 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   std::shared_ptr<const Snapshot> create_snapshot() override;
   Result<void> write_batch(const WriteBatch& batch, Durability durability) override;
   Result<void> sync_writes() override;
-  Result<void> discard_records_below(std::string_view end_key) override;
   std::unique_ptr<BulkLoader> create_bulk_loader() override;
 
  private:
@@ -35,10 +34,9 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   [[nodiscard]] Result<void> check_status(const rocksdb::Status& status, std::string_view operation) const;
 
   std::filesystem::path directory_;
-  DatabaseKind kind_ = DatabaseKind::store;
   std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;  // Records, then metadata.
-  WriteCache write_cache_;                              // Empty in the log, which is read by scans only.
+  WriteCache write_cache_;
   std::atomic<bool> is_marked_for_removal_ = false;
 };
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <rocksdb/cache.h>
-#include <rocksdb/env.h>
 #include <sys/file.h>
 
 #include <charconv>
@@ -13,6 +12,7 @@
 #include "common/file.h"
 #include "common/result.h"
 #include "monitor/rocksdb_database.h"
+#include "monitor/segment_log.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -52,8 +52,12 @@ class RocksDisk final : public Disk {
     return ids;
   }
 
-  Result<std::shared_ptr<Database>> open_database(DatabaseId id, DatabaseKind kind, OpenMode mode) override {
-    auto database = RocksDatabase::open(get_path(id), kind, mode, block_cache_);
+  Result<std::unique_ptr<LogStorage>> open_log(DatabaseId id, OpenMode mode) override {
+    return open_segment_log(get_path(id), mode);
+  }
+
+  Result<std::shared_ptr<Database>> open_database(DatabaseId id, OpenMode mode) override {
+    auto database = RocksDatabase::open(get_path(id), mode, block_cache_);
     SEQLINK_RETURN_IF_ERROR(database);
     const std::lock_guard lock(mutex_);
     open_databases_[id] = *database;
@@ -106,8 +110,6 @@ Result<std::unique_ptr<Disk>> open_rocksdb_disk(const std::filesystem::path& dat
                       fmt::format("data directory {} is in use by another process; stop the monitor first",
                                   data_directory.string()));
   }
-  // The log and the store must be able to flush at the same time.
-  rocksdb::Env::Default()->IncBackgroundThreadsIfNeeded(2, rocksdb::Env::Priority::HIGH);
   return std::make_unique<RocksDisk>(data_directory, std::move(lock));
 }
 

@@ -1,4 +1,5 @@
-// The production Disk: the file `superblock` and one RocksDB directory `db-N` for each database.
+// The production Disk: the file `superblock` and a directory `db-N` for each database, with the log's
+// segment files or a store's RocksDB instance.
 #pragma once
 
 #include <filesystem>

@@ -1,5 +1,5 @@
-// The storage interface below the monitor: one small superblock and numbered ordered key-value databases.
-// RocksDB implements it in production, and MemoryDisk in tests.
+// The storage interface below the monitor: one small superblock and numbered databases, each a log or an
+// ordered key-value store. Segment files and RocksDB implement it in production, and MemoryDisk in tests.
 //
 // Every function may block and is safe from any thread, except those of one BulkLoader. One thread at a
 // time writes batches to a database.
@@ -15,16 +15,12 @@
 #include <vector>
 
 #include "monitor/digest.h"
+#include "monitor/log_storage.h"
 #include "seqlink/types.h"
 
 namespace seqlink::monitor {
 
 using DatabaseId = Counter<struct DatabaseIdTag>;
-
-enum class DatabaseKind {
-  log,    // Ascending keys and frequent synced writes.
-  store,  // Random keys and rare syncs.
-};
 
 // Applied atomically. A crash keeps a prefix of the batches that includes every synced one.
 struct WriteBatch {
@@ -82,8 +78,6 @@ class Database {
   [[nodiscard]] virtual Result<void> write_batch(const WriteBatch& batch, Durability durability) = 0;
   // Makes every earlier batch durable.
   [[nodiscard]] virtual Result<void> sync_writes() = 0;
-  // Frees the space of some or all keys below `end_key`, in existing snapshots too.
-  [[nodiscard]] virtual Result<void> discard_records_below(std::string_view end_key) = 0;
   [[nodiscard]] virtual std::unique_ptr<BulkLoader> create_bulk_loader() = 0;
 };
 
@@ -99,9 +93,9 @@ class Disk {
   [[nodiscard]] virtual Result<void> write_superblock(std::string_view contents) = 0;
 
   [[nodiscard]] virtual Result<std::vector<DatabaseId>> list_databases() = 0;
-  [[nodiscard]] virtual Result<std::shared_ptr<Database>> open_database(DatabaseId id, DatabaseKind kind,
-                                                                        OpenMode mode) = 0;
-  // Deletes the database at once or, if it is open, when its last reference is released.
+  [[nodiscard]] virtual Result<std::unique_ptr<LogStorage>> open_log(DatabaseId id, OpenMode mode) = 0;
+  [[nodiscard]] virtual Result<std::shared_ptr<Database>> open_database(DatabaseId id, OpenMode mode) = 0;
+  // Deletes the database at once or, if it is an open store, when its last reference is released.
   [[nodiscard]] virtual Result<void> remove_database(DatabaseId id) = 0;
 };
 

@@ -10,7 +10,7 @@
 namespace seqlink::monitor {
 namespace {
 
-constexpr std::uint32_t kDiskFormatVersion = 1;
+constexpr std::uint32_t kDiskFormatVersion = 2;
 
 Result<proto::Superblock> read_superblock(Disk& disk) {
   const auto contents = disk.read_superblock();
@@ -32,7 +32,7 @@ Result<proto::Superblock> read_superblock(Disk& disk) {
 
 }  // namespace
 
-Volume::Volume(Disk& disk, proto::Superblock superblock, std::shared_ptr<Database> log,
+Volume::Volume(Disk& disk, proto::Superblock superblock, std::unique_ptr<LogStorage> log,
                std::shared_ptr<Database> store)
     : disk_(disk),
       log_(std::move(log)),
@@ -54,9 +54,9 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
   if (!superblock->damage().empty()) {
     return make_error(ErrorCode::corrupt_data, "the disk is marked as damaged: " + superblock->damage());
   }
-  auto log = disk.open_database({superblock->log_database()}, DatabaseKind::log, mode);
+  auto log = disk.open_log({superblock->log_database()}, mode);
   SEQLINK_RETURN_IF_ERROR(log);
-  auto store = disk.open_database({superblock->store_database()}, DatabaseKind::store, mode);
+  auto store = disk.open_database({superblock->store_database()}, mode);
   SEQLINK_RETURN_IF_ERROR(store);
   std::unique_ptr<Volume> volume(new Volume(disk, *superblock, std::move(*log), std::move(*store)));
   if (mode == OpenMode::read_only) return volume;
@@ -79,14 +79,14 @@ Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owne
   superblock.set_monitor_name(owner.monitor_name);
   superblock.set_log_database(log_id.value);
   superblock.set_store_database(log_id.get_next().value);
-  auto log = disk.open_database(log_id, DatabaseKind::log, OpenMode::create);
+  auto log = disk.open_log(log_id, OpenMode::create);
   SEQLINK_RETURN_IF_ERROR(log);
-  auto store = disk.open_database(log_id.get_next(), DatabaseKind::store, OpenMode::create);
+  auto store = disk.open_database(log_id.get_next(), OpenMode::create);
   SEQLINK_RETURN_IF_ERROR(store);
   const Result<consensus::LogMetadata> metadata = initialize ? initialize(*store) : consensus::LogMetadata{};
   SEQLINK_RETURN_IF_ERROR(metadata);
   std::unique_ptr<Volume> volume(new Volume(disk, superblock, std::move(*log), std::move(*store)));
-  SEQLINK_RETURN_IF_ERROR(volume->log_.write_log({.metadata = *metadata}));
+  SEQLINK_RETURN_IF_ERROR(volume->log_->write_log({.metadata = *metadata}));
   SEQLINK_RETURN_IF_ERROR(volume->update_superblock([](proto::Superblock&) {}));
   return volume;
 }
@@ -105,7 +105,7 @@ Result<NumberedDatabase> Volume::create_staging_store() {
   std::unique_lock lock(mutex_);
   const DatabaseId id = last_database_id_ = last_database_id_.get_next();
   lock.unlock();
-  auto database = disk_.open_database(id, DatabaseKind::store, OpenMode::create);
+  auto database = disk_.open_database(id, OpenMode::create);
   if (database) return NumberedDatabase{id, std::move(*database)};
   SEQLINK_RETURN_IF_ERROR(disk_.remove_database(id));
   return tl::make_unexpected(database.error());

@@ -35,7 +35,7 @@ class Volume {
   [[nodiscard]] static Result<std::unique_ptr<Volume>> create(Disk& disk, const DiskOwner& owner,
                                                               const Initializer& initialize = {});
 
-  [[nodiscard]] LogStorage& get_log() { return log_; }
+  [[nodiscard]] LogStorage& get_log() { return *log_; }
   [[nodiscard]] std::shared_ptr<Database> get_store() const;
   [[nodiscard]] proto::Superblock get_superblock() const;
 
@@ -51,13 +51,13 @@ class Volume {
   [[nodiscard]] Result<void> mark_diverged(const std::string& reason);
 
  private:
-  Volume(Disk& disk, proto::Superblock superblock, std::shared_ptr<Database> log,
+  Volume(Disk& disk, proto::Superblock superblock, std::unique_ptr<LogStorage> log,
          std::shared_ptr<Database> store);
   [[nodiscard]] Result<void> update_superblock(const std::function<void(proto::Superblock&)>& update);
   [[nodiscard]] Result<void> remove_databases(const std::function<bool(std::uint64_t id)>& should_remove);
 
   Disk& disk_;
-  LogStorage log_;
+  std::unique_ptr<LogStorage> log_;
   std::mutex write_mutex_;    // Serializes superblock writes. Taken before mutex_.
   mutable std::mutex mutex_;  // Guards the members below, and is never held during I/O.
   proto::Superblock superblock_;

@@ -72,7 +72,7 @@ TEST_F(MonitorDiskTest, FlippedBitInLogSetsDiskAsideAndMonitorRejoins) {
   kill_process("monitor.0");
   corrupt_file("monitor.0", "db-1", ".log");
   start_process("monitor.0");
-  wait_for_log("monitor.0", "Corruption");
+  wait_for_log("monitor.0", "checksum mismatch");
   verify_cluster();
   EXPECT_FALSE(fs::exists(get_layout().get_data_directory("monitor.0") / "db-1"));
 }
@@ -84,13 +84,16 @@ TEST_F(MonitorDiskTest, FlippedBitInStoreIsNeverServed) {
   corrupt_file("monitor.0", "db-2", ".sst");
   EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("checksum mismatch"));
   start_process("monitor.0");
-  wait_for_leader();
+  // A compaction can find the damage before any read does.
   const auto client = create_client("client.0", {.request_timeout = std::chrono::seconds(2)});
-  for (const auto& [key, value] : confirmed_values) {
-    const Result<GetResult> result = client->get_value(key);
-    if (!result) break;
-    ASSERT_TRUE(result->entry.value().value == value) << key;
-  }
+  wait_until("the monitor has exited", [&] {
+    for (const auto& [key, value] : confirmed_values) {
+      const Result<GetResult> result = client->get_value(key);
+      if (!result) break;
+      EXPECT_TRUE(result->entry.value().value == value) << key;
+    }
+    return !get_process("monitor.0").is_running();
+  });
   EXPECT_EQ(get_process("monitor.0").wait_for_exit(kTimeout), 1);
   EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("marked as damaged"));
 }

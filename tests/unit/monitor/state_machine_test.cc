@@ -31,8 +31,7 @@ class StateMachineTest : public testing::Test {
   Digest get_digest() { return require_value(read_store_state(*store->create_snapshot())).digest; }
 
   MemoryDisk disk;
-  std::shared_ptr<Database> store =
-      require_value(disk.open_database({1}, DatabaseKind::store, OpenMode::create));
+  std::shared_ptr<Database> store = require_value(disk.open_database({1}, OpenMode::create));
 };
 
 TEST_F(StateMachineTest, PutAndDeleteReportVersions) {
@@ -109,7 +108,7 @@ TEST_F(StateMachineTest, StateAtEachIndexIsIndependentOfBatching) {
     entries.push_back({{{1}, {index}, encode_command(CommandKind::write, request.SerializeAsString())}});
     expected_states.push_back(apply_request(*store, request).state);
   }
-  const auto other = require_value(disk.open_database({2}, DatabaseKind::store, OpenMode::create));
+  const auto other = require_value(disk.open_database({2}, OpenMode::create));
   std::vector<StoreState> states;
   for (const AppliedEntry& entry : require_value(apply_entries(*other, entries)))
     states.push_back(entry.state);

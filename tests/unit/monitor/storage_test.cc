@@ -96,11 +96,9 @@ TEST_F(RocksDiskTest, TrimmedLogFreesDiskSpace) {
   }
   EXPECT_EQ(require_value(volume->get_log().read_entries({{391}, {400}}, 1 << 30)).size(), 10);
   volume.reset();
-  std::uintmax_t table_bytes = 0;
-  for (const auto& entry : fs::directory_iterator(directory / "db-1")) {
-    if (entry.path().extension() == ".sst") table_bytes += entry.file_size();
-  }
-  EXPECT_LT(table_bytes, 200 << 20);
+  std::uintmax_t log_bytes = 0;
+  for (const auto& entry : fs::directory_iterator(directory / "db-1")) log_bytes += entry.file_size();
+  EXPECT_LT(log_bytes, 200 << 20);
 }
 
 TEST_F(RocksDiskTest, StoreReturnsToLastFlushWithMatchingDigest) {
@@ -154,7 +152,7 @@ TEST_F(RocksDiskTest, FlippedByteInLogIsCorruptionAndNotTruncation) {
   volume.reset();
   const fs::path path = find_largest_file("db-1", ".log");
   const std::string contents = require_value(read_file(path));
-  flip_byte(path, contents.find("eeee", contents.size() / 2));
+  flip_byte(path, contents.find("eeee", contents.rfind("eeee") / 2));
   EXPECT_EQ(get_error_code(reopen_volume()), ErrorCode::corrupt_data);
 }
 
@@ -234,14 +232,14 @@ TEST_F(RocksDiskTest, SecondUserOfDirectoryIsRefused) {
 
 TEST(MemoryDiskTest, CrashDropsOnlyUnsyncedBatches) {
   MemoryDisk disk;
-  auto database = require_value(disk.open_database({1}, DatabaseKind::store, OpenMode::create));
+  auto database = require_value(disk.open_database({1}, OpenMode::create));
   require_value(database->write_batch({.metadata = "synced"}, Durability::synced));
   const auto snapshot = database->create_snapshot();
   require_value(database->write_batch({.metadata = "buffered"}, Durability::buffered));
   EXPECT_EQ(require_value(snapshot->read_metadata()), "synced");
   database.reset();
   disk.crash();
-  database = require_value(disk.open_database({1}, DatabaseKind::store, OpenMode::read_write));
+  database = require_value(disk.open_database({1}, OpenMode::read_write));
   EXPECT_EQ(require_value(database->create_snapshot()->read_metadata()), "synced");
 }
 

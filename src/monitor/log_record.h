@@ -1,0 +1,53 @@
+// The records of a log segment file. See docs/reference/disk-formats.md. Stateless.
+//
+// A record is valid only at the segment number and offset that it was encoded for, so the earlier contents of
+// a reused file never parse.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "consensus/storage.h"
+
+namespace seqlink::monitor {
+
+// A write is split into records of about this size, so that reading one entry verifies little else.
+inline constexpr std::size_t kLogRecordBytes = std::size_t{256} << 10;
+
+struct SegmentOffset {
+  std::uint64_t segment_number = 0;
+  std::uint64_t offset = 0;
+};
+
+struct LogRecord {
+  SegmentOffset start;
+  std::size_t byte_count = 0;
+  std::uint64_t write_number = 0;  // Consecutive over all segments.
+  consensus::LogIndex first_index;
+  std::uint32_t entry_count = 0;
+  std::string_view entries;   // See consume_log_entry.
+  std::string_view metadata;  // Not empty in exactly the last record of a write.
+};
+
+// Replaces `output` with the records of `write`, and returns them without their views.
+std::vector<LogRecord> encode_log_write(const consensus::LogWrite& write, std::uint64_t write_number,
+                                        SegmentOffset start, std::string& output);
+// An empty record, whose presence at `start` proves that everything before it was durable.
+[[nodiscard]] std::string encode_log_seal(SegmentOffset start);
+
+// Removes the record at `position` from the front of `input`, and advances `position`. Returns nothing, and
+// changes neither, if there is no valid record.
+[[nodiscard]] std::optional<LogRecord> consume_log_record(std::string_view& input, SegmentOffset& position);
+
+// Whether `input`, which starts at `start`, has the header of a write or seal that began after `start`.
+[[nodiscard]] bool contains_later_write(std::string_view input, SegmentOffset start);
+
+struct LogEntryView {
+  consensus::Term term;
+  std::string_view data;
+};
+[[nodiscard]] std::optional<LogEntryView> consume_log_entry(std::string_view& entries);
+
+}  // namespace seqlink::monitor
