@@ -90,7 +90,7 @@ Result<void> list_entries(const Snapshot& snapshot, const client::proto::List& l
 Payload encode_command(CommandKind kind, std::string_view body) {
   PayloadBuffer buffer(1 + body.size());
   buffer.get_bytes().front() = static_cast<std::byte>(kind);
-  std::ranges::copy(std::as_bytes(std::span(body)), buffer.get_bytes().begin() + 1);
+  body.copy(reinterpret_cast<char*>(buffer.get_bytes().data() + 1), body.size());
   return std::move(buffer).to_payload();
 }
 
