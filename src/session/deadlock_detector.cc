@@ -15,14 +15,14 @@ WaitReport DeadlockDetector::get_report(std::uint64_t own_label) const {
   return {depth, std::has_single_bit(depth) ? own_label : std::max(own_label, lowest.label)};
 }
 
-void DeadlockDetector::Edge::handle_tick(bool is_waiting, bool is_starved) {
+void DeadlockDetector::Edge::handle_tick(bool is_stalled, bool is_blocked) {
   refusal_counts_ = {refusal_counts_[1], detector_.get_refusal_count()};
-  if (std::exchange(is_starved_, is_starved) != is_starved) {
-    detector_.starved_count_.fetch_add(is_starved ? 1 : -1, std::memory_order_relaxed);
+  if (std::exchange(is_blocked_, is_blocked) != is_blocked) {
+    detector_.blocked_count_.fetch_add(is_blocked ? 1 : -1, std::memory_order_relaxed);
   }
-  if (!is_waiting && tick_count_ == 0) return;
-  tick_count_ = is_waiting ? tick_count_ + 1 : 0;
-  if (!is_waiting) {
+  if (!is_stalled && tick_count_ == 0) return;
+  tick_count_ = is_stalled ? tick_count_ + 1 : 0;
+  if (!is_stalled) {
     peer_report_ = {};
     detector_.record_progress();
   }
@@ -43,8 +43,10 @@ void DeadlockDetector::Edge::publish_report() {
   if (published_report_) detector_.reports_.erase(*published_report_);
   published_report_.reset();
   if (!is_waiting()) return;
-  published_report_ =
-      detector_.reports_.insert({std::min(peer_report_.depth, tick_count_ - 1), peer_report_.label});
+  std::uint32_t depth = std::min(peer_report_.depth, tick_count_ - 1);
+  // A slow peer that only holds memory prevents a reset, but must not keep the remaining memory from a cycle.
+  if (!is_blocked_) depth = std::max(depth, kEscalationDepth - 1);
+  published_report_ = detector_.reports_.insert({depth, peer_report_.label});
 }
 
 bool DeadlockDetector::Edge::is_victim(std::uint64_t own_label) const {

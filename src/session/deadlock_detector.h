@@ -28,14 +28,17 @@ class DeadlockDetector {
  public:
   // From this depth, dependent sends and awaited messages may take the last free bytes of a budget.
   static constexpr std::uint32_t kEscalationDepth = 4;
+  // From this depth, they also stop all other borrowing, so that the queues which still drain make space.
+  static constexpr std::uint32_t kExclusiveDepth = 8;
   // From this depth, the process with the highest label on a cycle resets its session on that cycle.
   static constexpr std::uint32_t kResetDepth = 20;
 
   class Edge;
 
   [[nodiscard]] WaitReport get_report(std::uint64_t own_label) const;
-  // Whether a dependent send is refused on an empty queue, and so waits for the queues of other peers.
-  [[nodiscard]] bool has_starved_peer() const { return starved_count_.load(std::memory_order_relaxed) > 0; }
+  // Whether a dependent send is blocked, so that the process waits for every stalled queue that borrows
+  // memory.
+  [[nodiscard]] bool has_blocked_send() const { return blocked_count_.load(std::memory_order_relaxed) > 0; }
 
   // A refused dependent message fits, or a wait has ended. That postpones a reset: more memory may follow.
   void record_progress() { progress_count_.fetch_add(1, std::memory_order_relaxed); }
@@ -54,7 +57,7 @@ class DeadlockDetector {
   };
   using Reports = std::multiset<WaitReport, ReportOrder>;
 
-  std::atomic<int> starved_count_ = 0;
+  std::atomic<int> blocked_count_ = 0;
   std::atomic<std::uint32_t> refusal_count_ = 0;
   std::atomic<std::uint32_t> progress_count_ = 0;
   mutable std::mutex mutex_;  // Guards reports_.
@@ -71,7 +74,9 @@ class DeadlockDetector::Edge {
   Edge& operator=(const Edge&) = delete;
   ~Edge() { cancel_wait(); }
 
-  void handle_tick(bool is_waiting, bool is_starved);
+  // `is_stalled`: the process waits for the peer's acks. `is_blocked`: a dependent send to this peer is
+  // blocked.
+  void handle_tick(bool is_stalled, bool is_blocked);
   // Ignored unless the process waits for the peer.
   void handle_report(WaitReport report);
   void cancel_wait() { handle_tick(false, false); }
@@ -92,7 +97,7 @@ class DeadlockDetector::Edge {
   WaitReport peer_report_;
   std::uint32_t tick_count_ = 0;      // Consecutive ticks of waiting.
   std::uint32_t progress_count_ = 0;  // The detector's, at the last tick.
-  bool is_starved_ = false;
+  bool is_blocked_ = false;
   std::array<std::uint32_t, 2> refusal_counts_{};  // At the last two ticks, oldest first.
 };
 

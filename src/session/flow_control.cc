@@ -48,7 +48,7 @@ void SendAccount::release_messages(std::size_t count, std::size_t cost) {
   message_count_ -= count;
   budget_.remove_used_bytes(cost);
   is_peer_silent_ = false;
-  has_released_since_tick_ = true;
+  ticks_since_release_ = 0;
   if (is_borrowing()) return_surplus();
 }
 
@@ -79,7 +79,7 @@ void SendAccount::handle_tick(bool is_peer_silent) {
   if (promise_tick_count_ == 1) cancel_promise();
   if (promise_tick_count_ > 0) --promise_tick_count_;
   if (escalation_tick_count_ > 0) --escalation_tick_count_;
-  has_released_since_tick_ = false;
+  if (!is_stalled()) ticks_since_release_ = message_count_ > 0 ? ticks_since_release_ + 1 : 0;
   if (account_.get_capacity() > used_bytes_) return_surplus();
 }
 
@@ -138,8 +138,8 @@ void ReceiveCredit::serve_request() {
   std::ignore = budget_.try_grow_account(account_, channel_, held_bytes_ + needed_bytes_, need);
 }
 
-void ReceiveCredit::escalate_request() {
-  std::ignore = budget_.try_grow_account(account_, channel_, held_bytes_ + needed_bytes_, Need::deadlock);
+void ReceiveCredit::escalate_request(Need need) {
+  std::ignore = budget_.try_grow_account(account_, channel_, held_bytes_ + needed_bytes_, need);
 }
 
 void ReceiveCredit::release_message(std::size_t cost) {

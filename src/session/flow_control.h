@@ -31,10 +31,12 @@ class SendAccount {
 
   [[nodiscard]] bool has_refusal() const { return refused_cost_ > 0 || has_dependent_refusal(); }
   [[nodiscard]] bool has_dependent_refusal() const { return refused_dependent_cost_ > 0; }
-  // Whether a dependent message waits for space that only other accounts can free.
-  [[nodiscard]] bool is_starved() const { return has_dependent_refusal() && message_count_ == 0; }
-  // Whether messages are queued, and none was released since the last handle_tick.
-  [[nodiscard]] bool is_stalled() const { return message_count_ > 0 && !has_released_since_tick_; }
+  // Whether a dependent message is refused, and this account's own queue is not freeing space for it.
+  [[nodiscard]] bool is_blocked() const {
+    return has_dependent_refusal() && (message_count_ == 0 || is_stalled());
+  }
+  // Whether messages are queued, and none was released for a whole tick.
+  [[nodiscard]] bool is_stalled() const { return message_count_ > 0 && ticks_since_release_ > 1; }
   [[nodiscard]] bool is_borrowing() const { return account_.get_capacity() > account_.reserve_bytes; }
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
 
@@ -54,7 +56,7 @@ class SendAccount {
   bool is_promise_dependent_ = false;
   MemoryBudget::Need escalated_need_ = MemoryBudget::Need::waiting_peer;
   std::uint8_t escalation_tick_count_ = 0;  // Until escalated_need_ ends.
-  bool has_released_since_tick_ = false;
+  std::uint8_t ticks_since_release_ = 0;    // At most 2.
   bool is_peer_silent_ = false;
   Channel channel_;
 };
@@ -75,8 +77,8 @@ class ReceiveCredit {
   void revoke_credit();
   // Retries a waiting request, and follows changes of the guaranteed share.
   void refresh_capacity();
-  // Retries a waiting request with Need::deadlock.
-  void escalate_request();
+  // Retries a waiting request once with `need`.
+  void escalate_request(MemoryBudget::Need need);
 
   // Returns the credit to add in the next frame, and counts it as granted.
   [[nodiscard]] std::size_t take_grant();

@@ -37,6 +37,7 @@ std::size_t MemoryBudget::get_reserve_offer(const Account& account, Channel chan
 }
 
 std::size_t MemoryBudget::get_pool_offer(const Account& account, Need need) const {
+  if (exclusive_count_ > 0 && need < Need::deadlock) return 0;
   const std::size_t lendable = subtract_saturating(pool_free_, pool_size_ / 4);
   // The upper half of the pool is lent generously. Below that each stuck account takes 1/33 of what is
   // lendable, so 100 of them leave 4% of it.
@@ -60,6 +61,7 @@ std::size_t MemoryBudget::get_pool_offer(const Account& account, Need need) cons
     case Need::waiting_peer:
       return std::max(subtract_saturating(lendable, pool_size_ / 8), lendable / 32);
     case Need::deadlock:
+    case Need::exclusive:
       return pool_free_;
   }
   return std::min(lendable, subtract_saturating(allowance, account.pool_bytes + account.overflow_bytes));
@@ -69,10 +71,11 @@ bool MemoryBudget::try_grow_account(Account& account, Channel channel, std::size
   const std::size_t missing = subtract_saturating(capacity, account.get_capacity());
   if (missing == 0 && !account.is_waiting) return true;
   const std::lock_guard lock(mutex_);
+  set_exclusive(account, need == Need::exclusive);
   const std::size_t reserve_bytes = std::min(missing, get_reserve_offer(account, channel));
   std::size_t pool_bytes = missing - reserve_bytes;
   if (pool_bytes > get_pool_offer(account, need)) {
-    const std::size_t overflow_bytes = pool_bytes - (need == Need::deadlock ? pool_free_ : 0);
+    const std::size_t overflow_bytes = pool_bytes - (need >= Need::deadlock ? pool_free_ : 0);
     if (need < Need::first_message || !try_take_overflow(account, overflow_bytes, need)) return false;
     pool_bytes -= overflow_bytes;
   }
@@ -87,7 +90,8 @@ bool MemoryBudget::try_take_overflow(Account& account, std::size_t bytes, Need n
     overflow_waiters_.push_back(&account);
   }
   // In a deadlock, the first waiter may need the very bytes that only this account's progress can free.
-  const bool is_next = overflow_waiters_.front() == &account || need == Need::deadlock;
+  const bool is_next =
+      need >= Need::deadlock || (overflow_waiters_.front() == &account && exclusive_count_ == 0);
   if (!is_next || bytes > overflow_free_) return false;
   overflow_free_ -= bytes;
   account.overflow_bytes += bytes;
@@ -132,7 +136,13 @@ void MemoryBudget::cancel_wait(Account& account) {
   remove_waiter(account);
 }
 
+void MemoryBudget::set_exclusive(Account& account, bool is_exclusive) {
+  if (std::exchange(account.is_exclusive, is_exclusive)) --exclusive_count_;
+  if (is_exclusive) ++exclusive_count_;
+}
+
 void MemoryBudget::remove_waiter(Account& account) {
+  set_exclusive(account, false);
   if (std::exchange(account.is_waiting, false)) std::erase(overflow_waiters_, &account);
 }
 

@@ -29,7 +29,8 @@ class MemoryBudget {
     std::size_t reserve_bytes = 0;
     std::size_t pool_bytes = 0;
     std::size_t overflow_bytes = 0;
-    bool is_waiting = false;  // In the queue for the overflow.
+    bool is_waiting = false;    // In the queue for the overflow.
+    bool is_exclusive = false;  // Waiting with Need::exclusive.
 
     [[nodiscard]] std::size_t get_capacity() const { return reserve_bytes + pool_bytes + overflow_bytes; }
   };
@@ -42,7 +43,8 @@ class MemoryBudget {
     second_message,  // Keeps large messages pipelined.
     first_message,   // The account is empty. May wait for the overflow.
     waiting_peer,    // A dependent message to a peer that waits for acks itself. May wait for the overflow.
-    deadlock,  // May take every free byte of the pool and the overflow, ahead of the accounts that wait.
+    deadlock,        // Any free byte of the pool and the overflow, ahead of the accounts that wait.
+    exclusive,       // Like deadlock. While it waits, nothing is lent for a need below deadlock.
   };
 
   // Precondition: get_message_cost(max_message_bytes) <= limit_bytes * 3 / 4.
@@ -76,6 +78,7 @@ class MemoryBudget {
   [[nodiscard]] bool try_take_overflow(Account& account, std::size_t bytes, Need need);
   void take_bytes(Account& account, std::size_t reserve_bytes, std::size_t pool_bytes);
   void remove_waiter(Account& account);
+  void set_exclusive(Account& account, bool is_exclusive);
 
   std::atomic<std::size_t> used_bytes_ = 0;
   std::atomic<std::size_t> peak_bytes_ = 0;
@@ -88,6 +91,7 @@ class MemoryBudget {
   std::size_t reserve_free_;
   std::size_t overflow_free_;
   std::size_t pool_free_;
+  std::size_t exclusive_count_ = 0;
   std::deque<const Account*> overflow_waiters_;
 };
 

@@ -220,7 +220,8 @@ class Peer {
   // peer_timers.cc
   void handle_connection_tick(TimePoint now);
   void handle_send_tick();
-  [[nodiscard]] bool is_deadlock_suspected() const;
+  // Returns nothing unless the process appears to be deadlocked.
+  [[nodiscard]] std::optional<MemoryBudget::Need> get_deadlock_need() const;
 
   // peer_application.cc
   void create_current_session(TimePoint now);

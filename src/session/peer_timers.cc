@@ -45,26 +45,28 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   }
 }
 
-bool Peer::is_deadlock_suspected() const {
-  return settings_.deadlock_detector->get_report(identity_.nonce).depth >= DeadlockDetector::kEscalationDepth;
+std::optional<MemoryBudget::Need> Peer::get_deadlock_need() const {
+  const std::uint32_t depth = settings_.deadlock_detector->get_report(identity_.nonce).depth;
+  if (depth < DeadlockDetector::kEscalationDepth) return std::nullopt;
+  return depth < DeadlockDetector::kExclusiveDepth ? MemoryBudget::Need::deadlock
+                                                   : MemoryBudget::Need::exclusive;
 }
 
 void Peer::handle_send_tick() {
-  const bool has_starved_peer = settings_.deadlock_detector->has_starved_peer();
-  bool is_waiting = false;
-  bool is_starved = false;
+  const bool has_blocked_send = settings_.deadlock_detector->has_blocked_send();
+  bool is_stalled = false;
+  bool is_blocked = false;
   for (Channel channel = 0; channel < current_->channel_count; ++channel) {
     SendAccount& account = send_accounts_[channel];
-    const bool is_stalled = account.is_stalled();
     account.handle_tick(silence_ >= settings_.connection_timeout / 2);
-    if (account.has_dependent_refusal() && is_deadlock_suspected())
-      account.escalate_need(MemoryBudget::Need::deadlock);
+    if (const auto need = account.is_blocked() ? get_deadlock_need() : std::nullopt)
+      account.escalate_need(*need);
     update_writable(channel);
-    is_waiting |=
-        is_stalled && (account.has_dependent_refusal() || (has_starved_peer && account.is_borrowing()));
-    is_starved |= account.is_starved();
+    is_blocked |= account.is_blocked();
+    is_stalled |=
+        account.is_stalled() && (account.is_blocked() || (has_blocked_send && account.is_borrowing()));
   }
-  wait_edge_.handle_tick(is_waiting, is_starved);
+  wait_edge_.handle_tick(is_stalled, is_blocked);
 }
 
 void Peer::handle_connection_tick(TimePoint now) {
@@ -90,8 +92,9 @@ void Peer::handle_connection_tick(TimePoint now) {
     credit.refresh_capacity();
     // Only a message that would be dispatched at once can end a deadlock.
     const Inbox& inbox = current_->channels[channel].inbox;
-    if (credit.has_request() && inbox.can_dispatch_on_receipt() && is_deadlock_suspected())
-      credit.escalate_request();
+    if (credit.has_request() && inbox.can_dispatch_on_receipt()) {
+      if (const auto need = get_deadlock_need()) credit.escalate_request(*need);
+    }
     ChannelCursor& cursor = active_.cursors[channel];
     if (tick_count_ % kCreditReturnTickCount != 0) continue;
     // Credit that stayed unused for the whole period goes back, unless a waiting request counts on it.

@@ -28,6 +28,10 @@ void Application::send_burst() {
   for (std::size_t count = 1 + scheduler.draw_below(world.options.burst_count); count > 0; --count) {
     const auto channel = static_cast<Channel>(scheduler.draw_below(world.options.channel_count));
 
+    if (world.options.is_ring() && channel != 0) {
+      start_send({session, channel, scheduler.draw_scaled(process_.max_message_bytes, 3), 0});
+      continue;
+    }
     const bool is_forwarded = scheduler.draw_percent(world.options.forward_percent);
 
     start_send({session, channel, draw_payload_bytes(),

@@ -12,7 +12,6 @@ void draw_ring(Random& random, Options& options) {
   options.daemon_count = random.draw_from({2, 3, 6});
   options.client_count = options.absent_peer_count = 0;
   options.has_smaller_receiver = false;
-  options.channel_count = 1;
   options.forward_percent = 100;
   options.burst_count = 12;
   options.max_hop_count = 6;

@@ -17,8 +17,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 SAMPLE_INTERVAL_S = 2
-# The allocator keeps the pages of the longest queue so far, so memory rises in rare steps. A leak raises it in
-# most intervals. The trend is the median change between intervals, extrapolated to the whole run.
+# The allocator keeps the pages of the longest queue so far, so memory rises in rare steps. A leak raises it
+# in most intervals. The trend is the median change between intervals, extrapolated to the whole run.
 INTERVAL_COUNT = 20
 MAX_TRENDS = {"anonymous_kib": 4096, "descriptor_count": 2}
 
@@ -64,8 +64,12 @@ def check_daemon(samples: list[Sample]) -> bool:
     for field, max_trend in MAX_TRENDS.items():
         values = [getattr(sample, field) for sample in samples]
         medians = [statistics.median_low(part) for part in split_evenly(values, INTERVAL_COUNT)]
-        trend = statistics.median_low(later - earlier for earlier, later in pairwise(medians)) * INTERVAL_COUNT
-        quarters = " | ".join(f"{statistics.median_low(part)} ({max(part)})" for part in split_evenly(values, 4))
+        trend = (
+            statistics.median_low(later - earlier for earlier, later in pairwise(medians)) * INTERVAL_COUNT
+        )
+        quarters = " | ".join(
+            f"{statistics.median_low(part)} ({max(part)})" for part in split_evenly(values, 4)
+        )
         print(f"| {samples[0].pid} | {field} | {quarters} | {trend} |")
         is_flat &= trend <= max_trend
     return is_flat
@@ -84,7 +88,9 @@ def main() -> int:
     with (
         (output_directory / "report.json").open("w") as report_file,
         (output_directory / "samples.csv").open("w", buffering=1) as sample_file,
-        subprocess.Popen([arguments.seqlink, "bench", arguments.workload, "--json"], stdout=report_file) as bench,
+        subprocess.Popen(
+            [arguments.seqlink, "bench", arguments.workload, "--json"], stdout=report_file
+        ) as bench,
     ):
         writer = csv.writer(sample_file)
         writer.writerow(Sample._fields)
@@ -98,7 +104,9 @@ def main() -> int:
             time.sleep(SAMPLE_INTERVAL_S)
 
     if min(map(len, daemon_samples.values()), default=0) < INTERVAL_COUNT:
-        sys.exit(f"a daemon has fewer than {INTERVAL_COUNT} samples; seqlink bench returned {bench.returncode}")
+        sys.exit(
+            f"a daemon has fewer than {INTERVAL_COUNT} samples; seqlink bench returned {bench.returncode}"
+        )
     print("| Daemon | Median (maximum) | Quarter 1 | 2 | 3 | 4 | Trend |\n" + "| --- " * 7 + "|")
     growing_pids = [pid for pid, samples in daemon_samples.items() if not check_daemon(samples)]
     print(f"seqlink bench returned {bench.returncode}; daemons that grow: {growing_pids}")
