@@ -82,6 +82,9 @@ rocksdb::ColumnFamilyOptions make_family_options(const std::shared_ptr<rocksdb::
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = 32 * kMebibyte;
   options.max_write_buffer_number = 3;
+  // Each compaction of level 0 rewrites the level below it. See journal/monitor-performance.md.
+  options.level0_file_num_compaction_trigger = 8;
+  options.max_bytes_for_level_base = 512 * kMebibyte;
   options.target_file_size_base = kTableFileBytes;
   return options;
 }
