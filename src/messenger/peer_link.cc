@@ -7,6 +7,37 @@
 #include "transport/socket.h"
 
 namespace seqlink::detail {
+namespace {
+
+// Spans one send, and detects an application thread that does nothing but send small messages. Such a thread
+// leaves the writing to the loop, which puts many messages in a record. See journal/burst-coalescing.md.
+class BurstScope {
+ public:
+  explicit BurstScope(std::size_t payload_size)
+      : is_application_thread_(EventLoop::get_current() == nullptr) {
+    if (!is_application_thread_) return;
+    const bool is_small = payload_size <= wire::kMaxRecordFrameBytes / 4;
+    const bool continues_burst = is_small && Clock::now() - last_send_end < kMaxGap;
+    burst_length = continues_burst ? std::min(burst_length + 1, kMinLength) : 0;
+  }
+  BurstScope(const BurstScope&) = delete;
+  BurstScope& operator=(const BurstScope&) = delete;
+  ~BurstScope() {
+    if (is_application_thread_) last_send_end = Clock::now();
+  }
+
+  [[nodiscard]] static bool is_in_burst() { return burst_length == kMinLength; }
+
+ private:
+  static constexpr Duration kMaxGap = std::chrono::microseconds(3);
+  static constexpr int kMinLength = 8;
+  static inline thread_local TimePoint last_send_end;
+  static inline thread_local int burst_length = 0;
+
+  bool is_application_thread_;
+};
+
+}  // namespace
 
 PeerLink::PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::string peer_name,
                    session::Identity identity)
@@ -16,9 +47,12 @@ PeerLink::PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::strin
 
 SendResult PeerLink::send_message(SessionHandle& session, const Message& message, bool is_dependent,
                                   std::optional<TimePoint> deadline) {
+  const BurstScope burst_scope(message.payload.size());
   std::unique_lock lock(mutex_);
   while (!is_shutting_down_) {
     const SendResult result = peer_.send_message(session, message, is_dependent);
+    if (BurstScope::is_in_burst() && active_ != nullptr && peer_.has_output())
+      set_polling_write(*active_, true);
     finish_update();
     if (result || result.error() != ErrorCode::would_block || !deadline) return result;
     ++waiter_count_;

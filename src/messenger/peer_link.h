@@ -97,6 +97,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   void finish_update();
   void queue_events();
   void transmit_frames();
+
   void set_polling_write(LinkConnection& connection, bool is_polling);
   void update_address(const Address& address);
   [[nodiscard]] LinkConnection* register_connection(std::unique_ptr<transport::Connection> connection);
