@@ -49,10 +49,10 @@ struct RunSettings {
 
 struct alignas(64) ControlHeader {
   std::uint32_t format_version = 0;
-  RunSettings settings;
-  std::array<SharedAddress, kMaxMonitorCount> monitor_addresses;
   std::atomic<Phase> phase;
   std::atomic<TimePoint> start_time;  // Of the measured interval. Valid from Phase::running.
+  RunSettings settings;
+  std::array<SharedAddress, kMaxMonitorCount> monitor_addresses;
 };
 
 struct alignas(64) DaemonSlot {

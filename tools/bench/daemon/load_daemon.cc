@@ -233,9 +233,9 @@ void LoadDaemon::run_lock_holder(const std::stop_token& stop_token) {
   const ApplicationSpec& application = context_.workload.application;
   Random random(context_.workload.seed, SeedDomain::lock, {context_.arguments.daemon_index});
   std::mutex mutex;
-  std::unique_lock wait_lock(mutex);
   std::condition_variable_any condition;
   const auto wait_until = [&](TimePoint time) {
+    std::unique_lock wait_lock(mutex);
     condition.wait_until(wait_lock, stop_token, time, [] { return false; });
   };
 

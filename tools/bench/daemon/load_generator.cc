@@ -7,7 +7,7 @@ namespace seqlink::bench {
 namespace {
 
 // A worker that has fallen behind returns to its event loop after this many operations of each stream.
-constexpr int kMaxBatchSize = 32;
+constexpr int kMaxBatchSize = 512;
 constexpr int kMaxPeerDrawCount = 32;
 
 }  // namespace

@@ -1,9 +1,9 @@
 #include "bench/daemon/messenger_transport.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <latch>
+#include <unordered_map>
 
 #include "common/assert.h"
 #include "common/log.h"
@@ -178,7 +178,10 @@ class MessengerTransport final : public SessionTransport {
   }
 
   void handle_delivery(const Delivery& delivery) {
-    const std::optional<std::uint32_t> index = find_peer_index(delivery.session.get_peer_name());
+    const std::uint64_t session_id = delivery.session.get_id();
+    if (session_id >= peer_indexes_by_session_id_.size()) peer_indexes_by_session_id_.resize(session_id + 1);
+    std::optional<std::uint32_t>& index = peer_indexes_by_session_id_[session_id];
+    if (!index) index = find_peer_index(delivery.session.get_peer_name());
     if (!index) return;
     if (peers_[*index].session != delivery.session) handler_.handle_session_available(*index);
     if (peers_[*index].session != delivery.session)
@@ -199,7 +202,8 @@ class MessengerTransport final : public SessionTransport {
 
   const DaemonContext& context_;
   SessionHandler& handler_;
-  absl::flat_hash_map<std::string, std::uint32_t> peer_indexes_;
+  std::unordered_map<std::string, std::uint32_t> peer_indexes_;
+  std::vector<std::optional<std::uint32_t>> peer_indexes_by_session_id_;  // Dispatch thread.
   std::vector<Peer> peers_;
   std::latch handlers_enabled_{1};
   Messenger* messenger_ = nullptr;

@@ -174,7 +174,7 @@ void OperationTracker::handle_writable(std::uint32_t peer_index) {
 
 void OperationTracker::handle_reset(std::uint32_t peer_index, const ResetNotice& notice) {
   Link& link = links_[peer_index];
-  absl::flat_hash_map<std::uint64_t, std::shared_ptr<Operation>> unanswered_requests;
+  std::unordered_map<std::uint64_t, std::shared_ptr<Operation>> unanswered_requests;
   {
     const std::lock_guard lock(link.mutex);
     context_.recorder->record_reset(link.handle, notice, context_.get_phase() >= Phase::closing);

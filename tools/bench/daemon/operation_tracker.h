@@ -7,7 +7,6 @@
 // pauses, so two daemons that flood each other cannot deadlock.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
@@ -15,6 +14,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <unordered_map>
 #include <vector>
 
 #include "bench/daemon/daemon_context.h"
@@ -97,7 +97,7 @@ class OperationTracker {
     std::mutex mutex;
     check::HandleState* handle = nullptr;  // Null while the peer has no session.
     std::uint64_t next_request_id = 1;
-    absl::flat_hash_map<std::uint64_t, std::shared_ptr<Operation>> unanswered_requests;
+    std::unordered_map<std::uint64_t, std::shared_ptr<Operation>> unanswered_requests;
     std::vector<StreamQueues> queues;  // What met backpressure, by stream. Empty until something does.
   };
 
