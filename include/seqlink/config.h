@@ -42,6 +42,14 @@ struct MessengerConfig {
   std::string peer_prefix_before_join;
 
   std::size_t dispatch_threads = 1;  // Peers are sharded over this many event loops.
+  // A dispatch thread with 32 or more peers runs as SCHED_BATCH and, while CPU time is short, polls every 2
+  // ms instead of waking for each message. Turn it off if the lowest latency matters more than throughput on
+  // a busy machine. See journal/wakeup-limiting.md.
+  bool limit_wakeups = true;
+  // Runs handlers on a thread that does no I/O, so acks and handshakes never wait for one (by default they
+  // wait up to 80 ms). Off, because the handoff costs CPU time for each message. Turn it on if handlers often
+  // run for milliseconds. See journal/handler-thread.md.
+  bool separate_handler_thread = false;
   std::size_t send_queue_limit_bytes = std::size_t{256} << 20;
   std::size_t inbox_limit_bytes = std::size_t{256} << 20;
   // The effective maximum is also at most half of the smaller queue limit.

@@ -1,5 +1,7 @@
 #include "messenger/event_loop.h"
 
+#include <sched.h>
+
 #include "common/thread.h"
 #include "messenger/peer_link.h"
 
@@ -15,10 +17,18 @@ constexpr int kMaxEventsPerTurn = 32;
 
 thread_local EventLoop* current_loop = nullptr;
 
+// A thread with this policy does not preempt another when it wakes, such as the busy daemon that woke it.
+void set_batch_policy() {
+  const sched_param parameters{};
+  if (::sched_getscheduler(0) == SCHED_OTHER) ::sched_setscheduler(0, SCHED_BATCH, &parameters);
+}
+
 }  // namespace
 
-EventLoop::EventLoop(transport::Poller poller, const Handlers& handlers, Duration tick_interval)
+EventLoop::EventLoop(transport::Poller poller, const Handlers& handlers, const MessengerConfig& config,
+                     Duration tick_interval)
     : handlers_(handlers),
+      config_(config),
       tick_interval_(tick_interval),
       last_poll_at_(Clock::now()),
       next_tick_at_(last_poll_at_ + tick_interval),
@@ -35,7 +45,8 @@ bool EventLoop::can_defer_transmit(const EventLoop& link_loop) const {
 
 void EventLoop::start_threads() {
   dispatch_thread_ = start_library_thread("seqlink-loop", [this] { run_dispatch_loop(); });
-  standby_thread_ = start_library_thread("seqlink-standby", [this] { run_standby_loop(); });
+  standby_thread_ = start_library_thread(
+      "seqlink-standby", [this] { config_.separate_handler_thread ? run_io_loop() : run_standby_loop(); });
 }
 
 void EventLoop::request_stop() {
@@ -43,7 +54,15 @@ void EventLoop::request_stop() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  poller_.wake_waiter();
+  wake_dispatch_thread();
+}
+
+void EventLoop::wake_dispatch_thread() {
+  if (config_.separate_handler_thread) {
+    dispatch_condition_.notify_one();
+  } else {
+    poller_.wake_waiter();
+  }
 }
 
 void EventLoop::join_threads() {
@@ -79,7 +98,7 @@ void EventLoop::queue_dispatch(std::shared_ptr<PeerLink> link) {
   ready_.push_back(std::move(link));
   if (std::exchange(sleep_deadline_, TimePoint::min()) == TimePoint::min()) return;
   lock.unlock();
-  poller_.wake_waiter();
+  wake_dispatch_thread();
 }
 
 void EventLoop::defer_transmit(std::shared_ptr<PeerLink> link) {
@@ -100,7 +119,7 @@ void EventLoop::schedule_task(TimePoint time, std::function<void()> task) {
   if (time >= sleep_deadline_) return;
   sleep_deadline_ = TimePoint::min();
   lock.unlock();
-  poller_.wake_waiter();
+  wake_dispatch_thread();
 }
 
 Duration EventLoop::get_dispatch_stall(TimePoint now) const {
@@ -112,7 +131,7 @@ Duration EventLoop::get_dispatch_stall(TimePoint now) const {
 void EventLoop::run_dispatch_loop() {
   current_loop = this;
   while (!is_stopping_) {
-    poll_for_dispatch();
+    config_.separate_handler_thread ? wait_for_dispatch() : poll_for_dispatch();
     if (dispatching_.empty() && due_tasks_.empty()) continue;
     ++dispatch_phase_;
     if (is_standby_parked_) {
@@ -126,6 +145,7 @@ void EventLoop::run_dispatch_loop() {
   dispatch_final_events();
   const std::lock_guard lock(mutex_);
   has_dispatch_ended_ = true;
+  poller_.wake_waiter();
   standby_condition_.notify_one();
 }
 
@@ -136,24 +156,60 @@ void EventLoop::poll_for_dispatch() {
     poller_.wake_waiter();
     io_lock.lock();
   }
-  TimePoint deadline = next_tick_at_;
+  TimePoint deadline = begin_sleep(next_tick_at_);
+  if (wakeup_limiter_.is_limiting() && !has_unfinished_io_ && sleep_until_next_poll())
+    deadline = TimePoint::min();
+  const std::size_t event_count = poll_sockets(deadline, true);
+  std::unique_lock lock(mutex_);
+  collect_work(last_poll_at_);
+  const bool may_limit_wakeups = config_.limit_wakeups && links_.size() >= WakeupLimiter::kMinPeerCount;
+  lock.unlock();
+  wakeup_limiter_.record_events(may_limit_wakeups ? event_count : 0, last_poll_at_);
+  if (may_limit_wakeups && !std::exchange(has_set_batch_policy_, true)) set_batch_policy();
+}
+
+// Neither sockets nor other threads end this sleep. Returns true if the next poll must not wait.
+bool EventLoop::sleep_until_next_poll() {
+  const TimePoint poll_time = last_poll_at_ + WakeupLimiter::kPollInterval;
+  if (poll_time <= Clock::now()) return false;
   {
     const std::lock_guard lock(mutex_);
-    if (!tasks_.empty()) deadline = std::min(deadline, tasks_.begin()->first);
-    if (!ready_.empty() || is_stopping_) deadline = TimePoint::min();
-    sleep_deadline_ = deadline;
+    if (std::exchange(sleep_deadline_, TimePoint::min()) == TimePoint::min()) return true;
   }
-  poll_sockets(deadline, true);
+  std::this_thread::sleep_until(poll_time);
+  wakeup_limiter_.record_wait(poll_time, Clock::now());
+  return true;
+}
+
+void EventLoop::wait_for_dispatch() {
+  const TimePoint deadline = begin_sleep(TimePoint::max());
+  std::unique_lock lock(mutex_);
+  if (deadline != TimePoint::min()) {
+    dispatch_condition_.wait_until(lock, deadline,
+                                   [&] { return sleep_deadline_ != deadline || is_stopping_; });
+  }
+  sleep_deadline_ = TimePoint::min();
+  collect_work(Clock::now());
+}
+
+// Returns when the dispatch thread has work, at the latest `deadline`. New work before then wakes it.
+TimePoint EventLoop::begin_sleep(TimePoint deadline) {
   const std::lock_guard lock(mutex_);
+  if (!tasks_.empty()) deadline = std::min(deadline, tasks_.begin()->first);
+  if (!ready_.empty() || is_stopping_) deadline = TimePoint::min();
+  return sleep_deadline_ = deadline;
+}
+
+void EventLoop::collect_work(TimePoint now) {
   dispatching_.swap(ready_);
-  while (!tasks_.empty() && tasks_.begin()->first <= last_poll_at_) {
+  while (!tasks_.empty() && tasks_.begin()->first <= now) {
     due_tasks_.push_back(std::move(tasks_.extract(tasks_.begin()).mapped()));
   }
 }
 
-void EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
-  const auto events =
-      poller_.wait_for_events(deadline > last_poll_at_ ? deadline - Clock::now() : Duration{});
+std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
+  const Duration timeout = deadline > last_poll_at_ ? deadline - Clock::now() : Duration{};
+  const auto events = poller_.wait_for_events(timeout);
   std::vector<std::unique_ptr<LinkConnection>> retired;  // Destroyed after this batch of events.
   {
     const std::lock_guard lock(mutex_);
@@ -161,17 +217,21 @@ void EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
     retired.swap(retired_);
   }
   const TimePoint now = Clock::now();
+  if (is_dispatch_thread && timeout > Duration::zero() && now > deadline)
+    wakeup_limiter_.record_wait(deadline, now);
   // One of the two threads polls at least once a tick, so a long gap means that the process did not run.
   if (const Duration gap = now - std::exchange(last_poll_at_, now);
       gap > std::min(kMinPauseDuration, 6 * tick_interval_)) {
     if (gap > kMinPauseDuration) last_pause_end_ = now;
     for (const auto& link : get_links()) link->handle_local_pause(gap, now);
   }
+  has_unfinished_io_ = false;
   for (const epoll_event& event : events) {
     auto& connection = *static_cast<LinkConnection*>(event.data.ptr);
-    connection.link->handle_socket_event(connection, event.events, now);
+    has_unfinished_io_ |= connection.link->handle_socket_event(connection, event.events, now);
   }
   if (now >= next_tick_at_) handle_timers(now);
+  return events.size();
 }
 
 void EventLoop::handle_timers(TimePoint now) {
@@ -271,17 +331,29 @@ void EventLoop::take_over_io(std::uint64_t phase) {
   const std::unique_lock io_lock(io_mutex_, std::try_to_lock);
   if (!io_lock) return;
   is_standby_active_ = true;
-  Links links;
-  while (dispatch_phase_ == phase) {
-    const TimePoint now = Clock::now();
-    if (const std::uint64_t serial = handler_serial_; serial != stalled_serial_) {
-      stalled_since_ = now;
-      stalled_serial_ = serial;
-    }
-    transmit_deferred(links);
-    poll_sockets(std::min(next_tick_at_, now + kStandbyCheckInterval), false);
-  }
+  while (dispatch_phase_ == phase) poll_beside_handler();
   is_standby_active_ = false;
+}
+
+void EventLoop::run_io_loop() {
+  const std::lock_guard io_lock(io_mutex_);
+  is_standby_active_ = true;
+  const auto has_dispatch_ended = [this] {
+    const std::lock_guard lock(mutex_);
+    return has_dispatch_ended_;
+  };
+  while (!has_dispatch_ended()) poll_beside_handler();
+}
+
+void EventLoop::poll_beside_handler() {
+  const TimePoint now = Clock::now();
+  if (const std::uint64_t serial = handler_serial_; serial != stalled_serial_) {
+    stalled_since_ = now;
+    stalled_serial_ = serial;
+  }
+  Links links;
+  transmit_deferred(links);
+  poll_sockets(std::min(next_tick_at_, now + kStandbyCheckInterval), false);
 }
 
 }  // namespace seqlink::detail

@@ -2,6 +2,7 @@
 //
 // The dispatch thread alternates between I/O and handlers, so a message needs no thread handoff. If one
 // dispatch phase lasts for two checks of the standby thread, that thread does the I/O until the phase ends.
+// With separate_handler_thread, the standby thread does all the I/O.
 // Whichever thread does the I/O holds io_mutex_; no lock is held while a handler runs.
 //
 // Lock order: io_mutex_, Runtime's peer table, PeerLink's mutex, then mutex_ and the other leaf locks.
@@ -16,6 +17,7 @@
 #include <thread>
 #include <vector>
 
+#include "messenger/wakeup_limiter.h"
 #include "seqlink/messenger.h"
 #include "session/peer.h"
 #include "transport/poller.h"
@@ -27,7 +29,8 @@ struct LinkConnection;
 
 class EventLoop {
  public:
-  EventLoop(transport::Poller poller, const Handlers& handlers, Duration tick_interval);
+  EventLoop(transport::Poller poller, const Handlers& handlers, const MessengerConfig& config,
+            Duration tick_interval);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
@@ -62,14 +65,21 @@ class EventLoop {
 
   void run_dispatch_loop();
   void poll_for_dispatch();
+  void wait_for_dispatch();
+  [[nodiscard]] TimePoint begin_sleep(TimePoint deadline);
+  [[nodiscard]] bool sleep_until_next_poll();
+  void collect_work(TimePoint now);  // Precondition: mutex_ is held.
+  void wake_dispatch_thread();
   void dispatch_work();
   void dispatch_event(session::Event& event);
   void dispatch_final_events();
   void transmit_deferred(Links& links);
   void run_standby_loop();
+  void run_io_loop();
   void take_over_io(std::uint64_t phase);
+  void poll_beside_handler();
   // Precondition: io_mutex_ is held.
-  void poll_sockets(TimePoint deadline, bool is_dispatch_thread);
+  std::size_t poll_sockets(TimePoint deadline, bool is_dispatch_thread);
   void handle_timers(TimePoint now);
   [[nodiscard]] Links get_links();
 
@@ -78,6 +88,7 @@ class EventLoop {
   void run_handler(bool is_send_dependent, Function&& function);
 
   const Handlers& handlers_;
+  const MessengerConfig& config_;
   const Duration tick_interval_;
   std::atomic<std::uint64_t> dispatch_phase_ = 0;  // Odd while the dispatch thread is not doing I/O.
   std::atomic<std::uint64_t> handler_serial_ = 0;  // Odd while a handler runs.
@@ -91,6 +102,8 @@ class EventLoop {
 
   // Owned by the dispatch thread.
   bool is_send_dependent_ = false;
+  bool has_set_batch_policy_ = false;
+  WakeupLimiter wakeup_limiter_;
   Links dispatching_;
   Links transmitting_;
   std::vector<std::function<void()>> due_tasks_;
@@ -104,8 +117,10 @@ class EventLoop {
   TimePoint sleep_deadline_ = TimePoint::min();  // The minimum while the dispatch thread is awake.
   bool has_dispatch_ended_ = false;
   std::condition_variable standby_condition_;
+  std::condition_variable dispatch_condition_;  // Only with separate_handler_thread.
 
   std::mutex io_mutex_;  // Guards the members down to poller_, apart from its thread-safe functions.
+  bool has_unfinished_io_ = false;  // The last poll left a bulk transfer with more to do.
   TimePoint last_poll_at_;
   TimePoint next_tick_at_;
   transport::Poller poller_;

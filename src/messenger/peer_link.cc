@@ -187,9 +187,9 @@ void PeerLink::begin_shutdown() {
   update_peer([&](session::Peer&) { is_shutting_down_ = true; });
 }
 
-void PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now) {
+bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  if (connection.is_closed) return;
+  if (connection.is_closed) return false;
   if ((events & ~std::uint32_t{EPOLLOUT}) != 0) {
     const Result<void> result =
         connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
@@ -208,6 +208,7 @@ void PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
   }
   transmit_frames();
   queue_events();
+  return (events & EPOLLOUT) != 0 || connection.connection->has_partial_record();
 }
 
 void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {

@@ -77,7 +77,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
   // For EventLoop.
-  void handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now);
+  // Returns true if a bulk transfer is in progress.
+  [[nodiscard]] bool handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now);
   void handle_tick(TimePoint now, Duration dispatch_stall);
   void handle_local_pause(Duration duration, TimePoint now);
   // Returns nothing when the link's turn is over, and queues the link again if events remain.

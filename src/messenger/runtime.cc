@@ -64,7 +64,7 @@ Result<void> Runtime::start_threads() {
   while (loops_.size() < config_.dispatch_threads) {
     auto poller = transport::Poller::create();
     SEQLINK_RETURN_IF_ERROR(poller);
-    loops_.push_back(std::make_unique<EventLoop>(std::move(*poller), handlers_,
+    loops_.push_back(std::make_unique<EventLoop>(std::move(*poller), handlers_, config_,
                                                  session::Peer::get_tick_interval(peer_settings_)));
   }
   auto poller = transport::Poller::create();

@@ -58,6 +58,7 @@ class Connection {
     return {};
   }
 
+  [[nodiscard]] bool has_partial_record() const { return !partial_record_.empty(); }
   [[nodiscard]] int get_socket() const { return socket_.get(); }
   void close_socket() { socket_.close(); }
 
