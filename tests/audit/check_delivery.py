@@ -124,6 +124,13 @@ def list_incarnations(process: ProcessHistory) -> set[int]:
     return {event["incarnation"] for event in process.find_events("started", "incarnation", "joined")}
 
 
+def list_sending_incarnations(process: ProcessHistory) -> set[int]:
+    """A cluster member talks to no other daemon until its boot is committed."""
+    if process.options["is_cluster_member"]:
+        return {event["incarnation"] for event in process.find_events("joined")}
+    return list_incarnations(process)
+
+
 def check_incarnation_order(index: TrafficIndex) -> Iterator[Violation]:
     """P2, by the numbers that the library reports and by the order in which the processes were started."""
     history = index.history
@@ -146,12 +153,14 @@ def check_incarnation_order(index: TrafficIndex) -> Iterator[Violation]:
 
 
 def check_reported_incarnations(index: TrafficIndex) -> Iterator[Violation]:
-    """Delivery.peer_incarnation is constant in a session, and is one that the sender had."""
+    """Delivery.peer_incarnation is constant in a session, and is one that the sender could send with."""
     for session in index.first_records:
         streams = index.list_session_deliveries(session)
         incarnations = {delivery.peer_incarnation for deliveries in streams for delivery in deliveries}
         sender = index.history.processes.get(streams[0][0].origin_process_id) if streams else None
         # A killed sender may not have recorded its last incarnation, and a client has one for each session.
         is_known = sender and sender.exit_status == 0 and not sender.name.startswith("client.")
-        if len(incarnations) > 1 or (sender and is_known and not incarnations <= list_incarnations(sender)):
+        if len(incarnations) > 1 or (
+            sender and is_known and not incarnations <= list_sending_incarnations(sender)
+        ):
             yield Violation("wrong_incarnation", f"session {session} reports {incarnations} for {sender}")

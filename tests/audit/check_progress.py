@@ -7,6 +7,7 @@ from itertools import pairwise
 
 from history import (
     CONFIRMATION,
+    OK,
     SECOND,
     Fault,
     History,
@@ -54,7 +55,7 @@ def find_gaps(times: list[int], window: Interval) -> Iterator[Interval]:
 def list_checked_links(history: History) -> Iterator[tuple[str, str, list[int], list[Fault]]]:
     """Yields a sender, a receiver, channels with steady traffic, and the faults that may stop them."""
     for sender, options in {process.name: process.options for process in history.list_daemons()}.items():
-        for receiver in options["target_names"]:
+        for receiver in [] if options["is_sparse"] else options["target_names"]:
             link_faults = [
                 fault for fault in history.faults if may_stop_link(history, fault, sender, receiver)
             ]
@@ -88,6 +89,24 @@ def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
                         f"with no fault since {format_time(window[0])}"
                     )
                     yield Violation("delivery_stopped", evidence)
+
+
+def check_delivery_delays(index: TrafficIndex) -> Iterator[Violation]:
+    """With sparse traffic, no backlog exists, and each message must meet the limits by itself."""
+    history = index.history
+    for (process_id, slot), delivery in index.delivery_by_origin.items():
+        sender, send = history.processes.get(process_id), index.find_send(delivery)
+        if not (sender and send and sender.options["is_sparse"] and send.result == OK):
+            continue
+        if delivery.start_ns > send.end_ns + GAP_LIMIT_NS:
+            receiver = history.node_names[send.peer_index]
+            faults = [
+                fault for fault in history.faults if may_stop_link(history, fault, sender.name, receiver)
+            ]
+            if not any(
+                fault.start_ns < delivery.start_ns < fault.end_ns + RECONNECT_LIMIT_NS for fault in faults
+            ):
+                yield Violation("late_delivery", f"{sender}: slot {slot} sent at {send.end_ns}: {delivery}")
 
 
 def check_confirmation_delays(index: TrafficIndex) -> Iterator[Violation]:

@@ -25,6 +25,7 @@ TRAFFIC_CHECKS = (
     check_resets.check_notice_order,
     check_resets.check_reset_causes,
     check_progress.check_link_progress,
+    check_progress.check_delivery_delays,
     check_progress.check_confirmation_delays,
     check_progress.check_handshake_durations,
     check_backpressure.check_queue_limits,

@@ -6,7 +6,7 @@ import faults
 from daemon_faults import administer_daemons, inject_daemon_fault, run_application_fault
 from deployment import Deployment, Node
 from disk_faults import inject_disk_fault
-from monitor_faults import DISK_FAULT_KINDS, inject_monitor_fault, order_monitors
+from monitor_faults import DISK_FAULT_KINDS, inject_monitor_fault, order_monitors, wipe_majority
 from scenario_setup import (
     NETWORK_FAULT_KINDS,
     FaultThread,
@@ -54,7 +54,8 @@ def plan_storm(deployment: Deployment) -> list[FaultThread]:
 def plan_detection(deployment: Deployment) -> list[FaultThread]:
     """The rows of docs/concepts/failure-detection.md, under one monitor leader until the last."""
     add_monitors(deployment, 3, {}, 100)
-    add_daemons(deployment, 12, {}, ordinary_rate=300)
+    is_sparse = deployment.random.random() < 0.5
+    add_daemons(deployment, 12, {}, ordinary_rate=2 if is_sparse else 300, is_sparse=is_sparse)
     deployment.history.required_observations += ["down_timeout", "stalled", "marked_down", "peer_retired"]
     random = deployment.random
     isolated, paused, blocked, unheard, unreachable, *others = random.sample(deployment.daemons, 12)
@@ -106,6 +107,24 @@ def plan_store(deployment: Deployment) -> list[FaultThread]:
         *make_random_threads(deployment, inject_monitor_fault, kinds, 1, 6),
         *make_random_threads(deployment, inject_monitor_fault, client_kinds, 1, 3),
     ]
+
+
+def plan_budget(deployment: Deployment) -> list[FaultThread]:
+    """The limits of the availability table in docs/concepts/fault-budget.md, and then a wiped majority."""
+    add_monitors(deployment, 5, {"retained_log_mib": 1}, 10)
+    deployment.history.required_observations += ["completed_sync"]
+
+    def run_faults() -> None:
+        down, empty, *others = order_monitors(deployment)
+        with deployment.record_fault("kill", [down]) as fault:
+            fault.is_verified = faults.stop_nodes(deployment, "kill", [down])
+            faults.restart_nodes(deployment, "kill", [empty, *others], 0)
+            faults.restart_nodes(deployment, "rollback", [empty], 0)
+            faults.restart_nodes(deployment, "wipe", [empty], 11)
+            faults.start_nodes(deployment, [down])
+        wipe_majority(deployment, order_monitors(deployment))
+
+    return [run_faults]
 
 
 def plan_disks(deployment: Deployment) -> list[FaultThread]:

@@ -52,7 +52,11 @@ def hoard_tokens(deployment: Deployment, node: Node, duration_s: float) -> bool:
     for peer in peers:
         peer_index = deployment.history.node_names.index(peer.name)
         node.process.send_command(
-            "withhold_peer", peer_index=peer_index, duration_ms=int(duration_s * 1000), pauses_delivery=False
+            "withhold_peer",
+            peer_index=peer_index,
+            duration_ms=int(duration_s * 1000),
+            pauses_delivery=False,
+            channel_count=4,
         )
     is_verified = False
     while time.monotonic() < deadline:
@@ -94,6 +98,7 @@ def run_application_fault(
                     peer_index=deployment.history.node_names.index(peer.name),
                     duration_ms=duration_ms,
                     pauses_delivery=kind == "delivery_pause",
+                    channel_count=deployment.random.choice([1, 4]),
                 )
                 time.sleep(duration_s)
             case "connection_abort":

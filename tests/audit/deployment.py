@@ -74,7 +74,7 @@ class Deployment:
     def make_path(self, node: Node, suffix: str) -> Path:
         return self.directory / "cluster" / node.name / f"{next(self._numbers)}.{suffix}"
 
-    def _write_config(self, node: Node) -> Path:
+    def write_config(self, node: Node) -> Path:
         config = tomllib.loads((self.directory / "cluster" / node.name / "seqlink.toml").read_text())
         monitors = config.pop("monitors")
         config |= node.settings | {"listen_address": f"{node.ip_address}:{node.port}"}
@@ -96,7 +96,7 @@ class Deployment:
 
     def start_node(self, node: Node) -> None:
         history = ProcessHistory(next(self._numbers), node.name)
-        config_path = str(self._write_config(node))
+        config_path = str(self.write_config(node))
         command = [str(self.binary_directory / node.program)]
         if node in self.monitors:
             command += ["run", "--config", config_path]
@@ -150,6 +150,16 @@ class Deployment:
             return any((entry["name"], entry["state"]) == (daemon.name, "up") for entry in sample["daemons"])
 
         return self.wait_for(f"{daemon.name} is up", is_up, 45)
+
+    def wait_until_converged(self) -> bool:
+        def are_indexes_equal() -> bool:
+            start_ns = time.monotonic_ns()
+            time.sleep(0.5)
+            statuses = [self.get_monitor_status(monitor) for monitor in self.monitors]
+            is_current = all(status.get("start_ns", 0) > start_ns for status in statuses)
+            return is_current and len({status["applied_index"] for status in statuses}) <= 1
+
+        return self.wait_for("all stores are at one index", are_indexes_equal, 30)
 
     def save_disk_image(self, node: Node) -> None:
         """Precondition: the node's process is stopped or paused."""

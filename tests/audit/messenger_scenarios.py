@@ -48,6 +48,20 @@ def plan_connections(deployment: Deployment) -> list[FaultThread]:
     ]
 
 
+def plan_idle(deployment: Deployment) -> list[FaultThread]:
+    """Sessions that are idle for seconds at a time, so that keepalives alone notice each fault."""
+    options = {
+        "ordinary_rate": 1,
+        "ordinary_max_bytes": [2_000_000] * 4,
+        "send_threads": 1,
+        "is_sparse": True,
+    }
+    add_daemons(deployment, 8, {}, 1, **options)
+    deployment.history.required_observations += ["peer_restarted"]
+    kinds = ["pause", "rebind", "kill", "wipe", "handler_block", "client_pause", *NETWORK_FAULT_KINDS]
+    return make_random_threads(deployment, inject_daemon_fault, kinds, 2, 12, 40)
+
+
 def plan_resets(deployment: Deployment) -> list[FaultThread]:
     """Short timeouts, client processes, and every way for a standalone session to end."""
     timeouts = {"handshake_timeout_s": 2, "connection_timeout_s": 2, "session_timeout_s": 8}

@@ -3,6 +3,7 @@
 import itertools
 import json
 from collections.abc import Iterable
+from pathlib import Path
 
 from processes import run_program
 
@@ -19,6 +20,13 @@ def enable_loopback() -> None:
     if interfaces := run_program("ip", "-brief", "link", "show", "up"):
         raise RuntimeError(f"expected a new network namespace, but these interfaces are up: {interfaces}")
     run_program("ip", "link", "set", "lo", "up")
+
+
+def shrink_socket_buffers() -> None:
+    """Makes partial reads and writes frequent. These settings belong to the network namespace."""
+    run_program("ip", "link", "set", "lo", "mtu", 1500)
+    for name in ("tcp_rmem", "tcp_wmem"):
+        Path("/proc/sys/net/ipv4", name).write_text("4096 32768 65536")
 
 
 def add_filter(sources: Iterable[str], destinations: Iterable[str], action: str, is_one_way: bool) -> str:

@@ -50,14 +50,6 @@ def are_queues_empty(deployment: Deployment) -> bool:
     return True
 
 
-def have_stores_converged(deployment: Deployment) -> bool:
-    start_ns = time.monotonic_ns()
-    time.sleep(0.5)
-    statuses = [deployment.get_monitor_status(monitor) for monitor in deployment.monitors]
-    is_current = all(status.get("start_ns", 0) > start_ns for status in statuses)
-    return is_current and len({status["applied_index"] for status in statuses}) <= 1
-
-
 def stop_deployment(deployment: Deployment) -> None:
     senders = deployment.daemons + deployment.messenger_clients
     deployment.history.load_end_ns = time.monotonic_ns()
@@ -69,9 +61,7 @@ def stop_deployment(deployment: Deployment) -> None:
     deployment.history.shutdown_ns = time.monotonic_ns()
     for node in senders:
         node.process.stop()
-    deployment.wait_for(
-        "all stores are at one index", lambda: have_stores_converged(deployment), DRAIN_TIMEOUT_S
-    )
+    deployment.wait_until_converged()
     for process in deployment.processes:
         process.stop()
         process.collect_records()
@@ -82,6 +72,8 @@ def main() -> int:
     network.enable_loopback()
     deployment = Deployment(Path(binary_directory), Path(directory), f"{scenario_name} {seed}")
     fault_threads = SCENARIOS[scenario_name](deployment)
+    if int(seed) % 3 == 0:
+        network.shrink_socket_buffers()
     start_deployment(deployment)
     with ThreadPoolExecutor(len(fault_threads)) as executor:
         for future in [executor.submit(fault_thread) for fault_thread in fault_threads]:

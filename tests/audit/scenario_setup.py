@@ -41,6 +41,7 @@ def add_daemons(
             "ordinary_channels": [0, 1, 2, 3],
             "ordinary_max_bytes": [200_000, 25_000, 25_000, 25_000],
             "isolated_channels": [0, 1, 2, 3],
+            "is_sparse": False,
             "ring_rate": 0,
             "ring_channels": [2],
             "ring_max_bytes": 0,
@@ -64,13 +65,15 @@ def add_monitors(deployment: Deployment, count: int, settings: dict[str, Any], i
         node.settings = {"monitor": {"max_stale_disks": 1} | settings}
         deployment.monitors.append(node)
     # The short timeout produces writes with unknown outcomes, and the long one retries across failovers.
-    for index, (thread_count, request_timeout_ms) in enumerate([(0, 1000), (4, 20_000), (3, 2000), (2, 150)]):
+    for index, (thread_count, request_timeout_ms) in enumerate(
+        [(0, 1000), (40, 20_000), (3, 2000), (2, 150)]
+    ):
         node = Node(f"client.store{index}", "audit_store_client", f"127.3.0.{index + 1}")
         node.options = {
             "is_observer": index == 0,
             "thread_count": thread_count,
             "request_timeout_ms": request_timeout_ms,
-            "interval_ms": interval_ms,
+            "interval_ms": interval_ms * max(1, thread_count // 4),
             "bulk_key_count": 1000,
         }
         deployment.store_clients.append(node)

@@ -16,6 +16,8 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "resets": messenger_scenarios.plan_resets,
     "overload": messenger_scenarios.plan_overload,
     "storm": cluster_scenarios.plan_storm,
+    "idle": messenger_scenarios.plan_idle,
+    "budget": cluster_scenarios.plan_budget,
     "lock_cycle": messenger_scenarios.plan_lock_cycle,
     "ring": messenger_scenarios.plan_ring,
 }

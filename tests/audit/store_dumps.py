@@ -7,13 +7,15 @@ from pathlib import Path
 from deployment import Deployment
 from history import CORRUPT_VALUE_ID, GET, StoreDump, StoreRecord
 
+FIRST_KEY_NUMBER = 1_000_000
+
 
 def parse_entry(key_hex: str, version: str, value_hex: str) -> StoreRecord:
     value = bytes.fromhex(value_hex.strip("-"))
     is_intact = value and value == value[:8] * (len(value) // 8)
     return StoreRecord(
         GET,
-        key_index=int(bytes.fromhex(key_hex).partition(b"/")[2]),
+        key_index=int(bytes.fromhex(key_hex).partition(b"/")[2]) - FIRST_KEY_NUMBER,
         version=int(version),
         value_id=int.from_bytes(value[:8], "little") if is_intact else CORRUPT_VALUE_ID,
         value_bytes=len(value),

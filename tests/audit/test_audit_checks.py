@@ -76,6 +76,7 @@ def make_daemon(
         "ordinary_channels": [0],
         "isolated_channels": [0],
         "ring_rate": 0,
+        "is_sparse": False,
         "large_rate": 0,
         "messenger": {"send_queue_limit_mib": 1, "inbox_limit_mib": 1, "session_timeout_s": 300},
     }
@@ -88,6 +89,7 @@ def make_daemon(
     ]
     process.events = [
         make_event("started", start_s, incarnation=incarnation, max_message_bytes=MEBIBYTE // 2),
+        make_event("joined", start_s, incarnation=incarnation),
         make_event(
             "sample",
             start_s,
@@ -273,7 +275,7 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
     ("handler_overlap", alter_traffic(RECEIVER, 3, end_ns=to_ns(4.15))),
     ("old_incarnation_after_new", alter_traffic(RECEIVER, 30, peer_incarnation=10)),
     ("old_incarnation_after_new", alter_traffic(RECEIVER, 30, origin_process_id=SENDER)),
-    ("wrong_incarnation", alter_event(SENDER, "started", incarnation=9)),
+    ("wrong_incarnation", alter_event(SENDER, "joined", incarnation=9)),
     ("repeated_notice", add_event(RECEIVER, make_notice(53, 2, 0, "peer_closed", 0, []))),
     ("missing_notice", alter_event(SENDER, "reset", event="other")),
     ("confirmed_message_lost", alter_notice(SENDER, 19, [])),
@@ -301,6 +303,13 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
     ("delivery_stopped", remove_deliveries(5, 10)),
     ("delivery_stopped", remove_deliveries(19, 28)),
     ("delivery_stopped", combine(remove_deliveries(5, 10), add_fault("rebind", 4, 5))),
+    (
+        "late_delivery",
+        combine(
+            lambda history: history.processes[SENDER].options.update(is_sparse=True),
+            alter_traffic(SENDER, 9, end_ns=to_ns(3)),
+        ),
+    ),
     ("slow_handshake", alter_event(SENDER, "sample", max_handshake_ns=to_ns(7))),
     ("send_queue_limit", alter_event(SENDER, "sample", peak_send_queue_bytes=MEBIBYTE + 1)),
     ("send_queue_limit", alter_traffic(SENDER, 19, payload_bytes=MEBIBYTE)),

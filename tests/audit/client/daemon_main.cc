@@ -95,7 +95,8 @@ class Daemon {
     } else if (name == "reload_credentials") {
       endpoint_.reload_credentials();
     } else if (name == "withhold_peer") {
-      receiver_.withhold_peer(command.at("peer_index"), duration, command.at("pauses_delivery"));
+      receiver_.withhold_peer(command.at("peer_index"), command.at("channel_count"), duration,
+                              command.at("pauses_delivery"));
     } else if (name == "block_handlers") {
       threads_.emplace_back([this, duration, peer = command.at("peer")] { block_handlers(duration, peer); });
     } else {

@@ -70,7 +70,10 @@ void LoadGenerator::send_ordinary_message(Random& random) {
       .channel = channel,
       .action = random() % 4 == 0 ? Action::reply : Action::consume};
   const auto timeout = random() % 20 == 0 ? std::optional<seqlink::Duration>(2ms) : std::nullopt;
-  traffic_.send_message(*session, spec, traffic_.make_payload(spec), timeout);
+  const seqlink::Payload payload = traffic_.make_payload(spec);
+  traffic_.send_message(*session, spec, payload, timeout);
+  if (random() % 16 != 0) return;
+  if (const auto replica = open_random_session(random)) traffic_.send_message(*replica, spec, payload);
 }
 
 void LoadGenerator::send_ring_message(Random& random) {

@@ -26,9 +26,12 @@ void Receiver::set_messenger(seqlink::Messenger& messenger) {
 
 std::unique_lock<std::shared_mutex> Receiver::block_handlers() { return std::unique_lock(handler_mutex_); }
 
-void Receiver::withhold_peer(std::uint32_t peer_index, seqlink::Duration duration, bool pauses_delivery) {
+void Receiver::withhold_peer(std::uint32_t peer_index, seqlink::Channel channel_count,
+                             seqlink::Duration duration, bool pauses_delivery) {
   const std::scoped_lock lock(mutex_);
-  withholdings_[peer_index] = {Clock::now() + duration, pauses_delivery};
+  for (seqlink::Channel channel = 0; channel < channel_count; ++channel) {
+    withholdings_[{peer_index, channel}] = {Clock::now() + duration, pauses_delivery};
+  }
 }
 
 void Receiver::handle_message(seqlink::Delivery& delivery) {
@@ -55,7 +58,7 @@ void Receiver::handle_message(seqlink::Delivery& delivery) {
   const std::scoped_lock lock(mutex_);
   if (paused_channels_.contains({record.session_id, get_pause_scope(record.channel)}))
     record.flags |= kPausedDeliveryFlag;
-  const bool is_withheld = withholdings_[record.peer_index].end_time > Clock::now();
+  const bool is_withheld = withholdings_[{record.peer_index, record.channel}].end_time > Clock::now();
   if (header.spec.action == Action::forward && header.spec.remaining_hops > 0) {
     forward_delivery({std::move(delivery), &record, header.spec});
   } else if (is_withheld || header.spec.pattern_offset % 100 < token_percent_) {
@@ -80,7 +83,7 @@ void Receiver::forward_delivery(HeldDelivery held) {
 }
 
 void Receiver::schedule_release(HeldDelivery held, std::uint32_t peer_index) {
-  const Withholding& withholding = withholdings_[peer_index];
+  const Withholding& withholding = withholdings_[{peer_index, held.spec.channel}];
   const seqlink::TimePoint now = Clock::now();
   if (withholding.end_time > now && withholding.pauses_delivery) pause_channel(held);
   // The varying delay releases tokens out of order.

@@ -25,7 +25,9 @@ class Receiver {
   // Blocks every on_message for as long as the caller holds the lock.
   [[nodiscard]] std::unique_lock<std::shared_mutex> block_handlers();
   // For `duration`, keeps the tokens of that peer's messages, or pauses each channel on which one arrives.
-  void withhold_peer(std::uint32_t peer_index, seqlink::Duration duration, bool pauses_delivery);
+  // Affects only the first `channel_count` channels.
+  void withhold_peer(std::uint32_t peer_index, seqlink::Channel channel_count, seqlink::Duration duration,
+                     bool pauses_delivery);
 
  private:
   struct HeldDelivery {
@@ -68,7 +70,7 @@ class Receiver {
   std::condition_variable_any release_condition_;
   std::multimap<seqlink::TimePoint, HeldDelivery> deliveries_by_release_time_;
   std::map<std::uint64_t, std::deque<HeldDelivery>> blocked_forwards_;  // By the next hop's session ID.
-  std::map<std::uint32_t, Withholding> withholdings_;
+  std::map<std::pair<std::uint32_t, seqlink::Channel>, Withholding> withholdings_;  // By peer index.
   std::set<std::pair<std::uint64_t, std::optional<seqlink::Channel>>> paused_channels_;
 
   std::jthread worker_;

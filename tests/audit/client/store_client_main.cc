@@ -40,9 +40,8 @@ struct StoreRecord {
   std::uint64_t padding;
 };
 
-std::string make_key(std::uint32_t key_index) {
-  return (key_index < kContendedKeyCount ? "contended/" : "bulk/") + std::to_string(key_index);
-}
+// Keys sort in the order of their indexes.
+std::string make_key(std::uint32_t key_index) { return "key/" + std::to_string(1'000'000 + key_index); }
 
 std::string make_value(std::uint64_t value_id, std::size_t size) {
   std::string value(size, '\0');
@@ -88,7 +87,7 @@ class Worker {
     if (percentile < 25) {
       read_key(key_index);
     } else if (percentile < 30) {
-      list_contended_keys();
+      list_keys(percentile % 2 == 0 ? key_index : bulk_index, 1 + random_() % kContendedKeyCount);
     } else if (percentile < 70) {
       const StoreKind kind = random_() % 5 == 0 ? StoreKind::remove : StoreKind::put;
       write_key(kind, key_index, static_cast<Condition>(random_() % 3), 8);
@@ -97,9 +96,11 @@ class Worker {
     } else if (percentile < 82) {
       write_key(StoreKind::remove, bulk_index, Condition::none, 0);
     } else {
-      // A few values are larger than a sync chunk.
+      // A few values are larger than a sync chunk, or have the maximum size.
       const std::size_t max_words = random_() % 500 == 0 ? 400'000 : 2000;
-      write_key(StoreKind::put, bulk_index, Condition::none, 8 * (1 + random_() % max_words));
+      const std::size_t size =
+          random_() % 2500 == 0 ? seqlink::kMaxValueBytes : 8 * (1 + random_() % max_words);
+      write_key(StoreKind::put, bulk_index, Condition::none, size);
     }
   }
 
@@ -123,13 +124,16 @@ class Worker {
     finish_record(record, result);
   }
 
-  // Records a page as one get for each key, all at the page's index.
-  void list_contended_keys() {
+  // Records a page as one get, at the page's index, for each key of the range that the page covers.
+  void list_keys(std::uint32_t first_index, std::uint32_t limit) {
     const std::uint64_t start_ns = get_time_ns();
-    const auto page = client_.list_keys({.prefix = "contended/"});
+    const auto page = client_.list_keys(
+        {.prefix = "key/", .start_after = first_index == 0 ? "" : make_key(first_index - 1), .limit = limit});
     if (!page) return;
     auto entry = page->entries.begin();
-    for (std::uint32_t key_index = 0; key_index < kContendedKeyCount; ++key_index) {
+    const std::uint32_t end_index = kContendedKeyCount + bulk_key_count_;
+    for (std::uint32_t key_index = first_index;
+         key_index < end_index && (entry != page->entries.end() || !page->has_more); ++key_index) {
       StoreRecord& record = start_record(key_index);
       record.start_ns = start_ns;
       record.log_index = page->index;
@@ -137,7 +141,9 @@ class Worker {
       finish_record(record, page);
       publish_field(record.kind, static_cast<std::uint8_t>(StoreKind::get));
     }
-    if (entry != page->entries.end()) exit_with_error("list_keys returned unexpected key " + entry->key);
+    if (entry != page->entries.end() || page->entries.size() > limit) {
+      exit_with_error("list_keys returned an unexpected key, or more than limit " + std::to_string(limit));
+    }
   }
 
   void write_key(StoreKind kind, std::uint32_t key_index, Condition condition, std::size_t value_bytes) {
