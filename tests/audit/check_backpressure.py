@@ -27,8 +27,9 @@ from history import (
 )
 from traffic_index import TrafficIndex
 
-# The program, thread stacks, record buffers, TLS state and the allocator's free lists.
-MEMORY_SLACK_BYTES = 64 * MEBIBYTE
+# Live heap: the client's own state, record buffers and TLS state. Resident memory adds the thread stacks and
+# the allocator's free lists.
+MEMORY_SLACK_BYTES = {"heap_bytes": 16 * MEBIBYTE, "memory_bytes": 64 * MEBIBYTE}
 BASE_DESCRIPTOR_COUNT = 60
 DESCRIPTORS_PER_PEER = 4
 SEND_TOLERANCE_NS = 2 * SECOND
@@ -87,10 +88,12 @@ def check_queue_limits(index: TrafficIndex) -> Iterator[Violation]:
 def check_process_resources(index: TrafficIndex) -> Iterator[Violation]:
     for process in index.history.list_daemons():
         # The client holds one more message while it waits in send_wait.
-        limit = sum(get_limits(process)) + min(get_limits(process)) // 2 + MEMORY_SLACK_BYTES
+        payload_limit = sum(get_limits(process)) + min(get_limits(process)) // 2
         samples = process.find_events("sample")
-        if (peak := max((sample["memory_bytes"] for sample in samples), default=0)) > limit:
-            yield Violation("process_memory", f"{process}: {peak} bytes of anonymous memory, limit {limit}")
+        for name, slack_bytes in MEMORY_SLACK_BYTES.items():
+            limit = payload_limit + slack_bytes
+            if (peak := max((sample[name] for sample in samples), default=0)) > limit:
+                yield Violation("process_memory", f"{process}: {name} reached {peak}, limit {limit}")
         limit = BASE_DESCRIPTOR_COUNT + DESCRIPTORS_PER_PEER * len(index.history.node_names)
         if (peak := max((sample["descriptor_count"] for sample in samples), default=0)) > limit:
             yield Violation("descriptor_count", f"{process}: {peak} descriptors, limit {limit}")

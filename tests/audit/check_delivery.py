@@ -77,7 +77,7 @@ def check_deliveries(index: TrafficIndex) -> Iterator[Violation]:
 
 
 def check_confirmations(index: TrafficIndex) -> Iterator[Violation]:
-    """get_confirmed_sequence and flush report only messages whose handler and token were finished."""
+    """get_confirmed_sequence and flush report only messages whose tokens were released."""
     for process in index.history.list_daemons():
         sends_by_session: dict[int, list[TrafficRecord]] = defaultdict(list)  # Since the last flush.
         for record in process.traffic:

@@ -21,6 +21,8 @@ from traffic_index import TrafficIndex
 RECONNECT_LIMIT_NS = 10 * SECOND
 # Every checked channel carries tens of messages a second, so a gap this long is a stop in delivery.
 GAP_LIMIT_NS = 5 * SECOND
+# A deadlocked cycle is reset after about this time, and up to 1 s more for each process.
+DEADLOCK_DETECTION_NS = 5 * SECOND
 TIMER_TICK_NS = SECOND // 4
 SCHEDULING_TOLERANCE_NS = SECOND
 
@@ -74,6 +76,9 @@ def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
     for (process_id, _, channel), deliveries in index.deliveries.items():
         link = (history.node_names[deliveries[0].peer_index], history.processes[process_id].name, channel)
         times[link] += [delivery.start_ns for delivery in deliveries]
+    gap_limit_ns = GAP_LIMIT_NS
+    if any(process.options["may_deadlock"] for process in history.list_daemons()):
+        gap_limit_ns += DEADLOCK_DETECTION_NS + len(history.node_names) * SECOND
     for sender, receiver, channels, faults in list_checked_links(history):
         link_times = sorted(time_ns for channel in channels for time_ns in times[sender, receiver, channel])
         fault_intervals = [(fault.start_ns, fault.end_ns) for fault in faults]
@@ -82,7 +87,7 @@ def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
                 RECONNECT_LIMIT_NS if window[0] > history.load_start_ns else 0
             )
             for start_ns, end_ns in find_gaps(link_times, window):
-                if end_ns > max(start_ns + GAP_LIMIT_NS, reconnect_deadline_ns):
+                if end_ns > max(start_ns + gap_limit_ns, reconnect_deadline_ns):
                     evidence = (
                         f"{sender} to {receiver}, channels {channels}: no delivery from "
                         f"{format_time(start_ns)} to {format_time(end_ns)}, "

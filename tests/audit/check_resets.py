@@ -164,6 +164,16 @@ def has_cause(index: TrafficIndex, session: SessionKey, notice: Event) -> bool:
         case "peer_retired":
             peer_faults = history.find_faults(peer_name, "retirement", "isolation")
             return any(fault.start_ns < notice["start_ns"] for fault in peer_faults)
+        case "deadlock":
+            # A ring inside the documented bounds is not reset, unless one of its sessions was reset before.
+            return bool(process.options["may_deadlock"]) or any(
+                history.processes[process_id].options["ring_rate"]
+                and history.node_names[other["peer_index"]]
+                == history.processes[process_id].options["next_hop_name"]
+                and other["reason"] != "deadlock"
+                and other["start_ns"] < notice["start_ns"] - SECOND
+                for (process_id, _), other in index.notices.items()
+            )
         case "message_too_large":
             return any(
                 has_oversized_message(history, sender, receiver)

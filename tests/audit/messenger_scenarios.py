@@ -19,13 +19,13 @@ from scenario_setup import (
 
 
 def draw_limits(deployment: Deployment, choices_mib: list[int]) -> int:
-    """Gives each daemon its own limits and one maximum message size. Returns the largest size for a ring."""
+    """Gives each daemon its own limits and one maximum message size. Returns the smallest limit."""
     smallest_mib = deployment.random.choice(choices_mib)
     for node in deployment.daemons:
         limits = [smallest_mib, smallest_mib * deployment.random.choice([1, 1, 4])]
         deployment.random.shuffle(limits)
         node.settings["messenger"] |= {"send_queue_limit_mib": limits[0], "inbox_limit_mib": limits[1]}
-    return smallest_mib * MEBIBYTE // 16 - MESSAGE_OVERHEAD_BYTES
+    return smallest_mib * MEBIBYTE
 
 
 def plan_connections(deployment: Deployment) -> list[FaultThread]:
@@ -110,7 +110,7 @@ def plan_overload(deployment: Deployment) -> list[FaultThread]:
         large_rate=5,
         handler_delay_us=300,
     )
-    ring_max_bytes = draw_limits(deployment, [8, 16, 32])
+    ring_max_bytes = draw_limits(deployment, [8, 16, 32]) // 16 - MESSAGE_OVERHEAD_BYTES
     for node in deployment.daemons:
         node.options["ring_max_bytes"] = ring_max_bytes
     deployment.history.required_observations += [
@@ -136,28 +136,37 @@ def plan_overload(deployment: Deployment) -> list[FaultThread]:
     return [pause_two_daemons, *make_random_threads(deployment, inject_daemon_fault, kinds, 1, 6)]
 
 
-def plan_ring(deployment: Deployment) -> list[FaultThread]:
-    """A saturated ring of random shape beside maximum-size messages, first with no fault at all."""
+def plan_ring(deployment: Deployment, may_deadlock: bool) -> list[FaultThread]:
+    """A saturated ring of random shape, first with no fault at all.
+
+    Its messages are at the documented bound for a ring that is never reset, or, if `may_deadlock`, beyond it.
+    """
     random = deployment.random
+    process_count, max_size_percent = random.choice([2, 3, 5]), random.choice([0, 5, 50, 100])
     options = {
         "ordinary_rate": 200,
         "ordinary_channels": [0],
         "ordinary_max_bytes": [100],
         "isolated_channels": [],
+        "may_deadlock": may_deadlock,
         "ring_rate": 3000,
-        "ring_channels": random.choice([[2], [0], [1, 2], [0, 1, 2]]),
-        "ring_max_size_percent": random.choice([0, 5, 50, 100]),
+        "ring_channels": random.choice([[1, 2], [0, 1, 2]] if may_deadlock else [[2], [0]]),
+        "ring_max_size_percent": max_size_percent,
         "ring_max_hops": random.choice([2, 8, 100]),
         "pauses_whole_session": random.random() < 0.5,
         "handler_delay_us": 1000,
         "large_rate": random.choice([0, 2]),
-        "large_timeout_ms": 20_000,
+        "large_timeout_ms": 1000 if may_deadlock else 20_000,
     }
-    add_daemons(deployment, random.choice([2, 3, 5]), {}, 0, **options)
-    ring_max_bytes = draw_limits(deployment, [1, 2, 8])
+    add_daemons(deployment, process_count, {}, 0, **options)
+    limit_bytes = draw_limits(deployment, [1, 2, 8])
+    if may_deadlock:
+        cost_bytes = limit_bytes // random.choice([3, 16])
+    else:
+        cost_bytes = 3 * limit_bytes // (8 if max_size_percent == 100 else 8 * process_count)
     for node in deployment.daemons:
-        node.options["ring_max_bytes"] = ring_max_bytes
-    deployment.history.required_observations += ["would_block", "send_timeout"]
+        node.options["ring_max_bytes"] = cost_bytes - MESSAGE_OVERHEAD_BYTES
+    deployment.history.required_observations += ["send_timeout"]
 
     def run_faults() -> None:
         time.sleep(20)

@@ -43,6 +43,7 @@ def add_daemons(
             "isolated_channels": [0, 1, 2, 3],
             "is_sparse": False,
             "ring_rate": 0,
+            "may_deadlock": False,
             "ring_channels": [2],
             "ring_max_bytes": 0,
             "ring_max_size_percent": 0,

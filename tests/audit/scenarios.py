@@ -1,6 +1,7 @@
 """The scenarios by name, the longest first."""
 
 from collections.abc import Callable
+from functools import partial
 
 import cluster_scenarios
 import messenger_scenarios
@@ -19,7 +20,8 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "idle": messenger_scenarios.plan_idle,
     "budget": cluster_scenarios.plan_budget,
     "lock_cycle": messenger_scenarios.plan_lock_cycle,
-    "ring": messenger_scenarios.plan_ring,
+    "ring": partial(messenger_scenarios.plan_ring, may_deadlock=False),
+    "cycles": partial(messenger_scenarios.plan_ring, may_deadlock=True),
 }
 # These mount file systems, which a user namespace does not allow.
 ROOT_SCENARIOS = {"disks"}

@@ -77,6 +77,7 @@ def make_daemon(
         "isolated_channels": [0],
         "ring_rate": 0,
         "is_sparse": False,
+        "may_deadlock": False,
         "large_rate": 0,
         "messenger": {"send_queue_limit_mib": 1, "inbox_limit_mib": 1, "session_timeout_s": 300},
     }
@@ -93,7 +94,9 @@ def make_daemon(
         make_event(
             "sample",
             start_s,
-            **dict.fromkeys([*counters, "messages_replayed", "protocol_errors", "accept_errors"], 0),
+            **dict.fromkeys(
+                [*counters, "messages_replayed", "protocol_errors", "accept_errors", "heap_bytes"], 0
+            ),
         ),
     ]
     return process
@@ -296,6 +299,7 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
             "incarnation_changed",
             "superseded",
             "message_too_large",
+            "deadlock",
             "shutdown",
         ]
     ),
@@ -321,6 +325,7 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
         ),
     ),
     ("process_memory", alter_event(SENDER, "sample", memory_bytes=100 * MEBIBYTE)),
+    ("process_memory", alter_event(SENDER, "sample", heap_bytes=20 * MEBIBYTE)),
     ("descriptor_count", alter_event(SENDER, "sample", descriptor_count=1000)),
     ("wrong_send_result", alter_traffic(RESTARTED_SENDER, 19, result=MESSAGE_TOO_LARGE)),
     ("wrong_send_result", alter_traffic(SENDER, 19, payload_bytes=MEBIBYTE // 2 + 1)),

@@ -35,7 +35,7 @@ class TrafficIndex:
             slots[:] = [slot for _, slot in sorted((traffic[slot].sequence, slot) for slot in slots)]
         for stream, deliveries in self.deliveries.items():
             if send := self.find_send(deliveries[0]):
-                times = (max(record.end_ns or NEVER, record.release_ns or NEVER) for record in deliveries)
+                times = (record.release_ns or NEVER for record in deliveries)
                 sender_stream = (deliveries[0].origin_process_id, send.session_id, stream[2])
                 self._confirmable_times[sender_stream] = list(itertools.accumulate(times, max))
 
@@ -47,7 +47,7 @@ class TrafficIndex:
         return None
 
     def get_confirmable_time(self, stream: StreamKey, sequence: int) -> int:
-        """Returns when the receiver had finished all of the sender's messages up to `sequence`."""
+        """Returns when the receiver had released the tokens of the sender's messages up to `sequence`."""
         times = self._confirmable_times.get(stream, [])
         return 0 if sequence == 0 else times[sequence - 1] if sequence <= len(times) else NEVER
 

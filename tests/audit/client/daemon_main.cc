@@ -1,6 +1,8 @@
 // Usage: audit_daemon OPTIONS_JSON
 // Sends to its peers and records what happens. Reads one JSON command a line from standard input, and shuts
 // down at the end of the input.
+#include <malloc.h>
+
 #include <fstream>
 #include <iostream>
 #include <list>
@@ -32,9 +34,11 @@ std::ptrdiff_t count_descriptors() {
 }
 
 void write_sample(const seqlink::Messenger& messenger) {
+  const auto heap = mallinfo2();
   const seqlink::MessengerMetrics metrics = messenger.get_metrics();
   write_event("sample",
               {{"memory_bytes", read_anonymous_memory_bytes()},
+               {"heap_bytes", heap.uordblks + heap.hblkhd},
                {"descriptor_count", count_descriptors()},
                {"port", messenger.get_listen_address().port},
                {"send_queue_bytes", metrics.send_queue_bytes},
@@ -76,6 +80,7 @@ class Daemon {
     const std::chrono::milliseconds duration(command.value("duration_ms", 0));
     if (name == "stop_load") {
       load_generator_.reset();
+      receiver_.shorten_forwarding();
     } else if (name == "rebind") {
       get_value_or_exit(messenger.rebind(command.at("port")));
     } else if (name == "update_peer") {
@@ -143,6 +148,8 @@ class Daemon {
 
 int main(int argument_count, char** arguments) {
   if (argument_count != 2) audit::exit_with_error("usage: audit_daemon OPTIONS_JSON");
+  // Otherwise each thread's arena keeps freed large payloads, and resident memory measures the allocator.
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
   audit::Daemon daemon(audit::Json::parse(arguments[1]));
   for (std::string line; std::getline(std::cin, line);) daemon.run_command(audit::Json::parse(line));
   return 0;

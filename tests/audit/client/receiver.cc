@@ -70,7 +70,7 @@ void Receiver::handle_message(seqlink::Delivery& delivery) {
 }
 
 void Receiver::forward_delivery(HeldDelivery held) {
-  --held.spec.remaining_hops;
+  held.spec.remaining_hops = std::min(held.spec.remaining_hops, max_remaining_hops_.load()) - 1;
   if (const auto next_hop = messenger_.load()->open_session(next_hop_name_)) {
     const auto result = traffic_.send_message(*next_hop, held.spec, held.delivery.message.payload);
     if (!result && result.error() == seqlink::ErrorCode::would_block) {

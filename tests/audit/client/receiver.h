@@ -28,6 +28,8 @@ class Receiver {
   // Affects only the first `channel_count` channels.
   void withhold_peer(std::uint32_t peer_index, seqlink::Channel channel_count, seqlink::Duration duration,
                      bool pauses_delivery);
+  // Limits each message to 8 further hops, so that a ring drains in seconds.
+  void shorten_forwarding() { max_remaining_hops_ = 8; }
 
  private:
   struct HeldDelivery {
@@ -64,6 +66,7 @@ class Receiver {
   const bool pauses_whole_session_;
   const std::chrono::microseconds handler_delay_;
   std::atomic<seqlink::Messenger*> messenger_ = nullptr;
+  std::atomic<std::uint16_t> max_remaining_hops_ = UINT16_MAX;
   std::shared_mutex handler_mutex_;
 
   std::mutex mutex_;
