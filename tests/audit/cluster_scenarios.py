@@ -1,5 +1,6 @@
 """Scenarios with monitors. Each adds its nodes and returns its concurrent fault threads."""
 
+import os
 import time
 
 import faults
@@ -39,11 +40,17 @@ def plan_cluster(deployment: Deployment) -> list[FaultThread]:
 
 
 def plan_storm(deployment: Deployment) -> list[FaultThread]:
-    """The brief's F1: repeated mass mark-downs among 30 daemons, while stuck peers hold the memory pool."""
+    """The brief's F1: repeated mass mark-downs, while stuck peers hold the memory pool.
+
+    36 daemons on 2 cores, so that MessengerConfig::limit_wakeups applies.
+    """
+    os.sched_setaffinity(0, deployment.random.sample(sorted(os.sched_getaffinity(0)), 2))
     add_monitors(deployment, 3, {}, 100)
     limits = {"send_queue_limit_mib": 8, "inbox_limit_mib": 8}
     options = {"ordinary_rate": 400, "ordinary_channels": [0, 0, 1], "ordinary_max_bytes": [2000, 200_000]}
-    add_daemons(deployment, 30, limits, 0, **options, isolated_channels=[0], send_threads=1)
+    add_daemons(
+        deployment, 36, limits | {"dispatch_threads": 1}, 0, **options, isolated_channels=[0], send_threads=1
+    )
     deployment.history.required_observations += ["marked_down", "would_block"]
     return [
         lambda: pause_for_30_seconds(deployment, 9),

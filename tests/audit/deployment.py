@@ -48,6 +48,7 @@ class Deployment:
         self.observer: Node | None = None
         self.processes: list[Process] = []
         self.uses_file_system_images = False
+        self.drain_timeout_s = 30
         self.ports = itertools.count(10000)
         self._numbers = itertools.count(1)
         self._reserved_nodes: set[Node] = set()

@@ -34,7 +34,7 @@ def filter_packets(
         deployment.random.shuffle(sides)
         table = network.add_filter(sides[0], sides[1], FILTER_ACTIONS[kind], kind == "one_way_partition")
         time.sleep(duration_s)
-        fault.is_verified = network.remove_filter(table) > 0
+        fault.is_verified = network.remove_filter(table)
 
 
 def destroy_sockets(deployment: Deployment, node: Node, duration_s: float) -> None:

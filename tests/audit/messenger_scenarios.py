@@ -58,7 +58,8 @@ def plan_idle(deployment: Deployment) -> list[FaultThread]:
     }
     add_daemons(deployment, 8, {}, 1, **options)
     deployment.history.required_observations += ["peer_restarted"]
-    kinds = ["pause", "rebind", "kill", "wipe", "handler_block", "client_pause", *NETWORK_FAULT_KINDS]
+    kinds = ["pause", "rebind", "kill", "wipe", "handler_block", "client_pause"]
+    kinds += ["partition", "one_way_partition", "refusal", "socket_destruction"]
     return make_random_threads(deployment, inject_daemon_fault, kinds, 2, 12, 40)
 
 
@@ -162,8 +163,10 @@ def plan_ring(deployment: Deployment, may_deadlock: bool) -> list[FaultThread]:
     limit_bytes = draw_limits(deployment, [1, 2, 8])
     if may_deadlock:
         cost_bytes = limit_bytes // random.choice([3, 16])
+        deployment.drain_timeout_s = 150
     else:
-        cost_bytes = 3 * limit_bytes // (8 if max_size_percent == 100 else 8 * process_count)
+        has_one_size = max_size_percent == 100 and options["ring_channels"] != options["ordinary_channels"]
+        cost_bytes = 3 * limit_bytes // (8 if has_one_size else 8 * process_count)
     for node in deployment.daemons:
         node.options["ring_max_bytes"] = cost_bytes - MESSAGE_OVERHEAD_BYTES
     deployment.history.required_observations += ["send_timeout"]

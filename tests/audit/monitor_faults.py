@@ -86,7 +86,7 @@ def damage_bare_majority(deployment: Deployment, monitors: list[Node]) -> None:
         fault.is_verified &= faults.stop_nodes(
             deployment, deployment.random.choice(["wipe", "rollback", "rollback"]), majority[:1]
         )
-        fault.is_verified &= network.remove_filter(table) > 0
+        fault.is_verified &= network.remove_filter(table)
         deployment.start_node(majority[0])
         time.sleep(6)
         faults.start_nodes(deployment, majority[1:])

@@ -5,7 +5,7 @@ import json
 from collections.abc import Iterable
 from pathlib import Path
 
-from processes import run_program
+from processes import run_program, wait_until
 
 DROP = "counter drop"
 REFUSE = "meta l4proto tcp counter reject with tcp reset"
@@ -42,12 +42,17 @@ def add_filter(sources: Iterable[str], destinations: Iterable[str], action: str,
     return table
 
 
-def remove_filter(table: str) -> int:
-    """Returns the number of packets that the filter acted on."""
+def count_filtered_packets(table: str) -> int:
     items = json.loads(run_program("nft", "--json", "list", "table", "ip", table))["nftables"]
-    run_program("nft", "delete", "table", "ip", table)
     expressions = [expression for item in items for expression in item.get("rule", {}).get("expr", [])]
     return sum(expression["counter"]["packets"] for expression in expressions if "counter" in expression)
+
+
+def remove_filter(table: str) -> bool:
+    """First waits a few seconds for the filter to act on a packet, and returns whether it has."""
+    has_acted = wait_until(lambda: count_filtered_packets(table), 3)
+    run_program("nft", "delete", "table", "ip", table)
+    return has_acted
 
 
 def destroy_sockets(ip_address: str) -> int:

@@ -19,7 +19,6 @@ from store_dumps import dump_stores
 WARMUP_S = 4
 # Longer than the 10 s in which every link must deliver again.
 RECOVERY_S = 12
-DRAIN_TIMEOUT_S = 30
 
 
 def start_deployment(deployment: Deployment) -> None:
@@ -57,7 +56,9 @@ def stop_deployment(deployment: Deployment) -> None:
         run_command(deployment, node, "stop_load")
     for node in deployment.store_clients:
         node.process.stop()
-    deployment.wait_for("all queues are empty", lambda: are_queues_empty(deployment), DRAIN_TIMEOUT_S)
+    deployment.wait_for(
+        "all queues are empty", lambda: are_queues_empty(deployment), deployment.drain_timeout_s
+    )
     deployment.history.shutdown_ns = time.monotonic_ns()
     for node in senders:
         node.process.stop()

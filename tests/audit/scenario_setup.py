@@ -43,6 +43,8 @@ def add_daemons(
             "isolated_channels": [0, 1, 2, 3],
             "is_sparse": False,
             "ring_rate": 0,
+            "limit_wakeups": random.random() < 0.8,
+            "separate_handler_thread": random.random() < 0.35,
             "may_deadlock": False,
             "ring_channels": [2],
             "ring_max_bytes": 0,

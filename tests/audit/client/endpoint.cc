@@ -1,6 +1,14 @@
 #include "endpoint.h"
 
 namespace audit {
+namespace {
+
+void apply_thread_options(const Json& options, seqlink::MessengerConfig& config) {
+  config.limit_wakeups = options.at("limit_wakeups");
+  config.separate_handler_thread = options.at("separate_handler_thread");
+}
+
+}  // namespace
 
 Endpoint::Endpoint(const Json& options, seqlink::Handlers handlers)
     : config_path_(options.at("config_path").get<std::string>()) {
@@ -22,11 +30,13 @@ Endpoint::Endpoint(const Json& options, seqlink::Handlers handlers)
                           {{"incarnation", notice.incarnation.value}, {"cause", to_string(notice.cause)}});
               is_retired_ = !notice.is_booting_again;
             }};
+    seqlink::ClusterConfig config = get_value_or_exit(seqlink::load_cluster_config(config_path_));
+    apply_thread_options(options, config.messenger);
     member_ = get_value_or_exit(
-        seqlink::ClusterMember::create(get_value_or_exit(seqlink::load_cluster_config(config_path_)),
-                                       std::move(handlers), std::move(cluster_handlers)));
+        seqlink::ClusterMember::create(std::move(config), std::move(handlers), std::move(cluster_handlers)));
   } else {
     seqlink::MessengerConfig config = get_value_or_exit(seqlink::load_process_config(config_path_)).messenger;
+    apply_thread_options(options, config);
     config.peer_addresses.clear();
     for (const auto& [name, address] : options.at("peer_addresses").items()) {
       config.peer_addresses[name] = get_value_or_exit(seqlink::parse_address(address.get<std::string>()));
