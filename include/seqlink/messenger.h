@@ -193,7 +193,8 @@ class Messenger {
   [[nodiscard]] Address get_listen_address() const;
   [[nodiscard]] std::size_t get_max_message_bytes() const;
   // One entry for each session that has not ended. Like get_metrics, it takes time linear in the peer count.
-  [[nodiscard]] std::vector<SessionStatus> list_sessions() const;
+  // The round-trip time costs a system call for each session.
+  [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time = true) const;
   [[nodiscard]] MessengerMetrics get_metrics() const;
 
  private:

@@ -50,7 +50,7 @@ class MemberRuntime final : private AgentHost {
   [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
   [[nodiscard]] Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) override;
   [[nodiscard]] std::vector<SessionStatus> list_sessions() const override {
-    return messenger_->list_sessions();
+    return messenger_->list_sessions(/*include_round_trip_time=*/false);
   }
   [[nodiscard]] MessengerMetrics get_metrics() const override { return messenger_->get_metrics(); }
   void update_peer(const std::string& name, const PeerInfo& info) override {

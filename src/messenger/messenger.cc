@@ -96,12 +96,13 @@ Address Messenger::get_listen_address() const { return runtime_->get_listen_addr
 
 std::size_t Messenger::get_max_message_bytes() const { return runtime_->get_config().max_message_bytes; }
 
-std::vector<SessionStatus> Messenger::list_sessions() const {
+std::vector<SessionStatus> Messenger::list_sessions(bool include_round_trip_time) const {
   const auto links = runtime_->get_links();
   std::vector<SessionStatus> sessions;
   sessions.reserve(links.size());
   for (const auto& link : links) {
-    if (auto status = link->get_status(nullptr)) sessions.push_back(std::move(*status));
+    if (auto status = link->get_status(nullptr, include_round_trip_time))
+      sessions.push_back(std::move(*status));
   }
   return sessions;
 }

@@ -100,13 +100,14 @@ void PeerLink::abort_connection(const SessionHandle* session) {
   });
 }
 
-std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session) const {
+std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
+                                                  bool include_round_trip_time) const {
   const std::lock_guard lock(mutex_);
   const session::SessionState* state = session != nullptr ? session : peer_.get_current_session();
   if (state == nullptr) return std::nullopt;
   SessionStatus status = peer_.get_status(*state);
   status.peer_address = address_;
-  if (active_ != nullptr)
+  if (active_ != nullptr && include_round_trip_time)
     status.round_trip_time = transport::get_round_trip_time(active_->connection->get_socket());
   return status;
 }
@@ -187,21 +188,22 @@ void PeerLink::begin_shutdown() {
   update_peer([&](session::Peer&) { is_shutting_down_ = true; });
 }
 
+void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
+  const Result<void> result =
+      connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
+        peer_.handle_frames(connection.id, frames, now);
+        return !connection.is_closed;
+      });
+  if (result) return;
+  if (result.error().code == ErrorCode::protocol_error)
+    runtime_->report_protocol_error(get_name(), result.error());
+  peer_.handle_connection_error(connection.id, result.error().message, now);
+}
+
 bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now) {
   const std::lock_guard lock(mutex_);
   if (connection.is_closed) return false;
-  if ((events & ~std::uint32_t{EPOLLOUT}) != 0) {
-    const Result<void> result =
-        connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
-          peer_.handle_frames(connection.id, frames, now);
-          return !connection.is_closed;
-        });
-    if (!result) {
-      if (result.error().code == ErrorCode::protocol_error)
-        runtime_->report_protocol_error(get_name(), result.error());
-      peer_.handle_connection_error(connection.id, result.error().message, now);
-    }
-  }
+  if ((events & ~std::uint32_t{EPOLLOUT}) != 0) receive_frames(connection, now);
   if ((events & EPOLLOUT) != 0 && !connection.is_closed) {
     if (connection.connection->has_unsent_bytes()) connection.connection->send_unsent_bytes();
     if (&connection != active_) set_polling_write(connection, connection.connection->has_unsent_bytes());
@@ -213,6 +215,7 @@ bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
 
 void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
   std::unique_lock lock(mutex_);
+  if (active_ != nullptr && peer_.is_keepalive_expected(now)) receive_frames(*active_, now);
   peer_.handle_tick(now, dispatch_stall);
   transmit_frames();
   queue_events();

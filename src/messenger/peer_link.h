@@ -61,7 +61,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   // Aborts the active connection, if `session` is null or has not ended.
   void abort_connection(const SessionHandle* session);
   // Returns the status of `session`, or of the current session if it is null.
-  [[nodiscard]] std::optional<SessionStatus> get_status(const SessionHandle* session) const;
+  [[nodiscard]] std::optional<SessionStatus> get_status(const SessionHandle* session,
+                                                        bool include_round_trip_time = true) const;
 
   // For Runtime.
   void add_dialed_connection(transport::EstablishedConnection established, std::uint16_t listen_port);
@@ -97,6 +98,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   // These need the mutex.
   void finish_update();
   void queue_events();
+  void receive_frames(LinkConnection& connection, TimePoint now);
   void transmit_frames();
 
   void set_polling_write(LinkConnection& connection, bool is_polling);

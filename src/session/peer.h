@@ -133,6 +133,9 @@ class Peer {
 
   // The host calls this every get_tick_interval(), after it has read its sockets.
   void handle_tick(TimePoint now, Duration dispatch_stall);
+  // Whether the peer's next keepalive may have arrived. If not, a tick needs no read of the active
+  // connection.
+  [[nodiscard]] bool is_keepalive_expected(TimePoint now) const;
   // The process did not run for `duration`, which therefore does not count as the peer's silence.
   void handle_local_pause(Duration duration, TimePoint now);
   [[nodiscard]] static Duration get_tick_interval(const PeerSettings& settings);
@@ -176,6 +179,7 @@ class Peer {
     TimePoint keepalive_due_at;
     TimePoint idle_deadline;
     std::size_t peer_standing_credit_bytes = 0;
+    std::optional<wire::Keepalive> sent_keepalive;
   };
 
   // peer_handshake.cc

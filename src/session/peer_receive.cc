@@ -70,7 +70,7 @@ Result<void> Peer::handle_active_frame(const wire::Frame& frame, TimePoint now) 
     }
   } else if (const auto* close = std::get_if<wire::Close>(&frame)) {
     reset_session(get_reset_reason(*close), now);
-  } else {
+  } else if (!std::holds_alternative<wire::Idle>(frame)) {
     return make_protocol_error("frame of type {} after the handshake", frame.index());
   }
   return {};

@@ -20,6 +20,11 @@ void Peer::handle_local_pause(Duration duration, TimePoint now) {
   postpone_time(active_.started_at);
 }
 
+bool Peer::is_keepalive_expected(TimePoint now) const {
+  return now - active_.last_frame_at >=
+         settings_.connection_timeout / 3 - get_tick_interval(settings_) * 3 / 2;
+}
+
 void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   ++tick_count_;
   dispatch_stall_ = dispatch_stall;

@@ -116,7 +116,12 @@ void Peer::write_keepalive(wire::FrameWriter& writer) {
       .wait_label = report.label};
   if (std::exchange(active_.is_probe_pending, false)) keepalive.flags |= wire::Keepalive::kReplyRequested;
 
-  writer.write_frame(keepalive);
+  if (std::exchange(active_.sent_keepalive, keepalive) == keepalive &&
+      keepalive == wire::Keepalive{.standing_credit_bytes = keepalive.standing_credit_bytes}) {
+    writer.write_frame(wire::Idle{});
+  } else {
+    writer.write_frame(keepalive);
+  }
   active_.is_keepalive_pending = active_.is_keepalive_urgent = false;
 }
 

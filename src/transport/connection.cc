@@ -2,12 +2,31 @@
 
 #include <sys/socket.h>
 
+#include "transport/socket.h"
+
 namespace seqlink::transport {
 
 Connection::Connection(FileDescriptor socket, const ConnectionKeys& keys)
     : socket_(std::move(socket)),
       sender_(keys.security, keys.send_secret),
       receiver_(keys.security, keys.receive_secret) {}
+
+void Connection::close_socket() {
+  // With unread bytes, close would send a reset and discard the unsent ones.
+  std::array<std::byte, 64> idle_record{};
+  if (is_idle_record_ignored_) ::recv(socket_.get(), idle_record.data(), idle_record.size(), 0);
+  socket_.close();
+}
+
+void Connection::update_readable_threshold(std::size_t max_frame_size) {
+  const std::size_t threshold = receiver_.get_overhead_bytes() + wire::kIdleFrameBytes + 1;
+  // The last bytes of a record must wake the reader, however few they are.
+  const bool should_ignore =
+      partial_record_.empty() || receiver_.get_record_size(partial_record_, max_frame_size).value_or(0) >=
+                                     partial_record_.size() + threshold;
+  if (std::exchange(is_idle_record_ignored_, should_ignore) != should_ignore)
+    set_readable_threshold(socket_.get(), should_ignore ? threshold : 1);
+}
 
 wire::MutableBytes Connection::get_send_buffer() {
   thread_local const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kMaxRecordBytes);

@@ -2,6 +2,8 @@
 //
 // Records are built and opened in per-thread buffers. A connection holds memory of its own only while a
 // record is partly sent or partly received.
+//
+// A record with only a wire::Idle does not make the socket readable, so the owner also reads on a timer.
 #pragma once
 
 #include <vector>
@@ -55,20 +57,23 @@ class Connection {
       *input = input->subspan(*record_size);
     }
     partial_record_ = std::vector<std::byte>(input->begin(), input->end());
+    update_readable_threshold(max_frame_size);
     return {};
   }
 
   [[nodiscard]] bool has_partial_record() const { return !partial_record_.empty(); }
   [[nodiscard]] int get_socket() const { return socket_.get(); }
-  void close_socket() { socket_.close(); }
+  void close_socket();
 
  private:
   [[nodiscard]] static wire::MutableBytes get_send_buffer();
   [[nodiscard]] std::size_t send_bytes(wire::Bytes bytes);
   // Returns the partial record followed by the new bytes.
   [[nodiscard]] Result<wire::MutableBytes> receive_bytes();
+  void update_readable_threshold(std::size_t max_frame_size);
 
   FileDescriptor socket_;
+  bool is_idle_record_ignored_ = false;
   std::vector<std::byte> unsent_;
   std::vector<std::byte> partial_record_;
   RecordCodec sender_;

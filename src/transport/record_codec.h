@@ -31,6 +31,7 @@ class RecordCodec {
 
   // Returns the size of the record that `input` starts, or 0 if its header is incomplete.
   [[nodiscard]] Result<std::size_t> get_record_size(wire::Bytes input, std::size_t max_frame_size) const;
+  [[nodiscard]] std::size_t get_overhead_bytes() const { return kRecordHeaderBytes + get_trailer_size(); }
   // Checks one whole record, and returns its frames, decrypted in place.
   [[nodiscard]] Result<wire::Bytes> open_record(wire::MutableBytes record);
 

@@ -32,7 +32,7 @@ template <std::size_t Type>
 Result<Frame> decode_fields(Bytes& input) {
   std::variant_alternative_t<Type, Frame> frame;
   bool is_complete = false;
-  frame.visit_fields([&](auto&... fields) { is_complete = (read_field(input, fields) && ...); });
+  frame.visit_fields([&](auto&... fields) { is_complete = (true && ... && read_field(input, fields)); });
   if (!is_complete)
     return make_error(ErrorCode::protocol_error, fmt::format("truncated frame of type {}", Type));
   if constexpr (requires { frame.channel; }) {

@@ -117,9 +117,9 @@ struct CreditReturn {
 };
 
 struct Keepalive {
+  friend bool operator==(const Keepalive&, const Keepalive&) = default;
+
   static constexpr std::uint8_t kReplyRequested = 1;
-  // The application has paused delivery or holds a delivery token, or the inbox has no credit to grant.
-  static constexpr std::uint8_t kWithholdingAcks = 2;
 
   std::uint8_t flags = 0;
   std::uint32_t dispatch_stall_ms = 0;
@@ -139,9 +139,16 @@ struct Close {
   void visit_fields(auto&& visit) { visit(cause); }
 };
 
+// Repeats the connection's last Keepalive, which reported nothing. It is the only frame of one byte, so a
+// receiver can leave a record of that size unread until its next tick. See journal/idle-cost.md.
+struct Idle {
+  void visit_fields(auto&& visit) { visit(); }
+};
+inline constexpr std::size_t kIdleFrameBytes = 1;
+
 // A frame's type byte is its index here.
 using Frame = std::variant<Identify, Hello, Accept, Reject, RecordGone, Resume, Data, Continuation, Ack,
-                           AckRequest, CreditRequest, CreditReturn, Keepalive, Close>;
+                           AckRequest, CreditRequest, CreditReturn, Keepalive, Close, Idle>;
 
 // Decodes the frame at the start of `input` and removes it. The frame's spans point into `input`.
 [[nodiscard]] Result<Frame> decode_frame(Bytes& input);
@@ -154,7 +161,7 @@ class FrameWriter {
   template <typename FrameType>
   void write_frame(FrameType frame) {
     write_field(static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index()));
-    frame.visit_fields([this](const auto&... fields) { (write_field(fields), ...); });
+    frame.visit_fields([&](const auto&... fields) { (write_field(fields), ...); });
   }
 
   [[nodiscard]] Bytes get_written_bytes() const { return buffer_.first(size_); }

@@ -20,8 +20,9 @@ std::string format_field(const Field& field) {
 
 std::string format_frames(wire::Bytes frames) {
   static constexpr std::array<std::string_view, std::variant_size_v<wire::Frame>> kNames = {
-      "Identify",     "Hello", "Accept",     "Reject",        "RecordGone",   "Resume",    "Data",
-      "Continuation", "Ack",   "AckRequest", "CreditRequest", "CreditReturn", "Keepalive", "Close"};
+      "Identify",      "Hello",        "Accept",       "Reject", "RecordGone",
+      "Resume",        "Data",         "Continuation", "Ack",    "AckRequest",
+      "CreditRequest", "CreditReturn", "Keepalive",    "Close",  "Idle"};
   std::string text;
   while (!frames.empty()) {
     wire::Frame frame = wire::decode_frame(frames).value();
