@@ -272,6 +272,9 @@ void Connector::handle_attempt_event(Attempt& attempt, std::uint32_t events) {
   const Result<bool> is_finished = continue_attempt(attempt);
   if (!is_finished) {
     fail_attempt(attempt, is_finished.error());
+  } else if (*is_finished && Clock::now() - attempt.started_at > handshake_timeout_) {
+    // This process was paused. The peer has given up, and the pause must not count as handshake time.
+    fail_attempt(attempt, {ErrorCode::timed_out, "handshake_timeout expired"});
   } else if (*is_finished && attempt.dialed_name.empty()) {
     callbacks_.on_accepted(remove_attempt(attempt).result);
   } else if (*is_finished) {
