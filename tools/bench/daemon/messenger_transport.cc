@@ -36,6 +36,8 @@ class MessengerTransport final : public SessionTransport {
         .data_directory = context_.arguments.data_directory,
         .listen_address = transport_config.listen_address,
         .security = context_.control.get_header().settings.security,
+        .limit_wakeups = context_.workload.application.should_limit_wakeups,
+        .separate_handler_thread = context_.workload.application.has_separate_handler_thread,
         .send_queue_limit_bytes = context_.workload.application.send_queue_limit_bytes,
         .inbox_limit_bytes = context_.workload.application.inbox_limit_bytes,
     };

@@ -37,6 +37,8 @@ struct ApplicationSpec {
   std::size_t inbox_limit_bytes = std::size_t{256} << 20;
   Duration lock_hold_time{};
   Duration lock_period{};
+  bool should_limit_wakeups = true;
+  bool has_separate_handler_thread = false;
 };
 
 enum class TrafficPattern { replicate, request_reply, one_way };
