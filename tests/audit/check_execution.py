@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise
 
 from history import (
     DELIVERY,
@@ -69,6 +70,16 @@ def count_observations(history: History) -> Counter[str]:
     counts.update(f"pipe_{transfer.outcome}" for transfer in history.pipe_transfers)
     counts["dump"] = len(history.dumps)
     return +counts
+
+
+def get_longest_sampling_gap(history: History) -> int:
+    """Each daemon samples every 200 ms. A long gap outside its pauses suggests an overloaded machine."""
+    gaps = (
+        history.get_running_time(process.name, first["time_ns"], second["time_ns"])
+        for process in history.list_daemons()
+        for first, second in pairwise(process.find_events("sample"))
+    )
+    return max(gaps, default=0)
 
 
 def check_execution(history: History) -> Iterator[Violation]:

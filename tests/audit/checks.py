@@ -8,7 +8,7 @@ import check_map
 import check_progress
 import check_resets
 import check_store
-from check_execution import check_execution, count_observations
+from check_execution import check_execution, count_observations, get_longest_sampling_gap
 from check_pipe import check_pipe_transfers
 from history import History, Violation, format_time
 from traffic_index import TrafficIndex
@@ -74,6 +74,7 @@ def print_report(history: History) -> bool:
             print(f"VIOLATION {violation.check}: {violation.evidence}")
     if violations:
         print("Violations:", format_counts(counts))
+        print("Longest gap between a daemon's samples:", format_time(get_longest_sampling_gap(history)))
         for fault in history.faults:
             interval = f"{format_time(fault.start_ns)} to {format_time(fault.end_ns)}"
             print(

@@ -32,6 +32,8 @@ def rebind_daemon(deployment: Deployment, node: Node) -> bool:
 def run_second_process(deployment: Deployment, node: Node) -> bool:
     """Starts a process on a copy of the disk while the first is paused, and then lets both run."""
     old_process = node.process
+    # Until it has joined, the first process would answer the second with a new incarnation of its own.
+    time.sleep(1)
     run_command(deployment, node, "disable_recovery")
     with deployment.record_fault("pause", [node]) as pause:
         pause.is_verified = old_process.pause()

@@ -97,9 +97,6 @@ def start_nodes(deployment: Deployment, nodes: list[Node]) -> None:
         deployment.start_node(node)
     for node in nodes:
         deployment.wait_until_ready(node)
-        if node.options.get("joins_manually"):
-            time.sleep(0.5)
-            node.process.send_command("mark_joined")
 
 
 def restart_nodes(deployment: Deployment, kind: str, nodes: list[Node], downtime_s: float) -> None:

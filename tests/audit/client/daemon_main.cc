@@ -93,8 +93,6 @@ class Daemon {
     } else if (name == "advance_incarnation") {
       write_event("advancing");
       get_value_or_exit(messenger.advance_incarnation());
-    } else if (name == "mark_joined") {
-      messenger.mark_joined();
     } else if (name == "disable_recovery") {
       endpoint_.disable_recovery();
     } else if (name == "reload_credentials") {

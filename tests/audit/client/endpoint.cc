@@ -60,6 +60,8 @@ seqlink::Messenger& Endpoint::get_messenger() const {
 
 void Endpoint::recover_incarnation() {
   if (!is_recovery_enabled_) return;
+  // JoinPolicy::manual, also after advance_incarnation.
+  if (!member_ && messenger_->get_metrics().connected_session_count > 0) messenger_->mark_joined();
   if (member_) {
     if (is_retired_.exchange(false)) member_->boot_again();
   } else if (const std::uint64_t floor = superseding_incarnation_.exchange(0); floor != 0) {

@@ -19,10 +19,10 @@ std::uint64_t get_time_ns() {
 void write_event(std::string_view name, Json fields) {
   static std::mutex mutex;
   fields["event"] = name;
-  fields["time_ns"] = get_time_ns();
-  const std::string line = fields.dump() + '\n';
+  // The time is read under the lock, so that the lines are in time order.
   const std::scoped_lock lock(mutex);
-  std::cout << line << std::flush;
+  fields["time_ns"] = get_time_ns();
+  std::cout << fields.dump() + '\n' << std::flush;
 }
 
 Json encode_daemon_list(const seqlink::DaemonList& list) {
