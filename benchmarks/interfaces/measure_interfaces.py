@@ -186,12 +186,15 @@ def measure_running_cluster(directory: Path) -> None:
     print_command(f"kv list --json, {LISTED_KEY_COUNT:,} x 1 KiB", "kv", "list", "list/", "--json")
 
 
-def measure_cluster(directory: Path) -> None:
+def measure_init(directory: Path) -> None:
     print_case(
         "cluster init, 2,400 daemons",
         "ms",
         lambda: run_command(Path(tempfile.mkdtemp(dir=directory)), "cluster", "init", "--daemons=2400")[0],
     )
+
+
+def measure_cluster(directory: Path) -> None:
     print_values("cluster up, 8 daemons", "ms", [run_command(directory / "cluster", "cluster", "up")[0]])
     try:
         measure_running_cluster(directory / "cluster")
@@ -200,7 +203,7 @@ def measure_cluster(directory: Path) -> None:
 
 
 def main() -> None:
-    groups = {"sessions": measure_sessions, "pipe": measure_pipe, "cluster": measure_cluster}
+    groups = {"sessions": measure_sessions, "pipe": measure_pipe, "init": measure_init, "cluster": measure_cluster}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--group", choices=groups, action="append", help="default: all")
     group_names = parser.parse_args().group or groups

@@ -105,10 +105,8 @@ Result<Report> run_renew(const FileArguments& arguments) {
   const auto layout = open_cluster_layout(arguments.directory, arguments.names);
   SEQLINK_RETURN_IF_ERROR(layout);
   const auto names = arguments.names.empty() ? layout->list_names("") : arguments.names;
-  for (const std::string& name : names) {
-    SEQLINK_RETURN_IF_ERROR(
-        deploy::renew_certificate(*layout, name, {.not_after = std::chrono::days(arguments.validity_days)}));
-  }
+  SEQLINK_RETURN_IF_ERROR(
+      deploy::renew_certificates(*layout, names, {.not_after = std::chrono::days(arguments.validity_days)}));
   return make_files_report(*layout, names, fmt::format("renewed {} certificates", names.size()));
 }
 

@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <span>
@@ -33,7 +35,17 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
   return fmt::format("{}. See `{} --help`", cause, command_line);
 }
 
+// A closed standard stream's number would go to a socket or an eventfd, which a command would then read or
+// write. With these substitutes, input and output fail with EBADF, and error messages are discarded.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0)
+      ::open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY);
+  }
+}
+
 int run_command(int argc, char** argv) {
+  reserve_standard_descriptors();
   CLI::App app("Operates, tests and measures a seqlink cluster.", "seqlink");
   app.set_version_flag("--version", SEQLINK_VERSION);
   app.require_subcommand(1);

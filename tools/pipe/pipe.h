@@ -11,6 +11,8 @@
 
 namespace seqlink::pipe {
 
+inline constexpr std::size_t kChunkBytes = std::size_t{256} << 10;
+
 enum class ChunkKind : std::uint8_t { data = 1, end = 2 };
 
 // The message header. It has only single bytes, so it has no byte order.

@@ -8,7 +8,7 @@
 namespace seqlink::pipe {
 namespace {
 
-// Enough for 10 Gbit/s at a 10 ms round trip.
+// Bounds the memory of each side.
 constexpr std::size_t kQueueLimitBytes = std::size_t{32} << 20;
 
 struct PipeOptions {
@@ -28,6 +28,8 @@ Result<void> run_pipe(const PipeOptions& options, bool is_sender) {
 
   MessengerConfig config{.name = options.name, .credentials = std::move(*credentials)};
   config.send_queue_limit_bytes = config.inbox_limit_bytes = kQueueLimitBytes;
+  // Space for one maximum-size message is set aside, which by default would be half of each queue.
+  config.max_message_bytes = kChunkBytes;
   config.session_timeout = cli::to_duration(options.timeout_seconds);
   if (is_sender) {
     config.is_client = true;

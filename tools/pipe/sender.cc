@@ -13,7 +13,6 @@ namespace {
 
 using cli::StopSignal;
 
-constexpr std::size_t kChunkBytes = std::size_t{256} << 10;
 constexpr Duration kStopPollInterval = std::chrono::milliseconds(100);
 
 class Sender {

@@ -118,8 +118,7 @@ TEST_F(RunbookTest, RenewalResetsNoSessionAndOutlivesTheOldCertificates) {
                  [&] { return count_log_matches(name, "reloaded the credentials") >= count; });
   };
   constexpr auto kShortValidity = 6s;
-  for (const std::string& name : names)
-    unwrap_result(deploy::renew_certificate(get_layout(), name, {.not_after = kShortValidity}));
+  unwrap_result(deploy::renew_certificates(get_layout(), names, {.not_after = kShortValidity}));
   const TimePoint expiry_time = Clock::now() + kShortValidity + 1s;
   wait_for_reloads(1);
   run_json({"cluster", "renew"});

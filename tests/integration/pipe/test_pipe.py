@@ -171,6 +171,16 @@ def test_unreachable_receiver_fails_after_timeout(pipe: Pipe) -> None:
     assert "(session_timeout): 0 bytes confirmed, 0 more" in sender.read_errors()
 
 
+def test_closed_input_is_an_error(pipe: Pipe) -> None:
+    _, address = pipe.start_receiver()
+    sender = pipe.process_group.start_program(
+        *("sh", "-c", 'exec "$@" <&-', "sh", SEQLINK, "pipe", "send", "sink", address),
+        *("--name=source", f"--credentials={pipe.directory}/keys"),
+    )
+    sender.assert_exit_status(1)
+    assert "read standard input: Bad file descriptor" in sender.read_errors()
+
+
 def test_missing_certificate_is_named(pipe: Pipe) -> None:
     sender = pipe.start_sender("127.0.0.1:0", name="unknown", data=b"")
     sender.assert_exit_status(1)

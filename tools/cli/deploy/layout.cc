@@ -5,8 +5,11 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
+#include <future>
 #include <map>
+#include <mutex>
 #include <random>
 #include <sstream>
 
@@ -62,7 +65,11 @@ std::string format_config(const SharedSettings& settings, const ProcessSpec& pro
 
 Result<void> write_credentials(const ClusterLayout& layout, const CertificateAuthority& authority,
                                std::string_view name, CertificateValidity validity) {
+  // OpenSSL 3.0 parses keys under global locks: concurrent calls are no faster, and take 15 times the CPU.
+  static std::mutex issue_mutex;
+  std::unique_lock lock(issue_mutex);
   const auto credentials = issue_credentials(authority, name, validity);
+  lock.unlock();
   SEQLINK_RETURN_IF_ERROR(credentials);
   return save_credentials(layout.get_credentials_directory(name), name, *credentials);
 }
@@ -147,6 +154,30 @@ Result<void> validate_monitors(const std::vector<ProcessSpec>& monitors) {
   return {};
 }
 
+// Calls step(0) to step(count - 1), and stops after the first error. The steps wait for fsync, so they run on
+// more threads than a small machine has cores. `check_not_cancelled` runs on the calling thread.
+Result<void> run_in_parallel(std::size_t count, const std::function<Result<void>(std::size_t)>& step,
+                             const CancellationCheck& check_not_cancelled = never_cancel) {
+  constexpr std::size_t kMaxThreadCount = 16;
+  std::atomic<std::size_t> next_index = 0;
+  const auto run_steps = [&](const CancellationCheck& check) -> Result<void> {
+    for (std::size_t index = next_index++; index < count; index = next_index++) {
+      auto result = step(index).and_then(check);
+      if (result) continue;
+      next_index = count;
+      return result;
+    }
+    return {};
+  };
+  std::vector<std::future<Result<void>>> workers;
+  while (workers.size() + 1 < std::min(count, kMaxThreadCount)) {
+    workers.push_back(std::async(std::launch::async, run_steps, never_cancel));
+  }
+  SEQLINK_RETURN_IF_ERROR(run_steps(check_not_cancelled));
+  for (auto& worker : workers) SEQLINK_RETURN_IF_ERROR(worker.get());
+  return {};
+}
+
 Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec) {
   SEQLINK_RETURN_IF_ERROR(validate_monitors(spec.monitors));
   SEQLINK_RETURN_IF_ERROR(validate_distinct_addresses(spec));
@@ -165,13 +196,12 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
     SEQLINK_RETURN_IF_ERROR(process);
     initializations[monitor.name] = std::move(*process);
   }
-  for (const ProcessSpec& daemon : spec.daemons) {
-    if (client::get_role(daemon.name) != "daemon") {
-      return make_error(ErrorCode::invalid_argument, fmt::format("{} is not a daemon's name", daemon.name));
-    }
-    SEQLINK_RETURN_IF_ERROR(write_process(layout, settings, daemon));
-    SEQLINK_RETURN_IF_ERROR(spec.check_not_cancelled());
-  }
+  const auto write_daemon = [&](std::size_t index) -> Result<void> {
+    const ProcessSpec& daemon = spec.daemons[index];
+    if (client::get_role(daemon.name) == "daemon") return write_process(layout, settings, daemon);
+    return make_error(ErrorCode::invalid_argument, fmt::format("{} is not a daemon's name", daemon.name));
+  };
+  SEQLINK_RETURN_IF_ERROR(run_in_parallel(spec.daemons.size(), write_daemon, spec.check_not_cancelled));
   for (auto& [name, process] : initializations) {
     SEQLINK_RETURN_IF_ERROR(wait_for_disk_initialization(layout, spec, name, process));
   }
@@ -206,23 +236,23 @@ Result<void> replace_address(std::string& text, const client::TomlTable& table, 
 
 // Returns the new contents of the configuration file at `path`.
 Result<std::string> edit_monitor_address(const fs::path& path, std::string_view name,
-                                         const Address& old_address, const Address& address) {
+                                         const Address& address) {
   auto text = read_file(path);
   SEQLINK_RETURN_IF_ERROR(text);
   const auto root = client::TomlTable::parse_text(*text, path);
   SEQLINK_RETURN_IF_ERROR(root);
-  for (const std::string_view key : {"listen_address", "metrics_address"}) {
-    if (root->get_string("name") != name || !root->has_key(key)) continue;
-    const auto own_address = parse_address(root->get_string(key).value_or(""));
-    if (!own_address) continue;
-    const bool has_monitor_port = own_address->port == old_address.port;
-    SEQLINK_RETURN_IF_ERROR(replace_address(*text, *root, key,
-                                            {own_address->ip == old_address.ip ? address.ip : own_address->ip,
-                                             has_monitor_port ? address.port : own_address->port}));
-  }
   for (const client::TomlTable& table : root->get_table_array("monitors")) {
     if (table.get_string("name") != name) continue;
+    const auto old_address = parse_address(table.get_string("address").value_or(""));
     SEQLINK_RETURN_IF_ERROR(replace_address(*text, table, "address", address));
+    if (root->get_string("name") != name || !old_address) return text;
+    for (const std::string_view key : {"listen_address", "metrics_address"}) {
+      auto own_address = parse_address(root->get_string(key).value_or(""));
+      if (!own_address) continue;
+      if (own_address->ip == old_address->ip) own_address->ip = address.ip;
+      if (own_address->port == old_address->port) own_address->port = address.port;
+      SEQLINK_RETURN_IF_ERROR(replace_address(*text, *root, key, *own_address));
+    }
     return text;
   }
   return make_error(ErrorCode::not_found, fmt::format("{} has no address for {}", path.string(), name));
@@ -280,24 +310,24 @@ Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process
   return write_process(layout, *settings, process);
 }
 
-Result<void> renew_certificate(const ClusterLayout& layout, std::string_view name,
-                               CertificateValidity validity) {
-  SEQLINK_RETURN_IF_ERROR(validate_process_name(name));
-  if (std::error_code error; !fs::exists(layout.get_config_path(name), error)) {
-    return make_error(ErrorCode::not_found,
-                      fmt::format("{} has no process {}", layout.directory.string(), name));
-  }
+Result<void> renew_certificates(const ClusterLayout& layout, const std::vector<std::string>& names,
+                                CertificateValidity validity) {
   const auto authority = load_certificate_authority(layout.get_authority_directory());
   SEQLINK_RETURN_IF_ERROR(authority);
-  return write_credentials(layout, *authority, name, validity);
+  // Two threads must not write one process's files.
+  std::vector<std::string> distinct_names = names;
+  std::ranges::sort(distinct_names);
+  distinct_names.erase(std::ranges::unique(distinct_names).begin(), distinct_names.end());
+  return run_in_parallel(distinct_names.size(), [&](std::size_t index) {
+    return write_credentials(layout, *authority, distinct_names[index], validity);
+  });
 }
 
 Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name, const Address& address) {
   const auto config = load_process_config(layout.get_config_path(kAdminName));
   SEQLINK_RETURN_IF_ERROR(config);
   const std::map<std::string, Address>& monitors = config->messenger.peer_addresses;
-  const auto old_entry = monitors.find(std::string(name));
-  if (old_entry == monitors.end()) {
+  if (!monitors.contains(std::string(name))) {
     return make_error(ErrorCode::invalid_argument, fmt::format("{} is not a monitor", name));
   }
   ClusterSpec spec;
@@ -307,15 +337,16 @@ Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view n
   SEQLINK_RETURN_IF_ERROR(validate_monitors(spec.monitors));
   SEQLINK_RETURN_IF_ERROR(validate_distinct_addresses(spec));
   // Every file is edited in memory first, so that an invalid one leaves all unchanged.
-  std::map<fs::path, std::string> texts;
-  for (const std::string& process_name : layout.list_names("")) {
-    const fs::path path = layout.get_config_path(process_name);
-    auto text = edit_monitor_address(path, name, old_entry->second, address);
+  const std::vector<std::string> names = layout.list_names("");
+  std::vector<std::string> texts;
+  for (const std::string& process_name : names) {
+    auto text = edit_monitor_address(layout.get_config_path(process_name), name, address);
     SEQLINK_RETURN_IF_ERROR(text);
-    texts[path] = std::move(*text);
+    texts.push_back(std::move(*text));
   }
-  for (const auto& [path, text] : texts) SEQLINK_RETURN_IF_ERROR(write_file_atomically(path, text));
-  return {};
+  return run_in_parallel(names.size(), [&](std::size_t index) {
+    return write_file_atomically(layout.get_config_path(names[index]), texts[index]);
+  });
 }
 
 Result<std::vector<Address>> find_free_loopback_addresses(std::size_t count) {

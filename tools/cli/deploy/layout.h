@@ -16,6 +16,10 @@ namespace seqlink::deploy {
 
 inline constexpr std::string_view kAdminName = "admin.0";
 
+// Called between the steps of a long operation, which fails with its error.
+using CancellationCheck = std::function<Result<void>()>;
+[[nodiscard]] inline Result<void> never_cancel() { return {}; }
+
 struct ProcessSpec {
   std::string name;
   Address address;         // Where a monitor or daemon listens. A daemon's port may be 0.
@@ -30,8 +34,7 @@ struct ClusterSpec {
   Security security = Security::encrypted;
   std::filesystem::path monitor_program;  // Empty: seqlink-monitor beside the running program.
   std::filesystem::path backup_file;      // If set, the monitors' disks are restored from it.
-  // Called between steps. Its error cancels the creation.
-  std::function<Result<void>()> check_not_cancelled = [] { return Result<void>(); };
+  CancellationCheck check_not_cancelled = never_cancel;
 };
 
 struct ClusterLayout {
@@ -66,9 +69,10 @@ struct ClusterLayout {
 // Adds a daemon.*, admin.* or client.* process to an existing layout.
 [[nodiscard]] Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process);
 
-// Replaces the process's certificate with a new one from the layout's authority.
-[[nodiscard]] Result<void> renew_certificate(const ClusterLayout& layout, std::string_view name,
-                                             CertificateValidity validity = {});
+// Replaces the certificates of these processes of the layout with new ones from its authority.
+[[nodiscard]] Result<void> renew_certificates(const ClusterLayout& layout,
+                                              const std::vector<std::string>& names,
+                                              CertificateValidity validity = {});
 
 // Changes the monitor's address in every configuration file of the layout. In the monitor's own file,
 // listen_address and metrics_address follow if they have its old IP address.
