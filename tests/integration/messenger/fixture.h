@@ -14,7 +14,9 @@ class MessengerTest : public testing::Test {
  protected:
   // Of two daemons, the one with the lower index (below 10) is the controller.
   [[nodiscard]] MessengerConfig make_config(std::size_t index) const {
-    return environment.make_config("daemon." + std::to_string(index));
+    MessengerConfig config = environment.make_config("daemon." + std::to_string(index));
+    config.separate_handler_thread = has_separate_handler_thread;
+    return config;
   }
 
   [[nodiscard]] MessengerConfig make_limited_config(std::size_t index, std::size_t limit_bytes) const {
@@ -43,6 +45,7 @@ class MessengerTest : public testing::Test {
   }
 
   TestEnvironment environment;
+  bool has_separate_handler_thread = false;
 };
 
 // Sends consecutive indexes from its own thread until it is stopped.

@@ -1,12 +1,21 @@
 // Handlers that block, call the library or race with other threads never stop the messenger.
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <future>
+
 #include "integration/messenger/fixture.h"
 
 namespace seqlink::test {
 namespace {
 
-using HandlerTest = MessengerTest;
+// The parameter is MessengerConfig::separate_handler_thread.
+class HandlerTest : public MessengerTest, public testing::WithParamInterface<bool> {
+ protected:
+  HandlerTest() { has_separate_handler_thread = GetParam(); }
+};
 
-TEST_F(HandlerTest, ConnectionIsReplacedWhileTheHandlerWaitsForALockWhoseHolderSendsAndCloses) {
+TEST_P(HandlerTest, ConnectionIsReplacedWhileTheHandlerWaitsForALockWhoseHolderSendsAndCloses) {
   std::mutex application_mutex;
   const TestNode node(make_config(2),
                       {.on_message = [&](Delivery&) { const std::lock_guard lock(application_mutex); }});
@@ -41,7 +50,7 @@ TEST_F(HandlerTest, ConnectionIsReplacedWhileTheHandlerWaitsForALockWhoseHolderS
   EXPECT_TRUE(wait_until([&] { return node.get_resets().size() == 11; }));
 }
 
-TEST_F(HandlerTest, BlockedConsumerCausesBackpressureWithoutReconnects) {
+TEST_P(HandlerTest, BlockedConsumerCausesBackpressureWithoutReconnects) {
   Gate gate;
   MessengerConfig config = make_limited_config(0, 2 * kMiB);
   config.connection_timeout = 3s;
@@ -64,7 +73,7 @@ TEST_F(HandlerTest, BlockedConsumerCausesBackpressureWithoutReconnects) {
   EXPECT_LE(consumer->get_metrics().peak_inbox_bytes, 2 * kMiB);
 }
 
-TEST_F(HandlerTest, ReplyFromAHandlerThatThenBlocksIsStillWritten) {
+TEST_P(HandlerTest, ReplyFromAHandlerThatThenBlocksIsStillWritten) {
   Gate gate;
   const TestNode client(make_config(1));
   const TestNode server(make_config(2), {.on_message = [&](Delivery& delivery) {
@@ -76,7 +85,7 @@ TEST_F(HandlerTest, ReplyFromAHandlerThatThenBlocksIsStillWritten) {
   gate.open();
 }
 
-TEST_F(HandlerTest, HandlerClosesItsOwnSessionAndCannotWait) {
+TEST_P(HandlerTest, HandlerClosesItsOwnSessionAndCannotWait) {
   const TestNode sender(make_config(1));
   const TestNode receiver(make_config(2), {.on_message = [](Delivery& delivery) {
                             const Session& session = delivery.session;
@@ -93,7 +102,7 @@ TEST_F(HandlerTest, HandlerClosesItsOwnSessionAndCannotWait) {
   EXPECT_GE(sender.wait_for_reset().channels[0].unconfirmed.size(), 4U);
 }
 
-TEST_F(HandlerTest, HandlerRepliesWhileAnotherThreadCloses) {
+TEST_P(HandlerTest, HandlerRepliesWhileAnotherThreadCloses) {
   const TestNode client(make_config(1));
   const TestNode server(make_config(2), {.on_message = [](Delivery& delivery) {
                           EXPECT_THAT(get_error_code(delivery.session.send(delivery.message)),
@@ -109,7 +118,7 @@ TEST_F(HandlerTest, HandlerRepliesWhileAnotherThreadCloses) {
   }
 }
 
-TEST_F(HandlerTest, OpenSessionReturnsTheResetHandleUntilOnResetBegins) {
+TEST_P(HandlerTest, OpenSessionReturnsTheResetHandleUntilOnResetBegins) {
   Gate gate;
   const TestNode node(make_config(1));
   const Session session = node.open_session("daemon.2");
@@ -122,7 +131,7 @@ TEST_F(HandlerTest, OpenSessionReturnsTheResetHandleUntilOnResetBegins) {
   EXPECT_FALSE(node.open_session("daemon.2").is_reset());
 }
 
-TEST_F(HandlerTest, ShutdownFromAHandlerReturns) {
+TEST_P(HandlerTest, ShutdownFromAHandlerReturns) {
   std::atomic<bool> has_returned = false;
   const TestNode node(make_config(1));
   node.open_session("daemon.2");
@@ -134,7 +143,7 @@ TEST_F(HandlerTest, ShutdownFromAHandlerReturns) {
   EXPECT_EQ(node.wait_for_reset().reason, ResetReason::shutdown);
 }
 
-TEST_F(HandlerTest, ShutdownWaitsForARunningHandler) {
+TEST_P(HandlerTest, ShutdownWaitsForARunningHandler) {
   Gate gate;
   std::atomic<bool> has_returned = false;
   const TestNode node(make_config(1));
@@ -148,7 +157,7 @@ TEST_F(HandlerTest, ShutdownWaitsForARunningHandler) {
   gate.open();
 }
 
-TEST_F(HandlerTest, SeveralDispatchThreadsForwardBetweenShardsWhileConnectionsBreak) {
+TEST_P(HandlerTest, SeveralDispatchThreadsForwardBetweenShardsWhileConnectionsBreak) {
   constexpr std::size_t kPeerCount = 12;
   constexpr std::uint64_t kMessageCount = 1000;
   std::mutex mutex;
@@ -182,7 +191,7 @@ TEST_F(HandlerTest, SeveralDispatchThreadsForwardBetweenShardsWhileConnectionsBr
   EXPECT_GT(thread_ids.size(), 1U);
 }
 
-TEST_F(HandlerTest, ConcurrentSendersAreDeliveredInSequenceOrder) {
+TEST_P(HandlerTest, ConcurrentSendersAreDeliveredInSequenceOrder) {
   constexpr std::uint64_t kThreadCount = 4;
   constexpr std::uint64_t kMessagesPerThread = 3000;
   const TestNode sender(make_limited_config(1, kMiB));
@@ -202,6 +211,39 @@ TEST_F(HandlerTest, ConcurrentSendersAreDeliveredInSequenceOrder) {
   threads.clear();
   ASSERT_TRUE(session.flush(kTestTimeout));
   EXPECT_EQ(receiver.get_delivered_indexes("daemon.1"), indexes_by_sequence);
+}
+
+INSTANTIATE_TEST_SUITE_P(Threads, HandlerTest, testing::Bool(),
+                         [](const auto& parameter) { return parameter.param ? "Separate" : "Shared"; });
+
+using WakeupLimitTest = MessengerTest;
+
+TEST_F(WakeupLimitTest, HubWithLateTimersDeliversCleanlyFrom40Peers) {
+  constexpr std::size_t kPeerCount = 40;
+  const TestNode hub(make_config(kPeerCount));
+  // Late timed waits are the loop's sign of a CPU shortage, and timer slack makes them late on any machine.
+  hub->post_task([] { EXPECT_EQ(prctl(PR_SET_TIMERSLACK, std::chrono::nanoseconds(2ms).count()), 0); });
+  std::deque<TestNode> peers;
+  std::vector<Session> sessions;
+  sessions.reserve(kPeerCount);
+  for (std::size_t index = 0; index < kPeerCount; ++index) {
+    sessions.push_back(establish_session(peers.emplace_back(make_config(index)), hub));
+  }
+  constexpr std::uint64_t kMessageCount = 300;
+  for (std::uint64_t index = 1; index < kMessageCount; ++index) {
+    hub->schedule_task(Clock::now() + 1ms, [] {});
+    for (const Session& session : sessions) send_messages(session, index, 1);
+    if (index % 50 == 0) sessions[index / 50].abort_connection();
+    std::this_thread::sleep_for(5ms);
+  }
+  for (std::size_t index = 0; index < kPeerCount; ++index) {
+    expect_clean_delivery(peers[index], sessions[index], hub, kMessageCount);
+  }
+  std::promise<int> policy;
+  hub->post_task([&] { policy.set_value(sched_getscheduler(0)); });
+  // A process that runs under another policy keeps it.
+  const int own_policy = sched_getscheduler(0);
+  EXPECT_EQ(policy.get_future().get(), own_policy == SCHED_OTHER ? SCHED_BATCH : own_policy);
 }
 
 }  // namespace

@@ -109,6 +109,8 @@ TEST_F(MemoryTest, CutsInsideMessagesLeakNoBudget) {
 }
 
 TEST_F(MemoryTest, AcceptsResumeAfterTheDescriptorLimit) {
+  if (std::string_view(SEQLINK_SANITIZERS).find("undefined") != std::string_view::npos)
+    GTEST_SKIP() << "UBSan opens a pipe to check a vptr, and reports a valid one as invalid if that fails";
   const TestNode node(make_config(1));
   const TestNode peer(make_config(2));
   const TestNode late_peer(make_config(3));
