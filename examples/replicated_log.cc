@@ -1,7 +1,8 @@
 // A log that a primary copies to replicas, which it finds by name in the cluster map.
 //
-//   seqlink cluster init -d demo --monitors 3 --daemons 3     # then start the monitors
-//   replicated_log demo/daemon.1/seqlink.toml &            # a replica prints each entry
+//   seqlink cluster init -d demo --monitors 3 --daemons 3
+//   seqlink cluster up -d demo monitor.{0..2}
+//   replicated_log demo/daemon.1/seqlink.toml &    # a replica prints each entry
 //   replicated_log demo/daemon.2/seqlink.toml &
 //   seq 100000 | replicated_log demo/daemon.0/seqlink.toml daemon.1 daemon.2
 //

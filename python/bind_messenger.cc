@@ -245,7 +245,7 @@ std::unique_ptr<QueueMessenger> create_messenger(
     const std::string& listen_address,
     const std::optional<std::map<std::string, std::string>>& peer_addresses, std::string_view security,
     bool confirm_on_receive, std::size_t send_queue_limit_bytes, std::size_t inbox_limit_bytes,
-    std::size_t max_message_bytes, double session_timeout) {
+    std::size_t max_message_bytes, double session_timeout, bool limit_wakeups) {
   if (security != "encrypted" && security != "crc") {
     raise_error(
         {ErrorCode::invalid_argument, fmt::format("security '{}' is not 'encrypted' or 'crc'", security)});
@@ -260,6 +260,7 @@ std::unique_ptr<QueueMessenger> create_messenger(
                          .inbox_limit_bytes = inbox_limit_bytes,
                          .max_message_bytes = max_message_bytes,
                          .session_timeout = convert_seconds("session_timeout", session_timeout)};
+  config.limit_wakeups = limit_wakeups;
   if (config.is_client && config.listen_address.port != 0) {
     raise_error(
         {ErrorCode::invalid_argument,
@@ -289,7 +290,8 @@ void bind_messenger(py::module_& module) {
            "send_queue_limit_bytes"_a = defaults.send_queue_limit_bytes,
            "inbox_limit_bytes"_a = defaults.inbox_limit_bytes,
            "max_message_bytes"_a = defaults.max_message_bytes,
-           "session_timeout"_a = std::chrono::duration<double>(defaults.session_timeout).count())
+           "session_timeout"_a = std::chrono::duration<double>(defaults.session_timeout).count(),
+           "limit_wakeups"_a = defaults.limit_wakeups)
       .def("open_session", &QueueMessenger::open_session, "peer_name"_a)
       .def(
           "set_peer_address",

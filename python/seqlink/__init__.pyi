@@ -133,6 +133,7 @@ class Messenger:
         inbox_limit_bytes: int = ...,
         max_message_bytes: int = ...,
         session_timeout: float = 300.0,
+        limit_wakeups: bool = True,
     ) -> None:
         """Without a `data_directory` the messenger is a client: it only dials, and may share its name."""
     def open_session(self, peer_name: str) -> Session:

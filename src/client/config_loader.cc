@@ -66,6 +66,9 @@ void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
     }
   };
   if (const auto count = table.get_integer("dispatch_threads", 1, 256)) config.dispatch_threads = *count;
+  config.limit_wakeups = table.get_boolean("limit_wakeups").value_or(config.limit_wakeups);
+  config.separate_handler_thread =
+      table.get_boolean("separate_handler_thread").value_or(config.separate_handler_thread);
   read_size("send_queue_limit_mib", config.send_queue_limit_bytes);
   read_size("inbox_limit_mib", config.inbox_limit_bytes);
   read_size("max_message_mib", config.max_message_bytes);

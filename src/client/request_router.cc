@@ -231,6 +231,7 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   selector_.select_target(name);
   selector_.handle_reply(name, !leader_requests_.empty(), now);
   if (std::exchange(is_target_leader_, true)) return;
+  send_allowance_.reset();
   unsent_numbers_.clear();
   for (const auto& [number, pending] : leader_requests_) {
     if (pending.session != link.session) unsent_numbers_.insert(unsent_numbers_.end(), number);
@@ -262,6 +263,7 @@ void RequestRouter::handle_response(const std::string& name, proto::Response res
     complete_request(number, make_error(code, response.error_message()));
   };
   const proto::Code code = response.code();
+  if (code == proto::OK && send_allowance_) ++*send_allowance_;
   if (code == proto::OK) return complete_request(number, std::move(response));
   if (code == proto::INVALID_ARGUMENT) return fail_with(ErrorCode::invalid_argument);
   if (code == proto::PERMISSION_DENIED) return fail_with(ErrorCode::permission_denied);
@@ -276,7 +278,7 @@ void RequestRouter::handle_response(const std::string& name, proto::Response res
   unsent_numbers_.insert(number);
   if (code != proto::OVERLOADED) return handle_refusal(name, response);
   monitors_.at(name).wait_reason = "it is overloaded";
-  next_send_time_ = now + kTickInterval;
+  send_allowance_ = send_allowance_.value_or(0);
 }
 
 void RequestRouter::handle_reset(const Session& session) {
@@ -291,6 +293,7 @@ void RequestRouter::handle_reset(const Session& session) {
 
 void RequestRouter::handle_tick() {
   is_tick_scheduled_ = false;
+  if (send_allowance_) ++*send_allowance_;
   expire_requests(Clock::now());
 }
 
@@ -315,13 +318,15 @@ void RequestRouter::advance_requests() {
     send_probe();
   }
   const Session& session = monitors_.at(selector_.get_target()).session;
-  while (is_target_leader_ && now >= next_send_time_ && !unsent_numbers_.empty()) {
+  while (is_target_leader_ && send_allowance_ != 0 && !unsent_numbers_.empty()) {
     PendingRequest& pending = leader_requests_.at(*unsent_numbers_.begin());
     pending.request.set_first_pending_number(leader_requests_.begin()->first);
     selector_.handle_request_sent(now);
     if (!send_attempt(pending, session)) break;
     unsent_numbers_.erase(unsent_numbers_.begin());
+    if (send_allowance_) --*send_allowance_;
   }
+  if (unsent_numbers_.empty()) send_allowance_.reset();
 }
 
 void RequestRouter::send_probe() {

@@ -95,7 +95,10 @@ class RequestRouter {
   bool is_tick_scheduled_ = false;
   bool is_closed_ = false;
   TimePoint next_probe_time_;
-  TimePoint next_send_time_;  // Delays retries after an overloaded leader's refusal.
+  // Set from an overloaded leader's refusal until no request is unsent: how many more may be sent. Each
+  // success and each tick adds one, so a client does not resend all its values while the leader can least
+  // afford it.
+  std::optional<std::size_t> send_allowance_;
   std::uint64_t next_request_number_ = 1;
   RequestMap leader_requests_;  // Deadlines grow with the request number.
   RequestMap direct_requests_;

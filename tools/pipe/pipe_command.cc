@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <malloc.h>
 
 #include "cli/command.h"
 #include "cli/options.h"
@@ -25,6 +26,10 @@ Result<void> run_pipe(const PipeOptions& options, bool is_sender) {
   SEQLINK_RETURN_IF_ERROR(credentials);
   const Result<Address> address = parse_address(options.address);
   SEQLINK_RETURN_IF_ERROR(address);
+
+  // Keeps freed chunks in the heap. By default glibc returns them, and each new chunk takes page faults.
+  mallopt(M_MMAP_THRESHOLD, 2 * kChunkBytes);
+  mallopt(M_TRIM_THRESHOLD, kQueueLimitBytes);
 
   MessengerConfig config{.name = options.name, .credentials = std::move(*credentials)};
   config.send_queue_limit_bytes = config.inbox_limit_bytes = kQueueLimitBytes;

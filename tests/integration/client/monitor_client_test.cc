@@ -67,6 +67,19 @@ TEST_F(MonitorClientTest, AppliesEachWriteOnceAcrossLeaderKillsAndPauses) {
   wait_for_convergence();
 }
 
+TEST_F(MonitorClientTest, CompletesEachWriteOnceWhenTheLeaderIsOverloaded) {
+  start_cluster({.monitor_count = 1});
+  constexpr int kWriteCount = 96;  // Of 1 MiB each, which is three times what a leader keeps pending.
+  std::array<std::promise<Result<WriteResult>>, kWriteCount> results;
+  const auto client = create_client("client.0");
+  for (int index = 0; index < kWriteCount; ++index) {
+    client->compare_and_set_async(
+        std::to_string(index), ExpectedVersion{}, std::string(1 << 20, 'v'),
+        [&, index](Result<WriteResult> result) { results[index].set_value(std::move(result)); });
+  }
+  for (auto& result : results) EXPECT_TRUE(unwrap_result(result.get_future().get()).is_applied);
+}
+
 TEST_F(MonitorClientTest, WriteWithoutQuorumIsUnavailableAndNeverApplied) {
   create_cluster();
   start_process("monitor.0");
