@@ -24,6 +24,7 @@ class LightDaemon final : private cluster::AgentHost {
               const std::map<std::string, Address>& monitors, const transport::Poller& poller,
               DaemonCounters& counters);
 
+  void set_start_time(TimePoint time) { next_deadline_ = time; }
   // Call after a socket event, and at get_next_deadline.
   void handle_wakeup(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }

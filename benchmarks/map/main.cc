@@ -1,4 +1,4 @@
-// Measures five real monitors under a cluster of light daemons: a cold start of all at once, an idle
+// Measures five real monitors under a cluster of light daemons: a cold start, an idle
 // interval, and storms in which 5% are marked down. Exits with 1 if a live daemon is marked down otherwise.
 #include <fmt/core.h>
 #include <unistd.h>
@@ -84,13 +84,17 @@ class MapBenchmark {
     }
   }
 
-  int run_phases() {
+  int run_phases(Duration start_duration) {
     fmt::print(
         "| Phase | Time, s | Busiest monitor, cores | All monitors, cores | Map bytes a daemon "
         "| Write p50, ms | Write maximum, ms |\n| --- | --- | --- | --- | --- | --- | --- |\n");
-    for (Shard& shard : shards_)
+    const TimePoint start_time = Clock::now();
+    for (Shard& shard : shards_) {
+      for (std::ptrdiff_t index = 0; index < std::ssize(shard.daemons); ++index)
+        shard.daemons[index].set_start_time(start_time + start_duration * index / std::ssize(shard.daemons));
       shard.thread =
           std::jthread([&shard](const std::stop_token& stop_token) { shard.run_daemons(stop_token); });
+    }
     measure_phase("Cold start", [&] { return counters_.up_count == daemon_count_; });
     std::this_thread::sleep_for(5s);
     measure_phase("Idle", [end_time = Clock::now() + 10s] { return Clock::now() >= end_time; });
@@ -170,8 +174,13 @@ int main(int argc, char** argv) try {
   app.add_option("DIRECTORY", directory, "An empty directory for the monitors' files")->required();
   app.add_option("--daemons", daemon_count)->check(CLI::Range(20, 100'000));
   app.add_option("--threads", thread_count)->check(CLI::Range(1, 1024));
+  // The daemons of one thread decode their maps in turn, and one that waits for 8 s is marked down.
+  unsigned start_seconds = 0;
+  app.add_option("--start-seconds", start_seconds, "Spread the daemons' starts over this time")
+      ->check(CLI::Range(0, 100));
   CLI11_PARSE(app, argc, argv);
-  return seqlink::benchmark::MapBenchmark(directory, daemon_count, thread_count).run_phases();
+  return seqlink::benchmark::MapBenchmark(directory, daemon_count, thread_count)
+      .run_phases(std::chrono::seconds(start_seconds));
 } catch (const std::exception& error) {
   fmt::print(stderr, "error: {}\n", error.what());
   return 2;
