@@ -126,6 +126,7 @@ class MapBenchmark {
   // Writes a key every 10 ms until `is_finished`, and prints one row.
   void measure_phase(std::string_view name, const std::function<bool()>& is_finished) {
     std::vector<double> cpu_seconds;
+    cpu_seconds.reserve(monitors_.size());
     for (const deploy::ChildProcess& monitor : monitors_)
       cpu_seconds.push_back(get_cpu_seconds(monitor.get_pid()));
     const std::uint64_t start_bytes = counters_.received_bytes;
