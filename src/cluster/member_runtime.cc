@@ -235,25 +235,27 @@ Result<std::uint16_t> MemberRuntime::rebind_listener() {
                     fmt::format("no port of rebind_ports [{}, {}] is free: {}", first, last, cause));
 }
 
+// The entries are copied, because map_ may be at a later epoch when the handler runs.
 void MemberRuntime::report_map_changes(const MapChanges& changes) {
   if (!cluster_handlers_.on_map_change || changes.empty()) return;
   std::unique_lock lock(mutex_);
   const bool is_task_posted = !unreported_changes_.empty();
-  unreported_changes_.insert(changes.begin(), changes.end());
+  for (const map::MapEntry* entry : changes) {
+    unreported_changes_.insert_or_assign(unreported_changes_.end(), entry->name, *entry);
+    if (entry->name == config_.messenger.name) reported_own_entry_ = *entry;
+  }
+  reported_epoch_ = map_.get_epoch();
   lock.unlock();
   if (!is_task_posted) messenger_->post_task([this] { dispatch_map_changes(); });
 }
 
 void MemberRuntime::dispatch_map_changes() {
-  DaemonList changes;
-  {
-    const std::lock_guard lock(mutex_);
-    changes.epoch = map_.get_epoch();
-    changes.daemons.reserve(unreported_changes_.size());
-    for (const DaemonInfo* daemon : std::exchange(unreported_changes_, {}))
-      changes.daemons.push_back(*daemon);
-  }
-  std::ranges::sort(changes.daemons, {}, &DaemonInfo::name);
+  std::unique_lock lock(mutex_);
+  DaemonList changes{.epoch = reported_epoch_};
+  auto entries = std::exchange(unreported_changes_, {});
+  lock.unlock();
+  changes.daemons.reserve(entries.size());
+  for (auto& [name, entry] : entries) changes.daemons.push_back(std::move(entry));
   cluster_handlers_.on_map_change(changes);
 }
 
@@ -264,10 +266,11 @@ void MemberRuntime::post_notice(const Handler& handler, const Argument& argument
     handler(argument);
     // An earlier task may have reported a later state of this daemon, and the latest state must come last.
     std::unique_lock lock(mutex_);
-    const map::MapEntry* entry = map_.find_entry(config_.messenger.name);
-    if (entry == nullptr || entry->changed_epoch <= epoch) return;
+    if (reported_own_entry_.changed_epoch <= epoch) return;
+    const bool is_task_posted = !unreported_changes_.empty();
+    unreported_changes_.insert_or_assign(config_.messenger.name, reported_own_entry_);
     lock.unlock();
-    report_map_changes({entry});
+    if (!is_task_posted) messenger_->post_task([this] { dispatch_map_changes(); });
   });
 }
 

@@ -78,7 +78,10 @@ class MemberRuntime final : private AgentHost {
   map::DaemonMap map_;
   MemberState state_ = MemberState::booting;
   bool is_shutting_down_ = false;
-  std::set<const map::MapEntry*> unreported_changes_;
+  // What on_map_change has received, or will receive next.
+  std::map<std::string, DaemonInfo> unreported_changes_;
+  MapEpoch reported_epoch_;
+  map::MapEntry reported_own_entry_;
 
   // Owned by the agent's thread.
   std::optional<Agent> agent_;

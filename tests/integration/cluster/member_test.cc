@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <mutex>
 #include <thread>
 
 #include "seqlink/cluster.h"
@@ -142,6 +143,35 @@ TEST_F(ClusterMemberTest, LateHandlersReportTheMarkUpAfterTheMarkDown) {
              [&] { return observer.member->find_daemon("daemon.0")->state_epoch > down_epoch; });
   unblock_dispatch.set_value();
   wait_until("the handlers", [&] { return observer.mark_down_count == 1 && observer.is_reported_up; });
+}
+
+TEST_F(ClusterMemberTest, EachMapChangeCompletesTheMapAtItsEpoch) {
+  start_cluster({.daemon_count = 4});
+  std::mutex mutex;
+  std::vector<DaemonList> calls;
+  const auto member = unwrap_result(
+      ClusterMember::create(load_config(0), {}, {.on_map_change = [&](const DaemonList& changes) {
+                              const std::lock_guard lock(mutex);
+                              calls.push_back(changes);
+                            }}));
+  for (std::size_t index = 1; index < 4; ++index)
+    unwrap_result(start_member(load_config(index)).member->wait_until_joined(kTimeout));
+  MapEpoch epoch;
+  for (std::size_t round = 0; round < 30; ++round)
+    epoch = unwrap_result(get_client().mark_daemons_down({make_name(1 + round % 3)}));
+  wait_until("the last epoch", [&] {
+    const std::lock_guard lock(mutex);
+    return !calls.empty() && calls.back().epoch >= epoch;
+  });
+  member->shutdown();
+  MapEpoch previous_epoch;
+  for (const DaemonList& call : calls) {
+    for (const DaemonInfo& daemon : call.daemons) {
+      EXPECT_GT(daemon.state_epoch, previous_epoch) << daemon.name;
+      EXPECT_LE(daemon.state_epoch, call.epoch) << daemon.name;
+    }
+    previous_epoch = call.epoch;
+  }
 }
 
 TEST_F(ClusterMemberTest, RetirementResetsSessionsAndTheDaemonBootsAgainOnRequest) {
