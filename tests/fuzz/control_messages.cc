@@ -31,8 +31,7 @@ void check_sync_chunk(const Payload& payload) {
   const auto chunk = monitor::decode_chunk(payload);
   if (!chunk) return;
   monitor::MemoryDisk disk;
-  monitor::StoreLoader loader(
-      disk.open_database({1}, monitor::DatabaseKind::store, monitor::OpenMode::create).value());
+  monitor::StoreLoader loader(disk.open_database({1}, monitor::OpenMode::create).value());
   std::ignore = loader.add_chunk(chunk->records.get_text());
 }
 
