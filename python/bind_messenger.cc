@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 
-#include <atomic>
-#include <future>
 #include <ranges>
 
 #include "event_queue.h"
@@ -96,8 +94,10 @@ Message make_message(py::handle payload, const py::bytes& header, int channel) {
           convert_channel(channel)};
 }
 
-std::uint64_t send_or_raise(const Session& session, const Message& message, SendPriority priority,
-                            std::optional<double> timeout) {
+std::uint64_t send_message(const Session& session, py::handle payload, const py::bytes& header, int channel,
+                           std::optional<double> timeout, bool is_dependent) {
+  const Message message = make_message(payload, header, channel);
+  const SendPriority priority = is_dependent ? SendPriority::dependent : SendPriority::new_work;
   SendResult result = session.send(message, priority);
   if (!result && result.error() == ErrorCode::would_block && timeout != 0.0) {
     retry_until_timeout(timeout, [&](Duration wait_timeout) {
@@ -107,55 +107,6 @@ std::uint64_t send_or_raise(const Session& session, const Message& message, Send
   }
   if (!result) raise_session_error("send", session, result.error());
   return result->value;
-}
-
-std::uint64_t send_message(const Session& session, py::handle payload, const py::bytes& header, int channel,
-                           std::optional<double> timeout, bool is_dependent) {
-  return send_or_raise(session, make_message(payload, header, channel),
-                       is_dependent ? SendPriority::dependent : SendPriority::new_work, timeout);
-}
-
-// Sends messages[first_index...] until one is refused, and returns that one's index. A dispatch thread
-// combines their socket writes; any other thread makes one system call for each message.
-std::size_t send_on_dispatch_thread(Messenger& messenger, const Session& session,
-                                    const std::vector<Message>& messages, std::size_t first_index) {
-  const auto promise = std::make_shared<std::promise<std::size_t>>();
-  std::future<std::size_t> next_index = promise->get_future();
-  // The task starts at most once, and not after this function has claimed it.
-  const auto is_claimed = std::make_shared<std::atomic<bool>>(false);
-  messenger.post_task([&, promise, is_claimed, index = first_index]() mutable {
-    if (is_claimed->exchange(true)) return;
-    while (index < messages.size() && session.send(messages[index], SendPriority::new_work)) ++index;
-    promise->set_value(index);
-  });
-  // A messenger that has shut down discards the task.
-  if (next_index.wait_for(std::chrono::milliseconds(100)) == std::future_status::timeout &&
-      !is_claimed->exchange(true)) {
-    return first_index;
-  }
-  return next_index.get();
-}
-
-void send_batch(QueueMessenger& messenger, const Session& session, const py::iterable& payloads, int channel,
-                std::optional<double> timeout) {
-  std::size_t accepted_count = 0;
-  try {
-    std::vector<Message> messages;
-    const py::bytes empty_header;
-    for (const py::handle payload : payloads)
-      messages.push_back(make_message(payload, empty_header, channel));
-    while (accepted_count < messages.size()) {
-      accepted_count = call_without_gil([&] {
-        return send_on_dispatch_thread(messenger.get_messenger(), session, messages, accepted_count);
-      });
-      if (accepted_count == messages.size()) break;
-      send_or_raise(session, messages[accepted_count], SendPriority::new_work, timeout);
-      ++accepted_count;
-    }
-  } catch (const py::error_already_set& error) {
-    error.value().attr("accepted_count") = accepted_count;
-    throw;
-  }
 }
 
 void flush_session(const Session& session, std::optional<double> timeout) {
@@ -308,8 +259,6 @@ void bind_messenger(py::module_& module) {
             return events[0];
           },
           "timeout"_a = py::none())
-      .def("send_batch", &send_batch, "session"_a, "payloads"_a, py::kw_only(), "channel"_a = 0,
-           "timeout"_a = py::none())
       .def("receive_batch", &QueueMessenger::receive_events, "max_count"_a = 256, "timeout"_a = py::none())
       .def("list_sessions", [](Self self) { return self.get_messenger().list_sessions(); })
       .def(

@@ -43,7 +43,9 @@ def run_server(directory: Path, connection: Connection) -> None:
                     event.session.send(payload, is_dependent=True)
 
 
-def time_python(directory: Path, payload_bytes: int, message_count: int, mode: str) -> float:
+def time_python(
+    directory: Path, payload_bytes: int, message_count: int, is_round_trip: bool = False
+) -> float:
     connection, child_connection = multiprocessing.Pipe()
     server = multiprocessing.get_context("spawn").Process(
         target=run_server, args=(directory, child_connection)
@@ -56,10 +58,7 @@ def time_python(directory: Path, payload_bytes: int, message_count: int, mode: s
         session.flush()
         payload = bytes(payload_bytes)
         start_time = time.perf_counter()
-        if mode == "batch":
-            for _ in range(message_count // 1000):
-                client.send_batch(session, [payload] * 1000)
-        elif mode == "round_trip":
+        if is_round_trip:
             for _ in range(message_count):
                 session.send(payload, channel=1)
                 client.receive()
@@ -137,15 +136,12 @@ def print_case(name: str, unit: str, measure_value: Callable[[], float]) -> None
 
 def measure_sessions(directory: Path) -> None:
     time_messages = partial(time_python, directory)
-    print_case("Python, 64 B", "messages/s", lambda: 300_000 / time_messages(64, 300_000, "send"))
+    print_case("Python, 64 B", "messages/s", lambda: 300_000 / time_messages(64, 300_000))
+    print_case("Python, 4 KiB", "messages/s", lambda: 100_000 / time_messages(4096, 100_000))
+    print_case("Python, 1 MiB", "MiB/s", lambda: 1000 / time_messages(1 << 20, 1000))
+    print_case("Python, 64 MiB", "MiB/s", lambda: 1024 / time_messages(64 << 20, 16))
     print_case(
-        "Python, 64 B, send_batch", "messages/s", lambda: 300_000 / time_messages(64, 300_000, "batch")
-    )
-    print_case("Python, 4 KiB", "messages/s", lambda: 100_000 / time_messages(4096, 100_000, "send"))
-    print_case("Python, 1 MiB", "MiB/s", lambda: 1000 / time_messages(1 << 20, 1000, "send"))
-    print_case("Python, 64 MiB", "MiB/s", lambda: 1024 / time_messages(64 << 20, 16, "send"))
-    print_case(
-        "Python, 64 B round trip", "us", lambda: time_messages(64, 10_000, "round_trip") * 1e6 / 10_000
+        "Python, 64 B round trip", "us", lambda: time_messages(64, 10_000, is_round_trip=True) * 1e6 / 10_000
     )
 
 
@@ -203,12 +199,19 @@ def measure_cluster(directory: Path) -> None:
 
 
 def main() -> None:
-    groups = {"sessions": measure_sessions, "pipe": measure_pipe, "init": measure_init, "cluster": measure_cluster}
+    groups = {
+        "sessions": measure_sessions,
+        "pipe": measure_pipe,
+        "init": measure_init,
+        "cluster": measure_cluster,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--group", choices=groups, action="append", help="default: all")
     group_names = parser.parse_args().group or groups
     with tempfile.TemporaryDirectory() as directory:
-        subprocess.run([SEQLINK, "credentials", directory, "server", "client"], check=True, capture_output=True)
+        subprocess.run(
+            [SEQLINK, "credentials", directory, "server", "client"], check=True, capture_output=True
+        )
         for name in group_names:
             groups[name](Path(directory))
 

@@ -4,7 +4,7 @@ Every object is safe to use from any thread, and every call that waits releases 
 seconds, and None means no limit. An address is "HOST:PORT".
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Literal, Self, TypeAlias
 
 from _typeshed import ReadableBuffer, StrPath
@@ -17,7 +17,6 @@ class Error(Exception):
     """The base class of this module's exceptions."""
 
     code: str  # The name of the C++ ErrorCode, such as "permission_denied".
-    accepted_count: int  # Only from Messenger.send_batch: how many payloads were accepted before the error.
 
 class WouldBlockError(Error):
     """The send queue is full, and timeout was 0."""
@@ -139,15 +138,6 @@ class Messenger:
     def open_session(self, peer_name: str) -> Session:
         """After a reset, returns the reset handle until its ResetNotice has been received."""
     def set_peer_address(self, peer_name: str, address: str) -> None: ...
-    def send_batch(
-        self,
-        session: Session,
-        payloads: Iterable[ReadableBuffer],
-        *,
-        channel: int = 0,
-        timeout: float | None = None,
-    ) -> None:
-        """Sends each payload as one message, with few system calls. `timeout` applies to each wait."""
     def receive(self, timeout: float | None = None) -> Delivery | ResetNotice | None:
         """Returns the next event, or None after `timeout`. Raises ClosedError once closed and drained."""
     def receive_batch(

@@ -39,7 +39,7 @@ svg { width: 100%; min-width: 640px; font-size: 12px; fill: currentColor; }
 .second { fill: transparent; } .second:hover { fill: #8883; }
 polyline { fill: none; stroke: currentColor; stroke-width: 2; stroke-linejoin: round; }
 .series0 { color: #2878d0; } .series1 { color: #e07b00; } .series2 { color: #2a9d55; stroke-dasharray: 5 3; }
-h2 span { font-weight: normal; margin-left: 1.2em; }
+h2 span { display: inline-block; font-weight: normal; margin-left: 1.2em; }
 )";
 
 struct Series {
@@ -126,12 +126,14 @@ std::string draw_faults(const Report& faults, double duration_s) {
                        x, kPlotTop, get_x(end_s, duration_s) - x, kPlotHeight, kPlotBottom);
     // A label that fits in neither row is omitted. The tooltip of its second still names the fault.
     const double label_width = kLabelCharacterWidth * static_cast<double>(label.size());
-    const double label_x = std::min(x, kPlotLeft + kPlotWidth - label_width);
+    const bool ends_at_line = x + label_width > kPlotLeft + kPlotWidth;
+    const double label_x = ends_at_line ? x - label_width : x;
     auto* const row_end = std::ranges::find_if(row_ends, [&](double end) { return end <= label_x; });
     if (row_end == row_ends.end()) continue;
     *row_end = label_x + label_width;
-    svg += fmt::format(R"(<text class="label" x="{:.1f}" y="{}">{}</text>)", label_x,
-                       kPlotTop - (row_end == row_ends.begin() ? 6 : 21), escape_html(label));
+    svg += fmt::format(R"(<text class="label" x="{:.1f}" y="{}" text-anchor="{}">{}</text>)", x,
+                       kPlotTop - (row_end == row_ends.begin() ? 6 : 21), ends_at_line ? "end" : "start",
+                       escape_html(label));
   }
   return svg;
 }
@@ -215,10 +217,10 @@ std::string format_report_html(const Report& report) {
   html += "</div>\n";
   if (!report.at("faults").empty()) {
     html +=
-        "<p>A dashed line marks the start of a fault. The shading lasts until its targets have "
-        "recovered. Healthy p99 leaves out the operations that involve a target. Hover over a chart for its "
-        "values.</p>\n";
+        "<p>A dashed line marks the start of a fault. The shading lasts until its targets have recovered. "
+        "Healthy p99 leaves out the operations that involve a target.</p>\n";
   }
+  html += "<p>A refused operation counts as 60,000 ms. Hover over a chart for its values.</p>\n";
 
   const Report& timeline = report.at("timeline");
   html += draw_chart(report, "Delivered messages/s", {{"messages/s", timeline.at("messages_per_s")}}, false);

@@ -114,21 +114,6 @@ def test_unreceived_messages_cause_backpressure(client: seqlink.Messenger) -> No
     assert session.get_confirmed_sequence() == 0
 
 
-def test_send_batch_reports_the_accepted_prefix(server: seqlink.Messenger, client: seqlink.Messenger) -> None:
-    payloads = [b"%1000d" % index for index in range(3000)]
-    session = client.open_session("server")
-    with pytest.raises(seqlink.WouldBlockError) as raised:
-        client.send_batch(session, payloads, timeout=0)
-    assert 0 < raised.value.accepted_count < len(payloads)
-    with ThreadPoolExecutor() as executor:
-        executor.submit(client.send_batch, session, payloads[raised.value.accepted_count :])
-        assert [receive_delivery(server).payload for _ in payloads] == payloads
-    client.close()
-    with pytest.raises(seqlink.Error) as raised_after_close:
-        client.send_batch(session, payloads)
-    assert raised_after_close.value.accepted_count == 0
-
-
 def test_restart_returns_unconfirmed_messages_before_a_new_session(tmp_path: Path) -> None:
     with create_server(tmp_path, confirm=False) as server, create_client(server) as client:
         session = client.open_session("server")

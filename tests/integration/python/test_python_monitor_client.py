@@ -1,5 +1,6 @@
 """The Python monitor client against real monitors."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -65,6 +66,20 @@ def test_read_without_monitors_is_unavailable(process_group: ProcessGroup, tmp_p
         monitor.kill_process()
     with create_client(tmp_path, request_timeout=0.2) as client, pytest.raises(seqlink.UnavailableError):
         client.get_value("key")
+
+
+def test_waiting_call_releases_the_gil(process_group: ProcessGroup, tmp_path: Path) -> None:
+    """The call can succeed only if this thread runs meanwhile, and resumes the monitors."""
+    monitors = process_group.start_monitors(tmp_path / "cluster")
+    for monitor in monitors:
+        monitor.child.send_signal(signal.SIGSTOP)
+    with create_client(tmp_path) as client, ThreadPoolExecutor() as executor:
+        write = executor.submit(client.put_value, "key", "value")
+        with pytest.raises(TimeoutError):
+            write.result(timeout=0.2)
+        for monitor in monitors:
+            monitor.child.send_signal(signal.SIGCONT)
+        assert write.result()
 
 
 def test_missing_config_file_is_named(tmp_path: Path) -> None:
