@@ -49,7 +49,7 @@ void SendAccount::release_messages(std::size_t count, std::size_t cost) {
   budget_.remove_used_bytes(cost);
   is_peer_silent_ = false;
   ticks_since_release_ = 0;
-  if (is_borrowing()) return_surplus();
+  if (get_borrowed_bytes() > 0) return_surplus();
 }
 
 bool SendAccount::try_reserve_refused() {
@@ -124,11 +124,13 @@ bool ReceiveCredit::handle_return(std::size_t returned_bytes) {
 void ReceiveCredit::handle_request(std::size_t needed_bytes, std::size_t backlog_bytes) {
   // Frames are ordered, so granted_bytes_ is the sender's credit plus the grants still on their way to it.
   needed_bytes_ = needed_bytes > granted_bytes_ ? needed_bytes : 0;
+  serve_request();
+  // Credit that is too small for the message would only keep memory from other senders.
+  if (account_.get_capacity() < held_bytes_ + needed_bytes_) return;
   // Twice the backlog lets the next burst of this size start without a round trip.
   constexpr std::size_t kMaxBacklogBytes = std::size_t{8} << 20;
   const std::size_t window_bytes = 2 * std::min(backlog_bytes, kMaxBacklogBytes);
   budget_.grow_account_partially(account_, channel_, held_bytes_ + window_bytes, true);
-  serve_request();
 }
 
 void ReceiveCredit::serve_request() {

@@ -2,6 +2,7 @@
 // messages occupy memory until the application has them. Owned by the Peer, and guarded like it.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -37,7 +38,13 @@ class SendAccount {
   }
   // Whether messages are queued, and none was released for a whole tick.
   [[nodiscard]] bool is_stalled() const { return message_count_ > 0 && ticks_since_release_ > 1; }
-  [[nodiscard]] bool is_borrowing() const { return account_.get_capacity() > account_.reserve_bytes; }
+  [[nodiscard]] std::size_t get_borrowed_bytes() const {
+    return account_.pool_bytes + account_.overflow_bytes;
+  }
+  // What the refused dependent message needs beyond the account's capacity.
+  [[nodiscard]] std::size_t get_missing_bytes() const {
+    return std::max(used_bytes_ + refused_dependent_cost_, account_.get_capacity()) - account_.get_capacity();
+  }
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
 
  private:

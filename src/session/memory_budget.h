@@ -53,6 +53,8 @@ class MemoryBudget {
   void add_peer() { peer_count_.fetch_add(1, std::memory_order_relaxed); }
   void remove_peer() { peer_count_.fetch_sub(1, std::memory_order_relaxed); }
   [[nodiscard]] std::size_t get_share_bytes(Channel channel) const;
+  // What all accounts together can borrow.
+  [[nodiscard]] std::size_t get_shared_bytes() const { return pool_size_ + overflow_size_; }
   [[nodiscard]] std::size_t get_max_message_bytes() const { return overflow_size_ - kMessageOverheadBytes; }
 
   // Raises the account's capacity to `capacity`, or changes nothing and returns false. After a failure with

@@ -224,6 +224,7 @@ class Peer {
   // peer_timers.cc
   void handle_connection_tick(TimePoint now);
   void handle_send_tick();
+  void handle_inbox_tick();
   // Returns nothing unless the process appears to be deadlocked.
   [[nodiscard]] std::optional<MemoryBudget::Need> get_deadlock_need() const;
 

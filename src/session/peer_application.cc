@@ -103,7 +103,6 @@ void Peer::update_writable(Channel channel) {
   if (account.try_reserve_refused()) {
     current_->has_writable_event = true;
     current_->has_dependent_writable_event |= is_dependent;
-    if (is_dependent) settings_.deadlock_detector->record_progress();
   }
   if (account.has_refusal()) {
     SendQueue& queue = current_->channels[channel].send_queue;
@@ -139,7 +138,7 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
   std::shared_ptr<SessionState> session = std::move(current_);
   session->reset_reason = last_reset_reason_ = reason;
   ++session_resets_;
-  wait_edge_.cancel_wait();
+  wait_edge_.handle_reset();
   std::size_t unconfirmed_count = 0;
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     send_accounts_[channel].cancel_refusals();

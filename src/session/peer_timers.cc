@@ -37,6 +37,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   silence_ = now - std::max(last_heard_at_, active_.last_frame_at);
 
   handle_send_tick();
+  handle_inbox_tick();
   if (active_.id.value == 0) {
     if (now - disconnected_at_ < settings_.session_timeout) return;
     reset_session(ResetReason::session_timeout, now);
@@ -59,19 +60,40 @@ std::optional<MemoryBudget::Need> Peer::get_deadlock_need() const {
 
 void Peer::handle_send_tick() {
   const bool has_blocked_send = settings_.deadlock_detector->has_blocked_send();
-  bool is_stalled = false;
-  bool is_blocked = false;
+  SendStall stall;
   for (Channel channel = 0; channel < current_->channel_count; ++channel) {
     SendAccount& account = send_accounts_[channel];
     account.handle_tick(silence_ >= settings_.connection_timeout / 2);
     if (const auto need = account.is_blocked() ? get_deadlock_need() : std::nullopt)
       account.escalate_need(*need);
     update_writable(channel);
-    is_blocked |= account.is_blocked();
-    is_stalled |=
-        account.is_stalled() && (account.is_blocked() || (has_blocked_send && account.is_borrowing()));
+    if (account.is_blocked()) {
+      const std::size_t max_bytes = settings_.send_budget->get_shared_bytes() - account.get_missing_bytes();
+      stall.max_borrowed_bytes = std::max(stall.max_borrowed_bytes.value_or(0), max_bytes);
+    } else if (has_blocked_send && account.get_borrowed_bytes() > 0) {
+      // A delayed ack would hold the memory, and look like a stall.
+      SendQueue& queue = current_->channels[channel].send_queue;
+      queue.ack_requested = queue.get_last_accepted();
+    } else {
+      continue;
+    }
+    if (!account.is_stalled()) continue;
+    stall.is_stalled = true;
+    stall.borrowed_bytes += account.get_borrowed_bytes();
   }
-  wait_edge_.handle_tick(is_stalled, is_blocked);
+  wait_edge_.handle_tick(stall);
+}
+
+void Peer::handle_inbox_tick() {
+  bool is_slow = false;
+  for (Channel channel = 0; channel < current_->channel_count; ++channel) {
+    Inbox& inbox = current_->channels[channel].inbox;
+    const bool has_work =
+        !inbox.entries.empty() || (inbox.is_paused && receive_credits_[channel].has_request());
+    const auto head = has_work ? inbox.delivered.get_next() : SequenceNumber{};
+    is_slow |= std::exchange(inbox.head_at_tick, head) == head && has_work && !inbox.is_paused_after_refusal;
+  }
+  wait_edge_.set_consumer_slow(is_slow);
 }
 
 void Peer::handle_connection_tick(TimePoint now) {
@@ -88,7 +110,7 @@ void Peer::handle_connection_tick(TimePoint now) {
   if (now >= active_.idle_deadline) active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
 
   // The reply carries the peer's WaitReport.
-  if (wait_edge_.is_waiting())
+  if (wait_edge_.is_stalled())
     active_.is_probe_pending = active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
 
   constexpr std::uint64_t kCreditReturnTickCount = 8;
@@ -102,9 +124,11 @@ void Peer::handle_connection_tick(TimePoint now) {
     }
     ChannelCursor& cursor = active_.cursors[channel];
     if (tick_count_ % kCreditReturnTickCount != 0) continue;
-    // Credit that stayed unused for the whole period goes back, unless a waiting request counts on it.
+    // Credit that stayed unused for the whole period goes back. A waiting request counted on it, so it is
+    // repeated.
     const std::size_t standing_bytes = channel == 0 ? active_.peer_standing_credit_bytes : 0;
-    if (cursor.min_credit_bytes > standing_bytes && !cursor.has_requested_credit) {
+    if (cursor.min_credit_bytes > standing_bytes) {
+      cursor.has_requested_credit = false;
       const std::size_t unused_bytes = cursor.min_credit_bytes - standing_bytes;
       cursor.credit_bytes -= unused_bytes;
       cursor.credit_return_bytes += unused_bytes;

@@ -90,6 +90,7 @@ void Peer::write_requests(wire::FrameWriter& writer, Channel channel) {
 }
 
 WaitReport Peer::make_wait_report() const {
+  const DeadlockDetector& detector = *settings_.deadlock_detector;
   bool is_withholding = false;
   bool is_blocked_by_budget = false;
   for (Channel channel = 0; channel < current_->channel_count; ++channel) {
@@ -98,11 +99,12 @@ WaitReport Peer::make_wait_report() const {
     const bool needs_credit = inbox.can_dispatch_on_receipt() && receive_credits_[channel].has_request();
     // A handler that is still running waits for no send.
     is_withholding |= inbox.is_paused || ((has_token || needs_credit) && dispatch_stall_ == Duration::zero());
-    is_blocked_by_budget |= needs_credit || (has_token && inbox.is_paused_after_refusal);
+    is_blocked_by_budget |=
+        (needs_credit && !detector.has_slow_consumer()) || (has_token && inbox.is_paused_after_refusal);
   }
   if (!is_withholding) return {};
-  const WaitReport report = settings_.deadlock_detector->get_report(identity_.nonce);
-  if (is_blocked_by_budget) return report;
+  const WaitReport report = detector.get_report(identity_.nonce);
+  if (is_blocked_by_budget && !wait_edge_.is_consumer_slow()) return report;
   // The application may have reasons of its own, so the peer may use more memory but must not reset.
   return {.depth = std::min(report.depth, DeadlockDetector::kEscalationDepth)};
 }

@@ -30,6 +30,7 @@ struct Inbox {
   RingQueue<Entry> entries;  // Sequence numbers from delivered + 1.
   SequenceNumber delivered;
   SequenceNumber dispatched;
+  SequenceNumber head_at_tick;  // The first undelivered message at the last tick, or 0.
   bool is_paused = false;
   bool is_paused_after_refusal = false;  // A dependent send was refused just before the pause.
 

@@ -121,6 +121,14 @@ TEST_F(CycleTest, RepliesThatCannotFitEndInOneDeadlockReset) {
   for (const Session& session : sessions) {
     for (std::uint64_t count = 0; count < kRequestCount; ++count) send_messages(session, 0, 1);
   }
+  // Dependent messages to a third node, which keep needing memory, must not hide the deadlock.
+  const TestNode third(make_cycle_config(3));
+  const std::jthread side_sender([side_session = first.connect_to(third)](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      std::ignore = side_session.send(make_message(0, 20 * kKiB), SendPriority::dependent);
+      std::this_thread::sleep_for(5ms);
+    }
+  });
   for (const Session& session : sessions) session.resume_delivery();
 
   for (const TestNode* node : {&first, &second}) {
@@ -133,6 +141,7 @@ TEST_F(CycleTest, RepliesThatCannotFitEndInOneDeadlockReset) {
   send_messages(first.connect_to(second), 0, 1);
   EXPECT_TRUE(wait_until([&] { return finished_count == 1; }));
   EXPECT_EQ(first.get_resets().size(), 1U);
+  EXPECT_GT(third.get_delivery_count(), 0U);
 }
 
 TEST_F(CycleTest, ConsumerThatPausesForItsOwnReasonsIsNotReset) {

@@ -86,9 +86,10 @@ TEST_F(MemoryTest, CutsInsideMessagesLeakNoBudget) {
   constexpr std::size_t kCutCount = 100;
   RelayedPair pair(make_limited_config(1, kMiB), make_limited_config(2, kMiB));
   pair.relay_to_first.set_refusing(true);
-  for (std::size_t index = 0; index < kCutCount; ++index) {
+  // A dial that update_peer cancels takes a fault without reaching its offset, so there are spare ones.
+  for (std::size_t index = 0; index < 10 * kCutCount; ++index) {
     pair.relay_to_second.queue_connection_fault(
-        {FaultKind::cut, Direction::to_target, 80 * kKiB + 997 * index});
+        {FaultKind::cut, Direction::to_target, 80 * kKiB + 997 * (index % kCutCount)});
   }
   const Session session = pair.open_first_session();
   const std::size_t payload_bytes = pair.first->get_max_message_bytes();
@@ -100,8 +101,9 @@ TEST_F(MemoryTest, CutsInsideMessagesLeakNoBudget) {
       pair.first->update_peer("daemon.2", {.address = pair.relay_to_first.get_address()});
       pair.first->update_peer("daemon.2", {.address = pair.relay_to_second.get_address()});
     }
-    return count == kCutCount;
+    return count >= kCutCount;
   }));
+  pair.relay_to_second.clear_connection_faults();
   send_messages(session, 1, 20, payload_bytes);
   expect_clean_delivery(pair.first, session, pair.second, 21);
   EXPECT_EQ(pair.first->get_metrics().send_queue_bytes, 0U);

@@ -29,7 +29,7 @@ void Application::send_burst() {
     const auto channel = static_cast<Channel>(scheduler.draw_below(world.options.channel_count));
 
     if (world.options.is_ring() && channel != 0) {
-      start_send({session, channel, scheduler.draw_scaled(process_.max_message_bytes, 3), 0});
+      send_beside_ring(channel);
       continue;
     }
     const bool is_forwarded = scheduler.draw_percent(world.options.forward_percent);
@@ -40,6 +40,19 @@ void Application::send_burst() {
   }
   if (scheduler.draw_percent(30))
     get_link(*session).update_peer([&](Peer& peer) { peer.request_confirmation(*session); });
+}
+
+// The size is the largest for which an inbox holds this message and one of the ring.
+void Application::send_beside_ring(Channel channel) {
+  World& world = process_.world;
+  const std::string name = world.scheduler.draw_from(world.daemon_names);
+  SessionRecord* session = name == process_.name ? nullptr : open_session(process_.get_link(name));
+  if (session == nullptr) return;
+  const std::size_t max_bytes = std::min(
+      process_.max_message_bytes, process_.inbox_budget.get_shared_bytes() -
+                                      get_message_cost(world.options.payload_bytes) - kMessageOverheadBytes);
+  start_send({session, channel,
+              world.scheduler.draw_percent(50) ? max_bytes : world.scheduler.draw_scaled(max_bytes, 3), 0});
 }
 
 std::size_t Application::draw_payload_bytes() {
@@ -144,7 +157,7 @@ void Application::start_send(const Send& send) {
   };
   if (!send.cause && std::ranges::any_of(refused_sends_, is_same_stream)) return;
   if (send.cause) change_pause_count(*send.cause->session, send.cause->channel, 1);
-  refused_sends_.push_back(send);
+  refused_sends_.emplace_back(send).refused_at = process_.world.scheduler.get_time();
 }
 
 void Application::retry_refused_sends(const SessionRecord& session) {
@@ -246,7 +259,7 @@ void Application::check_deadlock_reset() const {
   const std::size_t shared_bytes = options.limit_bytes - options.limit_bytes / 4;
   bool has_dependent_refusal = false;
   for (const Send& send : refused_sends_) {
-    if (!send.cause) continue;
+    if (!send.cause || process_.world.scheduler.get_time() - send.refused_at < 1s) continue;
     has_dependent_refusal = true;
     check_that(process_.queued_bytes + get_message_cost(send.payload_bytes) > shared_bytes,
                "cause: {} reports a deadlock with {} queued bytes, although a payload of {} bytes fits",

@@ -25,7 +25,8 @@ class Application {
 
   void schedule_dispatch();
   void dispatch_remaining_events();
-  // Checks that this process had to reset a session: it has refused dependent sends, and none of them fits.
+  // Checks that this process had to reset a session: dependent sends have waited for a second, and none
+  // of those fits.
   void check_deadlock_reset() const;
   [[nodiscard]] Duration get_dispatch_stall() const;
   [[nodiscard]] bool has_refused_send() const { return !refused_sends_.empty(); }
@@ -43,10 +44,12 @@ class Application {
     std::size_t payload_bytes;
     std::uint32_t remaining_hops;
     std::optional<Token> cause;  // The delivery that this send finishes.
+    TimePoint refused_at;
   };
 
   void send_burst();
   void fill_absent_peer_queues();
+  void send_beside_ring(Channel channel);
   [[nodiscard]] std::size_t draw_payload_bytes();
   [[nodiscard]] Link& draw_link();
   [[nodiscard]] SessionRecord* open_session(Link& link);

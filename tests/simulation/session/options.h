@@ -31,9 +31,8 @@ inline constexpr std::size_t kFaultCount = 14;
 enum class Forwarding {
   same_size,  // To a random peer.
   any_size,   // To a random peer, so that a cycle can need more memory than exists.
-  // Every message goes to the next daemon. Channel 0 forwards within the documented bounds, so no deadlock
-  // may
-  // occur. The other channels carry messages of any size, which are not forwarded.
+  // Channel 0 forwards to the next daemon within the documented bounds, so no deadlock may occur. The other
+  // channels carry large messages to any daemon, which are not forwarded.
   mixed_size_ring,
   equal_size_ring,  // Every payload has payload_bytes.
 };

@@ -52,6 +52,10 @@ void TcpRelay::queue_connection_fault(const RelayFault& fault) {
   update_state([&] { queued_faults_.push_back(fault); });
 }
 
+void TcpRelay::clear_connection_faults() {
+  update_state([&] { queued_faults_.clear(); });
+}
+
 void TcpRelay::inject_fault(const RelayFault& fault) {
   update_state([&] {
     for (Connection& connection : connections_) {

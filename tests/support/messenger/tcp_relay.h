@@ -51,6 +51,7 @@ class TcpRelay {
   void set_target(const Address& target);
   // Each queued fault applies to one later connection, in order.
   void queue_connection_fault(const RelayFault& fault);
+  void clear_connection_faults();
   // Applies to each open connection, with `offset` counted from its current position.
   void inject_fault(const RelayFault& fault);
   void cut_connections();
