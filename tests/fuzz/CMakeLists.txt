@@ -3,6 +3,7 @@ seqlink_add_fuzzer(fuzz_records SOURCES records.cc LIBRARIES seqlink::transport)
 seqlink_add_fuzzer(fuzz_session SOURCES session.cc LIBRARIES seqlink::session)
 seqlink_add_fuzzer(fuzz_control_messages SOURCES control_messages.cc LIBRARIES seqlink::monitor_core)
 seqlink_add_fuzzer(fuzz_disk SOURCES disk.cc LIBRARIES seqlink::monitor_core seqlink::messenger)
+seqlink_add_fuzzer(fuzz_log_segments SOURCES log_segments.cc LIBRARIES seqlink::monitor)
 seqlink_add_fuzzer(fuzz_history SOURCES history.cc LIBRARIES seqlink::check)
 
 # libFuzzer adds files to its first corpus directory, so that one is in the build tree.
