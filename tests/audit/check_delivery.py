@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from history import (
     CONFIRMATION,
+    CONNECTION_CHANGE,
     CORRUPT_FLAG,
     DELIVERY,
     FLUSH,
@@ -105,7 +106,7 @@ def check_handler_overlap(index: TrafficIndex) -> Iterator[Violation]:
         calls = [
             (record.start_ns, record.end_ns or process.end_ns, record.peer_index, record.peer_instance)
             for record in process.traffic
-            if record.kind in (DELIVERY, WRITABLE)
+            if record.kind in (DELIVERY, WRITABLE, CONNECTION_CHANGE)
         ]
         calls += [
             (notice["start_ns"], notice["time_ns"], notice["peer_index"], notice["peer_instance"])

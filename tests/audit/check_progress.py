@@ -7,6 +7,7 @@ from itertools import pairwise
 
 from history import (
     CONFIRMATION,
+    CONNECTION_CHANGE,
     OK,
     SECOND,
     Fault,
@@ -140,6 +141,22 @@ def check_confirmation_delays(index: TrafficIndex) -> Iterator[Violation]:
                 for fault in history.faults
             ):
                 yield Violation("late_confirmation", f"{process}: {sample}, finished at {finished_ns}")
+
+
+def check_connection_states(index: TrafficIndex) -> Iterator[Violation]:
+    """After the drain, on_connection_change has last reported `connected` for each session with a daemon."""
+    history = index.history
+    for process in history.list_daemons():
+        last_changes = {
+            record.session_id: record
+            for record in process.traffic
+            if record.kind == CONNECTION_CHANGE and record.start_ns < history.shutdown_ns
+        }
+        for session_id, change in last_changes.items():
+            notice = index.notices.get((process.process_id, session_id))
+            is_open = notice and notice["start_ns"] > history.shutdown_ns
+            if is_open and change.result != OK and not change.peer_instance:
+                yield Violation("stale_connection_state", f"{process}: {change}")
 
 
 def check_handshake_durations(index: TrafficIndex) -> Iterator[Violation]:

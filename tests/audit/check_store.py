@@ -22,7 +22,9 @@ from history import (
     PENDING,
     PUT,
     SECOND,
+    SHUTTING_DOWN,
     UNAVAILABLE,
+    WOULD_BLOCK,
     History,
     StoreRecord,
     Violation,
@@ -162,7 +164,11 @@ def check_linearizability(history: History) -> Iterator[Violation]:
 def check_request_results(history: History) -> Iterator[Violation]:
     for process in history.processes.values():
         for operation in process.operations:
-            allowed_results = (PENDING, OK, UNAVAILABLE, OUTCOME_UNKNOWN if operation.kind != GET else OK)
+            allowed_results = [OK, UNAVAILABLE] + ([PENDING] if process.exit_status != 0 else [])
+            if operation.kind != GET:
+                allowed_results += [OUTCOME_UNKNOWN] + [WOULD_BLOCK, SHUTTING_DOWN] * process.options[
+                    "has_write_bursts"
+                ]
             if operation.result not in allowed_results:
                 yield Violation("wrong_error", f"{process}: {operation}")
             limit_ns = process.options["request_timeout_ms"] * SECOND // 1000 + TIMEOUT_TOLERANCE_NS

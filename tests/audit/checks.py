@@ -27,6 +27,7 @@ TRAFFIC_CHECKS = (
     check_progress.check_link_progress,
     check_progress.check_delivery_delays,
     check_progress.check_confirmation_delays,
+    check_progress.check_connection_states,
     check_progress.check_handshake_durations,
     check_backpressure.check_queue_limits,
     check_backpressure.check_process_resources,

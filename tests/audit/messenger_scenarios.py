@@ -164,6 +164,8 @@ def plan_ring(deployment: Deployment, may_deadlock: bool) -> list[FaultThread]:
     if may_deadlock:
         cost_bytes = limit_bytes // random.choice([3, 16])
         deployment.drain_timeout_s = 150
+        for node in deployment.daemons if random.random() < 0.5 else []:
+            node.options["forward_names"] = node.options["target_names"]
     else:
         has_one_size = max_size_percent == 100 and options["ring_channels"] != options["ordinary_channels"]
         cost_bytes = 3 * limit_bytes // (8 if has_one_size else 8 * process_count)

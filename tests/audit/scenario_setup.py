@@ -36,6 +36,7 @@ def add_daemons(
             "joins_manually": not deployment.monitors and random.random() < 0.3,
             "target_names": [peer for peer in names if peer != name],
             "next_hop_name": names[(index + 1) % count],
+            "forward_names": [names[(index + 1) % count]],
             "send_threads": random.randint(1, 3),
             "ordinary_rate": 1200,
             "ordinary_channels": [0, 1, 2, 3],
@@ -74,6 +75,7 @@ def add_monitors(deployment: Deployment, count: int, settings: dict[str, Any], i
         node = Node(f"client.store{index}", "audit_store_client", f"127.3.0.{index + 1}")
         node.options = {
             "is_observer": index == 0,
+            "has_write_bursts": index == 2,
             "thread_count": thread_count,
             "request_timeout_ms": request_timeout_ms,
             "interval_ms": interval_ms * max(1, thread_count // 4),

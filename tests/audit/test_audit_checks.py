@@ -9,6 +9,7 @@ import pytest
 from checks import find_violations
 from history import (
     CONFIRMATION,
+    CONNECTION_CHANGE,
     CORRUPT_FLAG,
     DELETE,
     DELIVERY,
@@ -21,6 +22,7 @@ from history import (
     OK,
     OUTCOME_UNKNOWN,
     PAUSED_DELIVERY_FLAG,
+    PENDING,
     PUT,
     SECOND,
     SEND,
@@ -160,7 +162,9 @@ def make_map_sample(seconds: float, epoch: int, **fields: Any) -> Event:
 
 def make_client() -> ProcessHistory:
     """Uses one key. The outcome of the third operation is unknown, and the fourth reveals it."""
-    client = ProcessHistory(CLIENT, "client.store", options={"request_timeout_ms": 1000})
+    client = ProcessHistory(
+        CLIENT, "client.store", options={"request_timeout_ms": 1000, "has_write_bursts": False}
+    )
     operations = [
         StoreRecord(PUT, result=OK, is_applied=True, log_index=10, value_id=101),
         StoreRecord(GET, result=OK, log_index=11, version=10, value_id=101),
@@ -364,6 +368,8 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
     ("wrong_result", alter_dump(1, 70, StoreRecord(GET, version=70, value_id=105))),
     ("wrong_error", alter_operation(1, result=OUTCOME_UNKNOWN)),
     ("wrong_error", alter_operation(4, result=SHUTTING_DOWN)),
+    ("wrong_error", alter_operation(2, result=PENDING)),
+    ("stale_connection_state", alter_traffic(RESTARTED_SENDER, 21, kind=CONNECTION_CHANGE, result=0)),
     ("request_exceeds_timeout", alter_operation(2, end_ns=to_ns(8))),
     ("digest_mismatch", alter_event(CLIENT, "monitor_status", 1, digest="c")),
     ("two_leaders", alter_event(CLIENT, "monitor_status", 1, state="leader")),

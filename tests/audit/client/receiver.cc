@@ -7,7 +7,7 @@ using seqlink::Clock;
 
 Receiver::Receiver(const Json& options, Traffic& traffic)
     : traffic_(traffic),
-      next_hop_name_(options.at("next_hop_name")),
+      forward_names_(options.at("forward_names")),
       token_percent_(options.at("token_percent")),
       pauses_whole_session_(options.at("pauses_whole_session")),
       handler_delay_(options.at("handler_delay_us").get<int>()),
@@ -16,7 +16,8 @@ Receiver::Receiver(const Json& options, Traffic& traffic)
 seqlink::Handlers Receiver::make_handlers() {
   return {.on_message = std::bind_front(&Receiver::handle_message, this),
           .on_reset = std::bind_front(&Receiver::handle_reset, this),
-          .on_writable = std::bind_front(&Receiver::handle_writable, this)};
+          .on_writable = std::bind_front(&Receiver::handle_writable, this),
+          .on_connection_change = std::bind_front(&Receiver::handle_connection_change, this)};
 }
 
 void Receiver::set_messenger(seqlink::Messenger& messenger) {
@@ -71,7 +72,8 @@ void Receiver::handle_message(seqlink::Delivery& delivery) {
 
 void Receiver::forward_delivery(HeldDelivery held) {
   held.spec.remaining_hops = std::min(held.spec.remaining_hops, max_remaining_hops_.load()) - 1;
-  if (const auto next_hop = messenger_.load()->open_session(next_hop_name_)) {
+  const std::string& next_hop_name = forward_names_[held.spec.pattern_offset % forward_names_.size()];
+  if (const auto next_hop = messenger_.load()->open_session(next_hop_name)) {
     const auto result = traffic_.send_message(*next_hop, held.spec, held.delivery.message.payload);
     if (!result && result.error() == seqlink::ErrorCode::would_block) {
       pause_channel(held);
@@ -123,6 +125,14 @@ void Receiver::handle_writable(const seqlink::Session& session) {
   }
   blocked_forwards_[session.get_id()] = std::move(still_blocked);
   record.end_ns = get_time_ns();
+}
+
+void Receiver::handle_connection_change(const seqlink::Session& session,
+                                        const seqlink::ConnectionChange& change) {
+  TrafficRecord& record = traffic_.start_record(session);
+  record.result = change.state == seqlink::ConnectionState::connected ? kOkResult : kPendingResult;
+  record.end_ns = get_time_ns();
+  Traffic::publish_record(record, TrafficKind::connection_change);
 }
 
 void Receiver::handle_reset(const seqlink::Session& session, const seqlink::ResetNotice& notice) {

@@ -45,6 +45,7 @@ class Receiver {
 
   void handle_message(seqlink::Delivery& delivery);
   void handle_writable(const seqlink::Session& session);
+  void handle_connection_change(const seqlink::Session& session, const seqlink::ConnectionChange& change);
   void handle_reset(const seqlink::Session& session, const seqlink::ResetNotice& notice);
 
   // The argument of pause_delivery that stops `channel`.
@@ -61,7 +62,7 @@ class Receiver {
   void run_worker(const std::stop_token& stop_token);
 
   Traffic& traffic_;
-  const std::string next_hop_name_;
+  const std::vector<std::string> forward_names_;
   const std::uint32_t token_percent_;
   const bool pauses_whole_session_;
   const std::chrono::microseconds handler_delay_;

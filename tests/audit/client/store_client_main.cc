@@ -64,6 +64,16 @@ void finish_record(StoreRecord& record, const seqlink::Result<T>& result) {
   publish_field(record.result, result ? kOkResult : encode_error(result.error().code));
 }
 
+void finish_write(StoreRecord& record, const seqlink::Result<seqlink::WriteResult>& result) {
+  if (record.result != kPendingResult) exit_with_error("a write got a second result");
+  if (result) {
+    record.log_index = result->index;
+    record.is_applied = result->is_applied;
+    record.version = result->previous_version;
+  }
+  finish_record(record, result);
+}
+
 void set_entry(StoreRecord& record, const seqlink::KeyValue& entry) {
   record.version = entry.version;
   record.value_id = parse_value_id(entry.value);
@@ -102,6 +112,19 @@ class Worker {
           random_() % 2500 == 0 ? seqlink::kMaxValueBytes : 8 * (1 + random_() % max_words);
       write_key(StoreKind::put, bulk_index, Condition::none, size);
     }
+  }
+
+  // Starts more writes than pending_limit_bytes allows on a new client, and destroys it while they run.
+  void run_write_burst(const seqlink::ProcessConfig& config) {
+    const auto client =
+        get_value_or_exit(seqlink::MonitorClient::create(config, {.pending_limit_bytes = 200'000}));
+    for (int index = 0; index < 60; ++index) {
+      const std::uint32_t key_index = kContendedKeyCount + random_() % bulk_key_count_;
+      StoreRecord& record = start_write(StoreKind::put, key_index, Condition::none, 4096);
+      client->put_value_async(make_key(key_index), make_value(record.value_id, record.value_bytes),
+                              [&record](const auto& result) { finish_write(record, result); });
+    }
+    std::this_thread::sleep_for(random_() % 30'000 * 1us);
   }
 
  private:
@@ -146,26 +169,23 @@ class Worker {
     }
   }
 
-  void write_key(StoreKind kind, std::uint32_t key_index, Condition condition, std::size_t value_bytes) {
+  StoreRecord& start_write(StoreKind kind, std::uint32_t key_index, Condition condition,
+                           std::size_t value_bytes) {
     StoreRecord& record = start_record(key_index);
-    std::optional<std::string> value;
-    if (kind == StoreKind::put) {
-      record.value_id = process_id_ << 32 | recorder_.get_slot_index(&record);
-      record.value_bytes = value_bytes;
-      value = make_value(record.value_id, value_bytes);
-    }
+    record.value_id = kind == StoreKind::put ? process_id_ << 32 | recorder_.get_slot_index(&record) : 0;
+    record.value_bytes = value_bytes;
     record.condition = condition;
     if (condition == Condition::version) record.expected = last_seen_[key_index].version;
     if (condition == Condition::value) record.expected = last_seen_[key_index].value_id;
     publish_field(record.kind, static_cast<std::uint8_t>(kind));
+    return record;
+  }
 
-    const auto result = send_write(record, std::move(value));
-    if (result) {
-      record.log_index = result->index;
-      record.is_applied = result->is_applied;
-      record.version = result->previous_version;
-    }
-    finish_record(record, result);
+  void write_key(StoreKind kind, std::uint32_t key_index, Condition condition, std::size_t value_bytes) {
+    StoreRecord& record = start_write(kind, key_index, condition, value_bytes);
+    std::optional<std::string> value;
+    if (kind == StoreKind::put) value = make_value(record.value_id, value_bytes);
+    finish_write(record, send_write(record, std::move(value)));
   }
 
   seqlink::Result<seqlink::WriteResult> send_write(const StoreRecord& record,
@@ -238,6 +258,11 @@ void run_client(const Json& options) {
   for (std::uint32_t index = 0; index < options.at("thread_count"); ++index) {
     start_thread(std::chrono::milliseconds(options.at("interval_ms").get<int>()),
                  [worker = Worker(options, *client, recorder, index)]() mutable { worker.run_operation(); });
+  }
+  if (options.at("has_write_bursts")) {
+    start_thread(500ms, [&, worker = Worker(options, *client, recorder, threads.size())]() mutable {
+      worker.run_write_burst(config);
+    });
   }
   if (options.at("is_observer")) {
     start_thread(50ms, [&] { sample_monitor_statuses(*client); });

@@ -10,7 +10,14 @@
 
 namespace audit {
 
-enum class TrafficKind : std::uint8_t { send = 1, delivery, confirmation, flush, writable };
+enum class TrafficKind : std::uint8_t {
+  send = 1,
+  delivery,
+  confirmation,
+  flush,
+  writable,
+  connection_change
+};
 
 inline constexpr std::uint8_t kCorruptFlag = 1;         // The header or payload differs from the one sent.
 inline constexpr std::uint8_t kPausedDeliveryFlag = 2;  // The delivery's channel was paused.
