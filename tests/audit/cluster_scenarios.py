@@ -134,6 +134,15 @@ def plan_budget(deployment: Deployment) -> list[FaultThread]:
     return [run_faults]
 
 
+def plan_power(deployment: Deployment) -> list[FaultThread]:
+    """Power losses of a single monitor, whose lost writes no peer can replace."""
+    add_monitors(deployment, 1, {"retained_log_mib": 1, "max_stale_disks": 0}, 1)
+    deployment.uses_file_system_images = True
+    deployment.history.required_observations += ["outcome_unknown"]
+    kinds = ["power_loss"] * 8 + ["disk_full"]
+    return make_random_threads(deployment, inject_disk_fault, kinds, 1, 0, 40)
+
+
 def plan_disks(deployment: Deployment) -> list[FaultThread]:
     """Key-value clients while monitors lose power, run out of space and find damaged files."""
     settings = {"retained_log_mib": 1, "heartbeat_interval_ms": 50, "election_timeout_ms": 600}

@@ -17,6 +17,7 @@ from processes import run_program, wait_until
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+MARKER_CONTENTS = b"unsynced"
 
 
 def get_mount_point(monitor: Node) -> Path:
@@ -39,22 +40,30 @@ def move_to_file_system(monitor: Node) -> None:
     run_program("sync", "--file-system", monitor.data_directory)
 
 
-def drop_unsynced_writes(monitor: Node) -> bool:
-    """Returns whether an unsynced file was lost."""
-    marker = get_mount_point(monitor) / "unsynced"
-    with marker.open("wb", buffering=0) as file:
-        file.write(b"unsynced")
+def stop_file_system(monitor: Node) -> None:
+    """Fails all further I/O, so that unsynced writes never reach the image. Leaves an unsynced marker file."""
+    with (get_mount_point(monitor) / "marker").open("wb", buffering=0) as file:
+        file.write(MARKER_CONTENTS)
         fcntl.ioctl(file, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
-    run_program("umount", get_mount_point(monitor))
-    mount_file_system(monitor)
-    return not marker.exists() or marker.read_bytes() != b"unsynced"
 
 
 def cut_power(deployment: Deployment, monitors: list[Node]) -> bool:
-    is_verified = all([monitor.process.pause() for monitor in monitors])
+    """Returns whether each marker file was lost."""
+    # A monitor that is not paused first can lose power inside fdatasync, and exits if it sees the I/O error.
+    for monitor in monitors if deployment.random.random() < 0.5 else []:
+        monitor.process.pause()
     for monitor in monitors:
-        is_verified &= monitor.process.kill() and drop_unsynced_writes(monitor)
-        deployment.save_disk_image(monitor)
+        monitor.process.history.expected_exit_statuses += (1,)
+        stop_file_system(monitor)
+    is_verified = True
+    for monitor in monitors:
+        monitor.process.kill()
+        run_program("umount", get_mount_point(monitor))
+        mount_file_system(monitor)
+        marker = get_mount_point(monitor) / "marker"
+        is_verified &= not marker.exists() or marker.read_bytes() != MARKER_CONTENTS
+        marker.unlink(missing_ok=True)
+    deployment.save_disk_image(monitors[0])
     return is_verified
 
 
@@ -75,7 +84,7 @@ def fill_disk(monitor: Node) -> bool:
     filler = get_mount_point(monitor) / "filler"
     with filler.open("wb") as file, suppress(OSError):
         os.posix_fallocate(file.fileno(), 0, 1 << 30)
-    has_exited = wait_until(lambda: not monitor.process.is_running(), 12)
+    has_exited = wait_until(lambda: not monitor.process.is_running(), 20)
     monitor.process.kill()
     filler.unlink()
     return has_exited

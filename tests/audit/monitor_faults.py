@@ -39,9 +39,13 @@ def interrupt_sync(deployment: Deployment, monitors: list[Node]) -> None:
     """Kills the provider of a sync, and then its requester, while the store is half copied."""
     requester = monitors[0]
     with deployment.record_fault("interrupted_sync", [requester]) as fault:
-        faults.stop_nodes(deployment, "wipe", [requester])
-        deployment.start_node(requester)
-        provider_name = wait_for_sync_progress(deployment, requester)
+        # Early in a run, the peers' logs may still be enough to fill an empty disk.
+        for _ in range(10):
+            faults.stop_nodes(deployment, "wipe", [requester])
+            deployment.start_node(requester)
+            if provider_name := wait_for_sync_progress(deployment, requester):
+                break
+            time.sleep(2)
         faults.restart_nodes(deployment, "kill", [node for node in monitors if node.name == provider_name], 0)
         wait_for_sync_progress(deployment, requester)
         time.sleep(deployment.random.uniform(0, 0.5))

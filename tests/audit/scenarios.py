@@ -19,9 +19,10 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "storm": cluster_scenarios.plan_storm,
     "idle": messenger_scenarios.plan_idle,
     "budget": cluster_scenarios.plan_budget,
+    "power": cluster_scenarios.plan_power,
     "lock_cycle": messenger_scenarios.plan_lock_cycle,
     "ring": partial(messenger_scenarios.plan_ring, may_deadlock=False),
     "cycles": partial(messenger_scenarios.plan_ring, may_deadlock=True),
 }
 # These mount file systems, which a user namespace does not allow.
-ROOT_SCENARIOS = {"disks"}
+ROOT_SCENARIOS = {"disks", "power"}
