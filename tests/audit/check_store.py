@@ -25,6 +25,7 @@ from history import (
     SHUTTING_DOWN,
     UNAVAILABLE,
     WOULD_BLOCK,
+    Event,
     History,
     StoreRecord,
     Violation,
@@ -34,6 +35,7 @@ from history import (
 
 COMMIT_GAP_LIMIT_NS = 10 * SECOND
 TIMEOUT_TOLERANCE_NS = 2 * SECOND
+STORAGE_FAULT_KINDS = ("power_loss", "power_loss_of_all", "power_loss_in_sync", "disk_full", "file_damage")
 
 
 def list_operations(history: History) -> list[StoreRecord]:
@@ -180,6 +182,14 @@ def check_request_results(history: History) -> Iterator[Violation]:
                 yield Violation("request_exceeds_timeout", f"{process}: {operation}")
 
 
+def has_injected_storage_error(history: History, status: Event) -> bool:
+    faults = history.find_faults(status["name"], *STORAGE_FAULT_KINDS)
+    is_injected = any(
+        fault.start_ns < status["time_ns"] and status["start_ns"] < fault.end_ns for fault in faults
+    )
+    return is_injected and status["wait_reason"].startswith("storage error")
+
+
 def check_monitor_statuses(history: History) -> Iterator[Violation]:
     digests = {dump.applied_index: (dump.digest, dump.name) for dump in history.dumps}
     leaders: dict[int, str] = {}
@@ -193,7 +203,7 @@ def check_monitor_statuses(history: History) -> Iterator[Violation]:
             and leaders.setdefault(status["term"], status["name"]) != status["name"]
         ):
             yield Violation("two_leaders", f"{status}, but {leaders[status['term']]} led that term")
-        if status["state"] == "failed":
+        if status["state"] == "failed" and not has_injected_storage_error(history, status):
             yield Violation("monitor_failed", str(status))
         if status["sync_requesters"] and (status["state"] == "syncing" or status["sync_provider"]):
             yield Violation("sync_from_incomplete_store", str(status))

@@ -41,7 +41,7 @@ def move_to_file_system(monitor: Node) -> None:
 
 
 def stop_file_system(monitor: Node) -> None:
-    """Fails all further I/O, so that unsynced writes never reach the image. Leaves an unsynced marker file."""
+    """Fails all further I/O, so that unsynced writes, such as a marker file, never reach the image."""
     with (get_mount_point(monitor) / "marker").open("wb", buffering=0) as file:
         file.write(MARKER_CONTENTS)
         fcntl.ioctl(file, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))

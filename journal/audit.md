@@ -1,0 +1,123 @@
+# The independent audit
+
+`make audit` (or `scripts/audit.sh [SCENARIO...] --seed N --seed-count M`) checks the promises from outside. Its author, a
+model, wrote none of the product or of its history checker, and read none of their source: only `include/seqlink`, `docs/`,
+the README and the design brief. The code is in `tests/audit`.
+
+## Design
+
+Two C++ clients use the public API: `audit_daemon` (a standalone messenger, an `is_client` messenger or a cluster member) and
+`audit_store_client`. Python starts them and real monitors in new network, mount and PID namespaces, injects faults, and
+checks the record afterwards. The kernel ends every process with the namespace.
+
+| Decision | Options | Choice and reason |
+| --- | --- | --- |
+| A record that survives SIGKILL | A `write` for each event; a mapped file; a mapped memfd that the orchestrator holds | The memfd. A system call for each message serializes the threads and hides races, and a file can stall a handler on a busy disk. A send is recorded before its call and completed after it. |
+| Linearizability | A search over orders; the results' log indexes as a witness | The witness, verified against real time and by replay. It is linear in the history, and a store dump becomes one more read. |
+| Network faults | A relay; nftables | nftables, `ss -K` and a rule that overwrites payload bytes. Daemons rebind to ports that a relay would not know. |
+| A clock set back | Interposing `clock_gettime`; editing `incarnation` | The documented file is moved an hour ahead, and a later wipe or rollback meets a lower clock. That works for monitors too. |
+| Power loss | SIGKILL only; ext4 on a loop device | `EXT4_IOC_SHUTDOWN` without a log flush. An unsynced marker file must be lost each time. |
+
+A seed selects each node's settings (threads, security, join policy, limits, token use, handler thread) and the faults; every
+third seed shrinks the socket buffers. It does not reproduce the timing, so a failed run keeps its whole history.
+
+## Promises and their checks
+
+| Promise | Source | Violations that the checks report |
+| --- | --- | --- |
+| P1: deliveries are an unaltered prefix of the accepted messages, in one session and channel | Brief, guarantees | `sequence_number`, `duplicate`, `gap_or_reordering`, `altered_message`, `wrong_session`, `refused_message_delivered` |
+| Confirmed means that the token was released | guarantees | `early_confirmation` (`flush`, `get_confirmed_sequence`), `confirmed_message_lost` |
+| Nothing is lost silently: one notice for each session, with exactly the unconfirmed messages | Brief, guarantees | `missing_notice`, `repeated_notice`, `wrong_unconfirmed_list`, `never_sent_delivered`, `never_confirmed` |
+| A notice comes between its session's last message and any use of the next | messenger.h | `delivery_outside_session`, `session_opened_before_notice` |
+| Only the listed causes end a session; a 30 s pause, a cut, a rebind or a mark-down never does | guarantees | `reset_without_cause` |
+| Handlers for one peer never overlap; a paused channel delivers nothing | messenger.h | `handler_overlap`, `delivery_while_paused` |
+| P2, across a receiver's restart too in a cluster; no traffic before the boot is committed | Brief, guarantees | `old_incarnation_after_new` (by number and by true start order), `wrong_incarnation` |
+| P3: unaffected links keep delivering (no gap over 5 s), and the others within 10 s of the heal | Brief, guarantees | `delivery_stopped`, `late_delivery`, `slow_handshake` |
+| `on_connection_change` reports the latest state | messenger.h | `stale_connection_state` |
+| Acks and sends continue while a handler blocks; a confirmation takes at most 2 s | guarantees | `late_confirmation`, `delivery_stopped`, `send_blocked` |
+| P4: both limits hold, computed from the record and as reported; memory and descriptors are bounded | Brief, guarantees | `send_queue_limit`, `inbox_limit`, `process_memory`, `descriptor_count` |
+| Refusals are the documented ones; `on_writable` follows; a maximum-size message gets through | guarantees | `wrong_send_result`, `early_timeout`, `missing_on_writable`, `send_starved` |
+| A ring inside the bounds moves and is never reset; any other cycle moves or is reset | guarantees | `delivery_stopped`, `reset_without_cause`, `never_confirmed` |
+| Get, put, delete, compare-and-set and list pages are linearizable; a retry is applied once; `unavailable`, `would_block` and `shutting_down` have no effect; a callback runs once; no confirmed write is lost | monitor_client.h, fault-budget | `stale_index`, `reused_index`, `unexplained_version`, `wrong_result`, `wrong_error`, `request_exceeds_timeout` |
+| P5: every store is a committed prefix. The disk of each stopped monitor is dumped and checked as a read | Brief, guarantees | The same, and `digest_mismatch`, `store_index_decreased`, `sync_from_incomplete_store`, `two_leaders`, `monitor_failed` |
+| The monitors commit and recover with no operator inside the budget, and wait outside it | fault-budget | `store_unavailable`, `orchestration_failure` |
+| One map for each epoch; down within 10 s; `stalled`; no healthy daemon down; retired only after 60 s | failure-detection | `map_diverged`, `map_regressed`, `late_detection`, `state_without_cause`, `daemon_not_recovered` |
+| The output of `pipe` is a prefix of its input, with the stated exit statuses and byte counts | pipe guide | `pipe_output`, `pipe_exit_status`, `pipe_progress` |
+| No process fails by itself, and the run did what it claims | | `unexpected_exit`, `fault_without_effect`, `missing_observation` |
+
+`test_audit_checks.py` (in CTest) alters one valid history in about 100 ways, and fails if a check has no alteration. As an
+end-to-end control, `store` was run outside the fault budget, with `max_stale_disks = 0` and a rolled-back member of a bare
+majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused_index` and 632 `unexplained_version`.
+
+## Scenarios
+
+| Name | Load and faults |
+| --- | --- |
+| `connections` | 6 messengers, default limits, 64 MiB messages. A 30 s pause, two-way and one-way partitions, refusals, loss, corruption, destroyed sockets, rebinds, renewed certificates, no free descriptor, blocked handlers, held tokens, paused delivery |
+| `resets` | Short timeouts, clients, unequal maximum sizes. Kills, shutdowns under load, wiped and rolled-back disks, clocks set back, closes, new incarnations, two processes of one name, session timeouts; `seqlink pipe` |
+| `overload` | Limits of 8 to 128 MiB, slow handlers, a ring, 2 of 6 peers paused for 30 s, tokens kept across resets |
+| `ring`, `cycles` | Saturated forwarding of random shape, at the documented bound and beyond it |
+| `idle` | One message a second from each of 9 processes, under connection faults and restarts |
+| `lock_cycle` | F2: 40,000 messages/s into handlers that wait for a lock whose holder sends and aborts connections |
+| `storm` | F1: 36 cluster members on 2 cores, 9 of them paused, and up to 12 marked down at a time |
+| `cluster` | 8 members and 3 monitors, both under restarts, wipes, rollbacks, pauses and partitions; mark-downs and retirements |
+| `detection` | The rows of `failure-detection.md`, a paused follower, and 12 s with no monitor |
+| `store` | 5 monitors. F3, interrupted syncs, damage to a bare majority, and network and client faults at the same time |
+| `disks` | 3 monitors on ext4: power loss of any number and during a sync, a full disk, damaged and missing files. Needs root |
+| `power` | One monitor on ext4, so that no peer hides a lost write: a power loss about every 1.5 s, and a full disk. Needs root |
+| `budget` | The limits of the availability table, then a wiped majority and `trust-disk` |
+
+## Not checked
+
+- Scale and speed: at most 36 daemons on one machine, and stores under 100 MiB. Monitors' memory is not bounded by a check.
+- Network delay and reordering (the kernel has no netem), IPv6, and clock steps while a process runs.
+- Power loss of a daemon's disk. Certificate and role refusals. Backup, restore and a change of a monitor's address.
+- Torn writes inside one `write` call: a power loss drops all unsynced pages that the kernel has not begun to write.
+- The Python module, the metrics endpoint and `schedule_task`.
+- A provider's refusal of a sync is seen only through statuses and the resulting stores; no sync request is forged.
+- The condition of a write with an unknown outcome is not evaluated.
+- `max_handshake_duration` is the library's own figure. The 10 s reconnect bound is measured from outside.
+
+## Findings
+
+No run lost, duplicated, reordered or altered a message, or gave a wrong key-value result.
+
+| # | Found by | Finding | State |
+| --- | --- | --- | --- |
+| A1 | `overload`, `ring` | A ring inside the then documented bound (1/16 of the limit) stopped for good in 3 of 7 runs, once with no fault, with a quarter of the send limit queued. | Fixed in cbd590b, which also narrowed the promise to one channel and added `ResetReason::deadlock` |
+| A2 | `overload` | The docs said that a confirmation follows the handler's return. A token released inside the handler was confirmed 1.3 ms before it. | Docs corrected |
+| A3 | `detection`, `resets`, `idle` | `max_handshake_duration` included the process's own pause (30.007 s). | Fixed in afebb18 |
+| A4 | `disks` | A monitor on a full disk ended by SIGABRT in RocksDB, not with status 1. The fleet runs found it too. | Fixed in 1c911dd |
+| A5 | `ring` | A ring inside the new bound was reset with `deadlock`. Large unrelated messages waited for inboxes that held ring tokens, and filled the send queues that the forwards needed. | Open |
+| A6 | `ring` | A deadlocked cycle was not reset for as long as unrelated replies flowed (43 s and 82 s). | Open |
+| A7 | `storm` | `on_map_change` reported an epoch ahead of its entries, so two daemons held different maps for one epoch. | Open |
+| A8 | Reading | The docs omitted memory that the allocator keeps, `superseded` as a retired daemon's own reset reason, and that a lost log segment can make a stale disk. | Open |
+
+## Errors of the audit itself
+
+| Symptom | Cause and change |
+| --- | --- |
+| No `on_marked_down` after `daemon down` | The daemon was already down. The fault now waits until it is up. |
+| `process_memory`: 165 MiB resident against a limit of 144, with queues of 21 + 17 MiB | glibc kept freed 16 MiB blocks in each thread's arena. The client now sets `M_MMAP_THRESHOLD`. The limit is unchanged, and a stricter one on the live heap was added. |
+| `old_incarnation_after_new` by start order | With `JoinPolicy::manual` the client did not call `mark_joined` after `advance_incarnation`, so the old process rightly took higher numbers. |
+| A command that seemed not to finish | Events were written out of time order. |
+| A ring that did not drain in 30 s | It was moving, with up to 100 hops left for each message. The drain now allows 8 further hops, and 150 s in `cycles`, where the promise is only movement. The gap check is unchanged. |
+| Corruption with no effect in `idle` | Too few packets. It is not injected there, and a filter now stays until it has acted. |
+| `interrupted_sync` with no effect | The peers' logs still reached back to index 1, so no sync ran. The fault now repeats until one does. |
+| `monitor_failed` on a full disk | The monitor shows `failed` just before it exits. That state is now allowed with a storage error, during an injected disk fault only. |
+
+## Runs
+
+The machine had 32 cores and was shared with builds and benchmarks.
+
+| Commit | Scenario runs | Result |
+| --- | --- | --- |
+| First version, seed 1 | 6 | 1 audit error |
+| 4845dfd, seeds 1 to 5 | 32 | A1 (3 runs), A2, A3, A4 |
+| 9a7aaf8, seeds 2 to 4, `disks` and `store` | 6 | Passed |
+| 9a7aaf8, ThreadSanitizer build, `resets` and `cluster` | 2 | No data race; A3 |
+| Before cbd590b, seed 3 | 10 | 2 audit errors |
+| With cbd590b, seeds 1 to 3, 5 scenarios | 15 | A3, A5, A6; 4 audit errors |
+| 070958b, seed 6 | 13 | A7; 2 audit errors |
+| 522cd89, seeds 7 to 9 | 39 | 5 failed, with A5, A6 and A7 |
+| After 8fc27a4, seeds 10 to 13 of `store`, `ring` and `cycles`, and 1 to 3 of `power` and `disks` | 18 | 2 audit errors |
