@@ -14,6 +14,9 @@ must not be flooded with retries.
 
 Counting the attempts that were sent and not refused makes `unavailable` and `outcome_unknown` exact.
 
-**Reloading.** A signal handler does not belong in a library that daemons link, so each process polls the modification
+**Reloading.** A signal handler does not belong in a library that daemons link, so each process polls the status change
 times of four files once a second. Monitors push their address list to daemons and clients, so that replacing a monitor
 needs new files on only the monitors' machines.
+
+**Overload.** The first client resent every refused request 10 ms later. With 256 writes of 256 KiB in flight, the leader then
+mostly decrypted and refused values. Sending one request for each success or tick cut the client's CPU from 0.50 to 0.27 cores.

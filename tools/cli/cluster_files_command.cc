@@ -154,7 +154,7 @@ Result<ClusterLayout> create_cluster(const std::filesystem::path& directory, dep
 
 Result<ClusterLayout> open_cluster_layout(const std::filesystem::path& directory,
                                           const std::vector<std::string>& names) {
-  const ClusterLayout layout{std::filesystem::absolute(directory)};
+  ClusterLayout layout{std::filesystem::absolute(directory)};
   const std::vector<std::string> known_names = layout.list_names("");
   if (known_names.empty()) {
     return make_error(ErrorCode::not_found, fmt::format("{} holds no cluster", layout.directory.string()));

@@ -1,0 +1,47 @@
+# Speed of the commands, the pipe and Python
+
+`benchmarks/interfaces/measure_interfaces.py` times each interface on a small and a large input. The machine was shared, at load
+averages from 40 to over 400, so differences under about 30% mean nothing unless the runs alternated. Medians of 5 runs, unless
+a row says otherwise.
+
+## Creating a large cluster
+
+The worst gap: `cluster init` for 2,400 daemons took 31 s, and `cluster renew` 20 s. Each process costs 8 `fsync` calls. On
+tmpfs the same command took 4.3 s, all of it CPU time in OpenSSL, which is the floor without a change to `issue_credentials`.
+
+| Attempt | `init` | CPU, user | Result |
+| --- | --- | --- | --- |
+| One thread | 25.8 s (one run) | 7 s | |
+| 32 threads | 5.0 s (one run) | 44 s | The `fsync` calls overlap, but on tmpfs it took 4.6 s and 66 s of CPU: OpenSSL 3.0 gains nothing from threads here |
+| 16 threads, one certificate at a time | 7.8 s | 9 s | Kept: most of the gain, and usable on 2 cores |
+
+The monitors' disks are now initialized or restored concurrently too. Parsing the authority once would cut the floor; it was not tried.
+
+## `kv list` and `kv get`
+
+Both built the text and the JSON of the whole result, whichever was printed, and a list held every page.
+
+| Command | Before | After |
+| --- | --- | --- |
+| `kv list`, 100,000 x 1 KiB | 1,981 ms, 601 MiB | 928 ms, 35 MiB |
+| `kv list --json` | 2,546 ms, 641 MiB | 1,324 ms, 34 MiB |
+| `kv get`, 16 MiB | 503 ms, 139 MiB | 106 ms, 49 MiB |
+| `kv get --json` | 711 ms, 166 MiB | 278 ms, 99 MiB |
+
+At 6 times the listed bytes, a 32 GiB store could not have been listed at all.
+
+## The pipe
+
+2 GiB from tmpfs, three alternating runs of each. Reading the input alone takes 0.75 s.
+
+| Attempt | Seconds | Sender |
+| --- | --- | --- |
+| `max_message_bytes` of one chunk, which leaves more of the queue to the session | 3.1-4.9 before, 4.0-5.1 after | 14,000 to 10,000 context switches. No gain on loopback; kept for links with a long round trip, which were not measured |
+| `mallopt`, so that freed chunks stay in the heap | 3.3-3.4 before, 2.8-2.9 after | 110,000 to 2,200 page faults. Kept. Before the faster cipher, the gain was lost in the noise |
+
+## Python
+
+`Messenger.send_batch` moved a batch to the dispatch thread to combine its socket writes: 429,000 messages/s of 64 B against
+149,000 with `send`. Once the messenger coalesced bursts by itself, the two measured 573,000 and 552,000, and it was removed.
+Large payloads are copied once into the message and once into `bytes`. Borrowing the Python buffer would need the GIL on a
+library thread to release it, which the module rules out.
