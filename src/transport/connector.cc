@@ -17,6 +17,8 @@ using std::chrono::milliseconds;
 // from the data path, and do not queue in front of urgent ones at a peer that lost all its connections.
 constexpr Duration kIdleDialSpreadPerPeer = milliseconds(1);
 constexpr Duration kMaxIdleDialSpread = milliseconds(500);
+// A reconnect must end within 10 s whatever the window, and its resumed handshake is cheap.
+constexpr Duration kMaxRedialQueueTime = milliseconds(1500);
 
 // Further connections wait in the kernel's backlog. Once the oldest is kEvictionAge old, it makes room.
 constexpr std::size_t kMaxAcceptCount = 256;
@@ -84,9 +86,12 @@ void Connector::start_dial(const std::string& peer_name, const Address& address,
   post_task([=, this] {
     if (dials_by_name_.contains(peer_name)) return;
     remove_queued_dial(peer_name);
-    DialQueue& queue = is_urgent ? urgent_dials_ : idle_dials_;
+    const bool is_redial = tls_context_->has_keys(peer_name);
+    DialQueue& queue = *std::ranges::find_if(dial_queues_, [&](const DialQueue& candidate) {
+      return candidate.is_urgent == is_urgent && candidate.is_redial == is_redial;
+    });
     const TimePoint start_at = Clock::now() + (is_urgent ? delay : std::max(delay, draw_idle_dial_delay()));
-    queued_dials_[peer_name] = {address, &queue, queue.emplace(start_at, peer_name)};
+    queued_dials_[peer_name] = {address, &queue, queue.names.emplace(start_at, peer_name)};
   });
 }
 
@@ -105,7 +110,8 @@ void Connector::cancel_dial(const std::string& peer_name) {
 }
 
 void Connector::remove_queued_dial(const std::string& peer_name) {
-  if (const auto node = queued_dials_.extract(peer_name)) node.mapped().queue->erase(node.mapped().position);
+  if (const auto node = queued_dials_.extract(peer_name))
+    node.mapped().queue->names.erase(node.mapped().position);
 }
 
 void Connector::add_metrics(MessengerMetrics& metrics) const {
@@ -140,20 +146,22 @@ void Connector::run_loop() {
 TimePoint Connector::begin_due_dials(TimePoint now) {
   if (dials_.empty() && queued_dials_.empty()) dial_window_.limit_estimate();
   TimePoint deadline = TimePoint::max();
-  for (DialQueue* queue : {&urgent_dials_, &idle_dials_}) {
+  for (DialQueue& queue : dial_queues_) {
     // Urgent dials have twice the slots, so that idle ones never make them wait.
-    const std::size_t slot_count = dial_window_.get_slot_count() * (queue == &urgent_dials_ ? 2 : 1);
-    while (!queue->empty()) {
-      TimePoint start_at = queue->begin()->first;
+    const std::size_t slot_count = dial_window_.get_slot_count() * (queue.is_urgent ? 2 : 1);
+    while (!queue.names.empty()) {
+      const TimePoint due_at = queue.names.begin()->first;
+      TimePoint start_at = due_at;
       if (dials_.size() >= slot_count) {
         const Attempt& oldest_in_slot = *std::prev(dials_.end(), static_cast<std::ptrdiff_t>(slot_count));
         start_at = std::max(start_at, oldest_in_slot.started_at + dial_window_.get_slot_duration());
       }
+      if (queue.is_redial) start_at = std::min(start_at, due_at + kMaxRedialQueueTime);
       if (start_at > now) {
         deadline = std::min(deadline, start_at);
         break;
       }
-      const std::string peer_name = queue->begin()->second;
+      const std::string peer_name = queue.names.begin()->second;
       const Address address = queued_dials_.at(peer_name).address;
       remove_queued_dial(peer_name);
       begin_dial(peer_name, address);

@@ -63,11 +63,15 @@ class Connector {
     std::list<Attempt>::iterator position;
   };
 
-  using DialQueue = std::multimap<TimePoint, std::string>;  // By earliest start.
+  struct DialQueue {
+    bool is_urgent = false;
+    bool is_redial = false;                       // A handshake with the peer has succeeded before.
+    std::multimap<TimePoint, std::string> names;  // By earliest start.
+  };
   struct QueuedDial {
     Address address;
     DialQueue* queue = nullptr;
-    DialQueue::iterator position;
+    std::multimap<TimePoint, std::string>::iterator position;
   };
 
   void run_loop();
@@ -108,8 +112,8 @@ class Connector {
   std::list<Attempt> accepts_;
   std::map<std::string, Attempt*> dials_by_name_;
   std::map<std::string, QueuedDial> queued_dials_;
-  DialQueue urgent_dials_;
-  DialQueue idle_dials_;
+  // In order of priority.
+  std::array<DialQueue, 4> dial_queues_{{{true, true}, {true, false}, {false, true}, {false, false}}};
   DialWindow dial_window_;
   std::minstd_rand random_{std::random_device()()};
   TimePoint accept_retry_at_;

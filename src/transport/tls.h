@@ -27,6 +27,9 @@ class TlsContext {
 
   // The next handshake with that peer uses certificates.
   void remove_keys(const std::string& peer_name);
+  [[nodiscard]] bool has_keys(const std::string& peer_name) const {
+    return keys_by_peer_.contains(peer_name);
+  }
   // The peers with which a handshake has succeeded.
   [[nodiscard]] std::size_t get_peer_count() const { return keys_by_peer_.size(); }
 

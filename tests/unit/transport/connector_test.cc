@@ -22,7 +22,7 @@ DialWindow make_settled_window(Duration handshake_time) {
 
 TEST(DialWindowTest, ShrinksAsHandshakesSlowDown) {
   EXPECT_EQ(make_settled_window(1ms).get_slot_count(), DialWindow::kMaxSlotCount);
-  EXPECT_EQ(make_settled_window(150ms).get_slot_count(), 4U);
+  EXPECT_EQ(make_settled_window(300ms).get_slot_count(), 4U);
   EXPECT_EQ(make_settled_window(4s).get_slot_count(), DialWindow::kMinSlotCount);
 }
 
@@ -30,6 +30,14 @@ TEST(DialWindowTest, SlotOutlastsASlowHandshakeButNotAPausedPeer) {
   EXPECT_EQ(make_settled_window(1ms).get_slot_duration(), 50ms);
   EXPECT_GT(make_settled_window(400ms).get_slot_duration(), 400ms);
   EXPECT_EQ(make_settled_window(4s).get_slot_duration(), 1s);
+}
+
+TEST(DialWindowTest, SomeSlowPeersDoNotShrinkIt) {
+  DialWindow window = make_settled_window(1ms);
+  for (int count = 0; count < 100; ++count) {
+    window.record_handshake_time(count % 5 == 0 ? 1ms : 4s);
+    EXPECT_EQ(window.get_slot_count(), DialWindow::kMaxSlotCount);
+  }
 }
 
 TEST(DialWindowTest, ForgetsCongestionWhenIdle) {
