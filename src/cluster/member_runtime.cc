@@ -9,11 +9,14 @@
 #include "common/log.h"
 #include "common/result.h"
 #include "map/session_query.h"
+#include "transport/socket_limits.h"
 
 namespace seqlink::cluster {
 namespace {
 
 constexpr Duration kShutdownAnnouncementTimeout = std::chrono::milliseconds(500);
+// 200 peers, each with its old and its new connection during a rebind.
+constexpr std::uint64_t kExpectedConnectionCount = 400;
 constexpr Duration kFirstDialCheckDelay = std::chrono::milliseconds(50);
 
 bool is_admin_session(const Session& session) {
@@ -36,6 +39,7 @@ MemberRuntime::MemberRuntime(ClusterConfig config, ClusterHandlers cluster_handl
 MemberRuntime::~MemberRuntime() { shutdown(); }
 
 Result<void> MemberRuntime::start(Handlers handlers) {
+  transport::warn_about_low_limits(kExpectedConnectionCount);
   auto messenger = Messenger::create(config_.messenger, wrap_application_handlers(std::move(handlers)));
   SEQLINK_RETURN_IF_ERROR(messenger);
   messenger_ = std::move(*messenger);

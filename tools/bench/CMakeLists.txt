@@ -23,7 +23,7 @@ seqlink_add_library(bench
   SOURCES run/benchmark.cc run/event_loop.cc run/fault_injector.cc run/local_cluster.cc run/network.cc
           run/orchestrator.cc run/placement.cc run/rate_search.cc run/supervised_process.cc run/system_limits.cc
   PUBLIC seqlink::bench_control seqlink::check
-  PRIVATE seqlink::client seqlink::deploy seqlink::monitor_load PkgConfig::nftables)
+  PRIVATE seqlink::client seqlink::deploy seqlink::monitor_load seqlink::transport PkgConfig::nftables)
 
 target_sources(seqlink_cli PRIVATE command.cc)
 target_link_libraries(seqlink_cli PRIVATE seqlink::bench)

@@ -152,8 +152,8 @@ class Orchestrator {
     return {};
   }
 
-  // Bounds the daemons that are still connecting to earlier ones. The handshakes of many machines' daemons
-  // would otherwise queue for this machine's cores for longer than handshake_timeout.
+  // Bounds the daemons that are still connecting to earlier ones, so that a cluster on one machine starts
+  // without the CPU overload that `--start-all-at-once` tests.
   Result<void> start_daemons_in_window() {
     const Topology topology(config_.workload.cluster, config_.workload.seed);
     const std::span<ClusterProcess> daemons = cluster_.get_daemons();

@@ -3,23 +3,15 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
-#include <unistd.h>
 
-#include <fstream>
-#include <limits>
 #include <vector>
+
+#include "transport/socket_limits.h"
 
 namespace seqlink::bench {
 namespace {
 
-constexpr std::uint64_t kUnlimited = std::numeric_limits<std::int64_t>::max();
-
-std::uint64_t read_sysctl_field(std::string_view name, int field_index = 0) {
-  std::ifstream file(fmt::format("/proc/sys/{}", name));
-  std::uint64_t value = 0;
-  for (int index = 0; index <= field_index; ++index) file >> value;
-  return file ? value : kUnlimited;
-}
+using transport::read_sysctl_field;
 
 std::uint64_t raise_soft_limit(int resource) {
   rlimit limit{};
@@ -34,9 +26,7 @@ std::uint64_t raise_soft_limit(int resource) {
 SystemLimits raise_and_read_system_limits() {
   struct sysinfo system{};
   ::sysinfo(&system);
-  const auto page_bytes = static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
-  const std::uint64_t first_port = read_sysctl_field("net/ipv4/ip_local_port_range", 0);
-  const std::uint64_t last_port = read_sysctl_field("net/ipv4/ip_local_port_range", 1);
+  const transport::SocketLimits socket_limits = transport::read_socket_limits();
   return {
       .descriptors_per_process = raise_soft_limit(RLIMIT_NOFILE),
       .file_count = read_sysctl_field("fs/file-max"),
@@ -44,9 +34,8 @@ SystemLimits raise_and_read_system_limits() {
       .pid_count = read_sysctl_field("kernel/pid_max"),
       .thread_count = read_sysctl_field("kernel/threads-max"),
       .existing_thread_count = system.procs,
-      .ephemeral_port_count = last_port == kUnlimited ? kUnlimited : last_port - first_port + 1,
-      .tcp_memory_bytes =
-          std::min(read_sysctl_field("net/ipv4/tcp_mem", 2), kUnlimited / page_bytes) * page_bytes,
+      .ephemeral_port_count = socket_limits.ephemeral_port_count,
+      .tcp_memory_bytes = socket_limits.tcp_memory_bytes,
       .memory_bytes = std::uint64_t{system.totalram} * system.mem_unit,
   };
 }

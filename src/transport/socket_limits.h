@@ -1,0 +1,32 @@
+// The operating system's limits on a process's connections. Stateless.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace seqlink::transport {
+
+inline constexpr std::uint64_t kUnlimited = std::numeric_limits<std::int64_t>::max();
+
+// `name` is a path under /proc/sys. Returns kUnlimited if it cannot be read.
+[[nodiscard]] std::uint64_t read_sysctl_field(std::string_view name, int field_index = 0);
+
+struct SocketLimits {
+  std::uint64_t descriptor_count = kUnlimited;
+  std::uint64_t ephemeral_port_count = kUnlimited;
+  std::uint64_t tcp_memory_bytes = kUnlimited;
+};
+
+[[nodiscard]] SocketLimits read_socket_limits();
+
+// One sentence for each limit that is too low for `connection_count`. It names the setting.
+[[nodiscard]] std::vector<std::string> list_low_limits(const SocketLimits& limits,
+                                                       std::uint64_t connection_count);
+
+// Logs list_low_limits for this process.
+void warn_about_low_limits(std::uint64_t connection_count);
+
+}  // namespace seqlink::transport
