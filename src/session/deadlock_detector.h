@@ -96,7 +96,8 @@ class DeadlockDetector::Edge {
   // Ignored unless is_stalled().
   void handle_report(WaitReport report);
   void handle_reset();
-  // Whether the application has kept a message of this peer for a tick, and not because a send was refused.
+  // Whether a message of this peer has been arriving, or unfinished, for a tick, and not because a send was
+  // refused.
   void set_consumer_slow(bool is_slow);
   [[nodiscard]] bool is_consumer_slow() const { return is_consumer_slow_; }
 

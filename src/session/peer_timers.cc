@@ -88,8 +88,8 @@ void Peer::handle_inbox_tick() {
   bool is_slow = false;
   for (Channel channel = 0; channel < current_->channel_count; ++channel) {
     Inbox& inbox = current_->channels[channel].inbox;
-    const bool has_work =
-        !inbox.entries.empty() || (inbox.is_paused && receive_credits_[channel].has_request());
+    const bool has_work = !inbox.entries.empty() || active_.cursors[channel].is_receiving ||
+                          (inbox.is_paused && receive_credits_[channel].has_request());
     const auto head = has_work ? inbox.delivered.get_next() : SequenceNumber{};
     is_slow |= std::exchange(inbox.head_at_tick, head) == head && has_work && !inbox.is_paused_after_refusal;
   }

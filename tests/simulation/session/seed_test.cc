@@ -28,6 +28,11 @@ INSTANTIATE_TEST_SUITE_P(From, SessionSeedTest,
                          testing::Range<std::uint64_t>(1, 8 * kSeedsPerCase, kSeedsPerCase),
                          testing::PrintToStringParamName());
 
+// Seeds that once ended in a deadlock reset although the cycle could still move.
+TEST(SessionRegressionTest, SeedsKeepEveryPromise) {
+  for (const std::uint64_t seed : {50626, 124671, 392524}) EXPECT_NO_THROW(run_seed(seed)) << "seed " << seed;
+}
+
 TEST(SessionDeterminismTest, SeedReproducesItsTrace) {
   const auto capture_trace = [](std::uint64_t seed) {
     testing::internal::CaptureStdout();
