@@ -151,7 +151,7 @@ def plan_ring(deployment: Deployment, may_deadlock: bool) -> list[FaultThread]:
         "isolated_channels": [],
         "may_deadlock": may_deadlock,
         "ring_rate": 3000,
-        "ring_channels": random.choice([[1, 2], [0, 1, 2]] if may_deadlock else [[2], [0]]),
+        "ring_channels": random.choice([[2], [1, 2], [0, 1, 2]] if may_deadlock else [[2], [0]]),
         "ring_max_size_percent": max_size_percent,
         "ring_max_hops": random.choice([2, 8, 100]),
         "pauses_whole_session": random.random() < 0.5,
@@ -169,6 +169,9 @@ def plan_ring(deployment: Deployment, may_deadlock: bool) -> list[FaultThread]:
     else:
         has_one_size = max_size_percent == 100 and options["ring_channels"] != options["ordinary_channels"]
         cost_bytes = 3 * limit_bytes // (8 if has_one_size else 8 * process_count)
+        if options["large_rate"]:
+            # With a message of the maximum size, half of the limit, it must fit in 3/4 of an inbox.
+            cost_bytes = min(cost_bytes, limit_bytes // 4 - MESSAGE_OVERHEAD_BYTES)
     for node in deployment.daemons:
         node.options["ring_max_bytes"] = cost_bytes - MESSAGE_OVERHEAD_BYTES
     deployment.history.required_observations += ["send_timeout"]

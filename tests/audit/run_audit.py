@@ -35,6 +35,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--binary-directory", type=Path, default=Path("build/release/bin"))
     parser.add_argument("--output-directory", type=Path, default=Path("build/audit"))
+    parser.add_argument(
+        "--keep", action="store_true", help="keep the history and disks of passed scenarios too"
+    )
     parser.add_argument("--check", type=Path, metavar="FILE", help="only check this history.pickle again")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.scenarios) - set(SCENARIOS):
@@ -65,7 +68,8 @@ def run_scenario(arguments: argparse.Namespace, name: str, seed: int) -> bool:
         else f"FAILED with exit status {result.returncode}, see {directory}"
     )
     print(f"=== {name} --seed {seed}: {verdict}\n{result.stdout}", end="", flush=True)
-    if result.returncode == 0:
+    if result.returncode == 0 and not arguments.keep:
+        (directory / "history.pickle").unlink()
         shutil.rmtree(directory / "cluster")
     return result.returncode == 0
 

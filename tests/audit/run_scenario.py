@@ -84,10 +84,8 @@ def main() -> int:
     gc.disable()  # The history has millions of objects and no cycle.
     stop_deployment(deployment)
     dump_stores(deployment)
-    if print_report(deployment.history):
-        return 0
     (deployment.directory / "history.pickle").write_bytes(pickle.dumps(deployment.history))
-    return 1
+    return 0 if print_report(deployment.history) else 1
 
 
 if __name__ == "__main__":
