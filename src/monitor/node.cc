@@ -10,10 +10,6 @@
 namespace seqlink::monitor {
 namespace {
 
-// The first writes of a large commit are confirmed while the others are applied. Otherwise the requests of a
-// client move through the stages as one group, and only one stage works at a time.
-constexpr std::size_t kMaxApplyBatchEntries = 32;
-
 // Calls `handle` with the protobuf message in `message`.
 template <typename Proto, typename Handler>
 Result<void> dispatch_proto(const Message& message, const Handler& handle) {
@@ -212,11 +208,7 @@ void Node::flush() {
                                    make_peer_message(config_.cluster_id, PeerMessageKind::consensus,
                                                      consensus::encode_message(outgoing.message)));
     }
-    for (std::span entries(ready->committed_entries); !entries.empty();) {
-      const std::size_t count = std::min(entries.size(), kMaxApplyBatchEntries);
-      apply_committed_entries(entries.first(count));
-      entries = entries.subspan(count);
-    }
+    if (!ready->committed_entries.empty()) apply_committed_entries(std::move(ready->committed_entries));
     if (ready->confirmed_reads) client_service_->handle_confirmed_reads(*ready->confirmed_reads);
     client_service_->start_reads(store_state_.applied.index);
     if (ready->sync_request) start_sync(*ready->sync_request);
@@ -248,7 +240,7 @@ void Node::write_log(consensus::LogWrite write) {
       });
 }
 
-void Node::apply_committed_entries(std::span<consensus::Entry> entries) {
+void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
   submitted_index_ = entries.back().index;
   std::vector<CommittedEntry> batch;
   batch.reserve(entries.size());

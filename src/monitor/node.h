@@ -6,7 +6,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 
 #include "client/protocol.h"
 #include "monitor/client_service.h"
@@ -89,7 +88,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
 
   // The work of a Ready (node.cc).
   void write_log(consensus::LogWrite write);
-  void apply_committed_entries(std::span<consensus::Entry> entries);
+  void apply_committed_entries(std::vector<consensus::Entry> entries);
   void stop_serving();
   void handle_storage_error(const Error& error) override;
   bool send_map_message(const std::string& peer_name, const Message& message) override;
