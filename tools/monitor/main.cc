@@ -148,6 +148,7 @@ int main(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : seqlink::cli::kExitUsageError;
   }
   if (result) return 0;
-  fmt::print(stderr, "seqlink-monitor: {}\n", result.error().message);
+  // fmt::print would throw if standard error is on the full disk.
+  std::cerr << "seqlink-monitor: " + result.error().message + "\n";
   return seqlink::cli::kExitFailure;
 }

@@ -65,6 +65,13 @@ TEST_F(MonitorDiskTest, SyncOntoFullDiskReportsErrorAndFinishesWithSpace) {
   verify_cluster();
 }
 
+TEST_F(MonitorDiskTest, FailureExitsWithStatus1WhenStandardErrorIsFullToo) {
+  const deploy::ProgramResult result =
+      unwrap_result(deploy::run_program({"sh", "-c", R"(exec "$0" run --config missing.toml 2>/dev/full)",
+                                         deploy::get_sibling_program_path("seqlink-monitor")}));
+  EXPECT_EQ(result.exit_status, 1);
+}
+
 TEST_F(MonitorDiskTest, FlippedBitInLogSetsDiskAsideAndMonitorRejoins) {
   start_monitors(3);
   write_keys(8);
