@@ -69,8 +69,9 @@ rocksdb::ColumnFamilyOptions make_family_options(const std::shared_ptr<rocksdb::
   // Partitioned indexes and filters are paged through the cache, so memory does not grow with the store.
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = block_cache;
-  table.block_size = 16 << 10;
+  table.block_size = 4 << 10;
   table.cache_index_and_filter_blocks = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.partition_filters = true;
