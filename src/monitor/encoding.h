@@ -38,7 +38,7 @@ template <std::unsigned_integral T>
 [[nodiscard]] std::optional<T> consume_integer(std::string_view& input) {
   if (input.size() < sizeof(T)) return std::nullopt;
   T value = 0;
-  std::memcpy(&value, input.data(), sizeof(T));
+  input.copy(reinterpret_cast<char*>(&value), sizeof(T));
   input.remove_prefix(sizeof(T));
   return swap_bytes(value);
 }

@@ -56,6 +56,8 @@ class MessengerServer final : public Server, Environment {
   Result<void> start_messenger() {
     MessengerConfig messenger_config = config_.process.messenger;
     messenger_config.join_policy = JoinPolicy::manual;
+    // A commit takes several hops through this loop, and each would wait for a poll.
+    messenger_config.limit_wakeups = false;
     addresses_message_ = client::encode_monitor_addresses(messenger_config.peer_addresses);
     messenger_config.peer_addresses.erase(messenger_config.name);
     // Handlers may start before create returns. They wait here until messenger_ is set.
