@@ -7,3 +7,7 @@ seqlink_add_executable(messenger_idle_daemon SOURCES idle_daemon.cc LIBRARIES se
 add_dependencies(messenger_test messenger_idle_daemon)
 target_compile_definitions(messenger_test PRIVATE SEQLINK_IDLE_DAEMON_PATH="$<TARGET_FILE:messenger_idle_daemon>"
                                                   SEQLINK_SANITIZERS="${SEQLINK_SANITIZERS}")
+
+add_library(heap_sampler MODULE soak/heap_sampler.cc)
+seqlink_set_compile_options(heap_sampler)
+set_target_properties(heap_sampler PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

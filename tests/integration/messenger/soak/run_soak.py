@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs `seqlink bench` and samples the memory and descriptors of its processes from /proc.
+"""Runs `seqlink bench` and samples the memory and descriptors of its processes.
 
 Writes report.json and samples.csv to the output directory, and prints the range of each quarter of the run.
 Exit status: 1 if the run breaks a promise, or if a process's memory or descriptor count grows.
@@ -7,6 +7,7 @@ Exit status: 1 if the run breaks a promise, or if a process's memory or descript
 
 import argparse
 import csv
+import os
 import statistics
 import subprocess
 import sys
@@ -20,7 +21,7 @@ SAMPLE_INTERVAL_S = 2
 # The allocator keeps the pages of the longest queue so far, so memory rises in rare steps. A leak raises it
 # in most intervals. The trend is the median change between intervals, extrapolated to the whole run.
 INTERVAL_COUNT = 20
-MAX_TRENDS = {"anonymous_kib": 4096, "descriptor_count": 2}
+MAX_TRENDS = {"anonymous_kib": 4096, "heap_kib": 512, "descriptor_count": 2}
 
 
 class Sample(NamedTuple):
@@ -29,6 +30,7 @@ class Sample(NamedTuple):
     program: str
     anonymous_kib: int  # Without the mapped history file, which grows by design.
     resident_kib: int
+    heap_kib: int  # Allocated and not freed. 0 in a monitor.
     descriptor_count: int
 
 
@@ -41,7 +43,7 @@ def list_descendants(pid: int) -> list[int]:
     return children + [descendant for child in children for descendant in list_descendants(child)]
 
 
-def read_sample(pid: int, time_s: int) -> Sample | None:
+def read_sample(pid: int, time_s: int, heap_directory: Path) -> Sample | None:
     """Returns None if the process has ended."""
     try:
         lines = Path(f"/proc/{pid}/status").read_text().splitlines()
@@ -50,7 +52,10 @@ def read_sample(pid: int, time_s: int) -> Sample | None:
         anonymous_kib, resident_kib = int(status["RssAnon"][0]), int(status["VmRSS"][0])
     except (OSError, KeyError):
         return None
-    return Sample(time_s, pid, status["Name"][0], anonymous_kib, resident_kib, descriptor_count)
+    heap_path = heap_directory / str(pid)
+    heap_lines = heap_path.read_text().split() if heap_path.exists() else []
+    heap_kib = int(heap_lines[-1]) if heap_lines else 0
+    return Sample(time_s, pid, status["Name"][0], anonymous_kib, resident_kib, heap_kib, descriptor_count)
 
 
 def split_evenly(values: list[int], part_count: int) -> list[list[int]]:
@@ -77,27 +82,31 @@ def check_daemon(samples: list[Sample]) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("seqlink", type=Path, help="the seqlink program")
+    parser.add_argument("program_directory", type=Path, help="with seqlink and heap_sampler.so")
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--workload", type=Path, default=Path(__file__).with_name("lock-cycle-soak.toml"))
     arguments = parser.parse_args()
     output_directory: Path = arguments.output_directory
-    output_directory.mkdir(parents=True, exist_ok=True)
+    heap_directory = (output_directory / "heap").resolve()
+    heap_directory.mkdir(parents=True)
+    command = [arguments.program_directory / "seqlink", "bench", arguments.workload, "--json"]
+    environment = os.environ | {
+        "LD_PRELOAD": str((arguments.program_directory / "heap_sampler.so").resolve(strict=True)),
+        "SEQLINK_HEAP_DIRECTORY": str(heap_directory),
+    }
 
     daemon_samples: dict[int, list[Sample]] = defaultdict(list)
     with (
         (output_directory / "report.json").open("w") as report_file,
         (output_directory / "samples.csv").open("w", buffering=1) as sample_file,
-        subprocess.Popen(
-            [arguments.seqlink, "bench", arguments.workload, "--json"], stdout=report_file
-        ) as bench,
+        subprocess.Popen(command, stdout=report_file, env=environment) as bench,
     ):
         writer = csv.writer(sample_file)
         writer.writerow(Sample._fields)
         start_time = time.monotonic()
         while bench.poll() is None:
             for pid in list_descendants(bench.pid):
-                if sample := read_sample(pid, round(time.monotonic() - start_time)):
+                if sample := read_sample(pid, round(time.monotonic() - start_time), heap_directory):
                     writer.writerow(sample)
                     if sample.program == "seqlink-load":
                         daemon_samples[pid].append(sample)
