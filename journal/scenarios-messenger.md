@@ -9,10 +9,10 @@
 | 3 | `ReconnectTest.BreakingEachReplacementOfABusyLinkDeliversCleanly` |
 | 4 | `ReconnectTest.FirstSendRacesWithACutInboundHandshake` |
 | 5 | `ReconnectTest.WithheldAcksCauseNoDuplicates` |
-| 6 | `ReconnectTest.RebindUnderLoadKeepsSessionsAndReplacesConnections` |
+| 6 | `ReconnectTest.RebindUnderLoadKeepsSessionsAndReplacesConnections`, `SessionScenarioTest.OldConnectionCarriesTrafficUntilItsReplacementIsAccepted` |
 | 7 | `ReconnectTest.ReplayCarriesTheBytesFromSendTime` |
 | 8 | `SessionScenarioTest.RestartBesideAHalfEstablishedSessionNeedsFewHandshakes` |
-| 9 | `SessionSeedTest.KeepsEveryPromise` (random cuts of crossing dials; no scripted test) |
+| 9 | `SessionScenarioTest.CutOfTheSurvivingOfTwoCrossingDialsNeedsNoFurtherSend` |
 | 10 | `SessionScenarioTest.ThousandSimultaneousRedialsEachEndWithOneConnection`, `ReconnectTest.SimultaneousRedialsEndWithOneConnection` |
 | 11 | `ReconnectTest.CrossingClosesLeadToOneNewSession` |
 | 12 | `ReconnectTest.RebindWhile200PeersDialReleasesTheOldPort` |
@@ -21,13 +21,13 @@
 | 16 | `IncarnationTest.DelayedAcksOfAnOldSessionConfirmNothing` |
 | 17 | `SessionScenarioTest.PausesOf30SecondsLoseNothingAndACrashGivesANotice` |
 | 18 | `ReconnectTest.PartitionBeyondSessionTimeoutResetsBothSidesOnce` |
-| 19 | `HandlerTest.ConnectionIsReplacedWhileTheHandlerWaitsForALockWhoseHolderSendsAndCloses` (at most 10,000 messages/s; the `lock-cycle` workload has the full rate) |
+| 19 | `HandlerTest.ConnectionIsReplacedWhileTheHandlerWaitsForALockWhoseHolderSendsAndCloses` (at most 10,000 messages/s; `lock-cycle-soak.md` has the full rate) |
 | 20 | `HandlerTest.HandlerClosesItsOwnSessionAndCannotWait` |
 | 21 | `HandlerTest.HandlerRepliesWhileAnotherThreadCloses` |
 | 22 | `SessionScenarioTest.HundredsOfRestartsDuringThousandsOfDialsConverge`, `RestartTest.ManyPeersRestartWhileTheyAreDialed` |
 | 23 | `MemoryTest.PeersWithHeldMessagesLeaveInboxSpaceForAHealthyOne` |
 | 24 | `SessionScenarioTest.ThousandsOfCutsInsideMessagesLeakNoBudget`, `MemoryTest.CutsInsideMessagesLeakNoBudget` |
-| 25 | `RingTest.SaturatedRingOfHandlersThatMustSendKeepsMoving`; see the open entries of `bugs-session.md` |
+| 25 | `RingTest.SaturatedRingOfHandlersThatMustSendKeepsMoving`, `CycleTest.RepliesThatCannotFitEndInOneDeadlockReset`, `SessionScenarioTest.LongSaturatedRingSurvivesAPausedDaemonAndAPausedConsumer` |
 | 26 | `HandlerTest.BlockedConsumerCausesBackpressureWithoutReconnects` |
 | 27 | `SessionScenarioTest.HundredPeersBlackholedFor10MinutesStayWithinTheLimit`, `MemoryTest.StuckPeersLeaveSendQueueSpaceForAHealthyOne` |
 | 28 | `FaultOffsetTest.BlackholeAtEachStepDeliversCleanly` |
