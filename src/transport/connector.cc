@@ -17,8 +17,6 @@ using std::chrono::milliseconds;
 // from the data path, and do not queue in front of urgent ones at a peer that lost all its connections.
 constexpr Duration kIdleDialSpreadPerPeer = milliseconds(1);
 constexpr Duration kMaxIdleDialSpread = milliseconds(500);
-// A reconnect must end within 10 s whatever the window, and its resumed handshake is cheap.
-constexpr Duration kMaxRedialQueueTime = milliseconds(1500);
 
 // Further connections wait in the kernel's backlog. Once the oldest is kEvictionAge old, it makes room.
 constexpr std::size_t kMaxAcceptCount = 256;
@@ -150,13 +148,11 @@ TimePoint Connector::begin_due_dials(TimePoint now) {
     // Urgent dials have twice the slots, so that idle ones never make them wait.
     const std::size_t slot_count = dial_window_.get_slot_count() * (queue.is_urgent ? 2 : 1);
     while (!queue.names.empty()) {
-      const TimePoint due_at = queue.names.begin()->first;
-      TimePoint start_at = due_at;
+      TimePoint start_at = queue.names.begin()->first;
       if (dials_.size() >= slot_count) {
         const Attempt& oldest_in_slot = *std::prev(dials_.end(), static_cast<std::ptrdiff_t>(slot_count));
         start_at = std::max(start_at, oldest_in_slot.started_at + dial_window_.get_slot_duration());
       }
-      if (queue.is_redial) start_at = std::min(start_at, due_at + kMaxRedialQueueTime);
       if (start_at > now) {
         deadline = std::min(deadline, start_at);
         break;
@@ -286,7 +282,7 @@ void Connector::handle_attempt_event(Attempt& attempt, std::uint32_t events) {
   } else if (*is_finished && attempt.dialed_name.empty()) {
     callbacks_.on_accepted(remove_attempt(attempt).result);
   } else if (*is_finished) {
-    dial_window_.record_handshake_time(Clock::now() - attempt.started_at);
+    dial_window_.record_read_delay(get_receive_idle_time(attempt.result.connection->get_socket()));
     callbacks_.on_dialed(remove_attempt(attempt).result);
   }
 }

@@ -14,30 +14,22 @@ namespace {
 using namespace std::chrono_literals;
 using test::unwrap_result;
 
-DialWindow make_settled_window(Duration handshake_time) {
+DialWindow make_settled_window(Duration read_delay) {
   DialWindow window;
-  for (int count = 0; count < 30; ++count) window.record_handshake_time(handshake_time);
+  for (int count = 0; count < 100; ++count) window.record_read_delay(read_delay);
   return window;
 }
 
-TEST(DialWindowTest, ShrinksAsHandshakesSlowDown) {
+TEST(DialWindowTest, ShrinksAsTheReadDelayGrows) {
   EXPECT_EQ(make_settled_window(1ms).get_slot_count(), DialWindow::kMaxSlotCount);
-  EXPECT_EQ(make_settled_window(300ms).get_slot_count(), 4U);
+  EXPECT_EQ(make_settled_window(110ms).get_slot_count(), 4U);
   EXPECT_EQ(make_settled_window(4s).get_slot_count(), DialWindow::kMinSlotCount);
 }
 
 TEST(DialWindowTest, SlotOutlastsASlowHandshakeButNotAPausedPeer) {
   EXPECT_EQ(make_settled_window(1ms).get_slot_duration(), 50ms);
   EXPECT_GT(make_settled_window(400ms).get_slot_duration(), 400ms);
-  EXPECT_EQ(make_settled_window(4s).get_slot_duration(), 1s);
-}
-
-TEST(DialWindowTest, SomeSlowPeersDoNotShrinkIt) {
-  DialWindow window = make_settled_window(1ms);
-  for (int count = 0; count < 100; ++count) {
-    window.record_handshake_time(count % 5 == 0 ? 1ms : 4s);
-    EXPECT_EQ(window.get_slot_count(), DialWindow::kMaxSlotCount);
-  }
+  EXPECT_EQ(make_settled_window(4s).get_slot_duration(), 1500ms);
 }
 
 TEST(DialWindowTest, ForgetsCongestionWhenIdle) {
