@@ -55,8 +55,8 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
   }
 }
 
-std::unordered_map<const MapEntry*, FailureDetector::ReportTally> FailureDetector::tally_reports() {
-  std::unordered_map<const MapEntry*, ReportTally> tallies;
+FailureDetector::ReportTallies FailureDetector::tally_reports() {
+  ReportTallies tallies;
   for (const auto& [reporter_name, reporter] : map_.get_entries()) {
     const Observation& observation = get_observation(reporter);
     if (!observation.status || last_call_time_ > observation.report_expiry) continue;
@@ -90,12 +90,27 @@ bool FailureDetector::is_hearing_most_daemons() {
   return heard_count >= unheard_count;
 }
 
+// A fault of some daemons or links leaves most daemons unreported. Overload of the whole cluster does not.
+bool FailureDetector::are_most_heard_daemons_reported(const ReportTallies& tallies) {
+  std::size_t heard_count = 0;
+  std::size_t reported_count = 0;
+  for (const auto& [name, entry] : map_.get_entries()) {
+    if (entry.state != DaemonState::up || clock_ - get_observation(entry).status_time >= kUnheardThreshold)
+      continue;
+    ++heard_count;
+    const auto tally = tallies.find(&entry);
+    if (tally != tallies.end() && tally->second.credible_hosts.size() >= kRequiredHostCount) ++reported_count;
+  }
+  return 2 * reported_count > heard_count;
+}
+
 std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
   advance_clock(now);
   const auto tallies = tally_reports();
   // After a partition, the daemons return one by one, and none has seen the peer query yet.
   if (!is_hearing_most_daemons()) isolation_time_ = clock_;
   const bool is_hearing_most = clock_ - isolation_time_ >= kPeerQueryTimeout;
+  const bool is_overloaded = !tallies.empty() && are_most_heard_daemons_reported(tallies);
   const ReportTally empty_tally;
   unheard_daemons_.clear();
 
@@ -107,7 +122,7 @@ std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
       const auto found = tallies.find(&entry);
       const ReportTally& tally = found == tallies.end() ? empty_tally : found->second;
       update_peer_query(entry, observation);
-      verdict = check_reports(entry, observation, tally);
+      verdict = check_reports(entry, observation, tally, is_overloaded);
       if (!verdict) verdict = check_silence(entry, observation, is_hearing_most || tally.report_count > 0);
     } else if (entry.state == DaemonState::down) {
       verdict = check_retirement(entry, observation);
@@ -127,12 +142,12 @@ void FailureDetector::update_peer_query(const MapEntry& entry, Observation& obse
 }
 
 std::optional<Verdict> FailureDetector::check_reports(const MapEntry& entry, const Observation& observation,
-                                                      const ReportTally& tally) const {
+                                                      const ReportTally& tally, bool is_overloaded) const {
   if (tally.credible_hosts.size() < kRequiredHostCount) return std::nullopt;
   const bool is_unheard = clock_ - observation.status_time >= kUnheardThreshold;
   const bool is_widely_reported =
       observation.status && tally.credible_count * kReporterShareDivisor >= observation.status->peer_count();
-  if (!is_unheard && !is_widely_reported) return std::nullopt;
+  if (!is_unheard && (!is_widely_reported || is_overloaded)) return std::nullopt;
   return Verdict{
       entry.name, entry.state_epoch, DaemonState::down, StateCause::peer_reports,
       fmt::format("{} peers, on hosts including {}, do not hear it; its last status is {:.1f} s old",

@@ -57,14 +57,16 @@ class FailureDetector {
     std::size_t credible_count = 0;
     std::set<std::string_view> credible_hosts;
   };
+  using ReportTallies = std::unordered_map<const MapEntry*, ReportTally>;
 
   void advance_clock(TimePoint now);
   Observation& get_observation(const MapEntry& entry);
-  [[nodiscard]] std::unordered_map<const MapEntry*, ReportTally> tally_reports();
+  [[nodiscard]] ReportTallies tally_reports();
+  [[nodiscard]] bool are_most_heard_daemons_reported(const ReportTallies& tallies);
   [[nodiscard]] bool is_hearing_most_daemons();
   void update_peer_query(const MapEntry& entry, Observation& observation);
   [[nodiscard]] std::optional<Verdict> check_reports(const MapEntry& entry, const Observation& observation,
-                                                     const ReportTally& tally) const;
+                                                     const ReportTally& tally, bool is_overloaded) const;
   [[nodiscard]] std::optional<Verdict> check_silence(const MapEntry& entry, const Observation& observation,
                                                      bool is_corroborated) const;
   [[nodiscard]] std::optional<Verdict> check_retirement(const MapEntry& entry,
