@@ -6,7 +6,8 @@ set_target_properties(seqlink_cli PROPERTIES OUTPUT_NAME seqlink)
 target_compile_definitions(seqlink_cli PRIVATE SEQLINK_VERSION="${PROJECT_VERSION}")
 
 seqlink_add_library(deploy
-  SOURCES deploy/child_process.cc deploy/layout.cc deploy/local_processes.cc
+  SOURCES deploy/child_process.cc deploy/layout.cc deploy/local_processes.cc deploy/monitor_address.cc
+          deploy/parallel_steps.cc
   PUBLIC seqlink::client)
 
 find_package(absl REQUIRED)

@@ -90,7 +90,7 @@ bool is_process_ready(const ClusterStatus& status, const std::string& name,
   if (!status.daemons) return false;
   if (const auto monitor = std::ranges::find(status.monitors, name, &MonitorStatus::name);
       monitor != status.monitors.end()) {
-    return monitor->state == "leader" || (monitor->state == "follower" && !monitor->leader_name.empty());
+    return is_serving(*monitor);
   }
   const auto daemon = std::ranges::find(status.daemons->daemons, name, &DaemonInfo::name);
   const auto old_entry = old_incarnations.find(name);

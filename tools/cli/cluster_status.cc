@@ -14,6 +14,10 @@ bool is_voter(const MonitorStatus& monitor) {
   return monitor.state == "leader" || monitor.state == "follower" || monitor.state == "candidate";
 }
 
+bool is_unhealthy(const DaemonInfo& daemon) {
+  return daemon.state == DaemonState::down || get_display_state(daemon) == "stalled";
+}
+
 // A deposed leader can claim the role until it notices, so the highest term wins.
 const MonitorStatus* find_leader(const std::vector<MonitorStatus>& monitors) {
   const MonitorStatus* leader = nullptr;
@@ -84,7 +88,7 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
   for (const DaemonInfo& daemon : daemons->daemons) {
     const std::string state(get_display_state(daemon));
     counts[state] = counts[state].get<int>() + 1;
-    if (state == "down" || state == "stalled") not_up.daemons.push_back(daemon);
+    if (is_unhealthy(daemon)) not_up.daemons.push_back(daemon);
   }
   report.text += fmt::format("daemons: {} up, {} stalled, {} down, {} retired (map epoch {})\n",
                              counts["up"].dump(), counts["stalled"].dump(), counts["down"].dump(),
@@ -98,15 +102,11 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
 
 }  // namespace
 
+bool is_serving(const MonitorStatus& monitor) { return is_voter(monitor) && !monitor.leader_name.empty(); }
+
 std::size_t ClusterStatus::count_voters() const { return std::ranges::count_if(monitors, is_voter); }
 
 bool ClusterStatus::is_healthy() const {
-  const auto is_serving = [](const MonitorStatus& monitor) {
-    return is_voter(monitor) && !monitor.leader_name.empty();
-  };
-  const auto is_unhealthy = [](const DaemonInfo& daemon) {
-    return daemon.state == DaemonState::down || get_display_state(daemon) == "stalled";
-  };
   return daemons && std::ranges::all_of(monitors, is_serving) &&
          std::ranges::none_of(daemons->daemons, is_unhealthy);
 }

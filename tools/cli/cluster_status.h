@@ -8,12 +8,15 @@
 
 namespace seqlink::cli {
 
+// It is a voter that knows the leader.
+[[nodiscard]] bool is_serving(const MonitorStatus& monitor);
+
 struct ClusterStatus {
   std::vector<MonitorStatus> monitors;
   Result<DaemonList> daemons;  // Read through the leader, so it has a value only with a quorum.
 
   [[nodiscard]] std::size_t count_voters() const;
-  // Every monitor is a voter that knows the leader, and every daemon is up or retired.
+  // Every monitor is serving, and every daemon is up or retired.
   [[nodiscard]] bool is_healthy() const;
 };
 

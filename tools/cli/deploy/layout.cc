@@ -5,9 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
-#include <future>
 #include <map>
 #include <mutex>
 #include <random>
@@ -94,9 +92,7 @@ Result<void> write_process(const ClusterLayout& layout, const SharedSettings& se
 
 Result<ChildProcess> start_disk_initialization(const ClusterLayout& layout, const ClusterSpec& spec,
                                                const std::string& cluster_id, const std::string& name) {
-  const fs::path program =
-      spec.monitor_program.empty() ? get_sibling_program_path("seqlink-monitor") : spec.monitor_program;
-  std::vector<std::string> arguments{program,
+  std::vector<std::string> arguments{get_sibling_program_path("seqlink-monitor"),
                                      spec.backup_file.empty() ? "init" : "restore",
                                      "--cluster-id",
                                      cluster_id,
@@ -125,62 +121,9 @@ Result<void> wait_for_disk_initialization(const ClusterLayout& layout, const Clu
   return {};
 }
 
-// A process with a fixed port cannot start if another one has its address.
-Result<void> validate_distinct_addresses(const ClusterSpec& spec) {
-  std::map<std::string, std::string> owners;
-  for (const auto* processes : {&spec.monitors, &spec.daemons}) {
-    for (const ProcessSpec& process : *processes) {
-      for (const Address& address : {process.address, process.metrics_address.value_or(Address{})}) {
-        if (address.port == 0 || is_wildcard(address)) continue;
-        const auto [owner, is_new] = owners.emplace(to_string(address), process.name);
-        if (is_new) continue;
-        return make_error(
-            ErrorCode::invalid_argument,
-            fmt::format("{} and {} have the same address {}", owner->second, process.name, owner->first));
-      }
-    }
-  }
-  return {};
-}
-
-Result<void> validate_monitors(const std::vector<ProcessSpec>& monitors) {
-  if (monitors.empty()) return make_error(ErrorCode::invalid_argument, "a cluster needs a monitor");
-  for (const ProcessSpec& monitor : monitors) {
-    if (monitor.address.port != 0 && !is_wildcard(monitor.address)) continue;
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("address {} of {} needs a specific IP address and a fixed port",
-                                  to_string(monitor.address), monitor.name));
-  }
-  return {};
-}
-
-// Calls step(0) to step(count - 1), and stops after the first error. The steps wait for fsync, so they run on
-// more threads than a small machine has cores. `check_not_cancelled` runs on the calling thread.
-Result<void> run_in_parallel(std::size_t count, const std::function<Result<void>(std::size_t)>& step,
-                             const CancellationCheck& check_not_cancelled = never_cancel) {
-  constexpr std::size_t kMaxThreadCount = 16;
-  std::atomic<std::size_t> next_index = 0;
-  const auto run_steps = [&](const CancellationCheck& check) -> Result<void> {
-    for (std::size_t index = next_index++; index < count; index = next_index++) {
-      auto result = step(index).and_then(check);
-      if (result) continue;
-      next_index = count;
-      return result;
-    }
-    return {};
-  };
-  std::vector<std::future<Result<void>>> workers;
-  while (workers.size() + 1 < std::min(count, kMaxThreadCount)) {
-    workers.push_back(std::async(std::launch::async, run_steps, never_cancel));
-  }
-  SEQLINK_RETURN_IF_ERROR(run_steps(check_not_cancelled));
-  for (auto& worker : workers) SEQLINK_RETURN_IF_ERROR(worker.get());
-  return {};
-}
-
 Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec) {
-  SEQLINK_RETURN_IF_ERROR(validate_monitors(spec.monitors));
-  SEQLINK_RETURN_IF_ERROR(validate_distinct_addresses(spec));
+  if (spec.monitors.empty()) return make_error(ErrorCode::invalid_argument, "a cluster needs a monitor");
+  SEQLINK_RETURN_IF_ERROR(validate_addresses(spec));
   std::random_device device;
   SharedSettings settings{fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device()),
                           spec.security};
@@ -218,46 +161,6 @@ Result<SharedSettings> load_shared_settings(const ClusterLayout& layout) {
                         *authority};
 }
 
-// Rewrites one value in place, so that the file's comments and layout stay.
-Result<void> replace_address(std::string& text, const client::TomlTable& table, std::string_view key,
-                             const Address& address) {
-  const std::string old_value = table.get_string(key).value_or("");
-  std::size_t line_offset = 0;
-  for (std::size_t line = 1; line < table.get_line(key); ++line)
-    line_offset = text.find('\n', line_offset) + 1;
-  const std::size_t offset = text.find(old_value, line_offset);
-  if (old_value.empty() || offset == std::string::npos) {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("{}: expected a string without escape sequences", key));
-  }
-  text.replace(offset, old_value.size(), to_string(address));
-  return {};
-}
-
-// Returns the new contents of the configuration file at `path`.
-Result<std::string> edit_monitor_address(const fs::path& path, std::string_view name,
-                                         const Address& address) {
-  auto text = read_file(path);
-  SEQLINK_RETURN_IF_ERROR(text);
-  const auto root = client::TomlTable::parse_text(*text, path);
-  SEQLINK_RETURN_IF_ERROR(root);
-  for (const client::TomlTable& table : root->get_table_array("monitors")) {
-    if (table.get_string("name") != name) continue;
-    const auto old_address = parse_address(table.get_string("address").value_or(""));
-    SEQLINK_RETURN_IF_ERROR(replace_address(*text, table, "address", address));
-    if (root->get_string("name") != name || !old_address) return text;
-    for (const std::string_view key : {"listen_address", "metrics_address"}) {
-      auto own_address = parse_address(root->get_string(key).value_or(""));
-      if (!own_address) continue;
-      if (own_address->ip == old_address->ip) own_address->ip = address.ip;
-      if (own_address->port == old_address->port) own_address->port = address.port;
-      SEQLINK_RETURN_IF_ERROR(replace_address(*text, *root, key, *own_address));
-    }
-    return text;
-  }
-  return make_error(ErrorCode::not_found, fmt::format("{} has no address for {}", path.string(), name));
-}
-
 }  // namespace
 
 std::vector<std::string> ClusterLayout::list_names(std::string_view role) const {
@@ -281,6 +184,29 @@ std::string ClusterLayout::read_last_log_line(std::string_view name) const {
 
 bool is_name_less(const std::string& left, const std::string& right) {
   return ::strverscmp(left.c_str(), right.c_str()) < 0;
+}
+
+Result<void> validate_addresses(const ClusterSpec& spec) {
+  for (const ProcessSpec& monitor : spec.monitors) {
+    if (monitor.address.port != 0 && !is_wildcard(monitor.address)) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("address {} of {} needs a specific IP address and a fixed port",
+                                  to_string(monitor.address), monitor.name));
+  }
+  std::map<std::string, std::string> owners;
+  for (const auto* processes : {&spec.monitors, &spec.daemons}) {
+    for (const ProcessSpec& process : *processes) {
+      for (const Address& address : {process.address, process.metrics_address.value_or(Address{})}) {
+        if (address.port == 0 || is_wildcard(address)) continue;
+        const auto [owner, is_new] = owners.emplace(to_string(address), process.name);
+        if (is_new) continue;
+        return make_error(
+            ErrorCode::invalid_argument,
+            fmt::format("{} and {} have the same address {}", owner->second, process.name, owner->first));
+      }
+    }
+  }
+  return {};
 }
 
 Result<ClusterLayout> create_cluster_layout(const fs::path& directory, const ClusterSpec& spec) {
@@ -320,32 +246,6 @@ Result<void> renew_certificates(const ClusterLayout& layout, const std::vector<s
   distinct_names.erase(std::ranges::unique(distinct_names).begin(), distinct_names.end());
   return run_in_parallel(distinct_names.size(), [&](std::size_t index) {
     return write_credentials(layout, *authority, distinct_names[index], validity);
-  });
-}
-
-Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name, const Address& address) {
-  const auto config = load_process_config(layout.get_config_path(kAdminName));
-  SEQLINK_RETURN_IF_ERROR(config);
-  const std::map<std::string, Address>& monitors = config->messenger.peer_addresses;
-  if (!monitors.contains(std::string(name))) {
-    return make_error(ErrorCode::invalid_argument, fmt::format("{} is not a monitor", name));
-  }
-  ClusterSpec spec;
-  for (const auto& monitor : monitors) {
-    spec.monitors.push_back({monitor.first, monitor.first == name ? address : monitor.second});
-  }
-  SEQLINK_RETURN_IF_ERROR(validate_monitors(spec.monitors));
-  SEQLINK_RETURN_IF_ERROR(validate_distinct_addresses(spec));
-  // Every file is edited in memory first, so that an invalid one leaves all unchanged.
-  const std::vector<std::string> names = layout.list_names("");
-  std::vector<std::string> texts;
-  for (const std::string& process_name : names) {
-    auto text = edit_monitor_address(layout.get_config_path(process_name), name, address);
-    SEQLINK_RETURN_IF_ERROR(text);
-    texts.push_back(std::move(*text));
-  }
-  return run_in_parallel(names.size(), [&](std::size_t index) {
-    return write_file_atomically(layout.get_config_path(names[index]), texts[index]);
   });
 }
 

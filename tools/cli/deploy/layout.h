@@ -5,20 +5,16 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "cli/deploy/parallel_steps.h"
 #include "seqlink/config.h"
 
 namespace seqlink::deploy {
 
 inline constexpr std::string_view kAdminName = "admin.0";
-
-// Called between the steps of a long operation, which fails with its error.
-using CancellationCheck = std::function<Result<void>()>;
-[[nodiscard]] inline Result<void> never_cancel() { return {}; }
 
 struct ProcessSpec {
   std::string name;
@@ -32,8 +28,7 @@ struct ClusterSpec {
   std::vector<ProcessSpec> monitors;
   std::vector<ProcessSpec> daemons;
   Security security = Security::encrypted;
-  std::filesystem::path monitor_program;  // Empty: seqlink-monitor beside the running program.
-  std::filesystem::path backup_file;      // If set, the monitors' disks are restored from it.
+  std::filesystem::path backup_file;  // If set, the monitors' disks are restored from it.
   CancellationCheck check_not_cancelled = never_cancel;
 };
 
@@ -60,6 +55,9 @@ struct ClusterLayout {
 
 // Orders daemon.2 before daemon.10.
 [[nodiscard]] bool is_name_less(const std::string& left, const std::string& right);
+
+// Each monitor needs a specific address, and no two processes may have the same fixed one.
+[[nodiscard]] Result<void> validate_addresses(const ClusterSpec& spec);
 
 // Writes the authority, every process and kAdminName. `directory` must be missing or empty, and is left so
 // on failure.
