@@ -18,5 +18,5 @@ not wait behind the store. The options below were decided by reasoning; none was
 **Wrong guess.** The first plan had a lagging voter re-enter recovery, to have one path. With two monitors down that
 deadlocks, where Raft makes progress, so a voter syncs as a voter.
 
-**Measured.** One run of `monitor_benchmark --scenario throughput` on a shared machine gave 33,900 1 KiB writes/s at 256
-in flight against etcd's 23,000, and 33,800 against 24,200 on tmpfs. So the limit is not the disk. It was not profiled.
+**Later.** The log left RocksDB, which replaced the first and the third to fifth rows: see `monitor-log-segments.md`.
+`monitor-performance.md` has the measurements.

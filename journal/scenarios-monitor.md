@@ -15,4 +15,10 @@ Tests whose suite starts with `Monitor` run real processes. The others step node
 | 48 | `MonitorRestartTest.WriteOnBareMajoritySurvivesWipeOfOneHolder` |
 | 49 | `MonitorSyncTest.HalfFilledMonitorRefusesToProvideAlsoAfterRestart`, `SyncTest.SyncingMonitorRefusesToProvide` |
 | 50 | `SyncFaultTest.InterruptedRequesterNeverSettlesOnOlderPeer`, `SyncFaultTest.RequesterRefusesManifestBelowItsOwnIndex` |
-| 51 | `MonitorDiskTest.*`, `SyncFaultTest.ProviderWithCorruptStoreStopsAndBothMonitorsRecover`, `RocksDiskTest.FlippedByte*` |
+| 51 | `MonitorDiskTest.*`, `SyncFaultTest.ProviderWithCorruptStoreStopsAndBothMonitorsRecover`, `RocksDiskTest.FlippedByte*`, `RocksDiskTest.EveryOperationOnFullDisk*`, `SegmentLogTest.*` |
+
+## Does the test of row 49 need the provider's check?
+
+In a scratch copy, `Node::get_refusal_reason` was changed to let every running monitor provide.
+`MonitorSyncTest.HalfFilledMonitorRefusesToProvideAlsoAfterRestart` then failed twice, before and after the restart of the
+half-filled monitor: it expected a refusal with "incomplete" and got a manifest.

@@ -11,9 +11,12 @@
 #include "monitor/offline.h"
 #include "monitor/rocksdb_disk.h"
 #include "monitor/server.h"
+#include "transport/socket_limits.h"
 
 namespace seqlink::monitor {
 namespace {
+
+constexpr std::uint64_t kFullSizeDaemonCount = 2400;
 
 struct Arguments {
   std::string config_path;
@@ -34,6 +37,7 @@ Result<void> run_monitor(const Arguments& arguments) {
     limit.rlim_cur = limit.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &limit);
   }
+  transport::warn_about_low_limits(kFullSizeDaemonCount);
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);
