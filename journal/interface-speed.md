@@ -1,7 +1,7 @@
 # Speed of the commands, the pipe and Python
 
 `benchmarks/interfaces/measure_interfaces.py` times each interface on a small and a large input. The machine was shared, at load
-averages from 40 to over 400, so differences under about 30% mean nothing unless the runs alternated. Medians of 5 runs, unless
+averages from 40 to over 700, so differences under about 30% mean nothing unless the runs alternated. Medians of 5 runs, unless
 a row says otherwise.
 
 ## Creating a large cluster
