@@ -13,3 +13,7 @@ Seeds are those of `cluster_simulation_test`.
 | When a partition between the leader and the daemons healed, those that returned last were marked down before any peer had seen the query | Seed 207324 | The leader must have heard most daemons for 5 s |
 | In the checker: a correct verdict that committed 11 s late, after an outage of the quorum, counted as a false mark-down | Seed 849 | The checker judges a verdict at the time of its proposal |
 | In the checker: a daemon that had not learned of its committed boot, and so answered no peer, counted as healthy | Seeds 80899, 93318, 243593 | That counts as a fault of the daemon |
+| The leader took itself for isolated because a change of state erased when it had last heard a daemon | Seed 4890 | The time of the last status survives a change of state |
+| `on_marked_down` ran after the `on_map_change` that showed the later mark-up, so the application believed itself down | A partition of 25 machines, with dispatch 1 s behind | `on_map_change` repeats the daemon's entry after a late notice |
+| `on_map_change` named an epoch whose entries came only in the next call | The audit | The entries are copied together with their epoch |
+| A booting daemon waited 2 s for a monitor that refused its connection | Restarts on the fleet with 2 monitors dead | A failed first dial selects the next monitor |

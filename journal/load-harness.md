@@ -45,9 +45,10 @@ Both attempts at `storm-full` shared the machine with compilers, and neither pro
 
 1. All daemons started at once: connections stopped at 75,000 of 240,000 sessions, after 370,000 dials and 111,000 listen
    overflows. The likely cause, not confirmed, is that a monitor with one daemon's share of the CPU spends it on
-   connections whose dialer has already timed out. That is open in the messenger, and `--start-all-at-once` reproduces it.
+   connections whose dialer has already timed out. It was the dials among the daemons too; see [dial-congestion.md](dial-congestion.md).
 2. At most 64 daemons connecting at a time: all sessions were up after 109.5 s (a first handshake costs about 3.6 ms of CPU,
    estimated from 20,100 sessions in 2.3 s). The load then held 36,000 of the 76,000 operations/s offered, the monitors
    answered neither mark-down within 10 s, and the run was interrupted.
 
 After the second attempt the daemons' nice value was raised by 15. Its effect at this size is not measured.
+[full-size.md](full-size.md) has the later runs.

@@ -110,6 +110,20 @@ TEST_P(ClusterScenarioTest, ReportersThatMissMostHostsAreDiscounted) {
   for (std::size_t index = 6; index < 12; ++index) EXPECT_EQ(world->get_entry(index).cause, StateCause::boot);
 }
 
+// This is how an overloaded cluster looks while all of its sessions reconnect.
+TEST_P(ClusterScenarioTest, ReportsAboutMostDaemonsMarkOnlyADeadOneDown) {
+  constexpr std::size_t kHostCount = 12;
+  start_cluster({.host_count = kHostCount, .daemons_per_host = 1});
+  for (std::size_t host = 0; host < kHostCount; ++host) {
+    for (const std::size_t offset : {1, 2}) world->cut_hosts_apart(host, (host + offset) % kHostCount, 40s);
+  }
+  world->run_for(20s);
+  EXPECT_EQ(count_mark_downs(), 0);
+  world->kill_daemon(0);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down));
+  EXPECT_EQ(count_mark_downs(), 1);
+}
+
 TEST_P(ClusterScenarioTest, HostWhoseDialsAreRefusedMarksNoDaemonDown) {
   create_world();
   // Only host 0 opens its sessions, so no peer's dial makes up for its own.
