@@ -12,6 +12,8 @@ namespace {
 constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max() / 2;
 constexpr std::int64_t kStallLimitUs = 5'000'000;
 constexpr std::int64_t kReconnectLimitUs = 10'000'000;
+// A mark-down is timed on the client's machine, so a daemon whose clock is behind sees it before it starts.
+constexpr std::int64_t kClockToleranceUs = 100'000;
 constexpr std::uint64_t kResidentAllowanceBytes = std::uint64_t{128} << 20;
 
 struct Interval {
@@ -248,7 +250,9 @@ void check_process_events(const History& history, const ProcessHistory& process,
     } else if (event.kind == EventKind::marked_down && event.time_us < process.get_end_us()) {
       summary.false_mark_down_count += std::ranges::none_of(timeline.faults, [&](const Fault* fault) {
         const Interval interval = get_interval(*fault);
-        return event.time_us >= interval.start_us && event.time_us <= interval.end_us + kMaxRecoveryUs;
+        const std::int64_t tolerance_us = history.manifests.size() > 1 ? kClockToleranceUs : 0;
+        return event.time_us >= interval.start_us - tolerance_us &&
+               event.time_us <= interval.end_us + kMaxRecoveryUs;
       });
     } else if (event.kind == EventKind::stall && event.peer < timelines.size()) {
       const std::int64_t stall_us = measure_longest_gap({event.time_us, event.time_us + event.value},

@@ -117,6 +117,16 @@ TEST_F(LivenessCheckTest, RecoveryWaitsUntilTheTargetIsUpInTheMap) {
   EXPECT_EQ(report["false_mark_downs"], 1);
 }
 
+TEST_F(LivenessCheckTest, MarkDownJustBeforeItsFaultIsFalseOnlyOnOneMachine) {
+  add_fault("mark_down", 5, 0, {0, 1});
+  recorders[0]->record_map_state(false, get_time(4.99));
+  recorders[1]->record_map_state(false, get_time(4.8));
+  EXPECT_EQ(finish_and_report()["false_mark_downs"], 2);
+  manifest.host_index = 1;
+  manifest.local_daemons = {};
+  EXPECT_EQ(finish_and_report()["false_mark_downs"], 1);
+}
+
 TEST_F(LivenessCheckTest, ExternalFaultExcusesItsHostsOnly) {
   record_outage(5, 30);
   EXPECT_EQ(get_exit_status(finish_and_report()), 1);
