@@ -270,6 +270,10 @@ void Recorder::record_operation(std::size_t traffic_index, Duration scheduled_of
       .octave = static_cast<std::uint8_t>(std::bit_width(latency_ns) - 1)};
 
   const std::lock_guard lock(state_->mutex);
+  // The checker adds up records with equal keys, so the index may forget them. That bounds its size in a long
+  // run.
+  constexpr std::size_t kMaxIndexedRecordCount = 1024;
+  if (state_->latency_records.size() >= kMaxIndexedRecordCount) state_->latency_records.clear();
   LatencyRecord*& record = state_->latency_records[empty_record.get_key()];
   if (record == nullptr) record = &state_->file->append_record(empty_record);
   record->max_ns = std::max(record->max_ns, latency_ns);
