@@ -162,8 +162,9 @@ class Messenger {
 
   void update_peer(std::string_view peer_name, const PeerInfo& info);
 
-  // Listens on `port` (0: a free one) instead of the current port and replaces every connection. Keeps the
-  // incarnation and the sessions; each old connection carries traffic until its replacement is ready.
+  // Listens on `port` (0: a free one) and replaces every connection. Keeps the incarnation and the sessions.
+  // Each old connection carries traffic until its replacement is ready, and the old port accepts for 2 s
+  // more.
   [[nodiscard]] Result<Address> rebind(std::uint16_t port = 0);
 
   // Aborts every connection, as Session::abort_connection does.

@@ -93,7 +93,9 @@ struct MessengerMetrics {
   std::uint64_t protocol_errors = 0;
   std::uint64_t accept_errors = 0;  // For example, at the descriptor limit.
   std::uint64_t socket_writes = 0;
-  Duration max_handshake_duration{};  // Longest attempt, finished or failed, less pauses of this process.
+  // The longest attempt, finished or failed. A pause of this process counts only if it falls in the TLS
+  // handshake and is shorter than handshake_timeout.
+  Duration max_handshake_duration{};
 
   std::uint64_t session_count = 0;
   std::uint64_t connected_session_count = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/assert.h"
+#include "common/recycling_allocator.h"
 
 namespace seqlink {
 
@@ -27,7 +28,9 @@ Payload Payload::make_slice(std::size_t offset, std::size_t size) const {
 }
 
 PayloadBuffer::PayloadBuffer(std::size_t size)
-    : data_(size > 0 ? std::make_shared_for_overwrite<std::byte[]>(size) : nullptr), size_(size) {}
+    : data_(size > 0 ? std::allocate_shared_for_overwrite<std::byte[]>(RecyclingAllocator<std::byte>(), size)
+                     : nullptr),
+      size_(size) {}
 
 Payload PayloadBuffer::to_payload() && {
   const std::byte* data = data_.get();

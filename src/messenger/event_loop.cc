@@ -12,8 +12,10 @@ using std::chrono::milliseconds;
 
 constexpr Duration kStandbyCheckInterval = milliseconds(40);
 constexpr Duration kMinPauseDuration = milliseconds(1000);
-// A peer's turn is bounded, so that a flood cannot delay the other peers.
-constexpr int kMaxEventsPerTurn = 32;
+// A peer's turn is bounded, so that a flood cannot delay the other peers. A bound on its events would starve
+// the busiest peer of a loop that has fallen behind.
+constexpr Duration kTurnDuration = std::chrono::microseconds(500);
+constexpr int kEventsPerClockRead = 8;
 
 thread_local EventLoop* current_loop = nullptr;
 
@@ -251,11 +253,7 @@ void EventLoop::run_handler(bool is_send_dependent, Function&& function) {
 
 void EventLoop::dispatch_work() {
   for (const auto& link : dispatching_) {
-    for (int count = 0; true; ++count) {
-      auto event = link->take_event(count == kMaxEventsPerTurn || is_stopping_);
-      if (!event) break;
-      dispatch_event(*event);
-    }
+    dispatch_turn(*link);
     transmit_deferred(transmitting_);
   }
   dispatching_.clear();
@@ -264,6 +262,18 @@ void EventLoop::dispatch_work() {
     transmit_deferred(transmitting_);
   }
   due_tasks_.clear();
+}
+
+void EventLoop::dispatch_turn(PeerLink& link) {
+  TimePoint turn_end = TimePoint::max();
+  bool is_turn_over = false;
+  for (int count = 1; auto event = link.take_event(is_turn_over || is_stopping_); ++count) {
+    dispatch_event(*event);
+    if (count % kEventsPerClockRead != 0) continue;
+    const TimePoint now = Clock::now();
+    turn_end = std::min(turn_end, now + kTurnDuration);
+    is_turn_over = now >= turn_end;
+  }
 }
 
 void EventLoop::dispatch_event(session::Event& event) {

@@ -71,6 +71,7 @@ class EventLoop {
   void collect_work(TimePoint now);  // Precondition: mutex_ is held.
   void wake_dispatch_thread();
   void dispatch_work();
+  void dispatch_turn(PeerLink& link);
   void dispatch_event(session::Event& event);
   void dispatch_final_events();
   void transmit_deferred(Links& links);

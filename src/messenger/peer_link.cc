@@ -217,7 +217,7 @@ void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
   std::unique_lock lock(mutex_);
   if (active_ != nullptr && peer_.is_keepalive_expected(now)) receive_frames(*active_, now);
   peer_.handle_tick(now, dispatch_stall);
-  transmit_frames();
+  if (peer_.has_output()) transmit_frames();  // An idle tick must not load the connection's state.
   queue_events();
   const bool is_removable = peer_.is_removable() && !is_dispatch_queued_;
   lock.unlock();
@@ -272,7 +272,7 @@ void PeerLink::queue_events() {
 void PeerLink::transmit_frames() {
   if (active_ == nullptr) return;
   // One call writes a bounded amount. The rest takes turns with the loop's other work.
-  constexpr std::size_t kMaxBytesPerCall = 2 * wire::kMaxRecordFrameBytes;
+  constexpr std::size_t kMaxBytesPerCall = 8 * wire::kMaxRecordFrameBytes;
   transport::Connection& connection = *active_->connection;
   std::size_t written_bytes = 0;
   while (!connection.has_unsent_bytes() && peer_.has_output()) {

@@ -29,7 +29,7 @@ class WakeupLimiter {
     window_event_count_ += event_count;
     if (now < window_start_ + kWindow) return;
     has_frequent_events_ =
-        now - window_start_ <= kMaxMeanEventGap * static_cast<Duration::rep>(window_event_count_);
+        now - window_start_ <= kPollInterval * static_cast<Duration::rep>(window_event_count_);
     window_event_count_ = 0;
     window_start_ = now;
   }
@@ -40,7 +40,7 @@ class WakeupLimiter {
 
  private:
   static constexpr Duration kWindow = std::chrono::milliseconds(20);
-  static constexpr Duration kMaxMeanEventGap = kPollInterval / 2;
+
   static constexpr Duration kShortageLateness = std::chrono::microseconds(250);
   static constexpr Duration kMaxLateness = std::chrono::milliseconds(2);
 
