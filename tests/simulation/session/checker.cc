@@ -115,14 +115,17 @@ void Checker::record_activation(LinkRecord& link, ConnectionId connection, Conne
              session.id);
 }
 
-void Checker::record_written_frames(SessionRecord& session, wire::Bytes frames) {
+bool Checker::record_written_frames(SessionRecord& session, wire::Bytes frames) {
+  bool has_message = false;
   while (!frames.empty()) {
     const wire::Frame frame = wire::decode_frame(frames).value();
     if (const auto* data = std::get_if<wire::Data>(&frame)) {
       std::size_t& written_count = session.streams[data->channel].written_count;
       written_count = std::max(written_count, data->sequence.value);
+      has_message = true;
     }
   }
+  return has_message;
 }
 
 void Checker::check_link(LinkRecord& link, const Peer& peer) {

@@ -95,7 +95,8 @@ class Checker {
 
   [[nodiscard]] std::shared_ptr<SessionRecord> create_session(LinkRecord& link);
   void record_activation(LinkRecord& link, ConnectionId connection, ConnectionId remote_connection);
-  static void record_written_frames(SessionRecord& session, wire::Bytes frames);
+  // Returns whether a message starts in `frames`.
+  static bool record_written_frames(SessionRecord& session, wire::Bytes frames);
   // Called after each step of the link's Peer.
   void check_link(LinkRecord& link, const Peer& peer);
 

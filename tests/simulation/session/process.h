@@ -40,6 +40,8 @@ class Link final : public PeerHost, public LinkRecord {
     finish_step();
   }
   void write_output();
+  // Called at each tick. Credit above the guaranteed share must be used or returned.
+  void check_unused_credit();
 
   std::shared_ptr<SessionState> create_session() override;
   void start_dial(Duration delay, bool is_urgent) override;
@@ -65,6 +67,8 @@ class Link final : public PeerHost, public LinkRecord {
   bool is_dial_repeated_ =
       false;  // A start_dial reaches the connector only after the running dial has ended.
   bool is_write_scheduled_ = false;
+  std::size_t credit_bytes_ = 0;  // At the last tick.
+  std::size_t unused_credit_tick_count_ = 0;
 };
 
 class Process final : public SocketOwner, public ProcessRecord {
