@@ -156,6 +156,8 @@ class EtcdCluster : public StoreCluster {
     const std::size_t connection_index = call_count_++ % kConnectionCount;
     auto* call = new Call{.completion = std::move(completion)};  // drain_queue deletes it.
     call->context.set_deadline(std::chrono::system_clock::now() + timeout);
+    // A connection to a restarted member may still be in its backoff.
+    call->context.set_wait_for_ready(true);
     const grpc::Slice bytes(request);
     call->reader = stubs_[member_index * kConnectionCount + connection_index].PrepareUnaryCall(
         &call->context, fmt::format("/etcdserverpb.{}", method), grpc::ByteBuffer(&bytes, 1),
