@@ -208,6 +208,29 @@ def measure_one_session(runner: Runner) -> list[Figure]:
     return [Figure("encrypted 4 MiB messages, GB/s", report["payload_bytes_per_s"] / 1e9, at_least=1)]
 
 
+def compare_designs(runner: Runner, setting: str, rate_scales: tuple[float, ...]) -> list[Figure]:
+    """Runs `mesh` with the defaults and with the [application] line `setting`."""
+    text = runner.read_workload("mesh")
+    designs = {"default": text, setting: f"{text}\n[application]\n{setting}\n"}
+    figures = []
+    for rate_scale in rate_scales:
+        for name, design_text in designs.items():
+            report = runner.run_workload("design", design_text, "--rate-scale", str(rate_scale))
+            figures += [
+                Figure(f"rate x {rate_scale:g}, {name}: p99, ms", report["traffic"]["replication"]["p99_ms"]),
+                Figure(f"rate x {rate_scale:g}, {name}: CPU per message, us", report["cpu_us_per_message"]),
+            ]
+    return figures
+
+
+def measure_handler_thread(runner: Runner) -> list[Figure]:
+    return compare_designs(runner, "separate_handler_thread = true", (1,))
+
+
+def measure_wakeup_limit(runner: Runner) -> list[Figure]:
+    return compare_designs(runner, "limit_wakeups = false", (1, 2.5))
+
+
 ROWS: dict[str, Callable[[Runner], list[Figure]]] = {
     "storm": measure_storm,
     "max-rate": measure_max_rate,
@@ -216,6 +239,8 @@ ROWS: dict[str, Callable[[Runner], list[Figure]]] = {
     "pause-overload": measure_pause_overload,
     "recovery": measure_recovery,
     "one-session": measure_one_session,
+    "handler-thread": measure_handler_thread,
+    "wakeup-limit": measure_wakeup_limit,
 }
 
 
