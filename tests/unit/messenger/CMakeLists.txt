@@ -1,0 +1,1 @@
+seqlink_add_test(messenger_unit_test LABEL unit SOURCES payload_test.cc wakeup_limiter_test.cc LIBRARIES seqlink::messenger)
