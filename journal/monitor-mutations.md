@@ -66,3 +66,8 @@ Most restart mutations are caught by an invariant of the proof (`voter_behind`, 
 | core | 1 to 700,000 | 0 | 44,238,664 | 3,980,716 | 3,639,001 | 3,054,191 |
 | node, before the fix for slow disks | 1 to 100,000 | 0 | 9,817,817 | 545,299 | 468,737 | 505,468 |
 | node | 100,001 to 196,000 | 0 | 9,434,792 | 521,453 | 447,014 | 481,614 |
+| core, final code | 1,000,001 to 1,675,000 and 2,000,001 to 2,315,000 | 0 | 62,502,011 | 5,625,858 | 5,144,838 | 4,316,802 |
+| node, final code | 1,000,001 to 1,070,000 and 2,000,001 to 2,035,000 | 0 | 10,312,834 | 569,957 | 488,788 | 523,735 |
+
+All 36 mutations were repeated on the final code. Each failed at the seed in the table above;
+`no_map_reload_after_sync` was reported as `diverged_store`.

@@ -1,0 +1,62 @@
+# Monitor speed against etcd
+
+Targets: twice etcd's 1 KiB writes/s at 256 in flight, twice its sync rate in 512 MiB, and half its failover time.
+`docs/performance-monitors.md` has the final figures and the method.
+
+## Start
+
+The first run of the benchmark met two targets unchanged: a 1 GiB sync at 540 against 240 MiB/s, and failover in 59 against
+1,081 ms. Writes were at 41,300/s (40,600 to 44,800) against 22,400 (22,000 to 22,500), or 1.8 times, on an idle machine.
+On the shared development machine one binary gave anything from 12,000 to 34,000, so only idle figures decided.
+
+## Roofline
+
+| Resource | Measured cost | Bound on 1 KiB writes/s |
+| --- | --- | --- |
+| Disk bandwidth, 1.4 to 2.1 GB/s for five members | About 1.1 KiB in the log, and up to 1 KiB flushed | 130,000 or more |
+| Latency, 256 in flight | 1.15 ms for a lone write | 220,000 |
+| The leader's CPU | 44 us a write at the start and 28 us at the end; the profile puts 40% in the busiest thread | About 90,000 |
+
+The final 58,600 is about 65% of the last bound. The profile is flat: the largest symbol is RocksDB's skip list insertion,
+at 8% of the leader, and `malloc` and `free` together take about 10%.
+
+## Attempts
+
+Idle machine, median and range of 3 runs, 10,000 keys, unless stated. "Without" is the build of that day with only that
+change removed; with all changes it gave 55,900 writes/s (55,700 to 60,300) and 134,000 reads/s (130,000 to 161,000).
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| A cache of recent writes in front of point reads, since two skip list searches were 40% of the apply thread | Without: 53,900 writes/s (52,400 to 56,300) with 0.17 cores more, and 119,000 reads/s (93,000 to 123,000). Less than the profile suggested. | Yes |
+| Applying a commit 32 entries at a time. The guess was that all requests moved through the stages as one group | Without: 57,000 (55,400 to 58,600). No gain. | No |
+| Fewer allocations and copies in apply | Not separable from the noise of the shared machine, and not measured alone on the idle one | Yes |
+| `std::ranges::copy` for the command's bytes, as part of that | A byte loop in GCC 12, at 7.5% of the leader with 256 KiB values | Replaced by `memcpy` |
+| The log in segment files | 14 to 18% on the shared machine: `monitor-log-segments.md` | Yes |
+| A memtable of 8 MiB instead of 32 | 50,800 (47,900 to 52,600) | No |
+| Huge pages through `GLIBC_TUNABLES` | One run, lost in noise | No |
+| jemalloc through `LD_PRELOAD` | 63,900 writes/s (60,100 to 65,000) and 190,000 reads/s | No. The target is met without a new dependency, and its memory during a sync was not measured. |
+| Compacting level 0 at 8 files instead of 4 | Loading 1 GiB of 64 KiB values, one shared run each: 4.7 instead of 6.0 bytes written for each byte, and 79 instead of 57 MiB/s | Yes |
+| 4 KiB blocks and pinned level 0 filters, 200,000 keys | 32,800 writes/s (29,100 to 34,800) against 30,800 (29,700 to 31,200); reads 63,100 against 67,500. Both within the ranges. | Yes |
+| After `OVERLOADED`, the client sends one request for each success or tick, not all of them every 10 ms | 256 values of 256 KiB in flight, one shared run each: 0.27 instead of 0.50 client cores | Yes |
+
+## Gaps that remain
+
+- **200,000 keys: 1.6 times etcd, not 2.** The digest needs each old value, and one thread reads them. Reading them ahead on
+  another thread while the entry is replicated is the next step.
+- **Large writes: equal to etcd, and 0.67 of it while loading 4 GiB.** Five members at 4.7 bytes for each byte and
+  79 MiB/s write 1.9 GB/s, which is the disk's limit. Blob files were rejected without a run: their garbage collection
+  rewrites the oldest quarter of the store at each compaction, and without it space is unbounded. Universal compaction was
+  rejected because it can triple the space.
+- **Sync** met its target at the first run and was not profiled.
+- **A silent leader** is replaced more slowly than in etcd: `consensus-core.md`. In `monitor-storm`, pausing the leader
+  stopped commits for 1.8 s.
+
+## Elections under load
+
+One run of `storm` with 5 monitors, on a machine that other jobs overloaded (replication p99 2.5 s): the monitors' logs
+show the first election and no other, nor a pre-vote.
+
+## A bug in the benchmark
+
+Two of three etcd failover runs ended with a failed request before the kill. The likely cause was a gRPC channel to the
+restarted member that was still in its backoff. The client now waits for the channel, and 3 runs of 3 then finished.
