@@ -96,8 +96,7 @@ class DeadlockDetector::Edge {
   // Ignored unless is_stalled().
   void handle_report(WaitReport report);
   void handle_reset();
-  // Whether a message of this peer has been arriving, or unfinished, for a tick, and not because a send was
-  // refused.
+  // Whether a message of this peer has been arriving, or unfinished, for a tick, without a refusal.
   void set_consumer_slow(bool is_slow);
   [[nodiscard]] bool is_consumer_slow() const { return is_consumer_slow_; }
 

@@ -51,8 +51,7 @@ wire::Hello Peer::make_hello() const {
 void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_port, TimePoint started_at,
                                  TimePoint /*now*/) {
   if (!is_dialing_) {
-    // The dial finished before its cancellation took effect: the session has ended, or has another
-    // connection.
+    // The dial finished before its cancellation took effect: the session has ended or is connected.
     host_.close_connection(connection);
     return;
   }

@@ -124,8 +124,7 @@ void Peer::handle_connection_tick(TimePoint now) {
     }
     ChannelCursor& cursor = active_.cursors[channel];
     if (tick_count_ % kCreditReturnTickCount != 0) continue;
-    // Credit that stayed unused for the whole period goes back. A waiting request counted on it, so it is
-    // repeated.
+    // Credit that stayed unused for the whole period goes back. A request that counted on it is repeated.
     const std::size_t standing_bytes = channel == 0 ? active_.peer_standing_credit_bytes : 0;
     if (cursor.min_credit_bytes > standing_bytes) {
       cursor.has_requested_credit = false;

@@ -28,8 +28,7 @@ class Forwarder {
                 }};
   }
 
-  // Set on the dispatch thread, before the first message. By default, the sender gets a reply of the same
-  // size.
+  // Set on the dispatch thread, before the first message. By default, the sender gets an equal reply.
   Session next_session;
   std::optional<std::size_t> payload_bytes;
 

@@ -6,3 +6,8 @@ target_include_directories(seqlink_session_simulation PUBLIC ${PROJECT_SOURCE_DI
 seqlink_add_executable(session_simulator SOURCES main.cc LIBRARIES seqlink::session_simulation seqlink::seed_sweep)
 seqlink_add_test(session_simulation_test LABEL simulation SOURCES scenario_test.cc seed_test.cc
                  LIBRARIES seqlink::session_simulation)
+
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+add_test(NAME SessionMutations.EachAppliesToTheSource
+         COMMAND Python3::Interpreter ${PROJECT_SOURCE_DIR}/tests/support/simulation/mutate.py session --check)
+set_tests_properties(SessionMutations.EachAppliesToTheSource PROPERTIES LABELS simulation)

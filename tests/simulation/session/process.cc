@@ -68,7 +68,7 @@ void Link::write_output() {
     wire::FrameWriter writer({buffer.data(), world.options.record_bytes});
     peer.write_frames(writer, world.scheduler.get_time());
     if (Checker::record_written_frames(*current_session, writer.get_written_bytes()))
-      unused_credit_tick_count_ = 0;
+      unused_credit_check_count_ = 0;
     send_frames(peer.get_active_connection(), writer.get_written_bytes());
   }
   if (peer.has_event()) owner.application.schedule_dispatch();
@@ -79,9 +79,10 @@ void Link::check_unused_credit() {
       current_session == nullptr ? 0 : peer.get_status(*current_session).send_credit_bytes;
   const bool is_unchanged = std::exchange(credit_bytes_, credit_bytes) == credit_bytes;
   const bool is_borrowed = credit_bytes > owner.inbox_budget.get_share_bytes(0);
-  unused_credit_tick_count_ = is_unchanged && is_borrowed ? unused_credit_tick_count_ + 1 : 0;
-  check_that(unused_credit_tick_count_ < 20, "P4: {} keeps {} bytes of unused credit from {} for 20 ticks",
-             owner.label, credit_bytes, peer_name);
+  unused_credit_check_count_ = is_unchanged && is_borrowed ? unused_credit_check_count_ + 1 : 0;
+  check_that(unused_credit_check_count_ < 2 * 20,
+             "P4: {} keeps {} bytes of unused credit from {} for 20 ticks", owner.label, credit_bytes,
+             peer_name);
 }
 
 std::shared_ptr<SessionState> Link::create_session() { return owner.world.checker.create_session(*this); }
@@ -239,6 +240,7 @@ void Process::check_budgets() const {
 void Process::handle_tick() {
   const Duration stall = application.get_dispatch_stall();
   for (Link* link : list_links()) {
+    link->check_unused_credit();
     link->update_peer([&](Peer& peer) { peer.handle_tick(world.scheduler.get_time(), stall); });
     link->check_unused_credit();
   }

@@ -40,7 +40,8 @@ class Link final : public PeerHost, public LinkRecord {
     finish_step();
   }
   void write_output();
-  // Called at each tick. Credit above the guaranteed share must be used or returned.
+  // Credit above the guaranteed share must be used or returned. Called before and after each tick, so that a
+  // return cannot cancel out a grant of the same size.
   void check_unused_credit();
 
   std::shared_ptr<SessionState> create_session() override;
@@ -67,8 +68,8 @@ class Link final : public PeerHost, public LinkRecord {
   bool is_dial_repeated_ =
       false;  // A start_dial reaches the connector only after the running dial has ended.
   bool is_write_scheduled_ = false;
-  std::size_t credit_bytes_ = 0;  // At the last tick.
-  std::size_t unused_credit_tick_count_ = 0;
+  std::size_t credit_bytes_ = 0;  // At the last check.
+  std::size_t unused_credit_check_count_ = 0;
 };
 
 class Process final : public SocketOwner, public ProcessRecord {

@@ -10,8 +10,7 @@
 
 namespace seqlink::test {
 
-// An address that only this process uses, so that the closed connections of other tests take none of its
-// ports.
+// An address that only this process uses, so that other tests' connections take none of its ports.
 [[nodiscard]] std::string get_loopback_ip();
 
 class TcpSocket {
