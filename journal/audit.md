@@ -8,7 +8,8 @@ the README and the design brief. The code is in `tests/audit`.
 
 Two C++ clients use the public API: `audit_daemon` (a standalone messenger, an `is_client` messenger or a cluster member) and
 `audit_store_client`. Python starts them and real monitors in new network, mount and PID namespaces, injects faults, and
-checks the record afterwards. The kernel ends every process with the namespace.
+checks the record afterwards. The kernel ends every process with the namespace. It needs root: in a user namespace, the
+kernel refuses both the rule that alters packets and loop mounts.
 
 | Decision | Options | Choice and reason |
 | --- | --- | --- |
@@ -63,8 +64,8 @@ majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused
 | `cluster` | 8 members and 3 monitors, both under restarts, wipes, rollbacks, pauses and partitions; mark-downs and retirements |
 | `detection` | The rows of `failure-detection.md`, a paused follower, and 12 s with no monitor |
 | `store` | 5 monitors. F3, interrupted syncs, damage to a bare majority, and network and client faults at the same time |
-| `disks` | 3 monitors on ext4: power loss of any number and during a sync, a full disk, damaged and missing files. Needs root |
-| `power` | One monitor on ext4, so that no peer hides a lost write: a power loss about every 1.5 s, and a full disk. Needs root |
+| `disks` | 3 monitors on ext4: power loss of any number and during a sync, a full disk, damaged and missing files |
+| `power` | One monitor on ext4, so that no peer hides a lost write: a power loss about every 1.5 s, and a full disk |
 | `budget` | The limits of the availability table, then a wiped majority and `trust-disk` |
 
 ## Not checked
@@ -88,10 +89,15 @@ No run lost, duplicated, reordered or altered a message, or gave a wrong key-val
 | A2 | `overload` | The docs said that a confirmation follows the handler's return. A token released inside the handler was confirmed 1.3 ms before it. | Docs corrected |
 | A3 | `detection`, `resets`, `idle` | `max_handshake_duration` included the process's own pause (30.007 s). | Fixed in afebb18 |
 | A4 | `disks` | A monitor on a full disk ended by SIGABRT in RocksDB, not with status 1. The fleet runs found it too. | Fixed in 1c911dd |
-| A5 | `ring` | A ring inside the new bound was reset with `deadlock`. Large unrelated messages waited for inboxes that held ring tokens, and filled the send queues that the forwards needed. | Open |
-| A6 | `ring` | A deadlocked cycle was not reset for as long as unrelated replies flowed (43 s and 82 s). | Open |
-| A7 | `storm` | `on_map_change` reported an epoch ahead of its entries, so two daemons held different maps for one epoch. | Open |
-| A8 | Reading | The docs omitted memory that the allocator keeps, `superseded` as a retired daemon's own reset reason, and that a lost log segment can make a stale disk. | Open |
+| A5 | `ring` | A ring inside the new bound was reset with `deadlock`. Large unrelated messages waited for inboxes that held ring tokens, and filled the send queues that the forwards needed. | The documented bound now includes the inbox limit (9559bb5), and `ring` runs at it |
+| A6 | `ring` | A deadlocked cycle was not reset for as long as unrelated replies flowed (43 s and 82 s). | Fixed in 9559bb5 |
+| A7 | `storm` | `on_map_change` reported an epoch ahead of its entries, so two daemons held different maps for one epoch. | Fixed in c6f9385 |
+| A8 | Reading | The docs omitted memory that the allocator keeps, `superseded` as a retired daemon's own reset reason, and that a lost log segment can make a stale disk. | Docs corrected |
+| A9 | `ring --seed 9` | With no fault, a ring inside the bounds (2 MiB messages, 8 MiB limits, unrelated 4 MiB messages) moved 2 messages a second, and links delivered nothing for 5.5 to 6.8 s. | Open. The docs now promise progress, not speed. The audit keeps its 5 s limit, so this shape can fail it |
+
+One `storm` run took 16 s to connect its 630 sessions, against 1.6 to 4.2 s in five others. Its two cores were shared with a
+benchmark, and its sampling threads ran 1.1 s late. The 10 s bound assumes CPU time for the handshakes, so this is not
+counted as a finding; the check was not changed.
 
 ## Errors of the audit itself
 
@@ -119,5 +125,8 @@ The machine had 32 cores and was shared with builds and benchmarks.
 | Before cbd590b, seed 3 | 10 | 2 audit errors |
 | With cbd590b, seeds 1 to 3, 5 scenarios | 15 | A3, A5, A6; 4 audit errors |
 | 070958b, seed 6 | 13 | A7; 2 audit errors |
-| 522cd89, seeds 7 to 9 | 39 | 5 failed, with A5, A6 and A7 |
+| 522cd89, seeds 7 to 9 | 39 | A7 (3 runs), A5 with A6, and the slow `storm` start |
 | After 8fc27a4, seeds 10 to 13 of `store`, `ring` and `cycles`, and 1 to 3 of `power` and `disks` | 18 | 2 audit errors |
+| With 9559bb5, `ring` and `cycles` seeds 1 to 9, `storm` seeds 9 to 11 | 21 | A9 |
+| The same, Address and UndefinedBehavior sanitizers (6 scenarios) and ThreadSanitizer (4) | 10 | No sanitizer report. Only `process_memory`, from the sanitizers' own memory |
+| 77d0204, seeds 30 and 31 | 28 | Passed |

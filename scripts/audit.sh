@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs the independent audit on the programs in build/release. `audit.sh --help` lists the options.
-# Needs root or unprivileged user namespaces. SEED sets the default of --seed, for `make audit SEED=7`.
+# Needs root. SEED sets the default of --seed, for `make audit SEED=7`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 export PATH=$PATH:/usr/sbin

@@ -1,6 +1,6 @@
 """Faults of the monitors' file systems: power loss, no free space and damaged files.
 
-Each monitor gets an ext4 image on a loop device, in the scenario's private mount namespace. That needs root.
+Each monitor gets an ext4 image on a loop device, in the scenario's private mount namespace.
 """
 
 import fcntl

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checks import print_report
-from scenarios import ROOT_SCENARIOS, SCENARIOS
+from scenarios import SCENARIOS
 
 SCENARIO_TIMEOUT_S = 900
 
@@ -42,6 +42,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if unknown_names := set(arguments.scenarios) - set(SCENARIOS):
         parser.error(f"unknown scenarios {sorted(unknown_names)}: expected any of {list(SCENARIOS)}")
+    if os.geteuid() != 0 and not arguments.check:
+        parser.error("the audit needs root, to alter packets and mount file systems in its own namespaces")
     return arguments
 
 
@@ -51,7 +53,6 @@ def run_scenario(arguments: argparse.Namespace, name: str, seed: int) -> bool:
     directory.mkdir(parents=True)
     # The kernel ends every process of the PID namespace with its first one, which ends with this one.
     command = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
-    command += ["--map-root-user"] if os.geteuid() != 0 else []
     command += [
         "timeout",
         str(SCENARIO_TIMEOUT_S),
@@ -79,17 +80,13 @@ def main() -> int:
     if arguments.check:
         return 0 if print_report(pickle.loads(arguments.check.read_bytes())) else 1
     seeds = range(arguments.seed, arguments.seed + arguments.seed_count)
-    skipped_names = ROOT_SCENARIOS if os.geteuid() != 0 and not arguments.scenarios else set()
-    names = [name for name in arguments.scenarios or SCENARIOS if name not in skipped_names]
-    runs = [(name, seed) for seed in seeds for name in names]
+    runs = [(name, seed) for seed in seeds for name in arguments.scenarios or SCENARIOS]
     print(f"Running {len(runs)} scenarios of about 2 minutes, {arguments.jobs} at a time", flush=True)
     with ThreadPoolExecutor(arguments.jobs) as executor:
         results = list(executor.map(lambda run: run_scenario(arguments, *run), runs))
     print(
         f"Audit {'passed' if all(results) else 'FAILED'}: {sum(results)} of {len(results)} scenarios passed"
     )
-    if skipped_names:
-        print("Not run, because they need root:", *sorted(skipped_names))
     return 0 if all(results) else 1
 
 

@@ -24,5 +24,3 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "ring": partial(messenger_scenarios.plan_ring, may_deadlock=False),
     "cycles": partial(messenger_scenarios.plan_ring, may_deadlock=True),
 }
-# These mount file systems, which a user namespace does not allow.
-ROOT_SCENARIOS = {"disks", "power"}
