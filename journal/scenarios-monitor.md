@@ -22,3 +22,8 @@ Tests whose suite starts with `Monitor` run real processes. The others step node
 In a scratch copy, `Node::get_refusal_reason` was changed to let every running monitor provide.
 `MonitorSyncTest.HalfFilledMonitorRefusesToProvideAlsoAfterRestart` then failed twice, before and after the restart of the
 half-filled monitor: it expected a refusal with "incomplete" and got a manifest.
+
+## Under load
+
+`workloads/monitor-storm.toml` ran twice, before and after the log moved to segment files. Both runs had no violation,
+17,469 commits and five equal stores. The longest time without a commit was 1.8 s and 2.5 s.
