@@ -30,15 +30,25 @@ class MultiHostTest : public BenchTest {
     for (int index = 0; index < kHostCount; ++index) start_host(index);
   }
 
-  void start_host(int index) {
+  [[nodiscard]] std::vector<std::string> make_host_command(int index) const {
     std::vector<std::string> command = command_;
     command.insert(command.end(), {"--host-index", std::to_string(index), "--history",
                                    get_path(fmt::format("histories/{}", index))});
+    return command;
+  }
+
+  void start_host(int index) {
     hosts_.at(index) =
-        deploy::ChildProcess::start_program(command, get_path(fmt::format("log.{}", index))).value();
+        deploy::ChildProcess::start_program(make_host_command(index), get_path(fmt::format("log.{}", index)))
+            .value();
   }
 
   void kill_host(int index) { hosts_.at(index).kill_process(); }
+
+  // Runs the command of a host that is already running.
+  deploy::ProgramResult run_host_again(int index) {
+    return deploy::run_program(make_host_command(index)).value();
+  }
 
   void wait_for_hosts() {
     for (int index = 0; index < kHostCount; ++index) {
@@ -95,6 +105,14 @@ TEST_F(MultiHostTest, KilledHostRejoinsAtTheAddressesThatEarlierFaultsAssigned) 
       run_for_report({kProgram, "report", get_path("histories"), "--faults", get_path("faults.jsonl")});
   EXPECT_EQ(report.at("session_resets_by_reason").at("peer_restarted"), 2 * 4);
   EXPECT_EQ(report.at("faults").at(1).at("recovered"), true);
+}
+
+TEST_F(MultiHostTest, SecondCommandForARunningHostIsRefused) {
+  start_hosts(600, 0, "");
+  ASSERT_TRUE(wait_for_log_text("log.1", " 1.0 s  "));
+  const auto result = run_host_again(1);
+  EXPECT_EQ(result.exit_status, 2);
+  EXPECT_THAT(result.standard_error, testing::HasSubstr("is this --host-index already running?"));
 }
 
 }  // namespace

@@ -1,10 +1,13 @@
 #include "bench/run/benchmark.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "bench/run/event_loop.h"
 #include "bench/run/network.h"
@@ -99,6 +102,26 @@ void keep_logs(const fs::path& run_directory) {
   print_progress(fmt::format("the processes' logs are in {}", (run_directory / "logs").string()));
 }
 
+// The processes of a killed command end after it, and hold their data directories' locks until then.
+Result<void> wait_for_previous_processes(const fs::path& run_directory) {
+  constexpr auto kTimeout = std::chrono::seconds(10);
+  const TimePoint deadline = Clock::now() + kTimeout;
+  std::error_code ignored;  // The directory is missing until a process has started.
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(run_directory / "data", ignored)) {
+    // A daemon locks its directory, and a monitor a file in its directory.
+    const FileDescriptor file(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+    while (::flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+      if (Clock::now() >= deadline) {
+        return make_error(ErrorCode::already_exists,
+                          fmt::format("{} is still locked after {} s: is this --host-index already running?",
+                                      entry.path().string(), kTimeout.count()));
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+  }
+  return {};
+}
+
 Result<int> run_on_one_of_many_hosts(const BenchOptions& options, RunConfig config) {
   auto placement = load_multi_host_placement(options.hosts_path, config.workload.cluster, options.host_index);
   SEQLINK_RETURN_IF_ERROR(placement);
@@ -122,6 +145,7 @@ Result<int> run_on_one_of_many_hosts(const BenchOptions& options, RunConfig conf
                         fmt::format("the run of --start-at {} has ended", options.start_unix_seconds));
     }
   }
+  SEQLINK_RETURN_IF_ERROR(wait_for_previous_processes(config.run_directory));
   const Result<RunOutcome> outcome = run_workload(config);
   SEQLINK_RETURN_IF_ERROR(outcome);
   SEQLINK_RETURN_IF_ERROR(
