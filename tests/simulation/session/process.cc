@@ -165,6 +165,7 @@ void Link::handle_connection_activated() {
   const Socket& socket = owner.world.network.get_socket(peer.get_active_connection());
   owner.world.checker.record_activation(*this, socket.id, socket.remote->id);
   owner.has_joined = true;
+  unused_credit_check_count_ = 0;  // Credit belongs to a connection.
 }
 
 void Link::handle_superseded(Incarnation own, Incarnation reported) {
