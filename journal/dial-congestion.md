@@ -23,7 +23,7 @@ each core as `storm-full` has.
 | 16 slots of 50 ms | Never ended | | |
 | Sized by the mean handshake time | 34 s, no listen overflow | 9.6 s | A session that lost its connection waited up to 18 s behind first dials. On the fleet, a few slow peers cut a daemon to 2-4 dials a second |
 | Sized by the fastest of 8 handshakes; a reconnect bypasses it after 1.5 s | | 32 and 48 s, with 317 and 217 false mark-downs | Some handshakes are fast even under overload. The bypass offers more work than fits in the timeout |
-| Sized by the time that a reply waits in the dialer's socket; reconnects first (chosen) | See [sizing](../docs/operating/sizing.md) | 6.7 and 11.9 s, no false mark-down | At this density the CPU time alone is near the 10 s limit of a reconnect |
+| Sized by the time that a reply waits in the dialer's socket; reconnects first (chosen) | 26-32 s; see [full-size.md](full-size.md) | 6.7 and 11.9 s, no false mark-down | At this density the CPU time alone is near the 10 s limit of a reconnect |
 
 The window exists for daemons that share CPU, so it now measures only that. A slow peer or link leaves it open.
 
