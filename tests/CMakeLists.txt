@@ -18,12 +18,12 @@ function(seqlink_add_test name)
                        PROPERTIES LABELS ${ARG_LABEL} TIMEOUT 600 PROCESSORS ${ARG_PROCESSORS})
 endfunction()
 
-# seqlink_add_pytest(FILE LABEL) registers one pytest file as one test.
+# seqlink_add_pytest(FILE LABEL) registers one pytest file as one test. COST starts these long tests first.
 find_program(SEQLINK_TEST_PYTHON python3 HINTS /usr/bin REQUIRED)
 function(seqlink_add_pytest file label)
   cmake_path(GET file STEM name)
   add_test(NAME ${name} COMMAND ${SEQLINK_TEST_PYTHON} -B -m pytest -q ${CMAKE_CURRENT_SOURCE_DIR}/${file})
-  set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 900 PROCESSORS 2
+  set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 900 PROCESSORS 2 COST 100
     ENVIRONMENT "SEQLINK_BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/python")
 endfunction()
 
