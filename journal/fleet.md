@@ -1,0 +1,111 @@
+# Runs on many machines
+
+All runs took 392 core-hours. Each machine is a virtual machine whose traffic passes through a single-threaded user-space
+tunnel. A probe on each machine logged CPU, steal, tunnel counters and, from run 9, ping time. Rates are operations/s of a daemon.
+
+## Every run
+
+| Run | Daemon machines | Load and faults | Result |
+| --- | --- | --- | --- |
+| 1 | 4 | 3 power losses on all monitors, power loss on daemons, partition, pause | Pass |
+| 2 | 4 | Clock steps of 1 h, full disks, a replaced monitor, 20 ms with 1% loss | Pass, but 2 monitors aborted and the report did not say so |
+| 3 | 25 | No faults; rate 100 to 500; one daemon at 40,000 x 4 KiB | 2,163 `stalled` |
+| 4 | 25 | The same, stopped early to inspect the hot machine | Tunnel thread at 96% of a core, 19% of packets dropped |
+| 5 | 25 | Rate 50 to 300; the hot daemon at 512 bytes | 9 `stalled`, all on the hot machine |
+| 6 | 25 | Rate 100; five shapes of hot traffic | Pass |
+| 7 | 25 | All faults, rate 200 | Pass, but the partition never counted as recovered. Median machine at 88% CPU |
+| 8 | 100 | All faults, rate 125 | 4,027 `stalled`, 1,287 `slow_reconnect` |
+| 9 | 4 | The monitors' segment log: 5 power losses on all monitors, full disks | Pass |
+| 10 | 25 | All faults, rate 100 | Pass; partition 2.3 s, pause 3.3 s |
+| 11 | 25 | One machine capped at 60 Mbit/s for 20 s | 4,058 `stalled`, 1,053 `slow_reconnect`: reproduces run 8 |
+| 12 | 200 | All faults, rate 100 | 35 `stalled`, 215 `slow_reconnect`; partition 16.3 s, storms 2.0 and 1.5 s |
+| 13, 14 | 25 | Partition of 6 throttled machines, rates 100 and 60 | Reproduce run 12; see below |
+| 15 | 200 | Run 12's workload, with the new dial window | 33 `slow_reconnect`; partition 12.8 s, storms 0.8 and 1.0 s |
+| 16 | 200 | All faults, rate 60, on run 15's machines | Pass; partition 9.3 s |
+| 17, 18 | 100, 25 | All faults, rate 60 | Pass |
+
+No run had a P1, P2, P4, P5 or linearizability violation. Runs 15 to 18 used one build. The rate was lowered twice after a
+failure (125 to 100, then 100 to 60), with the same seed, faults and limits. So run 16 shows a rate that this network
+supports, and is not a fix for run 15.
+
+## Bottleneck 1: packets through the tunnel (runs 3 to 6)
+
+Wrong guess: that bytes were the limit, because the hot machine sent 170 MB/s. At 512 bytes it still fell behind. The limit is
+30,000 to 39,000 packets/s, and 200 peers leave little to coalesce. Above it the tunnel drops packets, and TCP's backoff
+exceeds 5 s. In run 3, 96% of the stall events involved the hot machine; the rest were not analyzed. Run 6, at 1 KiB:
+
+| `peer_skew` | Arrivals | Packets/s, busiest machine | p99, ms |
+| --- | --- | --- | --- |
+| 1.5 | Poisson | 30,000 to 38,000 | 58 |
+| 2 | Poisson | 29,000 to 33,000 | 23 |
+| 0.9 | Batches every 10 ms | 39,000 | 22 |
+| 1.2 | Batches every 10 ms | 32,000 | 18 |
+| 1.5 | Batches every 5 ms | 26,000 | 13 |
+
+The workload uses 1.5 and 10 ms. With the generator's batches raised from 32 to 512 operations, that needs about 20,000
+packets/s. `daemon_skew` went from 0.5 to 0.3 before the first run with faults, because at 2,400 daemons the top daemon's
+machine would have had 2.3 times the median load.
+
+## Bottleneck 2: one slow virtual machine (runs 8 and 11)
+
+Every violation of run 8 involves one machine that no fault targeted: with it listed as partitioned from 73 s to 93 s, the
+report passes. In that interval its CPU went from 52% to 87%, with 12% steal, while it sent a third of its usual packets. Its
+tunnel dropped packets at 5,000 packets/s, before any connection timed out. It recovered by itself within 3 s.
+
+- Wrong guess: a flood from the `peak` daemon that resumed at 71 s. None of that daemon's main peers was on the machine.
+- First use of a page costs 19 to 24 µs there, against 3.5 µs, and the host reclaims free pages within seconds. Growing queues may
+  have amplified the slowdown. That is unproven, as is the cause on the host.
+- A bandwidth cap gives nearly the same counts (run 11). The simulator does not apply: it has no shared link of limited capacity.
+
+At rate 125 the busiest machine was at 97% CPU and one `peak` daemon missed its rate, so the rate went to 100.
+
+## Bottleneck 3: the dial window (runs 12 and 15)
+
+After the partition healed, three slow machines (ping 60 to 90 ms, 60% CPU) made 0 to 8 connections/s a daemon for several
+seconds. Dials between two daemons of one machine waited 11 s. Handshakes that took seconds on some links had shrunk the window
+for all. It now depends only on the local read delay ([dial-congestion.md](dial-congestion.md)). On the same workload but other
+machines, `slow_reconnect` fell from 215 to 33, `stalled` from 35 to 0, and the first storm from 2.0 s to 0.8 s.
+
+## Bottleneck 4: replay delays handshakes on a saturated link (open)
+
+The remaining slow reconnects cluster by pair of machines, end when the machine's backlog has drained, and show gaps of 5 s with
+no event on the pair. Each new connection sends its whole backlog at once: at MTU 60,000 the initial congestion window is
+600 KB. The tunnel queues it, and handshakes of other sessions time out behind it. The backlog is 420 MB a machine at rate 100,
+and slow machines sent 35 to 65 MB/s, of which 21 MB/s is new load.
+
+Runs 13 and 14 capped six machines at 280 Mbit/s with 40 ms of delay, and gave each another variant. That cap drops packets where
+the tunnel queued them, and it is harsher than run 15. Cells: sessions down for over 10 s, and the longest outage.
+
+| Variant, with the old dial window | Rate 100 | Rate 60 |
+| --- | --- | --- |
+| Unchanged | 111, 19.6 s | 7, 10.9 s |
+| At least 8 dial slots | 100, 19.6 s | 5, 10.3 s |
+| At least 32 dial slots | 57, 19.2 s | 4, 13.2 s |
+| `TCP_MAXSEG` 8,960 | 59, 18.2 s | 4, 11.2 s |
+| `TCP_MAXSEG` 8,960 and 8 slots | 52, 16.8 s | 7, 11.1 s |
+| `TCP_MAXSEG` 4,000 | 4, 12.1 s | 0, 8.1 s |
+
+Small segments help most, because they let TCP's congestion control work. The cap was not adopted: a network with an ordinary MTU
+already has small segments, and on this one more packets meet bottleneck 1. Not tried: pacing a process's replay while it has
+dials outstanding, CUBIC, and a full-size run at MTU 9,000.
+
+## Bugs
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| `on_marked_down` ran after the `on_map_change` that showed the mark-up, so 3 applications believed themselves down for good | Run 7: `recovered` was false | The own entry is reported again |
+| An abandoned handshake was logged as a refused certificate | Run 1's logs | Reported as an I/O error |
+| A booting daemon waited 2 s for a dead monitor | Run 2: restarts took 2.3 s, not 0.6 s | It leaves a monitor that refuses its dial |
+| A monitor on a full disk ended by an assertion in RocksDB | Run 2 | It exits with status 1. In run 9, one that was restarted about 10 times on the full disk still aborted, and rejoined later |
+| A crashed monitor left no trace in the merged report | Run 2 | `failures-HOST-N.json` |
+| A missing dump silently disabled the check for lost writes | Reading the checker | It is an error unless a fault explains it |
+| `disk_full` excused stalls of running daemons | Reading the checker | It excuses only failed processes |
+| A clock that was 10 ms behind produced a false mark-down in the report | Run 12 | 100 ms of tolerance between machines |
+| A rejoining machine started its daemons while the killed ones still held their locks | The multi-host test under load | The command waits for the locks |
+
+## History size
+
+Run 7's largest history was 185 KiB: 70 KB of latencies, 68 KB of streams, 30 KB of events and 20 KB of samples. With differences
+of times and totals, and streams sorted by peer, the largest was 156 KiB in run 10, at half the rate, and 157 KiB at full size.
+The synthetic test, whose events are not in time order, grew from 115 to 118 KiB. The 4-machine runs exceed 200 KiB on the client
+and the monitors (about 300 and 270 KiB), because they hold 22,000 keys and 52,000 requests.
