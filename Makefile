@@ -4,7 +4,7 @@
 #   make demo       the smoke workload on a local cluster
 #   make test       all tests, linters, sanitizers and fuzzers; STAGES="release lint" selects some
 #   make lint       formatter checks and linters
-#   make audit      the independent check of the guarantees
+#   make audit      the independent check of the guarantees; needs root
 #   make benchmark  the benchmarks behind the documented figures
 #   make package    build/release/seqlink_VERSION_ARCHITECTURE.deb
 #   make clean      removes build/
