@@ -65,7 +65,7 @@ TEST_F(HistoryTest, PackingKeepsTheReport) {
 }
 
 TEST_F(HistoryTest, MergesMachinesAndTheirFaults) {
-  const auto other_directory = directory / "node1";
+  const auto other_directory = directory / "host-1";
   RunManifest other_manifest = manifest;
   manifest.daemon_count = other_manifest.daemon_count = 3;
   manifest.core_count = other_manifest.core_count = 4;
