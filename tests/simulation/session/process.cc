@@ -42,7 +42,8 @@ std::size_t get_max_message_bytes(const Options& options, std::size_t node_index
 Link::Link(Process& host_process, const std::string& name)
     : LinkRecord{.process = &host_process, .peer_name = name},
       owner(host_process),
-      peer(owner.settings, *this, name, owner.identity, owner.world.scheduler.draw_number()) {}
+      peer(owner.settings, *this, name, owner.identity, owner.world.scheduler.draw_number()),
+      max_share_bytes_(MemoryBudget(owner.world.options.limit_bytes, 0).get_share_bytes(0)) {}
 
 void Link::finish_step() {
   World& world = owner.world;
@@ -78,7 +79,7 @@ void Link::check_unused_credit() {
   const std::size_t credit_bytes =
       current_session == nullptr ? 0 : peer.get_status(*current_session).send_credit_bytes;
   const bool is_unchanged = std::exchange(credit_bytes_, credit_bytes) == credit_bytes;
-  const bool is_borrowed = credit_bytes > owner.inbox_budget.get_share_bytes(0);
+  const bool is_borrowed = credit_bytes > max_share_bytes_;
   unused_credit_check_count_ = is_unchanged && is_borrowed ? unused_credit_check_count_ + 1 : 0;
   check_that(unused_credit_check_count_ < 2 * 20,
              "P4: {} keeps {} bytes of unused credit from {} for 20 ticks", owner.label, credit_bytes,

@@ -63,6 +63,7 @@ class Link final : public PeerHost, public LinkRecord {
   // The step is dropped if the dial is cancelled or rescheduled first.
   void schedule_dial_step(Duration delay, std::function<void()> action);
 
+  const std::size_t max_share_bytes_;  // What a process with few peers grants for good.
   std::uint64_t dial_generation_ = 0;
   bool has_dial_begun_ = false;
   bool is_dial_repeated_ =
