@@ -60,3 +60,9 @@ Each of these reset a cycle that could still move, or failed to reset one that c
 
 Ending the extra allowance whenever a queue became empty made a ring of 100 KiB messages with 1 MiB limits take 11.3 s in
 `RingTest`, because each refill waited for a new detection. With a fixed 2 s it took 0.4 s (one run each, shared machine).
+
+## Still slow
+
+A cycle whose messages fit only in the last free memory waits for a detection at each step, and the overflow changes hands
+once for each tick. The audit's ring of 2 MiB messages beside 4 MiB ones, with 8 MiB limits, moved about 2 messages/s, and
+single links were silent for up to 6.8 s. Waking the next waiter at once would need a call from one `Peer` to another.

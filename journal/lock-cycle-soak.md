@@ -1,0 +1,47 @@
+# The 30-minute lock-cycle soak
+
+## Problem
+
+A deadlock between a connection's replacement and a busy application lock can take minutes to appear, and so can a leak.
+
+## Method
+
+```sh
+tests/integration/messenger/soak/run_soak.py build/release/bin OUTPUT_DIRECTORY
+```
+
+The workload is `workloads/lock-cycle.toml` with the same lock and fault schedule, reduced from 48 daemons to 5 so that it
+fits about 4.5 cores. All five, not two, run at peak: each sends and receives 40,000 messages/s. Each holds its handlers' lock
+for 150 ms of every 700 ms. One daemon drops its connections every 500 ms, and one is marked down and has its sessions
+reset every 4 s. With 4 peers a daemon, the wake-up limiter (32 peers) is not active.
+
+The script samples `/proc` every 2 s, and a preloaded library samples the allocated heap. The trend is the median change
+between twentieths of the run, extrapolated to the whole run. Its limits were set before the runs: 4 MiB of anonymous memory,
+512 KiB of heap and 2 descriptors. All runs shared a 32-core machine with builds and other benchmarks.
+
+## Runs
+
+| | Run 1 (`cbd590b`) | Run 3 (`81366bc` with the recorder fix) |
+| --- | --- | --- |
+| Messages checked | 353,105,271 | 366,812,713 |
+| Messages/s for each daemon | 39,165 | 40,688 |
+| Daemon cores | 4.5 | 4.2 |
+| Connections replaced while a handler was blocked | 26,888 | 28,203 |
+| Stalls and other violations | 0 | 0 |
+| Longest reconnect | 1,608 ms | 207 ms |
+| Slowest second, messages/s of all daemons | 9,613 | 160,727 |
+| Refused operations | 3,081,361 | 0 |
+| Descriptors: median, maximum, trend | 19, 23, 0 | 20, 24, 0 |
+| Anonymous memory, median of the first and last quarter | 28-40 MiB, 70-86 MiB | 23-37 MiB, 31-55 MiB |
+| Its trend | **14-31 MiB: failed** | -0.4 to 2.3 MiB |
+| Allocated heap, and its trend | Not sampled | 4.7-4.9 MiB, 260-360 KiB |
+
+Run 1 was starved of CPU time for about 90 s in all, while the machine's load average passed 600. Its memory was not flat.
+
+Run 2 added the heap sampler and was stopped after 7 minutes. The allocated heap was only 5 MiB, so most resident memory is
+what glibc keeps after the queues' peaks. But the heap grew by 2 KiB/s. heaptrack attributed that to the benchmark's
+recorder, which indexed every latency record of the run, and showed no growth in the library. The index is now bounded.
+
+Run 3 had that fix, a later library and a quieter machine, so it does not show which of them flattened the resident memory.
+Resident memory still rises in steps after a queue peak (one daemon went from 33 to 55 MiB). The remaining growth of the heap was
+not attributed; the recorder keeps a record of each of a daemon's 720 sessions.
