@@ -27,9 +27,12 @@ The protocol model has no credit, memory limits, channels, clients or timers, an
 
 ## One million seeds
 
-Seeds 1 to 1,000,000 ran 1.09 billion steps, with 94.8 million deliveries, 24.8 million connection activations,
-1.8 million replays and 12.0 million reset notices. The five standstills were the only violations. That run preceded
-the exact check of `never_sent` below.
+At `1a6604b`, seeds 1 to 1,000,000 had no violation. They ran 1.38 billion steps, with 108.1 million deliveries,
+25.6 million connection activations, 1.9 million replays and 10.9 million reset notices, 7,248 of them for a deadlock.
+The first such run, before `handler-deadlock.md`, had five standstills.
+
+Random seeds check that a rebind loses nothing. That the old connection carries traffic meanwhile needs a scripted test,
+`OldConnectionCarriesTrafficUntilItsReplacementIsAccepted`, which stalls first the dial and then the handshake.
 
 ## Mutations
 
