@@ -97,9 +97,11 @@ No run lost, duplicated, reordered or altered a message, or gave a wrong key-val
 
 One `storm` run took 16 s to connect its 630 sessions, against 1.6 to 4.2 s in five others. Its two cores were shared with a
 benchmark, and its sampling threads ran 1.1 s late. The 10 s bound assumes CPU time for the handshakes, so this is not
-counted as a finding; the check was not changed.
+counted as a finding, although the audit reports it.
 
 ## Errors of the audit itself
+
+The lead checked the changes to the memory check and to the ring scenarios.
 
 | Symptom | Cause and change |
 | --- | --- |
@@ -111,6 +113,7 @@ counted as a finding; the check was not changed.
 | Corruption with no effect in `idle` | Too few packets. It is not injected there, and a filter now stays until it has acted. |
 | `interrupted_sync` with no effect | The peers' logs still reached back to index 1, so no sync ran. The fault now repeats until one does. |
 | `monitor_failed` on a full disk | The monitor shows `failed` just before it exits. That state is now allowed with a storage error, during an injected disk fault only. |
+| `delivery_stopped` at the start of `storm`, 2 runs | First connections took up to 6.4 s, and the check applied its 5 s gap limit to them, although the promise is 10 s. Until a link's first delivery, the limit is now 10 s from when both ends were ready. The 16 s start above exceeds that too. |
 
 ## Runs
 
@@ -130,3 +133,5 @@ The machine had 32 cores and was shared with builds and benchmarks.
 | With 9559bb5, `ring` and `cycles` seeds 1 to 9, `storm` seeds 9 to 11 | 21 | A9 |
 | The same, Address and UndefinedBehavior sanitizers (6 scenarios) and ThreadSanitizer (4) | 10 | No sanitizer report. Only `process_memory`, from the sanitizers' own memory |
 | 77d0204, seeds 30 and 31 | 28 | Passed |
+| 75f7cba, seeds 40 to 44 | 70 | 1 audit error |
+| f2bc2d3, seed 50 | 14 | 1 audit error |

@@ -71,12 +71,22 @@ def list_checked_links(history: History) -> Iterator[tuple[str, str, list[int], 
                 yield sender, receiver, options["ring_channels"], all_faults
 
 
+def get_ready_times(history: History) -> dict[str, int]:
+    """Returns when each name's first process could connect. Its first connections get 10 s from then."""
+    ready_times: dict[str, int] = {}
+    for process in history.list_daemons():
+        for event in process.find_events("joined" if process.options["is_cluster_member"] else "started"):
+            ready_times.setdefault(process.name, event["time_ns"])
+    return defaultdict(int, ready_times)
+
+
 def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
     history = index.history
     times: dict[tuple[str, str, int], list[int]] = defaultdict(list)
     for (process_id, _, channel), deliveries in index.deliveries.items():
         link = (history.node_names[deliveries[0].peer_index], history.processes[process_id].name, channel)
         times[link] += [delivery.start_ns for delivery in deliveries]
+    ready_times = get_ready_times(history)
     gap_limit_ns = GAP_LIMIT_NS
     if any(process.options["may_deadlock"] for process in history.list_daemons()):
         gap_limit_ns += DEADLOCK_DETECTION_NS + len(history.node_names) * SECOND
@@ -84,11 +94,14 @@ def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
         link_times = sorted(time_ns for channel in channels for time_ns in times[sender, receiver, channel])
         fault_intervals = [(fault.start_ns, fault.end_ns) for fault in faults]
         for window in subtract_intervals((history.load_start_ns, history.load_end_ns), fault_intervals):
-            reconnect_deadline_ns = window[0] + (
-                RECONNECT_LIMIT_NS if window[0] > history.load_start_ns else 0
-            )
             for start_ns, end_ns in find_gaps(link_times, window):
-                if end_ns > max(start_ns + gap_limit_ns, reconnect_deadline_ns):
+                if window[0] > history.load_start_ns:
+                    connect_deadline_ns = window[0] + RECONNECT_LIMIT_NS
+                elif not link_times or start_ns < link_times[0]:
+                    connect_deadline_ns = max(ready_times[sender], ready_times[receiver]) + RECONNECT_LIMIT_NS
+                else:
+                    connect_deadline_ns = 0
+                if end_ns > max(start_ns + gap_limit_ns, connect_deadline_ns):
                     evidence = (
                         f"{sender} to {receiver}, channels {channels}: no delivery from "
                         f"{format_time(start_ns)} to {format_time(end_ns)}, "

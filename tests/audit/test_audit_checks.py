@@ -308,6 +308,8 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
         ]
     ),
     ("reset_without_cause", alter_event(RESTARTED_SENDER, "reset", reason="peer_closed")),
+    ("delivery_stopped", remove_deliveries(1, 10)),
+    ("delivery_stopped", remove_deliveries(2, 7)),
     ("delivery_stopped", remove_deliveries(5, 10)),
     ("delivery_stopped", remove_deliveries(19, 28)),
     ("delivery_stopped", combine(remove_deliveries(5, 10), add_fault("rebind", 4, 5))),
