@@ -2,6 +2,7 @@
 #pragma once
 
 #include <pthread.h>
+#include <sched.h>
 
 #include <csignal>
 #include <thread>
@@ -21,6 +22,12 @@ template <typename Function>
     pthread_setname_np(pthread_self(), name);
     function();
   });
+}
+
+// The calling thread then does not preempt another when it wakes, such as the busy daemon that woke it.
+inline void set_batch_policy() {
+  const sched_param parameters{};
+  if (::sched_getscheduler(0) == SCHED_OTHER) ::sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
 }  // namespace seqlink

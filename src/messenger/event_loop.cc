@@ -1,7 +1,5 @@
 #include "messenger/event_loop.h"
 
-#include <sched.h>
-
 #include "common/thread.h"
 #include "messenger/peer_link.h"
 
@@ -18,12 +16,6 @@ constexpr Duration kTurnDuration = std::chrono::microseconds(500);
 constexpr int kEventsPerClockRead = 8;
 
 thread_local EventLoop* current_loop = nullptr;
-
-// A thread with this policy does not preempt another when it wakes, such as the busy daemon that woke it.
-void set_batch_policy() {
-  const sched_param parameters{};
-  if (::sched_getscheduler(0) == SCHED_OTHER) ::sched_setscheduler(0, SCHED_BATCH, &parameters);
-}
 
 }  // namespace
 

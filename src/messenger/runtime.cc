@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "common/thread.h"
 
 namespace seqlink::detail {
 namespace {
@@ -126,6 +127,8 @@ std::shared_ptr<PeerLink> Runtime::create_link(std::string_view peer_name) {
   link->set_may_connect(may_connect_to(peer_name));
   links_.emplace(peer_name, link);
   loop.add_link(link);
+  if (config_.limit_wakeups && links_.size() == WakeupLimiter::kMinPeerCount)
+    connector_->post_task(&set_batch_policy);
   return link;
 }
 

@@ -41,7 +41,7 @@ class WakeupLimiter {
  private:
   static constexpr Duration kWindow = std::chrono::milliseconds(20);
 
-  static constexpr Duration kShortageLateness = std::chrono::microseconds(250);
+  static constexpr Duration kShortageLateness = std::chrono::microseconds(170);
   static constexpr Duration kMaxLateness = std::chrono::milliseconds(2);
 
   Duration mean_lateness_{};
