@@ -15,8 +15,12 @@ using std::chrono::milliseconds;
 
 // Dials without a waiting message start at random times, so that a storm's handshakes do not take the CPU
 // from the data path, and do not queue in front of urgent ones at a peer that lost all its connections.
-constexpr Duration kIdleDialSpreadPerPeer = milliseconds(1);
+// Most urgent dials come at the start, so the first fifth of the spread is left to them.
+constexpr Duration kIdleDialSpreadPerPeer = std::chrono::microseconds(1500);
 constexpr Duration kMaxIdleDialSpread = milliseconds(500);
+
+// After a rebind, peers dial the old port until they learn the new one.
+constexpr Duration kPreviousListenerLifetime = std::chrono::seconds(2);
 
 // Further connections wait in the kernel's backlog. Once the oldest is kEvictionAge old, it makes room.
 constexpr std::size_t kMaxAcceptCount = 256;
@@ -45,6 +49,7 @@ void Connector::stop_thread() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
     listener_.close();
+    previous_listener_.close();
     tasks_.clear();
   }
   poller_.wake_waiter();
@@ -54,16 +59,23 @@ void Connector::stop_thread() {
 }
 
 Result<Address> Connector::replace_listener(const Address& address) {
+  const std::lock_guard lock(mutex_);
+  close_previous_listener();  // It may hold the requested port.
   auto listener = open_listener(address);
   SEQLINK_RETURN_IF_ERROR(listener);
   auto bound_address = get_local_address(listener->get());
   SEQLINK_RETURN_IF_ERROR(bound_address);
-  const std::lock_guard lock(mutex_);
   if (is_stopping_) return make_error(ErrorCode::shutting_down, "the messenger has shut down");
   SEQLINK_RETURN_IF_ERROR(poller_.add_descriptor(listener->get(), is_accepting_ ? EPOLLIN : 0U, this));
-  if (listener_) poller_.remove_descriptor(listener_.get());
-  listener_ = std::move(*listener);
+  previous_listener_ = std::exchange(listener_, std::move(*listener));
+  previous_listener_deadline_ = Clock::now() + kPreviousListenerLifetime;
+  poller_.wake_waiter();
   return bound_address;
+}
+
+void Connector::close_previous_listener() {
+  if (previous_listener_) poller_.remove_descriptor(previous_listener_.get());
+  previous_listener_.close();
 }
 
 void Connector::post_task(std::function<void()> task) {
@@ -88,7 +100,7 @@ void Connector::start_dial(const std::string& peer_name, const Address& address,
     DialQueue& queue = *std::ranges::find_if(dial_queues_, [&](const DialQueue& candidate) {
       return candidate.is_urgent == is_urgent && candidate.is_redial == is_redial;
     });
-    const TimePoint start_at = Clock::now() + (is_urgent ? delay : std::max(delay, draw_idle_dial_delay()));
+    const TimePoint start_at = Clock::now() + (is_urgent ? delay : delay + draw_idle_dial_delay());
     queued_dials_[peer_name] = {address, &queue, queue.names.emplace(start_at, peer_name)};
   });
 }
@@ -96,7 +108,7 @@ void Connector::start_dial(const std::string& peer_name, const Address& address,
 Duration Connector::draw_idle_dial_delay() {
   const auto peer_count = static_cast<Duration::rep>(tls_context_->get_peer_count());
   const Duration spread = std::min(kIdleDialSpreadPerPeer * peer_count, kMaxIdleDialSpread);
-  return Duration(std::uniform_int_distribution<Duration::rep>(0, spread.count())(random_));
+  return Duration(std::uniform_int_distribution<Duration::rep>(spread.count() / 5, spread.count())(random_));
 }
 
 void Connector::cancel_dial(const std::string& peer_name) {
@@ -133,7 +145,8 @@ void Connector::run_loop() {
     // An event removes only its own attempt, so the other pointers in the batch stay valid.
     for (const epoll_event& event : poller_.wait_for_events(deadline - now)) {
       if (event.data.ptr == this) {
-        accept_connections();
+        accept_connections(listener_);
+        accept_connections(previous_listener_);
       } else {
         handle_attempt_event(*static_cast<Attempt*>(event.data.ptr), event.events);
       }
@@ -183,10 +196,14 @@ TimePoint Connector::update_accepting(TimePoint now) {
   const TimePoint resume_at = is_full ? accepts_.front().started_at + kEvictionAge : accept_retry_at_;
   const bool should_accept = !is_full && now >= resume_at;
   const std::lock_guard lock(mutex_);
-  if (std::exchange(is_accepting_, should_accept) != should_accept && listener_) {
-    poller_.modify_descriptor(listener_.get(), should_accept ? EPOLLIN : 0U, this);
+  if (now >= previous_listener_deadline_) close_previous_listener();
+  if (std::exchange(is_accepting_, should_accept) != should_accept) {
+    for (const FileDescriptor* listener : {&listener_, &previous_listener_}) {
+      if (*listener) poller_.modify_descriptor(listener->get(), should_accept ? EPOLLIN : 0U, this);
+    }
   }
-  return should_accept ? TimePoint::max() : resume_at;
+  return std::min(should_accept ? TimePoint::max() : resume_at,
+                  previous_listener_ ? previous_listener_deadline_ : TimePoint::max());
 }
 
 void Connector::begin_dial(const std::string& peer_name, const Address& address) {
@@ -198,12 +215,12 @@ void Connector::begin_dial(const std::string& peer_name, const Address& address)
   add_attempt(dials_, {.dialed_name = peer_name, .address = address, .socket = std::move(*socket)}, EPOLLOUT);
 }
 
-void Connector::accept_connections() {
+void Connector::accept_connections(const FileDescriptor& listener) {
   constexpr int kBatchSize = 8;
   for (int count = 0; count < kBatchSize && accepts_.size() < kMaxAcceptCount; ++count) {
     std::unique_lock lock(mutex_);
-    if (!listener_) return;
-    FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!listener) return;
+    FileDescriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     const int error_number = errno;
     lock.unlock();
     if (socket && get_receive_idle_time(socket.get()) > handshake_timeout_ * 3 / 4) {

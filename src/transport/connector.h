@@ -43,7 +43,7 @@ class Connector {
   // Closes the listener and every attempt. Must not be called from a callback.
   void stop_thread();
 
-  // Listens on `address` instead of the current one, and returns it with the actual port.
+  // Listens on `address`, and returns it with the actual port. The current listener accepts for 2 s more.
   [[nodiscard]] Result<Address> replace_listener(const Address& address);
   void replace_tls_context(std::shared_ptr<TlsContext> tls_context);
   // At most one dial exists for each name. See session::PeerHost::start_dial.
@@ -82,7 +82,8 @@ class Connector {
   [[nodiscard]] TimePoint expire_attempts(std::list<Attempt>& attempts, TimePoint now);
   [[nodiscard]] TimePoint update_accepting(TimePoint now);
   void begin_dial(const std::string& peer_name, const Address& address);
-  void accept_connections();
+  void accept_connections(const FileDescriptor& listener);
+  void close_previous_listener();  // Precondition: mutex_ is held.
   void add_attempt(std::list<Attempt>& attempts, Attempt attempt, std::uint32_t events);
   // Returns true when the attempt has its result.
   [[nodiscard]] Result<bool> continue_attempt(Attempt& attempt);
@@ -104,6 +105,8 @@ class Connector {
   bool is_stopping_ = false;
   bool is_accepting_ = true;
   FileDescriptor listener_;
+  FileDescriptor previous_listener_;
+  TimePoint previous_listener_deadline_;
   std::vector<std::function<void()>> tasks_;
 
   // Owned by the thread.

@@ -38,6 +38,21 @@ TEST(DialWindowTest, ForgetsCongestionWhenIdle) {
   EXPECT_EQ(window.get_slot_count(), DialWindow().get_slot_count());
 }
 
+// The thread is not started, so no time passes for the previous listener.
+TEST(ConnectorListenerTest, KeepsOnlyThePreviousPortAndCanReturnToIt) {
+  const auto authority = unwrap_result(create_certificate_authority("test"));
+  const auto context = unwrap_result(TlsContext::create(
+      "daemon.1", unwrap_result(issue_credentials(authority, "daemon.1")), Security::encrypted));
+  Connector connector(unwrap_result(Poller::create()), context, "127.0.0.1", 5s, {});
+  const Address first = unwrap_result(connector.replace_listener({"127.0.0.1", 0}));
+  const Address second = unwrap_result(connector.replace_listener({"127.0.0.1", 0}));
+  EXPECT_FALSE(open_listener(first));
+  EXPECT_EQ(unwrap_result(connector.replace_listener(first)), first);
+  EXPECT_FALSE(open_listener(second));
+  connector.stop_thread();
+  EXPECT_TRUE(open_listener(second));
+}
+
 // The connector's thread starts only after a ClientHello is in the listener's backlog.
 class ConnectorBacklogTest : public testing::Test {
  protected:
