@@ -101,7 +101,7 @@ counted as a finding, although the audit reports it.
 
 ## Errors of the audit itself
 
-The lead checked the changes to the memory check and to the ring scenarios.
+The changes to the memory check, the ring scenarios and the first-connection limit were checked by a second model.
 
 | Symptom | Cause and change |
 | --- | --- |
@@ -135,3 +135,5 @@ The machine had 32 cores and was shared with builds and benchmarks.
 | 77d0204, seeds 30 and 31 | 28 | Passed |
 | 75f7cba, seeds 40 to 44 | 70 | 1 audit error |
 | f2bc2d3, seed 50 | 14 | 1 audit error |
+| f82950f, `make audit` (seed 1) | 14 | Passed in 4 min 0 s, with 30 min of CPU time |
+| 24e0953, seeds 60 and 61 | 28 | Passed |
