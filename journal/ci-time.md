@@ -1,0 +1,50 @@
+# The duration of `make test`
+
+The target is 15 minutes on 32 cores, from a clean clone with an empty compiler cache.
+
+## Measurement
+
+One run of `.ci/run` at f82950f, in a minimal Debian 12 root with only `make`, `git`, `sudo` and a copy of ruff. It ran at idle
+priority on a 32-core machine that other work shared, at load averages of 17 to 86, so its wall times are upper bounds.
+
+| Step | Wall s | CPU s |
+| --- | --- | --- |
+| Installing packages | 85 | |
+| `release` build | 249 | 2,821 |
+| `release` tests | 87 | 820 |
+| `lint` | 479 | 7,830 |
+| `tsan` build | 93 | 1,141 |
+| `tsan` tests | 78 | 1,221 |
+| `asan` build | 163 | 2,118 |
+| `asan` tests | 75 | 975 |
+| `fuzz` build | 78 | 769 |
+| `fuzz` tests | 21 | 121 |
+
+That run took 23.5 minutes. Every step passed, except the link check on a page that did not exist yet. The estimate for an
+idle machine is 15 minutes, and has not been measured: 460 s for the builds and `lint` on 32 cores, about 100 s for their
+serial ends, 261 s of tests and 85 s of installation. On 2 cores, the CPU time alone is about 2.5 hours.
+
+## Options
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| The static analyzer's shallow mode under `tests/` | clang-tidy fell from 9,526 to 6,154 CPU s. One test file took 8 s instead of over 48 s | Adopted. Product code keeps the deep mode |
+| The analyzer without inlining of the standard library | 24 s for that file | Rejected |
+| Sanitizer presets build only the directories that they run | Not measured by itself | Adopted |
+| A precompiled header for clang | 8% to 44% less on four files; the least on one that includes CLI11, which takes 25 s | Rejected: ccache would need relaxed checks |
+| Compiling while tests run | Not tried | Tests with timeouts would compete for cores |
+
+The next cuts are the shallow mode under `tools/` and `benchmarks/`, and fewer files that include CLI11.
+
+## Failures of the first full runs
+
+| Stage | Failure | Cause |
+| --- | --- | --- |
+| `release` | A new session replaced its first connection | A duplicate dial |
+| `tsan` | `listen on 127.0.0.1:0: Address already in use` | The cut tests exhausted that address's ephemeral ports. Each process has its own address now |
+| `tsan`, `asan` | Rings of handlers stalled | The [handler deadlock](handler-deadlock.md) |
+| `tsan` | A lock-order inversion in the load daemon | A wait's private mutex was held across the application lock |
+| `tsan` | The flipped-bit test saw no leader | The monitor found the damage and exited first, which is correct |
+| `asan` | A `memory` violation with small queues | The sanitizer's quarantine of 256 MiB counts as resident |
+| `asan` | An invalid vptr at the descriptor limit | The sanitizer's check needs a free descriptor. That test is skipped under `asan` |
+| All three | A restarted machine found its data directories locked | The killed command's daemons had not yet exited |
