@@ -23,9 +23,15 @@ of `mesh`; bare TCP at about 930,000.
 | Every 3 ms, with `SCHED_BATCH` | | | | 32.2, 11.0 | |
 | Every 2 ms when timers are 120 us late | 51.0, 6.16 | | | 32.7, 9.7 | |
 
-The last row polls at ordinary load: it uses less CPU than bare TCP, at four times the p99. The default keeps the latency.
+The last row polls at ordinary load: it uses less CPU than bare TCP, at four times the p99.
 `SCHED_BATCH` by itself also took `storm` from 62.1 to 56.3 us for each message, and the peak stream's p99 from 252 to
 115 ms, because a woken peer no longer preempts the daemon that woke it.
+
+## The threshold
+
+The default is 170 us, because it took the worst second of `storm`, the main figure, from about 55 to about 30 ms for the
+replication stream ([storm.md](storm.md)). The cost is that `mesh` sometimes polls: its p99 was 1.5 to 6.4 ms in six runs, against
+1.0 to 1.4 ms at 250 us while the host was not overloaded. A loop needs one event for each interval to poll; the table above required two.
 
 ## Rejected: a fixed interval for a busy loop
 
