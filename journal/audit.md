@@ -137,3 +137,4 @@ The machine had 32 cores and was shared with builds and benchmarks.
 | f2bc2d3, seed 50 | 14 | 1 audit error |
 | f82950f, `make audit` (seed 1) | 14 | Passed in 4 min 0 s, with 30 min of CPU time |
 | 24e0953, seeds 60 and 61 | 28 | Passed |
+| 5ea3bfc, `make audit` (seed 1) | 14 | Passed: 4.4 million messages, 499,000 key-value results, 156 store dumps |
