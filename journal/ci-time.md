@@ -20,9 +20,11 @@ priority on a 32-core machine that other work shared, at load averages of 17 to 
 | `fuzz` build | 78 | 769 |
 | `fuzz` tests | 21 | 121 |
 
-That run took 23.5 minutes. Every step passed, except the link check on a page that did not exist yet. The estimate for an
-idle machine is 15 minutes, and has not been measured: 460 s for the builds and `lint` on 32 cores, about 100 s for their
-serial ends, 261 s of tests and 85 s of installation. On 2 cores, the CPU time alone is about 2.5 hours.
+That run took 23.5 minutes. Every step passed, except the link check on a page that did not exist yet.
+
+A second run, at 80f31cc on the idle machine with the packages installed and an empty compiler cache, passed in 16 min 10 s:
+440 s of builds, 273 s of `lint` and 249 s of tests. The builds used 43% of the cores. Running the four together takes 279 s,
+which gives 13.5 minutes; that total is a sum, not one run. On 2 cores, the CPU time alone is about 2.5 hours.
 
 ## Options
 

@@ -30,7 +30,19 @@ build_preset() {
   cmake --preset "$1" --log-level WARNING && cmake --build --preset "$1" --parallel "$JOBS" -- --quiet -k 0
 }
 
+# One build leaves cores idle while it configures and links, so the builds of all stages run together. Each
+# stage's own build step then reports any error.
+# shellcheck disable=SC2317  # Called through run_step.
+build_presets_together() {
+  local preset
+  for preset in "$@"; do
+    [[ $preset =~ ^(release|tsan|asan|fuzz)$ ]] && JOBS=$(((JOBS + 1) / 2)) build_preset "$preset" &>/dev/null &
+  done
+  wait
+}
+
 (($# > 0)) || set -- release lint tsan asan fuzz
+(($# == 1)) || run_step builds build_presets_together "$@"
 for stage in "$@"; do
   case $stage in
     lint) run_step lint scripts/lint.sh ;;
