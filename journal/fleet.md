@@ -109,3 +109,6 @@ Run 7's largest history was 185 KiB: 70 KB of latencies, 68 KB of streams, 30 KB
 of times and totals, and streams sorted by peer, the largest was 156 KiB in run 10, at half the rate, and 157 KiB at full size.
 The synthetic test, whose events are not in time order, grew from 115 to 118 KiB. The 4-machine runs exceed 200 KiB on the client
 and the monitors (about 300 and 270 KiB), because they hold 22,000 keys and 52,000 requests.
+
+The workload files are back at 100 operations/s, the rate that fails at full size with CPU to spare. Lowering it to 60 had made
+a fault test pass without fixing the unpaced replay.
