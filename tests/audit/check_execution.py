@@ -68,6 +68,9 @@ def count_observations(history: History) -> Counter[str]:
     counts["stalled"] = len({entry["name"] for entry in entries if entry["is_stalled"]})
     counts["down_timeout"] = len({entry["name"] for entry in entries if entry["cause"] == "down_timeout"})
     counts.update(f"pipe_{transfer.outcome}" for transfer in history.pipe_transfers)
+    counts["bottleneck_bytes"] = sum(
+        sample["bytes"] for bottleneck in history.bottlenecks for sample in bottleneck.queue_samples[-1:]
+    )
     counts["dump"] = len(history.dumps)
     return +counts
 

@@ -131,6 +131,7 @@ def check_delivery_delays(index: TrafficIndex) -> Iterator[Violation]:
 def check_confirmation_delays(index: TrafficIndex) -> Iterator[Violation]:
     """A finished message is confirmed within a third of connection_timeout, also while handlers block."""
     history = index.history
+    backlog_start_ns, backlog_end_ns = history.backlog_interval
     for process in history.list_daemons():
         limit_ns = process.options["messenger"].get("connection_timeout_s", 6) * SECOND // 3
         limit_ns += TIMER_TICK_NS + SCHEDULING_TOLERANCE_NS
@@ -144,6 +145,8 @@ def check_confirmation_delays(index: TrafficIndex) -> Iterator[Violation]:
                 sample.start_ns < finished_ns + limit_ns
                 or not notice
                 or notice["start_ns"] < history.shutdown_ns
+                # The limit is promised for idle sessions. On a saturated link, an ack waits behind data.
+                or backlog_start_ns < sample.start_ns < backlog_end_ns
             ):
                 continue
             peer = history.node_names[sample.peer_index]

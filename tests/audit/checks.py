@@ -3,6 +3,7 @@
 from collections import Counter
 
 import check_backpressure
+import check_bottleneck
 import check_delivery
 import check_map
 import check_progress
@@ -29,6 +30,8 @@ TRAFFIC_CHECKS = (
     check_progress.check_confirmation_delays,
     check_progress.check_connection_states,
     check_progress.check_handshake_durations,
+    check_bottleneck.check_connection_outages,
+    check_bottleneck.check_backlog_drain,
     check_backpressure.check_queue_limits,
     check_backpressure.check_process_resources,
     check_backpressure.check_send_results,
@@ -68,6 +71,8 @@ def print_report(history: History) -> bool:
         format_counts(Counter(fault.kind for fault in history.faults if fault.is_verified)),
     )
     print("Observed:", format_counts(count_observations(history)))
+    for line in check_bottleneck.describe_recovery(history):
+        print(line)
     counts: Counter[str] = Counter()
     for violation in violations:
         counts[violation.check] += 1

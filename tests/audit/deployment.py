@@ -30,6 +30,7 @@ class Node:
     port: int = 0
     settings: dict[str, Any] = field(default_factory=dict)
     options: dict[str, Any] = field(default_factory=dict)
+    command_prefix: list[str] = field(default_factory=list)  # Enters the node's network namespace.
     data_directory: Path = Path()
     disk_images: list[Path] = field(default_factory=list)
     process: Process = field(init=False)
@@ -98,7 +99,7 @@ class Deployment:
     def start_node(self, node: Node) -> None:
         history = ProcessHistory(next(self._numbers), node.name)
         config_path = str(self.write_config(node))
-        command = [str(self.binary_directory / node.program)]
+        command = [*node.command_prefix, str(self.binary_directory / node.program)]
         if node in self.monitors:
             command += ["run", "--config", config_path]
         else:

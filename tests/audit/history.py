@@ -18,7 +18,7 @@ PENDING, OK, WOULD_BLOCK, SESSION_RESET, MESSAGE_TOO_LARGE, SHUTTING_DOWN, TIMED
 UNAVAILABLE, OUTCOME_UNKNOWN = 12, 13
 
 SEND, DELIVERY, CONFIRMATION, FLUSH, WRITABLE, CONNECTION_CHANGE = range(1, 7)
-CORRUPT_FLAG, PAUSED_DELIVERY_FLAG = 1, 2
+CORRUPT_FLAG, PAUSED_DELIVERY_FLAG, REPLAYING_FLAG = 1, 2, 4
 
 GET, PUT, DELETE = range(1, 4)
 UNCONDITIONAL, IF_VERSION, IF_VALUE = range(3)
@@ -133,11 +133,25 @@ class PipeTransfer:
 
 
 @dataclass
+class Bottleneck:
+    """One direction of a network link with limited capacity: all traffic from `senders` to `receivers`."""
+
+    interface: str
+    senders: list[str]
+    receivers: list[str]
+    bytes_per_second: int
+    queue_bytes: int
+    # The router's counters `bytes`, `drops` and `backlog`, during History.backlog_interval.
+    queue_samples: list[dict[str, int]] = field(default_factory=list)
+
+
+@dataclass
 class History:
     node_names: list[str] = field(default_factory=list)
     monitor_names: list[str] = field(default_factory=list)
     processes: dict[int, ProcessHistory] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
+    bottlenecks: list[Bottleneck] = field(default_factory=list)
     dumps: list[StoreDump] = field(default_factory=list)
     pipe_transfers: list[PipeTransfer] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)  # Timeouts and failed commands of the orchestrator.
@@ -145,6 +159,8 @@ class History:
     load_start_ns: int = 0
     load_end_ns: int = 0
     shutdown_ns: int = NEVER
+    # With `bottlenecks`: from the end of the fault until the send queues were short again.
+    backlog_interval: Interval = (0, 0)
 
     def list_daemons(self) -> list[ProcessHistory]:
         return [process for process in self.processes.values() if process.name in self.node_names]

@@ -54,7 +54,7 @@ class Process:
         self._event_descriptor = os.memfd_create("events")
         self._event_offset = 0
         self._lock = threading.Lock()
-        self._is_store_client = command[0].endswith("audit_store_client")
+        self._is_store_client = command[-1].endswith("audit_store_client")
         if history.options:
             identity = {"process_id": history.process_id, "record_descriptor": self._record_descriptor}
             command = [*command, json.dumps(history.options | identity)]

@@ -5,6 +5,7 @@ from functools import partial
 
 import cluster_scenarios
 import messenger_scenarios
+from bottleneck_scenarios import plan_replay
 from deployment import Deployment
 from scenario_setup import FaultThread
 
@@ -20,6 +21,19 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "idle": messenger_scenarios.plan_idle,
     "budget": cluster_scenarios.plan_budget,
     "power": cluster_scenarios.plan_power,
+    "replay_deep": partial(
+        plan_replay, fault_kind="partition", limited_interfaces=["to_remote"], mtu=60_000, queue_s=8
+    ),
+    "replay_shallow": partial(
+        plan_replay,
+        fault_kind="partition",
+        limited_interfaces=["to_local", "to_remote"],
+        mtu=9000,
+        queue_s=0.1,
+    ),
+    "replay_pause": partial(
+        plan_replay, fault_kind="pause", limited_interfaces=["to_local"], mtu=60_000, queue_s=0.5
+    ),
     "lock_cycle": messenger_scenarios.plan_lock_cycle,
     "ring": partial(messenger_scenarios.plan_ring, may_deadlock=False),
     "cycles": partial(messenger_scenarios.plan_ring, may_deadlock=True),

@@ -24,6 +24,7 @@ from history import (
     PAUSED_DELIVERY_FLAG,
     PENDING,
     PUT,
+    REPLAYING_FLAG,
     SECOND,
     SEND,
     SHUTTING_DOWN,
@@ -31,6 +32,7 @@ from history import (
     UNAVAILABLE,
     WOULD_BLOCK,
     WRITABLE,
+    Bottleneck,
     Event,
     Fault,
     History,
@@ -253,6 +255,28 @@ def add_fault(kind: str, start_s: float, end_s: float) -> Alteration:
     return lambda history: history.faults.append(Fault(kind, ("daemon.1",), to_ns(start_s), to_ns(end_s)))
 
 
+def add_bottleneck(history: History) -> None:
+    """Its capacity is far above the load, so the drain limit is about 10 s after the fault's end at 22 s."""
+    history.bottlenecks.append(Bottleneck("to_remote", ["daemon.0"], ["daemon.1"], MEBIBYTE, MEBIBYTE))
+    history.backlog_interval = (to_ns(22), to_ns(30))
+
+
+def add_outage(start_s: float, end_s: float) -> Alteration:
+    """The receiver's session is disconnected in this interval, and then replays until 45 s."""
+    changes = [(1, OK, 0), (start_s, PENDING, 0), (end_s, PENDING, REPLAYING_FLAG), (45, OK, 0)]
+    return lambda history: history.processes[RECEIVER].traffic.extend(
+        TrafficRecord(
+            CONNECTION_CHANGE, 0, result, flags, start_ns=to_ns(seconds), end_ns=to_ns(seconds), session_id=2
+        )
+        for seconds, result, flags in changes
+    )
+
+
+def delay_delivery(send_s: float, delivery_s: float) -> Alteration:
+    """Sets the acceptance time of the restarted sender's message that is dispatched at `delivery_s`."""
+    return alter_traffic(RESTARTED_SENDER, int(delivery_s) - 22, end_ns=to_ns(send_s))
+
+
 def remove_deliveries(first_slot: int, last_slot: int) -> Alteration:
     return combine(*(alter_traffic(RECEIVER, slot, kind=0) for slot in range(first_slot, last_slot + 1)))
 
@@ -320,6 +344,13 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
             alter_traffic(SENDER, 9, end_ns=to_ns(3)),
         ),
     ),
+    ("slow_reconnect", combine(add_bottleneck, add_outage(21, 32.5))),
+    ("slow_reconnect", combine(add_bottleneck, add_outage(31, 33))),
+    ("connection_lost", combine(add_bottleneck, add_outage(5, 6))),
+    ("connection_lost", combine(add_bottleneck, add_outage(33, 34))),
+    ("slow_drain", combine(add_bottleneck, delay_delivery(21, 33))),
+    ("slow_drain", combine(add_bottleneck, delay_delivery(30, 36))),
+    ("slow_drain", combine(add_bottleneck, remove_deliveries(36, 36))),
     ("slow_handshake", alter_event(SENDER, "sample", max_handshake_ns=to_ns(7))),
     ("send_queue_limit", alter_event(SENDER, "sample", peak_send_queue_bytes=MEBIBYTE + 1)),
     ("send_queue_limit", alter_traffic(SENDER, 19, payload_bytes=MEBIBYTE)),
@@ -412,6 +443,20 @@ def test_altered_history_has_its_violation(expected_check: str, alter: Alteratio
     history = make_history()
     alter(history)
     assert expected_check in {violation.check for violation in find_violations(history)}
+
+
+def test_recovery_within_limits_has_no_violation() -> None:
+    history = make_history()
+    combine(add_bottleneck, add_outage(21, 31.5))(history)
+    assert find_violations(history) == []
+
+
+@pytest.mark.parametrize(("bytes_per_second", "is_slow"), [(300, False), (1000, True)])
+def test_drain_limit_depends_on_capacity(bytes_per_second: int, is_slow: bool) -> None:
+    history = make_history()
+    combine(add_bottleneck, delay_delivery(21, 35))(history)
+    history.bottlenecks[0].bytes_per_second = bytes_per_second
+    assert ("slow_drain" in {violation.check for violation in find_violations(history)}) == is_slow
 
 
 def test_every_check_has_an_alteration() -> None:

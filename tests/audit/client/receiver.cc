@@ -131,6 +131,7 @@ void Receiver::handle_connection_change(const seqlink::Session& session,
                                         const seqlink::ConnectionChange& change) {
   TrafficRecord& record = traffic_.start_record(session);
   record.result = change.state == seqlink::ConnectionState::connected ? kOkResult : kPendingResult;
+  record.flags = change.state == seqlink::ConnectionState::replaying ? kReplayingFlag : 0;
   record.end_ns = get_time_ns();
   Traffic::publish_record(record, TrafficKind::connection_change);
 }

@@ -21,6 +21,7 @@ enum class TrafficKind : std::uint8_t {
 
 inline constexpr std::uint8_t kCorruptFlag = 1;         // The header or payload differs from the one sent.
 inline constexpr std::uint8_t kPausedDeliveryFlag = 2;  // The delivery's channel was paused.
+inline constexpr std::uint8_t kReplayingFlag = 4;       // A connection change to `replaying`.
 
 // A start time is read before the call or at the start of the handler. `release_ns` and a handler's `end_ns`
 // are read before the library can know of them.

@@ -1,0 +1,95 @@
+"""Scenarios in which many sessions replay their backlogs over one network link of limited capacity.
+
+The local and the remote daemons each have a network namespace, and the scenario's namespace routes between
+them. The queue is in the router, so a sender's kernel sees it only as delay and loss.
+"""
+
+import math
+import time
+
+import faults
+import network
+from deployment import Deployment, Node
+from history import Bottleneck
+from scenario_setup import FaultThread, add_daemons
+
+LOCAL_DAEMON_COUNT = 8
+REMOTE_DAEMON_COUNT = 16
+CAPACITY_BYTES_PER_SECOND = 6_250_000
+# Payload, in each direction.
+LOAD_BYTES_PER_SECOND = 2_500_000
+# At an equal share of the capacity, a session transfers this in 0.7 s, so no message explains a 5 s gap.
+MAX_PAYLOAD_BYTES = 32_000
+FAULT_DURATION_S = 30
+# Longer than the limit that check_backlog_drain computes for this load, about 46 s.
+BACKLOG_TIMEOUT_S = 50
+# Above a daemon's send queue under the steady load (about 60 kB), and below one session's backlog (600 kB).
+SHORT_QUEUE_BYTES = 200_000
+
+
+def estimate_bytes_per_send() -> float:
+    """Returns the mean payload bytes of one call of LoadGenerator::send_ordinary_message."""
+    large_mean, small_mean = (size / math.log(size) for size in (MAX_PAYLOAD_BYTES, 4096))
+    return (large_mean / 4 + 3 * small_mean / 4) * 17 / 16
+
+
+def add_routed_daemons(
+    deployment: Deployment, limited_interfaces: list[str], mtu: int, queue_s: float
+) -> tuple[list[Node], list[Node]]:
+    """Returns the local and the remote daemons. Each sends to every daemon of the other group."""
+    options = {"ordinary_channels": [0], "ordinary_max_bytes": [MAX_PAYLOAD_BYTES], "send_threads": 1}
+    add_daemons(deployment, LOCAL_DAEMON_COUNT + REMOTE_DAEMON_COUNT, {}, 0, **options)
+    local, remote = deployment.daemons[:LOCAL_DAEMON_COUNT], deployment.daemons[LOCAL_DAEMON_COUNT:]
+    total_rate = LOAD_BYTES_PER_SECOND / estimate_bytes_per_send()
+    queue_bytes = int(queue_s * CAPACITY_BYTES_PER_SECOND)
+    groups = [("to_local", "10.0.0", local, remote), ("to_remote", "10.0.1", remote, local)]
+    for interface, subnet, nodes, peers in groups:
+        addresses = [f"{subnet}.{index + 2}" for index in range(len(nodes))]
+        command_prefix = network.add_routed_namespace(interface, f"{subnet}.1", addresses, mtu)
+        names, peer_names = [node.name for node in nodes], [peer.name for peer in peers]
+        for node, address in zip(nodes, addresses, strict=True):
+            node.ip_address, node.command_prefix = address, command_prefix
+            node.options |= {"target_names": peer_names, "ordinary_rate": total_rate / len(nodes)}
+        if interface in limited_interfaces:
+            network.limit_capacity(interface, CAPACITY_BYTES_PER_SECOND, queue_bytes)
+            deployment.history.bottlenecks.append(
+                Bottleneck(interface, peer_names, names, CAPACITY_BYTES_PER_SECOND, queue_bytes)
+            )
+    deployment.history.required_observations += ["replay", "bottleneck_bytes"]
+    return local, remote
+
+
+def get_largest_send_queue(deployment: Deployment, after_ns: int) -> float:
+    """Returns its size in bytes, or infinity if a daemon has no sample since `after_ns`."""
+    samples = [node.process.find_last_event("sample", after_ns) for node in deployment.daemons]
+    return max(float(sample["send_queue_bytes"]) if sample else math.inf for sample in samples)
+
+
+def observe_backlog(deployment: Deployment) -> None:
+    """Samples the router's queues until every send queue is short. The checks judge the time."""
+    history, start_ns = deployment.history, time.monotonic_ns()
+    deadline = time.monotonic() + BACKLOG_TIMEOUT_S
+    while True:
+        for bottleneck in history.bottlenecks:
+            bottleneck.queue_samples.append(network.get_queue_statistics(bottleneck.interface))
+        if time.monotonic() > deadline or get_largest_send_queue(deployment, start_ns) < SHORT_QUEUE_BYTES:
+            break
+        time.sleep(0.25)
+    history.backlog_interval = (start_ns, time.monotonic_ns())
+
+
+def plan_replay(
+    deployment: Deployment, fault_kind: str, limited_interfaces: list[str], mtu: int, queue_s: float
+) -> list[FaultThread]:
+    """A partition or a pause stops 7/8 of the sessions. The others share the link with their replay."""
+    local, remote = add_routed_daemons(deployment, limited_interfaces, mtu, queue_s)
+
+    def run_fault() -> None:
+        if fault_kind == "pause":
+            faults.pause_nodes(deployment, local[: 7 * len(local) // 8], FAULT_DURATION_S)
+        else:
+            peers = remote[: 7 * len(remote) // 8]
+            faults.filter_packets(deployment, fault_kind, local, peers, FAULT_DURATION_S)
+        observe_backlog(deployment)
+
+    return [run_fault]
