@@ -34,6 +34,8 @@ third seed shrinks the socket buffers. It does not reproduce the timing, so a fa
 | Handlers for one peer never overlap; a paused channel delivers nothing | messenger.h | `handler_overlap`, `delivery_while_paused` |
 | P2, across a receiver's restart too in a cluster; no traffic before the boot is committed | Brief, guarantees | `old_incarnation_after_new` (by number and by true start order), `wrong_incarnation` |
 | P3: unaffected links keep delivering (no gap over 5 s), and the others within 10 s of the heal | Brief, guarantees | `delivery_stopped`, `late_delivery`, `slow_handshake` |
+| P3 on a saturated link: a session lacks a connection only during its own fault and the 10 s after it | guarantees | `slow_reconnect`, `connection_lost` |
+| A backlog drains in the time that the link's capacity explains | The audit's own limit, [below](#replay-over-a-limited-link) | `slow_drain` |
 | `on_connection_change` reports the latest state | messenger.h | `stale_connection_state` |
 | Acks and sends continue while a handler blocks; a confirmation takes at most 2 s | guarantees | `late_confirmation`, `delivery_stopped`, `send_blocked` |
 | P4: both limits hold, computed from the record and as reported; memory and descriptors are bounded | Brief, guarantees | `send_queue_limit`, `inbox_limit`, `process_memory`, `descriptor_count` |
@@ -59,6 +61,7 @@ majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused
 | `overload` | Limits of 8 to 128 MiB, slow handlers, a ring, 2 of 6 peers paused for 30 s, tokens kept across resets |
 | `ring`, `cycles` | Saturated forwarding of random shape, at the documented bound and beyond it |
 | `idle` | One message a second from each of 9 processes, under connection faults and restarts |
+| `replay_deep`, `replay_shallow`, `replay_pause` | 128 sessions over [a link of limited capacity](#replay-over-a-limited-link), 112 of them cut off or paused for 30 s |
 | `lock_cycle` | F2: 40,000 messages/s into handlers that wait for a lock whose holder sends and aborts connections |
 | `storm` | F1: 36 cluster members on 2 cores, 9 of them paused, and up to 12 marked down at a time |
 | `cluster` | 8 members and 3 monitors, both under restarts, wipes, rollbacks, pauses and partitions; mark-downs and retirements |
@@ -68,10 +71,52 @@ majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused
 | `power` | One monitor on ext4, so that no peer hides a lost write: a power loss about every 1.5 s, and a full disk |
 | `budget` | The limits of the availability table, then a wiped majority and `trust-disk` |
 
+## Replay over a limited link
+
+Loopback never saturates, so no earlier scenario could find [bottleneck 4](fleet.md) of the fleet runs. Here 8 local and 16
+remote daemons have a network namespace for each group, with a router between them. Its `tbf` queue passes 6.25 MB/s, and the
+steady load is 47% of that in each direction. The 16 sessions that the fault spares share the link with the replay of the
+others. A run takes about 100 s with its checks, and one core. All figures are from 19c9532 on a shared machine, with BBR.
+
+| Scenario | Fault | Limit | MTU | Queue | Runs failed | Last reconnect | `slow_reconnect` | `connection_lost` | `delivery_stopped` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `replay_deep` | Partition that heals in two steps, 3 s apart | Outbound | 60,000 | 8 s | 5 of 5 | 10.3 to 13.2 s | 26 to 64 | 0 | 50 to 74 |
+| `replay_shallow` | Partition | Both ways | 9,000 | 0.1 s | 3 of 3 | 10.5 to 10.7 s | 2 to 7 | 24 to 46 | 68 to 70 |
+| `replay_pause` | Pause of 7 local daemons | Inbound | 60,000 | 0.5 s | 3 of 3 | 11.0 to 11.7 s | 5 to 8 | 10 to 18 | 30 to 35 |
+
+Each end of a session reports its own outage. No run violated P1, P2 or P4.
+
+The guarantees state no drain time. The audit requires that no message is over 5 s late after
+`10 s + backlog / (0.8 * capacity - load)`, with the backlog and the load taken from the record. That is 39 to 47 s, about twice
+the time at full capacity. After a pause the limit is a few seconds too generous, because part of the backlog is already in the
+receivers' socket buffers. `late_confirmation` is not checked while the backlog lasts: its 2 s is promised for idle sessions.
+
+Controls changed only the kernel's settings in the daemons' namespaces, to show that the limits can be met:
+
+| Control | Result |
+| --- | --- |
+| CUBIC, MSS 1,460 and send buffers of 16 KiB (8 KiB in `replay_shallow`) | Each scenario passed 2 of 2. Last reconnect 0.7 to 1.6 s; drained at about full capacity |
+| CUBIC and a fair queue at the senders, at 94% of the capacity | `replay_shallow` passed |
+| The same with BBR | Failed: one gap of 6 s in `replay_shallow`, and 13 `connection_lost` in `replay_pause` |
+| CUBIC and MSS 1,460 alone | `replay_shallow` failed with 3 gaps |
+| MSS 4,000 with BBR | `replay_pause` passed; `replay_deep`, healed in one step, failed with 8 gaps |
+| A fair queue at 64% of the capacity, as a sender that is too cautious | `slow_drain`: 69 s against a limit of 46 s |
+
+Shapes that were tried and dropped:
+
+| Shape | Result |
+| --- | --- |
+| 125 MB/s with 5 MB/s of load | Passed, so the link and not the CPU causes the failures |
+| 12.5 MB/s, MTU 1,500, 0.25 s queue | Reconnects in 1.3 s, and only 3 gaps |
+| 12.5 MB/s, MTU 60,000, 4 s queue | Failed, but once with only 2 gaps |
+| `replay_deep` healed in one step | Passed 1 of 3: a handshake that ends before the queue builds up is not delayed |
+| Messages of up to 200 kB at 12.5 MB/s | One takes 2 s at a session's share of the link, too near the 5 s gap limit |
+
 ## Not checked
 
 - Scale and speed: at most 36 daemons on one machine, and stores under 100 MiB. Monitors' memory is not bounded by a check.
-- Network delay and reordering (the kernel has no netem), IPv6, and clock steps while a process runs.
+- Cluster members and monitors behind a limited link.
+- Network delay other than queueing, and reordering (the kernel has no netem), IPv6, and clock steps while a process runs.
 - Power loss of a daemon's disk. Certificate and role refusals. Backup, restore and a change of a monitor's address.
 - Torn writes inside one `write` call: a power loss drops all unsynced pages that the kernel has not begun to write.
 - The Python module, the metrics endpoint and `schedule_task`.
@@ -94,6 +139,7 @@ No run lost, duplicated, reordered or altered a message, or gave a wrong key-val
 | A7 | `storm` | `on_map_change` reported an epoch ahead of its entries, so two daemons held different maps for one epoch. | Fixed in c6f9385 |
 | A8 | Reading | The docs omitted memory that the allocator keeps, `superseded` as a retired daemon's own reset reason, and that a lost log segment can make a stale disk. | Docs corrected |
 | A9 | `ring --seed 9` | With no fault, a ring inside the bounds (2 MiB messages, 8 MiB limits, unrelated 4 MiB messages) moved 2 messages a second, and links delivered nothing for 5.5 to 6.8 s. | Open. The docs now promise progress, not speed. The audit keeps its 5 s limit, so this shape can fail it |
+| A10 | The fleet runs; reproduced by `replay_*` | Replay on a saturated link delays reconnects beyond 10 s, and times out the connections of sessions that had no fault. | Open at 19c9532 |
 
 One `storm` run took 16 s to connect its 630 sessions, against 1.6 to 4.2 s in five others. Its two cores were shared with a
 benchmark, and its sampling threads ran 1.1 s late. The 10 s bound assumes CPU time for the handshakes, so this is not
@@ -138,3 +184,4 @@ The machine had 32 cores and was shared with builds and benchmarks.
 | f82950f, `make audit` (seed 1) | 14 | Passed in 4 min 0 s, with 30 min of CPU time |
 | 24e0953, seeds 60 and 61 | 28 | Passed |
 | 5ea3bfc, `make audit` (seed 1) | 14 | Passed: 4.4 million messages, 499,000 key-value results, 156 store dumps |
+| 19c9532, `replay_deep` seeds 1 to 5, `replay_shallow` and `replay_pause` seeds 1 to 3 | 11 | A10 in every run |

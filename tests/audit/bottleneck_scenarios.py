@@ -21,7 +21,8 @@ LOAD_BYTES_PER_SECOND = 2_500_000
 # At an equal share of the capacity, a session transfers this in 0.7 s, so no message explains a 5 s gap.
 MAX_PAYLOAD_BYTES = 32_000
 FAULT_DURATION_S = 30
-# Longer than the limit that check_backlog_drain computes for this load, about 46 s.
+EARLY_HEAL_S = 3
+# Longer than the limit that check_backlog_drain computes for this load, 39 to 47 s.
 BACKLOG_TIMEOUT_S = 50
 # Above a daemon's send queue under the steady load (about 60 kB), and below one session's backlog (600 kB).
 SHORT_QUEUE_BYTES = 200_000
@@ -79,17 +80,29 @@ def observe_backlog(deployment: Deployment) -> None:
 
 
 def plan_replay(
-    deployment: Deployment, fault_kind: str, limited_interfaces: list[str], mtu: int, queue_s: float
+    deployment: Deployment,
+    fault_kind: str,
+    limited_interfaces: list[str],
+    mtu: int,
+    queue_s: float,
+    early_peer_count: int = 0,
 ) -> list[FaultThread]:
-    """A partition or a pause stops 7/8 of the sessions. The others share the link with their replay."""
+    """A partition or a pause stops 7/8 of the sessions. The others share the link with their replay.
+
+    A partition ends EARLY_HEAL_S sooner for `early_peer_count` remote daemons, so that the handshakes of the
+    others always begin during a replay.
+    """
     local, remote = add_routed_daemons(deployment, limited_interfaces, mtu, queue_s)
+    early_peers, late_peers = remote[:early_peer_count], remote[early_peer_count : 7 * len(remote) // 8]
 
     def run_fault() -> None:
         if fault_kind == "pause":
             faults.pause_nodes(deployment, local[: 7 * len(local) // 8], FAULT_DURATION_S)
         else:
-            peers = remote[: 7 * len(remote) // 8]
-            faults.filter_packets(deployment, fault_kind, local, peers, FAULT_DURATION_S)
+            faults.filter_packets(deployment, fault_kind, local, late_peers, FAULT_DURATION_S)
         observe_backlog(deployment)
 
-    return [run_fault]
+    def run_shorter_fault() -> None:
+        faults.filter_packets(deployment, fault_kind, local, early_peers, FAULT_DURATION_S - EARLY_HEAL_S)
+
+    return [run_fault, run_shorter_fault] if early_peers else [run_fault]

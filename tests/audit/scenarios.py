@@ -22,7 +22,12 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "budget": cluster_scenarios.plan_budget,
     "power": cluster_scenarios.plan_power,
     "replay_deep": partial(
-        plan_replay, fault_kind="partition", limited_interfaces=["to_remote"], mtu=60_000, queue_s=8
+        plan_replay,
+        fault_kind="partition",
+        limited_interfaces=["to_remote"],
+        mtu=60_000,
+        queue_s=8,
+        early_peer_count=10,
     ),
     "replay_shallow": partial(
         plan_replay,
