@@ -76,6 +76,7 @@ void MonitorLink::transmit_frames(TimePoint now) {
   if (std::exchange(is_closed_, false)) connection_.reset();
   if (!connection_) return;
   if (connection_->has_unsent_bytes()) connection_->send_unsent_bytes();
+  peer_.start_replay_turn(now);
   while (peer_.has_output())
     connection_->send_record([&](wire::FrameWriter& writer) { peer_.write_frames(writer, now); });
 }

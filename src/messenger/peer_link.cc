@@ -337,6 +337,13 @@ void PeerLink::handle_connection_activated() {
   runtime_->handle_session_opened();
 }
 
+// The caller holds the mutex of any link, so another thread takes this link's.
+void PeerLink::schedule_replay_turn() {
+  runtime_->get_connector().post_task([link = shared_from_this()] {
+    link->update_peer([](session::Peer& peer) { peer.start_replay_turn(Clock::now()); });
+  });
+}
+
 void PeerLink::handle_superseded(Incarnation own, Incarnation reported) {
   runtime_->get_connector().post_task(
       [runtime = runtime_.get(), own, reported] { runtime->handle_superseded(own, reported); });

@@ -93,6 +93,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   void send_frames(session::ConnectionId id, wire::Bytes frames) override;
   void close_connection(session::ConnectionId id) override;
   void handle_connection_activated() override;
+  void schedule_replay_turn() override;
   void handle_superseded(Incarnation own, Incarnation reported) override;
 
   // These need the mutex.

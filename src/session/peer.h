@@ -15,6 +15,7 @@
 #include "seqlink/messenger.h"
 #include "session/deadlock_detector.h"
 #include "session/flow_control.h"
+#include "session/replay_window.h"
 #include "session/session_state.h"
 #include "wire/frames.h"
 
@@ -43,6 +44,8 @@ class PeerHost {
   // The host may still pass frames of that connection; they are ignored.
   virtual void close_connection(ConnectionId connection) = 0;
   virtual void handle_connection_activated() = 0;
+  // The host calls start_replay_turn soon. Unlike the others, any Peer of the process may call this one.
+  virtual void schedule_replay_turn() = 0;
   // The peer knows `reported`, which supersedes `own`. The host calls change_identity on every Peer later.
   virtual void handle_superseded(Incarnation own, Incarnation reported) = 0;
 };
@@ -57,6 +60,7 @@ struct PeerSettings {
   MemoryBudget* send_budget = nullptr;
   MemoryBudget* inbox_budget = nullptr;
   std::shared_ptr<DeadlockDetector> deadlock_detector = std::make_shared<DeadlockDetector>();
+  std::shared_ptr<ReplayWindow> replay_window = std::make_shared<ReplayWindow>();
 };
 
 struct Event {
@@ -129,6 +133,10 @@ class Peer {
   // Fills one record for the active connection. Precondition: has_output(), and at least 1 KiB of space.
   void write_frames(wire::FrameWriter& writer, TimePoint now);
 
+  // Paced replay (peer_replay.cc).
+
+  void start_replay_turn(TimePoint now);
+
   // Timers (peer_timers.cc).
 
   // The host calls this every get_tick_interval(), after it has read its sockets.
@@ -144,6 +152,7 @@ class Peer {
   struct Handshake {
     ConnectionId id;
     TimePoint started_at;
+    TimePoint added_at;  // When a follower sends its Hello.
   };
 
   // One channel's state on the active connection.
@@ -165,6 +174,22 @@ class Peer {
     MessageHeader partial_header;
   };
 
+  struct ReplayPacing {
+    enum class State { idle, waiting, writing, probing };
+
+    ReplayPacing(ReplayWindow& window, std::function<void()> on_turn_granted)
+        : member(window, std::move(on_turn_granted)) {}
+
+    ReplayWindow::Member member;
+    State state = State::idle;
+    bool is_backing_off = false;
+    Duration backoff{};
+    TimePoint idle_since;
+    TimePoint deadline;  // Of the current turn.
+    std::size_t granted_bytes = 0;
+    std::size_t written_bytes = 0;
+  };
+
   struct ActiveConnection {
     ConnectionId id;
     bool has_resume = false;
@@ -172,10 +197,13 @@ class Peer {
     bool is_keepalive_pending = false;  // Rides on the next record.
     bool is_keepalive_urgent = false;
     bool is_probe_pending = false;
+    bool is_write_held = false;  // Messages wait for a turn of `pacing`.
     Channel next_channel = 0;
     TimePoint last_frame_at;
+    std::unique_ptr<ReplayPacing> pacing;
     std::array<ChannelCursor, kChannelCount> cursors;
     TimePoint started_at;
+    TimePoint resume_awaited_since;  // When this side sent the frame that the peer's Resume answers.
     TimePoint keepalive_due_at;
     TimePoint idle_deadline;
     std::size_t peer_standing_credit_bytes = 0;
@@ -183,7 +211,7 @@ class Peer {
   };
 
   // peer_handshake.cc
-  [[nodiscard]] bool begin_handshake(ConnectionId connection, TimePoint started_at);
+  [[nodiscard]] bool begin_handshake(ConnectionId connection, TimePoint started_at, TimePoint now);
   [[nodiscard]] wire::Hello make_hello() const;
   [[nodiscard]] Result<void> handle_handshake_frame(ConnectionId connection, const wire::Frame& frame,
                                                     TimePoint now);
@@ -212,14 +240,28 @@ class Peer {
   void trim_acked_messages(Channel channel, SequenceNumber delivered);
 
   // peer_transmit.cc
+  [[nodiscard]] bool has_credited_message(Channel channel) const;
   [[nodiscard]] bool can_write_message(Channel channel) const;
   [[nodiscard]] bool needs_credit_request(Channel channel) const;
   void write_acks(wire::FrameWriter& writer);
   void write_requests(wire::FrameWriter& writer, Channel channel);
   [[nodiscard]] WaitReport make_wait_report() const;
-  void write_keepalive(wire::FrameWriter& writer);
+  void write_keepalive(wire::FrameWriter& writer, std::uint8_t flags);
+  void write_probe(wire::FrameWriter& writer);
   [[nodiscard]] bool write_fragment(wire::FrameWriter& writer, Channel channel);
   void update_replay_state(TimePoint now);
+
+  // peer_replay.cc
+  void record_outage(Duration duration, TimePoint now);
+  void begin_replay(TimePoint now);
+  [[nodiscard]] bool has_unwritten_message() const;
+  [[nodiscard]] bool has_credited_message() const;
+  void request_replay_turn();
+  [[nodiscard]] Duration get_turn_timeout(TimePoint now) const;
+  void add_replay_bytes(std::size_t bytes);
+  void finish_replay_turn(TimePoint now);
+  void handle_replay_tick(TimePoint now);
+  void end_pacing();
 
   // peer_timers.cc
   void handle_connection_tick(TimePoint now);
@@ -273,7 +315,8 @@ class Peer {
 
   TimePoint last_heard_at_;
   TimePoint disconnected_at_;
-  Duration silence_{};  // As of the last tick.
+  TimePoint long_outage_at_ = TimePoint::min();  // When one was last seen.
+  Duration silence_{};                           // As of the last tick.
   DeadlockDetector::Edge wait_edge_{*settings_.deadlock_detector};
   Duration dispatch_stall_{};
   Duration peer_dispatch_stall_{};
@@ -288,6 +331,7 @@ class Peer {
   std::uint64_t failed_handshakes_ = 0;
   std::uint64_t protocol_errors_ = 0;
   Duration max_handshake_duration_{};
+  Duration min_round_trip_time_ = Duration::max();  // In a handshake.
 };
 
 }  // namespace seqlink::session

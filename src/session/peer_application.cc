@@ -89,6 +89,7 @@ SendResult Peer::send_message(SessionState& session, const Message& message, boo
   ++messages_accepted_;
   payload_bytes_accepted_ += payload_size;
   if (active_.id.value == 0) update_dial();
+  if (active_.is_write_held) request_replay_turn();
   return queue.get_last_accepted();
 }
 

@@ -32,13 +32,13 @@ bool Peer::is_in_handshake(ConnectionId connection) const {
   return std::ranges::find(handshakes_, connection, &Handshake::id) != handshakes_.end();
 }
 
-bool Peer::begin_handshake(ConnectionId connection, TimePoint started_at) {
+bool Peer::begin_handshake(ConnectionId connection, TimePoint started_at, TimePoint now) {
   constexpr std::size_t kMaxHandshakeCount = 16;
   if (is_stopped_ || handshakes_.size() == kMaxHandshakeCount) {
     host_.close_connection(connection);
     return false;
   }
-  handshakes_.push_back({connection, started_at});
+  handshakes_.push_back({connection, started_at, now});
   update_dial();
   return true;
 }
@@ -49,14 +49,14 @@ wire::Hello Peer::make_hello() const {
 }
 
 void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_port, TimePoint started_at,
-                                 TimePoint /*now*/) {
+                                 TimePoint now) {
   if (!is_dialing_) {
     // The dial finished before its cancellation took effect: the session has ended or is connected.
     host_.close_connection(connection);
     return;
   }
   // This cancels the dial, because a start_dial that raced with its end would begin another one.
-  if (!begin_handshake(connection, started_at)) return;
+  if (!begin_handshake(connection, started_at, now)) return;
   const std::string name =
       settings_.is_client ? fmt::format("{}#{:016x}", settings_.local_name, instance_) : settings_.local_name;
   ControlBuffer buffer;
@@ -67,7 +67,7 @@ void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_p
 }
 
 void Peer::add_accepted_connection(ConnectionId connection, const wire::Identify& identify,
-                                   TimePoint started_at, TimePoint /*now*/) {
+                                   TimePoint started_at, TimePoint now) {
   const bool has_session_ended = epoch_ != 0 && !current_;
   const bool is_other_record = identify.record_token != 0 && identify.record_token != record_token_;
   if (is_peer_client_ && !is_stopped_ && (has_session_ended || is_other_record)) {
@@ -75,7 +75,8 @@ void Peer::add_accepted_connection(ConnectionId connection, const wire::Identify
     host_.close_connection(connection);
     return;
   }
-  if (begin_handshake(connection, started_at) && !is_controller_) send_frame(host_, connection, make_hello());
+  if (begin_handshake(connection, started_at, now) && !is_controller_)
+    send_frame(host_, connection, make_hello());
 }
 
 Result<void> Peer::handle_handshake_frame(ConnectionId connection, const wire::Frame& frame, TimePoint now) {
@@ -180,12 +181,13 @@ void Peer::open_epoch(std::uint64_t epoch, TimePoint now) {
 // Step 4.
 void Peer::activate_connection(ConnectionId connection, TimePoint now) {
   const auto handshake = std::ranges::find(handshakes_, connection, &Handshake::id);
-  const TimePoint started_at = handshake->started_at;
+  const auto [id, started_at, added_at] = *handshake;
   handshakes_.erase(handshake);
   const ConnectionId previous = active_.id;
   release_active_connection();
-  active_.id = connection;
+  active_.id = id;
   active_.started_at = started_at;
+  active_.resume_awaited_since = is_controller_ ? now : added_at;
   active_.last_frame_at = active_.keepalive_due_at = now;
   active_.has_written_since_tick = true;
   needs_replacement_ = false;

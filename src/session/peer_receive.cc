@@ -36,6 +36,7 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
       close_connection(connection, result.error().message, now);
     }
   }
+  if (active_.is_write_held) request_replay_turn();
   if (may_need_dial || connection != active_.id) update_dial();
 }
 
@@ -70,7 +71,9 @@ Result<void> Peer::handle_active_frame(const wire::Frame& frame, TimePoint now) 
     }
   } else if (const auto* close = std::get_if<wire::Close>(&frame)) {
     reset_session(get_reset_reason(*close), now);
-  } else if (!std::holds_alternative<wire::Idle>(frame)) {
+  } else if (std::holds_alternative<wire::Idle>(frame)) {
+    finish_replay_turn(now);
+  } else {
     return make_protocol_error("frame of type {} after the handshake", frame.index());
   }
   return {};
@@ -98,11 +101,13 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   active_.peer_standing_credit_bytes = resume.credit_bytes[0];
   if (settings_.is_client) peer_record_token_ = resume.record_token;
   max_handshake_duration_ = std::max(max_handshake_duration_, now - active_.started_at);
+  min_round_trip_time_ = std::min(min_round_trip_time_, now - active_.resume_awaited_since);
   silence_ = {};
   ++current_->connection.connection_count;
   current_->connection.established_at = now;
   set_connection_state(ConnectionState::replaying, now);
   update_replay_state(now);
+  begin_replay(now);
   return {};
 }
 
@@ -173,6 +178,9 @@ void Peer::handle_keepalive(const wire::Keepalive& keepalive, TimePoint now) {
   active_.peer_standing_credit_bytes = keepalive.standing_credit_bytes;
   if ((keepalive.flags & wire::Keepalive::kReplyRequested) != 0) {
     active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
+    active_.sent_keepalive.reset();  // The peer would read an Idle only at a tick.
+  } else {
+    finish_replay_turn(now);
   }
   wait_edge_.handle_report({keepalive.wait_depth, keepalive.wait_label});
   if (keepalive.wait_depth == 0) return;

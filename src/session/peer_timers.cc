@@ -12,6 +12,7 @@ Duration Peer::get_tick_interval(const PeerSettings& settings) {
 
 void Peer::handle_local_pause(Duration duration, TimePoint now) {
   const auto postpone_time = [&](TimePoint& time) { time = std::min(now, time + duration); };
+  record_outage(duration, now);
   postpone_time(last_heard_at_);
   postpone_time(disconnected_at_);
   for (Handshake& handshake : handshakes_) postpone_time(handshake.started_at);
@@ -35,6 +36,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   }
   if (!current_) return;
   silence_ = now - std::max(last_heard_at_, active_.last_frame_at);
+  record_outage(silence_, now);
 
   handle_send_tick();
   handle_inbox_tick();
@@ -110,8 +112,8 @@ void Peer::handle_connection_tick(TimePoint now) {
   if (now >= active_.idle_deadline) active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
 
   // The reply carries the peer's WaitReport.
-  if (wait_edge_.is_stalled())
-    active_.is_probe_pending = active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
+  if (wait_edge_.is_stalled()) active_.is_probe_pending = true;
+  if (active_.pacing) handle_replay_tick(now);
 
   constexpr std::uint64_t kCreditReturnTickCount = 8;
   for (Channel channel = 0; channel < current_->channel_count; ++channel) {

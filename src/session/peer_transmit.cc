@@ -12,7 +12,7 @@ const Message& get_message(const SendQueue& queue, SequenceNumber sequence) {
 
 }  // namespace
 
-bool Peer::can_write_message(Channel channel) const {
+bool Peer::has_credited_message(Channel channel) const {
   const ChannelCursor& cursor = active_.cursors[channel];
   const SendQueue& queue = current_->channels[channel].send_queue;
   if (cursor.written == queue.get_last_accepted()) return false;
@@ -21,15 +21,19 @@ bool Peer::can_write_message(Channel channel) const {
              cursor.credit_bytes;
 }
 
+bool Peer::can_write_message(Channel channel) const {
+  return !active_.is_write_held && has_credited_message(channel);
+}
+
 bool Peer::needs_credit_request(Channel channel) const {
   const ChannelCursor& cursor = active_.cursors[channel];
   return cursor.written < current_->channels[channel].send_queue.get_last_accepted() &&
-         !cursor.has_requested_credit && !can_write_message(channel);
+         !cursor.has_requested_credit && !has_credited_message(channel);
 }
 
 bool Peer::has_output() const {
   if (!active_.has_resume) return false;
-  if (active_.is_keepalive_urgent) return true;
+  if (active_.is_keepalive_urgent || active_.is_probe_pending) return true;
   for (Channel channel = 0; channel < current_->channel_count; ++channel) {
     const ChannelCursor& cursor = active_.cursors[channel];
     const auto& [queue, inbox] = current_->channels[channel];
@@ -47,7 +51,8 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
   const Channel channel_count = current_->channel_count;
   active_.has_written_since_tick = true;
   write_acks(writer);
-  if (active_.is_keepalive_pending) write_keepalive(writer);
+  if (active_.is_keepalive_pending) write_keepalive(writer, 0);
+  if (active_.is_probe_pending) write_probe(writer);
   for (Channel channel = 0; channel < channel_count; ++channel) write_requests(writer, channel);
   // Channels take turns to go first, so each waits for at most one record of each other channel.
   const Channel first_channel = active_.next_channel;
@@ -58,6 +63,8 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
       if (!std::exchange(has_written_message, true)) active_.next_channel = (channel + 1) % channel_count;
     }
   }
+  // The probe that ends a turn shares its last record if it fits.
+  if (active_.is_probe_pending && writer.get_free_size() > sizeof(wire::Keepalive)) write_probe(writer);
   if (current_->connection.state == ConnectionState::replaying) update_replay_state(now);
 }
 
@@ -109,15 +116,20 @@ WaitReport Peer::make_wait_report() const {
   return {.depth = std::min(report.depth, DeadlockDetector::kEscalationDepth)};
 }
 
-void Peer::write_keepalive(wire::FrameWriter& writer) {
+// A probe is a frame of its own, so that the peer can tell a reply from it.
+void Peer::write_probe(wire::FrameWriter& writer) {
+  active_.is_probe_pending = false;
+  write_keepalive(writer, wire::Keepalive::kReplyRequested);
+}
+
+void Peer::write_keepalive(wire::FrameWriter& writer, std::uint8_t flags) {
   const WaitReport report = make_wait_report();
-  wire::Keepalive keepalive{
+  const wire::Keepalive keepalive{
+      .flags = flags,
       .dispatch_stall_ms = static_cast<std::uint32_t>(dispatch_stall_ / std::chrono::milliseconds(1)),
       .standing_credit_bytes = receive_credits_[0].get_standing_bytes(),
       .wait_depth = report.depth,
       .wait_label = report.label};
-  if (std::exchange(active_.is_probe_pending, false)) keepalive.flags |= wire::Keepalive::kReplyRequested;
-
   if (std::exchange(active_.sent_keepalive, keepalive) == keepalive &&
       keepalive == wire::Keepalive{.standing_credit_bytes = keepalive.standing_credit_bytes}) {
     writer.write_frame(wire::Idle{});
@@ -152,6 +164,7 @@ bool Peer::write_fragment(wire::FrameWriter& writer, Channel channel) {
   cursor.is_writing = fragment.size() < rest.size();
   cursor.written_offset = cursor.is_writing ? cursor.written_offset + fragment.size() : 0;
   if (!cursor.is_writing) cursor.written = sequence;
+  if (active_.pacing) add_replay_bytes(get_message_cost(fragment.size()));
   return true;
 }
 

@@ -34,11 +34,12 @@ class FuzzedHost final : public PeerHost {
   void send_frames(ConnectionId /*connection*/, wire::Bytes /*frames*/) override {}
   void close_connection(ConnectionId /*connection*/) override {}
   void handle_connection_activated() override {}
+  void schedule_replay_turn() override {}
   void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/) override {}
 
  private:
   void run_step() {
-    const std::size_t step = reader_.read_index(12);
+    const std::size_t step = reader_.read_index(13);
     if (step == 0) {
       peer_.add_accepted_connection(connection_ = connection_.get_next(), {}, now_, now_);
     } else if (step == 1) {
@@ -54,6 +55,8 @@ class FuzzedHost final : public PeerHost {
       Message message{Payload::adopt_string(std::string(reader_.read_integer<std::uint16_t>(), 'x'))};
       fill_field(message.channel);
       std::ignore = peer_.send_message(*session, message, reader_.read_bool());
+    } else if (step == 5) {
+      peer_.start_replay_turn(now_);
     } else {
       receive_frame(std::make_index_sequence<std::variant_size_v<wire::Frame>>());
     }

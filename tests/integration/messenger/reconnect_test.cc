@@ -302,6 +302,31 @@ TEST_F(ReconnectTest, AbortedConnectionsReconnectAndReportIt) {
   expect_clean_delivery(sender, session, receiver, 6);
 }
 
+TEST_F(ReconnectTest, BacklogsOfALongOutageTakeTurnsAcrossDispatchThreads) {
+  constexpr std::uint64_t kMessageCount = 200;
+  constexpr std::size_t kPayloadBytes = 5000;
+  MessengerConfig config = make_short_timeout_config(0);
+  config.dispatch_threads = 3;
+  const TestNode sender(config);
+  std::deque<TestNode> peers;
+  std::deque<TcpRelay> relays;
+  std::vector<Session> sessions;
+  for (std::size_t index = 1; index <= 6; ++index) {
+    const TestNode& peer = peers.emplace_back(make_short_timeout_config(index));
+    relays.emplace_back(peer->get_listen_address()).set_refusing(true);
+    sessions.push_back(sender.connect_to(peer->get_name(), relays.back().get_address()));
+    send_messages(sessions.back(), 0, kMessageCount, kPayloadBytes);
+  }
+  ASSERT_TRUE(wait_until([&] { return sessions.back().get_status().silence >= config.connection_timeout; }));
+  for (TcpRelay& relay : relays) {
+    // The first connection ends in the middle of the replay.
+    relay.queue_connection_fault({FaultKind::cut, Direction::to_target, kMessageCount * kPayloadBytes / 3});
+    relay.set_refusing(false);
+  }
+  for (std::size_t index = 0; index < peers.size(); ++index)
+    expect_clean_delivery(sender, sessions[index], peers[index], kMessageCount);
+}
+
 TEST_F(ReconnectTest, KeepalivesHoldAnIdleConnectionOpen) {
   const TestNode sender(make_short_timeout_config(1));
   const TestNode receiver(make_short_timeout_config(2));

@@ -36,6 +36,21 @@ Duration Network::draw_latency() {
   return options_.latency / 4 + scheduler_.draw_duration(options_.latency);
 }
 
+Duration Network::enqueue_on_link(std::size_t source_index, std::size_t target_index, std::size_t bytes) {
+  const bool is_uplink = source_index == 0;
+  const std::size_t bytes_per_second =
+      is_uplink ? options_.uplink_bytes_per_second : options_.downlink_bytes_per_second;
+  if (!has_faults_ || bytes_per_second == 0 || (!is_uplink && target_index != 0)) return {};
+  constexpr std::size_t kPacketOverheadBytes = 64;
+  TimePoint& idle_at = is_uplink ? uplink_idle_at_ : downlink_idle_at_;
+  idle_at = std::max(idle_at, scheduler_.get_time()) +
+            Duration(1s) * static_cast<Duration::rep>(bytes + kPacketOverheadBytes) /
+                static_cast<Duration::rep>(bytes_per_second);
+  const Duration delay = idle_at - scheduler_.get_time();
+  max_link_delay_ = std::max(max_link_delay_, delay);
+  return delay;
+}
+
 void Network::send_record(Socket& socket, wire::Bytes frames) {
   check_that(!socket.is_closed, "host: write to the closed connection {}", socket.id.value);
   check_that(!frames.empty(), "host: has_output is true, but write_frames wrote nothing");
@@ -53,7 +68,8 @@ void Network::close_socket(Socket& socket) {
 
 void Network::enqueue_record(Socket& target, wire::Bytes frames) {
   if (target.is_severed) return;
-  const Duration latency = draw_latency();
+  const Duration latency = draw_latency() + enqueue_on_link(target.remote->owner->get_node_index(),
+                                                            target.owner->get_node_index(), frames.size());
   target.inbound.push_back({scheduler_.get_time() + latency, {frames.begin(), frames.end()}});
   scheduler_.schedule_step(latency, [this, &target] { deliver_records(target); });
 }

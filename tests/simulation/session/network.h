@@ -53,6 +53,10 @@ class Network {
   [[nodiscard]] bool is_writable(const Socket& socket) const;
   [[nodiscard]] bool is_reachable(std::size_t source_index, std::size_t target_index) const;
   [[nodiscard]] Duration draw_latency();
+  // Queues `bytes` on the limited link if the path crosses it, and returns the time until they have left it.
+  [[nodiscard]] Duration enqueue_on_link(std::size_t source_index, std::size_t target_index,
+                                         std::size_t bytes);
+  [[nodiscard]] Duration get_max_link_delay() const { return max_link_delay_; }
 
   void send_record(Socket& socket, wire::Bytes frames);
   void close_socket(Socket& socket);
@@ -74,6 +78,9 @@ class Network {
   const Options& options_;
   std::deque<Socket> sockets_;
   std::set<std::pair<std::size_t, std::size_t>> partitions_;
+  TimePoint uplink_idle_at_;
+  TimePoint downlink_idle_at_;
+  Duration max_link_delay_{};
   bool has_faults_ = true;
 };
 

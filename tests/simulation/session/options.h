@@ -50,6 +50,9 @@ struct Options {
   Duration latency = 1ms;
   std::size_t record_bytes = 4096;
   std::size_t socket_buffer_bytes = 1 << 16;
+  // The capacity of the first daemon's link, whose queues have no limit. 0 is unlimited.
+  std::size_t uplink_bytes_per_second = 0;
+  std::size_t downlink_bytes_per_second = 0;
   unsigned delayed_record_percent = 0;     // Records that take up to 8 s.
   unsigned faulty_connection_percent = 0;  // Connections that fail after a few records.
 

@@ -120,12 +120,14 @@ void Link::begin_dial() {
     if (candidate.is_alive && candidate.name == peer_name) targets.push_back(&candidate);
   }
   Process* target = targets.empty() ? nullptr : world.scheduler.draw_from(targets);
-  schedule_dial_step(
-      std::min(world.network.draw_latency(), owner.settings.handshake_timeout),
-      [this, target, started_at = world.scheduler.get_time()] { continue_dial(target, started_at); });
+  constexpr int kFlightCount = 4;
+  schedule_dial_step(std::min(world.network.draw_latency(), owner.settings.handshake_timeout),
+                     [this, target, started_at = world.scheduler.get_time()] {
+                       continue_dial(target, started_at, kFlightCount);
+                     });
 }
 
-void Link::continue_dial(Process* target, TimePoint started_at) {
+void Link::continue_dial(Process* target, TimePoint started_at, int flight_count) {
   World& world = owner.world;
   const TimePoint now = world.scheduler.get_time();
   const bool has_failed =
@@ -133,7 +135,16 @@ void Link::continue_dial(Process* target, TimePoint started_at) {
   if (!has_failed && (target == nullptr || target->is_paused() || world.dial_fault == DialFault::unanswered ||
                       !world.network.is_reachable(owner.get_node_index(), target->get_node_index()) ||
                       !world.network.is_reachable(target->get_node_index(), owner.get_node_index()))) {
-    return schedule_dial_step(1s, [this, target, started_at] { continue_dial(target, started_at); });
+    return schedule_dial_step(1s, [=, this] { continue_dial(target, started_at, flight_count); });
+  }
+  while (!has_failed && flight_count-- > 0) {
+    constexpr std::size_t kFlightBytes = 150;
+    std::array path{owner.get_node_index(), target->get_node_index()};
+    if (flight_count % 2 == 0) std::ranges::reverse(path);
+    const Duration delay = world.network.enqueue_on_link(path[0], path[1], kFlightBytes);
+    if (delay == Duration::zero()) continue;
+    return schedule_dial_step(std::min(delay, started_at + owner.settings.handshake_timeout - now),
+                              [=, this] { continue_dial(target, started_at, flight_count); });
   }
   const bool is_repeated = is_dial_repeated_;
   cancel_dial();
@@ -167,6 +178,13 @@ void Link::handle_connection_activated() {
   owner.world.checker.record_activation(*this, socket.id, socket.remote->id);
   owner.has_joined = true;
   unused_credit_check_count_ = 0;  // Credit belongs to a connection.
+}
+
+void Link::schedule_replay_turn() {
+  World& world = owner.world;
+  owner.schedule_step(world.scheduler.draw_duration(world.options.latency, 4), [this] {
+    update_peer([this](Peer&) { peer.start_replay_turn(owner.world.scheduler.get_time()); });
+  });
 }
 
 void Link::handle_superseded(Incarnation own, Incarnation reported) {

@@ -50,6 +50,7 @@ class Link final : public PeerHost, public LinkRecord {
   void send_frames(ConnectionId connection, wire::Bytes frames) override;
   void close_connection(ConnectionId connection) override;
   void handle_connection_activated() override;
+  void schedule_replay_turn() override;
   void handle_superseded(Incarnation own, Incarnation reported) override;
 
   Process& owner;
@@ -59,7 +60,8 @@ class Link final : public PeerHost, public LinkRecord {
  private:
   void finish_step();
   void begin_dial();
-  void continue_dial(Process* target, TimePoint started_at);
+  // `flight_count` packets of the TCP and TLS handshakes remain, in alternating directions.
+  void continue_dial(Process* target, TimePoint started_at, int flight_count);
   // The step is dropped if the dial is cancelled or rescheduled first.
   void schedule_dial_step(Duration delay, std::function<void()> action);
 

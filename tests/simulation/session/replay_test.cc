@@ -1,0 +1,135 @@
+// The replay after a long outage of a daemon whose link has about twice the capacity of its steady load.
+#include <gmock/gmock.h>
+
+#include "simulation/session/simulation.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+constexpr std::size_t kDaemonCount = 24;
+constexpr std::size_t kLinkBytesPerSecond = 600'000;
+constexpr Duration kOutageDuration = 20s;
+
+enum class Direction { none, uplink, downlink, both };
+enum class Outage { partition, pause };
+
+Options make_options(Direction limited) {
+  const auto get_capacity = [limited](Direction direction) {
+    return limited == direction || limited == Direction::both ? kLinkBytesPerSecond : 0;
+  };
+  // Each daemon sends and receives about 300 kB/s. A socket takes as much as TCP's initial window at a large
+  // MTU.
+  return {.daemon_count = kDaemonCount,
+          .limit_bytes = MessengerConfig().send_queue_limit_bytes,
+          .record_bytes = wire::kMaxRecordFrameBytes,
+          .socket_buffer_bytes = 600'000,
+          .uplink_bytes_per_second = get_capacity(Direction::uplink),
+          .downlink_bytes_per_second = get_capacity(Direction::downlink),
+          .send_interval = 30ms,
+          .payload_bytes = 32 << 10};
+}
+
+std::size_t count_disconnected_sessions(const Process& process) {
+  return std::ranges::count_if(process.list_links(), [](const Link* link) {
+    return link->current_session->connection.state == ConnectionState::disconnected;
+  });
+}
+
+// The bytes that the first daemon and its peers have queued for each other.
+std::size_t sum_backlog_bytes(Simulation& simulation) {
+  Process& limited = simulation.get_process(0);
+  std::size_t bytes = limited.queued_bytes;
+  for (std::size_t index = 1; index < kDaemonCount; ++index)
+    bytes += simulation.get_process(index).get_link(limited.name).queued_bytes[0];
+  return bytes;
+}
+
+class ReplayTest : public testing::TestWithParam<std::tuple<Direction, Outage, std::uint64_t>> {};
+
+TEST_P(ReplayTest, BacklogDrainsWithoutDelayingReconnects) {
+  const auto [direction, outage, seed] = GetParam();
+  Simulation simulation(seed, make_options(direction));
+  Process& limited = simulation.get_process(0);
+  simulation.run_for(5s);
+  outage == Outage::pause ? limited.pause_process() : simulation.set_isolated(0, true);
+  simulation.run_for(kOutageDuration);
+  const std::size_t backlog_bytes = sum_backlog_bytes(simulation);
+  ASSERT_GT(backlog_bytes, 8 * kLinkBytesPerSecond);
+  outage == Outage::pause ? limited.resume_process() : simulation.set_isolated(0, false);
+
+  // The link has capacity to spare for the backlog in about kOutageDuration, and may take twice that.
+  simulation.run_for(MessengerConfig().handshake_timeout);
+  for (Duration time = MessengerConfig().handshake_timeout; time < 2 * kOutageDuration + 5s; time += 1s) {
+    ASSERT_EQ(count_disconnected_sessions(limited), 0U) << "second " << time / 1s;
+    simulation.run_for(1s);
+  }
+  EXPECT_LT(limited.world.network.get_max_link_delay(), 1500ms);
+  EXPECT_LT(sum_backlog_bytes(simulation), backlog_bytes / 10);
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Link, ReplayTest,
+                         testing::Combine(testing::Values(Direction::uplink, Direction::downlink,
+                                                          Direction::both),
+                                          testing::Values(Outage::partition, Outage::pause),
+                                          testing::Values<std::uint64_t>(1, 2)));
+
+TEST(ReplayProgressTest, PeersThatStopDuringTheirTurnsDoNotHoldTheWindow) {
+  Options options = make_options(Direction::none);
+  options.latency = 10ms;
+  Simulation simulation(1, options);
+  Process& sender = simulation.get_process(0);
+  simulation.set_isolated(0, true);
+  simulation.run_for(kOutageDuration);
+  simulation.set_isolated(0, false);
+  // Every second peer stops as soon as the sender has begun to replay to it.
+  for (Duration time = 0s; time < 5s; time += 1ms) {
+    simulation.run_for(1ms);
+    for (std::size_t index = 1; index < kDaemonCount; index += 2) {
+      Process& peer = simulation.get_process(index);
+      if (sender.get_link(peer.name).current_session->connection.state == ConnectionState::replaying)
+        peer.pause_process();
+    }
+  }
+  for (std::size_t index = 1; index < kDaemonCount; ++index) {
+    const Process& peer = simulation.get_process(index);
+    EXPECT_EQ(peer.is_paused(), index % 2 == 1);
+    EXPECT_EQ(sender.get_link(peer.name).current_session->connection.state,
+              peer.is_paused() ? ConnectionState::replaying : ConnectionState::connected)
+        << peer.name;
+  }
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+}
+
+// Returns how long after a partition the first of two daemons has written its backlog.
+Duration measure_replay_duration(Options options) {
+  options.daemon_count = 2;
+  Simulation simulation(1, options);
+  simulation.run_for(5s);
+  simulation.set_isolated(0, true);
+  simulation.run_for(kOutageDuration);
+  simulation.set_isolated(0, false);
+  const SessionRecord& session = *simulation.get_process(0).get_link("daemon.1").current_session;
+  Duration duration{};
+  for (; session.connection.state != ConnectionState::connected && duration < 5min; duration += 1s)
+    simulation.run_for(1s);
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+  return duration;
+}
+
+TEST(ReplayProgressTest, LongPathDoesNotCountAsCongested) {
+  Options options = make_options(Direction::none);
+  options.latency = 200ms;
+  EXPECT_LT(measure_replay_duration(options), 15s);
+}
+
+TEST(ReplayProgressTest, LinkOnWhichTheSmallestTurnIsLateStillCatchesUp) {
+  // The load is about 15 kB/s, and a turn takes at least 500 ms.
+  Options options = make_options(Direction::none);
+  options.uplink_bytes_per_second = 32'000;
+  options.send_interval = 600ms;
+  EXPECT_LT(measure_replay_duration(options), 40s);
+}
+
+}  // namespace
+}  // namespace seqlink::session::simulation

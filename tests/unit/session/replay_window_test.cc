@@ -1,0 +1,90 @@
+#include "session/replay_window.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <optional>
+
+namespace seqlink::session {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::size_t kTurnBytes = ReplayWindow::kMinTurnBytes;
+constexpr Duration kTimeout = std::chrono::milliseconds(200);
+
+class ReplayWindowTest : public testing::Test {
+ protected:
+  void add_waiting_members(std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      members.emplace_back(std::in_place, window, [this, index] { grants.push_back(index); })->request_turn();
+    }
+  }
+
+  // Runs one turn of the only member, and returns its size.
+  std::size_t run_turn(Duration duration) {
+    const std::size_t bytes = members[0]->start_turn(now + kTimeout);
+    members[0]->finish_turn(now += duration);
+    members[0]->request_turn();
+    return bytes;
+  }
+
+  ReplayWindow window;
+  std::vector<std::size_t> grants;
+  std::deque<std::optional<ReplayWindow::Member>> members;
+  TimePoint now{std::chrono::hours(1)};
+};
+
+TEST_F(ReplayWindowTest, GrantsTurnsInOrderAsRepliesOpenTheWindow) {
+  add_waiting_members(6);
+  EXPECT_THAT(grants, ElementsAre(0, 1));
+  EXPECT_EQ(members[2]->start_turn(now + kTimeout), 0U);
+  EXPECT_EQ(members[1]->start_turn(now + kTimeout), kTurnBytes);
+  members[1]->finish_turn(now);
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(ReplayWindowTest, LateTurnLeavesTheWindowWithoutGrowingIt) {
+  add_waiting_members(6);
+  ASSERT_EQ(members[0]->start_turn(now + kTimeout), kTurnBytes);
+  members[5]->handle_tick(now + kTimeout);
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2));
+  members[0]->finish_turn(now + 2 * kTimeout);
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2));
+}
+
+TEST_F(ReplayWindowTest, CountsTheWrittenBytesOfATurn) {
+  add_waiting_members(4);
+  ASSERT_EQ(members[0]->start_turn(now + kTimeout), kTurnBytes);
+  members[0]->set_written_bytes(4 * kTurnBytes);
+  members[1].reset();
+  EXPECT_THAT(grants, ElementsAre(0, 1));
+  members[0].reset();
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(ReplayWindowTest, ForcedTurnIgnoresTheWindowAndARemovedWaiterGetsNone) {
+  add_waiting_members(5);
+  members[3]->force_turn();
+  members[3]->force_turn();
+  for (const std::size_t index : {2, 0, 1}) members[index].reset();
+  EXPECT_THAT(grants, ElementsAre(0, 1, 3, 4));
+}
+
+TEST_F(ReplayWindowTest, GrowsSlowlyAfterALateTurnAndRestartsWhenUnused) {
+  add_waiting_members(1);
+  for (int count = 0; count < 10; ++count) run_turn({});
+  const std::size_t late_bytes = run_turn(kTimeout);
+  EXPECT_GT(late_bytes, 50 * kTurnBytes);
+  const std::size_t reduced_bytes = run_turn({});
+  EXPECT_NEAR(reduced_bytes, late_bytes / 2, 1);
+  EXPECT_NEAR(run_turn({}), reduced_bytes + reduced_bytes / 16, 1);
+
+  members.clear();
+  add_waiting_members(1);
+  EXPECT_EQ(run_turn({}), kTurnBytes);
+  EXPECT_EQ(run_turn({}), kTurnBytes * 3 / 2);
+}
+
+}  // namespace
+}  // namespace seqlink::session
