@@ -41,6 +41,7 @@ void DeadlockDetector::Edge::handle_tick(const SendStall& stall) {
   refusal_counts_ = {refusal_counts_[1], detector_.get_refusal_count()};
   const auto is_empty = [](const SendStall& other) { return !other.is_stalled && !other.max_borrowed_bytes; };
   if (is_empty(stall) && is_empty(contribution_.stall)) return;
+  raise_count_ = 0;
   tick_count_ = stall.is_stalled ? tick_count_ + 1 : 0;
   if (!stall.is_stalled) peer_report_ = {};
   // A reset frees memory in two processes, which may end this wait too.
@@ -53,6 +54,13 @@ void DeadlockDetector::Edge::handle_tick(const SendStall& stall) {
 
 void DeadlockDetector::Edge::handle_report(WaitReport report) {
   if (!is_stalled()) return;
+  // The limits of a report are measured at ticks, so the probes of a replay must not raise the depth faster
+  // than one probe and one reply for each tick do.
+  constexpr std::uint8_t kMaxRaisesPerTick = 2;
+  if (report.depth > peer_report_.depth) {
+    if (raise_count_ == kMaxRaisesPerTick) return;
+    ++raise_count_;
+  }
   peer_report_ = report;
   publish_stall(contribution_.stall);
 }

@@ -115,6 +115,7 @@ class DeadlockDetector::Edge {
   Contribution contribution_;
   WaitReport peer_report_;
   bool is_consumer_slow_ = false;
+  std::uint8_t raise_count_ = 0;                   // Reports since the last tick that raised the depth.
   std::uint32_t tick_count_ = 0;                   // Consecutive ticks with a stall.
   std::uint32_t reset_count_ = 0;                  // The detector's, at the last tick.
   std::array<std::uint32_t, 2> refusal_counts_{};  // At the last two ticks, oldest first.

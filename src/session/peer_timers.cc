@@ -79,7 +79,8 @@ void Peer::handle_send_tick() {
     } else {
       continue;
     }
-    if (!account.is_stalled()) continue;
+    // A queue that waits for its replay turn will move.
+    if (!account.is_stalled() || (active_.pacing && has_credited_message(channel))) continue;
     stall.is_stalled = true;
     stall.borrowed_bytes += account.get_borrowed_bytes();
   }

@@ -29,7 +29,7 @@ void ReplayWindow::grant_turns() {
 void ReplayWindow::grant_turn(Member& member) {
   waiting_.erase(member.waiting_position_);
   member.state_ = Member::State::granted;
-  member.turn_bytes_ = std::max(kMinTurnBytes, window_bytes_ / (member_count_ + 1));
+  member.turn_bytes_ = std::max(kMinTurnBytes, window_bytes_ / std::max(member_count_, kMinTurnCount));
   in_flight_bytes_ += member.turn_bytes_;
   member.on_turn_granted_();
 }

@@ -28,7 +28,8 @@ class ReplayWindow {
   void grant_turns();
   void grant_turn(Member& member);
 
-  static constexpr std::size_t kMinWindowBytes = 2 * kMinTurnBytes;
+  static constexpr std::size_t kMinTurnCount = 4;
+  static constexpr std::size_t kMinWindowBytes = kMinTurnCount * kMinTurnBytes;
 
   std::mutex mutex_;  // Guards the members below, and those of each Member. Held during on_turn_granted.
   std::size_t window_bytes_ = kMinWindowBytes;

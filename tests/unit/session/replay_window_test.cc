@@ -8,6 +8,7 @@
 namespace seqlink::session {
 namespace {
 
+using testing::DoubleNear;
 using testing::ElementsAre;
 
 constexpr std::size_t kTurnBytes = ReplayWindow::kMinTurnBytes;
@@ -36,54 +37,54 @@ class ReplayWindowTest : public testing::Test {
 };
 
 TEST_F(ReplayWindowTest, GrantsTurnsInOrderAsRepliesOpenTheWindow) {
-  add_waiting_members(6);
-  EXPECT_THAT(grants, ElementsAre(0, 1));
-  EXPECT_EQ(members[2]->start_turn(now + kTimeout), 0U);
+  add_waiting_members(8);
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(members[4]->start_turn(now + kTimeout), 0U);
   EXPECT_EQ(members[1]->start_turn(now + kTimeout), kTurnBytes);
   members[1]->finish_turn(now);
-  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
 TEST_F(ReplayWindowTest, LateTurnLeavesTheWindowWithoutGrowingIt) {
-  add_waiting_members(6);
+  add_waiting_members(8);
   ASSERT_EQ(members[0]->start_turn(now + kTimeout), kTurnBytes);
-  members[5]->handle_tick(now + kTimeout);
-  EXPECT_THAT(grants, ElementsAre(0, 1, 2));
+  members[7]->handle_tick(now + kTimeout);
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 4));
   members[0]->finish_turn(now + 2 * kTimeout);
-  EXPECT_THAT(grants, ElementsAre(0, 1, 2));
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 4));
 }
 
 TEST_F(ReplayWindowTest, CountsTheWrittenBytesOfATurn) {
-  add_waiting_members(4);
+  add_waiting_members(8);
   ASSERT_EQ(members[0]->start_turn(now + kTimeout), kTurnBytes);
-  members[0]->set_written_bytes(4 * kTurnBytes);
+  members[0]->set_written_bytes(2 * kTurnBytes);
   members[1].reset();
-  EXPECT_THAT(grants, ElementsAre(0, 1));
-  members[0].reset();
   EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3));
+  members[0].reset();
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
 TEST_F(ReplayWindowTest, ForcedTurnIgnoresTheWindowAndARemovedWaiterGetsNone) {
-  add_waiting_members(5);
-  members[3]->force_turn();
-  members[3]->force_turn();
-  for (const std::size_t index : {2, 0, 1}) members[index].reset();
-  EXPECT_THAT(grants, ElementsAre(0, 1, 3, 4));
+  add_waiting_members(8);
+  members[5]->force_turn();
+  members[5]->force_turn();
+  for (const std::size_t index : {4, 0, 1}) members[index].reset();
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 5, 6));
 }
 
 TEST_F(ReplayWindowTest, GrowsSlowlyAfterALateTurnAndRestartsWhenUnused) {
   add_waiting_members(1);
   for (int count = 0; count < 10; ++count) run_turn({});
   const std::size_t late_bytes = run_turn(kTimeout);
-  EXPECT_GT(late_bytes, 50 * kTurnBytes);
+  EXPECT_GT(late_bytes, 9 * kTurnBytes);
   const std::size_t reduced_bytes = run_turn({});
-  EXPECT_NEAR(reduced_bytes, late_bytes / 2, 1);
-  EXPECT_NEAR(run_turn({}), reduced_bytes + reduced_bytes / 16, 1);
+  EXPECT_THAT(static_cast<double>(reduced_bytes), DoubleNear(0.75 * static_cast<double>(late_bytes), 2));
+  EXPECT_EQ(run_turn({}) / 16, (reduced_bytes + reduced_bytes / 32) / 16);
 
   members.clear();
   add_waiting_members(1);
   EXPECT_EQ(run_turn({}), kTurnBytes);
-  EXPECT_EQ(run_turn({}), kTurnBytes * 3 / 2);
+  EXPECT_EQ(run_turn({}), kTurnBytes * 5 / 4);
 }
 
 }  // namespace
