@@ -185,7 +185,9 @@ class Peer {
     bool is_backing_off = false;
     Duration backoff{};
     TimePoint idle_since;
-    TimePoint deadline;  // Of the current turn.
+    TimePoint slow_since;  // The end of the last turn that took less than the base timeout.
+    TimePoint started_at;  // Of the current turn, like the members below.
+    Duration timeout{};
     std::size_t granted_bytes = 0;
     std::size_t written_bytes = 0;
   };
@@ -257,7 +259,7 @@ class Peer {
   [[nodiscard]] bool has_unwritten_message() const;
   [[nodiscard]] bool has_credited_message() const;
   void request_replay_turn();
-  [[nodiscard]] Duration get_turn_timeout(TimePoint now) const;
+  [[nodiscard]] Duration get_base_turn_timeout() const;
   void add_replay_bytes(std::size_t bytes);
   void finish_replay_turn(TimePoint now);
   void handle_replay_tick(TimePoint now);

@@ -32,7 +32,7 @@ void Peer::begin_replay(TimePoint now) {
     return;
   active_.pacing =
       std::make_unique<ReplayPacing>(*settings_.replay_window, [this] { host_.schedule_replay_turn(); });
-  active_.pacing->idle_since = now;
+  active_.pacing->idle_since = active_.pacing->slow_since = now;
   active_.is_write_held = true;
 }
 
@@ -63,23 +63,22 @@ void Peer::request_replay_turn() {
   }
 }
 
-// The timeout grows with the replay's age, so that a delay which this process does not cause cannot throttle
-// it for good.
-Duration Peer::get_turn_timeout(TimePoint now) const {
-  constexpr int kAgeDivisor = 60;
-  const Duration age = now - current_->connection.established_at;
-  return std::min(std::max(kMinTurnTimeout + 2 * min_round_trip_time_, age / kAgeDivisor), kMaxTurnTimeout);
-}
+Duration Peer::get_base_turn_timeout() const { return kMinTurnTimeout + 2 * min_round_trip_time_; }
 
 void Peer::start_replay_turn(TimePoint now) {
   if (!active_.pacing) return;
   ReplayPacing& pacing = *active_.pacing;
-  const TimePoint deadline = now + get_turn_timeout(now);
-  const std::size_t granted_bytes = pacing.member.start_turn(deadline);
+  // While every turn is slow, the timeout grows, so that a delay which this process does not cause cannot
+  // throttle it for good.
+  constexpr int kSlowTimeDivisor = 60;
+  const Duration timeout = std::min(
+      std::max(get_base_turn_timeout(), (now - pacing.slow_since) / kSlowTimeDivisor), kMaxTurnTimeout);
+  const std::size_t granted_bytes = pacing.member.start_turn(now + timeout);
   if (granted_bytes == 0) return;
   if (granted_bytes > kMaxTurnBytes) return end_pacing();
   pacing.state = ReplayPacing::State::writing;
-  pacing.deadline = deadline;
+  pacing.started_at = now;
+  pacing.timeout = timeout;
   pacing.granted_bytes = granted_bytes;
   pacing.written_bytes = 0;
   active_.is_write_held = false;
@@ -105,7 +104,9 @@ void Peer::finish_replay_turn(TimePoint now) {
   if (!active_.is_write_held) return end_pacing();
   pacing.state = ReplayPacing::State::idle;
   pacing.idle_since = now;
-  pacing.backoff = std::min(kBackoffFactor * (now - pacing.deadline), kMaxTurnWait);
+  const Duration duration = now - pacing.started_at;
+  if (duration < get_base_turn_timeout()) pacing.slow_since = now;
+  pacing.backoff = std::min(kBackoffFactor * (duration - pacing.timeout), kMaxTurnWait);
   pacing.is_backing_off = pacing.backoff >= get_tick_interval(settings_);
 }
 

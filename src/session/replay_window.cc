@@ -17,7 +17,11 @@ void ReplayWindow::release_late_turns(TimePoint now) {
   while (!started_.empty() && now >= started_.begin()->first) {
     Member& member = *started_.begin()->second;
     is_in_slow_start_ = false;
-    window_bytes_ -= std::min(member.turn_bytes_, window_bytes_ - kMinWindowBytes);
+    // Single late turns are lost packets. If all are late, a queue delays them, and each session backs off by
+    // itself. The queue may be in the other direction, so a smaller window could leave this one idle.
+    constexpr std::size_t kMaxSingleCount = 2;
+    const std::size_t min_bytes = ++late_turn_count_ <= kMaxSingleCount ? kMinTurnBytes : kInitialWindowBytes;
+    window_bytes_ = std::max(window_bytes_, min_bytes + member.turn_bytes_) - member.turn_bytes_;
     release_turn(member);
   }
 }
@@ -29,7 +33,7 @@ void ReplayWindow::grant_turns() {
 void ReplayWindow::grant_turn(Member& member) {
   waiting_.erase(member.waiting_position_);
   member.state_ = Member::State::granted;
-  member.turn_bytes_ = std::max(kMinTurnBytes, window_bytes_ / std::max(member_count_, kMinTurnCount));
+  member.turn_bytes_ = std::max(kMinTurnBytes, window_bytes_ / std::max(member_count_, kInitialTurnCount));
   in_flight_bytes_ += member.turn_bytes_;
   member.on_turn_granted_();
 }
@@ -39,7 +43,8 @@ ReplayWindow::Member::Member(ReplayWindow& window, std::function<void()> on_turn
   const std::lock_guard lock(window_.mutex_);
   if (window_.member_count_++ > 0) return;
   // What an earlier replay measured is outdated.
-  window_.window_bytes_ = kMinWindowBytes;
+  window_.window_bytes_ = kInitialWindowBytes;
+  window_.late_turn_count_ = 0;
   window_.is_in_slow_start_ = true;
 }
 
@@ -79,10 +84,12 @@ void ReplayWindow::Member::set_written_bytes(std::size_t bytes) {
 }
 
 void ReplayWindow::Member::finish_turn(TimePoint now) {
-  // After slow start, the window is stable when about one turn in nine is late.
-  constexpr std::size_t kGrowthDivisor = 8;
+  // After slow start, the window is stable when about 3% of the turns are late. At 11%, some connection loses
+  // the same packet often enough to time out.
+  constexpr std::size_t kGrowthDivisor = 32;
   const std::lock_guard lock(window_.mutex_);
   window_.release_late_turns(now);
+  if (state_ == State::started) window_.late_turn_count_ = 0;
   window_.window_bytes_ += window_.is_in_slow_start_ ? turn_bytes_ : turn_bytes_ / kGrowthDivisor;
   window_.release_turn(*this);
   window_.grant_turns();

@@ -28,12 +28,13 @@ class ReplayWindow {
   void grant_turns();
   void grant_turn(Member& member);
 
-  static constexpr std::size_t kMinTurnCount = 4;
-  static constexpr std::size_t kMinWindowBytes = kMinTurnCount * kMinTurnBytes;
+  static constexpr std::size_t kInitialTurnCount = 4;
+  static constexpr std::size_t kInitialWindowBytes = kInitialTurnCount * kMinTurnBytes;
 
   std::mutex mutex_;  // Guards the members below, and those of each Member. Held during on_turn_granted.
-  std::size_t window_bytes_ = kMinWindowBytes;
+  std::size_t window_bytes_ = kInitialWindowBytes;
   bool is_in_slow_start_ = true;
+  std::size_t late_turn_count_ = 0;  // Since the last turn that was not late.
   std::size_t in_flight_bytes_ = 0;
   std::size_t member_count_ = 0;
   std::list<Member*> waiting_;                 // Oldest first.

@@ -45,13 +45,15 @@ TEST_F(ReplayWindowTest, GrantsTurnsInOrderAsRepliesOpenTheWindow) {
   EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
-TEST_F(ReplayWindowTest, LateTurnLeavesTheWindowWithoutGrowingIt) {
-  add_waiting_members(8);
-  ASSERT_EQ(members[0]->start_turn(now + kTimeout), kTurnBytes);
-  members[7]->handle_tick(now + kTimeout);
-  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 4));
-  members[0]->finish_turn(now + 2 * kTimeout);
-  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 4));
+TEST_F(ReplayWindowTest, LateTurnsShrinkTheWindowToOneTurnUnlessAllAreLate) {
+  add_waiting_members(10);
+  for (const std::size_t index : {0, 1}) ASSERT_EQ(members[index]->start_turn(now + kTimeout), kTurnBytes);
+  members[9]->handle_tick(now += kTimeout);
+  members[0]->finish_turn(now);
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3));
+  ASSERT_EQ(members[2]->start_turn(now + kTimeout), kTurnBytes);
+  members[9]->handle_tick(now += kTimeout);
+  EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 4, 5, 6));
 }
 
 TEST_F(ReplayWindowTest, CountsTheWrittenBytesOfATurn) {
@@ -79,7 +81,7 @@ TEST_F(ReplayWindowTest, GrowsSlowlyAfterALateTurnAndRestartsWhenUnused) {
   EXPECT_GT(late_bytes, 9 * kTurnBytes);
   const std::size_t reduced_bytes = run_turn({});
   EXPECT_THAT(static_cast<double>(reduced_bytes), DoubleNear(0.75 * static_cast<double>(late_bytes), 2));
-  EXPECT_EQ(run_turn({}) / 16, (reduced_bytes + reduced_bytes / 32) / 16);
+  EXPECT_EQ(run_turn({}) / 16, (reduced_bytes + reduced_bytes / 128) / 16);
 
   members.clear();
   add_waiting_members(1);
