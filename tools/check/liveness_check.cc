@@ -12,7 +12,7 @@ namespace {
 constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max() / 2;
 constexpr std::int64_t kStallLimitUs = 5'000'000;
 constexpr std::int64_t kReconnectLimitUs = 10'000'000;
-// A mark-down is timed on the client's machine, so a daemon whose clock is behind sees it before it starts.
+// A fault is timed on one machine, so a daemon on another can see its effects before it starts.
 constexpr std::int64_t kClockToleranceUs = 100'000;
 constexpr std::uint64_t kResidentAllowanceBytes = std::uint64_t{128} << 20;
 
@@ -54,6 +54,7 @@ struct DaemonTimeline {
   std::map<std::uint32_t, std::vector<EventRecord>> connection_events;  // By peer, in recorded order.
   std::vector<EventRecord> map_events;
   std::vector<const Fault*> faults;
+  std::int64_t clock_tolerance_us = 0;
   std::vector<Interval> unreachable;  // No process runs, or a fault is in effect.
   std::vector<Interval> unhealthy;    // The same, and recovery from a fault.
   std::int64_t end_us = 0;
@@ -68,7 +69,7 @@ struct DaemonTimeline {
     std::int64_t horizon_us = fault_interval.end_us + kMaxRecoveryUs;
     for (const Fault* fault : faults) {
       const std::int64_t start_us = get_interval(*fault).start_us;
-      if (start_us > fault_interval.end_us) horizon_us = std::min(horizon_us, start_us);
+      if (start_us > fault_interval.end_us) horizon_us = std::min(horizon_us, start_us - clock_tolerance_us);
     }
     return horizon_us;
   }
@@ -78,6 +79,7 @@ std::vector<DaemonTimeline> build_timelines(const History& history) {
   std::vector<DaemonTimeline> timelines(history.daemons.size());
   for (std::size_t daemon = 0; daemon < timelines.size(); ++daemon) {
     DaemonTimeline& timeline = timelines[daemon];
+    timeline.clock_tolerance_us = history.manifests.size() > 1 ? kClockToleranceUs : 0;
     for (const ProcessHistory& process : history.daemons[daemon]) {
       timeline.unreachable.push_back({timeline.end_us, process.record.start_us});
       timeline.end_us = process.get_end_us();
@@ -250,8 +252,7 @@ void check_process_events(const History& history, const ProcessHistory& process,
     } else if (event.kind == EventKind::marked_down && event.time_us < process.get_end_us()) {
       summary.false_mark_down_count += std::ranges::none_of(timeline.faults, [&](const Fault* fault) {
         const Interval interval = get_interval(*fault);
-        const std::int64_t tolerance_us = history.manifests.size() > 1 ? kClockToleranceUs : 0;
-        return event.time_us >= interval.start_us - tolerance_us &&
+        return event.time_us >= interval.start_us - timeline.clock_tolerance_us &&
                event.time_us <= interval.end_us + kMaxRecoveryUs;
       });
     } else if (event.kind == EventKind::stall && event.peer < timelines.size()) {

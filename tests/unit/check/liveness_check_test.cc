@@ -127,6 +127,20 @@ TEST_F(LivenessCheckTest, MarkDownJustBeforeItsFaultIsFalseOnlyOnOneMachine) {
   EXPECT_EQ(finish_and_report()["false_mark_downs"], 1);
 }
 
+TEST_F(LivenessCheckTest, EffectJustBeforeALaterFaultBelongsToThatFaultOnSeveralMachines) {
+  add_fault("mark_down", 5, 0, {0});
+  add_fault("mark_down", 9, 0, {0});
+  for (const double at_s : {5.0, 8.99}) {
+    recorders[0]->record_map_state(false, get_time(at_s));
+    connect_both(at_s + 0.1);
+    recorders[0]->record_map_state(true, get_time(at_s + 0.5));
+  }
+  EXPECT_NEAR(get_recovery_ms(), 4490, 0.01);
+  manifest.host_index = 1;
+  manifest.local_daemons = {};
+  EXPECT_NEAR(get_recovery_ms(), 500, 0.01);
+}
+
 TEST_F(LivenessCheckTest, ExternalFaultExcusesItsHostsOnly) {
   record_outage(5, 30);
   EXPECT_EQ(get_exit_status(finish_and_report()), 1);

@@ -1,0 +1,64 @@
+# Pacing the replay after a long outage
+
+At full size, 33 sessions took over 10 s to reconnect after a partition ([fleet.md](fleet.md), bottleneck 4). Each new
+connection sent its whole backlog, 2,160 connections and 420 MB for each machine, into a link of 60 MB/s.
+[Sessions](../docs/internals/sessions.md#paced-replay) has the rules that were chosen.
+
+## Reproductions
+
+| Name | Set-up | Without pacing |
+| --- | --- | --- |
+| Simulator | `replay_test.cc`: 24 daemons, one with a FIFO link of twice its load | Sessions still down 5 s after the outage in 10 of 12 cases. The other 2 have no backlog in the limited direction |
+| Namespaces | 20 network namespaces of 12 daemons with 200 peers, 100 operations/s, MTU 60,000. Four are partitioned for 20 s and sit behind `tbf` | At 400 Mbit/s: 290 `slow_reconnect` up to 17.9 s, 362 `stalled`, 122 messages unconfirmed at the end |
+| Fleet | 20 machines, four of them capped at 280 Mbit/s with 40 ms of delay | Run 13, with 25 machines: 111 sessions of one machine over 10 s, up to 19.6 s |
+| Audit | `replay_deep`, `replay_shallow`, `replay_pause`, written without knowledge of the fix | 11 of 11 runs fail |
+
+## Designs that were not built
+
+| Option | Why not |
+| --- | --- |
+| Hold the replay while the process has dials outstanding | In run 15, established connections also went silent for 6 s. And 11 other daemons share the link |
+| A window for each connection only | 2,160 smallest windows are still 35 MB |
+| `ACK_REQUEST` as the feedback | It waits for the handler, and a turn inside a large message has no ack |
+| A new flag that marks a reply | Peers of the released version would never send it |
+| The receiver grants the turns | It sees all senders, so it would handle many-to-one traffic best. It needs a new frame |
+| Pace after every reconnect | A backlog of under 3 s cannot cause a timeout, and storms would pay round trips for nothing |
+
+## Steps
+
+Each row adds to those above, and is one run, or one for each listed case. The machine was shared.
+
+| Change | Result |
+| --- | --- |
+| One window for the process: 2 turns at least, growth of 1/8, late after 200 ms, no pacing after 20 s | Simulator: reconnects pass. Many senders to one daemon kept a 2.2 s queue. With both directions limited, the end of pacing at 20 s released an 8.5 s queue |
+| A backoff for each session that doubles with each late turn; pacing ends at 60 s | Queue at most 1.2 s. Namespaces: no violation, longest reconnect 4.0 s, link 90 to 100% used. But 11 of 100,000 random seeds delivered nothing for 10 s: where every turn is late, the backoff reached 2 s on an idle link |
+| Backoff of four times the excess | Those seeds pass |
+| No end of pacing by time. The timeout grows with the replay's age instead | A backlog that needs over 60 s no longer ends in a burst |
+| The shortest whole handshake as the timeout of a long path | Too short an estimate: 36 s for a replay at 250 ms round trip. Replaced by twice the handshake's round trip, which takes under 15 s |
+| At least 4 turns | With both directions limited, 0.2 to 2.0 MB of 13 MB remained after 35 s, against 2.7 to 5.1 MB (6 seeds). A backoff factor of 8 left 2.0 to 3.9 MB, and growth of 1/3 left 2.0 to 5.2 MB |
+| The same, on the fleet | No `slow_reconnect` (6.9 s at most), but 20 `stalled`: single connections lost one packet again and again |
+| The timeout grows only while all of a session's turns are slow | Growth by age had hidden single retransmissions from 12 s on. By itself, no gain was measured |
+| Growth of 1/32, and at least 1 turn; 4 turns only if three in a row are late | See the next table. Fleet: no violation, longest reconnect 3.8 s, backlog gone after 35 s with the link full |
+
+Namespaces at 280 Mbit/s with a queue of 800 kB, one machine for each variant. The link was full in all of them.
+
+| Smallest window, growth | Connections lost again | Waits of 5 s for a confirmation | Dropped packets |
+| --- | --- | --- | --- |
+| 4 turns, 1/8 | 89 | 120 | 14,629 |
+| 1 turn, 1/8 (timeout still growing by age) | 73 | 100 | 16,558 |
+| 4 turns, 1/32 | 5 | 6 | 9,539 |
+| 1 turn, 1/32 | 0 | 2 | 8,195 |
+| 2 turns, 1/64 | 0 | 1 | 7,734 |
+
+## Bugs
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| The probes of a replay raised the deadlock detector's wait depth from 5 to 20 in 6 ms, and a ring within its bounds was reset | Seed 5354, the only one of 400,000 | A peer's depth rises at most twice for each tick |
+| A queue that waits for its turn counted as stalled | Reading that trace | It counts as moving. No seed of 300,000 needs this rule |
+
+## Open
+
+- A queue of only 10 to 20 packets still loses some. At 63% steady load and 600 kB of queue, one connection in a 35 s replay
+  timed out, which the checker counts as 2 `stalled`. With both directions limited and 1.2 MB, 78 were lost and made again in the first 8 s.
+- With deep queues in both directions, a turn's round trip does not show which direction is full. The drain then took 41 s against 32 s.
