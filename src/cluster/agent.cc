@@ -42,7 +42,7 @@ void Agent::handle_message(const std::string& monitor_name, const Message& messa
   if (body->has_update()) handle_update(body->update(), now);
   // Only a heartbeat shows that the monitor passes this daemon's status on to the leader.
   if (!body->has_heartbeat() || !contacted_monitors_.contains(monitor_name)) return;
-  contacted_monitors_[monitor_name] = body->heartbeat().time_ms();
+  contacted_monitors_[monitor_name].heartbeat_time_ms = body->heartbeat().time_ms();
   observer_.set_unheard_daemons(body->heartbeat());
   selector_.handle_reply(monitor_name, false, now);
   if (monitor_name != selector_.get_target()) return;
@@ -58,8 +58,10 @@ void Agent::handle_message(const std::string& monitor_name, const Message& messa
 }
 
 void Agent::handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now) {
-  if (contacted_monitors_.contains(monitor_name))
-    selector_.handle_connection_change(monitor_name, is_connected, now);
+  const auto contact = contacted_monitors_.find(monitor_name);
+  if (contact == contacted_monitors_.end()) return;
+  contact->second.is_connected = is_connected;
+  selector_.handle_connection_change(monitor_name, is_connected, now);
 }
 
 void Agent::handle_update(const map::proto::MapUpdate& update, TimePoint now) {
@@ -243,9 +245,15 @@ void Agent::send_status(TimePoint now) {
     observer_.add_reports(host_.list_sessions(), metrics.last_pause_end, now, status);
   }
   next_status_time_ = now + map::kStatusInterval;
-  status.set_echoed_time_ms(contacted_monitors_[selector_.get_target()]);
   selector_.handle_request_sent(now);
-  host_.send_to_monitor(selector_.get_target(), map::encode_map_message(std::move(body)));
+  // A monitor whose answers are late may still pass statuses on, and under overload the handshakes with the
+  // others can take longer than the leader waits.
+  const bool is_target_connected = contacted_monitors_[selector_.get_target()].is_connected;
+  for (const auto& [name, contact] : contacted_monitors_) {
+    if (name != selector_.get_target() && (is_target_connected || !contact.is_connected)) continue;
+    status.set_echoed_time_ms(contact.heartbeat_time_ms);
+    host_.send_to_monitor(name, map::encode_map_message(body));
+  }
 }
 
 }  // namespace seqlink::cluster

@@ -89,6 +89,11 @@ class Agent {
     bool has_reached_peers = false;
   };
 
+  struct MonitorContact {
+    std::uint64_t heartbeat_time_ms = 0;  // From its latest heartbeat.
+    bool is_connected = false;
+  };
+
   void handle_update(const map::proto::MapUpdate& update, TimePoint now);
   void follow_own_entry(TimePoint now);
   void continue_boot(const map::MapEntry& entry, bool is_own_entry, TimePoint now);
@@ -105,8 +110,7 @@ class Agent {
   const map::DaemonMap& map_;
   PeerObserver observer_;
   client::MonitorSelector selector_;
-  // The monitors that have a session, with the time in each one's latest heartbeat.
-  std::map<std::string, std::uint64_t> contacted_monitors_;
+  std::map<std::string, MonitorContact> contacted_monitors_;  // The monitors that have a session.
 
   MemberState state_ = MemberState::booting;
   bool is_shutting_down_ = false;

@@ -1,5 +1,7 @@
 #include "monitor/outbox.h"
 
+#include <utility>
+
 #include "common/log.h"
 
 namespace seqlink::monitor {
@@ -15,7 +17,6 @@ bool Outbox::try_send(const Message& message) const {
 
 void Outbox::send_message(Message message) {
   if (backlog_.empty() && try_send(message)) return;
-  if (backlog_.empty() && is_client_) session_.pause_delivery();
   backlog_bytes_ += message.payload.size() + kMessageOverheadBytes;
   backlog_.push_back(std::move(message));
   if (backlog_bytes_ <= kMaxBacklogBytes) return;
@@ -31,7 +32,11 @@ void Outbox::handle_writable() {
   for (; !backlog_.empty() && try_send(backlog_.front()); backlog_.pop_front()) {
     backlog_bytes_ -= backlog_.front().payload.size() + kMessageOverheadBytes;
   }
-  if (backlog_.empty() && is_client_) session_.resume_delivery();
+  if (backlog_.empty() && std::exchange(is_delivery_paused_, false)) session_.resume_delivery();
+}
+
+void Outbox::pause_delivery_during_backlog() {
+  if (has_backlog() && !std::exchange(is_delivery_paused_, true)) session_.pause_delivery();
 }
 
 }  // namespace seqlink::monitor

@@ -13,11 +13,12 @@ class Outbox {
   // Past this, the session is closed, so that its peer learns of the loss.
   static constexpr std::size_t kMaxBacklogBytes = std::size_t{64} << 20;
 
-  // With `is_client`, delivery from the peer is paused while there is a backlog.
-  Outbox(Session session, bool is_client) : session_(std::move(session)), is_client_(is_client) {}
+  explicit Outbox(Session session) : session_(std::move(session)) {}
 
   void send_message(Message message);
   void handle_writable();
+  // If there is a backlog, pauses delivery from the peer until it is sent.
+  void pause_delivery_during_backlog();
 
   [[nodiscard]] const Session& get_session() const { return session_; }
   [[nodiscard]] bool has_backlog() const { return !backlog_.empty(); }
@@ -27,7 +28,7 @@ class Outbox {
   [[nodiscard]] bool try_send(const Message& message) const;
 
   Session session_;
-  bool is_client_;
+  bool is_delivery_paused_ = false;
   std::deque<Message> backlog_;
   std::size_t backlog_bytes_ = 0;
 };

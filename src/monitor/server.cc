@@ -166,9 +166,12 @@ class MessengerServer final : public Server, Environment {
   void handle_delivery(const Delivery& delivery) {
     const std::string& name = delivery.session.get_peer_name();
     if (is_monitor(name)) return node_->handle_monitor_message(name, delivery.message);
-    const auto [client, is_new] = clients_.try_emplace(name, delivery.session, /*is_client=*/true);
+    const auto [client, is_new] = clients_.try_emplace(name, delivery.session);
     if (is_new) client->second.send_message(addresses_message_);
     node_->handle_client_message(name, delivery.message);
+    // Each request adds a response to the backlog. A status adds nothing, and one that waited behind the
+    // daemon's map update would get that daemon marked down.
+    if (!map::is_map_message(delivery.message)) client->second.pause_delivery_during_backlog();
   }
 
   void handle_reset(const Session& session) {
@@ -193,7 +196,7 @@ class MessengerServer final : public Server, Environment {
     if (outbox == monitors_.end()) {
       Result<Session> session = messenger_->open_session(monitor_name);
       if (!session) return;
-      outbox = monitors_.try_emplace(monitor_name, std::move(*session), /*is_client=*/false).first;
+      outbox = monitors_.try_emplace(monitor_name, std::move(*session)).first;
     }
     // Consensus and the map repeat what is lost, so only a sync needs the backlog.
     if (message.channel == kSyncChannel) return outbox->second.send_message(std::move(message));

@@ -1,6 +1,8 @@
 #include <latch>
 
 #include "integration/monitor/monitor_fixture.h"
+#include "map/map_message.h"
+#include "seqlink/cluster.h"
 
 namespace seqlink::test {
 namespace {
@@ -21,6 +23,33 @@ TEST_F(MonitorServiceTest, AnswersReadsWhoseResponsesExceedTheSendQueue) {
   }
   pending.wait();
   EXPECT_THAT(read_log("monitor.0"), testing::Not(HasSubstr("closing the session")));
+}
+
+TEST_F(MonitorServiceTest, ReadsStatusesOfADaemonWhoseSendQueueIsFull) {
+  start_cluster(
+      {.monitor_count = 1, .daemon_count = 1, .monitor_toml = "[messenger]\nsend_queue_limit_mib = 1\n"});
+  const ClusterConfig config = unwrap_result(load_cluster_config(get_layout().get_config_path("daemon.0")));
+  const auto messenger = unwrap_result(Messenger::create({.name = "daemon.0",
+                                                          .credentials = config.messenger.credentials,
+                                                          .peer_addresses = config.monitors,
+                                                          .is_client = true},
+                                                         {}));
+  const Session session = unwrap_result(messenger->open_session("monitor.0"));
+  session.pause_delivery();
+
+  map::proto::MapMessage body;
+  map::proto::DaemonStatus& status = *body.mutable_status();
+  status.set_name("daemon.0");
+  status.set_incarnation(1);
+  // Each status is answered with a heartbeat, and these exceed the limit.
+  for (std::size_t count = 0; count < (std::size_t{2} << 20) / kMessageOverheadBytes; ++count)
+    ASSERT_TRUE(session.send(map::encode_map_message(body)));
+  status.set_request(map::proto::DaemonStatus::BOOT);
+  status.set_host("host.0");
+  status.set_ip("127.0.0.1");
+  status.set_port(1);
+  ASSERT_TRUE(session.send(map::encode_map_message(body)));
+  wait_until("the boot", [&] { return get_client().list_daemons({"daemon.0"}).has_value(); });
 }
 
 TEST_F(MonitorServiceTest, OfflineCommandsRefuseRunningMonitorAndExistingDisk) {
