@@ -1,5 +1,7 @@
 #include "light_daemon.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <random>
 
@@ -62,6 +64,9 @@ void LightDaemon::dispatch_events(MonitorLink& link, TimePoint now) {
 }
 
 void LightDaemon::send_to_monitor(const std::string& monitor_name, const Message& message) {
+  const TimePoint now = Clock::now();
+  longest_status_gap_ = std::max(longest_status_gap_, now - last_status_time_.value_or(now));
+  last_status_time_ = now;
   session::Peer& peer = links_.try_emplace(monitor_name, context_, monitor_name, monitors_.at(monitor_name))
                             .first->second.get_peer();
   const auto session = peer.open_session(Clock::now());
@@ -75,6 +80,18 @@ void LightDaemon::close_monitor_session(const std::string& monitor_name) {
   if (session::SessionState* session = peer.get_current_session()) peer.close_session(*session, Clock::now());
 }
 
+// Decodes only the records that contain its name. A thread that decoded whole maps for hundreds of daemons
+// would leave each one silent for seconds.
+Result<cluster::MapChanges> LightDaemon::apply_map_update(const map::proto::MapUpdate& update) {
+  map::proto::MapUpdate own_update;
+  own_update.set_base_epoch(update.base_epoch());
+  own_update.set_epoch(update.epoch());
+  for (const std::string& record : update.records()) {
+    if (record.find(context_.settings.local_name) != std::string::npos) own_update.add_records(record);
+  }
+  return map_.apply_update(own_update);
+}
+
 void LightDaemon::report_state(MemberState state) {
   if (std::exchange(is_up_, state == MemberState::up)) --counters_.up_count;
   if (is_up_) ++counters_.up_count;
@@ -82,6 +99,10 @@ void LightDaemon::report_state(MemberState state) {
 
 void LightDaemon::report_mark_down(StateCause cause) {
   ++(cause == StateCause::administrator ? counters_.mark_down_count : counters_.false_mark_down_count);
+  if (cause == StateCause::administrator) return;
+  const Duration gap = std::max(longest_status_gap_, Clock::now() - *last_status_time_);
+  fmt::print(stderr, "{} was marked down, cause {}; its longest gap between two statuses was {} ms\n",
+             context_.settings.local_name, to_string(cause), gap / std::chrono::milliseconds(1));
 }
 
 }  // namespace seqlink::benchmark

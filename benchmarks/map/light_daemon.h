@@ -1,4 +1,4 @@
-// A daemon without peers and without threads: the real Agent with its own certificate, map and monitor
+// A daemon without peers and without threads: the real Agent with its own certificate and monitor
 // sessions. The monitors cannot tell it from a ClusterMember. The thread that waits on the poller owns it.
 #pragma once
 
@@ -35,9 +35,7 @@ class LightDaemon final : private cluster::AgentHost {
   void send_to_monitor(const std::string& monitor_name, const Message& message) override;
   void close_monitor_session(const std::string& monitor_name) override;
   [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
-  [[nodiscard]] Result<cluster::MapChanges> apply_map_update(const map::proto::MapUpdate& update) override {
-    return map_.apply_update(update);
-  }
+  [[nodiscard]] Result<cluster::MapChanges> apply_map_update(const map::proto::MapUpdate& update) override;
   [[nodiscard]] std::vector<SessionStatus> list_sessions() const override { return {}; }
   [[nodiscard]] MessengerMetrics get_metrics() const override { return {}; }
   void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}
@@ -62,6 +60,8 @@ class LightDaemon final : private cluster::AgentHost {
   map::DaemonMap map_;
   std::optional<cluster::Agent> agent_;
   std::uint16_t port_ = 1;  // Only advertised.
+  std::optional<TimePoint> last_status_time_;
+  Duration longest_status_gap_{};
   bool is_up_ = false;
   TimePoint next_tick_time_;
   TimePoint next_deadline_;

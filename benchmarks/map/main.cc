@@ -175,7 +175,6 @@ int main(int argc, char** argv) try {
   app.add_option("DIRECTORY", directory, "An empty directory for the monitors' files")->required();
   app.add_option("--daemons", daemon_count)->check(CLI::Range(20, 100'000));
   app.add_option("--threads", thread_count)->check(CLI::Range(1, 1024));
-  // The daemons of one thread decode their maps in turn, and one that waits for 8 s is marked down.
   unsigned start_seconds = 0;
   app.add_option("--start-seconds", start_seconds, "Spread the daemons' starts over this time")
       ->check(CLI::Range(0, 100));
