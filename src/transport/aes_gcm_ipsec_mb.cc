@@ -5,19 +5,36 @@
 
 #include "transport/aes_gcm.h"
 
+// The library exports these, but its header declares only their equivalents for older processors.
+extern "C" {
+decltype(aes_gcm_pre_128_sse) aes_gcm_pre_128_vaes_avx512;
+decltype(aes_gcm_enc_128_sse) aes_gcm_enc_128_vaes_avx512;
+decltype(aes_gcm_dec_128_sse) aes_gcm_dec_128_vaes_avx512;
+}
+
 namespace seqlink::transport {
 namespace {
 
-// The direct API only reads the manager's function table, so all threads share one.
-const IMB_MGR& get_manager() {
-  static const IMB_MGR* const manager = [] {
-    IMB_MGR* created = alloc_mb_mgr(0);
-    SEQLINK_ASSERT(created != nullptr);
-    init_mb_mgr_auto(created, nullptr);
-    SEQLINK_ASSERT(created->imb_errno == 0, "AES-GCM needs AES-NI: {}", imb_get_strerror(created->imb_errno));
-    return created;
-  }();
-  return *manager;
+struct GcmFunctions {
+  aes_gcm_pre_t expand_key;
+  aes_gcm_enc_dec_t encrypt;
+  aes_gcm_enc_dec_t decrypt;
+};
+
+GcmFunctions select_functions() {
+  // Initializing a manager runs a self-test of every algorithm, which makes 3 MiB of their code resident.
+  if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2)
+    return {aes_gcm_pre_128_vaes_avx512, aes_gcm_enc_128_vaes_avx512, aes_gcm_dec_128_vaes_avx512};
+  const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
+  SEQLINK_ASSERT(manager != nullptr);
+  init_mb_mgr_auto(manager.get(), nullptr);
+  SEQLINK_ASSERT(manager->imb_errno == 0, "AES-GCM needs AES-NI: {}", imb_get_strerror(manager->imb_errno));
+  return {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
+}
+
+const GcmFunctions& get_functions() {
+  static const GcmFunctions functions = select_functions();
+  return functions;
 }
 
 AesGcm::Tag transform_bytes(aes_gcm_enc_dec_t transform, const gcm_key_data& key, const AesGcm::Nonce& nonce,
@@ -38,18 +55,18 @@ struct alignas(64) AesGcm::State {
 };
 
 AesGcm::AesGcm(const Key& key) : state_(std::make_unique<State>()) {
-  get_manager().gcm128_pre(key.data(), &state_->key);
+  get_functions().expand_key(key.data(), &state_->key);
 }
 
 AesGcm::~AesGcm() { OPENSSL_cleanse(state_.get(), sizeof(State)); }
 
 AesGcm::Tag AesGcm::encrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes) {
-  return transform_bytes(get_manager().gcm128_enc, state_->key, nonce, associated_data, bytes);
+  return transform_bytes(get_functions().encrypt, state_->key, nonce, associated_data, bytes);
 }
 
 bool AesGcm::decrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes,
                            Tag tag) {
-  const Tag computed = transform_bytes(get_manager().gcm128_dec, state_->key, nonce, associated_data, bytes);
+  const Tag computed = transform_bytes(get_functions().decrypt, state_->key, nonce, associated_data, bytes);
   return CRYPTO_memcmp(computed.data(), tag.data(), tag.size()) == 0;
 }
 
