@@ -1,14 +1,13 @@
 #include "messenger/event_loop.h"
 
 #include "common/thread.h"
-#include "messenger/peer_link.h"
+#include "messenger/visit_links.h"
 
 namespace seqlink::detail {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kStandbyCheckInterval = milliseconds(40);
 constexpr Duration kMinPauseDuration = milliseconds(1000);
 // A peer's turn is bounded, so that a flood cannot delay the other peers. A bound on its events would starve
 // the busiest peer of a loop that has fallen behind.
@@ -19,11 +18,12 @@ thread_local EventLoop* current_loop = nullptr;
 
 }  // namespace
 
-EventLoop::EventLoop(transport::Poller poller, const Handlers& handlers, const MessengerConfig& config,
-                     Duration tick_interval)
+EventLoop::EventLoop(transport::Poller poller, FileDescriptor stall_timer, const Handlers& handlers,
+                     const MessengerConfig& config, Duration tick_interval)
     : handlers_(handlers),
       config_(config),
       tick_interval_(tick_interval),
+      stall_timer_(std::move(stall_timer)),
       last_poll_at_(Clock::now()),
       next_tick_at_(last_poll_at_ + tick_interval),
       poller_(std::move(poller)) {}
@@ -65,25 +65,28 @@ void EventLoop::join_threads() {
   standby_thread_.join();
   // Links and tasks may own the runtime, so they go now, and outside the lock.
   std::unique_lock lock(mutex_);
-  const auto released =
-      std::make_tuple(std::exchange(links_, {}), std::exchange(ready_, {}), std::exchange(deferred_, {}),
-                      std::exchange(retired_, {}), std::exchange(tasks_, {}));
+  const auto released = std::make_tuple(std::exchange(links_, {}), std::exchange(links_snapshot_, {}),
+                                        std::exchange(ready_, {}), std::exchange(deferred_, {}),
+                                        std::exchange(retired_, {}), std::exchange(tasks_, {}));
   lock.unlock();
 }
 
 void EventLoop::add_link(std::shared_ptr<PeerLink> link) {
   const std::lock_guard lock(mutex_);
   links_.push_back(std::move(link));
+  links_snapshot_.reset();
 }
 
 void EventLoop::remove_link(const PeerLink* link) {
   const std::lock_guard lock(mutex_);
   std::erase_if(links_, [link](const auto& candidate) { return candidate.get() == link; });
+  links_snapshot_.reset();
 }
 
-EventLoop::Links EventLoop::get_links() {
+std::shared_ptr<const EventLoop::Links> EventLoop::get_links() {
   const std::lock_guard lock(mutex_);
-  return links_;
+  if (!links_snapshot_) links_snapshot_ = std::make_shared<const Links>(links_);
+  return links_snapshot_;
 }
 
 void EventLoop::queue_dispatch(std::shared_ptr<PeerLink> link) {
@@ -128,19 +131,16 @@ void EventLoop::run_dispatch_loop() {
     config_.separate_handler_thread ? wait_for_dispatch() : poll_for_dispatch();
     if (dispatching_.empty() && due_tasks_.empty()) continue;
     ++dispatch_phase_;
-    if (is_standby_parked_) {
-      const std::lock_guard lock(mutex_);
-      is_standby_parked_ = false;
-      standby_condition_.notify_one();
-    }
+    if (!config_.separate_handler_thread) stall_timer_.begin_phase(Clock::now());
     dispatch_work();
     ++dispatch_phase_;
+    if (!config_.separate_handler_thread) stall_timer_.end_phase();
   }
   dispatch_final_events();
   const std::lock_guard lock(mutex_);
   has_dispatch_ended_ = true;
   poller_.wake_waiter();
-  standby_condition_.notify_one();
+  stall_timer_.wake_waiter();
 }
 
 // Does one round of I/O, and collects the ready links and the due tasks.
@@ -217,7 +217,7 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
   if (const Duration gap = now - std::exchange(last_poll_at_, now);
       gap > std::min(kMinPauseDuration, 6 * tick_interval_)) {
     if (gap > kMinPauseDuration) last_pause_end_ = now;
-    for (const auto& link : get_links()) link->handle_local_pause(gap, now);
+    visit_links(*get_links(), [&](PeerLink& link) { link.handle_local_pause(gap, now); });
   }
   has_unfinished_io_ = false;
   for (const epoll_event& event : events) {
@@ -231,7 +231,7 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
 void EventLoop::handle_timers(TimePoint now) {
   next_tick_at_ = now + tick_interval_;
   const Duration dispatch_stall = get_dispatch_stall(now);
-  for (const auto& link : get_links()) link->handle_tick(now, dispatch_stall);
+  visit_links(*get_links(), [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
 }
 
 template <typename Function>
@@ -290,7 +290,7 @@ void EventLoop::dispatch_event(session::Event& event) {
 }
 
 void EventLoop::dispatch_final_events() {
-  const Links links = get_links();
+  const Links links = *get_links();
   for (const auto& link : links) link->change_identity(std::nullopt, ResetReason::shutdown);
   for (const auto& link : links) {
     while (auto event = link->take_event(false)) dispatch_event(*event);
@@ -308,23 +308,15 @@ void EventLoop::transmit_deferred(Links& links) {
   links.clear();
 }
 
+bool EventLoop::has_dispatch_ended() {
+  const std::lock_guard lock(mutex_);
+  return has_dispatch_ended_;
+}
+
 void EventLoop::run_standby_loop() {
-  std::unique_lock lock(mutex_);
-  while (!has_dispatch_ended_) {
-    const std::uint64_t phase = dispatch_phase_;
-    standby_condition_.wait_for(lock, kStandbyCheckInterval, [this] { return has_dispatch_ended_; });
-    if (dispatch_phase_ != phase) continue;
-    if (phase % 2 == 1) {
-      lock.unlock();
-      take_over_io(phase);
-      lock.lock();
-      continue;
-    }
-    // No handler has run, so sleep until one does. Either this thread sees the new phase, or the dispatch
-    // thread sees the flag.
-    is_standby_parked_ = true;
-    standby_condition_.wait(lock, [&] { return has_dispatch_ended_ || dispatch_phase_ != phase; });
-    is_standby_parked_ = false;
+  while (!has_dispatch_ended()) {
+    stall_timer_.wait_for_expiry();
+    if (const std::uint64_t phase = dispatch_phase_; phase % 2 == 1) take_over_io(phase);
   }
 }
 
@@ -340,10 +332,6 @@ void EventLoop::take_over_io(std::uint64_t phase) {
 void EventLoop::run_io_loop() {
   const std::lock_guard io_lock(io_mutex_);
   is_standby_active_ = true;
-  const auto has_dispatch_ended = [this] {
-    const std::lock_guard lock(mutex_);
-    return has_dispatch_ended_;
-  };
   while (!has_dispatch_ended()) poll_beside_handler();
 }
 
@@ -355,7 +343,7 @@ void EventLoop::poll_beside_handler() {
   }
   Links links;
   transmit_deferred(links);
-  poll_sockets(std::min(next_tick_at_, now + kStandbyCheckInterval), false);
+  poll_sockets(std::min(next_tick_at_, now + StallTimer::kInterval), false);
 }
 
 }  // namespace seqlink::detail

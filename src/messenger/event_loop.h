@@ -1,7 +1,7 @@
 // One shard of peers: a dispatch thread, a standby thread and their sockets.
 //
 // The dispatch thread alternates between I/O and handlers, so a message needs no thread handoff. If one
-// dispatch phase lasts for two checks of the standby thread, that thread does the I/O until the phase ends.
+// dispatch phase outlasts the StallTimer, the standby thread does the I/O until the phase ends.
 // With separate_handler_thread, the standby thread does all the I/O.
 // Whichever thread does the I/O holds io_mutex_; no lock is held while a handler runs.
 //
@@ -17,6 +17,7 @@
 #include <thread>
 #include <vector>
 
+#include "messenger/stall_timer.h"
 #include "messenger/wakeup_limiter.h"
 #include "seqlink/messenger.h"
 #include "session/peer.h"
@@ -29,8 +30,10 @@ struct LinkConnection;
 
 class EventLoop {
  public:
-  EventLoop(transport::Poller poller, const Handlers& handlers, const MessengerConfig& config,
-            Duration tick_interval);
+  using Links = std::vector<std::shared_ptr<PeerLink>>;
+
+  EventLoop(transport::Poller poller, FileDescriptor stall_timer, const Handlers& handlers,
+            const MessengerConfig& config, Duration tick_interval);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
@@ -48,6 +51,8 @@ class EventLoop {
 
   void add_link(std::shared_ptr<PeerLink> link);
   void remove_link(const PeerLink* link);
+  // A snapshot. It is shared until the links change, so taking it touches no link.
+  [[nodiscard]] std::shared_ptr<const Links> get_links();
   void queue_dispatch(std::shared_ptr<PeerLink> link);
   // Makes the link write after the running handler, so that its acks and messages share a record.
   void defer_transmit(std::shared_ptr<PeerLink> link);
@@ -61,8 +66,6 @@ class EventLoop {
   [[nodiscard]] TimePoint get_last_pause_end() const { return last_pause_end_; }
 
  private:
-  using Links = std::vector<std::shared_ptr<PeerLink>>;
-
   void run_dispatch_loop();
   void poll_for_dispatch();
   void wait_for_dispatch();
@@ -75,6 +78,7 @@ class EventLoop {
   void dispatch_event(session::Event& event);
   void dispatch_final_events();
   void transmit_deferred(Links& links);
+  [[nodiscard]] bool has_dispatch_ended();
   void run_standby_loop();
   void run_io_loop();
   void take_over_io(std::uint64_t phase);
@@ -82,7 +86,6 @@ class EventLoop {
   // Precondition: io_mutex_ is held.
   std::size_t poll_sockets(TimePoint deadline, bool is_dispatch_thread);
   void handle_timers(TimePoint now);
-  [[nodiscard]] Links get_links();
 
   // Runs application code, and counts it for the standby thread.
   template <typename Function>
@@ -97,9 +100,9 @@ class EventLoop {
   std::atomic<TimePoint> stalled_since_{};
   std::atomic<TimePoint> last_pause_end_{};
   std::atomic<bool> is_standby_active_ = false;
-  std::atomic<bool> is_standby_parked_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_deferred_ = false;
+  StallTimer stall_timer_;
 
   // Owned by the dispatch thread.
   bool is_send_dependent_ = false;
@@ -111,13 +114,13 @@ class EventLoop {
 
   std::mutex mutex_;  // Guards the members down to has_dispatch_ended_.
   Links links_;
+  std::shared_ptr<const Links> links_snapshot_;  // Null after a change.
   Links ready_;
   Links deferred_;
   std::vector<std::unique_ptr<LinkConnection>> retired_;
   std::multimap<TimePoint, std::function<void()>> tasks_;
   TimePoint sleep_deadline_ = TimePoint::min();  // The minimum while the dispatch thread is awake.
   bool has_dispatch_ended_ = false;
-  std::condition_variable standby_condition_;
   std::condition_variable dispatch_condition_;  // Only with separate_handler_thread.
 
   std::mutex io_mutex_;  // Guards the members down to poller_, apart from its thread-safe functions.

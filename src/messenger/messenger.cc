@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "messenger/runtime.h"
+#include "messenger/visit_links.h"
 
 namespace seqlink {
 namespace {
@@ -100,10 +101,10 @@ std::vector<SessionStatus> Messenger::list_sessions(bool include_round_trip_time
   const auto links = runtime_->get_links();
   std::vector<SessionStatus> sessions;
   sessions.reserve(links.size());
-  for (const auto& link : links) {
-    if (auto status = link->get_status(nullptr, include_round_trip_time))
+  detail::visit_links(links, [&](const detail::PeerLink& link) {
+    if (auto status = link.get_status(nullptr, include_round_trip_time))
       sessions.push_back(std::move(*status));
-  }
+  });
   return sessions;
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/log.h"
 #include "common/thread.h"
+#include "messenger/visit_links.h"
 
 namespace seqlink::detail {
 namespace {
@@ -65,8 +66,10 @@ Result<void> Runtime::start_threads() {
   while (loops_.size() < config_.dispatch_threads) {
     auto poller = transport::Poller::create();
     SEQLINK_RETURN_IF_ERROR(poller);
-    loops_.push_back(std::make_unique<EventLoop>(std::move(*poller), handlers_, config_,
-                                                 session::Peer::get_tick_interval(peer_settings_)));
+    auto stall_timer = StallTimer::create_descriptor();
+    SEQLINK_RETURN_IF_ERROR(stall_timer);
+    loops_.push_back(std::make_unique<EventLoop>(std::move(*poller), std::move(*stall_timer), handlers_,
+                                                 config_, session::Peer::get_tick_interval(peer_settings_)));
   }
   auto poller = transport::Poller::create();
   SEQLINK_RETURN_IF_ERROR(poller);
@@ -81,6 +84,7 @@ Result<void> Runtime::start_threads() {
   connector_ = std::make_unique<transport::Connector>(std::move(*poller), std::move(*tls_context),
                                                       config_.listen_address.ip, config_.handshake_timeout,
                                                       std::move(callbacks));
+  connector_->set_joined(config_.join_policy == JoinPolicy::first_session);
   if (!config_.is_client) {
     auto address = connector_->replace_listener(config_.listen_address);
     SEQLINK_RETURN_IF_ERROR(address);
@@ -242,7 +246,8 @@ void Runtime::report_protocol_error(std::string_view peer_name, const Error& err
 MessengerMetrics Runtime::get_metrics() const {
   const std::lock_guard lock(table_mutex_);
   MessengerMetrics metrics = removed_link_metrics_;
-  for (const auto& [name, link] : links_) link->add_metrics(metrics);
+  for (const auto& loop : loops_)
+    visit_links(*loop->get_links(), [&](const PeerLink& link) { link.add_metrics(metrics); });
   connector_->add_metrics(metrics);
   metrics.protocol_errors += protocol_error_count_;
   metrics.send_queue_bytes = send_budget_.get_used_bytes();

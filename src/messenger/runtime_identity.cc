@@ -21,6 +21,7 @@ void Runtime::handle_session_opened() {
 void Runtime::mark_joined() {
   const std::lock_guard lock(table_mutex_);
   if (has_joined_.exchange(true)) return;
+  connector_->set_joined(true);
   for (const auto& [name, link] : links_) link->set_may_connect(true);
 }
 
@@ -50,6 +51,7 @@ void Runtime::apply_identity(std::optional<session::Identity> identity, ResetRea
   if (!identity) return;
   identity_ = *identity;
   has_joined_ = false;
+  connector_->set_joined(config_.join_policy == JoinPolicy::first_session);
   for (const auto& [name, link] : links_) {
     link->set_may_connect(may_connect_to(name));
     link->change_identity(identity, reason);

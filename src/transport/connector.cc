@@ -19,6 +19,10 @@ using std::chrono::milliseconds;
 constexpr Duration kIdleDialSpreadPerPeer = std::chrono::microseconds(1500);
 constexpr Duration kMaxIdleDialSpread = milliseconds(500);
 
+// A session reset or a new address cancels a dial and soon starts another. That one takes over the first
+// one's ClientHello, which is a third of a resumed handshake's cost, and its position in the peer's queue.
+constexpr Duration kCancelledDialLifetime = milliseconds(250);
+
 // After a rebind, peers dial the old port until they learn the new one.
 constexpr Duration kPreviousListenerLifetime = std::chrono::seconds(2);
 
@@ -26,6 +30,9 @@ constexpr Duration kPreviousListenerLifetime = std::chrono::seconds(2);
 constexpr std::size_t kMaxAcceptCount = 256;
 constexpr Duration kEvictionAge = milliseconds(1500);
 constexpr Duration kAcceptRetryDelay = milliseconds(100);
+
+// Between two polls. It bounds the wait of handshakes that have begun, and of a reconnect that arrives.
+constexpr int kMaxAnswersPerPoll = 4;
 
 constexpr std::size_t kMaxFirstRecordFrameBytes = 512;
 constexpr Duration kMaxWait = std::chrono::hours(1);
@@ -54,6 +61,7 @@ void Connector::stop_thread() {
   }
   poller_.wake_waiter();
   if (thread_.joinable()) thread_.join();
+  hello_queues_ = {};
   dials_.clear();
   accepts_.clear();
 }
@@ -91,10 +99,14 @@ void Connector::replace_tls_context(std::shared_ptr<TlsContext> tls_context) {
   post_task([this, tls_context = std::move(tls_context)] { tls_context_ = tls_context; });
 }
 
+void Connector::set_joined(bool is_joined) {
+  post_task([=, this] { is_joined_ = is_joined; });
+}
+
 void Connector::start_dial(const std::string& peer_name, const Address& address, Duration delay,
                            bool is_urgent) {
   post_task([=, this] {
-    if (dials_by_name_.contains(peer_name)) return;
+    if (continue_running_dial(peer_name, address, is_urgent)) return;
     remove_queued_dial(peer_name);
     const bool is_redial = tls_context_->has_keys(peer_name);
     DialQueue& queue = *std::ranges::find_if(dial_queues_, [&](const DialQueue& candidate) {
@@ -103,6 +115,20 @@ void Connector::start_dial(const std::string& peer_name, const Address& address,
     const TimePoint start_at = Clock::now() + (is_urgent ? delay : delay + draw_idle_dial_delay());
     queued_dials_[peer_name] = {address, &queue, queue.names.emplace(start_at, peer_name)};
   });
+}
+
+bool Connector::continue_running_dial(const std::string& peer_name, const Address& address, bool is_urgent) {
+  const auto dial = dials_by_name_.find(peer_name);
+  if (dial == dials_by_name_.end()) return false;
+  Attempt& attempt = *dial->second;
+  // After a rebind, the peer still answers what it has accepted on its old port. But that port may also
+  // belong to a paused process that was replaced, and a waiting message must not take that risk.
+  if (attempt.address == address || (attempt.address.ip == address.ip && !is_urgent)) {
+    attempt.cancelled_at.reset();
+    return true;
+  }
+  remove_attempt(attempt);
+  return false;
 }
 
 Duration Connector::draw_idle_dial_delay() {
@@ -114,9 +140,28 @@ Duration Connector::draw_idle_dial_delay() {
 void Connector::cancel_dial(const std::string& peer_name) {
   post_task([=, this] {
     remove_queued_dial(peer_name);
-    if (const auto dial = dials_by_name_.find(peer_name); dial != dials_by_name_.end())
+    const auto dial = dials_by_name_.find(peer_name);
+    if (dial == dials_by_name_.end()) return;
+    if (dial->second->handshake) {
+      dial->second->cancelled_at = Clock::now();
+    } else {
       remove_attempt(*dial->second);
+    }
   });
+}
+
+TimePoint Connector::close_cancelled_dials(TimePoint now) {
+  TimePoint deadline = TimePoint::max();
+  for (auto next = dials_.begin(); next != dials_.end();) {
+    Attempt& attempt = *next++;
+    if (!attempt.cancelled_at) continue;
+    if (const TimePoint close_at = *attempt.cancelled_at + kCancelledDialLifetime; close_at > now) {
+      deadline = std::min(deadline, close_at);
+    } else {
+      remove_attempt(attempt);
+    }
+  }
+  return deadline;
 }
 
 void Connector::remove_queued_dial(const std::string& peer_name) {
@@ -139,9 +184,11 @@ void Connector::run_loop() {
       tasks.swap(tasks_);
     }
     for (const auto& task : tasks) task();
+    const TimePoint answer_at = answer_client_hellos();
     const TimePoint now = Clock::now();
-    const TimePoint deadline = std::min({now + kMaxWait, begin_due_dials(now), expire_attempts(dials_, now),
-                                         expire_attempts(accepts_, now), update_accepting(now)});
+    const TimePoint deadline =
+        std::min({now + kMaxWait, answer_at, close_cancelled_dials(now), begin_due_dials(now),
+                  expire_attempts(dials_, now), expire_attempts(accepts_, now), update_accepting(now)});
     // An event removes only its own attempt, so the other pointers in the batch stay valid.
     for (const epoll_event& event : poller_.wait_for_events(deadline - now)) {
       if (event.data.ptr == this) {
@@ -154,12 +201,48 @@ void Connector::run_loop() {
   }
 }
 
+Connector::HelloQueue& Connector::get_hello_queue(KeyOffer key_offer) {
+  return hello_queues_.at(static_cast<std::size_t>(key_offer));
+}
+
+TimePoint Connector::answer_client_hellos() {
+  TimePoint deadline = TimePoint::max();
+  int answer_count = 0;
+  for (HelloQueue& queue : hello_queues_) {
+    // With every slot taken, a wait for the join would keep out the peers that the join needs.
+    const bool waits_for_join =
+        !is_joined_ && &queue == &get_hello_queue(KeyOffer::unknown_key) && accepts_.size() < kMaxAcceptCount;
+    while (!queue.empty()) {
+      const auto [connected_at, attempt] = *queue.begin();
+      const TimePoint now = Clock::now();
+      if (answer_count == kMaxAnswersPerPoll) return now;
+      if (waits_for_join && now < connected_at + handshake_timeout_ / 4) {
+        deadline = connected_at + handshake_timeout_ / 4;
+        break;
+      }
+      if (now - connected_at > handshake_timeout_ * 3 / 4) {
+        // Its dialer would time out before the handshake ends. In a long queue, every dialer would.
+        fail_attempt(*attempt, {ErrorCode::timed_out, "it waited for three quarters of handshake_timeout"});
+        continue;
+      }
+      queue.erase(queue.begin());
+      ++answer_count;
+      poller_.modify_descriptor(attempt->socket.get(), EPOLLIN, attempt);
+      advance_attempt(*attempt);
+    }
+  }
+  return deadline;
+}
+
 TimePoint Connector::begin_due_dials(TimePoint now) {
   if (dials_.empty() && queued_dials_.empty()) dial_window_.limit_estimate();
   TimePoint deadline = TimePoint::max();
+  // The peers whose ClientHellos wait here are mostly those that this process would dial.
+  const std::size_t idle_slot_count =
+      std::ranges::all_of(hello_queues_, &HelloQueue::empty) ? dial_window_.get_slot_count() : 1;
   for (DialQueue& queue : dial_queues_) {
-    // Urgent dials have twice the slots, so that idle ones never make them wait.
-    const std::size_t slot_count = dial_window_.get_slot_count() * (queue.is_urgent ? 2 : 1);
+    // Urgent dials have more slots, so that idle ones never make them wait.
+    const std::size_t slot_count = queue.is_urgent ? 2 * dial_window_.get_slot_count() : idle_slot_count;
     while (!queue.names.empty()) {
       TimePoint start_at = queue.names.begin()->first;
       if (dials_.size() >= slot_count) {
@@ -216,19 +299,17 @@ void Connector::begin_dial(const std::string& peer_name, const Address& address)
 }
 
 void Connector::accept_connections(const FileDescriptor& listener) {
-  constexpr int kBatchSize = 8;
-  for (int count = 0; count < kBatchSize && accepts_.size() < kMaxAcceptCount; ++count) {
+  for (std::size_t count = 0; count < kMaxAcceptCount && accepts_.size() < kMaxAcceptCount; ++count) {
     std::unique_lock lock(mutex_);
     if (!listener) return;
     FileDescriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     const int error_number = errno;
     lock.unlock();
-    if (socket && get_receive_idle_time(socket.get()) > handshake_timeout_ * 3 / 4) {
-      // Its dialer would time out before the handshake ends. In a long backlog, every dialer would.
-      ++failed_accept_count_;
-    } else if (socket) {
+    if (socket) {
       Address address = get_remote_address(socket.get()).value_or(Address{});
-      add_attempt(accepts_, {.address = std::move(address), .socket = std::move(socket)},
+      const TimePoint connected_at = Clock::now() - get_receive_idle_time(socket.get());
+      add_attempt(accepts_,
+                  {.address = std::move(address), .socket = std::move(socket), .connected_at = connected_at},
                   EPOLLIN | EPOLLRDHUP);
     } else if (error_number != ECONNABORTED) {
       if (error_number == EAGAIN) return;
@@ -285,11 +366,21 @@ Result<bool> Connector::receive_first_record(Attempt& attempt) {
 }
 
 void Connector::handle_attempt_event(Attempt& attempt, std::uint32_t events) {
-  if ((events & EPOLLRDHUP) != 0 && !attempt.handshake && !attempt.result.connection) {
+  if (attempt.cancelled_at) {
+    remove_attempt(attempt);
+  } else if (!attempt.dialed_name.empty() || attempt.handshake || attempt.result.connection) {
+    advance_attempt(attempt);
+  } else if (events != EPOLLIN) {
     fail_attempt(attempt,
                  {ErrorCode::io_error, "the dialer closed the connection before its handshake began"});
-    return;
+  } else {
+    attempt.key_offer = tls_context_->peek_key_offer(attempt.socket.get());
+    get_hello_queue(*attempt.key_offer).emplace(attempt.connected_at, &attempt);
+    poller_.modify_descriptor(attempt.socket.get(), EPOLLRDHUP, &attempt);
   }
+}
+
+void Connector::advance_attempt(Attempt& attempt) {
   const Result<bool> is_finished = continue_attempt(attempt);
   if (!is_finished) {
     fail_attempt(attempt, is_finished.error());
@@ -314,12 +405,13 @@ void Connector::fail_attempt(Attempt& attempt, const Error& error) {
   }
   if (failed.dialed_name.empty()) {
     ++failed_accept_count_;
-  } else {
+  } else if (!failed.cancelled_at) {
     callbacks_.on_dial_failed(failed.dialed_name, description);
   }
 }
 
 Connector::Attempt Connector::remove_attempt(Attempt& attempt) {
+  if (attempt.key_offer) get_hello_queue(*attempt.key_offer).erase({attempt.connected_at, &attempt});
   Attempt removed = std::move(attempt);
   poller_.remove_descriptor(removed.socket ? removed.socket.get() : removed.result.connection->get_socket());
   dials_by_name_.erase(removed.dialed_name);

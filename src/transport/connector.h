@@ -2,6 +2,9 @@
 //
 // Public functions are thread-safe and never wait for the thread, except stop_thread. Callbacks run on the
 // thread with no lock held. Connections that have not proved a name are bounded in count, size and time.
+//
+// Under overload, handshakes that have begun go first, then reconnects, then first connections. Serving all
+// in turn would make all of them time out. See journal/dial-congestion.md.
 #pragma once
 
 #include <atomic>
@@ -10,6 +13,7 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "seqlink/status.h"
@@ -49,6 +53,9 @@ class Connector {
   // At most one dial exists for each name. See session::PeerHost::start_dial.
   void start_dial(const std::string& peer_name, const Address& address, Duration delay, bool is_urgent);
   void cancel_dial(const std::string& peer_name);
+  // A process that has not joined refuses most peers after their handshake. So while `is_joined` is false,
+  // reconnects that need certificates wait for the join, for at most a quarter of handshake_timeout.
+  void set_joined(bool is_joined);
   void post_task(std::function<void()> task);
   void add_metrics(MessengerMetrics& metrics) const;
 
@@ -61,7 +68,13 @@ class Connector {
     std::unique_ptr<TlsHandshake> handshake;
     EstablishedConnection result;  // Has the socket once TLS has finished.
     std::list<Attempt>::iterator position;
+    std::optional<TimePoint> cancelled_at;  // Dials only.
+    // Accepted connections only.
+    TimePoint connected_at;             // Before its time in the listener's backlog.
+    std::optional<KeyOffer> key_offer;  // Set when its ClientHello arrives.
   };
+  // Accepted connections with a ClientHello that is not answered yet, oldest first.
+  using HelloQueue = std::set<std::pair<TimePoint, Attempt*>>;
 
   struct DialQueue {
     bool is_urgent = false;
@@ -76,19 +89,26 @@ class Connector {
 
   void run_loop();
   [[nodiscard]] Duration draw_idle_dial_delay();
+  // Returns false if no dial to `peer_name` is running afterwards.
+  [[nodiscard]] bool continue_running_dial(const std::string& peer_name, const Address& address,
+                                           bool is_urgent);
   void remove_queued_dial(const std::string& peer_name);
-  // These three return when they next have work.
+  // These five return when they next have work.
+  [[nodiscard]] TimePoint answer_client_hellos();
   [[nodiscard]] TimePoint begin_due_dials(TimePoint now);
   [[nodiscard]] TimePoint expire_attempts(std::list<Attempt>& attempts, TimePoint now);
+  [[nodiscard]] TimePoint close_cancelled_dials(TimePoint now);
   [[nodiscard]] TimePoint update_accepting(TimePoint now);
   void begin_dial(const std::string& peer_name, const Address& address);
   void accept_connections(const FileDescriptor& listener);
   void close_previous_listener();  // Precondition: mutex_ is held.
+  [[nodiscard]] HelloQueue& get_hello_queue(KeyOffer key_offer);
   void add_attempt(std::list<Attempt>& attempts, Attempt attempt, std::uint32_t events);
   // Returns true when the attempt has its result.
   [[nodiscard]] Result<bool> continue_attempt(Attempt& attempt);
   [[nodiscard]] static Result<bool> receive_first_record(Attempt& attempt);
   void handle_attempt_event(Attempt& attempt, std::uint32_t events);
+  void advance_attempt(Attempt& attempt);
   void fail_attempt(Attempt& attempt, const Error& error);
   Attempt remove_attempt(Attempt& attempt);
 
@@ -113,6 +133,8 @@ class Connector {
   std::shared_ptr<TlsContext> tls_context_;
   std::list<Attempt> dials_;  // Oldest first, like accepts_.
   std::list<Attempt> accepts_;
+  std::array<HelloQueue, 3> hello_queues_;  // By KeyOffer.
+  bool is_joined_ = true;
   std::map<std::string, Attempt*> dials_by_name_;
   std::map<std::string, QueuedDial> queued_dials_;
   // In order of priority.

@@ -122,6 +122,22 @@ void TlsContext::remove_keys(const std::string& peer_name) {
   for (const KeyPair& keys : node.mapped()) peers_by_accept_key_.erase(keys.accept_key.id);
 }
 
+KeyOffer TlsContext::peek_key_offer(int socket) const {
+  // pre_shared_key is the last extension (RFC 8446, 4.2.11), and with one of our keys it has a fixed size.
+  // The header has its type and three sizes, and the trailer has the key's age and the binder.
+  constexpr std::array<unsigned char, 8> kHeader{0, TLSEXT_TYPE_psk, 0, 59, 0, 22, 0, sizeof(KeyId)};
+  constexpr std::size_t kTrailerBytes = 4 + 3 + SHA256_DIGEST_LENGTH;
+  constexpr ssize_t kExtensionBytes = kHeader.size() + sizeof(KeyId) + kTrailerBytes;
+  std::array<unsigned char, 1024> hello{};
+  const ssize_t size = ::recv(socket, hello.data(), hello.size(), MSG_PEEK);
+  if (size < kExtensionBytes) return KeyOffer::none;
+  const unsigned char* extension = &hello[size - kExtensionBytes];
+  if (!std::equal(kHeader.begin(), kHeader.end(), extension)) return KeyOffer::none;
+  KeyId key_id;
+  std::memcpy(key_id.data(), extension + kHeader.size(), key_id.size());
+  return peers_by_accept_key_.contains(key_id) ? KeyOffer::known_key : KeyOffer::unknown_key;
+}
+
 TlsHandshake::TlsHandshake(std::shared_ptr<TlsContext> context, int socket, std::string expected_name)
     : context_(std::move(context)),
       ssl_(SSL_new(context_->context_.get())),

@@ -18,6 +18,13 @@
 
 namespace seqlink::transport {
 
+// What a ClientHello offers, in order of priority. Nothing is authenticated yet, so it is only a hint.
+enum class KeyOffer {
+  known_key,
+  unknown_key,  // A reconnect that needs certificates, usually because this process has restarted.
+  none,
+};
+
 class TlsContext {
  public:
   // Fails unless the certificate is for `name`, matches the key and is signed by the authority.
@@ -30,6 +37,8 @@ class TlsContext {
   [[nodiscard]] bool has_keys(const std::string& peer_name) const {
     return keys_by_peer_.contains(peer_name);
   }
+  // Reads the ClientHello that is waiting in `socket`, and leaves it there.
+  [[nodiscard]] KeyOffer peek_key_offer(int socket) const;
   // The peers with which a handshake has succeeded.
   [[nodiscard]] std::size_t get_peer_count() const { return keys_by_peer_.size(); }
 

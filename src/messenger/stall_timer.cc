@@ -1,0 +1,45 @@
+#include "messenger/stall_timer.h"
+
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include "common/assert.h"
+#include "common/result.h"
+
+namespace seqlink::detail {
+
+Result<FileDescriptor> StallTimer::create_descriptor() {
+  FileDescriptor descriptor(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  if (!descriptor) return make_system_error("timerfd_create");
+  return descriptor;
+}
+
+void StallTimer::begin_phase(TimePoint now) {
+  are_phases_frequent_ = now - std::exchange(last_phase_at_, now) < 2 * kInterval;
+  if (expires_at_.load(std::memory_order_relaxed) < now + kInterval) set_expiry(now + 2 * kInterval);
+}
+
+void StallTimer::end_phase() {
+  // Otherwise the next phase probably postpones the timer before it expires.
+  if (!are_phases_frequent_) set_expiry({});
+}
+
+void StallTimer::wake_waiter() { set_expiry(Clock::now()); }
+
+void StallTimer::set_expiry(TimePoint expires_at) {
+  expires_at_ = expires_at;
+  const std::int64_t nanoseconds = std::chrono::nanoseconds(expires_at.time_since_epoch()).count();
+  const itimerspec time{.it_value = {nanoseconds / std::nano::den, nanoseconds % std::nano::den}};
+  const int status = ::timerfd_settime(descriptor_.get(), TFD_TIMER_ABSTIME, &time, nullptr);
+  SEQLINK_ASSERT(status == 0, "errno {}", errno);
+}
+
+void StallTimer::wait_for_expiry() const {
+  std::uint64_t expiry_count = 0;
+  // The second condition skips an expiry that a new phase has postponed since.
+  while (::read(descriptor_.get(), &expiry_count, sizeof(expiry_count)) < 0 ||
+         Clock::now() < expires_at_.load()) {
+  }
+}
+
+}  // namespace seqlink::detail
