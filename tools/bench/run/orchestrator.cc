@@ -28,7 +28,7 @@ constexpr Duration kClockTolerance = 1s;
 constexpr Duration kConfirmationTime = 3s;
 constexpr Duration kMultiHostCatchUpTime = 6s;
 constexpr Duration kRestartDelay = 1s;
-constexpr std::uint32_t kMinStartWindowSize = 16;
+constexpr std::uint32_t kStartWindowSizePerCore = 8;  // A smaller window leaves cores idle.
 constexpr std::uint32_t kStartProgressInterval = 500;
 
 double to_milliseconds(Duration duration) { return 1e3 * to_seconds(duration); }
@@ -157,7 +157,7 @@ class Orchestrator {
   Result<void> start_daemons_in_window() {
     const Topology topology(config_.workload.cluster, config_.workload.seed);
     const std::span<ClusterProcess> daemons = cluster_.get_daemons();
-    const std::uint32_t window_size = std::max(kMinStartWindowSize, 2 * count_usable_cores());
+    const std::uint32_t window_size = kStartWindowSizePerCore * count_usable_cores();
     for (std::uint32_t index = 0; index < daemons.size(); ++index) {
       if (index >= window_size) {
         const std::uint32_t oldest_index = index - window_size;
