@@ -57,6 +57,9 @@ Namespaces at 280 Mbit/s with a queue of 800 kB, one machine for each variant. T
 | The probes of a replay raised the deadlock detector's wait depth from 5 to 20 in 6 ms, and a ring within its bounds was reset | Seed 5354, the only one of 400,000 | A peer's depth rises at most twice for each tick |
 | A queue that waits for its turn counted as stalled | Reading that trace | It counts as moving. No seed of 300,000 needs this rule |
 
+On unlimited links, pacing costs nothing measurable: recovery from the partition took 1.6, 2.2 and 2.7 s, against 1.6, 2.5
+and 2.8 s without it (alternating runs). With half of the machines on the released version, replays to them took 6.5 s.
+
 ## Open
 
 - A queue of only 10 to 20 packets still loses some. At 63% steady load and 600 kB of queue, one connection in a 35 s replay

@@ -42,7 +42,7 @@ the exact state. In the table, `protocol` means that correct peers caused a prot
 without its stated cause.
 
 `waiting_request_keeps_credit` survived 300,000 seeds, until the simulator checked that unused credit is returned.
-`slow_peer_blocks_escalation` survived 200,000, and its rule went away with the detector's redesign. All 54 current
+`slow_peer_blocks_escalation` survived 200,000, and its rule went away with the detector's redesign. All 57 current
 mutations are detected.
 
 | Mutation | First failing seed | Property |
@@ -57,11 +57,11 @@ mutations are detected.
 | `retirement_keeps_record` | 1 | P2 |
 | `incarnation_change_keeps_handshakes` | 48 | protocol |
 | `controller_ignores_superseded` | 24 | P3 |
-| `follower_ignores_reject` | 57 | P3 |
+| `follower_ignores_reject` | 21 | P3 |
 | `follower_reopens_closed_epoch` | 666 | P3 |
 | `follower_skips_epoch_reset` | 72 | protocol |
 | `ignore_closed_epoch` | 94 | P3 |
-| `ignore_closed_epoch_incarnation` | 238 | cause |
+| `ignore_closed_epoch_incarnation` | 296 | cause |
 | `ignore_generation` | 14 | P3 |
 | `dial_during_handshake` | 3 | P3 |
 | `finished_dial_is_not_cancelled` | 3 | P3 |
@@ -94,10 +94,13 @@ mutations are detected.
 | `largest_dependent_refusal_blocks_others` | 18305 | cause |
 | `no_credit_escalation` | 5004 | P4 |
 | `no_wait_for_other_queues` | 493 | P3 |
-| `reset_while_a_slow_peer_holds_memory` | 50626 | P4 |
+| `reset_while_a_slow_peer_holds_memory` | 330051 | P4 |
 | `no_wait_for_credit` | 724 | P3 |
 | `no_deadlock_reset` | 846 | P3 |
 | `no_label_restart` | 41151 | P3 |
 | `reset_ignores_earlier_reset` | 57028 | cause |
 | `reset_with_a_slow_consumer` | 124671 | P4 |
 | `waiting_request_keeps_credit` | 9 | P4 |
+| `replay_turn_is_never_requested` | 9 | P3 |
+| `replay_turn_has_no_probe` | 9 | P3 |
+| `replay_probes_raise_the_wait_depth` | 5354 | P4 |

@@ -30,7 +30,8 @@ INSTANTIATE_TEST_SUITE_P(From, SessionSeedTest,
 
 // Seeds that once ended in a deadlock reset although the cycle could still move.
 TEST(SessionRegressionTest, SeedsKeepEveryPromise) {
-  for (const std::uint64_t seed : {5354, 50626, 124671, 392524}) EXPECT_NO_THROW(run_seed(seed)) << "seed " << seed;
+  for (const std::uint64_t seed : {5354, 50626, 124671, 330051, 392524})
+    EXPECT_NO_THROW(run_seed(seed)) << "seed " << seed;
 }
 
 TEST(SessionDeterminismTest, SeedReproducesItsTrace) {

@@ -81,7 +81,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("simulator", choices=["monitor", "session"], help="a directory in tests/simulation")
     parser.add_argument("names", nargs="*", help="mutations from its mutations.toml (default: all)")
-    parser.add_argument("--seed-count", type=int, default=300_000, help="limit for each mutation")
+    parser.add_argument("--seed-count", type=int, default=400_000, help="limit for each mutation")
     parser.add_argument("--jobs", type=int, default=8)
     parser.add_argument("--check", action="store_true", help="only verify that each mutation applies")
     arguments = parser.parse_args()
