@@ -13,6 +13,38 @@ It closes a connection without a handshake if the dialer has closed it, or if it
 quarters of `handshake_timeout`. Without the second rule, a long FIFO serves only dialers that are about to give up. These
 were built together with the first window, and not measured by themselves.
 
+### Slow reconnects in a cold start
+
+Up to 5 of 240,000 sessions stayed down for 12 to 13 s. The suspect was a late starter's queue, but the histories also showed pairs that
+had both started in the first second. 450 daemons on 6 cores reproduce it. The logs gave the sequence:
+
+1. A daemon has 1/75 of a core, and served its accepted handshakes in turn, so with dozens of them each took about 5 s. The dialers'
+   windows do not see that queue.
+2. One side finished just inside `handshake_timeout`, and the other closed the connection with "expired before RESUME". That is how a
+   session lost a connection with no fault.
+3. The reconnect went first at its dialer, but at the acceptor it joined the same queue, and timed out two or three times.
+
+Now handshakes that have begun go first, and new ones are answered four at a time, reconnects first. The acceptor recognizes a
+reconnect by the key in its ClientHello. With 450 daemons on a shared machine, connection ends lost in the cold start went from 188 to 6-26,
+and the longest such outage from 10.2 to 3.0-3.5 s.
+
+Closing a waiting connection after half of `handshake_timeout`, not three quarters, was a mistake: a restart storm then discarded
+16,000 to 21,000 ClientHellos.
+
+A restarted daemon also ran handshakes with certificates before it had joined, and then refused those peers. Such reconnects now wait for
+the join. This was not measured by itself.
+
+## Cancelled dials
+
+Counting the outcome of every attempt at full size showed 25,000 cancelled dials in `mark_down_reset` and 20,000 in `restart`, for
+23,400 sessions. Each peer dials the target at once, and its ClientHello waits there. Then the map brings the new port or incarnation,
+which cancels the dial and starts another. A cancelled dial now keeps its connection for 250 ms, and the next dial continues it.
+
+With 450 daemons and 4,300 sessions in a storm, cancelled dials went from 4,295 and 3,954 to 768 and 949, though the second run also had a fifth
+less load. At full size, together with the three-quarters rule, the two recoveries went from 3.6 and 8.1-9.6 s to 2.6-3.7 and 5.0-7.8 s.
+
+Left alone: 150,000 refused connections while the 120 daemons are down, and crossing dials, about 5% of a cold start's handshakes.
+
 ## The dialer
 
 "Mass reconnect" aborts every connection of 150 daemons with 148 peers on 2 cores of a busy machine: as many daemons for

@@ -7,7 +7,7 @@
 | Handshakes timed out in each other's queues, and the cold start never ended | [dial-congestion.md](dial-congestion.md) |
 | OpenSSL's lookups, and a key exchange in each resumed handshake | [handshake-cost.md](handshake-cost.md) |
 | Idle keepalives needed the whole machine | [idle-cost.md](idle-cost.md) |
-| The load itself takes 83% of the machine, at about 100 us a message | Not removed |
+| The load itself takes 83% of the machine, at about 100 us a message | Cut by a tenth: [idle-cost.md](idle-cost.md) |
 
 ## Runs of `storm-full`
 
@@ -31,18 +31,71 @@ A restart storm needs 24,000 first connections, about 80 CPU-seconds: 2.5 s even
 about 30 CPU-seconds of handshakes, and the load leaves 5 cores. But 11% of the machine was idle at the start of `mark_down`, so
 pacing has a share in the miss too.
 
-**Open:** when all daemons start at once, up to 5 of 240,000 sessions stay down for 12 to 13 s. The outages are longer than any
-storm's recovery, so they are in the cold start. The suspected cause, not confirmed: a daemon that starts late is dialed by
-all its peers at once and has one daemon's share of the CPU, so a reconnect to it times out twice. The dialers' windows do not see
-that queue. An acceptor that serves resumed handshakes first would be the next step.
+| Share of 32 cores in those runs (`perf record -a`, 2 s) | Event loops | Handshake threads | Other | Idle |
+| --- | --- | --- | --- | --- |
+| Load without a storm | 77% | 0% | 6% | 17% |
+| Start of `mark_down` | 73% | 10% | 6% | 11% |
+| Start of the recovery from `restart` | 57% | 38% | 5% | 0% |
 
-Not tried: the standby threads, which wake every 40 ms under load, take 4% of the machine.
+## The second round
+
+It fixed the slow reconnects ([dial-congestion.md](dial-congestion.md)), stopped discarding a ClientHello for each session of a storm
+(the same entry), and cut a daemon's steady CPU time by a tenth ([idle-cost.md](idle-cost.md)). Old and new alternated on an otherwise
+empty machine. "Wait" is the time that its virtual CPUs waited for the host. It was higher in the old version's first two runs, so the
+third pair is the fairest. A new run's wait also covers the default start below and the map benchmark.
+
+| Version | Start | Wait, s | Cold start, s | CPU-s | Recoveries, s | us a message | `slow_reconnect` | Longest reconnect, s | Largest daemon, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Old | At once | 110 | 32.5 | 946 | 4.4, 4.7, 10.0 | 119 | 1 | 10.9 | 31 |
+| New | At once | 37 | 25.8 | 792 | 2.9, 3.0, 6.6 | 90 | 0 | 6.5 | 25 |
+| Old | At once | 79 | 29.7 | 890 | 3.9, 4.2, 9.5 | 106 | 0 | 9.3 | 27 |
+| New | At once | 12 | 26.3 | 806 | 2.8, 3.0, 5.8 | 89 | 0 | 5.7 | 27 |
+| Old | At once | 9 | 26.7 | 824 | 3.2, 4.2, 8.2 | 103 | 0 | 8.1 | 24 |
+| New | At once | 6 | 24.5 | 755 | 2.5, 2.8, 5.6 | 89 | 0 | 5.5 | 26 |
+| New | Default | | 27.8 | 830 | 2.4, 2.7, 5.9 | 88 | 0 | 5.7 | 31 |
+| New | Default | | 26.2 | 783 | 2.4, 2.6, 5.0 | 88 | 0 | 4.9 | 34 |
+| New | Default | | 26.5 | 793 | 2.5, 2.7, 5.8 | 89 | 0 | 5.7 | 26 |
+
+An earlier run of the new code, with a wait of 33 s, took 27.1 s and recovered in 3.4, 3.7 and 7.8 s. Its median daemon had 20.0 MiB,
+and its 99th percentile 21.1 MiB.
+
+The cost elsewhere, in three alternating runs:
+
+| | Old | New |
+| --- | --- | --- |
+| `storm`, worst-second p99 of replication, ms | 52, 33, 35 | 52, 29, 27 |
+| The same of the peak stream | 197, 63, 80 | 94, 189, 53 |
+| `storm`, us a message | 61.7, 54.8, 57.3 | 58.7, 54.0, 51.7 |
+| `mesh`, us a message | 68.1, 65.4, 69.5 | 66.5, 64.4, 65.3 |
+
+The benchmark's start window, one run each: 2 daemons for each core took 33.2 s with about 10% of the machine idle (before cancelled
+dials were reused), 4 took 27.6 s and 8 took 25.8 s. It is now 8.
+
+**Open:** the cold start, the three recoveries and the largest daemon's memory miss their targets. The machine is now full throughout
+each storm, and no function of the product is above about 1% of a profile. A restart storm's handshakes alone need more than 2 s of an
+empty machine.
 
 ## 10,000 daemons
 
 Processes would need 70,000 threads, and `kernel.pid_max` is 32,768. Several messengers in a process would still need 30,000.
 `seqlink-map-benchmark` therefore drives the sans-I/O agent and session over real sockets from 24 threads.
 
-Started all at once, its 10,000 daemons were up after 20 s, but 439 were marked down for silence. The likely cause is the benchmark:
-one thread decodes the whole map for 416 daemons in turn, and sends none of their statuses meanwhile. The monitors used at most
-0.76 core each. With the starts spread over 15 s there was no false mark-down.
+Started all at once, its 10,000 daemons were up after 20 s, but 439 were marked down for silence. The first guess blamed the benchmark:
+one thread decoded the whole map for 416 daemons in turn. That was mostly wrong. The daemons that were marked down had never been
+silent for more than 4.4 s, and the leader waits 8 s. A trace of their messages showed two bugs in the product:
+
+| Bug | Fix |
+| --- | --- |
+| Map updates for slow daemons filled a monitor's send queue. A message that had to wait paused delivery from its daemon, so the monitor did not read that daemon's statuses | Only a request pauses delivery. A status adds nothing to the backlog |
+| After 2 s without an answer, a daemon sent its status only to the next monitor, even while the handshake with it took many seconds | Until the next monitor is connected, the status also goes to the connected ones |
+
+| Version, on a shared machine | False mark-downs |
+| --- | --- |
+| Before | 318 |
+| Only the monitor's fix | 285 |
+| Only the daemon's fix | 334, 137 |
+| Both | 66, 0 |
+| Both, and a benchmark daemon decodes only its own records | 0, 0, 0 |
+
+The 66 were the benchmark's: each had sent nothing for 6.0 to 7.2 s, which is beyond `connection_timeout`. The benchmark now prints that
+gap for each false mark-down.

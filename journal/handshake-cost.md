@@ -42,6 +42,9 @@ On a quiet machine the final figures are 1,089 and 254 us with hot caches.
 | Huge pages and one arena for `malloc` | 175 CPU-s for 40,000 sessions, against 158 and 122 without, and 3 MiB more memory |
 | `SCHED_BATCH` for the connector | 132 CPU-s: inside the noise |
 | 32 dials at once, for warmer caches | 118 CPU-s: inside the noise, and 4 MiB more memory |
+| HMAC from OpenSSL's deprecated SHA functions | 1.7% less CPU in a cold start. Not kept: it is cryptographic code of our own on a deprecated interface |
+| One reused HMAC context for the record keys | 335 against 334 ms for each daemon's cold start |
+| No `SSL_MODE_RELEASE_BUFFERS` | 333 against 334 ms, and 0.3 MiB more memory |
 | Ed25519 certificates (not built) | The probe measured 960 against 990 us |
 | An RSA authority (not built) | Would save about 10%, by estimate |
 | Resuming with an HMAC challenge outside TLS (not built) | Tens of microseconds, by estimate, but an authentication protocol of our own |
