@@ -110,15 +110,21 @@ def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
                     yield Violation("delivery_stopped", evidence)
 
 
+def crosses_bottleneck(history: History, name: str, peer: str) -> bool:
+    return any(bottleneck.limits_session(name, peer) for bottleneck in history.bottlenecks)
+
+
 def check_delivery_delays(index: TrafficIndex) -> Iterator[Violation]:
-    """With sparse traffic, no backlog exists, and each message must meet the limits by itself."""
+    """Each message must meet the limits by itself if traffic is sparse, or if it bypasses the bottlenecks."""
     history = index.history
     for (process_id, slot), delivery in index.delivery_by_origin.items():
         sender, send = history.processes.get(process_id), index.find_send(delivery)
-        if not (sender and send and sender.options["is_sparse"] and send.result == OK):
+        if not (sender and send and send.result == OK and delivery.start_ns > send.end_ns + GAP_LIMIT_NS):
             continue
-        if delivery.start_ns > send.end_ns + GAP_LIMIT_NS:
-            receiver = history.node_names[send.peer_index]
+        receiver = history.node_names[send.peer_index]
+        if sender.options["is_sparse"] or (
+            history.bottlenecks and not crosses_bottleneck(history, sender.name, receiver)
+        ):
             faults = [
                 fault for fault in history.faults if may_stop_link(history, fault, sender.name, receiver)
             ]
@@ -145,11 +151,13 @@ def check_confirmation_delays(index: TrafficIndex) -> Iterator[Violation]:
                 sample.start_ns < finished_ns + limit_ns
                 or not notice
                 or notice["start_ns"] < history.shutdown_ns
-                # The limit is promised for idle sessions. On a saturated link, an ack waits behind data.
-                or backlog_start_ns < sample.start_ns < backlog_end_ns
             ):
                 continue
             peer = history.node_names[sample.peer_index]
+            # The limit is promised for idle sessions. On a saturated link, an ack waits behind data.
+            is_during_backlog = backlog_start_ns < sample.start_ns < backlog_end_ns
+            if is_during_backlog and crosses_bottleneck(history, process.name, peer):
+                continue
             if not any(
                 fault.kind not in RECEIVER_FAULT_KINDS
                 and may_stop_link(history, fault, process.name, peer)

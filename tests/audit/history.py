@@ -144,6 +144,12 @@ class Bottleneck:
     # The router's counters `bytes`, `drops` and `backlog`, during History.backlog_interval.
     queue_samples: list[dict[str, int]] = field(default_factory=list)
 
+    def limits_session(self, name: str, peer: str) -> bool:
+        """Returns whether it carries that session's messages or acks."""
+        return (name in self.senders and peer in self.receivers) or (
+            peer in self.senders and name in self.receivers
+        )
+
 
 @dataclass
 class History:

@@ -5,7 +5,7 @@ from functools import partial
 
 import cluster_scenarios
 import messenger_scenarios
-from bottleneck_scenarios import plan_replay
+from bottleneck_scenarios import plan_replay, plan_replay_faults, plan_replay_isolation
 from deployment import Deployment
 from scenario_setup import FaultThread
 
@@ -39,6 +39,8 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "replay_pause": partial(
         plan_replay, fault_kind="pause", limited_interfaces=["to_local"], mtu=60_000, queue_s=0.5
     ),
+    "replay_faults": plan_replay_faults,
+    "replay_isolation": plan_replay_isolation,
     "lock_cycle": messenger_scenarios.plan_lock_cycle,
     "ring": partial(messenger_scenarios.plan_ring, may_deadlock=False),
     "cycles": partial(messenger_scenarios.plan_ring, may_deadlock=True),

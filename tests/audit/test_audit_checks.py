@@ -261,6 +261,12 @@ def add_bottleneck(history: History) -> None:
     history.backlog_interval = (to_ns(22), to_ns(30))
 
 
+def add_unrelated_bottleneck(history: History) -> None:
+    add_bottleneck(history)
+    history.bottlenecks[0].receivers = ["daemon.2"]
+    history.backlog_interval = (to_ns(22), to_ns(60))
+
+
 def add_outage(start_s: float, end_s: float) -> Alteration:
     """The receiver's session is disconnected in this interval, and then replays until 45 s."""
     changes = [(1, OK, 0), (start_s, PENDING, 0), (end_s, PENDING, REPLAYING_FLAG), (45, OK, 0)]
@@ -351,6 +357,13 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
     ("slow_drain", combine(add_bottleneck, delay_delivery(21, 33))),
     ("slow_drain", combine(add_bottleneck, delay_delivery(30, 36))),
     ("slow_drain", combine(add_bottleneck, remove_deliveries(36, 36))),
+    ("late_delivery", combine(add_unrelated_bottleneck, delay_delivery(30, 36))),
+    (
+        "late_confirmation",
+        combine(
+            add_unrelated_bottleneck, alter_traffic(RESTARTED_SENDER, 21, kind=CONFIRMATION, sequence=13)
+        ),
+    ),
     ("slow_handshake", alter_event(SENDER, "sample", max_handshake_ns=to_ns(7))),
     ("send_queue_limit", alter_event(SENDER, "sample", peak_send_queue_bytes=MEBIBYTE + 1)),
     ("send_queue_limit", alter_traffic(SENDER, 19, payload_bytes=MEBIBYTE)),
