@@ -84,7 +84,7 @@ Result<void> Runtime::start_threads() {
   connector_ = std::make_unique<transport::Connector>(std::move(*poller), std::move(*tls_context),
                                                       config_.listen_address.ip, config_.handshake_timeout,
                                                       std::move(callbacks));
-  connector_->set_joined(config_.join_policy == JoinPolicy::first_session);
+  connector_->set_joined(may_connect_to_any_peer());
   if (!config_.is_client) {
     auto address = connector_->replace_listener(config_.listen_address);
     SEQLINK_RETURN_IF_ERROR(address);

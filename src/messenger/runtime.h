@@ -52,6 +52,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] std::shared_ptr<PeerLink> find_link(std::string_view peer_name) const;
   [[nodiscard]] std::shared_ptr<PeerLink> create_link(std::string_view peer_name);
   [[nodiscard]] bool may_connect_to(std::string_view peer_name) const;
+  [[nodiscard]] bool may_connect_to_any_peer() const { return may_connect_to({}); }
 
   void handle_dialed(transport::EstablishedConnection established);
   void handle_dial_failure(const std::string& peer_name, const std::string& error);

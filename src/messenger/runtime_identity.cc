@@ -51,7 +51,7 @@ void Runtime::apply_identity(std::optional<session::Identity> identity, ResetRea
   if (!identity) return;
   identity_ = *identity;
   has_joined_ = false;
-  connector_->set_joined(config_.join_policy == JoinPolicy::first_session);
+  connector_->set_joined(may_connect_to_any_peer());
   for (const auto& [name, link] : links_) {
     link->set_may_connect(may_connect_to(name));
     link->change_identity(identity, reason);

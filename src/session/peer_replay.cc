@@ -14,7 +14,7 @@ constexpr Duration kMaxTurnTimeout = std::chrono::seconds(1);
 constexpr Duration kMaxTurnWait = std::chrono::seconds(2);
 // After a late turn, a session waits this multiple of the excess. The window always allows one turn, which is
 // too much if thousands of processes send to one machine.
-constexpr int kBackoffFactor = 4;
+constexpr int kBackoffFactor = 8;
 // A window that allows such turns shows a path that needs no pacing.
 constexpr std::size_t kMaxTurnBytes = 1 << 20;
 
@@ -100,11 +100,11 @@ void Peer::add_replay_bytes(std::size_t bytes) {
 void Peer::finish_replay_turn(TimePoint now) {
   if (!active_.pacing || active_.pacing->state != ReplayPacing::State::probing) return;
   ReplayPacing& pacing = *active_.pacing;
-  pacing.member.finish_turn(now);
+  const Duration duration = now - pacing.started_at;
+  pacing.member.finish_turn(now, duration);
   if (!active_.is_write_held) return end_pacing();
   pacing.state = ReplayPacing::State::idle;
   pacing.idle_since = now;
-  const Duration duration = now - pacing.started_at;
   if (duration < get_base_turn_timeout()) pacing.slow_since = now;
   pacing.backoff = std::min(kBackoffFactor * (duration - pacing.timeout), kMaxTurnWait);
   pacing.is_backing_off = pacing.backoff >= get_tick_interval(settings_);

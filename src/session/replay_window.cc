@@ -45,6 +45,7 @@ ReplayWindow::Member::Member(ReplayWindow& window, std::function<void()> on_turn
   // What an earlier replay measured is outdated.
   window_.window_bytes_ = kInitialWindowBytes;
   window_.late_turn_count_ = 0;
+  window_.typical_duration_ = {};
   window_.is_in_slow_start_ = true;
 }
 
@@ -57,6 +58,10 @@ ReplayWindow::Member::~Member() {
 
 void ReplayWindow::Member::request_turn() {
   const std::lock_guard lock(window_.mutex_);
+  if (bypass_bytes_ > 0) {
+    state_ = State::granted;
+    return on_turn_granted_();
+  }
   state_ = State::waiting;
   waiting_position_ = window_.waiting_.insert(window_.waiting_.end(), this);
   window_.grant_turns();
@@ -70,6 +75,10 @@ void ReplayWindow::Member::force_turn() {
 std::size_t ReplayWindow::Member::start_turn(TimePoint deadline) {
   const std::lock_guard lock(window_.mutex_);
   if (state_ != State::granted) return 0;
+  if (bypass_bytes_ > 0) {
+    state_ = State::idle;
+    return bypass_bytes_;
+  }
   state_ = State::started;
   started_position_ = window_.started_.emplace(deadline, this);
   return turn_bytes_;
@@ -83,11 +92,26 @@ void ReplayWindow::Member::set_written_bytes(std::size_t bytes) {
   window_.grant_turns();
 }
 
-void ReplayWindow::Member::finish_turn(TimePoint now) {
+// A session that is much faster than the others does not share their bottleneck, and must not wait for them.
+void ReplayWindow::Member::update_bypass(Duration duration) {
+  Duration& typical = window_.typical_duration_;
+  std::shift_right(recent_durations_.begin(), recent_durations_.end(), 1);
+  recent_durations_[0] = duration;
+  // The minimum ignores lost packets, which would make every other turn on the same link look fast.
+  if (bypass_bytes_ == 0) typical += (std::ranges::min(recent_durations_) - typical) / 16;
+  if (8 * duration < typical) {
+    bypass_bytes_ = 2 * std::max(bypass_bytes_, kMinTurnBytes);
+  } else if (2 * duration >= typical) {
+    bypass_bytes_ = 0;
+  }
+}
+
+void ReplayWindow::Member::finish_turn(TimePoint now, Duration duration) {
   // After slow start, the window is stable when about 3% of the turns are late. At 11%, some connection loses
   // the same packet often enough to time out.
   constexpr std::size_t kGrowthDivisor = 32;
   const std::lock_guard lock(window_.mutex_);
+  update_bypass(duration);
   window_.release_late_turns(now);
   if (state_ == State::started) window_.late_turn_count_ = 0;
   window_.window_bytes_ += window_.is_in_slow_start_ ? turn_bytes_ : turn_bytes_ / kGrowthDivisor;

@@ -6,6 +6,7 @@
 // not answered, and shrinks when an answer is late.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 #include <map>
@@ -35,6 +36,7 @@ class ReplayWindow {
   std::size_t window_bytes_ = kInitialWindowBytes;
   bool is_in_slow_start_ = true;
   std::size_t late_turn_count_ = 0;  // Since the last turn that was not late.
+  Duration typical_duration_{};      // A moving average over the turns inside the window.
   std::size_t in_flight_bytes_ = 0;
   std::size_t member_count_ = 0;
   std::list<Member*> waiting_;                 // Oldest first.
@@ -57,7 +59,7 @@ class ReplayWindow::Member {
   [[nodiscard]] std::size_t start_turn(TimePoint deadline);
   // Replaces the granted size of the started turn.
   void set_written_bytes(std::size_t bytes);
-  void finish_turn(TimePoint now);
+  void finish_turn(TimePoint now, Duration duration);
   void handle_tick(TimePoint now);
 
  private:
@@ -65,10 +67,14 @@ class ReplayWindow::Member {
 
   enum class State { idle, waiting, granted, started };
 
+  void update_bypass(Duration duration);  // Needs the mutex.
+
   ReplayWindow& window_;
   const std::function<void()> on_turn_granted_;
   State state_ = State::idle;
-  std::size_t turn_bytes_ = 0;
+  std::size_t turn_bytes_ = 0;    // Counted in the window.
+  std::size_t bypass_bytes_ = 0;  // If not 0, the size of the next turn, which is outside the window.
+  std::array<Duration, 3> recent_durations_{};
   std::list<Member*>::iterator waiting_position_;
   std::multimap<TimePoint, Member*>::iterator started_position_;
 };

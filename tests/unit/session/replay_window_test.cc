@@ -25,7 +25,7 @@ class ReplayWindowTest : public testing::Test {
   // Runs one turn of the only member, and returns its size.
   std::size_t run_turn(Duration duration) {
     const std::size_t bytes = members[0]->start_turn(now + kTimeout);
-    members[0]->finish_turn(now += duration);
+    members[0]->finish_turn(now += duration, duration);
     members[0]->request_turn();
     return bytes;
   }
@@ -41,7 +41,7 @@ TEST_F(ReplayWindowTest, GrantsTurnsInOrderAsRepliesOpenTheWindow) {
   EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3));
   EXPECT_EQ(members[4]->start_turn(now + kTimeout), 0U);
   EXPECT_EQ(members[1]->start_turn(now + kTimeout), kTurnBytes);
-  members[1]->finish_turn(now);
+  members[1]->finish_turn(now, {});
   EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
@@ -49,7 +49,7 @@ TEST_F(ReplayWindowTest, LateTurnsShrinkTheWindowToOneTurnUnlessAllAreLate) {
   add_waiting_members(10);
   for (const std::size_t index : {0, 1}) ASSERT_EQ(members[index]->start_turn(now + kTimeout), kTurnBytes);
   members[9]->handle_tick(now += kTimeout);
-  members[0]->finish_turn(now);
+  members[0]->finish_turn(now, {});
   EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3));
   ASSERT_EQ(members[2]->start_turn(now + kTimeout), kTurnBytes);
   members[9]->handle_tick(now += kTimeout);
@@ -87,6 +87,24 @@ TEST_F(ReplayWindowTest, GrowsSlowlyAfterALateTurnAndRestartsWhenUnused) {
   add_waiting_members(1);
   EXPECT_EQ(run_turn({}), kTurnBytes);
   EXPECT_EQ(run_turn({}), kTurnBytes * 5 / 4);
+}
+
+TEST_F(ReplayWindowTest, MuchFasterSessionBypassesTheWindowUntilItSlowsDown) {
+  add_waiting_members(2);
+  for (int count = 0; count < 50; ++count) run_turn(2 * kTimeout);
+  const auto run_fast_turn = [&](Duration duration) {
+    const std::size_t bytes = members[1]->start_turn(now + kTimeout);
+    members[1]->finish_turn(now, duration);
+    members[1]->request_turn();
+    return bytes;
+  };
+  ASSERT_GT(members[0]->start_turn(now + kTimeout), 0U);
+  members[0]->set_written_bytes(100 * kTurnBytes);  // The window is full.
+  EXPECT_EQ(run_fast_turn(kTimeout / 100), kTurnBytes);
+  EXPECT_EQ(run_fast_turn(kTimeout / 100), 2 * kTurnBytes);
+  EXPECT_EQ(run_fast_turn(kTimeout / 2), 4 * kTurnBytes);
+  EXPECT_EQ(run_fast_turn(kTimeout), 4 * kTurnBytes);
+  EXPECT_EQ(members[1]->start_turn(now + kTimeout), 0U);
 }
 
 }  // namespace
