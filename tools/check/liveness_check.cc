@@ -132,7 +132,7 @@ std::int64_t find_map_recovery_us(const DaemonTimeline& target, const Fault& fau
   const std::int64_t horizon_us = target.get_horizon_us(interval);
   std::int64_t up_us = fault.ends_process() && !target.map_events.empty() ? kNever : interval.end_us;
   for (const EventRecord& event : target.map_events) {
-    if (event.time_us < interval.start_us) continue;
+    if (event.time_us < interval.start_us - (fault.ends_process() ? 0 : target.clock_tolerance_us)) continue;
     if (event.kind == EventKind::marked_down && event.time_us < horizon_us) up_us = kNever;
     if (event.kind == EventKind::marked_up && up_us == kNever) up_us = event.time_us;
   }

@@ -12,7 +12,8 @@ constexpr int kHostCount = 4;
 // Hosts 0 to 2 each have a monitor and two daemons. Host 3 is the client.
 class MultiHostTest : public BenchTest {
  protected:
-  void start_hosts(double duration_s, int monitor_count, std::string_view more_toml) {
+  void start_hosts(double duration_s, int monitor_count, std::string_view more_toml,
+                   double start_delay_s = 8) {
     std::string hosts = "drain_s = 8\n";
     for (int index = 0; index < kHostCount; ++index) {
       // The process identifier keeps concurrent tests apart.
@@ -24,9 +25,10 @@ class MultiHostTest : public BenchTest {
     ASSERT_EQ(
         deploy::run_program({kProgram, "bench-credentials", get_path("credentials")}).value().exit_status, 0);
     command_ = prepare_command(duration_s, monitor_count, more_toml);
-    command_.insert(command_.end(),
-                    {"--hosts", get_path("hosts.toml"), "--credentials", get_path("credentials"),
-                     "--start-at", fmt::format("{:.3f}", check::to_unix_seconds(Clock::now()) + 8)});
+    command_.insert(
+        command_.end(),
+        {"--hosts", get_path("hosts.toml"), "--credentials", get_path("credentials"), "--start-at",
+         fmt::format("{:.3f}", check::to_unix_seconds(Clock::now()) + start_delay_s)});
     for (int index = 0; index < kHostCount; ++index) start_host(index);
   }
 
@@ -105,6 +107,11 @@ TEST_F(MultiHostTest, KilledHostRejoinsAtTheAddressesThatEarlierFaultsAssigned) 
       run_for_report({kProgram, "report", get_path("histories"), "--faults", get_path("faults.jsonl")});
   EXPECT_EQ(report.at("session_resets_by_reason").at("peer_restarted"), 2 * 4);
   EXPECT_EQ(report.at("faults").at(1).at("recovered"), true);
+}
+
+TEST_F(MultiHostTest, MonitorThatStartsLateWithoutADiskWarnsAtOnce) {
+  start_hosts(600, 3, "", -1);
+  EXPECT_TRUE(wait_for_log_text("log.1", "monitor.1 starts after --start-at with no data directory"));
 }
 
 TEST_F(MultiHostTest, SecondCommandForARunningHostIsRefused) {

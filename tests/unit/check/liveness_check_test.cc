@@ -139,6 +139,7 @@ TEST_F(LivenessCheckTest, EffectJustBeforeALaterFaultBelongsToThatFaultOnSeveral
   manifest.host_index = 1;
   manifest.local_daemons = {};
   EXPECT_NEAR(get_recovery_ms(), 500, 0.01);
+  EXPECT_NEAR(finish_and_report()["faults"][1]["recovery_ms"], 490, 0.01);
 }
 
 TEST_F(LivenessCheckTest, ExternalFaultExcusesItsHostsOnly) {

@@ -115,7 +115,14 @@ Result<void> LocalCluster::add_monitors() {
                              {*program, "init", "--data-directory", monitor.data_directory, "--cluster-id",
                               derive_cluster_id(authority_), "--name", name},
                              log_path);
-      if (is_new_cluster) SEQLINK_RETURN_IF_ERROR(init.start());
+      if (is_new_cluster) {
+        SEQLINK_RETURN_IF_ERROR(init.start());
+      } else {
+        print_warning(
+            fmt::format("{} starts after --start-at with no data directory, so it must recover from the "
+                        "others. If they are late too, no quorum forms: stop, and choose a later --start-at",
+                        name));
+      }
       SEQLINK_RETURN_IF_ERROR(init.check_exit_status(true));
       SEQLINK_RETURN_IF_ERROR(write_monitor_files(index));
     }
