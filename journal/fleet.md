@@ -1,6 +1,6 @@
 # Runs on many machines
 
-All runs took 392 core-hours. Each machine is a virtual machine whose traffic passes through a single-threaded user-space
+All runs took 449 core-hours, of a budget of 450. Each machine is a virtual machine whose traffic passes through a single-threaded user-space
 tunnel. A probe on each machine logged CPU, steal, tunnel counters and, from run 9, ping time. Rates are operations/s of a daemon.
 
 ## Every run
@@ -23,8 +23,11 @@ tunnel. A probe on each machine logged CPU, steal, tunnel counters and, from run
 | 15 | 200 | Run 12's workload, with the new dial window | 33 `slow_reconnect`; partition 12.8 s, storms 0.8 and 1.0 s |
 | 16 | 200 | All faults, rate 60, on run 15's machines | Pass; partition 9.3 s |
 | 17, 18 | 100, 25 | All faults, rate 60 | Pass |
+| 19 | 20 | Run 13's partition with 4 throttled machines; the first paced replay | No `slow_reconnect`, 20 `stalled` |
+| 20 | 20 | The same, with a more cautious window, and 2 cores on the other machines | Pass; longest reconnect 3.8 s |
+| 21 | 200 | 3 cores a machine, rate 100, overlapping faults in 66 s | Void: the cluster never formed; see below |
 
-No run had a P1, P2, P4, P5 or linearizability violation. Runs 15 to 18 used one build. The rate was lowered twice after a
+Apart from run 21, no run had a P1, P2, P4, P5 or linearizability violation. Runs 15 to 18 used one build. The rate was lowered twice after a
 failure (125 to 100, then 100 to 60), with the same seed, faults and limits. So run 16 shows a rate that this network
 supports, and is not a fix for run 15.
 
@@ -55,7 +58,7 @@ tunnel dropped packets at 5,000 packets/s, before any connection timed out. It r
 - Wrong guess: a flood from the `peak` daemon that resumed at 71 s. None of that daemon's main peers was on the machine.
 - First use of a page costs 19 to 24 µs there, against 3.5 µs, and the host reclaims free pages within seconds. Growing queues may
   have amplified the slowdown. That is unproven, as is the cause on the host.
-- A bandwidth cap gives nearly the same counts (run 11). The simulator does not apply: it has no shared link of limited capacity.
+- A bandwidth cap gives nearly the same counts (run 11). The link was slower than the load, which no pacing helps.
 
 At rate 125 the busiest machine was at 97% CPU and one `peak` daemon missed its rate, so the rate went to 100.
 
@@ -66,7 +69,7 @@ seconds. Dials between two daemons of one machine waited 11 s. Handshakes that t
 for all. It now depends only on the local read delay ([dial-congestion.md](dial-congestion.md)). On the same workload but other
 machines, `slow_reconnect` fell from 215 to 33, `stalled` from 35 to 0, and the first storm from 2.0 s to 0.8 s.
 
-## Bottleneck 4: replay delays handshakes on a saturated link (open)
+## Bottleneck 4: replay delays handshakes on a saturated link
 
 The remaining slow reconnects cluster by pair of machines, end when the machine's backlog has drained, and show gaps of 5 s with
 no event on the pair. Each new connection sends its whole backlog at once: at MTU 60,000 the initial congestion window is
@@ -86,8 +89,19 @@ the tunnel queued them, and it is harsher than run 15. Cells: sessions down for 
 | `TCP_MAXSEG` 4,000 | 4, 12.1 s | 0, 8.1 s |
 
 Small segments help most, because they let TCP's congestion control work. The cap was not adopted: a network with an ordinary MTU
-already has small segments, and on this one more packets meet bottleneck 1. Not tried: pacing a process's replay while it has
-dials outstanding, CUBIC, and a full-size run at MTU 9,000.
+already has small segments, and on this one more packets meet bottleneck 1. The fix is in
+[replay-pacing.md](replay-pacing.md). Run 20 precedes its last two steps and the acceptor's priorities.
+
+## Run 21, and what is still unmeasured
+
+Repeating run 15 needs about 95 core-hours, and 54 were left. So run 21 had smaller machines and a compressed schedule, and
+the start time was set only 14 s ahead. Launching the command on 206 machines took 16 s. All five monitors therefore started
+2 s after the start time with no data directory, and each did what is documented: it waited to recover from the others. No
+quorum formed, no daemon booted, and no message was delivered. The report counts every accepted message as `lost` and lists
+three errors. The run says nothing about the replay. A monitor that starts late now prints a warning at once.
+
+**Open:** `fleet.toml` has never passed at its rate of 100, and no full-size run has the paced replay. Leave at least 45 s
+before the start time.
 
 ## Bugs
 
@@ -110,5 +124,5 @@ of times and totals, and streams sorted by peer, the largest was 156 KiB in run 
 The synthetic test, whose events are not in time order, grew from 115 to 118 KiB. The 4-machine runs exceed 200 KiB on the client
 and the monitors (about 300 and 270 KiB), because they hold 22,000 keys and 52,000 requests.
 
-The workload files are back at 100 operations/s, the rate that fails at full size with CPU to spare. Lowering it to 60 had made
+The workload files are back at 100 operations/s, the rate that failed at full size with CPU to spare. Lowering it to 60 had made
 a fault test pass without fixing the unpaced replay.

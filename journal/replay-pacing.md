@@ -39,6 +39,8 @@ Each row adds to those above, and is one run, or one for each listed case. The m
 | The same, on the fleet | No `slow_reconnect` (6.9 s at most), but 20 `stalled`: single connections lost one packet again and again |
 | The timeout grows only while all of a session's turns are slow | Growth by age had hidden single retransmissions from 12 s on. By itself, no gain was measured |
 | Growth of 1/32, and at least 1 turn; 4 turns only if three in a row are late | See the next table. Fleet: no violation, longest reconnect 3.8 s, backlog gone after 35 s with the link full |
+| A session 8 times as fast as the typical one bypasses the window | The audit's `replay_isolation` passes; see Bugs |
+| A backoff factor of 8 | With both directions limited, at most 0.3 MB remained after 45 s in 8 seeds, against up to 1.6 MB. Namespaces at 280 Mbit/s, measured just before this step: no violation |
 
 Namespaces at 280 Mbit/s with a queue of 800 kB, one machine for each variant. The link was full in all of them.
 
@@ -56,6 +58,13 @@ Namespaces at 280 Mbit/s with a queue of 800 kB, one machine for each variant. T
 | --- | --- | --- |
 | The probes of a replay raised the deadlock detector's wait depth from 5 to 20 in 6 ms, and a ring within its bounds was reset | Seed 5354, the only one of 400,000 | A peer's depth rises at most twice for each tick |
 | A queue that waits for its turn counted as stalled | Reading that trace | It counts as moving. No seed of 300,000 needs this rule |
+| Turns in FIFO order held a peer on a free link to 21-38 kB/s for 24 s, while 16 peers behind a slow link drained | The audit, A12 | The bypass. Comparing with the other sessions, and not with a fixed delay, keeps it off where a shallow queue drops packets without delaying them |
+
+The final code ran the unchanged `fleet-25.toml` in 25 namespaces, with the three partitioned ones sending through `tbf` at
+480 Mbit/s (queues of 2, 400 and 2 MB), and `SIGKILL` as the power loss. It had no violation, a longest reconnect of 3.9 s and
+a recovery from the partition of 14.8 s. Without pacing: 1 `slow_reconnect` of 10.8 s, 1 `stalled`, and 16.0 s. A shorter
+schedule in 20 namespaces had 21 `slow_reconnect` of up to 10.6 s once, at restarted daemons, while other work and the host's steal cut
+the daemons' CPU from 15 cores to 5. With priority for the daemons, that recovery took 0.7 s.
 
 On unlimited links, pacing costs nothing measurable: recovery from the partition took 1.6, 2.2 and 2.7 s, against 1.6, 2.5
 and 2.8 s without it (alternating runs). With half of the machines on the released version, replays to them took 6.5 s.
