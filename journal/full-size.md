@@ -99,3 +99,14 @@ silent for more than 4.4 s, and the leader waits 8 s. A trace of their messages 
 
 The 66 were the benchmark's: each had sent nothing for 6.0 to 7.2 s, which is beyond `connection_timeout`. The benchmark now prints that
 gap for each false mark-down.
+
+## After the last changes to the paced replay
+
+Three more runs started all at once, on another quiet machine, with no violation. In the first, the virtual CPUs waited 99 s
+for the host, against 5 to 7 s in the others, and one daemon was falsely marked down; its cause was not examined.
+
+| Cold start, s | Recoveries, s | Longest reconnect, s | Largest daemon, MiB |
+| --- | --- | --- | --- |
+| 32.1 | 2.7, 3.0, 6.2 | 7.8 | 24.0 |
+| 26.1 | 3.1, 3.3, 7.2 | 7.1 | 27.6 |
+| 26.6 | 2.9, 3.2, 6.1 | 5.9 | 22.8 |
