@@ -180,6 +180,8 @@ def plan_ring(deployment: Deployment, may_deadlock: bool) -> list[FaultThread]:
         time.sleep(20)
         for kind in ("pause", "socket_destruction", "handler_block", "token_hold"):
             inject_daemon_fault(deployment, kind, 2)
+        # This outlasts connection_timeout, so the ring continues with a paced replay.
+        faults.filter_packets(deployment, "partition", deployment.daemons[:1], deployment.daemons[1:], 7)
 
     return [run_faults]
 
