@@ -2,7 +2,8 @@
 
 `make audit` (or `scripts/audit.sh [SCENARIO...] --seed N --seed-count M`) checks the promises from outside. Its author, a
 model, wrote none of the product or of its history checker, and read none of their source: only `include/seqlink`, `docs/`,
-the README and the design brief. The code is in `tests/audit`.
+the README and the design brief. The code is in `tests/audit`. The one exception is the
+[second check](#the-second-check), which also read the product's changes since 19c9532.
 
 ## Design
 
@@ -35,6 +36,7 @@ third seed shrinks the socket buffers. It does not reproduce the timing, so a fa
 | P2, across a receiver's restart too in a cluster; no traffic before the boot is committed | Brief, guarantees | `old_incarnation_after_new` (by number and by true start order), `wrong_incarnation` |
 | P3: unaffected links keep delivering (no gap over 5 s), and the others within 10 s of the heal | Brief, guarantees | `delivery_stopped`, `late_delivery`, `slow_handshake` |
 | P3 on a saturated link: a session lacks a connection only during its own fault and the 10 s after it | guarantees | `slow_reconnect`, `connection_lost` |
+| A replay to slow peers does not hold back a peer on another link: no message is over 5 s late from 10 s after its own fault | guarantees (P3) | `late_delivery`, `late_confirmation` |
 | A backlog drains in the time that the link's capacity explains | The audit's own limit, [below](#replay-over-a-limited-link) | `slow_drain` |
 | `on_connection_change` reports the latest state | messenger.h | `stale_connection_state` |
 | Acks and sends continue while a handler blocks; a confirmation takes at most 2 s | guarantees | `late_confirmation`, `delivery_stopped`, `send_blocked` |
@@ -59,9 +61,11 @@ majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused
 | `connections` | 6 messengers, default limits, 64 MiB messages. A 30 s pause, two-way and one-way partitions, refusals, loss, corruption, destroyed sockets, rebinds, renewed certificates, no free descriptor, blocked handlers, held tokens, paused delivery |
 | `resets` | Short timeouts, clients, unequal maximum sizes. Kills, shutdowns under load, wiped and rolled-back disks, clocks set back, closes, new incarnations, two processes of one name, session timeouts; `seqlink pipe` |
 | `overload` | Limits of 8 to 128 MiB, slow handlers, a ring, 2 of 6 peers paused for 30 s, tokens kept across resets |
-| `ring`, `cycles` | Saturated forwarding of random shape, at the documented bound and beyond it |
+| `ring`, `cycles` | Saturated forwarding of random shape, at the documented bound and beyond it. The last fault starts a paced replay |
 | `idle` | One message a second from each of 9 processes, under connection faults and restarts |
 | `replay_deep`, `replay_shallow`, `replay_pause` | 128 sessions over [a link of limited capacity](#replay-over-a-limited-link), 112 of them cut off or paused for 30 s |
+| `replay_faults` | 8 messengers, 4 channels and 2 MiB messages over a limited link. Three partitions of 10 s, and during each replay a pause, kill, shutdown, close, new incarnation, rebind, abort, blocked handler, held token and paused delivery |
+| `replay_isolation` | One sender replays to 16 peers behind 500 kB/s. A peer on an unlimited link, with 8 times their total load, reconnects 5 s later |
 | `lock_cycle` | F2: 40,000 messages/s into handlers that wait for a lock whose holder sends and aborts connections |
 | `storm` | F1: 36 cluster members on 2 cores, 9 of them paused, and up to 12 marked down at a time |
 | `cluster` | 8 members and 3 monitors, both under restarts, wipes, rollbacks, pauses and partitions; mark-downs and retirements |
@@ -89,7 +93,8 @@ Each end of a session reports its own outage. No run violated P1, P2 or P4.
 The guarantees state no drain time. The audit requires that no message is over 5 s late after
 `10 s + backlog / (0.8 * capacity - load)`, with the backlog and the load taken from the record. That is 39 to 47 s, about twice
 the time at full capacity. After a pause the limit is a few seconds too generous, because part of the backlog is already in the
-receivers' socket buffers. `late_confirmation` is not checked while the backlog lasts: its 2 s is promised for idle sessions.
+receivers' socket buffers. While the backlog lasts, `late_confirmation` is not checked for sessions that cross the limited link:
+its 2 s is promised for idle sessions.
 
 Controls changed only the kernel's settings in the daemons' namespaces, to show that the limits can be met:
 
@@ -112,10 +117,32 @@ Shapes that were tried and dropped:
 | `replay_deep` healed in one step | Passed 1 of 3: a handshake that ends before the queue builds up is not delayed |
 | Messages of up to 200 kB at 12.5 MB/s | One takes 2 s at a session's share of the link, too near the 5 s gap limit |
 
+## The second check
+
+It covers paced replay, the acceptor's priorities, continued dials, the standby timer and the statuses to congested monitors.
+
+| Suspicion from reading the changes | Trial | Result |
+| --- | --- | --- |
+| A turn is lost or held when its session ends, pauses, rebinds or lacks credit | `replay_faults` | Not confirmed |
+| The window, the connector thread and the dispatch threads race | `replay_faults` and `resets` with ThreadSanitizer | No report in 4 runs |
+| Waiting for turns looks like a deadlock | `ring` and `cycles` with three outages of 7 s | Not confirmed in 12 runs. A 13th found A13, which needs no outage |
+| The shared window couples peers on different links | All partitions healed together | Not confirmed: the fast peer left the pacing in slow start |
+| The same | The fast peer healed 5 s after the others | A12 |
+| The standby thread misses an expiry; a continued dial keeps an old address | `lock_cycle`, `connections`, `resets`, `cluster` | Not confirmed |
+
+Three test changes were reviewed by a model that did not write them:
+
+| Change | Verdict |
+| --- | --- |
+| The history checker ends a fault's effects 100 ms before the next fault, on several machines | Verdicts are as strict: it only shortens the time in which a stall is excused. But the early mark-down then counted for neither fault, and a recovery of 8 s was reported as 90 ms (A16) |
+| `late_confirmation` is skipped during a backlog | No older scenario has a backlog interval. One history of each of the three scenarios also passes without the skip. It now applies only to sessions on the limited link |
+| `replay_deep` heals in two steps | Stricter for reconnects: each session's 10 s count from its own heal. The backlog is 58 MB, not 73 MB, and the drain limit follows it |
+
 ## Not checked
 
 - Scale and speed: at most 36 daemons on one machine, and stores under 100 MiB. Monitors' memory is not bounded by a check.
-- Cluster members and monitors behind a limited link.
+- Cluster members and monitors behind a limited link, so a daemon's statuses to two monitors and to a congested one.
+- The 2 s that another channel waits for a replay turn, other than by the 5 s gap limit. Links that differ by less than a factor of 8.
 - Network delay other than queueing, and reordering (the kernel has no netem), IPv6, and clock steps while a process runs.
 - Power loss of a daemon's disk. Certificate and role refusals. Backup, restore and a change of a monitor's address.
 - Torn writes inside one `write` call: a power loss drops all unsynced pages that the kernel has not begun to write.
@@ -139,7 +166,14 @@ No run lost, duplicated, reordered or altered a message, or gave a wrong key-val
 | A7 | `storm` | `on_map_change` reported an epoch ahead of its entries, so two daemons held different maps for one epoch. | Fixed in c6f9385 |
 | A8 | Reading | The docs omitted memory that the allocator keeps, `superseded` as a retired daemon's own reset reason, and that a lost log segment can make a stale disk. | Docs corrected |
 | A9 | `ring --seed 9` | With no fault, a ring inside the bounds (2 MiB messages, 8 MiB limits, unrelated 4 MiB messages) moved 2 messages a second, and links delivered nothing for 5.5 to 6.8 s. | Open. The docs now promise progress, not speed. The audit keeps its 5 s limit, so this shape can fail it |
-| A10 | The fleet runs; reproduced by `replay_*` | Replay on a saturated link delays reconnects beyond 10 s, and times out the connections of sessions that had no fault. | Open at 19c9532 |
+| A10 | The fleet runs; reproduced by `replay_*` | Replay on a saturated link delays reconnects beyond 10 s, and times out the connections of sessions that had no fault. | Fixed by [paced replay](replay-pacing.md). At 813fbc2, seeds 1 to 4, the last reconnect took 1.0 to 2.0 s, and the backlog 17 to 33 s |
+| A11 | `store` | A restarted monitor held reconnects until it joined, for up to 1.25 s, although it refuses nobody. Its first status came after 1.0 to 2.0 s, against 0.15 s at 19c9532, so the audit saw no sync to interrupt. | Fixed in 3eb23fa |
+| A12 | Reading; `replay_isolation` | A replay to slow peers held a peer on an unlimited link to their rate: 28 kB/s of 2.1 MB/s for 24 s. At 19c9532 it caught up in 2 s. | Partly fixed in 3eb23fa. With CPU time, it catches up in 2 s. Open: it falls back to the slow rate on an overloaded machine. On a 4 MB/s link of its own, 1 of 2 runs without overload stayed 3 to 14 s late for at least 30 s |
+| A13 | `ring --seed 20` | With no fault, a ring at the bound was reset with `deadlock` every 5 s, at 19c9532 too. Its handlers paused the whole session, so another channel's queue kept memory that the ring needed. | The promise was narrowed in 3eb23fa to a pause of the ring's channel, and `ring` follows it. `cycles` still pauses whole sessions |
+| A14 | `replay_shallow`, `replay_pause`, seed 3 | At the start, a second connection replaces the first, and one side reports `disconnected` for up to 1 ms. | Open. No promise is broken, but the audit reports `connection_lost` |
+| A15 | `overload --seed 2` | Ring links delivered nothing for 5.3 to 7.8 s while forwards waited for send queue memory, with no reconnect. Like A9. Four more runs had gaps of at most 1.9 s, and six at 19c9532 of at most 2.8 s. | Open |
+| A16 | Review | The history checker's `recovery_ms` omitted a mark-down that a daemon saw before its fault's start. | Changed in 3755892; not checked again |
+| A17 | `ring --seed 3` | A `send_wait` of the maximum size timed out after 20 s with no fault, while the ring moved. The machine was overloaded. | Open; cause not established |
 
 One `storm` run took 16 s to connect its 630 sessions, against 1.6 to 4.2 s in five others. Its two cores were shared with a
 benchmark, and its sampling threads ran 1.1 s late. The 10 s bound assumes CPU time for the handshakes, so this is not
@@ -160,6 +194,7 @@ The changes to the memory check, the ring scenarios and the first-connection lim
 | `interrupted_sync` with no effect | The peers' logs still reached back to index 1, so no sync ran. The fault now repeats until one does. |
 | `monitor_failed` on a full disk | The monitor shows `failed` just before it exits. That state is now allowed with a storage error, during an injected disk fault only. |
 | `delivery_stopped` at the start of `storm`, 2 runs | First connections took up to 6.4 s, and the check applied its 5 s gap limit to them, although the promise is 10 s. Until a link's first delivery, the limit is now 10 s from when both ends were ready. The 16 s start above exceeds that too. |
+| `fault_without_effect` in `connections --seed 5` | The only corruption was drawn for a link to the paused daemon. Not changed. |
 
 ## Runs
 
@@ -185,3 +220,16 @@ The machine had 32 cores and was shared with builds and benchmarks.
 | 24e0953, seeds 60 and 61 | 28 | Passed |
 | 5ea3bfc, `make audit` (seed 1) | 14 | Passed: 4.4 million messages, 499,000 key-value results, 156 store dumps |
 | 19c9532, `replay_deep` seeds 1 to 5, `replay_shallow` and `replay_pause` seeds 1 to 3 | 11 | A10 in every run |
+| 813fbc2, seeds 1 to 4 | 68 | 64 passed. A11 (2 runs), A14, A15 |
+| 813fbc2, seed 5 and part of 6 | 21 | 17 passed. A11, A12, 1 audit error, and `send_blocked` in `storm` under overload |
+| 813fbc2, `replay_faults` seeds 1 to 6, `replay_deep` and `replay_pause` seed 5 | 8 | Passed |
+| 813fbc2, `ring` seeds 20 and 21, `replay_isolation` seed 1 | 3 | A12, A13 |
+| 813fbc2, ThreadSanitizer, `replay_faults` and `resets`, seeds 1 and 2 | 4 | No data race. One `resets` run had gaps under overload |
+| 3eb23fa, seed 1; `ring` seed 20, `replay_isolation` seed 5 | 21 | Passed |
+| 3eb23fa, seeds 2 and 3, mostly under overload | 38 | 29 passed. A12, A14, A17. `delivery_stopped` or `send_blocked` in `storm` (2 runs), `detection`, `resets` and `replay_faults`, and `slow_drain` in `replay_deep` (30.6 s against 29.0 s) |
+| 3eb23fa, ThreadSanitizer, `replay_faults` and `replay_isolation`, under overload | 2 | No data race; A12 |
+| 3eb23fa, `replay_isolation` seeds 2 and 3, without overload, to find the cause of A12 | 2 | Passed |
+| 3eb23fa, the same with the fast peer on a 4 MB/s link, seeds 1 (under overload) to 3 | 3 | A12 (seeds 1 and 3) |
+
+Under overload, other work filled the machine: tasks waited for a core 40 to 80% of the time. The runs with gaps, blocked sends
+or `slow_drain` also had gaps of 2.1 to 4.2 s between samples that are due every 0.2 s. They were not repeated.
