@@ -90,7 +90,7 @@ the tunnel queued them, and it is harsher than run 15. Cells: sessions down for 
 
 Small segments help most, because they let TCP's congestion control work. The cap was not adopted: a network with an ordinary MTU
 already has small segments, and on this one more packets meet bottleneck 1. The fix is in
-[replay-pacing.md](replay-pacing.md). Run 20 precedes its last two steps and the acceptor's priorities.
+[replay-pacing.md](replay-pacing.md). Run 20 precedes its last three steps and the acceptor's priorities.
 
 ## Run 21, and what is still unmeasured
 

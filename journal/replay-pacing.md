@@ -41,6 +41,7 @@ Each row adds to those above, and is one run, or one for each listed case. The m
 | Growth of 1/32, and at least 1 turn; 4 turns only if three in a row are late | See the next table. Fleet: no violation, longest reconnect 3.8 s, backlog gone after 35 s with the link full |
 | A session 8 times as fast as the typical one bypasses the window | The audit's `replay_isolation` passes; see Bugs |
 | A backoff factor of 8 | With both directions limited, at most 0.3 MB remained after 45 s in 8 seeds, against up to 1.6 MB. Namespaces at 280 Mbit/s, measured just before this step: no violation |
+| Bypass from 4 times as fast, and a slow turn halves it instead of ending it | A fast peer on a 4 MB/s link of its own passes in 4 of 4 seeds, against 1 of 3. Namespaces at 280 Mbit/s: no violation |
 
 Namespaces at 280 Mbit/s with a queue of 800 kB, one machine for each variant. The link was full in all of them.
 
@@ -60,7 +61,7 @@ Namespaces at 280 Mbit/s with a queue of 800 kB, one machine for each variant. T
 | A queue that waits for its turn counted as stalled | Reading that trace | It counts as moving. No seed of 300,000 needs this rule |
 | Turns in FIFO order held a peer on a free link to 21-38 kB/s for 24 s, while 16 peers behind a slow link drained | The audit, A12 | The bypass. Comparing with the other sessions, and not with a fixed delay, keeps it off where a shallow queue drops packets without delaying them |
 
-The final code ran the unchanged `fleet-25.toml` in 25 namespaces, with the three partitioned ones sending through `tbf` at
+Before the last step, the code ran the unchanged `fleet-25.toml` in 25 namespaces, with the three partitioned ones sending through `tbf` at
 480 Mbit/s (queues of 2, 400 and 2 MB), and `SIGKILL` as the power loss. It had no violation, a longest reconnect of 3.9 s and
 a recovery from the partition of 14.8 s. Without pacing: 1 `slow_reconnect` of 10.8 s, 1 `stalled`, and 16.0 s. A shorter
 schedule in 20 namespaces had 21 `slow_reconnect` of up to 10.6 s once, at restarted daemons, while other work and the host's steal cut

@@ -99,10 +99,10 @@ void ReplayWindow::Member::update_bypass(Duration duration) {
   recent_durations_[0] = duration;
   // The minimum ignores lost packets, which would make every other turn on the same link look fast.
   if (bypass_bytes_ == 0) typical += (std::ranges::min(recent_durations_) - typical) / 16;
-  if (8 * duration < typical) {
+  if (4 * duration < typical) {
     bypass_bytes_ = 2 * std::max(bypass_bytes_, kMinTurnBytes);
   } else if (2 * duration >= typical) {
-    bypass_bytes_ = 0;
+    bypass_bytes_ = bypass_bytes_ > kMinTurnBytes ? bypass_bytes_ / 2 : 0;
   }
 }
 

@@ -102,8 +102,8 @@ TEST_F(ReplayWindowTest, MuchFasterSessionBypassesTheWindowUntilItSlowsDown) {
   members[0]->set_written_bytes(100 * kTurnBytes);  // The window is full.
   EXPECT_EQ(run_fast_turn(kTimeout / 100), kTurnBytes);
   EXPECT_EQ(run_fast_turn(kTimeout / 100), 2 * kTurnBytes);
-  EXPECT_EQ(run_fast_turn(kTimeout / 2), 4 * kTurnBytes);
-  EXPECT_EQ(run_fast_turn(kTimeout), 4 * kTurnBytes);
+  EXPECT_EQ(run_fast_turn(kTimeout * 3 / 4), 4 * kTurnBytes);
+  for (const std::size_t turn_count : {4, 2, 1}) EXPECT_EQ(run_fast_turn(kTimeout), turn_count * kTurnBytes);
   EXPECT_EQ(members[1]->start_turn(now + kTimeout), 0U);
 }
 
