@@ -230,6 +230,7 @@ The machine had 32 cores and was shared with builds and benchmarks.
 | 3eb23fa, ThreadSanitizer, `replay_faults` and `replay_isolation`, under overload | 2 | No data race; A12 |
 | 3eb23fa, `replay_isolation` seeds 2 and 3, without overload, to find the cause of A12 | 2 | Passed |
 | 3eb23fa, the same with the fast peer on a 4 MB/s link, seeds 1 (under overload) to 3 | 3 | A12 (seeds 1 and 3) |
+| f2ff769, seed 1, on a quiet machine, started by the author of the last fix | 19 | Passed |
 
 Under overload, other work filled the machine: tasks waited for a core 40 to 80% of the time. The runs with gaps, blocked sends
 or `slow_drain` also had gaps of 2.1 to 4.2 s between samples that are due every 0.2 s. They were not repeated.
