@@ -169,7 +169,7 @@ No run lost, duplicated, reordered or altered a message, or gave a wrong key-val
 | A10 | The fleet runs; reproduced by `replay_*` | Replay on a saturated link delays reconnects beyond 10 s, and times out the connections of sessions that had no fault. | Fixed by [paced replay](replay-pacing.md). At 813fbc2, seeds 1 to 4, the last reconnect took 1.0 to 2.0 s, and the backlog 17 to 33 s |
 | A11 | `store` | A restarted monitor held reconnects until it joined, for up to 1.25 s, although it refuses nobody. Its first status came after 1.0 to 2.0 s, against 0.15 s at 19c9532, so the audit saw no sync to interrupt. | Fixed in 3eb23fa |
 | A12 | Reading; `replay_isolation` | A replay to slow peers held a peer on an unlimited link to their rate: 28 kB/s of 2.1 MB/s for 24 s. At 19c9532 it caught up in 2 s. | Partly fixed in 3eb23fa: it fell back to the slow rate on an overloaded machine, and in 1 of 2 quiet runs on a 4 MB/s link of its own. With a wider bypass, 4 of 4 seeds pass on each link. Not repeated under overload |
-| A13 | `ring --seed 20` | With no fault, a ring at the bound was reset with `deadlock` every 5 s, at 19c9532 too. Its handlers paused the whole session, so another channel's queue kept memory that the ring needed. | The promise was narrowed in 3eb23fa to a pause of the ring's channel, and `ring` follows it. `cycles` still pauses whole sessions |
+| A13 | `ring --seed 20` | With no fault, a ring at the bound was reset with `deadlock` every 5 s, at 19c9532 too. Its handlers paused the whole session, so another channel's queue kept memory that the ring needed. | Open. The guarantees state it as a known defect. `ring` briefly paused only the ring's channel, which hid it; it pauses whole sessions again, so seed 20 fails |
 | A14 | `replay_shallow`, `replay_pause`, seed 3 | At the start, a second connection replaces the first, and one side reports `disconnected` for up to 1 ms. | Open. No promise is broken, but the audit reports `connection_lost` |
 | A15 | `overload --seed 2` | Ring links delivered nothing for 5.3 to 7.8 s while forwards waited for send queue memory, with no reconnect. Like A9. Four more runs had gaps of at most 1.9 s, and six at 19c9532 of at most 2.8 s. | Open |
 | A16 | Review | The history checker's `recovery_ms` omitted a mark-down that a daemon saw before its fault's start. | Changed in 3755892; not checked again |

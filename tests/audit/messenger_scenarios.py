@@ -159,11 +159,6 @@ def plan_ring(deployment: Deployment, may_deadlock: bool) -> list[FaultThread]:
         "large_rate": random.choice([0, 2]),
         "large_timeout_ms": 1000 if may_deadlock else 20_000,
     }
-    if not may_deadlock and (
-        options["large_rate"] or options["ring_channels"] != options["ordinary_channels"]
-    ):
-        # The bound requires a pause of only the ring's channel if its sessions carry other channels.
-        options["pauses_whole_session"] = False
     add_daemons(deployment, process_count, {}, 0, **options)
     limit_bytes = draw_limits(deployment, [1, 2, 8])
     if may_deadlock:
