@@ -1,5 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
-project(seqlink VERSION 0.1.0 LANGUAGES C CXX
+file(STRINGS include/seqlink/version.h version_line REGEX "kVersion =")
+string(REGEX MATCH "[0-9]+\\.[0-9]+\\.[0-9]+" version "${version_line}")
+project(seqlink VERSION ${version} LANGUAGES C CXX
         DESCRIPTION "Lossless sessions and a replicated monitor store for storage clusters")
 
 option(SEQLINK_BUILD_MONITOR "Build the monitor and the cluster library (needs RocksDB and protobuf)" ON)

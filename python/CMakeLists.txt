@@ -7,7 +7,6 @@ find_package(pybind11 REQUIRED)
 Python_add_library(seqlink_python MODULE WITH_SOABI
   bind_credentials.cc bind_messenger.cc bind_monitor_client.cc event_queue.cc module.cc support.cc)
 seqlink_set_compile_options(seqlink_python)
-target_compile_definitions(seqlink_python PRIVATE SEQLINK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(seqlink_python PRIVATE seqlink::client seqlink::messenger pybind11::headers)
 target_link_options(seqlink_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(seqlink_python PROPERTIES OUTPUT_NAME __init__ CXX_VISIBILITY_PRESET hidden

@@ -1,9 +1,10 @@
+#include "seqlink/version.h"
 #include "support.h"
 
 // seqlink/__init__.pyi documents every name.
 PYBIND11_MODULE(seqlink, module) {
   module.doc() = "Lossless sessions and the monitor client of a seqlink cluster.";
-  module.attr("__version__") = SEQLINK_VERSION;
+  module.attr("__version__") = std::string(seqlink::kVersion);
   seqlink::python::bind_errors(module);
   seqlink::python::bind_credentials(module);
   seqlink::python::bind_messenger(module);

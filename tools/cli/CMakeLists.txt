@@ -3,7 +3,6 @@ find_package(CLI11 REQUIRED)
 # Other directories add their subcommands with target_sources(seqlink_cli ...). See command.h.
 seqlink_add_executable(seqlink_cli SOURCES main.cc LIBRARIES seqlink::common CLI11::CLI11)
 set_target_properties(seqlink_cli PROPERTIES OUTPUT_NAME seqlink)
-target_compile_definitions(seqlink_cli PRIVATE SEQLINK_VERSION="${PROJECT_VERSION}")
 
 seqlink_add_library(deploy
   SOURCES deploy/child_process.cc deploy/layout.cc deploy/local_processes.cc deploy/monitor_address.cc

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cli/output.h"
+#include "seqlink/version.h"
 
 namespace seqlink::cli {
 namespace {
@@ -47,7 +48,7 @@ void reserve_standard_descriptors() {
 int run_command(int argc, char** argv) {
   reserve_standard_descriptors();
   CLI::App app("Operates, tests and measures a seqlink cluster.", "seqlink");
-  app.set_version_flag("--version", SEQLINK_VERSION);
+  app.set_version_flag("--version", std::string(seqlink::kVersion));
   app.require_subcommand(1);
   int exit_status = 0;
   for (const auto add_command : get_registered_commands()) add_command(app, exit_status);

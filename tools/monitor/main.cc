@@ -11,6 +11,7 @@
 #include "monitor/offline.h"
 #include "monitor/rocksdb_disk.h"
 #include "monitor/server.h"
+#include "seqlink/version.h"
 #include "transport/socket_limits.h"
 
 namespace seqlink::monitor {
@@ -141,7 +142,7 @@ int main(int argc, char** argv) {
   // A write past RLIMIT_FSIZE then fails with an error that can be reported, as on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
   CLI::App app("Runs one monitor of a seqlink cluster, or works on its disk.", "seqlink-monitor");
-  app.set_version_flag("--version", SEQLINK_VERSION);
+  app.set_version_flag("--version", std::string(seqlink::kVersion));
   app.require_subcommand(1);
   seqlink::monitor::Arguments arguments;
   seqlink::Result<void> result;

@@ -8,7 +8,7 @@ if(SEQLINK_GIT_URL)
   FetchContent_Declare(seqlink GIT_REPOSITORY ${SEQLINK_GIT_URL} GIT_TAG main)
   FetchContent_MakeAvailable(seqlink)
 else()
-  find_package(seqlink 0.1 REQUIRED ${SEQLINK_COMPONENTS})
+  find_package(seqlink 0.2 REQUIRED ${SEQLINK_COMPONENTS})
 endif()
 
 add_executable(reconnect reconnect.cc)
