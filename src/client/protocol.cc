@@ -4,8 +4,8 @@
 
 #include <array>
 
-#include "client/config_loader.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 
 namespace seqlink::client {
 namespace {
@@ -125,7 +125,7 @@ bool has_side_effect(const proto::Request& request) {
 }
 
 Result<void> authorize_request(const proto::Request& request, std::string_view peer_name) {
-  if (!request.has_admin() || !has_side_effect(request) || get_role(peer_name) == "admin") return {};
+  if (!request.has_admin() || !has_side_effect(request) || config::get_role(peer_name) == "admin") return {};
   return make_error(ErrorCode::permission_denied,
                     fmt::format("changing a daemon's state needs an admin.* certificate, not {}",
                                 get_certificate_name(peer_name)));
@@ -158,7 +158,7 @@ Result<std::map<std::string, Address>> apply_monitor_addresses(Messenger& messen
   for (const auto& [name, text] : body.addresses()) {
     const auto address = parse_address(text);
     SEQLINK_RETURN_IF_ERROR(address);
-    if (get_role(name) == "monitor") addresses[name] = *address;
+    if (config::get_role(name) == "monitor") addresses[name] = *address;
   }
   for (const auto& [name, address] : addresses) messenger.update_peer(name, {.address = address});
   return addresses;

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <random>
 
-#include "client/config_loader.h"
 #include "common/log.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 
 namespace seqlink::client {
 namespace {
@@ -115,9 +115,10 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
     SEQLINK_RETURN_IF_ERROR(session);
     router->monitors_[name] = {.address = address, .session = *session};
   }
-  start_config_reload(*router->messenger_, config, {.on_monitor_address_change = [=](const auto& addresses) {
-    router->run_locked([&] { router->set_monitor_addresses(addresses); });
-  }});
+  config::start_config_reload(*router->messenger_, config,
+                              {.on_monitor_address_change = [=](const auto& addresses) {
+                                router->run_locked([&] { router->set_monitor_addresses(addresses); });
+                              }});
   return owner;
 }
 

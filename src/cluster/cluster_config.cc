@@ -8,9 +8,9 @@
 #include <array>
 #include <climits>
 
-#include "client/config_loader.h"
 #include "common/file.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 #include "map/map_message.h"
 #include "map/timing.h"
 
@@ -77,7 +77,7 @@ Result<void> validate_config(const ClusterConfig& config) {
   return {};
 }
 
-PortRange read_rebind_ports(const client::TomlTable& table) {
+PortRange read_rebind_ports(const config::TomlTable& table) {
   const toml::array* ports = table.get_array("rebind_ports");
   if (ports == nullptr) return {};
   if (ports->size() == 2 && ports->is_homogeneous(toml::node_type::integer)) {
@@ -93,7 +93,7 @@ PortRange read_rebind_ports(const client::TomlTable& table) {
 
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   ClusterConfig config;
-  auto source = client::load_process_config(path, [&](const client::TomlTable& table) {
+  auto source = config::load_process_config(path, [&](const config::TomlTable& table) {
     config.advertised_ip = table.get_string("advertised_ip").value_or("");
     if (!config.advertised_ip.empty() && !map::validate_daemon_address(config.advertised_ip, 1)) {
       table.report_error("advertised_ip", "expected an IPv4 or IPv6 literal");

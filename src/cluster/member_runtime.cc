@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <random>
 
-#include "client/config_loader.h"
 #include "client/protocol.h"
 #include "cluster/session_report.h"
 #include "common/log.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 #include "map/session_query.h"
 #include "transport/socket_limits.h"
 
@@ -50,7 +50,7 @@ Result<void> MemberRuntime::start(Handlers handlers) {
     SEQLINK_RETURN_IF_ERROR(server);
     metrics_server_ = std::move(*server);
   }
-  client::start_config_reload(
+  config::start_config_reload(
       *monitor_messenger_, config_.source, {.on_credentials_change = [this](const Credentials& credentials) {
         if (const auto result = messenger_->replace_credentials(credentials); !result) {
           SEQLINK_LOG(error, "keeping the old credentials: {}", result.error().message);

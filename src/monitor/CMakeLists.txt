@@ -4,7 +4,7 @@ seqlink_add_proto_library(monitor_proto monitor.proto)
 
 # Sans-I/O, so that the simulator runs it unchanged.
 seqlink_add_library(monitor_core
-  SOURCES client_service.cc cross_check.cc digest.cc log_storage.cc memory_disk.cc node.cc node_maintenance.cc
+  SOURCES client_service.cc cross_check.cc digest.cc log_storage.cc node.cc node_maintenance.cc
           node_status.cc node_sync.cc offline.cc peer_protocol.cc retry_records.cc state_machine.cc store.cc
           sync_provider.cc sync_requester.cc volume.cc
   PUBLIC seqlink::client seqlink::consensus seqlink::map seqlink::monitor_proto)

@@ -3,9 +3,9 @@
 #include <random>
 #include <unordered_map>
 
-#include "client/config_loader.h"
 #include "common/log.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 #include "monitor/lane_thread.h"
 #include "monitor/node_metrics.h"
 #include "monitor/outbox.h"
@@ -71,7 +71,7 @@ class MessengerServer final : public Server, Environment {
         for (auto& [name, outbox] : clients_) outbox.send_message(addresses_message_);
       });
     };
-    client::start_config_reload(*messenger_, config_.process,
+    config::start_config_reload(*messenger_, config_.process,
                                 {.on_monitor_address_change = announce_addresses});
     schedule_tick();
     SEQLINK_LOG(info, "{} of cluster {} listens on {}", config_.node.name, config_.node.cluster_id,

@@ -2,15 +2,15 @@
 
 #include <fmt/core.h>
 
-#include "client/config_loader.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 
 namespace seqlink::monitor {
 namespace {
 
 constexpr double kMebibyte = 1 << 20;
 
-void read_monitor_table(const client::TomlTable& table, NodeConfig& config) {
+void read_monitor_table(const config::TomlTable& table, NodeConfig& config) {
   const auto read_milliseconds = [&](std::string_view key, std::int64_t minimum, Duration& duration) {
     if (const auto value = table.get_integer(key, minimum, 600'000))
       duration = std::chrono::milliseconds(*value);
@@ -46,8 +46,8 @@ void read_monitor_table(const client::TomlTable& table, NodeConfig& config) {
 
 Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   NodeConfig node;
-  Result<ProcessConfig> process = client::load_process_config(
-      path, [&](const client::TomlTable& table) { read_monitor_table(table, node); });
+  Result<ProcessConfig> process = config::load_process_config(
+      path, [&](const config::TomlTable& table) { read_monitor_table(table, node); });
   SEQLINK_RETURN_IF_ERROR(process);
   if (!process->messenger.peer_addresses.contains(process->messenger.name)) {
     return make_error(ErrorCode::invalid_argument, fmt::format("{}: name: {} is not one of the [[monitors]]",

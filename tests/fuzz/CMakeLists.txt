@@ -1,8 +1,8 @@
 seqlink_add_fuzzer(fuzz_frames SOURCES frames.cc LIBRARIES seqlink::wire)
 seqlink_add_fuzzer(fuzz_records SOURCES records.cc LIBRARIES seqlink::transport)
 seqlink_add_fuzzer(fuzz_session SOURCES session.cc LIBRARIES seqlink::session)
-seqlink_add_fuzzer(fuzz_control_messages SOURCES control_messages.cc LIBRARIES seqlink::monitor_core)
-seqlink_add_fuzzer(fuzz_disk SOURCES disk.cc LIBRARIES seqlink::monitor_core seqlink::messenger)
+seqlink_add_fuzzer(fuzz_control_messages SOURCES control_messages.cc LIBRARIES seqlink::memory_disk)
+seqlink_add_fuzzer(fuzz_disk SOURCES disk.cc LIBRARIES seqlink::memory_disk seqlink::messenger)
 seqlink_add_fuzzer(fuzz_log_segments SOURCES log_segments.cc LIBRARIES seqlink::monitor)
 seqlink_add_fuzzer(fuzz_history SOURCES history.cc LIBRARIES seqlink::check)
 

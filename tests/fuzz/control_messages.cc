@@ -6,9 +6,9 @@
 #include "common/assert.h"
 #include "consensus/message.h"
 #include "map/daemon_map.h"
-#include "monitor/memory_disk.h"
 #include "monitor/peer_protocol.h"
 #include "monitor/store.h"
+#include "support/monitor/memory_disk.h"
 
 namespace seqlink {
 namespace {

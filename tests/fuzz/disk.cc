@@ -10,10 +10,10 @@
 #include "map/map_store.h"
 #include "messenger/incarnation_file.h"
 #include "monitor/encoding.h"
-#include "monitor/memory_disk.h"
 #include "monitor/offline.h"
 #include "monitor/state_machine.h"
 #include "seqlink/log.h"
+#include "support/monitor/memory_disk.h"
 #include "support/temporary_directory.h"
 
 namespace seqlink::monitor {

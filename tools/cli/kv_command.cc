@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "cli/client_command.h"
-#include "client/limited_file.h"
 #include "common/result.h"
+#include "config/limited_file.h"
 
 namespace seqlink::cli {
 namespace {
@@ -23,8 +23,8 @@ struct KeyValueArguments {
 
 Result<std::string> read_value(const KeyValueArguments& arguments) {
   if (arguments.value_file.empty()) return arguments.value;
-  if (arguments.value_file != "-") return client::read_limited_file(arguments.value_file, kMaxValueBytes);
-  return client::read_limited_stream(STDIN_FILENO, "standard input", kMaxValueBytes);
+  if (arguments.value_file != "-") return config::read_limited_file(arguments.value_file, kMaxValueBytes);
+  return config::read_limited_stream(STDIN_FILENO, "standard input", kMaxValueBytes);
 }
 
 Json to_json(KeyValue entry, bool has_value) {

@@ -7,8 +7,8 @@
 #include <tuple>
 
 #include "cli/client_command.h"
-#include "client/config_loader.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 #include "map/session_query.h"
 
 namespace seqlink::cli {
@@ -110,11 +110,11 @@ Report make_sessions_report(SessionReport& source) {
 Result<Report> run_sessions(const ClientContext& context, const std::string& name,
                             const std::string& address_text) {
   const std::string& own_name = context.config.messenger.name;
-  if (client::get_role(own_name) != "admin") {
+  if (config::get_role(own_name) != "admin") {
     return make_error(ErrorCode::permission_denied,
                       fmt::format("listing sessions needs an admin.* certificate, not {}", own_name));
   }
-  if (client::get_role(name) != "daemon") {
+  if (config::get_role(name) != "daemon") {
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("{} is not a daemon. `seqlink status` shows the monitors", name));
   }

@@ -4,10 +4,10 @@
 
 #include <set>
 
-#include "monitor/memory_disk.h"
 #include "monitor/node.h"
 #include "simulation/monitor/cluster.h"
 #include "simulation/monitor/history.h"
+#include "support/monitor/memory_disk.h"
 
 namespace seqlink::monitor_simulation {
 

@@ -4,8 +4,8 @@
 
 #include <random>
 
-#include "monitor/memory_disk.h"
 #include "monitor/node.h"
+#include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
 
 namespace seqlink::monitor {

@@ -4,7 +4,7 @@
 #include <sstream>
 
 #include "common/file.h"
-#include "monitor/memory_disk.h"
+#include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
 
 namespace seqlink::monitor {

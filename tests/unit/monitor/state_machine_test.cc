@@ -1,5 +1,5 @@
 #include "monitor/encoding.h"
-#include "monitor/memory_disk.h"
+#include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
 
 namespace seqlink::monitor {

@@ -4,9 +4,9 @@
 
 #include "common/file.h"
 #include "monitor/encoding.h"
-#include "monitor/memory_disk.h"
 #include "monitor/rocksdb_disk.h"
 #include "monitor/volume.h"
+#include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
 
 namespace seqlink::monitor {

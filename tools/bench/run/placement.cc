@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
-#include "client/toml_reader.h"
 #include "common/result.h"
+#include "config/toml_reader.h"
 
 namespace seqlink::bench {
 namespace {
 
-using client::TomlTable;
+using config::TomlTable;
 
 // Below Linux's ephemeral ports, so that no outgoing connection takes a port that a rebind needs.
 constexpr std::uint16_t kDefaultFirstPort = 10000;

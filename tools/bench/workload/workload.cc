@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <cmath>
 
-#include "client/toml_reader.h"
 #include "common/result.h"
+#include "config/toml_reader.h"
 
 namespace seqlink::bench {
 namespace {
 
-using client::TomlTable;
+using config::TomlTable;
 
 constexpr std::int64_t kMebibyte = std::int64_t{1} << 20;
 constexpr std::int64_t kMaxPayloadBytes = 64 * kMebibyte;

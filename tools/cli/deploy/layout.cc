@@ -12,9 +12,9 @@
 #include <sstream>
 
 #include "cli/deploy/child_process.h"
-#include "client/config_loader.h"
 #include "common/file.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 #include "map/map_message.h"
 
 namespace seqlink::deploy {
@@ -39,7 +39,7 @@ std::string quote_string(const std::string& text) {
 }
 
 std::string format_config(const SharedSettings& settings, const ProcessSpec& process) {
-  const std::string_view role = client::get_role(process.name);
+  const std::string_view role = config::get_role(process.name);
   std::string text = fmt::format("cluster_id = {}\nname = {}\ncredentials_directory = \"credentials\"\n",
                                  quote_string(settings.cluster_id), quote_string(process.name));
   if (role == "monitor" || role == "daemon") text += "data_directory = \"data\"\n";
@@ -141,7 +141,7 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
   }
   const auto write_daemon = [&](std::size_t index) -> Result<void> {
     const ProcessSpec& daemon = spec.daemons[index];
-    if (client::get_role(daemon.name) == "daemon") return write_process(layout, settings, daemon);
+    if (config::get_role(daemon.name) == "daemon") return write_process(layout, settings, daemon);
     return make_error(ErrorCode::invalid_argument, fmt::format("{} is not a daemon's name", daemon.name));
   };
   SEQLINK_RETURN_IF_ERROR(run_in_parallel(spec.daemons.size(), write_daemon, spec.check_not_cancelled));
@@ -168,7 +168,7 @@ std::vector<std::string> ClusterLayout::list_names(std::string_view role) const 
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
     const std::string name = entry.path().filename();
-    if ((role.empty() || client::get_role(name) == role) && fs::exists(get_config_path(name), error)) {
+    if ((role.empty() || config::get_role(name) == role) && fs::exists(get_config_path(name), error)) {
       names.push_back(name);
     }
   }
@@ -226,7 +226,7 @@ Result<ClusterLayout> create_cluster_layout(const fs::path& directory, const Clu
 }
 
 Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process) {
-  if (client::get_role(process.name) == "monitor") {
+  if (config::get_role(process.name) == "monitor") {
     return make_error(
         ErrorCode::invalid_argument,
         fmt::format("cannot add {}: the set of monitors is fixed at initialization", process.name));

@@ -8,9 +8,9 @@
 #include <sstream>
 #include <thread>
 
-#include "client/config_loader.h"
 #include "common/file.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 
 namespace seqlink::deploy {
 namespace {
@@ -46,7 +46,7 @@ std::optional<pid_t> find_process(const ClusterLayout& layout, const std::string
 }  // namespace
 
 std::vector<std::string> make_process_arguments(const ClusterLayout& layout, const std::string& name) {
-  if (client::get_role(name) == "monitor") {
+  if (config::get_role(name) == "monitor") {
     return {get_sibling_program_path("seqlink-monitor"), "run", "--config", layout.get_config_path(name)};
   }
   return {get_sibling_program_path("seqlink-load"), "--config", layout.get_config_path(name)};

@@ -4,9 +4,9 @@
 #include <map>
 
 #include "cli/deploy/layout.h"
-#include "client/config_loader.h"
 #include "common/file.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 
 namespace seqlink::deploy {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Rewrites one value in place, so that the file's comments and layout stay.
-Result<void> replace_address(std::string& text, const client::TomlTable& table, std::string_view key,
+Result<void> replace_address(std::string& text, const config::TomlTable& table, std::string_view key,
                              const Address& address) {
   const std::string old_value = table.get_string(key).value_or("");
   std::size_t line_offset = 0;
@@ -34,9 +34,9 @@ Result<std::string> edit_monitor_address(const fs::path& path, std::string_view 
                                          const Address& address) {
   auto text = read_file(path);
   SEQLINK_RETURN_IF_ERROR(text);
-  const auto root = client::TomlTable::parse_text(*text, path);
+  const auto root = config::TomlTable::parse_text(*text, path);
   SEQLINK_RETURN_IF_ERROR(root);
-  for (const client::TomlTable& table : root->get_table_array("monitors")) {
+  for (const config::TomlTable& table : root->get_table_array("monitors")) {
     if (table.get_string("name") != name) continue;
     const auto old_address = parse_address(table.get_string("address").value_or(""));
     SEQLINK_RETURN_IF_ERROR(replace_address(*text, table, "address", address));

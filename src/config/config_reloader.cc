@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <tuple>
 
-#include "client/config_loader.h"
 #include "common/log.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 #include "transport/openssl.h"
 
-namespace seqlink::client {
+namespace seqlink::config {
 namespace {
 
 namespace fs = std::filesystem;
@@ -136,4 +136,4 @@ void start_config_reload(Messenger& messenger, const ProcessConfig& config, Relo
   schedule_reload(std::make_shared<ConfigReloader>(ConfigReloader{messenger, config, std::move(handlers)}));
 }
 
-}  // namespace seqlink::client
+}  // namespace seqlink::config

@@ -1,4 +1,4 @@
-#include "client/toml_reader.h"
+#include "config/toml_reader.h"
 
 #include <fmt/format.h>
 
@@ -6,10 +6,10 @@
 #include <set>
 #include <sstream>
 
-#include "client/limited_file.h"
 #include "common/result.h"
+#include "config/limited_file.h"
 
-namespace seqlink::client {
+namespace seqlink::config {
 namespace {
 
 std::string format_type(toml::node_type type) {
@@ -175,4 +175,4 @@ Result<void> TomlTable::finish() const {
   return {};
 }
 
-}  // namespace seqlink::client
+}  // namespace seqlink::config

@@ -1,4 +1,4 @@
-#include "client/limited_file.h"
+#include "config/limited_file.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -8,7 +8,7 @@
 
 #include "common/file.h"
 
-namespace seqlink::client {
+namespace seqlink::config {
 
 Result<std::string> read_limited_stream(int descriptor, std::string_view name, std::size_t limit_bytes) {
   std::string contents;
@@ -29,4 +29,4 @@ Result<std::string> read_limited_file(const std::filesystem::path& path, std::si
   return read_limited_stream(file.get(), path.string(), limit_bytes);
 }
 
-}  // namespace seqlink::client
+}  // namespace seqlink::config

@@ -7,7 +7,7 @@
 
 #include "seqlink/error.h"
 
-namespace seqlink::client {
+namespace seqlink::config {
 
 // Both fail with invalid_argument as soon as the contents exceed `limit_bytes`. `name` appears in errors.
 [[nodiscard]] Result<std::string> read_limited_stream(int descriptor, std::string_view name,
@@ -15,4 +15,4 @@ namespace seqlink::client {
 [[nodiscard]] Result<std::string> read_limited_file(const std::filesystem::path& path,
                                                     std::size_t limit_bytes);
 
-}  // namespace seqlink::client
+}  // namespace seqlink::config

@@ -1,4 +1,4 @@
-#include "client/config_loader.h"
+#include "config/config_loader.h"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 #include "common/file.h"
 #include "support/cluster/test_cluster.h"
 
-namespace seqlink::client {
+namespace seqlink::config {
 namespace {
 
 using test::unwrap_result;
@@ -103,4 +103,4 @@ TEST_F(ConfigLoaderTest, RefusesOversizedFile) {
 }
 
 }  // namespace
-}  // namespace seqlink::client
+}  // namespace seqlink::config

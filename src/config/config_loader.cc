@@ -1,4 +1,4 @@
-#include "client/config_loader.h"
+#include "config/config_loader.h"
 
 #include <fmt/core.h>
 
@@ -6,7 +6,7 @@
 
 #include "common/result.h"
 
-namespace seqlink::client {
+namespace seqlink::config {
 namespace {
 
 namespace fs = std::filesystem;
@@ -133,8 +133,8 @@ Result<ProcessConfig> load_process_config(const fs::path& path,
   return config;
 }
 
-}  // namespace seqlink::client
+}  // namespace seqlink::config
 
 seqlink::Result<seqlink::ProcessConfig> seqlink::load_process_config(const std::filesystem::path& path) {
-  return client::load_process_config(path, nullptr);
+  return config::load_process_config(path, nullptr);
 }

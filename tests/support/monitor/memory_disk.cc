@@ -1,4 +1,4 @@
-#include "monitor/memory_disk.h"
+#include "support/monitor/memory_disk.h"
 
 #include <fmt/core.h>
 

@@ -16,7 +16,7 @@
 
 #include "seqlink/error.h"
 
-namespace seqlink::client {
+namespace seqlink::config {
 
 class TomlTable {
  public:
@@ -66,4 +66,4 @@ class TomlTable {
   std::string key_prefix_;
 };
 
-}  // namespace seqlink::client
+}  // namespace seqlink::config

@@ -5,11 +5,11 @@
 #include <map>
 #include <string>
 
-#include "client/toml_reader.h"
+#include "config/toml_reader.h"
 #include "seqlink/messenger.h"
 #include "seqlink/process_config.h"
 
-namespace seqlink::client {
+namespace seqlink::config {
 
 // "monitor", "admin" or "client" for a name that starts with that word and a dot, and otherwise "daemon".
 [[nodiscard]] std::string_view get_role(std::string_view name);
@@ -31,4 +31,4 @@ struct ReloadHandlers {
 // within 30 days are logged hourly. Does nothing if config.path is empty.
 void start_config_reload(Messenger& messenger, const ProcessConfig& config, ReloadHandlers handlers = {});
 
-}  // namespace seqlink::client
+}  // namespace seqlink::config
