@@ -1,3 +1,4 @@
+find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tl-expected REQUIRED)
@@ -5,3 +6,6 @@ find_package(tl-expected REQUIRED)
 seqlink_add_library(common
   SOURCES assert.cc enum_names.cc file.cc log.cc message.cc types.cc
   PUBLIC tl::expected fmt::fmt spdlog::spdlog Threads::Threads)
+
+# Only the macros of thread_annotations.h, which no installed header includes.
+target_link_libraries(seqlink_common PUBLIC $<BUILD_INTERFACE:absl::core_headers>)

@@ -1,27 +1,59 @@
-// Library threads.
+// Library threads. None of them receives an asynchronous signal, so the host process keeps its own signal
+// handling, and a write to a closed socket or pipe returns EPIPE instead of raising SIGPIPE.
 #pragma once
 
+#include <fmt/core.h>
 #include <pthread.h>
 #include <sched.h>
 
 #include <csignal>
+#include <exception>
 #include <thread>
 #include <utility>
 
+#include "seqlink/error.h"
+
 namespace seqlink {
 
-// Starts a thread named `name` (at most 15 characters). It blocks SIGPIPE, which OpenSSL's socket writes
-// would otherwise raise in the application.
+// Blocks every asynchronous signal in the calling thread until it is destroyed. A thread that is created
+// meanwhile, also by a dependency, inherits the mask from its first instruction.
+class ScopedSignalBlock {
+ public:
+  ScopedSignalBlock() {
+    sigset_t signals;
+    sigfillset(&signals);
+    // If a fault's signal is blocked, the kernel kills the process without running the host's crash handler.
+    for (const int fault_signal : {SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP})
+      sigdelset(&signals, fault_signal);
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_);
+  }
+  ScopedSignalBlock(const ScopedSignalBlock&) = delete;
+  ScopedSignalBlock& operator=(const ScopedSignalBlock&) = delete;
+  ~ScopedSignalBlock() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+ private:
+  sigset_t previous_mask_{};
+};
+
+// Starts a thread named `name` (a literal of at most 15 characters) that runs function().
+// Errors: unavailable (the process has reached a limit on threads or memory).
+template <typename Function>
+[[nodiscard]] Result<std::thread> create_library_thread(const char* name, Function function) {
+  const ScopedSignalBlock signal_block;
+  try {
+    return std::thread([name, function = std::move(function)]() mutable {
+      pthread_setname_np(pthread_self(), name);
+      function();
+    });
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::unavailable, fmt::format("create thread {}: {}", name, exception.what()));
+  }
+}
+
+// Superseded by create_library_thread.
 template <typename Function>
 [[nodiscard]] std::thread start_library_thread(const char* name, Function function) {
-  return std::thread([name, function = std::move(function)] {
-    sigset_t signals;
-    sigemptyset(&signals);
-    sigaddset(&signals, SIGPIPE);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    pthread_setname_np(pthread_self(), name);
-    function();
-  });
+  return std::move(create_library_thread(name, std::move(function)).value());
 }
 
 // The calling thread then does not preempt another when it wakes, such as the busy daemon that woke it.

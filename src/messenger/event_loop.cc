@@ -1,6 +1,7 @@
 #include "messenger/event_loop.h"
 
 #include "common/thread.h"
+#include "messenger/event_dispatch.h"
 #include "messenger/visit_links.h"
 
 namespace seqlink::detail {
@@ -37,10 +38,15 @@ bool EventLoop::can_defer_transmit(const EventLoop& link_loop) const {
   return &link_loop.handlers_ == &handlers_ && !is_standby_active();
 }
 
-void EventLoop::start_threads() {
-  dispatch_thread_ = start_library_thread("seqlink-loop", [this] { run_dispatch_loop(); });
-  standby_thread_ = start_library_thread(
+Result<void> EventLoop::start_threads() {
+  auto thread = create_library_thread("seqlink-loop", [this] { run_dispatch_loop(); });
+  SEQLINK_RETURN_IF_ERROR(thread);
+  dispatch_thread_ = std::move(*thread);
+  thread = create_library_thread(
       "seqlink-standby", [this] { config_.separate_handler_thread ? run_io_loop() : run_standby_loop(); });
+  SEQLINK_RETURN_IF_ERROR(thread);
+  standby_thread_ = std::move(*thread);
+  return {};
 }
 
 void EventLoop::request_stop() {
@@ -60,9 +66,8 @@ void EventLoop::wake_dispatch_thread() {
 }
 
 void EventLoop::join_threads() {
-  if (!dispatch_thread_.joinable()) return;
-  dispatch_thread_.join();
-  standby_thread_.join();
+  if (dispatch_thread_.joinable()) dispatch_thread_.join();
+  if (standby_thread_.joinable()) standby_thread_.join();
   // Links and tasks may own the runtime, so they go now, and outside the lock.
   std::unique_lock lock(mutex_);
   const auto released = std::make_tuple(std::exchange(links_, {}), std::exchange(links_snapshot_, {}),
@@ -109,14 +114,22 @@ void EventLoop::retire_connection(std::unique_ptr<LinkConnection> connection) {
   retired_.push_back(std::move(connection));
 }
 
-void EventLoop::schedule_task(TimePoint time, std::function<void()> task) {
+TaskKey EventLoop::schedule_task(TimePoint time, Task task) {
   std::unique_lock lock(mutex_);
-  if (is_stopping_) return;
-  tasks_.emplace(time, std::move(task));
-  if (time >= sleep_deadline_) return;
+  if (is_stopping_) return {};
+  const TaskKey key = tasks_.add_task(time, std::move(task));
+  if (time >= sleep_deadline_) return key;
   sleep_deadline_ = TimePoint::min();
   lock.unlock();
   wake_dispatch_thread();
+  return key;
+}
+
+bool EventLoop::cancel_task(TaskKey key) { return take_task(key) != nullptr; }
+
+Task EventLoop::take_task(TaskKey key) {
+  const std::lock_guard lock(mutex_);
+  return tasks_.take_task(key);
 }
 
 Duration EventLoop::get_dispatch_stall(TimePoint now) const {
@@ -189,16 +202,14 @@ void EventLoop::wait_for_dispatch() {
 // Returns when the dispatch thread has work, at the latest `deadline`. New work before then wakes it.
 TimePoint EventLoop::begin_sleep(TimePoint deadline) {
   const std::lock_guard lock(mutex_);
-  if (!tasks_.empty()) deadline = std::min(deadline, tasks_.begin()->first);
+  deadline = std::min(deadline, tasks_.get_next_time());
   if (!ready_.empty() || is_stopping_) deadline = TimePoint::min();
   return sleep_deadline_ = deadline;
 }
 
 void EventLoop::collect_work(TimePoint now) {
   dispatching_.swap(ready_);
-  while (!tasks_.empty() && tasks_.begin()->first <= now) {
-    due_tasks_.push_back(std::move(tasks_.extract(tasks_.begin()).mapped()));
-  }
+  tasks_.visit_due_tasks(now, [&](TaskKey key) { due_tasks_.push_back(key); });
 }
 
 std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
@@ -235,8 +246,7 @@ void EventLoop::handle_timers(TimePoint now) {
 }
 
 template <typename Function>
-void EventLoop::run_handler(bool is_send_dependent, Function&& function) {
-  is_send_dependent_ = is_send_dependent;
+void EventLoop::run_handler(Function&& function) {
   const std::uint64_t serial = handler_serial_.load(std::memory_order_relaxed);
   handler_serial_.store(serial + 1, std::memory_order_relaxed);
   function();
@@ -249,8 +259,9 @@ void EventLoop::dispatch_work() {
     transmit_deferred(transmitting_);
   }
   dispatching_.clear();
-  for (auto& task : due_tasks_) {
-    if (!is_stopping_) run_handler(false, std::exchange(task, nullptr));
+  for (const TaskKey key : due_tasks_) {
+    // An earlier handler or task of this phase may have cancelled it.
+    if (Task task = take_task(key); task && !is_stopping_) run_handler(task);
     transmit_deferred(transmitting_);
   }
   due_tasks_.clear();
@@ -260,7 +271,7 @@ void EventLoop::dispatch_turn(PeerLink& link) {
   TimePoint turn_end = TimePoint::max();
   bool is_turn_over = false;
   for (int count = 1; auto event = link.take_event(is_turn_over || is_stopping_); ++count) {
-    dispatch_event(*event);
+    run_handler([&] { dispatch_event(handlers_, *event); });
     if (count % kEventsPerClockRead != 0) continue;
     const TimePoint now = Clock::now();
     turn_end = std::min(turn_end, now + kTurnDuration);
@@ -268,32 +279,11 @@ void EventLoop::dispatch_turn(PeerLink& link) {
   }
 }
 
-void EventLoop::dispatch_event(session::Event& event) {
-  using Kind = session::Event::Kind;
-  auto handle = std::static_pointer_cast<SessionHandle>(std::move(event.session));
-  if (event.kind == Kind::message) {
-    const Channel channel = event.message.channel;
-    // peer_incarnation is set once, before the first message, so it needs no lock here.
-    Delivery delivery{Session(handle), handle->peer_incarnation, event.sequence, std::move(event.message),
-                      DeliveryToken(std::move(handle), channel, event.sequence)};
-    if (handlers_.on_message) run_handler(true, [&] { handlers_.on_message(delivery); });
-    return;
-  }
-  const Session session(std::move(handle));
-  run_handler(event.is_dependent, [&] {
-    if (event.kind == Kind::reset && handlers_.on_reset) handlers_.on_reset(session, *event.notice);
-    if (event.kind == Kind::writable && handlers_.on_writable) handlers_.on_writable(session);
-    if (event.kind == Kind::connection_change && handlers_.on_connection_change) {
-      handlers_.on_connection_change(session, event.connection);
-    }
-  });
-}
-
 void EventLoop::dispatch_final_events() {
   const Links links = *get_links();
   for (const auto& link : links) link->change_identity(std::nullopt, ResetReason::shutdown);
   for (const auto& link : links) {
-    while (auto event = link->take_event(false)) dispatch_event(*event);
+    while (auto event = link->take_event(false)) run_handler([&] { dispatch_event(handlers_, *event); });
   }
 }
 

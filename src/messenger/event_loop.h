@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "messenger/stall_timer.h"
+#include "messenger/task_queue.h"
 #include "messenger/wakeup_limiter.h"
 #include "seqlink/messenger.h"
 #include "session/peer.h"
@@ -38,15 +39,15 @@ class EventLoop {
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
 
-  void start_threads();
+  // After an error, request_stop and join_threads end the thread that did start.
+  [[nodiscard]] Result<void> start_threads();
   // After the running handler, the loop resets its sessions, dispatches the notices and ends.
   void request_stop();
   void join_threads();
 
   // The loop whose dispatch thread is the calling thread, or null.
   [[nodiscard]] static EventLoop* get_current();
-  // These two are for the dispatch thread only.
-  [[nodiscard]] bool is_send_dependent() const { return is_send_dependent_; }
+  // For the dispatch thread only.
   [[nodiscard]] bool can_defer_transmit(const EventLoop& link_loop) const;
 
   void add_link(std::shared_ptr<PeerLink> link);
@@ -58,7 +59,10 @@ class EventLoop {
   void defer_transmit(std::shared_ptr<PeerLink> link);
   // Destroys a closed connection once no epoll event can refer to it.
   void retire_connection(std::unique_ptr<LinkConnection> connection);
-  void schedule_task(TimePoint time, std::function<void()> task);
+  // A loop that is stopping discards the task.
+  TaskKey schedule_task(TimePoint time, Task task);
+  // Returns true if the task had not started. It is then destroyed, and never runs.
+  bool cancel_task(TaskKey key);
 
   [[nodiscard]] const transport::Poller& get_poller() const { return poller_; }
   [[nodiscard]] bool is_standby_active() const { return is_standby_active_.load(std::memory_order_relaxed); }
@@ -75,7 +79,7 @@ class EventLoop {
   void wake_dispatch_thread();
   void dispatch_work();
   void dispatch_turn(PeerLink& link);
-  void dispatch_event(session::Event& event);
+  [[nodiscard]] Task take_task(TaskKey key);
   void dispatch_final_events();
   void transmit_deferred(Links& links);
   [[nodiscard]] bool has_dispatch_ended();
@@ -89,7 +93,7 @@ class EventLoop {
 
   // Runs application code, and counts it for the standby thread.
   template <typename Function>
-  void run_handler(bool is_send_dependent, Function&& function);
+  void run_handler(Function&& function);
 
   const Handlers& handlers_;
   const MessengerConfig& config_;
@@ -105,12 +109,11 @@ class EventLoop {
   StallTimer stall_timer_;
 
   // Owned by the dispatch thread.
-  bool is_send_dependent_ = false;
   bool has_set_batch_policy_ = false;
   WakeupLimiter wakeup_limiter_;
   Links dispatching_;
   Links transmitting_;
-  std::vector<std::function<void()>> due_tasks_;
+  std::vector<TaskKey> due_tasks_;
 
   std::mutex mutex_;  // Guards the members down to has_dispatch_ended_.
   Links links_;
@@ -118,7 +121,7 @@ class EventLoop {
   Links ready_;
   Links deferred_;
   std::vector<std::unique_ptr<LinkConnection>> retired_;
-  std::multimap<TimePoint, std::function<void()>> tasks_;
+  TaskQueue tasks_;
   TimePoint sleep_deadline_ = TimePoint::min();  // The minimum while the dispatch thread is awake.
   bool has_dispatch_ended_ = false;
   std::condition_variable dispatch_condition_;  // Only with separate_handler_thread.

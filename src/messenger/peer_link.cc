@@ -45,12 +45,12 @@ PeerLink::PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::strin
       loop_(loop),
       peer_(runtime_->get_peer_settings(), *this, std::move(peer_name), identity, draw_random_number()) {}
 
-SendResult PeerLink::send_message(SessionHandle& session, const Message& message, bool is_dependent,
+SendResult PeerLink::send_message(SessionHandle& session, const Message& message,
                                   std::optional<TimePoint> deadline) {
   const BurstScope burst_scope(message.payload.size());
   std::unique_lock lock(mutex_);
   while (!is_shutting_down_) {
-    const SendResult result = peer_.send_message(session, message, is_dependent);
+    const SendResult result = session.try_send(peer_, message);
     if (BurstScope::is_in_burst() && active_ != nullptr && peer_.has_output())
       set_polling_write(*active_, true);
     finish_update();
@@ -189,11 +189,16 @@ void PeerLink::begin_shutdown() {
 }
 
 void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
-  const Result<void> result =
-      connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
-        peer_.handle_frames(connection.id, frames, now);
-        return !connection.is_closed;
-      });
+  Result<void> result;
+  try {
+    result = connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
+      peer_.handle_frames(connection.id, frames, now);
+      return !connection.is_closed;
+    });
+  } catch (const std::bad_alloc&) {
+    // The peer replays the message on the next connection.
+    result = make_error(ErrorCode::unavailable, "receive: out of memory");
+  }
   if (result) return;
   if (result.error().code == ErrorCode::protocol_error)
     runtime_->report_protocol_error(get_name(), result.error());
@@ -345,8 +350,9 @@ void PeerLink::schedule_replay_turn() {
 }
 
 void PeerLink::handle_superseded(Incarnation own, Incarnation reported) {
-  runtime_->get_connector().post_task(
-      [runtime = runtime_.get(), own, reported] { runtime->handle_superseded(own, reported); });
+  runtime_->get_connector().post_task([runtime = runtime_.get(), name = get_name(), own, reported] {
+    runtime->handle_superseded(name, own, reported);
+  });
 }
 
 }  // namespace seqlink::detail

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "messenger/event_loop.h"
+#include "messenger/session_handle.h"
 #include "session/peer.h"
 #include "transport/connector.h"
 
@@ -17,13 +18,6 @@ namespace seqlink::detail {
 
 class PeerLink;
 class Runtime;
-
-// The cycle between a link and its sessions ends when their reset notices are dispatched.
-class SessionHandle : public session::SessionState {
- public:
-  std::shared_ptr<PeerLink> link;
-  std::uint64_t id = 0;
-};
 
 struct LinkConnection {
   std::shared_ptr<PeerLink> link;
@@ -54,7 +48,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   }
 
   // For Session. Without a deadline, send_message does not wait.
-  [[nodiscard]] SendResult send_message(SessionHandle& session, const Message& message, bool is_dependent,
+  [[nodiscard]] SendResult send_message(SessionHandle& session, const Message& message,
                                         std::optional<TimePoint> deadline);
   [[nodiscard]] tl::expected<void, ErrorCode> flush_session(SessionHandle& session, TimePoint deadline);
   void close_session(SessionHandle& session);
@@ -75,6 +69,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   void begin_shutdown();
   void add_metrics(MessengerMetrics& metrics) const;
   [[nodiscard]] const std::string& get_name() const { return peer_.get_name(); }
+  [[nodiscard]] Runtime& get_runtime() const { return *runtime_; }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
   // For EventLoop.

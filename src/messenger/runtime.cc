@@ -90,7 +90,7 @@ Result<void> Runtime::start_threads() {
     SEQLINK_RETURN_IF_ERROR(address);
     listen_address_ = std::move(*address);
   }
-  for (const auto& loop : loops_) loop->start_threads();
+  for (const auto& loop : loops_) SEQLINK_RETURN_IF_ERROR(loop->start_threads());
   connector_->start_thread();
   return {};
 }

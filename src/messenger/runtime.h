@@ -40,7 +40,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor);
   void mark_joined();
   void handle_session_opened();  // Takes no lock.
-  void handle_superseded(Incarnation own, Incarnation reported);
+  void handle_superseded(std::string_view reporter_name, Incarnation own, Incarnation reported);
 
   [[nodiscard]] const MessengerConfig& get_config() const { return config_; }
   [[nodiscard]] const session::PeerSettings& get_peer_settings() const { return peer_settings_; }

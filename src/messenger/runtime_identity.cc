@@ -58,7 +58,7 @@ void Runtime::apply_identity(std::optional<session::Identity> identity, ResetRea
   }
 }
 
-void Runtime::handle_superseded(Incarnation own, Incarnation reported) {
+void Runtime::handle_superseded(std::string_view /*reporter_name*/, Incarnation own, Incarnation reported) {
   const std::lock_guard identity_lock(identity_mutex_);
   if (const std::lock_guard lock(table_mutex_);
       is_shutting_down_ || is_superseded_ || own != identity_.incarnation) {

@@ -7,12 +7,6 @@
 namespace seqlink {
 namespace {
 
-bool is_dependent(SendPriority priority) {
-  if (priority != SendPriority::automatic) return priority == SendPriority::dependent;
-  const detail::EventLoop* loop = detail::EventLoop::get_current();
-  return loop != nullptr && loop->is_send_dependent();
-}
-
 // Clamped, so that Duration::max() does not overflow.
 TimePoint get_deadline(Duration timeout) {
   return Clock::now() + std::clamp(timeout, Duration::zero(), Duration(std::chrono::years(100)));
@@ -20,13 +14,13 @@ TimePoint get_deadline(Duration timeout) {
 
 }  // namespace
 
-SendResult Session::send(const Message& message, SendPriority priority) const {
-  return handle_->link->send_message(*handle_, message, is_dependent(priority), std::nullopt);
+SendResult Session::send(const Message& message, SendPriority) const {
+  return handle_->link->send_message(*handle_, message, std::nullopt);
 }
 
-SendResult Session::send_wait(const Message& message, Duration timeout, SendPriority priority) const {
+SendResult Session::send_wait(const Message& message, Duration timeout, SendPriority) const {
   if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
-  return handle_->link->send_message(*handle_, message, is_dependent(priority), get_deadline(timeout));
+  return handle_->link->send_message(*handle_, message, get_deadline(timeout));
 }
 
 tl::expected<void, ErrorCode> Session::flush(Duration timeout) const {

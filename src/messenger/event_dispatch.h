@@ -1,0 +1,12 @@
+// Converts a session event into a call of the application's handler.
+#pragma once
+
+#include "seqlink/messenger.h"
+#include "session/peer.h"
+
+namespace seqlink::detail {
+
+// Runs on the dispatch thread of the event's link, with no library lock held.
+void dispatch_event(const Handlers& handlers, session::Event& event);
+
+}  // namespace seqlink::detail
