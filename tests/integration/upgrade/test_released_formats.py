@@ -1,0 +1,84 @@
+"""The monitor disks and the backup that release 0.1.0 wrote open whole. See write_fixtures.sh."""
+
+import base64
+import json
+import re
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+from processes import BINARY_DIRECTORY, SEQLINK, run_program
+
+SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
+
+
+@pytest.fixture
+def fixture_directory(tmp_path):
+    with tarfile.open(Path(__file__).parent / "fixtures/0.1.0.tar.xz") as archive:
+        archive.extractall(tmp_path / "fixtures")
+    return tmp_path / "fixtures"
+
+
+def run_json(cluster_directory, *arguments):
+    return json.loads(run_program(SEQLINK, *arguments, "--json", "--directory", cluster_directory))
+
+
+def start_monitors(process_group, cluster_directory):
+    monitors = [
+        process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
+        for config_path in cluster_directory.glob("monitor.*/seqlink.toml")
+    ]
+    run_json(cluster_directory, "status", "--wait", "100")
+    return monitors
+
+
+def decode_field(entry, name):
+    return entry[name].encode() if name in entry else base64.b64decode(entry[f"{name}_base64"])
+
+
+def assert_store_equals(cluster_directory, expected_directory):
+    entries = [
+        [decode_field(entry, "key").hex(), entry["version"], decode_field(entry, "value").hex()]
+        for entry in run_json(cluster_directory, "kv", "list")["entries"]
+    ]
+    assert entries == json.loads((expected_directory / "expected.json").read_text())
+    fields = ("name", "host", "address", "incarnation", "state", "cause")
+    daemons = run_json(cluster_directory, "daemon", "list")["daemons"]
+    expected_daemons = json.loads((expected_directory / "daemons.json").read_text())["daemons"]
+    assert [[daemon[field] for field in fields] for daemon in daemons] == [
+        [daemon[field] for field in fields] for daemon in expected_daemons
+    ]
+
+
+@pytest.mark.parametrize("fixture_name", ["clean", "killed"])
+def test_cluster_starts_on_released_disks(process_group, tmp_path, fixture_directory, fixture_name):
+    cluster_directory = tmp_path / "cluster"
+    run_json(cluster_directory, "cluster", "init", "--monitors=3", "--daemons=0")
+    cluster_id = (fixture_directory / "cluster_id").read_text().strip()
+    for path in cluster_directory.glob("*/seqlink.toml"):
+        path.write_text(re.sub(r'cluster_id = ".*"', f'cluster_id = "{cluster_id}"', path.read_text()))
+    for directory in cluster_directory.glob("monitor.*"):
+        shutil.rmtree(directory / "data")
+        (fixture_directory / fixture_name / directory.name).rename(directory / "data")
+
+    # The second start reads what the first one migrated.
+    for _ in range(2):
+        monitors = start_monitors(process_group, cluster_directory)
+        assert_store_equals(cluster_directory, fixture_directory / fixture_name)
+        run_json(cluster_directory, "kv", "put", "new", "value")
+        run_json(cluster_directory, "kv", "delete", "new")
+        for monitor in monitors:
+            monitor.child.terminate()
+        for monitor in monitors:
+            monitor.assert_exit_status(0)
+            assert "empty store" not in monitor.read_errors()
+            assert "sync: " not in monitor.read_errors()
+
+
+def test_released_backup_restores(process_group, tmp_path, fixture_directory):
+    cluster_directory = tmp_path / "cluster"
+    backup_path = fixture_directory / "store.backup"
+    run_json(cluster_directory, "cluster", "init", "--monitors=3", "--daemons=0", "--restore", backup_path)
+    start_monitors(process_group, cluster_directory)
+    assert_store_equals(cluster_directory, fixture_directory / "clean")
