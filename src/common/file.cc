@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -39,8 +40,15 @@ Result<void> write_file_atomically(const std::filesystem::path& path, std::strin
   if (error) return make_system_error("create directory " + directory.string(), error.value());
 
   const std::string temporary_path = path.string() + ".tmp";
-  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
+  // A leftover file would keep its mode, its owner and its readers.
+  ::unlink(temporary_path.c_str());
+  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file) return make_system_error("create " + temporary_path);
+  if (struct stat replaced{}; ::geteuid() == 0 && ::stat(path.c_str(), &replaced) == 0 &&
+                              replaced.st_uid != 0 &&
+                              ::fchown(file.get(), replaced.st_uid, replaced.st_gid) != 0) {
+    return make_system_error("chown " + temporary_path);
+  }
   while (!contents.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
     if (size < 0) return make_system_error("write " + temporary_path);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/address.h"
 #include "common/result.h"
 
 namespace seqlink::config {
@@ -23,7 +24,7 @@ std::optional<std::string> read_name(const TomlTable& table) {
 std::optional<Address> read_address(const TomlTable& table, std::string_view key) {
   const auto text = table.get_string(key);
   if (!text) return std::nullopt;
-  const auto address = parse_address(*text);
+  const auto address = parse_host_port(*text);
   if (address) return *address;
   table.report_error(key, address.error().message);
   return std::nullopt;
@@ -89,6 +90,22 @@ void read_listen_address(const TomlTable& root, MessengerConfig& config) {
   if (const auto address = read_address(root, "listen_address")) config.listen_address = *address;
 }
 
+// Replaces a host name by the IP address to bind.
+Result<void> resolve_local_address(const fs::path& path, std::string_view key, Address& address) {
+  if (!is_host_name(address.ip)) return {};
+  const auto ips = resolve_host(address.ip);
+  if (!ips) {
+    return make_error(ErrorCode::invalid_argument, fmt::format("{}: {}: cannot resolve {}: {}", path.string(),
+                                                               key, address.ip, ips.error().message));
+  }
+  // Distributions map a machine's own name to these in /etc/hosts, while its peers resolve the real address.
+  const std::string& ip = ips->front();
+  const bool is_local_alias =
+      address.ip != "localhost" && (ip == "127.0.0.1" || ip == "127.0.1.1" || ip == "::1");
+  address.ip = !is_local_alias ? ip : ip == "::1" ? "::" : "0.0.0.0";
+  return {};
+}
+
 }  // namespace
 
 std::string_view get_role(std::string_view name) {
@@ -97,7 +114,7 @@ std::string_view get_role(std::string_view name) {
   return is_reserved && role != name ? role : "daemon";
 }
 
-Result<ProcessConfig> load_process_config(const fs::path& path,
+Result<ProcessConfig> read_process_config(const fs::path& path,
                                           const std::function<void(const TomlTable&)>& read_role_table) {
   const auto root = TomlTable::parse_file(path);
   SEQLINK_RETURN_IF_ERROR(root);
@@ -130,6 +147,17 @@ Result<ProcessConfig> load_process_config(const fs::path& path,
   if (!credentials) root->report_error("credentials_directory", credentials.error().message);
   SEQLINK_RETURN_IF_ERROR(root->finish());
   messenger.credentials = std::move(*credentials);
+  return config;
+}
+
+Result<ProcessConfig> load_process_config(const fs::path& path,
+                                          const std::function<void(const TomlTable&)>& read_role_table) {
+  Result<ProcessConfig> config = read_process_config(path, read_role_table);
+  SEQLINK_RETURN_IF_ERROR(config);
+  SEQLINK_RETURN_IF_ERROR(resolve_local_address(path, "listen_address", config->messenger.listen_address));
+  if (config->metrics_address) {
+    SEQLINK_RETURN_IF_ERROR(resolve_local_address(path, "metrics_address", *config->metrics_address));
+  }
   return config;
 }
 

@@ -19,16 +19,21 @@ namespace seqlink::config {
 [[nodiscard]] Result<ProcessConfig> load_process_config(
     const std::filesystem::path& path, const std::function<void(const TomlTable&)>& read_role_table);
 
+// Like load_process_config, but resolves no host name, not even that of the process's own listeners.
+[[nodiscard]] Result<ProcessConfig> read_process_config(
+    const std::filesystem::path& path, const std::function<void(const TomlTable&)>& read_role_table = {});
+
 struct ReloadHandlers {
   // For example, the credentials of a second messenger.
   std::function<void(const Credentials&)> on_credentials_change;
   std::function<void(const std::map<std::string, Address>&)> on_monitor_address_change;
 };
 
-// Until `messenger` shuts down, checks config.path and the credential files once a second on its first
-// dispatch thread. New credentials go to its replace_credentials, and new monitor addresses to its
-// update_peer, before the handlers. An invalid edit is logged and changes nothing. Credentials that expire
-// within 30 days are logged hourly. Does nothing if config.path is empty.
+// Until `messenger` shuts down, checks config.path and the credential files once a second on a thread of its
+// own. New credentials go to its replace_credentials, and new monitor addresses to its update_peer, and then
+// to the handlers, all on its first dispatch thread. An edit that cannot be loaded is logged, changes nothing
+// and is tried again. Credentials that expire within 30 days are logged hourly. Does nothing if config.path
+// is empty.
 void start_config_reload(Messenger& messenger, const ProcessConfig& config, ReloadHandlers handlers = {});
 
 }  // namespace seqlink::config

@@ -1,33 +1,19 @@
 // Applies edits of a running process's configuration file and credentials. See start_config_reload.
 #include <fmt/chrono.h>
-#include <sys/stat.h>
 
 #include <algorithm>
-#include <tuple>
 
 #include "common/log.h"
 #include "common/result.h"
 #include "config/config_loader.h"
+#include "config/config_watcher.h"
 #include "transport/openssl.h"
 
 namespace seqlink::config {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr auto kReloadInterval = std::chrono::seconds(1);
 constexpr auto kExpiryWarningInterval = std::chrono::hours(1);
 constexpr std::chrono::seconds kExpiryWarningPeriod = std::chrono::days(30);
-
-// The inode number and the status change time. Unlike the modification time, it also changes when chown or
-// chmod makes a copied key readable.
-using FileVersion = std::tuple<ino_t, std::time_t, long>;
-
-FileVersion read_file_version(const fs::path& path) {
-  struct stat status{};
-  if (::stat(path.c_str(), &status) != 0) return {};  // Loading reports the error.
-  return {status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-}
 
 // When the certificate expires or, if that is sooner, the last of the authorities.
 std::time_t get_expiry_time(const Credentials& credentials) {
@@ -49,20 +35,13 @@ std::time_t get_expiry_time(const Credentials& credentials) {
 
 std::string format_utc_time(std::time_t time) { return fmt::format("{:%FT%TZ}", fmt::gmtime(time)); }
 
-// Polls for edits. The task that is scheduled on the messenger owns it.
+// Applies what the watcher has loaded. The task that is scheduled on the messenger owns it.
 struct ConfigReloader {
   Messenger& messenger;
   ProcessConfig config;
   ReloadHandlers handlers;
-  std::vector<FileVersion> file_versions;
+  std::unique_ptr<ConfigWatcher> watcher;
   TimePoint next_expiry_check_time;
-
-  [[nodiscard]] std::vector<FileVersion> read_file_versions() const {
-    const fs::path& directory = config.credentials_directory;
-    return {read_file_version(config.path), read_file_version(directory / "ca.crt"),
-            read_file_version(directory / (config.messenger.name + ".crt")),
-            read_file_version(directory / (config.messenger.name + ".key"))};
-  }
 
   void warn_before_expiry() {
     if (Clock::now() < next_expiry_check_time) return;
@@ -92,7 +71,10 @@ struct ConfigReloader {
   void apply_addresses(const std::map<std::string, Address>& addresses) {
     if (addresses == config.messenger.peer_addresses) return;
     for (const auto& [name, address] : addresses) {
-      if (address == config.messenger.peer_addresses.at(name) || name == config.messenger.name) continue;
+      const auto old_entry = config.messenger.peer_addresses.find(name);
+      const bool is_unchanged =
+          old_entry != config.messenger.peer_addresses.end() && old_entry->second == address;
+      if (is_unchanged || name == config.messenger.name) continue;
       SEQLINK_LOG(info, "the address of {} is now {}", name, to_string(address));
       messenger.update_peer(name, {.address = address});
     }
@@ -100,19 +82,9 @@ struct ConfigReloader {
     if (handlers.on_monitor_address_change) handlers.on_monitor_address_change(addresses);
   }
 
-  Result<void> reload_files() {
-    // The versions are read first, so an edit that overlaps the load is seen by the next poll.
-    if (std::exchange(file_versions, read_file_versions()) == file_versions) return {};
-    const auto loaded = seqlink::load_process_config(config.path);
-    SEQLINK_RETURN_IF_ERROR(loaded);
-    const auto get_name = [](const auto& monitor) -> const std::string& { return monitor.first; };
-    if (loaded->messenger.name != config.messenger.name ||
-        !std::ranges::equal(loaded->messenger.peer_addresses, config.messenger.peer_addresses, {}, get_name,
-                            get_name)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "the process's name and the monitors' names cannot change");
-    }
-    config.credentials_directory = loaded->credentials_directory;
+  Result<void> apply_edit() {
+    const std::optional<ProcessConfig> loaded = watcher->take_loaded_config();
+    if (!loaded) return {};
     SEQLINK_RETURN_IF_ERROR(apply_credentials(loaded->messenger.credentials));
     apply_addresses(loaded->messenger.peer_addresses);
     return {};
@@ -120,8 +92,8 @@ struct ConfigReloader {
 };
 
 void schedule_reload(const std::shared_ptr<ConfigReloader>& reloader) {
-  reloader->messenger.schedule_task(Clock::now() + kReloadInterval, [reloader] {
-    if (const auto result = reloader->reload_files(); !result) {
+  reloader->messenger.schedule_task(reloader->watcher->get_next_result_time(), [reloader] {
+    if (const auto result = reloader->apply_edit(); !result) {
       SEQLINK_LOG(warning, "{} was not reloaded: {}", reloader->config.path.string(), result.error().message);
     }
     reloader->warn_before_expiry();
@@ -133,7 +105,13 @@ void schedule_reload(const std::shared_ptr<ConfigReloader>& reloader) {
 
 void start_config_reload(Messenger& messenger, const ProcessConfig& config, ReloadHandlers handlers) {
   if (config.path.empty()) return;
-  schedule_reload(std::make_shared<ConfigReloader>(ConfigReloader{messenger, config, std::move(handlers)}));
+  auto watcher = ConfigWatcher::create(config);
+  if (!watcher) {
+    SEQLINK_LOG(error, "{} will not be reloaded: {}", config.path.string(), watcher.error().message);
+    return;
+  }
+  schedule_reload(std::make_shared<ConfigReloader>(
+      ConfigReloader{messenger, config, std::move(handlers), std::move(*watcher)}));
 }
 
 }  // namespace seqlink::config

@@ -18,6 +18,36 @@ std::string format_type(toml::node_type type) {
   return text.str();
 }
 
+// Returns the offset after the string that starts at `offset`.
+std::size_t skip_string(std::string_view text, std::size_t offset) {
+  const char quote = text[offset];
+  const std::string delimiter(text.substr(offset).starts_with(std::string(3, quote)) ? 3 : 1, quote);
+  offset += delimiter.size();
+  while (offset < text.size() && !text.substr(offset).starts_with(delimiter)) {
+    offset += quote == '"' && text[offset] == '\\' ? 2 : 1;
+  }
+  // A multi-line string may end with quotes of its own.
+  return delimiter.size() == 1 ? offset + 1 : text.find_first_not_of(quote, offset);
+}
+
+// toml++ limits the nesting of values, but recurses without limit over the parts of a dotted key.
+Result<void> validate_key_depth(std::string_view text, std::string_view file_name) {
+  constexpr std::size_t kMaxKeyParts = 16;
+  std::size_t part_count = 1;
+  for (std::size_t offset = 0; offset < text.size();) {
+    const char character = text[offset];
+    if (character == '=' || character == ',' || character == '\n') part_count = 1;
+    if (character == '.' && ++part_count > kMaxKeyParts) {
+      return make_error(ErrorCode::invalid_argument,
+                        fmt::format("{}:{}: a key has more than {} parts", file_name,
+                                    1 + std::ranges::count(text.substr(0, offset), '\n'), kMaxKeyParts));
+    }
+    const bool is_quote = character == '"' || character == '\'';
+    offset = is_quote ? skip_string(text, offset) : character == '#' ? text.find('\n', offset) : offset + 1;
+  }
+  return {};
+}
+
 }  // namespace
 
 struct TomlTable::Document {
@@ -42,6 +72,7 @@ Result<TomlTable> TomlTable::parse_file(const std::filesystem::path& path) {
 }
 
 Result<TomlTable> TomlTable::parse_text(std::string_view text, std::string file_name) {
+  SEQLINK_RETURN_IF_ERROR(validate_key_depth(text, file_name));
   auto document = std::make_shared<Document>();
   document->file_name = std::move(file_name);
   try {

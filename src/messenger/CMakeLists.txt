@@ -1,5 +1,5 @@
 seqlink_add_library(messenger
-  SOURCES event_loop.cc incarnation_file.cc messenger.cc peer_link.cc runtime.cc runtime_identity.cc session.cc
+  SOURCES event_loop.cc incarnation_file.cc messenger.cc peer_link.cc peer_resolver.cc runtime.cc runtime_identity.cc session.cc
           event_dispatch.cc
           stall_timer.cc
   PUBLIC seqlink::common

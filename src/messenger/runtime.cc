@@ -50,7 +50,7 @@ Runtime::Runtime(MessengerConfig config, Handlers handlers)
                      &send_budget_,
                      &inbox_budget_},
       listen_address_{config_.listen_address.ip, 0} {
-  for (const auto& [name, address] : config_.peer_addresses) address_book_[name].address = address;
+  for (const auto& [name, address] : config_.peer_addresses) update_peer(name, {.address = address});
 }
 
 Result<void> Runtime::start_threads() {
@@ -96,6 +96,7 @@ Result<void> Runtime::start_threads() {
 }
 
 void Runtime::shutdown() {
+  resolver_.stop_resolving();
   {
     const std::lock_guard lock(table_mutex_);
     if (!std::exchange(is_shutting_down_, true)) {
@@ -175,6 +176,13 @@ Result<Session> Runtime::open_session(std::string_view peer_name) {
 }
 
 void Runtime::update_peer(std::string_view peer_name, const PeerInfo& info) {
+  PeerInfo resolved = info;
+  if (info.address && resolver_.set_peer_address(std::string(peer_name), *info.address))
+    resolved.address.reset();
+  update_resolved_peer(peer_name, resolved);
+}
+
+void Runtime::update_resolved_peer(std::string_view peer_name, const PeerInfo& info) {
   const std::lock_guard lock(table_mutex_);
   if (is_shutting_down_) return;
   if (const auto link = find_link(peer_name)) {
@@ -213,6 +221,7 @@ void Runtime::handle_dialed(transport::EstablishedConnection established) {
 }
 
 void Runtime::handle_dial_failure(const std::string& peer_name, const std::string& error) {
+  resolver_.handle_dial_failure(peer_name);
   const std::lock_guard lock(table_mutex_);
   if (const auto link = find_link(peer_name)) {
     link->update_peer([&](session::Peer& peer) { peer.handle_dial_failure(error, Clock::now()); });

@@ -12,6 +12,7 @@
 
 #include "messenger/incarnation_file.h"
 #include "messenger/peer_link.h"
+#include "messenger/peer_resolver.h"
 
 namespace seqlink::detail {
 
@@ -54,6 +55,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] bool may_connect_to(std::string_view peer_name) const;
   [[nodiscard]] bool may_connect_to_any_peer() const { return may_connect_to({}); }
 
+  // Precondition: info.address, if set, is no host name.
+  void update_resolved_peer(std::string_view peer_name, const PeerInfo& info);
   void handle_dialed(transport::EstablishedConnection established);
   void handle_dial_failure(const std::string& peer_name, const std::string& error);
   [[nodiscard]] Result<void> handle_accepted(transport::EstablishedConnection established);
@@ -84,6 +87,11 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::map<std::string, PeerInfo, std::less<>> address_book_;  // Names without a link.
   std::size_t created_link_count_ = 0;
   MessengerMetrics removed_link_metrics_;
+
+  // Its mutex is taken before table_mutex_. Last, so that it stops before the table is destroyed.
+  PeerResolver resolver_{[this](const std::string& peer_name, const Address& address) {
+    update_resolved_peer(peer_name, {.address = address});
+  }};
 };
 
 }  // namespace seqlink::detail

@@ -8,7 +8,9 @@
 
 #include "cli/client_command.h"
 #include "cli/cluster_command.h"
+#include "common/address.h"
 #include "common/result.h"
+#include "config/config_loader.h"
 
 namespace seqlink::cli {
 namespace {
@@ -23,6 +25,7 @@ struct FileArguments {
   std::string security = "encrypted";
   std::filesystem::path backup_file;
   std::string name;
+  std::string role;
   std::vector<std::string> names;
   std::string address = "0.0.0.0:0";
   std::string host;
@@ -42,7 +45,7 @@ Result<std::vector<deploy::ProcessSpec>> parse_processes(std::string_view role,
                                                          const std::vector<std::string>& addresses) {
   std::vector<deploy::ProcessSpec> processes;
   for (const std::string& text : addresses) {
-    const auto address = parse_address(text);
+    const auto address = parse_host_port(text);
     SEQLINK_RETURN_IF_ERROR(address);
     processes.push_back({.name = fmt::format("{}.{}", role, processes.size()), .address = *address});
   }
@@ -86,14 +89,33 @@ Result<Report> run_init(const FileArguments& arguments) {
                                        spec->daemons.size(), deploy::kAdminName));
 }
 
+// The role is a function of the name. A name without a prefix is a daemon's, which must not happen by
+// accident.
+Result<void> validate_role(const std::string& name, const std::string& requested_role) {
+  SEQLINK_RETURN_IF_ERROR(validate_name(name));
+  const std::string role(config::get_role(name));
+  if (requested_role == role || (requested_role.empty() && name.starts_with(role + "."))) return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      requested_role.empty()
+          ? fmt::format(
+                "name {0} states no role: use client.{0}, admin.{0} or daemon.{0}, or add --role daemon",
+                name)
+      : requested_role == "daemon"
+          ? fmt::format("name {} has the role {}, not daemon", name, role)
+          : fmt::format("with --role {0}, the name must start with \"{0}.\", and it is {1}", requested_role,
+                        name));
+}
+
 Result<Report> run_issue(const FileArguments& arguments) {
+  SEQLINK_RETURN_IF_ERROR(validate_role(arguments.name, arguments.role));
   const auto layout = open_cluster_layout(arguments.directory);
   SEQLINK_RETURN_IF_ERROR(layout);
-  const auto address = parse_address(arguments.address);
+  const auto address = parse_host_port(arguments.address);
   SEQLINK_RETURN_IF_ERROR(address);
   deploy::ProcessSpec process{.name = arguments.name, .address = *address, .host = arguments.host};
   if (!arguments.metrics_address.empty()) {
-    const auto metrics_address = parse_address(arguments.metrics_address);
+    const auto metrics_address = parse_host_port(arguments.metrics_address);
     SEQLINK_RETURN_IF_ERROR(metrics_address);
     process.metrics_address = *metrics_address;
   }
@@ -113,7 +135,7 @@ Result<Report> run_renew(const FileArguments& arguments) {
 Result<Report> run_set_address(const FileArguments& arguments) {
   const auto layout = open_cluster_layout(arguments.directory, {arguments.name});
   SEQLINK_RETURN_IF_ERROR(layout);
-  const auto address = parse_address(arguments.address);
+  const auto address = parse_host_port(arguments.address);
   SEQLINK_RETURN_IF_ERROR(address);
   SEQLINK_RETURN_IF_ERROR(deploy::set_monitor_address(*layout, arguments.name, *address));
   return make_files_report(*layout, layout->list_names(""),
@@ -190,9 +212,12 @@ void add_cluster_file_commands(CLI::App& parent, int& exit_status) {
       ->check(CLI::ExistingFile);
 
   CLI::App& issue =
-      add_command("issue", "Add a daemon, an admin.* or a client.* to the directory", run_issue);
+      add_command("issue", "Add a daemon.*, client.*, admin.* or monitor.* to the directory", run_issue);
   issue.add_option("NAME", arguments->name, "The new name")->required();
-  issue.add_option("--address", arguments->address, "Where a daemon listens (default: 0.0.0.0:0)");
+  issue.add_option("--role", arguments->role, "Required for a daemon whose name does not start with daemon.")
+      ->check(CLI::IsMember({"daemon", "client", "admin", "monitor"}));
+  issue.add_option("--address", arguments->address,
+                   "Where a monitor or daemon listens (a daemon's default: 0.0.0.0:0)");
   issue.add_option("--host", arguments->host,
                    "A daemon's failure domain (default: its IP address or host name)");
   issue.add_option("--metrics-address", arguments->metrics_address,

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "cli/command_line.h"
 #include "cli/output.h"
 #include "seqlink/version.h"
 
@@ -53,7 +54,7 @@ int run_command(int argc, char** argv) {
   int exit_status = 0;
   for (const auto add_command : get_registered_commands()) add_command(app, exit_status);
   try {
-    app.parse(argc, argv);
+    parse_command_line(app, argc, argv);
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {

@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "cli/command.h"
+#include "cli/command_line.h"
 #include "common/result.h"
 #include "monitor/offline.h"
 #include "monitor/rocksdb_disk.h"
@@ -148,7 +149,7 @@ int main(int argc, char** argv) {
   seqlink::Result<void> result;
   seqlink::monitor::add_commands(app, arguments, result);
   try {
-    app.parse(argc, argv);
+    seqlink::cli::parse_command_line(app, argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : seqlink::cli::kExitUsageError;
   }

@@ -15,6 +15,7 @@
 #include "common/file.h"
 #include "common/result.h"
 #include "config/config_loader.h"
+#include "consensus/types.h"
 #include "map/map_message.h"
 
 namespace seqlink::deploy {
@@ -122,7 +123,11 @@ Result<void> wait_for_disk_initialization(const ClusterLayout& layout, const Clu
 }
 
 Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec) {
-  if (spec.monitors.empty()) return make_error(ErrorCode::invalid_argument, "a cluster needs a monitor");
+  if (spec.monitors.empty() || spec.monitors.size() > consensus::kMaxMonitors) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("a cluster needs 1 to {} monitors, not {}", consensus::kMaxMonitors,
+                                  spec.monitors.size()));
+  }
   SEQLINK_RETURN_IF_ERROR(validate_addresses(spec));
   std::random_device device;
   SharedSettings settings{fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device()),
@@ -153,7 +158,7 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
 }
 
 Result<SharedSettings> load_shared_settings(const ClusterLayout& layout) {
-  const auto config = load_process_config(layout.get_config_path(kAdminName));
+  const auto config = config::read_process_config(layout.get_config_path(kAdminName));
   SEQLINK_RETURN_IF_ERROR(config);
   const auto authority = load_certificate_authority(layout.get_authority_directory());
   SEQLINK_RETURN_IF_ERROR(authority);
@@ -190,7 +195,7 @@ Result<void> validate_addresses(const ClusterSpec& spec) {
   for (const ProcessSpec& monitor : spec.monitors) {
     if (monitor.address.port != 0 && !is_wildcard(monitor.address)) continue;
     return make_error(ErrorCode::invalid_argument,
-                      fmt::format("address {} of {} needs a specific IP address and a fixed port",
+                      fmt::format("address {} of {} needs a specific host and a fixed port",
                                   to_string(monitor.address), monitor.name));
   }
   std::map<std::string, std::string> owners;
@@ -225,14 +230,19 @@ Result<ClusterLayout> create_cluster_layout(const fs::path& directory, const Clu
   return tl::make_unexpected(result.error());
 }
 
+Result<void> validate_monitor_addresses(const std::map<std::string, Address>& monitors) {
+  ClusterSpec spec;
+  for (const auto& [name, address] : monitors) spec.monitors.push_back({name, address});
+  return validate_addresses(spec);
+}
+
 Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process) {
-  if (config::get_role(process.name) == "monitor") {
-    return make_error(
-        ErrorCode::invalid_argument,
-        fmt::format("cannot add {}: the set of monitors is fixed at initialization", process.name));
-  }
-  const auto settings = load_shared_settings(layout);
+  auto settings = load_shared_settings(layout);
   SEQLINK_RETURN_IF_ERROR(settings);
+  if (config::get_role(process.name) == "monitor") {
+    settings->monitors[process.name] = process.address;
+    SEQLINK_RETURN_IF_ERROR(validate_monitor_addresses(settings->monitors));
+  }
   return write_process(layout, *settings, process);
 }
 

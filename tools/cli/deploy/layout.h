@@ -58,13 +58,15 @@ struct ClusterLayout {
 
 // Each monitor needs a specific address, and no two processes may have the same fixed one.
 [[nodiscard]] Result<void> validate_addresses(const ClusterSpec& spec);
+[[nodiscard]] Result<void> validate_monitor_addresses(const std::map<std::string, Address>& monitors);
 
 // Writes the authority, every process and kAdminName. `directory` must be missing or empty, and is left so
 // on failure.
 [[nodiscard]] Result<ClusterLayout> create_cluster_layout(const std::filesystem::path& directory,
                                                           const ClusterSpec& spec);
 
-// Adds a daemon.*, admin.* or client.* process to an existing layout.
+// Adds a process to an existing layout. A monitor gets no disk, and appears only in its own [[monitors]]
+// list.
 [[nodiscard]] Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process);
 
 // Replaces the certificates of these processes of the layout with new ones from its authority.
@@ -72,10 +74,13 @@ struct ClusterLayout {
                                               const std::vector<std::string>& names,
                                               CertificateValidity validity = {});
 
-// Changes the monitor's address in every configuration file of the layout. In the monitor's own file,
+// Adds or changes the monitor's address in every configuration file of the layout. In the monitor's own file,
 // listen_address and metrics_address follow if they have its old IP address.
 [[nodiscard]] Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name,
                                                const Address& address);
+
+// Removes the monitor's [[monitors]] table from every configuration file of the layout but its own.
+[[nodiscard]] Result<void> remove_monitor_address(const ClusterLayout& layout, std::string_view name);
 
 // Free ports on one random address in 127.0.0.0/8, so that clusters on one machine do not collide.
 [[nodiscard]] Result<std::vector<Address>> find_free_loopback_addresses(std::size_t count);

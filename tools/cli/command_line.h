@@ -1,0 +1,43 @@
+// Parses a program's arguments with CLI11.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "cli/options.h"
+
+namespace seqlink::cli {
+
+// Like app.parse, which takes the next argument as the value of `--option=` and reads an empty number as 0.
+// Here `--option=` has the empty value, which only a text option accepts. Throws CLI::ParseError.
+inline void parse_command_line(CLI::App& app, int argc, char** argv) {
+  std::vector<std::string> arguments(argv + std::min(argc, 1), argv + argc);
+  CLI::App* command = &app;
+  for (auto argument = arguments.begin(); argument != arguments.end() && *argument != "--"; ++argument) {
+    if (!argument->starts_with('-')) {
+      const auto matches =
+          command->get_subcommands([&](const CLI::App* child) { return child->check_name(*argument); });
+      if (!matches.empty()) command = matches.front();
+      continue;
+    }
+    const std::string name =
+        argument->starts_with("--") ? argument->substr(0, argument->find('=')) : *argument;
+    CLI::Option* option = command->get_option_no_throw(name);
+    if (option == nullptr || option->get_items_expected_max() == 0) continue;
+    if (*argument == name + "=") {
+      *argument = "";
+      argument = arguments.insert(argument, name);
+    }
+    if (*argument != name || argument + 1 == arguments.end()) continue;
+    if (argument[1].empty() && !option->get_type_name().starts_with("TEXT")) {
+      option->check(make_non_empty_validator());
+    }
+    if (option->get_items_expected_min() > 0) ++argument;  // The value, even if it looks like an option.
+  }
+  std::ranges::reverse(arguments);
+  app.parse(std::move(arguments));
+}
+
+}  // namespace seqlink::cli
