@@ -92,7 +92,7 @@ Result<Report> run_init(const FileArguments& arguments) {
 // The role is a function of the name. A name without a prefix is a daemon's, which must not happen by
 // accident.
 Result<void> validate_role(const std::string& name, const std::string& requested_role) {
-  SEQLINK_RETURN_IF_ERROR(validate_name(name));
+  SEQLINK_RETURN_IF_ERROR(deploy::validate_process_name(name));
   const std::string role(config::get_role(name));
   if (requested_role == role || (requested_role.empty() && name.starts_with(role + "."))) return {};
   return make_error(

@@ -1,6 +1,5 @@
 """The monitor disks and the backup that release 0.1.0 wrote open whole. See write_fixtures.sh."""
 
-import base64
 import json
 import re
 import shutil
@@ -34,7 +33,7 @@ def start_monitors(process_group, cluster_directory):
 
 
 def decode_field(entry, name):
-    return entry[name].encode() if name in entry else base64.b64decode(entry[f"{name}_base64"])
+    return entry[name].encode() if name in entry else bytes.fromhex(entry[f"{name}_hex"])
 
 
 def assert_store_equals(cluster_directory, expected_directory):

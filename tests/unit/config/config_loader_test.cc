@@ -83,6 +83,10 @@ TEST_F(ConfigLoaderTest, ErrorNamesFileLineAndKey) {
       {"max_stale_disks", "stale", "process.toml:12: monitor.stale: unknown key"},
       {"[monitor]", "[daemon]", "process.toml:11: daemon: unknown key"},
       {":7000", "", "process.toml:16: monitors.address: address \"127.0.0.1\": expected HOST:PORT"},
+      {"127.0.0.1", "127.022.0.1",
+       "process.toml:16: monitors.address: address \"127.022.0.1:7000\": expected"},
+      {"127.0.0.1", "0x7f.1", "process.toml:16: monitors.address: address \"0x7f.1:7000\": expected"},
+      {"127.0.0.1", "2130706433", "process.toml:16: monitors.address: address \"2130706433:7000\": expected"},
       {":7000", ":0", "process.toml:16: monitors.address: a monitor needs a fixed port"},
       {"[::1]:7001", "127.0.0.1:7000", "process.toml:20: monitors.address: 127.0.0.1:7000 is listed twice"},
       {"monitor.1", "monitor.0", "process.toml:19: monitors.name: monitor.0 is listed twice"},
@@ -93,6 +97,26 @@ TEST_F(ConfigLoaderTest, ErrorNamesFileLineAndKey) {
     const auto config = load_text(text.replace(text.find(original), original.size(), replacement));
     ASSERT_FALSE(config) << expected_message;
     EXPECT_THAT(config.error().message, HasSubstr(expected_message));
+  }
+}
+
+TEST_F(ConfigLoaderTest, KeepsHostNamesOfOtherMonitorsUnresolved) {
+  std::string text(kConfig);
+  const auto config = unwrap_result(load_text(text.replace(text.find("[::1]"), 5, "monitor-1.invalid")));
+  EXPECT_EQ(config.messenger.peer_addresses.at("monitor.1"), (Address{"monitor-1.invalid", 7001}));
+}
+
+TEST(TomlTableTest, RefusesKeyWithTooManyPartsAndAcceptsDotsElsewhere) {
+  std::string key = "a";
+  for (int index = 0; index < 400'000; ++index) key += ".a";
+  for (const std::string& text : {key + " = 1", "[" + key + "]", "[[" + key + "]]", "b = {" + key + " = 1}",
+                                  R"(b = {c = """d"""", e = '\', f = "\"#", )" + key + " = 1}"}) {
+    const auto table = TomlTable::parse_text("# it's\n" + text, "file");
+    ASSERT_FALSE(table);
+    EXPECT_EQ(table.error().message, "file:2: a key has more than 16 parts");
+  }
+  for (const std::string& text : {"# " + key, "b = '" + key + "'", R"(b = """x"\""")" + key + R"(""")"}) {
+    EXPECT_TRUE(TomlTable::parse_text(text, "file"));
   }
 }
 

@@ -73,12 +73,6 @@ Result<void> write_credentials(const ClusterLayout& layout, const CertificateAut
   return save_credentials(layout.get_credentials_directory(name), name, *credentials);
 }
 
-Result<void> validate_process_name(std::string_view name) {
-  SEQLINK_RETURN_IF_ERROR(validate_name(name));
-  if (name != "authority" && !name.starts_with('.')) return {};
-  return make_error(ErrorCode::invalid_argument, fmt::format("name \"{}\" is reserved", name));
-}
-
 Result<void> write_process(const ClusterLayout& layout, const SharedSettings& settings,
                            const ProcessSpec& process) {
   SEQLINK_RETURN_IF_ERROR(validate_process_name(process.name));
@@ -189,6 +183,12 @@ std::string ClusterLayout::read_last_log_line(std::string_view name) const {
 
 bool is_name_less(const std::string& left, const std::string& right) {
   return ::strverscmp(left.c_str(), right.c_str()) < 0;
+}
+
+Result<void> validate_process_name(std::string_view name) {
+  SEQLINK_RETURN_IF_ERROR(validate_name(name));
+  if (name != "authority" && !name.starts_with('.')) return {};
+  return make_error(ErrorCode::invalid_argument, fmt::format("name \"{}\" is reserved", name));
 }
 
 Result<void> validate_addresses(const ClusterSpec& spec) {

@@ -56,6 +56,9 @@ struct ClusterLayout {
 // Orders daemon.2 before daemon.10.
 [[nodiscard]] bool is_name_less(const std::string& left, const std::string& right);
 
+// Also refuses a name that cannot be a directory of the layout.
+[[nodiscard]] Result<void> validate_process_name(std::string_view name);
+
 // Each monitor needs a specific address, and no two processes may have the same fixed one.
 [[nodiscard]] Result<void> validate_addresses(const ClusterSpec& spec);
 [[nodiscard]] Result<void> validate_monitor_addresses(const std::map<std::string, Address>& monitors);
