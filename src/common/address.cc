@@ -104,13 +104,15 @@ Result<Address> resolve_any_address(const std::vector<Address>& addresses) {
   const auto lookups = std::make_shared<Lookups>();
   for (const Address& address : addresses) {
     // getaddrinfo cannot be cancelled, so the slower lookups finish on their own.
-    start_library_thread("seqlink-resolve", [lookups, address] {
+    auto thread = create_library_thread("seqlink-resolve", [lookups, address] {
       Result<Address> result = resolve_address(address);
       const std::lock_guard lock(lookups->mutex);
       if (!lookups->result) lookups->result = std::move(result);
       ++lookups->finished_count;
       lookups->changed.notify_one();
-    }).detach();
+    });
+    SEQLINK_RETURN_IF_ERROR(thread);
+    thread->detach();
   }
   std::unique_lock lock(lookups->mutex);
   lookups->changed.wait(lock, [&] { return lookups->result || lookups->finished_count == addresses.size(); });

@@ -6,7 +6,6 @@
 #include <tuple>
 #include <vector>
 
-#include "common/file.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "common/thread.h"
@@ -86,11 +85,9 @@ struct ConfigWatcher::State {
 Result<std::unique_ptr<ConfigWatcher>> ConfigWatcher::create(const ProcessConfig& config) {
   auto state = std::make_shared<State>();
   const WatchedFiles files{config.path, config.credentials_directory, config.messenger.name};
-  try {
-    start_library_thread("seqlink-config", [state, files] { state->poll_files(files); }).detach();
-  } catch (const std::system_error& error) {
-    return make_system_error("start a thread", error.code().value());
-  }
+  auto thread = create_library_thread("seqlink-config", [state, files] { state->poll_files(files); });
+  SEQLINK_RETURN_IF_ERROR(thread);
+  thread->detach();
   return std::unique_ptr<ConfigWatcher>(new ConfigWatcher(std::move(state)));
 }
 

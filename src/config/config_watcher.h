@@ -11,7 +11,7 @@ namespace seqlink::config {
 
 class ConfigWatcher {
  public:
-  // Errors: io_error if the thread cannot start.
+  // Errors: unavailable if the thread cannot start.
   [[nodiscard]] static Result<std::unique_ptr<ConfigWatcher>> create(const ProcessConfig& config);
   ConfigWatcher(const ConfigWatcher&) = delete;
   ~ConfigWatcher();

@@ -70,15 +70,14 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
   };
 
   bool start_host_thread(const std::string& host_name) {
-    try {
-      start_library_thread("seqlink-resolve", [self = shared_from_this(), host_name] {
-        self->follow_host(host_name);
-      }).detach();
-      return true;
-    } catch (const std::system_error& error) {
-      SEQLINK_LOG(error, "cannot resolve {}: {}", host_name, error.what());
+    auto thread = create_library_thread(
+        "seqlink-resolve", [self = shared_from_this(), host_name] { self->follow_host(host_name); });
+    if (!thread) {
+      SEQLINK_LOG(error, "cannot resolve {}: {}", host_name, thread.error().message);
       return false;
     }
+    thread->detach();
+    return true;
   }
 
   void follow_host(const std::string& host_name) {
