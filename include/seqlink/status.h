@@ -56,6 +56,9 @@ struct ConnectionChange {
   TimePoint changed_at;                // When `state` was entered.
   TimePoint established_at;            // When the latest connection completed its handshake.
   std::uint64_t connection_count = 0;  // Connections that this session has had.
+  // The session is disconnected, and the latest finished dial of the peer's current address got ECONNREFUSED.
+  // on_connection_change runs when this becomes true.
+  bool is_dial_refused = false;
 };
 
 struct SessionStatus {
@@ -73,6 +76,11 @@ struct SessionStatus {
   // It counts from the opening of the session if that is later.
   Duration silence{};
   Duration peer_dispatch_stall{};  // How long the peer's running handler had run, at its last report.
+  // How long written message bytes have waited while the peer received none of them, across reconnects.
+  // It excludes pauses of this process and time spent waiting for credit.
+  Duration transmit_stall{};
+  // How long the oldest unconfirmed delivery of any channel has been that channel's oldest.
+  Duration delivery_stall{};
   std::optional<ResetReason> last_reset_reason;  // Of the previous session with this peer.
   std::string last_connection_error;             // Why the latest connection or attempt ended.
 };
