@@ -40,7 +40,6 @@ class LightDaemon final : private cluster::AgentHost {
   [[nodiscard]] MessengerMetrics get_metrics() const override { return {}; }
   void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}
   void mark_joined() override {}
-  [[nodiscard]] Result<std::uint16_t> rebind_listener() override { return ++port_; }
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor) override {
     return floor.get_next();
   }

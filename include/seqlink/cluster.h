@@ -45,7 +45,7 @@ struct ClusterConfig {
   // The IP address that peers dial. The default is that of messenger.listen_address or, if that is a
   // wildcard, the source address of the route to the first monitor.
   std::string advertised_ip;
-  PortRange rebind_ports;  // Where to listen after a mark-down.
+  PortRange rebind_ports;  // The ports that ClusterMember::rebind chooses from.
   // Boots a new incarnation after a retirement with StateCause::down_timeout. After any other end of an
   // incarnation, the application decides with ClusterMember::boot_again.
   bool boot_after_down_timeout = true;
@@ -61,7 +61,7 @@ struct ClusterConfig {
 enum class MemberState {
   booting,  // Sessions may be opened, and their messages queue until the boot is committed.
   up,
-  down,     // Marked down. Sessions keep delivering while the member rebinds and asks to be marked up.
+  down,     // Marked down. Sessions keep delivering while the member asks to be marked up.
   retired,  // Waits for boot_again.
 };
 [[nodiscard]] std::string_view to_string(MemberState state);
@@ -105,7 +105,7 @@ class ClusterMember {
   // Errors: timed_out (the message says what the boot waits for), shutting_down, unavailable (retired).
   [[nodiscard]] Result<void> wait_until_joined(Duration timeout) const;
 
-  // Valid for the life of the member, which calls its rebind, mark_joined and advance_incarnation.
+  // Valid for the life of the member, which alone calls its rebind, mark_joined and advance_incarnation.
   [[nodiscard]] Messenger& get_messenger() const;
 
   [[nodiscard]] MemberState get_state() const;
@@ -117,6 +117,11 @@ class ClusterMember {
   // Starts the boot of a new incarnation if the state is `retired`. Does not wait. If another process runs
   // under this name, that process is retired in turn.
   void boot_again();
+
+  // Listens on a new port of ClusterConfig::rebind_ports, replaces every connection and publishes the
+  // returned address in the map. Keeps the incarnation, the state and the sessions. Does not wait, and may
+  // run in a handler. Errors: io_error (no port is free; the old one stays).
+  [[nodiscard]] Result<Address> rebind();
 
   // Uses `credentials` for later handshakes, with peers and with monitors. No session is reset.
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);

@@ -15,9 +15,9 @@ constexpr client::MonitorSelector::Timeouts kMonitorTimeouts{.silence = 2 * map:
                                                              .retry_delay = std::chrono::milliseconds(250)};
 
 // The limit keeps the recovery from a fault that has ended within 10 s.
-constexpr Duration kMinRebindBackoff = std::chrono::seconds(1);
-constexpr Duration kMaxRebindBackoff = std::chrono::seconds(4);
-constexpr Duration kRebindBackoffLifetime = std::chrono::seconds(120);
+constexpr Duration kMinRecoveryBackoff = std::chrono::seconds(1);
+constexpr Duration kMaxRecoveryBackoff = std::chrono::seconds(4);
+constexpr Duration kRecoveryBackoffLifetime = std::chrono::seconds(120);
 
 constexpr Duration kMinReachPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxReachPollInterval = std::chrono::milliseconds(250);
@@ -80,6 +80,9 @@ void Agent::handle_update(const map::proto::MapUpdate& update, TimePoint now) {
   }
   host_.report_map_changes(*changes);
   follow_own_entry(now);
+  // The leader ignores an address from a status that precedes the entry's latest change.
+  const auto own_entry = std::ranges::find(*changes, config_.name, &map::MapEntry::name);
+  if (own_entry != changes->end() && (*own_entry)->address != config_.address) next_status_time_ = now;
 }
 
 void Agent::follow_own_entry(TimePoint now) {
@@ -153,34 +156,24 @@ void Agent::start_recovery(const map::MapEntry& entry, TimePoint now) {
   // An administrator's mark-down says nothing about this daemon's links, so it neither waits nor counts.
   Duration delay{};
   if (entry.cause != StateCause::administrator) {
-    if (now - last_mark_down_time_ > kRebindBackoffLifetime) rebind_backoff_ = {};
-    delay = rebind_backoff_;
-    rebind_backoff_ = std::clamp(2 * rebind_backoff_, kMinRebindBackoff, kMaxRebindBackoff);
+    if (now - last_mark_down_time_ > kRecoveryBackoffLifetime) recovery_backoff_ = {};
+    delay = recovery_backoff_;
+    recovery_backoff_ = std::clamp(2 * recovery_backoff_, kMinRecoveryBackoff, kMaxRecoveryBackoff);
     last_mark_down_time_ = now;
   }
-  SEQLINK_LOG(warning, "{} was marked down at map epoch {}, cause {}; rebinding in {} ms", config_.name,
+  SEQLINK_LOG(warning, "{} was marked down at map epoch {}, cause {}; recovering in {} ms", config_.name,
               entry.state_epoch.value, to_string(entry.cause), delay / std::chrono::milliseconds(1));
-  recovery_ = Recovery{.down_epoch = entry.state_epoch, .next_step_time = now + delay};
+  recovery_ = Recovery{.down_epoch = entry.state_epoch,
+                       .heard_since = entry.cause == StateCause::administrator ? TimePoint::min() : now,
+                       .next_step_time = now + delay,
+                       .poll_interval = kMinReachPollInterval};
   set_state(MemberState::down);
   host_.report_mark_down(entry.cause);
 }
 
 void Agent::continue_recovery(TimePoint now) {
-  if (!recovery_->rebind_time) {
-    // The old port still works, and a daemon that stayed down without a new one would be retired.
-    if (const auto port = host_.rebind_listener()) {
-      config_.address.port = *port;
-      recovery_->rebind_time = now;
-    } else {
-      SEQLINK_LOG(error, "{} keeps port {}: {}", config_.name, config_.address.port, port.error().message);
-      recovery_->rebind_time = TimePoint::min();
-    }
-    recovery_->poll_interval = kMinReachPollInterval;
-  }
-  // A peer that is heard this long after the rebind was heard since the rebind, whenever its connection was
-  // made.
-  if (now - map::kHeardThreshold > *recovery_->rebind_time) recovery_->rebind_time = TimePoint::min();
-  recovery_->has_reached_peers = observer_.has_reached_peers(host_.list_sessions(), *recovery_->rebind_time);
+  const TimePoint since = std::max(recovery_->heard_since, host_.get_metrics().last_pause_end);
+  recovery_->has_reached_peers = observer_.has_reached_peers(host_.list_sessions(), since, now);
   if (recovery_->has_reached_peers) next_status_time_ = now;
   recovery_->next_step_time = now + recovery_->poll_interval;
   recovery_->poll_interval = std::min(recovery_->poll_interval * 5 / 4, kMaxReachPollInterval);
@@ -193,6 +186,11 @@ void Agent::set_state(MemberState state) {
 void Agent::boot_again(TimePoint now) {
   if (state_ != MemberState::retired || is_shutting_down_) return;
   set_state(MemberState::booting);
+  next_status_time_ = now;
+}
+
+void Agent::set_address(Address address, TimePoint now) {
+  config_.address = std::move(address);
   next_status_time_ = now;
 }
 
@@ -234,7 +232,9 @@ void Agent::send_status(TimePoint now) {
   status.set_boot_nonce(config_.boot_nonce);
   status.set_map_epoch(map_.get_epoch().value);
   status.set_request(get_request());
-  if (status.request() != DaemonStatus::NONE) {
+  const map::MapEntry* own_entry = map_.find_entry(config_.name);
+  if (status.request() != DaemonStatus::NONE ||
+      (own_entry != nullptr && own_entry->address != config_.address)) {
     status.set_host(config_.host);
     status.set_ip(config_.address.ip);
     status.set_port(config_.address.port);

@@ -39,8 +39,6 @@ class AgentHost {
   [[nodiscard]] virtual MessengerMetrics get_metrics() const = 0;
   virtual void update_peer(const std::string& name, const PeerInfo& info) = 0;
   virtual void mark_joined() = 0;
-  // Returns the new port.
-  [[nodiscard]] virtual Result<std::uint16_t> rebind_listener() = 0;
   [[nodiscard]] virtual Result<Incarnation> advance_incarnation(Incarnation floor) = 0;
 
   virtual void report_map_changes(const MapChanges& changes) = 0;
@@ -74,6 +72,8 @@ class Agent {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   void boot_again(TimePoint now);
+  // Publishes `address` in the map.
+  void set_address(Address address, TimePoint now);
   // Asks to be marked down, and never to be marked up again.
   void announce_shutdown(TimePoint now);
 
@@ -83,8 +83,8 @@ class Agent {
   // The steps from a mark-down to the request to be marked up.
   struct Recovery {
     MapEpoch down_epoch;
+    TimePoint heard_since;  // Only frames that arrive after this time show that a peer is reachable.
     TimePoint next_step_time;
-    std::optional<TimePoint> rebind_time;
     Duration poll_interval{};
     bool has_reached_peers = false;
   };
@@ -116,7 +116,7 @@ class Agent {
   bool is_shutting_down_ = false;
   TimePoint next_status_time_;
   std::optional<Recovery> recovery_;
-  Duration rebind_backoff_{};
+  Duration recovery_backoff_{};
   TimePoint last_mark_down_time_;
 };
 

@@ -99,6 +99,18 @@ void ClusterMember::boot_again() {
   });
 }
 
+Result<Address> ClusterMember::rebind() {
+  const auto port = runtime_->rebind_listener();
+  SEQLINK_RETURN_IF_ERROR(port);
+  // The task reads the port again, so that the last of several concurrent calls wins.
+  runtime_->monitor_messenger_->post_task([runtime = runtime_.get()] {
+    runtime->agent_->set_address(
+        {runtime->config_.advertised_ip, runtime->messenger_->get_listen_address().port}, Clock::now());
+    runtime->run_agent();
+  });
+  return Address{runtime_->config_.advertised_ip, *port};
+}
+
 Result<void> ClusterMember::replace_credentials(const Credentials& credentials) {
   SEQLINK_RETURN_IF_ERROR(runtime_->messenger_->replace_credentials(credentials));
   return runtime_->monitor_messenger_->replace_credentials(credentials);

@@ -36,6 +36,8 @@ class MemberRuntime final : private AgentHost {
   void answer_session_query(const Delivery& delivery) const;
   [[nodiscard]] std::vector<metrics::Metric> collect_metrics() const;
   void dispatch_map_changes();
+  // Returns the new port.
+  [[nodiscard]] Result<std::uint16_t> rebind_listener();
 
   // On the agent's thread.
   void start_agent();
@@ -57,7 +59,6 @@ class MemberRuntime final : private AgentHost {
     messenger_->update_peer(name, info);
   }
   void mark_joined() override { messenger_->mark_joined(); }
-  [[nodiscard]] Result<std::uint16_t> rebind_listener() override;
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor) override {
     return messenger_->advance_incarnation(floor);
   }

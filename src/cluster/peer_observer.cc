@@ -75,14 +75,15 @@ bool PeerObserver::is_missing_most_hosts(const std::vector<SessionStatus>& sessi
   return 2 * heard_hosts.size() < up_hosts.size();
 }
 
-bool PeerObserver::has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint since) const {
+bool PeerObserver::has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint since,
+                                     TimePoint now) const {
   std::set<std::string_view> up_hosts;
   std::set<std::string_view> reached_hosts;
   for (const SessionStatus& session : sessions) {
     const map::MapEntry* peer = map_.find_entry(session.peer_name);
-    if (peer == nullptr || peer->host == host_) continue;
-    if (peer->state == DaemonState::up) up_hosts.insert(peer->host);
-    if (is_heard(session) && session.connection.established_at >= since) reached_hosts.insert(peer->host);
+    if (peer == nullptr || peer->host == host_ || peer->state != DaemonState::up) continue;
+    up_hosts.insert(peer->host);
+    if (is_heard(session) && now - session.silence >= since) reached_hosts.insert(peer->host);
   }
   return reached_hosts.size() >= std::min(map::kRequiredHostCount, up_hosts.size());
 }

@@ -26,8 +26,9 @@ class PeerObserver {
   void add_reports(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end, TimePoint now,
                    map::proto::DaemonStatus& status) const;
 
-  // Whether connections made since `since` reach several other hosts, or all that have a peer that is up.
-  [[nodiscard]] bool has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint since) const;
+  // Whether peers that are up have been heard since `since` on several other hosts, or on all such hosts.
+  [[nodiscard]] bool has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint since,
+                                       TimePoint now) const;
 
  private:
   struct EpochTime {

@@ -94,13 +94,18 @@ std::optional<MapEntry> MapLeader::get_requested_entry(const proto::DaemonStatus
     entry.address = get_address(status);
     return entry;
   }
-  if (current->state != DaemonState::up) return std::nullopt;
-  if (status.request() == proto::DaemonStatus::MARK_DOWN) {
+  if (current->state == DaemonState::retired) return std::nullopt;
+  const bool is_up = current->state == DaemonState::up;
+  if (is_up && status.request() == proto::DaemonStatus::MARK_DOWN) {
     return enter_state(*current, DaemonState::down, StateCause::shutdown, epoch);
   }
-  if (status.is_stalled() == current->is_stalled) return std::nullopt;
+  const bool is_stalled = is_up && status.is_stalled();
+  const bool has_new_address = !status.ip().empty() && status.map_epoch() >= current->changed_epoch.value &&
+                               get_address(status) != current->address;
+  if (is_stalled == current->is_stalled && !has_new_address) return std::nullopt;
   MapEntry entry = *current;
-  entry.is_stalled = status.is_stalled();
+  entry.is_stalled = is_stalled;
+  if (has_new_address) entry.address = get_address(status);
   entry.changed_epoch = epoch;
   return entry;
 }

@@ -42,7 +42,7 @@ Result<void> validate_status(const proto::DaemonStatus& status) {
   }
   const bool is_boot = status.request() == proto::DaemonStatus::BOOT;
   if (is_boot) SEQLINK_RETURN_IF_ERROR(validate_host(status.host()));
-  if (!is_boot && status.request() != proto::DaemonStatus::MARK_UP) return {};
+  if (!is_boot && status.request() != proto::DaemonStatus::MARK_UP && status.ip().empty()) return {};
   return validate_daemon_address(status.ip(), status.port());
 }
 

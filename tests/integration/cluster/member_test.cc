@@ -113,13 +113,28 @@ TEST_F(ClusterMemberTest, SendsToAPeerByNameAndIsMarkedDownAtShutdown) {
   EXPECT_EQ(get_daemon(0).cause, StateCause::shutdown);
 }
 
-TEST_F(ClusterMemberTest, RebindsInItsPortRangeAfterEachMarkDownAndKeepsItsSessions) {
+TEST_F(ClusterMemberTest, MarkDownKeepsThePortAndEveryConnection) {
+  start_cluster({.daemon_count = 4});
+  start_mesh(4, 1);
+  for (std::size_t index = 1; index < 4; ++index) send_and_confirm(index, 0);
+  const DaemonInfo before = get_daemon(0);
+  const std::uint64_t handshake_count = get_messenger(0).get_metrics().handshakes;
+  const MapEpoch down_epoch = unwrap_result(get_client().mark_daemons_down({"daemon.0"}));
+  wait_until_state(0, "up");
+  EXPECT_GT(get_daemon(0).state_epoch, down_epoch);
+  EXPECT_EQ(get_daemon(0).address, before.address);
+  EXPECT_EQ(get_messenger(0).get_metrics().handshakes, handshake_count);
+}
+
+TEST_F(ClusterMemberTest, RebindPublishesAPortOfItsRangeAndKeepsItsSessions) {
   start_cluster({.daemon_count = 4, .daemon_toml = "[daemon]\nrebind_ports = [20000, 20999]\n"});
   start_mesh(4, 4);
   for (int round = 1; round <= 3; ++round) {
     const DaemonInfo before = get_daemon(0);
     unwrap_result(get_client().mark_daemons_down({"daemon.0", "daemon.1"}));
+    const Address address = unwrap_result(observers[0]->member->rebind());
     send_and_confirm(2, 0);
+    wait_until("the new address", [&] { return get_daemon(0).address == address; });
     wait_until_state(0, "up");
     wait_until_state(1, "up");
     wait_until("on_marked_down", [&] { return observers[0]->mark_down_count == round; });

@@ -32,8 +32,8 @@ class RunbookTest : public CommandTest {
     }
   }
 
-  // Succeeds only if the daemon reaches a monitor and its peers on new connections.
-  void force_daemon_rebind(const std::string& name) {
+  // Succeeds only if the daemon reaches a monitor and its peers.
+  void mark_down_and_wait_for_recovery(const std::string& name) {
     const MapEpoch epoch = unwrap_result(get_client().mark_daemons_down({name}));
     wait_until(name + " is up again", [&] {
       const DaemonInfo daemon = unwrap_result(get_client().list_daemons({name})).daemons.at(0);
@@ -99,7 +99,8 @@ TEST_F(RunbookTest, DaemonsAndClientsFollowMonitorsToNewMachines) {
       const auto statuses = unwrap_result(client->get_monitor_statuses());
       return std::ranges::find(statuses, address, &MonitorStatus::address) != statuses.end();
     });
-    for (const char* daemon_name : {"daemon.0", "daemon.1", "daemon.2"}) force_daemon_rebind(daemon_name);
+    for (const char* daemon_name : {"daemon.0", "daemon.1", "daemon.2"})
+      mark_down_and_wait_for_recovery(daemon_name);
     load.wait_for_writes();
   }
   expect_no_daemon_session_reset();
@@ -128,7 +129,13 @@ TEST_F(RunbookTest, RenewalResetsNoSessionAndOutlivesTheOldCertificates) {
 
   // Each of these makes new connections, which an expired certificate would fail.
   const auto old_connection_counts = list_connected_peers("daemon.0");
-  force_daemon_rebind("daemon.0");
+  pause_process("daemon.0");
+  wait_until("the peers have closed their connections with daemon.0", [&] {
+    return !list_connected_peers("daemon.1").contains("daemon.0") &&
+           !list_connected_peers("daemon.2").contains("daemon.0");
+  });
+  resume_process("daemon.0");
+  mark_down_and_wait_for_recovery("daemon.0");
   wait_until("daemon.0 has new connections", [&] {
     auto counts = list_connected_peers("daemon.0");
     return std::ranges::all_of(old_connection_counts,

@@ -40,7 +40,7 @@ Incarnation DaemonProcess::take_incarnation(Incarnation floor) {
 AgentConfig DaemonProcess::make_agent_config() {
   AgentConfig config{.name = slot_.name,
                      .host = slot_.host,
-                     .address = {fmt::format("10.0.{}.{}", slot_.index / 256, slot_.index % 256), port_},
+                     .address = get_address(),
                      .incarnation = incarnation_,
                      .boot_nonce = boot_nonce_,
                      .stall_threshold = 10s};
@@ -269,13 +269,21 @@ void DaemonProcess::mark_joined() {
   }
 }
 
-Result<std::uint16_t> DaemonProcess::rebind_listener() {
-  rebind_times_.push_back(environment_.get_time());
+Address DaemonProcess::get_address() const {
+  return {fmt::format("10.0.{}.{}", slot_.index / 256, slot_.index % 256), port_};
+}
+
+void DaemonProcess::abort_connections() {
+  for (Peer& peer : peers_) peer.remote = nullptr;
+}
+
+void DaemonProcess::rebind_listener() {
   for (Peer& peer : peers_) {
     peer.needs_new_connection = true;
     peer.next_dial_time = {};
   }
-  return ++port_;
+  ++port_;
+  agent_.set_address(get_address(), get_local_time());
 }
 
 Result<Incarnation> DaemonProcess::advance_incarnation(Incarnation floor) {

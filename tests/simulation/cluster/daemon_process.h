@@ -37,6 +37,8 @@ class DaemonProcess final : public AgentHost {
   void add_pause(int count);
   void set_handler_blocked(bool is_blocked);
   void step_clock_back(Duration amount) { clock_offset_ -= amount; }
+  void rebind_listener();
+  void abort_connections();
   void boot_again() { agent_.boot_again(get_local_time()); }
 
   [[nodiscard]] bool is_alive() const { return is_alive_; }
@@ -50,7 +52,6 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] std::size_t get_update_count() const { return update_count_; }
   [[nodiscard]] std::size_t get_monitor_session_count() const { return monitor_sessions_.size(); }
   [[nodiscard]] std::vector<Machine> list_monitors() const;
-  [[nodiscard]] const std::vector<TimePoint>& get_rebind_times() const { return rebind_times_; }
   [[nodiscard]] const std::vector<RetirementNotice>& get_retirements() const { return retirements_; }
 
  private:
@@ -72,6 +73,7 @@ class DaemonProcess final : public AgentHost {
 
   [[nodiscard]] TimePoint get_local_time() const { return environment_.get_time() + clock_offset_; }
   [[nodiscard]] Incarnation take_incarnation(Incarnation floor);
+  [[nodiscard]] Address get_address() const;
   [[nodiscard]] AgentConfig make_agent_config();
   void run_monitor_session(Machine monitor_index, MonitorSession& session);
   void run_peer_session(std::size_t peer_index);
@@ -86,7 +88,6 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] MessengerMetrics get_metrics() const override;
   void update_peer(const std::string& name, const PeerInfo& info) override;
   void mark_joined() override;
-  Result<std::uint16_t> rebind_listener() override;
   Result<Incarnation> advance_incarnation(Incarnation floor) override;
   void report_map_changes(const MapChanges& /*changes*/) override {}
   void report_state(MemberState /*state*/) override {}
@@ -112,7 +113,6 @@ class DaemonProcess final : public AgentHost {
   std::vector<Peer> peers_;
   std::map<Machine, std::shared_ptr<MonitorSession>> monitor_sessions_;
   std::size_t update_count_ = 0;
-  std::vector<TimePoint> rebind_times_;
   std::vector<RetirementNotice> retirements_;
   map::DaemonMap map_;
   Agent agent_;

@@ -244,18 +244,52 @@ TEST_P(ClusterScenarioTest, RepeatedStormsTakeAFewEpochsAndNoBackoff) {
   }
 }
 
-TEST_P(ClusterScenarioTest, RepeatedMarkDownsDelayTheRebind) {
+TEST_P(ClusterScenarioTest, RepeatedMarkDownsDelayTheRecovery) {
   start_cluster();
   for (const Duration expected_delay : {0s, 1s, 2s, 4s, 4s}) {
     world->pause_daemon(0, 10s);
     world->run_for(10s);
     const TimePoint resume_time = world->get_environment().get_time();
+    ASSERT_TRUE(wait_until_state(0, DaemonState::up));
+    const Duration delay = world->get_environment().get_time() - resume_time;
+    EXPECT_GE(delay, expected_delay);
+    EXPECT_LT(delay, expected_delay + 4s);
     world->require_convergence();
-    EXPECT_GE(world->get_process(0).get_rebind_times().back() - resume_time, expected_delay);
-    if (expected_delay == 0s) {
-      EXPECT_LT(world->get_process(0).get_rebind_times().back() - resume_time, 4s);
-    }
   }
+}
+
+TEST_P(ClusterScenarioTest, MarkDownKeepsThePortAndARebindPublishesANewOne) {
+  start_cluster();
+  const Address address = world->get_entry(0).address;
+  world->send_admin_request(AdminRequest::MARK_DOWN, {0});
+  ASSERT_TRUE(wait_until_state(0, DaemonState::down));
+  world->require_convergence();
+  EXPECT_EQ(world->get_entry(0).address, address);
+
+  const MapEpoch state_epoch = world->get_entry(0).state_epoch;
+  world->get_process(0).rebind_listener();
+  world->require_convergence();
+  EXPECT_NE(world->get_entry(0).address, address);
+  EXPECT_EQ(world->get_entry(0).state_epoch, state_epoch);
+}
+
+TEST_P(ClusterScenarioTest, HostsThatLoseTheMonitorsAfterAMarkDownReconnectWithEachOther) {
+  start_cluster({.host_count = 6, .daemons_per_host = 1});
+  for (std::size_t other_host = 2; other_host < 6; ++other_host) {
+    for (const std::size_t host : {0, 1}) world->cut_hosts_apart(host, other_host, 50s);
+  }
+  ASSERT_TRUE(world->run_until(
+      [&] {
+        return world->get_process(0).get_state() == MemberState::down &&
+               world->get_process(1).get_state() == MemberState::down;
+      },
+      kLivenessBound));
+  for (const std::size_t host : {0, 1}) world->cut_host(host, Scope::monitors, 40s);
+  world->run_for(5s);
+  world->get_process(0).abort_connections();
+  EXPECT_TRUE(world->run_until(
+      [&] { return world->get_process(0).get_connected_duration(1, world->get_entry(1)) > 1s; },
+      kLivenessBound));
 }
 
 TEST_P(ClusterScenarioTest, DaemonsCutFromTheMonitorsStayUpWhilePeersHearThem) {

@@ -126,10 +126,6 @@ void World::check_transition(const MapEntry* previous, const MapEntry& entry) {
   }
   environment_.require_invariant(previous->state != DaemonState::retired, "{} left the state retired",
                                  entry.name);
-  if (entry.cause == StateCause::recovery) {
-    environment_.require_invariant(entry.address.port > previous->address.port,
-                                   "{} was marked up without a rebind", entry.name);
-  }
   if (entry.cause == StateCause::peer_reports || entry.cause == StateCause::silence) check_mark_down(entry);
   if (entry.cause == StateCause::down_timeout) check_retirement(*previous);
 }

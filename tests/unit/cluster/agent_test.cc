@@ -37,7 +37,6 @@ class AgentStatusTest : public testing::Test, private AgentHost {
   [[nodiscard]] MessengerMetrics get_metrics() const override { return {}; }
   void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}
   void mark_joined() override {}
-  Result<std::uint16_t> rebind_listener() override { return 0; }
   Result<Incarnation> advance_incarnation(Incarnation floor) override { return floor; }
   void report_map_changes(const MapChanges& /*changes*/) override {}
   void report_state(MemberState /*state*/) override {}
