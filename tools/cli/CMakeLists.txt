@@ -12,5 +12,6 @@ seqlink_add_library(deploy
 find_package(absl REQUIRED)
 find_package(nlohmann_json REQUIRED)
 target_sources(seqlink_cli PRIVATE client_command.cc cluster_command.cc cluster_files_command.cc cluster_status.cc
+                                   daemon_command.cc daemon_report.cc
                                    kv_command.cc output.cc sessions_command.cc status_command.cc stop_signal.cc)
 target_link_libraries(seqlink_cli PRIVATE seqlink::deploy absl::strings nlohmann_json::nlohmann_json)

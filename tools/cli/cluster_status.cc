@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cli/deploy/layout.h"
+#include "cli/daemon_report.h"
 #include "common/result.h"
 
 namespace seqlink::cli {
@@ -12,10 +12,6 @@ namespace {
 
 bool is_voter(const MonitorStatus& monitor) {
   return monitor.state == "leader" || monitor.state == "follower" || monitor.state == "candidate";
-}
-
-bool is_unhealthy(const DaemonInfo& daemon) {
-  return daemon.state == DaemonState::down || get_display_state(daemon) == "stalled";
 }
 
 // A deposed leader can claim the role until it notices, so the highest term wins.
@@ -77,29 +73,6 @@ std::string describe_monitor(const MonitorStatus& monitor) {
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 
-void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
-  if (!daemons) {
-    report.json["daemons"] = nullptr;
-    report.text += fmt::format("daemons: unknown, because {}\n", escape_text(daemons.error().message));
-    return;
-  }
-  Json counts{{"up", 0}, {"stalled", 0}, {"down", 0}, {"retired", 0}};
-  DaemonList not_up{.epoch = daemons->epoch};
-  for (const DaemonInfo& daemon : daemons->daemons) {
-    const std::string state(get_display_state(daemon));
-    counts[state] = counts[state].get<int>() + 1;
-    if (is_unhealthy(daemon)) not_up.daemons.push_back(daemon);
-  }
-  report.text += fmt::format("daemons: {} up, {} stalled, {} down, {} retired (map epoch {})\n",
-                             counts["up"].dump(), counts["stalled"].dump(), counts["down"].dump(),
-                             counts["retired"].dump(), daemons->epoch.value);
-  const Report details = make_daemon_report(not_up);
-  if (!not_up.daemons.empty()) report.text += details.text;
-  counts["epoch"] = daemons->epoch.value;
-  counts["unhealthy"] = details.json["daemons"];
-  report.json["daemons"] = std::move(counts);
-}
-
 }  // namespace
 
 bool is_serving(const MonitorStatus& monitor) { return is_voter(monitor) && !monitor.leader_name.empty(); }
@@ -108,7 +81,7 @@ std::size_t ClusterStatus::count_voters() const { return std::ranges::count_if(m
 
 bool ClusterStatus::is_healthy() const {
   return daemons && std::ranges::all_of(monitors, is_serving) &&
-         std::ranges::none_of(daemons->daemons, is_unhealthy);
+         std::ranges::all_of(daemons->daemons, is_daemon_healthy);
 }
 
 Result<ClusterStatus> collect_cluster_status(MonitorClient& client, Duration timeout) {
@@ -146,27 +119,6 @@ Report make_status_report(const ClusterStatus& status) {
   report.text += format_table(std::move(rows));
   append_daemon_summary(report, status.daemons);
   return report;
-}
-
-Report make_daemon_report(DaemonList list) {
-  std::ranges::sort(list.daemons, deploy::is_name_less, &DaemonInfo::name);
-  Json daemons = Json::array();
-  std::vector<std::vector<std::string>> rows{
-      {"DAEMON", "HOST", "ADDRESS", "INCARNATION", "STATE", "CAUSE", "SINCE_EPOCH"}};
-  for (const DaemonInfo& daemon : list.daemons) {
-    daemons.push_back({{"name", daemon.name},
-                       {"host", daemon.host},
-                       {"address", to_string(daemon.address)},
-                       {"incarnation", daemon.incarnation.value},
-                       {"state", get_display_state(daemon)},
-                       {"cause", to_string(daemon.cause)},
-                       {"state_epoch", daemon.state_epoch.value}});
-    rows.push_back({daemon.name, daemon.host, to_string(daemon.address),
-                    std::to_string(daemon.incarnation.value), std::string(get_display_state(daemon)),
-                    std::string(to_string(daemon.cause)), std::to_string(daemon.state_epoch.value)});
-  }
-  return {.json = {{"epoch", list.epoch.value}, {"daemons", std::move(daemons)}},
-          .text = format_table(std::move(rows))};
 }
 
 }  // namespace seqlink::cli

@@ -16,7 +16,7 @@ struct ClusterStatus {
   Result<DaemonList> daemons;  // Read through the leader, so it has a value only with a quorum.
 
   [[nodiscard]] std::size_t count_voters() const;
-  // Every monitor is serving, and every daemon is up or retired.
+  // Every monitor is serving, and every daemon is healthy.
   [[nodiscard]] bool is_healthy() const;
 };
 
@@ -24,6 +24,5 @@ struct ClusterStatus {
 [[nodiscard]] Result<ClusterStatus> collect_cluster_status(MonitorClient& client, Duration timeout);
 
 [[nodiscard]] Report make_status_report(const ClusterStatus& status);
-[[nodiscard]] Report make_daemon_report(DaemonList list);
 
 }  // namespace seqlink::cli
