@@ -83,7 +83,10 @@ bool PeerObserver::has_reached_peers(const std::vector<SessionStatus>& sessions,
     const map::MapEntry* peer = map_.find_entry(session.peer_name);
     if (peer == nullptr || peer->host == host_ || peer->state != DaemonState::up) continue;
     up_hosts.insert(peer->host);
-    if (is_heard(session) && now - session.silence >= since) reached_hosts.insert(peer->host);
+    // A peer that does not hear this daemon keeps sending until its own connection times out.
+    const bool is_bidirectional = session.connection.established_at + map::kHeardThreshold >= since ||
+                                  now - session.silence - kHostSilenceThreshold >= since;
+    if (is_heard(session) && is_bidirectional) reached_hosts.insert(peer->host);
   }
   return reached_hosts.size() >= std::min(map::kRequiredHostCount, up_hosts.size());
 }
