@@ -13,9 +13,15 @@ namespace seqlink {
 
 class ABSL_LOCKABLE Mutex {
  public:
+  // An adaptive mutex spins briefly before it sleeps. A sleep and a wake-up cost far more than a critical
+  // section.
+  Mutex() { *mutex_.native_handle() = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP; }
+
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() { mutex_.lock(); }
   [[nodiscard]] bool try_lock() ABSL_EXCLUSIVE_TRYLOCK_FUNCTION(true) { return mutex_.try_lock(); }
   void unlock() ABSL_UNLOCK_FUNCTION() { mutex_.unlock(); }
+  // Informs the analysis, in a callback that runs under its creator's lock.
+  void assume_locked() const ABSL_ASSERT_EXCLUSIVE_LOCK() {}
 
   // Releases the mutex during the wait, which can end spuriously.
   std::cv_status wait_until(std::condition_variable& condition, TimePoint deadline)

@@ -3,22 +3,23 @@
 // The dispatch thread alternates between I/O and handlers, so a message needs no thread handoff. If one
 // dispatch phase outlasts the StallTimer, the standby thread does the I/O until the phase ends.
 // With separate_handler_thread, the standby thread does all the I/O.
-// Whichever thread does the I/O holds io_mutex_; no lock is held while a handler runs.
+// Whichever thread polls holds io_mutex_; no lock is held while a handler runs. While the loop is behind, the
+// I/O threads of its TransmitQueue encrypt and send.
 //
 // Lock order: io_mutex_, Runtime's peer table, PeerLink's mutex, then mutex_ and the other leaf locks.
 #pragma once
 
 #include <atomic>
 #include <condition_variable>
-#include <functional>
-#include <map>
 #include <memory>
-#include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
+#include "common/mutex.h"
 #include "messenger/stall_timer.h"
 #include "messenger/task_queue.h"
+#include "messenger/transmit_queue.h"
 #include "messenger/wakeup_limiter.h"
 #include "seqlink/messenger.h"
 #include "session/peer.h"
@@ -55,8 +56,9 @@ class EventLoop {
   // A snapshot. It is shared until the links change, so taking it touches no link.
   [[nodiscard]] std::shared_ptr<const Links> get_links();
   void queue_dispatch(std::shared_ptr<PeerLink> link);
-  // Makes the link write after the running handler, so that its acks and messages share a record.
-  void defer_transmit(std::shared_ptr<PeerLink> link);
+  // Makes the link send after the running handler or poll, so that its acks and messages share a record.
+  // For the dispatch thread and the polling thread.
+  void queue_transmit(std::shared_ptr<Transmitter> link) { transmit_queue_.add_link(std::move(link)); }
   // Destroys a closed connection once no epoll event can refer to it.
   void retire_connection(std::unique_ptr<LinkConnection> connection);
   // A loop that is stopping discards the task.
@@ -71,25 +73,25 @@ class EventLoop {
 
  private:
   void run_dispatch_loop();
-  void poll_for_dispatch();
+  void poll_for_dispatch() ABSL_LOCKS_EXCLUDED(io_mutex_);
   void wait_for_dispatch();
   [[nodiscard]] TimePoint begin_sleep(TimePoint deadline);
-  [[nodiscard]] bool sleep_until_next_poll();
-  void collect_work(TimePoint now);  // Precondition: mutex_ is held.
+  [[nodiscard]] bool sleep_until_next_poll() ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
+  void update_poll_interval(std::size_t event_count, TimePoint now);
+  void collect_work(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wake_dispatch_thread();
   void dispatch_work();
-  void dispatch_turn(PeerLink& link);
+  void dispatch_time_slice(PeerLink& link);
   [[nodiscard]] Task take_task(TaskKey key);
   void dispatch_final_events();
-  void transmit_deferred(Links& links);
   [[nodiscard]] bool has_dispatch_ended();
   void run_standby_loop();
-  void run_io_loop();
-  void take_over_io(std::uint64_t phase);
-  void poll_beside_handler();
-  // Precondition: io_mutex_ is held.
-  std::size_t poll_sockets(TimePoint deadline, bool is_dispatch_thread);
-  void handle_timers(TimePoint now);
+  void run_polling_loop();
+  void take_over_polling(std::uint64_t phase);
+  void poll_beside_handler() ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
+  std::size_t poll_sockets(TimePoint deadline, bool is_dispatch_thread)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
+  void handle_timers(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
 
   // Runs application code, and counts it for the standby thread.
   template <typename Function>
@@ -105,32 +107,33 @@ class EventLoop {
   std::atomic<TimePoint> last_pause_end_{};
   std::atomic<bool> is_standby_active_ = false;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> has_deferred_ = false;
   StallTimer stall_timer_;
+  TransmitQueue transmit_queue_;
 
   // Owned by the dispatch thread.
-  bool has_set_batch_policy_ = false;
+  std::size_t iteration_work_ = 0;  // For TransmitQueue::flush_links.
+  std::optional<RunQueueDelayReader> delay_reader_;
   WakeupLimiter wakeup_limiter_;
   Links dispatching_;
-  Links transmitting_;
   std::vector<TaskKey> due_tasks_;
 
-  std::mutex mutex_;  // Guards the members down to has_dispatch_ended_.
-  Links links_;
-  std::shared_ptr<const Links> links_snapshot_;  // Null after a change.
-  Links ready_;
-  Links deferred_;
-  std::vector<std::unique_ptr<LinkConnection>> retired_;
-  TaskQueue tasks_;
-  TimePoint sleep_deadline_ = TimePoint::min();  // The minimum while the dispatch thread is awake.
-  bool has_dispatch_ended_ = false;
+  Mutex mutex_;
+  Links links_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const Links> links_snapshot_ ABSL_GUARDED_BY(mutex_);  // Null after a change.
+  Links ready_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::unique_ptr<LinkConnection>> retired_ ABSL_GUARDED_BY(mutex_);
+  TaskQueue tasks_ ABSL_GUARDED_BY(mutex_);
+  // The minimum while the dispatch thread is awake.
+  TimePoint sleep_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
+  bool has_dispatch_ended_ ABSL_GUARDED_BY(mutex_) = false;
   std::condition_variable dispatch_condition_;  // Only with separate_handler_thread.
 
-  std::mutex io_mutex_;  // Guards the members down to poller_, apart from its thread-safe functions.
-  bool has_unfinished_io_ = false;  // The last poll left a bulk transfer with more to do.
-  TimePoint last_poll_at_;
-  TimePoint next_tick_at_;
-  transport::Poller poller_;
+  Mutex io_mutex_ ABSL_ACQUIRED_BEFORE(mutex_);
+  // The last poll left a bulk transfer with more to do.
+  bool has_unfinished_io_ ABSL_GUARDED_BY(io_mutex_) = false;
+  TimePoint last_poll_at_ ABSL_GUARDED_BY(io_mutex_);
+  TimePoint next_tick_at_ ABSL_GUARDED_BY(io_mutex_);
+  transport::Poller poller_;  // wait_for_events needs io_mutex_.
 
   std::thread dispatch_thread_;
   std::thread standby_thread_;

@@ -48,15 +48,15 @@ PeerLink::PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::strin
 SendResult PeerLink::send_message(SessionHandle& session, const Message& message,
                                   std::optional<TimePoint> deadline) {
   const BurstScope burst_scope(message.payload.size());
-  std::unique_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   while (!is_shutting_down_) {
     const SendResult result = session.try_send(peer_, message);
-    if (BurstScope::is_in_burst() && active_ != nullptr && peer_.has_output())
+    if (BurstScope::is_in_burst() && active_ != nullptr && !is_transmit_queued_ && peer_.has_output())
       set_polling_write(*active_, true);
     finish_update();
     if (result || result.error() != ErrorCode::would_block || !deadline) return result;
     ++waiter_count_;
-    const std::cv_status status = waiter_condition_.wait_until(lock, *deadline);
+    const std::cv_status status = mutex_.wait_until(waiter_condition_, *deadline);
     --waiter_count_;
     if (status == std::cv_status::timeout) return tl::unexpected(ErrorCode::timed_out);
   }
@@ -64,7 +64,7 @@ SendResult PeerLink::send_message(SessionHandle& session, const Message& message
 }
 
 tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, TimePoint deadline) {
-  std::unique_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::array<SequenceNumber, kChannelCount> targets;
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     targets[channel] = session.channels[channel].send_queue.get_last_accepted();
@@ -77,8 +77,9 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, Ti
   if (!session.reset_reason) peer_.request_confirmation(session);
   finish_update();
   ++waiter_count_;
-  waiter_condition_.wait_until(lock, deadline,
-                               [&] { return is_confirmed() || session.reset_reason || is_shutting_down_; });
+  while (!is_confirmed() && !session.reset_reason && !is_shutting_down_ &&
+         mutex_.wait_until(waiter_condition_, deadline) != std::cv_status::timeout) {
+  }
   --waiter_count_;
   if (is_confirmed() && !session.has_lost_messages) return {};
   if (is_shutting_down_) return tl::unexpected(ErrorCode::shutting_down);
@@ -86,14 +87,14 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, Ti
 }
 
 void PeerLink::close_session(SessionHandle& session) {
-  update_peer([&](session::Peer& peer) {
-    transmit_frames();  // A handler's earlier sends precede its close.
+  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    flush_frames();  // A handler's earlier sends precede its close.
     peer.close_session(session, Clock::now());
   });
 }
 
 void PeerLink::abort_connection(const SessionHandle* session) {
-  update_peer([&](session::Peer& peer) {
+  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (active_ == nullptr || (session != nullptr && session->reset_reason)) return;
     transport::set_abortive_close(active_->connection->get_socket());
     peer.handle_connection_error(active_->id, "aborted by the application", Clock::now());
@@ -102,7 +103,7 @@ void PeerLink::abort_connection(const SessionHandle* session) {
 
 std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
                                                   bool include_round_trip_time) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const session::SessionState* state = session != nullptr ? session : peer_.get_current_session();
   if (state == nullptr) return std::nullopt;
   SessionStatus status = peer_.get_status(*state);
@@ -113,7 +114,7 @@ std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
 }
 
 void PeerLink::add_metrics(MessengerMetrics& metrics) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   peer_.add_metrics(metrics);
   metrics.socket_writes += socket_write_count_;
   metrics.handshakes_during_handler_stall += stalled_handshake_count_;
@@ -134,7 +135,7 @@ LinkConnection* PeerLink::register_connection(std::unique_ptr<transport::Connect
 
 void PeerLink::add_dialed_connection(transport::EstablishedConnection established,
                                      std::uint16_t listen_port) {
-  update_peer([&](session::Peer& peer) {
+  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (const LinkConnection* added = register_connection(std::move(established.connection))) {
       peer.add_dialed_connection(added->id, listen_port, established.started_at, Clock::now());
     } else {
@@ -145,7 +146,7 @@ void PeerLink::add_dialed_connection(transport::EstablishedConnection establishe
 
 void PeerLink::add_accepted_connection(transport::EstablishedConnection established,
                                        const wire::Identify& identify, wire::Bytes frames) {
-  update_peer([&](session::Peer& peer) {
+  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const auto source = transport::get_remote_address(established.connection->get_socket());
     const LinkConnection* added = register_connection(std::move(established.connection));
     if (added == nullptr) return;
@@ -159,7 +160,7 @@ void PeerLink::add_accepted_connection(transport::EstablishedConnection establis
 }
 
 void PeerLink::set_address(const Address& address) {
-  update_peer([&](session::Peer&) {
+  update_peer([&](session::Peer&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     is_address_configured_ = true;
     update_address(address);
   });
@@ -170,28 +171,29 @@ void PeerLink::update_address(const Address& address) {
 }
 
 void PeerLink::set_may_connect(bool may_connect) {
-  update_peer([&](session::Peer& peer) {
+  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (std::exchange(may_connect_, may_connect) != may_connect)
       peer.set_dial_enabled(may_connect && address_);
   });
 }
 
 void PeerLink::change_identity(std::optional<session::Identity> identity, ResetReason reason) {
-  update_peer([&](session::Peer& peer) {
-    if (reason == ResetReason::shutdown) transmit_frames();
+  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (reason == ResetReason::shutdown) flush_frames();
     if (reason == ResetReason::shutdown || !is_shutting_down_)
       peer.change_identity(identity, reason, Clock::now());
   });
 }
 
 void PeerLink::begin_shutdown() {
-  update_peer([&](session::Peer&) { is_shutting_down_ = true; });
+  update_peer([&](session::Peer&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { is_shutting_down_ = true; });
 }
 
 void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
   Result<void> result;
   try {
     result = connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
+      mutex_.assume_locked();
       peer_.handle_frames(connection.id, frames, now);
       return !connection.is_closed;
     });
@@ -206,37 +208,39 @@ void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
 }
 
 bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (connection.is_closed) return false;
   if ((events & ~std::uint32_t{EPOLLOUT}) != 0) receive_frames(connection, now);
   if ((events & EPOLLOUT) != 0 && !connection.is_closed) {
+    wait_for_running_send();
     if (connection.connection->has_unsent_bytes()) connection.connection->send_unsent_bytes();
-    if (&connection != active_) set_polling_write(connection, connection.connection->has_unsent_bytes());
+    set_polling_write(connection, connection.connection->has_unsent_bytes());
   }
-  transmit_frames();
+  queue_transmit(loop_);
   queue_events();
   return (events & EPOLLOUT) != 0 || connection.connection->has_partial_record();
 }
 
 void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
-  std::unique_lock lock(mutex_);
-  if (active_ != nullptr && peer_.is_keepalive_expected(now)) receive_frames(*active_, now);
-  peer_.handle_tick(now, dispatch_stall);
-  if (peer_.has_output()) transmit_frames();  // An idle tick must not load the connection's state.
-  queue_events();
-  const bool is_removable = peer_.is_removable() && !is_dispatch_queued_;
-  lock.unlock();
-  if (is_removable) runtime_->remove_link(shared_from_this());
+  {
+    const MutexLock lock(mutex_);
+    if (active_ != nullptr && peer_.is_keepalive_expected(now)) receive_frames(*active_, now);
+    peer_.handle_tick(now, dispatch_stall);
+    if (peer_.has_output()) transmit_frames();  // An idle tick must not load the connection's state.
+    queue_events();
+    if (!peer_.is_removable() || is_dispatch_queued_) return;
+  }
+  runtime_->remove_link(shared_from_this());
 }
 
 void PeerLink::handle_local_pause(Duration duration, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   peer_.handle_local_pause(duration, now);
 }
 
-std::optional<session::Event> PeerLink::take_event(bool is_turn_over) {
-  const std::lock_guard lock(mutex_);
-  if (is_turn_over || !peer_.has_event()) {
+std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
+  const MutexLock lock(mutex_);
+  if (is_slice_over || !peer_.has_event()) {
     is_dispatch_queued_ = false;
     queue_events();
     return std::nullopt;
@@ -247,23 +251,60 @@ std::optional<session::Event> PeerLink::take_event(bool is_turn_over) {
   return event;
 }
 
-void PeerLink::transmit_deferred() {
-  const std::lock_guard lock(mutex_);
-  is_transmit_deferred_ = false;
-  transmit_frames();
+Transmitter::Outcome PeerLink::transmit_queued(bool is_io_thread) {
+  const MutexLock lock(mutex_);
+  Outcome outcome;
+  if (active_ != nullptr && !active_->connection->has_unsent_bytes() && peer_.has_output())
+    outcome.sent_bytes = send_without_lock(*active_->connection);
+  // Another thread may have replaced the connection or added output during the send.
+  if (active_ != nullptr) {
+    const bool is_socket_full = active_->connection->has_unsent_bytes();
+    const bool has_output = peer_.has_output();
+    outcome.should_requeue = is_io_thread && has_output && !is_socket_full;
+    // The loop's own thread continues after its next poll, so a bulk transfer alternates with other work.
+    set_polling_write(*active_, is_socket_full || (has_output && !is_io_thread));
+  }
+  is_transmit_queued_ = outcome.should_requeue;
   queue_events();
+  return outcome;
+}
+
+// The analysis cannot follow a mutex that a callback releases.
+std::size_t PeerLink::send_without_lock(transport::Connection& connection) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+  is_sending_ = true;
+  send_mutex_.lock();
+  ++socket_write_count_;
+  const std::size_t sent_bytes =
+      connection.send_record([&](wire::FrameWriter& writer) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+        peer_.write_frames(writer, Clock::now());
+        mutex_.unlock();
+      });
+  send_mutex_.unlock();
+  mutex_.lock();
+  is_sending_ = false;
+  return sent_bytes;
+}
+
+// No other send can start before the caller releases mutex_.
+void PeerLink::wait_for_running_send() {
+  if (!is_sending_) return;
+  const MutexLock send_lock(send_mutex_);
 }
 
 void PeerLink::finish_update() {
   EventLoop* calling_loop = EventLoop::get_current();
-  if (calling_loop == nullptr || !calling_loop->can_defer_transmit(loop_)) {
-    // While the socket is polled for writing, the loop continues the stream.
-    if (active_ != nullptr && !active_->is_polling_write) transmit_frames();
-  } else if (!is_transmit_deferred_ && peer_.has_output()) {
-    is_transmit_deferred_ = true;
-    calling_loop->defer_transmit(shared_from_this());
+  if (calling_loop != nullptr && calling_loop->can_defer_transmit(loop_)) {
+    queue_transmit(*calling_loop);
+  } else if (active_ != nullptr && !active_->is_polling_write) {
+    transmit_frames();  // While the socket is polled for writing, the loop continues the stream.
   }
   queue_events();
+}
+
+void PeerLink::queue_transmit(EventLoop& calling_loop) {
+  if (is_transmit_queued_ || !peer_.has_output()) return;
+  is_transmit_queued_ = true;
+  calling_loop.queue_transmit(shared_from_this());
 }
 
 void PeerLink::queue_events() {
@@ -275,21 +316,29 @@ void PeerLink::queue_events() {
 }
 
 void PeerLink::transmit_frames() {
-  if (active_ == nullptr) return;
-  // One call writes a bounded amount. The rest takes turns with the loop's other work.
+  if (active_ != nullptr && !is_sending_) set_polling_write(*active_, !write_records(*active_));
+}
+
+// Sends before the session or the connection closes, after which no other thread would.
+void PeerLink::flush_frames() {
+  wait_for_running_send();
+  if (active_ != nullptr) set_polling_write(*active_, !write_records(*active_));
+}
+
+// Sends a bounded amount with mutex_ held. Returns false if output remains.
+bool PeerLink::write_records(LinkConnection& connection) {
   constexpr std::size_t kMaxBytesPerCall = 8 * wire::kMaxRecordFrameBytes;
-  transport::Connection& connection = *active_->connection;
-  std::size_t written_bytes = 0;
-  while (!connection.has_unsent_bytes() && peer_.has_output()) {
-    if (written_bytes >= kMaxBytesPerCall) {
-      set_polling_write(*active_, true);
-      return;
-    }
+  std::size_t sent_bytes = 0;
+  while (!connection.connection->has_unsent_bytes()) {
+    if (!peer_.has_output()) return true;
+    if (sent_bytes >= kMaxBytesPerCall) break;
     ++socket_write_count_;
-    written_bytes +=
-        connection.send_record([&](wire::FrameWriter& writer) { peer_.write_frames(writer, Clock::now()); });
+    sent_bytes += connection.connection->send_record([&](wire::FrameWriter& writer) {
+      mutex_.assume_locked();
+      peer_.write_frames(writer, Clock::now());
+    });
   }
-  set_polling_write(*active_, connection.has_unsent_bytes());
+  return false;
 }
 
 void PeerLink::set_polling_write(LinkConnection& connection, bool is_polling) {
@@ -320,6 +369,7 @@ void PeerLink::cancel_dial() { runtime_->get_connector().cancel_dial(get_name())
 
 void PeerLink::send_frames(session::ConnectionId id, wire::Bytes frames) {
   LinkConnection& connection = *find_connection(id);
+  wait_for_running_send();
   ++socket_write_count_;
   connection.connection->send_record([&](wire::FrameWriter& writer) { writer.write_bytes(frames); });
   if (connection.connection->has_unsent_bytes()) set_polling_write(connection, true);
@@ -327,6 +377,7 @@ void PeerLink::send_frames(session::ConnectionId id, wire::Bytes frames) {
 
 void PeerLink::close_connection(session::ConnectionId id) {
   LinkConnection* connection = find_connection(id);
+  wait_for_running_send();
   if (connection == active_) active_ = nullptr;
   connection->is_closed = true;
   loop_.get_poller().remove_descriptor(connection->connection->get_socket());

@@ -1,7 +1,11 @@
 // A session::Peer with its sockets and its mutex. Every function is thread-safe.
 //
-// The mutex is held across non-blocking socket calls, so any thread can write its own message, and never
-// while application code runs. Callers keep a shared_ptr to the link for the length of a call.
+// Any thread can send. No mutex is held while application code runs. Callers keep a shared_ptr to the link
+// for the length of a call.
+//
+// transmit_queued releases mutex_ while it encrypts and sends, so that the dispatch thread can receive and
+// queue messages meanwhile. For that time it holds send_mutex_ and sets is_sending_. Other threads then leave
+// their output to it, or wait on send_mutex_ if they must use the socket.
 #pragma once
 
 #include <condition_variable>
@@ -27,7 +31,9 @@ struct LinkConnection {
   std::unique_ptr<transport::Connection> connection;
 };
 
-class PeerLink final : public std::enable_shared_from_this<PeerLink>, private session::PeerHost {
+class PeerLink final : public std::enable_shared_from_this<PeerLink>,
+                       public Transmitter,
+                       private session::PeerHost {
  public:
   PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::string peer_name,
            session::Identity identity);
@@ -35,7 +41,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   // Runs function(session::Peer&) under the mutex, then writes frames, queues events and wakes waiters.
   template <typename Function>
   void update_peer(Function&& function) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     function(peer_);
     finish_update();
   }
@@ -43,7 +49,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   // Runs function(const session::Peer&) under the mutex.
   template <typename Function>
   auto inspect_peer(Function&& function) const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return function(peer_);
   }
 
@@ -68,7 +74,9 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   // Makes sends and waits fail with shutting_down.
   void begin_shutdown();
   void add_metrics(MessengerMetrics& metrics) const;
-  [[nodiscard]] const std::string& get_name() const { return peer_.get_name(); }
+  [[nodiscard]] const std::string& get_name() const ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    return peer_.get_name();  // Immutable.
+  }
   [[nodiscard]] Runtime& get_runtime() const { return *runtime_; }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
@@ -77,49 +85,58 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>, private se
   [[nodiscard]] bool handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now);
   void handle_tick(TimePoint now, Duration dispatch_stall);
   void handle_local_pause(Duration duration, TimePoint now);
-  // Returns nothing when the link's turn is over, and queues the link again if events remain.
-  [[nodiscard]] std::optional<session::Event> take_event(bool is_turn_over);
-  void transmit_deferred();
+  // Returns nothing when the link's time slice is over, and queues the link again if events remain.
+  [[nodiscard]] std::optional<session::Event> take_event(bool is_slice_over);
+  [[nodiscard]] Outcome transmit_queued(bool is_io_thread) override;
 
  private:
   std::shared_ptr<session::SessionState> create_session() override;
-  void start_dial(Duration delay, bool is_urgent) override;
+  void start_dial(Duration delay, bool is_urgent) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void cancel_dial() override;
-  void send_frames(session::ConnectionId id, wire::Bytes frames) override;
-  void close_connection(session::ConnectionId id) override;
-  void handle_connection_activated() override;
+  void send_frames(session::ConnectionId id, wire::Bytes frames) override
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void close_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void handle_connection_activated() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void schedule_replay_turn() override;
   void handle_superseded(Incarnation own, Incarnation reported) override;
 
-  // These need the mutex.
-  void finish_update();
-  void queue_events();
-  void receive_frames(LinkConnection& connection, TimePoint now);
-  void transmit_frames();
-
-  void set_polling_write(LinkConnection& connection, bool is_polling);
-  void update_address(const Address& address);
-  [[nodiscard]] LinkConnection* register_connection(std::unique_ptr<transport::Connection> connection);
-  [[nodiscard]] LinkConnection* find_connection(session::ConnectionId id) const;
+  void finish_update() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void queue_events() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void queue_transmit(EventLoop& calling_loop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void receive_frames(LinkConnection& connection, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void transmit_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void flush_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] bool write_records(LinkConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void wait_for_running_send() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void set_polling_write(LinkConnection& connection, bool is_polling) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void update_address(const Address& address) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] LinkConnection* register_connection(std::unique_ptr<transport::Connection> connection)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] LinkConnection* find_connection(session::ConnectionId id) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] std::size_t send_without_lock(transport::Connection& connection)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::shared_ptr<Runtime> runtime_;
   EventLoop& loop_;
 
-  mutable std::mutex mutex_;  // Guards the members below, and each open LinkConnection.
-  LinkConnection* active_ = nullptr;
-  bool is_dispatch_queued_ = false;  // In the loop's ready list, or in its turn.
-  bool is_transmit_deferred_ = false;
-  bool is_shutting_down_ = false;
-  int waiter_count_ = 0;
-  std::uint64_t socket_write_count_ = 0;
-  session::Peer peer_;
+  mutable Mutex mutex_;  // Also guards each open LinkConnection.
+  Mutex send_mutex_ ABSL_ACQUIRED_AFTER(mutex_);
+  LinkConnection* active_ ABSL_GUARDED_BY(mutex_) = nullptr;
+  bool is_dispatch_queued_ ABSL_GUARDED_BY(mutex_) = false;  // In the loop's ready list, or being dispatched.
+  bool is_transmit_queued_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_sending_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_shutting_down_ ABSL_GUARDED_BY(mutex_) = false;
+  int waiter_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  session::Peer peer_ ABSL_GUARDED_BY(mutex_);
 
-  std::vector<std::unique_ptr<LinkConnection>> connections_;
-  session::ConnectionId last_connection_id_;
-  std::optional<Address> address_;
-  bool is_address_configured_ = false;
-  bool may_connect_ = false;
-  std::uint64_t stalled_handshake_count_ = 0;
+  std::vector<std::unique_ptr<LinkConnection>> connections_ ABSL_GUARDED_BY(mutex_);
+  session::ConnectionId last_connection_id_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Address> address_ ABSL_GUARDED_BY(mutex_);
+  bool is_address_configured_ ABSL_GUARDED_BY(mutex_) = false;
+  bool may_connect_ ABSL_GUARDED_BY(mutex_) = false;
+  std::uint64_t stalled_handshake_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::condition_variable waiter_condition_;
 };
 

@@ -1,54 +1,67 @@
-// Decides when a loop polls at intervals instead of waking for each message. Owned by the dispatch thread.
+// Chooses the minimum time between two polls of a loop. Owned by the dispatch thread.
 //
-// With many peers, a wake-up costs more CPU time than a message. Once CPU time is short, polling serves more
-// messages and lowers latency; before that it only adds delay. The sign of a shortage is that timed waits end
-// late. See journal/wakeup-limiting.md.
+// With many peers, a wake-up costs more CPU time than a message. While CPUs are idle, an interval only adds
+// latency. Once threads wait for a CPU, it lets several events share a wake-up, which shortens that wait. So
+// the interval grows with the measured wait, and the two settle at an equilibrium.
+// See journal/wakeup-limiting.md.
 #pragma once
 
 #include <algorithm>
-#include <utility>
 
-#include "seqlink/types.h"
+#include "messenger/run_queue_delay.h"
 
 namespace seqlink::detail {
 
 class WakeupLimiter {
  public:
-  static constexpr Duration kPollInterval = std::chrono::milliseconds(2);
   // With fewer peers, messages share packets and wake-ups without help.
   static constexpr std::size_t kMinPeerCount = 32;
+  static constexpr Duration kMaxPollInterval = std::chrono::microseconds(2000);
+  // A mean wait up to this long occurs with idle CPUs too.
+  static constexpr Duration kToleratedWait = std::chrono::microseconds(60);
+  static constexpr int kIntervalPerExcessWait = 4;
+  static constexpr Duration kWindow = std::chrono::microseconds(40000);
 
-  void record_wait(TimePoint deadline, TimePoint ended_at) {
-    // A loop that has only its ticks as timers must adapt within seconds too.
-    const int divisor = ended_at - std::exchange(last_wait_end_, ended_at) > 5 * kWindow ? 4 : 32;
-    // One long delay, such as a pause, says nothing about load.
-    mean_lateness_ += (std::min(ended_at - deadline, kMaxLateness) - mean_lateness_) / divisor;
-  }
-
-  void record_events(std::size_t event_count, TimePoint now) {
-    window_event_count_ += event_count;
+  // Counts the events of one poll. Calls read_delay() -> RunQueueDelay at most once in kWindow.
+  template <typename ReadDelay>
+  void record_poll(std::size_t event_count, TimePoint now, ReadDelay&& read_delay) {
+    window_event_count_ += static_cast<Duration::rep>(event_count);
     if (now < window_start_ + kWindow) return;
-    has_frequent_events_ =
-        now - window_start_ <= kPollInterval * static_cast<Duration::rep>(window_event_count_);
-    window_event_count_ = 0;
+    const Duration event_gap = (now - window_start_) / std::max(window_event_count_, Duration::rep{1});
     window_start_ = now;
+    window_event_count_ = 0;
+    if (event_gap > kMaxPollInterval * kMaxEventGapIntervals) {
+      mean_wait_ = poll_interval_ = {};
+      return;
+    }
+    update_mean_wait(read_delay());
+    poll_interval_ = std::min((mean_wait_ - kToleratedWait) * kIntervalPerExcessWait, kMaxPollInterval);
+    if (event_gap > poll_interval_ * kMaxEventGapIntervals) poll_interval_ = {};
   }
 
-  [[nodiscard]] bool is_limiting() const {
-    return has_frequent_events_ && mean_lateness_ > kShortageLateness;
-  }
+  // Zero if each event should wake the loop.
+  [[nodiscard]] Duration get_poll_interval() const { return poll_interval_; }
 
  private:
-  static constexpr Duration kWindow = std::chrono::milliseconds(20);
+  // A poll that finds no event is an additional wake-up.
+  static constexpr int kMaxEventGapIntervals = 1;
+  static constexpr int kSmoothingWindowCount = 4;
+  // One long wait, such as a pause of the machine, says nothing about the load.
+  static constexpr Duration kMaxWaitSample = std::chrono::microseconds(1000);
 
-  static constexpr Duration kShortageLateness = std::chrono::microseconds(170);
-  static constexpr Duration kMaxLateness = std::chrono::milliseconds(2);
+  void update_mean_wait(const RunQueueDelay& delay) {
+    const std::int64_t wait_count = delay.wait_count - last_delay_.wait_count;
+    const Duration wait =
+        wait_count > 0 ? (delay.wait_time - last_delay_.wait_time) / wait_count : Duration{};
+    last_delay_ = delay;
+    mean_wait_ += (std::min(wait, kMaxWaitSample) - mean_wait_) / kSmoothingWindowCount;
+  }
 
-  Duration mean_lateness_{};
-  TimePoint last_wait_end_;
   TimePoint window_start_;
-  std::size_t window_event_count_ = 0;
-  bool has_frequent_events_ = false;
+  Duration::rep window_event_count_ = 0;
+  Duration poll_interval_{};
+  Duration mean_wait_{};
+  RunQueueDelay last_delay_;
 };
 
 }  // namespace seqlink::detail

@@ -23,12 +23,19 @@ class Poller {
 
   // Ends the current or the next wait_for_events.
   void wake_waiter() const;
-  // The result is valid until the next call.
+  // Returns at `deadline` at the latest, however many signals arrive. The result is valid until the next
+  // call.
+  [[nodiscard]] std::span<const epoll_event> wait_for_events_until(TimePoint deadline);
   [[nodiscard]] std::span<const epoll_event> wait_for_events(Duration timeout);
 
  private:
+  void set_timer(TimePoint deadline);
+
   FileDescriptor epoll_;
   FileDescriptor wake_event_;
+  // Unlike a timeout argument, a timer stays armed across the waits that share a deadline, and has no slack.
+  FileDescriptor timer_;
+  TimePoint timer_deadline_;
   std::array<epoll_event, 256> events_{};
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 namespace seqlink::detail {
 namespace {
 
@@ -9,46 +11,54 @@ using namespace std::chrono_literals;
 
 class WakeupLimiterTest : public testing::Test {
  protected:
-  // Simulates one timed wait and `event_count` events in each `period`.
-  void run_loop(Duration duration, Duration period, Duration lateness, std::size_t event_count) {
-    for (const TimePoint end = now + duration; now < end;) {
-      now += period;
-      limiter.record_wait(now - lateness, now);
-      limiter.record_events(event_count, now);
+  // One event in each `event_gap`, whose wake-up spends `wait` on a run queue. Returns the poll interval.
+  Duration simulate_load(Duration duration, Duration event_gap, Duration wait) {
+    for (const TimePoint end = now_ + duration; now_ < end;) {
+      now_ += event_gap;
+      delay_ = {delay_.wait_time + wait, delay_.wait_count + 1};
+      limiter_.record_poll(1, now_, [&] { return delay_; });
     }
+    return limiter_.get_poll_interval();
   }
 
-  WakeupLimiter limiter;
-  TimePoint now = TimePoint(1h);
+ private:
+  WakeupLimiter limiter_;
+  TimePoint now_ = TimePoint(1h);
+  RunQueueDelay delay_;
 };
 
-TEST_F(WakeupLimiterTest, DoesNotLimitWhileTimersArePunctual) {
-  run_loop(1s, 1ms, 100us, 100);
-  EXPECT_FALSE(limiter.is_limiting());
+TEST_F(WakeupLimiterTest, DoesNotPollWhileCpusAreIdle) { EXPECT_EQ(simulate_load(5s, 50us, 30us), 0us); }
+
+TEST_F(WakeupLimiterTest, IntervalGrowsGraduallyWithTheWait) {
+  const Duration short_interval = simulate_load(2s, 50us, WakeupLimiter::kToleratedWait + 50us);
+  const Duration long_interval = simulate_load(2s, 50us, WakeupLimiter::kToleratedWait + 100us);
+  EXPECT_GT(short_interval, 0us);
+  EXPECT_GT(long_interval, short_interval);
+  EXPECT_LT(long_interval, WakeupLimiter::kMaxPollInterval);
+  EXPECT_EQ(simulate_load(2s, 50us, 10ms), WakeupLimiter::kMaxPollInterval);
 }
 
-TEST_F(WakeupLimiterTest, DoesNotLimitRareEvents) {
-  run_loop(1s, 10ms, 1ms, 1);
-  EXPECT_FALSE(limiter.is_limiting());
+TEST_F(WakeupLimiterTest, StopsPollingAfterTheShortage) {
+  ASSERT_GT(simulate_load(2s, 50us, 1ms), 0us);
+  EXPECT_EQ(simulate_load(2s, 50us, 10us), 0us);
 }
 
-TEST_F(WakeupLimiterTest, LimitsDuringAShortageOnly) {
-  run_loop(100ms, 2ms, 1ms, 4);
-  EXPECT_TRUE(limiter.is_limiting());
-  run_loop(200ms, 2ms, 60us, 4);
-  EXPECT_FALSE(limiter.is_limiting());
+TEST_F(WakeupLimiterTest, DoesNotPollForRareEvents) { EXPECT_EQ(simulate_load(5s, 10ms, 1ms), 0us); }
+
+TEST_F(WakeupLimiterTest, DoesNotPollForABurstAfterAnIdlePeriod) {
+  simulate_load(2s, 50us, 1ms);
+  simulate_load(60s, 250ms, 250us);
+  for (int step = 0; step < 100; ++step) ASSERT_EQ(simulate_load(10ms, 50us, 10us), 0us);
 }
 
-TEST_F(WakeupLimiterTest, IgnoresOneLongPause) {
-  run_loop(1s, 1ms, 60us, 4);
-  run_loop(30s, 30s, 30s, 200);
-  run_loop(50ms, 1ms, 60us, 4);
-  EXPECT_FALSE(limiter.is_limiting());
-}
-
-TEST_F(WakeupLimiterTest, AdaptsWithinASecondFromTicksAlone) {
-  run_loop(1s, 250ms, 1ms, 1000);
-  EXPECT_TRUE(limiter.is_limiting());
+TEST(RunQueueDelayReaderTest, CountsWakeupsButNotSleepTime) {
+  const RunQueueDelayReader reader;
+  const TimePoint start = Clock::now();
+  const RunQueueDelay before = reader.read_delay();
+  for (int count = 0; count < 4; ++count) std::this_thread::sleep_for(50ms);
+  const RunQueueDelay after = reader.read_delay();
+  EXPECT_GE(after.wait_count - before.wait_count, 4);
+  EXPECT_LT(after.wait_time - before.wait_time, Clock::now() - start - 100ms);
 }
 
 }  // namespace
