@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,6 +30,14 @@ enum class Lane {
 };
 inline constexpr std::size_t kLaneCount = 6;
 
+// The committed member list, for clients and daemons.
+struct MemberAddresses {
+  std::uint64_t version = 0;                     // The log index of the list. A later list has a higher one.
+  std::map<std::string, std::string> addresses;  // Name to HOST:PORT.
+
+  friend bool operator==(const MemberAddresses&, const MemberAddresses&) = default;
+};
+
 class Environment {
  public:
   virtual ~Environment() = default;
@@ -37,6 +46,16 @@ class Environment {
   [[nodiscard]] virtual std::uint64_t draw_random() = 0;
   // Only reported in the status.
   [[nodiscard]] virtual Incarnation get_incarnation() { return {}; }
+
+  // Called in the first Node::flush that knows the list, and whenever the list or an address changes.
+  virtual void announce_members(const MemberAddresses& /*members*/) {}
+  // `address` is HOST:PORT. Called for monitors that the configuration file lacks or has outdated.
+  virtual void set_monitor_address(const std::string& /*monitor_name*/, const std::string& /*address*/) {}
+
+  // One integer in memory that outlives the process but not the boot, and that no running process shares.
+  // 0 if none is stored. Neither call may block. See consensus::Ready::write_marker.
+  [[nodiscard]] virtual std::uint64_t load_write_marker() { return 0; }
+  virtual void store_write_marker(std::uint64_t /*marker*/) {}
 
   // The message may be lost, delayed or duplicated.
   virtual void send_to_monitor(const std::string& monitor_name, Message message) = 0;
