@@ -1,6 +1,8 @@
 #include "check/completeness_check.h"
 
 #include <algorithm>
+#include <csignal>
+#include <set>
 
 namespace seqlink::check {
 namespace {
@@ -59,16 +61,28 @@ void check_monitor_dump_presence(const History& history, Findings& findings) {
   }
 }
 
-// Power loss also ends the process that records failures, so it explains none.
+// A full disk explains the failures on its hosts while it lasts. A kill or a restart explains one SIGKILL of
+// each process. Power loss also ends the process that records failures, so it explains none.
 void check_process_failures(const History& history, Findings& findings) {
+  constexpr double kTimeToleranceS = 2;
+  std::set<std::pair<const Fault*, std::string>> explained_kills;
   for (const FailureRecord& failures : history.failures) {
-    const bool is_explained = std::ranges::any_of(history.faults, [&](const Fault& fault) {
-      return (fault.kind == "disk_full" || fault.kind == "kill" || fault.kind == "restart") &&
-             contains_index(fault.hosts, failures.host_index);
-    });
-    if (is_explained) continue;
-    for (const std::string& description : failures.descriptions)
-      findings.add_error(fmt::format("host {}: {}", failures.host_index, description));
+    for (std::size_t index = 0; index < failures.descriptions.size(); ++index) {
+      const std::string& description = failures.descriptions[index];
+      const std::string process_name = description.substr(0, description.find(' '));
+      const bool was_killed =
+          description.starts_with(fmt::format("{} was ended by signal {}", process_name, SIGKILL));
+      const bool is_explained = std::ranges::any_of(history.faults, [&](const Fault& fault) {
+        const bool is_during_fault = index >= failures.times_unix_s.size() ||
+                                     (failures.times_unix_s[index] >= fault.start_unix_s - kTimeToleranceS &&
+                                      failures.times_unix_s[index] <= fault.end_unix_s + kTimeToleranceS);
+        if (!is_during_fault || !contains_index(fault.hosts, failures.host_index)) return false;
+        return fault.kind == "disk_full" ||
+               ((fault.kind == "kill" || fault.kind == "restart") && was_killed &&
+                explained_kills.emplace(&fault, process_name).second);
+      });
+      if (!is_explained) findings.add_error(fmt::format("host {}: {}", failures.host_index, description));
+    }
   }
 }
 

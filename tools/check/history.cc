@@ -12,19 +12,19 @@
 
 namespace seqlink::check {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunManifest, workload, transport, security, rate_scale, seed, daemon_count,
-                                   session_count, monitor_count, send_queue_limit_bytes, inbox_limit_bytes,
-                                   traffic_names, has_monitor_traffic, start_unix_s, duration_s, host_index,
-                                   core_count, local_daemons, local_monitors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunManifest, version, workload, transport, security, rate_scale, seed,
+                                   daemon_count, session_count, monitor_count, send_queue_limit_bytes,
+                                   inbox_limit_bytes, traffic_names, has_monitor_traffic, start_unix_s,
+                                   duration_s, host_index, core_count, local_daemons, local_monitors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, fault_index, kind, at_s, start_unix_s, end_unix_s, daemons,
                                    monitors)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureRecord, host_index, descriptions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureRecord, host_index, descriptions, times_unix_s)
 
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr double kMaxDurationS = 1e7;
 
 auto add_path_to_error(const fs::path& path) {
@@ -39,15 +39,25 @@ Result<void> write_json(const fs::path& path, nlohmann::json value) {
                                value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
 }
 
+void upgrade_from_format_1(nlohmann::json& value) {
+  value["format_version"] = 2;
+  value["version"] = kFirstVersion;
+  value["times_unix_s"] = nlohmann::json::array();
+  // Its mark-downs replaced every connection.
+  if (value["kind"] == "mark_down") value["kind"] = "rebind";
+  if (value["kind"] == "mark_down_reset") value["kind"] = "rebind_reset";
+}
+
 template <typename T>
 Result<T> read_json(const fs::path& path) {
   const auto text = read_file(path);
   SEQLINK_RETURN_IF_ERROR(text);
   try {
-    const auto value = nlohmann::json::parse(*text);
+    auto value = nlohmann::json::parse(*text);
+    if (value.at("format_version") == 1) upgrade_from_format_1(value);
     if (value.at("format_version") == kFormatVersion) return value.get<T>();
     return make_error(ErrorCode::corrupt_data,
-                      fmt::format("{}: format_version is not {}", path.string(), kFormatVersion));
+                      fmt::format("{}: format_version is not 1 or {}", path.string(), kFormatVersion));
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::corrupt_data, fmt::format("{}: {}", path.string(), error.what()));
   }

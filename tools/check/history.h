@@ -12,6 +12,9 @@
 
 namespace seqlink::check {
 
+// The release that wrote history format 1, whose manifest has no version.
+inline constexpr std::string_view kFirstVersion = "0.1.0";
+
 struct Fault : FaultRecord {
   bool is_external = false;
   std::vector<std::uint32_t> hosts;  // Only for an external fault.

@@ -21,8 +21,12 @@ struct Interval {
   std::int64_t end_us;
 };
 
+bool is_mark_down(const Fault& fault) {
+  return fault.kind.starts_with("mark_down") || fault.kind.starts_with("rebind");
+}
+
 bool replaces_connections(const Fault& fault) {
-  return fault.ends_process() || fault.kind.starts_with("mark_down") || fault.kind == "drop_connections";
+  return fault.ends_process() || fault.kind.starts_with("rebind") || fault.kind == "drop_connections";
 }
 
 // These faults excuse no stall, slow reconnect or mark-down.
@@ -53,6 +57,8 @@ std::int64_t measure_longest_gap(Interval interval, std::vector<Interval> left,
 struct DaemonTimeline {
   std::map<std::uint32_t, std::vector<EventRecord>> connection_events;  // By peer, in recorded order.
   std::vector<EventRecord> map_events;
+  std::set<std::pair<std::uint32_t, std::int64_t>> peer_down_events;  // Peer and time.
+  std::set<std::int64_t> backlog_end_times_us;
   std::vector<const Fault*> faults;
   std::int64_t clock_tolerance_us = 0;
   std::vector<Interval> unreachable;  // No process runs, or a fault is in effect.
@@ -87,7 +93,10 @@ std::vector<DaemonTimeline> build_timelines(const History& history) {
         if (is_connection_event(event) && event.peer < timelines.size()) {
           timeline.connection_events[event.peer].push_back(event);
         }
-        if (event.kind >= EventKind::marked_down) timeline.map_events.push_back(event);
+        if (event.kind == EventKind::marked_down || event.kind == EventKind::marked_up)
+          timeline.map_events.push_back(event);
+        if (event.kind == EventKind::peer_down) timeline.peer_down_events.emplace(event.peer, event.time_us);
+        if (event.kind == EventKind::backlog_end) timeline.backlog_end_times_us.insert(event.time_us);
       }
     }
     timeline.unreachable.push_back({timeline.end_us, kNever});
@@ -139,9 +148,34 @@ std::int64_t find_map_recovery_us(const DaemonTimeline& target, const Fault& fau
   return up_us;
 }
 
-FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, const Fault& fault) {
+// A peer counts as live unless it was unreachable between the start of the fault and its observation.
+std::optional<std::int64_t> measure_detection(const std::vector<DaemonTimeline>& timelines,
+                                              const Fault& fault) {
   const Interval interval = get_interval(fault);
-  FaultRecovery recovery;
+  std::optional<std::int64_t> detection_us;
+  for (const std::uint32_t daemon : fault.daemons) {
+    const std::int64_t horizon_us = timelines[daemon].get_horizon_us(interval);
+    for (const auto& [peer_index, events] : timelines[daemon].connection_events) {
+      const DaemonTimeline& peer = timelines[peer_index];
+      const auto event =
+          peer.peer_down_events.lower_bound({daemon, interval.start_us - peer.clock_tolerance_us});
+      const bool is_observed = event != peer.peer_down_events.end() && *event < std::pair(daemon, horizon_us);
+      const std::int64_t end_us = std::max(interval.start_us, is_observed ? event->second : interval.end_us);
+      const bool is_live = std::ranges::none_of(peer.unreachable, [&](const Interval& outage) {
+        return outage.start_us <= end_us && outage.end_us >= interval.start_us;
+      });
+      if (!is_live) continue;
+      if (!is_observed) return std::nullopt;
+      detection_us = std::max(detection_us.value_or(0), end_us - interval.start_us);
+    }
+  }
+  return detection_us;
+}
+
+FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, const Fault& fault,
+                               bool has_backlog_events) {
+  const Interval interval = get_interval(fault);
+  FaultRecovery recovery{.detection_us = measure_detection(timelines, fault)};
   // Ignores a wait that another fault or a dead process can explain. A wait that lasts until the end of
   // the run counts up to that end.
   const auto add_wait = [&](std::int64_t recovered_us, const DaemonTimeline& left,
@@ -162,6 +196,11 @@ FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, con
   for (const std::uint32_t daemon : fault.daemons) {
     const DaemonTimeline& target = timelines[daemon];
     add_wait(find_map_recovery_us(target, fault), target, target);
+    if (is_mark_down(fault) && has_backlog_events) {
+      const auto end_us =
+          target.backlog_end_times_us.lower_bound(interval.start_us - target.clock_tolerance_us);
+      add_wait(end_us != target.backlog_end_times_us.end() ? *end_us : kNever, target, target);
+    }
     for (const auto& [peer_index, events] : target.connection_events) {
       const DaemonTimeline& peer = timelines[peer_index];
       const std::int64_t horizon_us =
@@ -188,7 +227,8 @@ std::int64_t measure_longest_outage(std::span<const EventRecord> events, const D
     if (event.kind == EventKind::disconnected || event.kind == EventKind::reset) {
       down_us = std::min(down_us, event.time_us);
     } else {
-      end_outage(get_established_us(event));
+      // After a reset, the next session can open on the same connection.
+      end_outage(get_established_us(event) > down_us ? get_established_us(event) : event.time_us);
       down_us = kNever;
     }
   }
@@ -275,7 +315,7 @@ LivenessSummary check_liveness(const History& history, Findings& findings) {
   for (const Fault& fault : history.faults) {
     FaultRecovery& recovery = summary.recoveries.emplace_back();
     if (is_transparent(fault)) continue;
-    recovery = measure_recovery(timelines, fault);
+    recovery = measure_recovery(timelines, fault, history.run.version != kFirstVersion);
     Interval interval = get_interval(fault);
     interval.end_us += std::min(recovery.duration_us, kMaxRecoveryUs);
     for (const std::uint32_t daemon : fault.daemons) timelines[daemon].unhealthy.push_back(interval);

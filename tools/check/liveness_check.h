@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,9 @@ inline constexpr std::int64_t kMaxRecoveryUs = 10'000'000;
 struct FaultRecovery {
   std::int64_t duration_us = 0;
   bool is_complete = true;  // False if a session or target had not recovered when the run ended.
+  // From the start of the fault until every live peer of its targets had seen them down. Empty if one did
+  // not.
+  std::optional<std::int64_t> detection_us;
 };
 
 struct LivenessSummary {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "seqlink/types.h"
+#include "seqlink/version.h"
 
 namespace seqlink::check {
 
@@ -14,6 +15,7 @@ namespace seqlink::check {
 [[nodiscard]] double to_unix_seconds(TimePoint time);
 
 struct RunManifest {
+  std::string version{kVersion};
   std::string workload;
   std::string transport = "seqlink";
   std::string security = "encrypted";
@@ -48,7 +50,8 @@ struct FaultRecord {
 // The processes of one machine that ended by themselves, or did not end when told to.
 struct FailureRecord {
   std::uint32_t host_index = 0;
-  std::vector<std::string> descriptions;
+  std::vector<std::string> descriptions;  // Each starts with the name of the process and the cause.
+  std::vector<double> times_unix_s;       // One for each description. Empty in format 1.
 };
 
 // Writes or replaces manifest-HOST_INDEX.json, and creates `history_directory` if it is missing.

@@ -256,6 +256,12 @@ void Recorder::record_map_state(bool is_up, TimePoint now) {
   state_->append_event(is_up ? EventKind::marked_up : EventKind::marked_down, now);
 }
 
+void Recorder::record_peer_down(std::uint32_t peer_index, TimePoint now) {
+  state_->append_event(EventKind::peer_down, now, peer_index);
+}
+
+void Recorder::record_backlog_end(TimePoint now) { state_->append_event(EventKind::backlog_end, now); }
+
 void Recorder::record_operation(std::size_t traffic_index, Duration scheduled_offset, Duration latency,
                                 OperationOutcome outcome, bool is_healthy) {
   if (scheduled_offset < Duration::zero()) return;

@@ -61,6 +61,9 @@ class Recorder {
 
   // Call when the cluster map first shows this daemon up, and at each later change.
   void record_map_state(bool is_up, TimePoint now);
+  void record_peer_down(std::uint32_t peer_index, TimePoint now);
+  // Call when a fault's target is up, and every request that it scheduled before that has ended.
+  void record_backlog_end(TimePoint now);
 
   // `scheduled_offset` counts from the start of the measured interval; a negative one is ignored.
   // `latency` is ignored for a refused operation, which counts as 60 s.

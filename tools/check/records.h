@@ -77,6 +77,8 @@ enum class EventKind : std::uint16_t {
   stall,      // value: microseconds, from time_us, with a message pending and no confirmation.
   marked_down,
   marked_up,
+  peer_down,    // The map stopped showing `peer` up.
+  backlog_end,  // After a fault, the daemon is up and its earlier requests are answered.
 };
 
 struct EventRecord {

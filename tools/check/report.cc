@@ -1,5 +1,7 @@
 #include "check/report.h"
 
+#include <fmt/chrono.h>
+
 #include <algorithm>
 
 #include "check/completeness_check.h"
@@ -54,6 +56,8 @@ Report list_faults(const History& history, const LivenessSummary& liveness) {
                       {"recovery_ms", static_cast<double>(liveness.recoveries[index].duration_us) / 1000},
                       {"recovered", liveness.recoveries[index].is_complete},
                       {"external", fault.is_external}});
+    if (const auto detection_us = liveness.recoveries[index].detection_us)
+      faults.back()["detection_ms"] = static_cast<double>(*detection_us) / 1000;
     if (fault.monitors.empty()) continue;
     const std::int64_t end_us = to_microseconds(fault.end_unix_s);
     if (const auto commit_us = find_next_commit_us(history, end_us))
@@ -115,6 +119,8 @@ Result<Report> build_report(const std::vector<std::filesystem::path>& history_di
   SEQLINK_RETURN_IF_ERROR(monitor);
 
   Report report = {{"workload", run.workload},
+                   {"version", run.version},
+                   {"start_time", fmt::format("{:%FT%TZ}", fmt::gmtime(history->get_start_us() / 1'000'000))},
                    {"transport", run.transport},
                    {"security", run.security},
                    {"rate_scale", run.rate_scale},
@@ -127,9 +133,9 @@ Result<Report> build_report(const std::vector<std::filesystem::path>& history_di
                    {"cores", run.core_count}};
   Report timeline;
   add_throughput(*history, report, timeline);
+  report["faults"] = list_faults(*history, liveness);
   add_traffic(*history, liveness, report, timeline);
   add_process_totals(*history, liveness, report);
-  report["faults"] = list_faults(*history, liveness);
   report["monitor"] = *std::move(monitor);
   report["checked_messages"] = checked_count;
   const bool has_operations = std::ranges::any_of(report["traffic"], [](const Report& traffic) {

@@ -51,11 +51,13 @@ ReportSection make_traffic_section(const Report& report) {
 }
 
 ReportSection make_fault_section(const Report& report) {
-  ReportSection section{"Faults", true, {{"kind", "at (s)", "duration (s)", "targets", "recovery (ms)"}}};
+  ReportSection section{
+      "Faults", true, {{"kind", "at (s)", "duration (s)", "targets", "detection (ms)", "recovery (ms)"}}};
   for (const Report& fault : report.at("faults")) {
     section.rows.push_back({fault.at("kind").get<std::string>() + (fault.at("external") ? " (external)" : ""),
                             format_field(fault, "at_s"), format_field(fault, "duration_s"),
                             format_field(fault, "targets"),
+                            fault.contains("detection_ms") ? format_field(fault, "detection_ms") : "-",
                             (fault.at("recovered") ? "" : "over ") + format_field(fault, "recovery_ms")});
   }
   return section;
@@ -124,18 +126,21 @@ std::vector<ReportSection> list_report_sections(const Report& report) {
 
 std::string describe_run(const Report& report) {
   return fmt::format(
-      "{} daemons, {} sessions, {} monitors, {} cores, {} s; transport {}, security {}, rate scale {}",
+      "{} daemons, {} sessions, {} monitors, {} cores, {} s; transport {}, security {}, rate scale {}, seed "
+      "{}; seqlink {}, {}",
       format_field(report, "daemons"), format_field(report, "sessions"), format_field(report, "monitors"),
       format_field(report, "cores"), format_field(report, "duration_s"),
       report.at("transport").get<std::string>(), report.at("security").get<std::string>(),
-      format_field(report, "rate_scale"));
+      format_field(report, "rate_scale"), report.at("seed").get<std::uint64_t>(),
+      report.at("version").get<std::string>(), report.at("start_time").get<std::string>());
 }
 
 std::vector<std::string> describe_verdict(const Report& report) {
-  constexpr std::array kResults = {"PASS: every promise held", "FAIL: a promise was violated",
+  constexpr std::array kResults = {"PASS: every tested promise held", "FAIL: a promise was violated",
                                    "INCOMPLETE: no violation found, but the run has errors"};
   std::vector<std::string> lines{fmt::format("{} ({} messages checked)", kResults.at(get_exit_status(report)),
                                              format_field(report, "checked_messages"))};
+  if (report.at("monitor").value("syncs", 0) == 0) lines.emplace_back("P5 was not tested: no monitor synced");
   for (const Report& detail : report.at("violation_details")) lines.push_back(detail);
   for (const Report& error : report.at("errors")) lines.push_back("error: " + error.get<std::string>());
   return lines;

@@ -46,19 +46,28 @@ std::size_t count_seconds(const History& history) {
   return static_cast<std::size_t>(std::ceil(history.run.duration_s));
 }
 
-// A daemon cannot know about an external fault, so no operation of the affected seconds counts as healthy.
-std::vector<bool> find_externally_faulted_seconds(const History& history, const LivenessSummary& liveness) {
+// The seconds from the start of a fault until its recovery.
+std::vector<std::size_t> list_fault_seconds(const History& history, const LivenessSummary& liveness,
+                                            std::size_t fault_index) {
+  const Fault& fault = history.faults[fault_index];
+  const double end_s =
+      fault.end_unix_s - history.run.start_unix_s +
+      static_cast<double>(std::min(liveness.recoveries[fault_index].duration_us, kMaxRecoveryUs)) / 1e6;
+  std::vector<std::size_t> seconds;
+  for (std::size_t second = 0; second < count_seconds(history); ++second) {
+    const auto start_s = static_cast<double>(second);
+    if (start_s + 1 > fault.at_s && start_s <= std::max(end_s, fault.at_s)) seconds.push_back(second);
+  }
+  return seconds;
+}
+
+template <typename Predicate>
+std::vector<bool> find_faulted_seconds(const History& history, const LivenessSummary& liveness,
+                                       Predicate is_included) {
   std::vector<bool> is_faulted(count_seconds(history));
   for (std::size_t index = 0; index < history.faults.size(); ++index) {
-    const Fault& fault = history.faults[index];
-    if (!fault.is_external || fault.daemons.empty() || fault.kind == "clock_step") continue;
-    const double end_s =
-        fault.end_unix_s - history.run.start_unix_s +
-        static_cast<double>(std::min(liveness.recoveries[index].duration_us, kMaxRecoveryUs)) / 1e6;
-    for (std::size_t second = 0; second < is_faulted.size(); ++second) {
-      const auto start_s = static_cast<double>(second);
-      if (start_s + 1 >= fault.at_s && start_s <= end_s) is_faulted[second] = true;
-    }
+    if (!is_included(history.faults[index])) continue;
+    for (const std::size_t second : list_fault_seconds(history, liveness, index)) is_faulted[second] = true;
   }
   return is_faulted;
 }
@@ -66,9 +75,14 @@ std::vector<bool> find_externally_faulted_seconds(const History& history, const 
 struct TrafficHistograms {
   LatencyHistogram all;
   LatencyHistogram healthy;
+  LatencyHistogram quiet;
   std::vector<LatencyHistogram> all_by_second;
   std::vector<LatencyHistogram> healthy_by_second;
 };
+
+std::uint64_t count_completed(const LatencyHistogram& histogram) {
+  return histogram.get_count() - histogram.get_refused_count() - histogram.get_reset_count();
+}
 
 std::vector<double> list_percentiles(const std::vector<LatencyHistogram>& histograms, double fraction) {
   std::vector<double> percentiles;
@@ -142,10 +156,16 @@ void add_throughput(const History& history, Report& report, Report& timeline) {
 }
 
 void add_traffic(const History& history, const LivenessSummary& liveness, Report& report, Report& timeline) {
-  const std::vector<bool> is_faulted = find_externally_faulted_seconds(history, liveness);
+  // A daemon cannot know about an external fault, so no operation of the affected seconds counts as healthy.
+  const std::vector<bool> has_external_fault =
+      find_faulted_seconds(history, liveness, [](const Fault& fault) {
+        return fault.is_external && !fault.daemons.empty() && fault.kind != "clock_step";
+      });
+  const std::vector<bool> is_faulted =
+      find_faulted_seconds(history, liveness, [](const Fault&) { return true; });
   const std::vector<LatencyHistogram> empty_seconds(is_faulted.size());
   std::vector<TrafficHistograms> traffics(history.run.traffic_names.size(),
-                                          {{}, {}, empty_seconds, empty_seconds});
+                                          {{}, {}, {}, empty_seconds, empty_seconds});
   for (const auto& processes : history.daemons) {
     for (const ProcessHistory& process : processes) {
       for (const LatencyRecord& record : process.latencies) {
@@ -153,7 +173,8 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
         TrafficHistograms& traffic = traffics[record.traffic_index];
         traffic.all.add_record(record);
         traffic.all_by_second[record.second].add_record(record);
-        if (record.is_healthy == 0 || is_faulted[record.second]) continue;
+        if (!is_faulted[record.second]) traffic.quiet.add_record(record);
+        if (record.is_healthy == 0 || has_external_fault[record.second]) continue;
         traffic.healthy.add_record(record);
         traffic.healthy_by_second[record.second].add_record(record);
       }
@@ -161,23 +182,34 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
   }
   report["traffic"] = timeline["traffic"] = Report::object();
   for (std::size_t index = 0; index < traffics.size(); ++index) {
-    const auto& [all, healthy, all_by_second, healthy_by_second] = traffics[index];
+    const auto& [all, healthy, quiet, all_by_second, healthy_by_second] = traffics[index];
     const std::vector<double> p99_by_second = list_percentiles(all_by_second, 0.99);
     const std::string& name = history.run.traffic_names[index];
-    report["traffic"][name] = {
-        {"completed", all.get_count() - all.get_refused_count() - all.get_reset_count()},
-        {"refused", all.get_refused_count()},
-        {"reset", all.get_reset_count()},
-        {"p50_ms", all.compute_percentile_ms(0.5)},
-        {"p99_ms", all.compute_percentile_ms(0.99)},
-        {"p999_ms", all.compute_percentile_ms(0.999)},
-        {"max_ms", all.compute_percentile_ms(1)},
-        {"worst_second_p99_ms", std::ranges::max(p99_by_second)},
-        {"healthy_p99_ms", healthy.compute_percentile_ms(0.99)},
-        {"healthy_max_ms", healthy.compute_percentile_ms(1)}};
+    report["traffic"][name] = {{"completed", count_completed(all)},
+                               {"refused", all.get_refused_count()},
+                               {"reset", all.get_reset_count()},
+                               {"p50_ms", all.compute_percentile_ms(0.5)},
+                               {"p99_ms", all.compute_percentile_ms(0.99)},
+                               {"p999_ms", all.compute_percentile_ms(0.999)},
+                               {"max_ms", all.compute_percentile_ms(1)},
+                               {"worst_second_p99_ms", std::ranges::max(p99_by_second)},
+                               {"healthy_p99_ms", healthy.compute_percentile_ms(0.99)},
+                               {"healthy_max_ms", healthy.compute_percentile_ms(1)},
+                               {"quiet_p99_ms", quiet.compute_percentile_ms(0.99)},
+                               {"quiet_refused", quiet.get_refused_count()}};
     timeline["traffic"][name] = {{"p50_ms", list_percentiles(all_by_second, 0.5)},
                                  {"p99_ms", p99_by_second},
                                  {"healthy_p99_ms", list_percentiles(healthy_by_second, 0.99)}};
+    for (const LatencyHistogram& second : all_by_second) {
+      timeline["traffic"][name]["completed"].push_back(count_completed(second));
+      timeline["traffic"][name]["refused"].push_back(second.get_refused_count());
+    }
+    for (std::size_t fault_index = 0; fault_index < history.faults.size(); ++fault_index) {
+      double p99_ms = 0;
+      for (const std::size_t second : list_fault_seconds(history, liveness, fault_index))
+        p99_ms = std::max(p99_ms, p99_by_second[second]);
+      report["faults"][fault_index]["worst_second_p99_ms"][name] = p99_ms;
+    }
   }
 }
 

@@ -63,8 +63,20 @@ TEST_P(DaemonFaultTest, RollbackResetsEverySessionOfTheTarget) {
   EXPECT_GE(run_fault(format_fault("rollback", "daemons", 0.2)).at("session_resets"), kPeerCount);
 }
 
-TEST_P(DaemonFaultTest, MarkDownReplacesConnectionsAndResetsNothing) {
+TEST_P(DaemonFaultTest, MarkDownResetsNothing) {
   const nlohmann::json report = run_fault(format_fault("mark_down", "daemons"));
+  EXPECT_EQ(report.at("faults").at(0).at("recovered"), true);
+  EXPECT_EQ(report.at("session_resets"), 0);
+}
+
+TEST_P(DaemonFaultTest, RebindResetReplacesConnectionsAndClosesSessions) {
+  const nlohmann::json report = run_fault(format_fault("rebind_reset", "daemons"));
+  EXPECT_GE(report.at("handshakes"), kSessionCount + kPeerCount);
+  EXPECT_EQ(report.at("session_resets"), 2 * kPeerCount);
+}
+
+TEST_P(DaemonFaultTest, RebindReplacesConnectionsAndResetsNothing) {
+  const nlohmann::json report = run_fault(format_fault("rebind", "daemons"));
   EXPECT_GE(report.at("handshakes"), kSessionCount + kPeerCount);
   EXPECT_EQ(report.at("session_resets"), 0);
 }

@@ -39,6 +39,18 @@ TEST_F(CompletenessCheckTest, ReportsAFailedProcessUnlessAFaultOnItsHostExplains
   EXPECT_THAT(list_errors("disk_full"), ElementsAre("host 1: monitor.1 exited with status 1"));
 }
 
+TEST_F(CompletenessCheckTest, KillExplainsOnlyOneSigkillOfEachProcessAtItsTime) {
+  const double time_s = manifest.start_unix_s;
+  ASSERT_TRUE(append_failures(
+      directory, {0,
+                  {"monitor.1 was ended by signal 9: late", "monitor.0 was ended by signal 9: first",
+                   "monitor.0 was ended by signal 9: second", "monitor.1 was ended by signal 6: abort"},
+                  {time_s + 30, time_s, time_s, time_s}}));
+  EXPECT_THAT(list_errors("kill"), ElementsAre(testing::EndsWith("late"), testing::EndsWith("second"),
+                                               testing::EndsWith("abort")));
+  EXPECT_THAT(list_errors("disk_full"), ElementsAre(testing::EndsWith("late")));
+}
+
 TEST_F(CompletenessCheckTest, FullDiskExplainsAFailedStartButNotACrash) {
   start_daemon(0);
   recorders[1]->record_sample({}, get_time(1));

@@ -98,7 +98,8 @@ TEST_F(LivenessCheckTest, CountsReconnectAndRecoveryFromTheEndOfAPartition) {
 }
 
 TEST_F(LivenessCheckTest, RecoveryWaitsForTheReplayOfBothSidesOnANewConnection) {
-  add_fault("mark_down", 5, 0, {0});
+  add_fault("rebind", 5, 0, {0});
+  recorders[0]->record_backlog_end(get_time(5.2));
   record_state(0, ConnectionState::connected, 5.1, 5.1);
   record_state(1, ConnectionState::replaying, 5.1, 5.1);
   record_state(1, ConnectionState::connected, 5.4, 5.1);
@@ -111,10 +112,57 @@ TEST_F(LivenessCheckTest, RecoveryWaitsUntilTheTargetIsUpInTheMap) {
   recorders[0]->record_map_state(false, get_time(5.05));
   connect_both(5.1);
   recorders[0]->record_map_state(true, get_time(5.9));
+  recorders[0]->record_backlog_end(get_time(5.2));
   recorders[1]->record_map_state(false, get_time(30));
   const Report report = finish_and_report();
   EXPECT_NEAR(report["faults"][0]["recovery_ms"], 900, 0.01);
   EXPECT_EQ(report["false_mark_downs"], 1);
+}
+
+TEST_F(LivenessCheckTest, RecoveryFromAMarkDownNeedsNoNewConnectionButWaitsForTheBacklog) {
+  add_fault("mark_down", 5, 0, {0});
+  recorders[0]->record_map_state(false, get_time(5.01));
+  recorders[0]->record_map_state(true, get_time(5.03));
+  recorders[0]->record_backlog_end(get_time(5.25));
+  EXPECT_NEAR(get_recovery_ms(), 250, 0.01);
+}
+
+TEST_F(LivenessCheckTest, MarkDownWhoseBacklogNeverEndsIsNotRecovered) {
+  add_fault("mark_down", 5, 0, {0});
+  EXPECT_EQ(finish_and_report()["faults"][0]["recovered"], false);
+}
+
+TEST_F(LivenessCheckTest, DetectsASlowReopeningOnTheSameConnection) {
+  recorders[0]->record_connection_change(1, {ConnectionState::disconnected, get_time(5), get_time(-1), 1});
+  record_state(0, ConnectionState::connected, 16, -1);
+  expect_violations({{"slow_reconnect", 1}});
+}
+
+class DetectionTest : public LivenessCheckTest {
+ protected:
+  DetectionTest() {
+    manifest.daemon_count = 3;
+    start_daemon(2);
+    recorders[0]->record_connection_change(2, {ConnectionState::connected, get_time(-1), get_time(-1), 1});
+    add_fault("pause", 5, 10, {0});
+    recorders[1]->record_peer_down(0, get_time(1));  // Before the fault.
+    recorders[1]->record_peer_down(0, get_time(5.2));
+  }
+};
+
+TEST_F(DetectionTest, EndsWhenTheLastPeerSeesTheTargetDown) {
+  recorders[2]->record_peer_down(0, get_time(5.3));
+  EXPECT_NEAR(finish_and_report()["faults"][0]["detection_ms"], 300, 0.01);
+}
+
+TEST_F(DetectionTest, IsAbsentIfALivePeerNeverSeesTheTargetDown) {
+  EXPECT_FALSE(finish_and_report()["faults"][0].contains("detection_ms"));
+}
+
+TEST_F(DetectionTest, IgnoresAPeerThatIsPausedItself) {
+  add_fault("pause", 6, 10, {2});
+  recorders[2]->record_peer_down(0, get_time(16));
+  EXPECT_NEAR(finish_and_report()["faults"][0]["detection_ms"], 200, 0.01);
 }
 
 TEST_F(LivenessCheckTest, MarkDownJustBeforeItsFaultIsFalseOnlyOnOneMachine) {
@@ -134,6 +182,7 @@ TEST_F(LivenessCheckTest, EffectJustBeforeALaterFaultBelongsToThatFaultOnSeveral
     recorders[0]->record_map_state(false, get_time(at_s));
     connect_both(at_s + 0.1);
     recorders[0]->record_map_state(true, get_time(at_s + 0.5));
+    recorders[0]->record_backlog_end(get_time(at_s + 0.5));
   }
   EXPECT_NEAR(get_recovery_ms(), 4490, 0.01);
   manifest.host_index = 1;

@@ -41,6 +41,37 @@ TEST_F(ReportTest, SeparatesTheWorstSecondAndHealthyOperations) {
   EXPECT_EQ(traffic["reset"], 10);
 }
 
+TEST_F(ReportTest, SeparatesQuietSecondsFromThoseOfEachFault) {
+  add_fault("pause", 5, 1.5, {0});
+  record_operations(100, 4.5, 1);
+  record_operations(100, 5.5, 30);
+  record_operations(100, 6.2, 40);
+  record_operations(1, 6.2, 0, OperationOutcome::refused);
+  record_operations(100, 7.5, 2);
+  const Report report = finish_and_report();
+  EXPECT_EQ(report["traffic"]["writes"]["quiet_p99_ms"], 2);
+  EXPECT_EQ(report["traffic"]["writes"]["quiet_refused"], 0);
+  EXPECT_EQ(report["faults"][0]["worst_second_p99_ms"]["writes"], 40);
+}
+
+TEST_F(ReportTest, PageNamesDateVersionSeedAndTheUntestedPromise) {
+  manifest.seed = 4711;
+  manifest.start_unix_s = 1'800'000'000;
+  const std::string html = format_report_html(finish_and_report());
+  EXPECT_THAT(html, HasSubstr("seed 4711; seqlink " + std::string(kVersion) + ", 2027-01-15T08:00:00Z"));
+  EXPECT_THAT(html, HasSubstr("P5 was not tested"));
+}
+
+TEST(ReleasedHistoryTest, HistoryOfFormat1GivesTheFiguresThatItsReleaseReported) {
+  const std::filesystem::path directory = SEQLINK_SOURCE_DIRECTORY "/tests/unit/check/history-0.1.0";
+  const Report expected = Report::parse(read_file(directory / "report.json").value());
+  const Report report = build_report({directory}).value();
+  EXPECT_EQ(report["version"], "0.1.0");
+  for (const char* key : {"checked_messages", "violations", "errors", "handshakes", "monitor"})
+    EXPECT_EQ(report[key], expected[key]) << key;
+  EXPECT_EQ(report["faults"][0]["recovery_ms"], expected["faults"][0]["recovery_ms"]);
+}
+
 TEST_F(ReportTest, CountsARefusedOperationAsSixtySeconds) {
   record_operations(98, 0, 1);
   record_operations(2, 0, 1, OperationOutcome::refused);

@@ -63,11 +63,13 @@ struct alignas(64) DaemonSlot {
   std::uint32_t host_index = 0;  // The failure domain.
   bool listens_on_any_ip = false;
   std::atomic<bool> is_dead;                      // It will not run again.
-  std::atomic<std::uint32_t> reset_fault_number;  // Of the latest mark_down_reset that hit it.
+  std::atomic<std::uint32_t> reset_fault_number;  // Of the latest fault that closed its sessions.
+  std::atomic<std::uint32_t> rebind_fault_number;
   std::atomic<std::uint32_t> abort_fault_number;  // Of the latest drop_connections that hit it.
   std::atomic<TimePoint> handlers_blocked_until;
   std::atomic<TimePoint> fault_end_time;
   std::atomic<TimePoint> reconnect_after_time;  // Recovery requires connections established after this.
+  std::atomic<TimePoint> mark_up_after_time;    // Recovery requires a mark-up after this.
   // The orchestrator sets it to the latest possible end of a recovery, and the daemon lowers it to the
   // actual.
   std::atomic<TimePoint> unhealthy_until;

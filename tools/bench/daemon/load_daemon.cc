@@ -43,12 +43,13 @@ LoadDaemon::LoadDaemon(const DaemonContext& context, const DaemonTransportFactor
     : context_(context),
       slot_(context.get_own_slot()),
       peers_(context.get_peer_count()),
-      is_up_(context.workload.cluster.monitor_count == 0),
+      up_since_(context.workload.cluster.monitor_count == 0 ? Clock::now() : TimePoint::min()),
       transport_(create_transport(context, *this)),
       sessions_(dynamic_cast<SessionTransport*>(transport_.get())),
       tracker_(context, *transport_, sessions_),
       generator_(context, *transport_, tracker_),
-      abort_fault_number_(slot_.abort_fault_number) {
+      abort_fault_number_(slot_.abort_fault_number),
+      rebind_fault_number_(slot_.rebind_fault_number) {
   slot_.connected_peer_count = 0;
   for (std::uint32_t index = 0; index < peers_.size(); ++index)
     peers_[index].reset_fault_number = get_reset_fault_number(index);
@@ -141,11 +142,15 @@ void LoadDaemon::handle_session_available(std::uint32_t peer_index) { tracker_.o
 
 void LoadDaemon::handle_peer_map_state(std::uint32_t peer_index, bool is_up) {
   generator_.set_peer_map_state(peer_index, is_up);
+  if (std::exchange(peers_[peer_index].is_up, is_up) && !is_up && context_.get_phase() < Phase::closing)
+    context_.recorder->record_peer_down(context_.get_peer_daemon_index(peer_index), Clock::now());
 }
 
 void LoadDaemon::handle_own_map_state(bool is_up) {
-  if (context_.get_phase() >= Phase::closing || is_up_.exchange(is_up) == is_up) return;
-  context_.recorder->record_map_state(is_up, Clock::now());
+  if (context_.get_phase() >= Phase::closing || (up_since_.load() != TimePoint::min()) == is_up) return;
+  const TimePoint now = Clock::now();
+  up_since_ = is_up ? now : TimePoint::min();
+  context_.recorder->record_map_state(is_up, now);
 }
 
 std::uint32_t LoadDaemon::get_reset_fault_number(std::uint32_t peer_index) const {
@@ -156,6 +161,10 @@ std::uint32_t LoadDaemon::get_reset_fault_number(std::uint32_t peer_index) const
 void LoadDaemon::apply_faults() {
   if (sessions_ == nullptr || context_.get_phase() != Phase::running) return;
   sessions_->refresh_addresses();
+  if (const std::uint32_t number = slot_.rebind_fault_number;
+      std::exchange(rebind_fault_number_, number) != number) {
+    sessions_->rebind_member();
+  }
   if (const std::uint32_t number = slot_.abort_fault_number;
       std::exchange(abort_fault_number_, number) != number) {
     sessions_->abort_connections();
@@ -170,7 +179,7 @@ void LoadDaemon::apply_faults() {
   }
 }
 
-// Decides only which operations count as healthy. The checker derives recovery_ms from the history.
+// Decides which operations count as healthy, and records the end of the backlog for recovery_ms.
 TimePoint LoadDaemon::update_recovery(TimePoint now) {
   TimePoint unhealthy_until = slot_.unhealthy_until;
   if (unhealthy_until <= now) return TimePoint::max();
@@ -178,15 +187,18 @@ TimePoint LoadDaemon::update_recovery(TimePoint now) {
   // The delay lets a process that was paused learn which of its connections are gone.
   if (now < fault_end_time + kRecoveryCheckPeriod) return fault_end_time + kRecoveryCheckPeriod;
 
-  bool has_recovered = is_up_;
+  const TimePoint up_since = up_since_;
+  const Duration backlog_end_time = std::max(fault_end_time, up_since) - context_.get_start_time();
+  bool has_recovered = up_since > slot_.mark_up_after_time.load();
   for (std::uint32_t index = 0; index < peers_.size() && has_recovered; ++index) {
     const DaemonSlot& peer_slot = context_.get_peer_slot(index);
     if (peer_slot.is_dead || peer_slot.fault_end_time.load() > now) continue;
     has_recovered = peers_[index].connected_since.load() > slot_.reconnect_after_time.load() &&
-                    !tracker_.has_backlog(index, fault_end_time - context_.get_start_time());
+                    !tracker_.has_backlog(index, backlog_end_time);
   }
   // The exchange fails if another fault has begun.
-  if (has_recovered) slot_.unhealthy_until.compare_exchange_strong(unhealthy_until, now);
+  if (has_recovered && slot_.unhealthy_until.compare_exchange_strong(unhealthy_until, now))
+    context_.recorder->record_backlog_end(now);
   return now + kRecoveryCheckPeriod;
 }
 

@@ -30,6 +30,7 @@ class LoadDaemon final : public SessionHandler {
     // When the current connection was established; TimePoint::min() unless it has replayed its backlog.
     std::atomic<TimePoint> connected_since = TimePoint::min();
     bool has_connected = false;            // Dispatch thread.
+    bool is_up = false;                    // Dispatch thread.
     std::uint32_t reset_fault_number = 0;  // Main thread.
   };
 
@@ -58,7 +59,7 @@ class LoadDaemon final : public SessionHandler {
   const DaemonContext& context_;
   DaemonSlot& slot_;
   std::vector<PeerState> peers_;
-  std::atomic<bool> is_up_;
+  std::atomic<TimePoint> up_since_;  // TimePoint::min() while the map does not show this daemon up.
   std::mutex application_mutex_;
   std::unique_ptr<Transport> transport_;
   SessionTransport* sessions_;  // Null for a comparison transport.
@@ -68,6 +69,7 @@ class LoadDaemon final : public SessionHandler {
   // Main thread.
   bool is_load_started_ = false;
   std::uint32_t abort_fault_number_;
+  std::uint32_t rebind_fault_number_;
   TimePoint next_sample_time_;
   std::jthread lock_holder_;
 };

@@ -87,6 +87,11 @@ class MessengerTransport final : public SessionTransport {
 
   void abort_connections() override { messenger_->abort_connections(); }
 
+  void rebind_member() override {
+    if (!member_) return;
+    if (const auto address = member_->rebind(); !address) SEQLINK_LOG(error, "{}", address.error().message);
+  }
+
   void refresh_addresses() override {
     if (member_) return;
     for (std::uint32_t index = 0; index < peers_.size(); ++index) {

@@ -34,6 +34,8 @@ class SessionTransport : public Transport {
   // Releases the handlers, which wait from start until the first sessions are open.
   virtual void enable_handlers() = 0;
   virtual void abort_connections() = 0;
+  // With monitors: takes a new port, replaces every connection and publishes the address.
+  virtual void rebind_member() = 0;
   // Without monitors: takes the peers' addresses from the control block, and rebinds if the own port changed.
   virtual void refresh_addresses() = 0;
   [[nodiscard]] virtual MessengerMetrics get_metrics() const = 0;

@@ -149,7 +149,8 @@ Result<int> run_on_one_of_many_hosts(const BenchOptions& options, RunConfig conf
   const Result<RunOutcome> outcome = run_workload(config);
   SEQLINK_RETURN_IF_ERROR(outcome);
   SEQLINK_RETURN_IF_ERROR(
-      check::append_failures(config.history_directory, {options.host_index, outcome->process_failures}));
+      check::append_failures(config.history_directory,
+                             {options.host_index, outcome->process_failures, outcome->failure_times_unix_s}));
   SEQLINK_RETURN_IF_ERROR(check::pack_history(config.history_directory));
   keep_logs(config.run_directory);
   print_progress(fmt::format("pass {} to `seqlink report`, with the histories of the other machines",

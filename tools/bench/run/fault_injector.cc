@@ -22,10 +22,8 @@ constexpr Duration kStatusTimeout = 100ms;
 constexpr Duration kStatusPeriod = 10ms;
 // Between machines: lets every machine see the same leader before one of them kills it.
 constexpr Duration kRoleAgreementDelay = 500ms;
-
-bool is_mark_down(FaultKind kind) {
-  return kind == FaultKind::mark_down || kind == FaultKind::mark_down_reset;
-}
+// Between machines: a mark-down that another machine requests can end before its local start time.
+constexpr Duration kClockTolerance = 100ms;
 
 bool is_restart(FaultKind kind) {
   return kind == FaultKind::restart || kind == FaultKind::wipe || kind == FaultKind::rollback;
@@ -35,7 +33,7 @@ bool breaks_connections(const FaultSpec& spec) {
   if (spec.kind == FaultKind::pause || spec.kind == FaultKind::partition) {
     return spec.duration > MessengerConfig().connection_timeout;
   }
-  return spec.kind != FaultKind::slow_consumer;
+  return is_mark_down(spec.kind) ? is_rebind(spec.kind) : spec.kind != FaultKind::slow_consumer;
 }
 
 fs::path get_snapshot_path(const ClusterProcess& process) {
@@ -207,11 +205,15 @@ Result<void> FaultInjector::apply_fault(const ActiveFault& fault, ClusterProcess
     const TimePoint end_time = spec.kind == FaultKind::kill ? end_time_ + 24h : fault.end_time;
     raise_time(slot->fault_end_time, end_time);
     if (breaks_connections(spec)) raise_time(slot->reconnect_after_time, fault.start_time);
+    if (is_mark_down(spec.kind) && config_.workload.cluster.monitor_count > 0) {
+      raise_time(slot->mark_up_after_time,
+                 fault.start_time - (config_.placement.is_multi_host ? kClockTolerance : 0ms));
+    }
     raise_time(slot->unhealthy_until, end_time + kMaxRecoveryTime);
     if (spec.kind == FaultKind::kill) slot->is_dead = true;
     if (spec.kind == FaultKind::slow_consumer) raise_time(slot->handlers_blocked_until, fault.end_time);
     if (spec.kind == FaultKind::drop_connections) slot->abort_fault_number = fault.occurrence.number;
-    if (is_mark_down(spec.kind) && config_.workload.cluster.monitor_count == 0) {
+    if (is_rebind(spec.kind) && config_.workload.cluster.monitor_count == 0) {
       const std::uint16_t port = slot->address.port;
       slot->address.port = port == slot->last_port ? slot->first_port : port + 1;
     }
@@ -271,13 +273,12 @@ void FaultInjector::notify_daemons(const ActiveFault& fault) {
   const FaultSpec& spec = fault.occurrence.spec;
   if (is_monitor_target(spec.target)) return;
   const bool affects_peers =
-      spec.kind == FaultKind::mark_down_reset ||
-      (spec.kind == FaultKind::mark_down && config_.workload.cluster.monitor_count == 0);
+      closes_sessions(spec.kind) || (is_rebind(spec.kind) && config_.workload.cluster.monitor_count == 0);
   const std::span<ClusterProcess> daemons = cluster_.get_daemons();
   std::vector<std::uint32_t> recipients = fault.targets;
   for (const std::uint32_t index : fault.targets) {
-    if (spec.kind == FaultKind::mark_down_reset)
-      daemons[index].slot->reset_fault_number = fault.occurrence.number;
+    if (is_rebind(spec.kind)) daemons[index].slot->rebind_fault_number = fault.occurrence.number;
+    if (closes_sessions(spec.kind)) daemons[index].slot->reset_fault_number = fault.occurrence.number;
     if (affects_peers) std::ranges::copy(topology_.get_peers(index), std::back_inserter(recipients));
   }
   std::vector<bool> is_notified(daemons.size());

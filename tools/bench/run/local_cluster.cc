@@ -149,6 +149,8 @@ Result<void> LocalCluster::write_monitor_files(std::uint32_t monitor_index) cons
       derive_cluster_id(authority_), name,
       to_string(get_listen_address(placement.address, placement.listens_on_any_ip)),
       config_.security == Security::crc ? "crc" : "encrypted");
+  if (const auto& traffic = config_.workload.monitor_traffic; traffic && traffic->retained_log_mib)
+    text += fmt::format("\n[monitor]\nretained_log_mib = {}\n", *traffic->retained_log_mib);
   for (std::uint32_t index = 0; index < monitors.size(); ++index) {
     text += fmt::format("\n[[monitors]]\nname = \"{}\"\naddress = \"{}\"\n", get_monitor_name(index),
                         to_string(monitors[index].address));

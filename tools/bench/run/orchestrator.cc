@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
+#include <sstream>
 
 #include "bench/run/fault_injector.h"
 #include "bench/run/progress.h"
@@ -50,6 +52,19 @@ std::uint64_t get_peak_resident_bytes(std::span<ClusterProcess* const> processes
   for (const ClusterProcess* process : processes)
     peak = std::max(peak, process->process->get_peak_resident_bytes());
   return peak;
+}
+
+// Returns Tcp.OutSegs of this network namespace, which counts TCP's own acks too.
+double read_sent_segment_count() {
+  std::ifstream file("/proc/net/snmp");
+  for (std::string names, values; std::getline(file, names) && std::getline(file, values);) {
+    std::istringstream name_stream(names);
+    std::istringstream value_stream(values);
+    for (std::string name, value; name_stream >> name && value_stream >> value;) {
+      if (name == "OutSegs") return std::stod(value);
+    }
+  }
+  return 0;
 }
 
 check::RunManifest make_manifest(const RunConfig& config, TimePoint start_time) {
@@ -265,7 +280,10 @@ class Orchestrator {
     SEQLINK_RETURN_IF_ERROR(loop_.run_until(start_time_));
     const auto monitors = cluster_.get_local_monitors();
     const Duration monitor_cpu_time = sum_cpu_time(monitors);
+    const double segment_count = read_sent_segment_count();
     SEQLINK_RETURN_IF_ERROR(loop_.run_until(get_end_time()));
+    outcome_.measurements["tcp_segments_per_s"] =
+        std::round((read_sent_segment_count() - segment_count) / to_seconds(config_.workload.duration));
     if (!monitors.empty()) {
       outcome_.measurements["monitor_cores"] =
           to_seconds(sum_cpu_time(monitors) - monitor_cpu_time) / to_seconds(config_.workload.duration);
@@ -384,6 +402,7 @@ class Orchestrator {
   void add_process_failure(std::string text) {
     print_warning(text);
     outcome_.process_failures.push_back(std::move(text));
+    outcome_.failure_times_unix_s.push_back(check::to_unix_seconds(Clock::now()));
   }
 
   const RunConfig& config_;

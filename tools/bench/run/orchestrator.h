@@ -11,6 +11,7 @@ struct RunOutcome {
   check::Report measurements;
   // Processes that ended by themselves, or did not end when told to.
   std::vector<std::string> process_failures;
+  std::vector<double> failure_times_unix_s;
 };
 
 // Leaves the history in config.history_directory. Precondition: EventLoop::block_handled_signals was called.

@@ -24,9 +24,9 @@ constexpr double kMaxFaultRepetitions = 100000;
 // In the order of the enumerators.
 const std::vector<std::string_view>& get_fault_kind_names() {
   static const std::vector<std::string_view> names{
-      "pause",     "kill",         "restart",         "wipe",
-      "rollback",  "mark_down",    "mark_down_reset", "drop_connections",
-      "partition", "slow_consumer"};
+      "pause",     "kill",          "restart",         "wipe",
+      "rollback",  "mark_down",     "mark_down_reset", "drop_connections",
+      "partition", "slow_consumer", "rebind",          "rebind_reset"};
   return names;
 }
 
@@ -169,6 +169,7 @@ MonitorTrafficSpec read_monitor_traffic(const TomlTable& table) {
       .value_bytes = read_count(table, "value_bytes", 0, 16 * kMebibyte, 1024),
       .key_count = read_count(table, "keys", 1, 100000000, 10000),
       .key_skew = table.get_number("key_skew", 0, kMaxSkew).value_or(0),
+      .retained_log_mib = table.get_integer("retained_log_mib", 1, 4096),
   };
   if (traffic.preload_mib > 0 && traffic.value_bytes == 0)
     table.report_error("preload_mib", "needs a positive value_bytes");
@@ -177,19 +178,18 @@ MonitorTrafficSpec read_monitor_traffic(const TomlTable& table) {
 
 void check_fault_keys(const TomlTable& table, const FaultSpec& fault) {
   const FaultKind kind = fault.kind;
-  const bool is_mark_down = kind == FaultKind::mark_down || kind == FaultKind::mark_down_reset;
   const auto report_inapplicable = [&](std::string_view key) {
     table.report_error(key, fmt::format("this value does not apply to kind \"{}\"", to_string(kind)));
   };
   if (kind == FaultKind::pause || kind == FaultKind::partition || kind == FaultKind::slow_consumer) {
     table.require_keys({"duration_s"});
   }
-  if ((is_mark_down || kind == FaultKind::kill || kind == FaultKind::drop_connections) &&
+  if ((is_mark_down(kind) || kind == FaultKind::kill || kind == FaultKind::drop_connections) &&
       fault.duration > Duration::zero()) {
     report_inapplicable("duration_s");
   }
   if (fault.is_one_way && kind != FaultKind::partition) report_inapplicable("one_way");
-  if ((is_mark_down || kind == FaultKind::slow_consumer) && is_monitor_target(fault.target))
+  if ((is_mark_down(kind) || kind == FaultKind::slow_consumer) && is_monitor_target(fault.target))
     report_inapplicable("target");
 }
 

@@ -79,6 +79,7 @@ struct MonitorTrafficSpec {
   std::size_t value_bytes = 1024;
   std::uint32_t key_count = 10000;
   double key_skew = 0;
+  std::optional<std::int64_t> retained_log_mib;
 };
 
 enum class FaultKind {
@@ -92,8 +93,22 @@ enum class FaultKind {
   drop_connections,
   partition,
   slow_consumer,
+  rebind,
+  rebind_reset,
 };
 [[nodiscard]] std::string_view to_string(FaultKind kind);
+
+[[nodiscard]] inline bool is_rebind(FaultKind kind) {
+  return kind == FaultKind::rebind || kind == FaultKind::rebind_reset;
+}
+
+[[nodiscard]] inline bool is_mark_down(FaultKind kind) {
+  return kind == FaultKind::mark_down || kind == FaultKind::mark_down_reset || is_rebind(kind);
+}
+
+[[nodiscard]] inline bool closes_sessions(FaultKind kind) {
+  return kind == FaultKind::mark_down_reset || kind == FaultKind::rebind_reset;
+}
 
 enum class FaultTarget { daemons, hosts, monitors, leader, sync_provider };
 
