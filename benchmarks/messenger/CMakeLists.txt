@@ -1,1 +1,3 @@
 seqlink_add_executable(seqlink-stream-benchmark SOURCES stream_benchmark.cc LIBRARIES seqlink::messenger)
+seqlink_add_executable(seqlink-paused-peers-benchmark SOURCES paused_peers_benchmark.cc
+                       LIBRARIES seqlink::messenger seqlink::recorder)

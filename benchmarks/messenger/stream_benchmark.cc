@@ -11,6 +11,7 @@
 
 #include "common/assert.h"
 #include "seqlink/messenger.h"
+#include "unwrap_result.h"
 
 namespace seqlink {
 namespace {
@@ -21,12 +22,6 @@ struct Case {
   std::size_t sender_threads = 1;
   std::size_t dispatch_threads = 1;
 };
-
-template <typename T>
-T unwrap_result(Result<T> result) {
-  SEQLINK_ASSERT(result.has_value(), "{}", result.error().message);
-  return std::move(*result);
-}
 
 void run_case(const Case& parameters, const CertificateAuthority& authority,
               const std::filesystem::path& directory) {
