@@ -1,3 +1,4 @@
+include_directories(${PROJECT_SOURCE_DIR}/tests)
 seqlink_add_executable(seqlink-stream-benchmark SOURCES stream_benchmark.cc LIBRARIES seqlink::messenger)
 seqlink_add_executable(seqlink-paused-peers-benchmark SOURCES paused_peers_benchmark.cc
                        LIBRARIES seqlink::messenger seqlink::recorder)

@@ -19,10 +19,12 @@
 
 #include "check/stamp.h"
 #include "seqlink/messenger.h"
-#include "unwrap_result.h"
+#include "support/cluster/unwrap_result.h"
 
 namespace seqlink {
 namespace {
+
+using test::unwrap_result;
 
 using namespace std::chrono_literals;
 

@@ -11,10 +11,12 @@
 
 #include "common/assert.h"
 #include "seqlink/messenger.h"
-#include "unwrap_result.h"
+#include "support/cluster/unwrap_result.h"
 
 namespace seqlink {
 namespace {
+
+using test::unwrap_result;
 
 struct Case {
   std::size_t payload_bytes = 4096;

@@ -60,7 +60,8 @@ def test_pkg_config_flags_link_every_object(prefix: Path, tmp_path: Path, module
 
 
 def test_installed_programs_run_the_installed_smoke_workload(prefix: Path) -> None:
-    run_program(prefix / "bin/seqlink", "bench", prefix / "share/seqlink/workloads/smoke.toml")
+    report = run_program(prefix / "bin/seqlink", "bench", prefix / "share/seqlink/workloads/smoke.toml")
+    assert "P5 was not tested" not in report
 
 
 def test_python_module_imports_from_the_package(prefix: Path) -> None:

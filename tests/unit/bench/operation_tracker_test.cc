@@ -13,7 +13,7 @@ struct FakeTransport final : Transport {
   Result<void> start() override { return {}; }
   void schedule_task(TimePoint, std::function<void()>) override {}
   void stop() override {}
-  SendStatus send(std::uint32_t, const Message& message, bool) override {
+  SendStatus send(std::uint32_t, const Message& message) override {
     if (messages.size() >= capacity) return SendStatus::would_block;
     messages.push_back(message);
     return SendStatus::accepted;

@@ -47,9 +47,8 @@ class MessengerTransport final : public SessionTransport {
 
   void enable_handlers() override { handlers_enabled_.count_down(); }
 
-  SendStatus send(std::uint32_t peer_index, const Message& message, bool is_reply) override {
-    const SendResult result =
-        peers_[peer_index].session.send(message, is_reply ? SendPriority::dependent : SendPriority::new_work);
+  SendStatus send(std::uint32_t peer_index, const Message& message) override {
+    const SendResult result = peers_[peer_index].session.send(message);
     if (result) return SendStatus::accepted;
     SEQLINK_ASSERT(result.error() != ErrorCode::message_too_large, "payload_bytes {}",
                    message.payload.size());

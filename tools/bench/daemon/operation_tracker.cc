@@ -48,9 +48,8 @@ bool OperationTracker::send_message(std::uint32_t peer_index, const LoadHeader& 
   if (handle == nullptr) return false;
   const check::Stamp stamp = context_.recorder->make_stamp(handle, channel, payload.checksum,
                                                            std::bit_cast<check::ApplicationData>(header));
-  const bool is_reply = header.kind == LoadHeader::Kind::reply || header.kind == LoadHeader::Kind::receipt;
   const Message message{payload.payload, MessageHeader::copy_from(stamp), channel};
-  if (transport_.send(peer_index, message, is_reply) != SendStatus::accepted) return false;
+  if (transport_.send(peer_index, message) != SendStatus::accepted) return false;
   context_.recorder->record_accepted(handle, stamp);
   return true;
 }

@@ -59,8 +59,8 @@ class Transport {
   [[nodiscard]] virtual Result<void> start() = 0;
 
   // Never blocks or calls the handler. Calls for one peer never overlap. Messages to one peer on one
-  // channel must arrive in order. `is_reply` marks a message that is needed to finish a delivered one.
-  [[nodiscard]] virtual SendStatus send(std::uint32_t peer_index, const Message& message, bool is_reply) = 0;
+  // channel must arrive in order.
+  [[nodiscard]] virtual SendStatus send(std::uint32_t peer_index, const Message& message) = 0;
 
   // Runs `task` on the dispatch thread, at or after `time`. Safe from any thread.
   virtual void schedule_task(TimePoint time, std::function<void()> task) = 0;

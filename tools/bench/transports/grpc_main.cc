@@ -91,7 +91,7 @@ class GrpcTransport final : public LoopTransport {
     return {};
   }
 
-  SendStatus send(std::uint32_t peer_index, const Message& message, bool /*is_reply*/) override {
+  SendStatus send(std::uint32_t peer_index, const Message& message) override {
     Peer& peer = grpc_.peers[peer_index];
     const std::lock_guard lock(peer.mutex);
     if (!peer.is_connected) return SendStatus::session_reset;

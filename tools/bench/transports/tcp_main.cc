@@ -65,7 +65,7 @@ class TcpTransport final : public EpollTransport {
     return {};
   }
 
-  SendStatus send(std::uint32_t peer_index, const Message& message, bool /*is_reply*/) override {
+  SendStatus send(std::uint32_t peer_index, const Message& message) override {
     Peer& peer = peers_[peer_index];
     const std::lock_guard lock(peer.mutex);
     if (!peer.is_connected) return SendStatus::session_reset;

@@ -60,7 +60,7 @@ class ZeromqTransport final : public EpollTransport {
     return {};
   }
 
-  SendStatus send(std::uint32_t peer_index, const Message& message, bool /*is_reply*/) override {
+  SendStatus send(std::uint32_t peer_index, const Message& message) override {
     const SendStatus status = send_parts(peer_index, message);
     // A send can consume the signal of ZMQ_FD that announced incoming messages.
     if (!is_dispatch_thread()) wake_loop();
