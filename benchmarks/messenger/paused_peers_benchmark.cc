@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "check/stamp.h"
+#include "common/assert.h"
 #include "seqlink/messenger.h"
 #include "support/cluster/unwrap_result.h"
 
