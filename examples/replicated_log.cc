@@ -117,8 +117,7 @@ class Primary {
       replica.is_query_sent = replica.session.send(make_message(Operation::query_length)).has_value();
     }
     while (replica.next_index && *replica.next_index < entries_.size() &&
-           replica.session.send(make_message(Operation::append_entry, entries_[*replica.next_index]),
-                                seqlink::SendPriority::new_work)) {
+           replica.session.send(make_message(Operation::append_entry, entries_[*replica.next_index]))) {
       ++*replica.next_index;
     }
     progress_.notify_all();

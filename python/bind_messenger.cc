@@ -15,7 +15,7 @@ class QueueMessenger {
  public:
   QueueMessenger(MessengerConfig config, bool confirm_on_receive) : confirm_on_receive_(confirm_on_receive) {
     Handlers handlers{
-        .on_message = [this](Delivery& delivery) { queue_.push_delivery(std::move(delivery)); },
+        .on_message = [this](Delivery& delivery) { queue_.push_delivery(delivery); },
         .on_reset = [this](const Session& session,
                            ResetNotice& notice) { queue_.push_reset(session, std::move(notice)); }};
     messenger_ = get_value_or_raise(
@@ -39,13 +39,13 @@ class QueueMessenger {
 
     // In reverse order, so that each channel's confirmation advances once for the whole batch.
     for (Event& event : events | std::views::reverse) {
-      auto* delivery = std::get_if<Delivery>(&event);
-      if (delivery != nullptr && confirm_on_receive_) delivery->token.release();
+      auto* delivery = std::get_if<QueuedDelivery>(&event);
+      if (delivery != nullptr && confirm_on_receive_) delivery->confirmation.confirm();
     }
 
     py::list objects;
     for (Event& event : events) {
-      if (auto* delivery = std::get_if<Delivery>(&event)) {
+      if (auto* delivery = std::get_if<QueuedDelivery>(&event)) {
         objects.append(std::move(*delivery));
       } else {
         objects.append(std::move(std::get<std::unique_ptr<SessionReset>>(event)));
@@ -95,13 +95,12 @@ Message make_message(py::handle payload, const py::bytes& header, int channel) {
 }
 
 std::uint64_t send_message(const Session& session, py::handle payload, const py::bytes& header, int channel,
-                           std::optional<double> timeout, bool is_dependent) {
+                           std::optional<double> timeout) {
   const Message message = make_message(payload, header, channel);
-  const SendPriority priority = is_dependent ? SendPriority::dependent : SendPriority::new_work;
-  SendResult result = session.send(message, priority);
+  SendResult result = session.send(message);
   if (!result && result.error() == ErrorCode::would_block && timeout != 0.0) {
     retry_until_timeout(timeout, [&](Duration wait_timeout) {
-      result = session.send_wait(message, wait_timeout, priority);
+      result = session.send_wait(message, wait_timeout);
       return result || result.error() != ErrorCode::timed_out;
     });
   }
@@ -148,7 +147,7 @@ void bind_session(py::module_& module) {
 
   py::class_<Session>(module, "Session")
       .def("send", &send_message, "payload"_a, py::kw_only(), "header"_a = py::bytes(), "channel"_a = 0,
-           "timeout"_a = py::none(), "is_dependent"_a = false)
+           "timeout"_a = py::none())
       .def("flush", &flush_session, "timeout"_a = py::none())
       .def("close", &Session::close)
       .def("abort_connection", &Session::abort_connection)
@@ -168,11 +167,11 @@ void bind_session(py::module_& module) {
 }
 
 void bind_events(py::module_& module) {
-  add_message_properties(py::class_<Delivery>(module, "Delivery"))
-      .def_property_readonly("session", [](const Delivery& self) { return self.session; })
+  add_message_properties(py::class_<QueuedDelivery>(module, "Delivery"))
+      .def_property_readonly("session", [](const QueuedDelivery& self) { return self.session; })
       .def_property_readonly("peer_incarnation",
-                             [](const Delivery& self) { return self.peer_incarnation.value; })
-      .def("confirm", [](Delivery& self) { self.token.release(); });
+                             [](const QueuedDelivery& self) { return self.peer_incarnation.value; })
+      .def("confirm", [](const QueuedDelivery& self) { self.confirmation.confirm(); });
 
   add_message_properties(py::class_<UnconfirmedMessage>(module, "UnconfirmedMessage"))
       .def_property_readonly("is_maybe_delivered", [](const UnconfirmedMessage& self) {

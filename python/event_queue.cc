@@ -2,10 +2,10 @@
 
 namespace seqlink::python {
 
-void EventQueue::push_delivery(Delivery delivery) {
+void EventQueue::push_delivery(Delivery& delivery) {
   {
     const std::lock_guard lock(mutex_);
-    events_.emplace_back(std::move(delivery));
+    events_.emplace_back(QueuedDelivery(delivery));
   }
   event_available_.notify_one();
 }
@@ -32,7 +32,7 @@ bool EventQueue::pop_events(std::vector<Event>& events, std::size_t max_count, D
 
   events.reserve(std::min(max_count, events_.size()));
   for (; events.size() < max_count && !events_.empty(); events_.pop_front()) {
-    if (const auto* delivery = std::get_if<Delivery>(&events_.front())) {
+    if (const auto* delivery = std::get_if<QueuedDelivery>(&events_.front())) {
       known_sessions_.try_emplace(delivery->session.get_peer_name(), delivery->session);
     } else {
       const Session& session = std::get<std::unique_ptr<SessionReset>>(events_.front())->session;

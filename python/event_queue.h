@@ -1,6 +1,6 @@
 // Carries deliveries and reset notices, in order, from a messenger's dispatch threads to Python threads.
 //
-// A queued delivery keeps its token, so the inbox limit bounds the queue and the sender gets no confirmation
+// A queued delivery is unconfirmed, so the inbox limit bounds the queue and the sender gets no confirmation
 // before Python has the message. Safe from any thread. Touches no Python object.
 #pragma once
 
@@ -15,17 +15,33 @@
 
 namespace seqlink::python {
 
+// A Delivery that has left its handler.
+struct QueuedDelivery {
+  explicit QueuedDelivery(Delivery& delivery)
+      : session(std::move(delivery.session)),
+        peer_incarnation(delivery.peer_incarnation),
+        sequence(delivery.sequence),
+        message(std::move(delivery.message)),
+        confirmation(delivery.defer_confirmation()) {}
+
+  Session session;
+  Incarnation peer_incarnation;
+  SequenceNumber sequence;
+  Message message;
+  DeferredConfirmation confirmation;
+};
+
 struct SessionReset {
   Session session;
   ResetNotice notice;
 };
 
 // The rare and large alternative is indirect, so that a queued delivery stays small.
-using Event = std::variant<Delivery, std::unique_ptr<SessionReset>>;
+using Event = std::variant<QueuedDelivery, std::unique_ptr<SessionReset>>;
 
 class EventQueue {
  public:
-  void push_delivery(Delivery delivery);
+  void push_delivery(Delivery& delivery);
   void push_reset(const Session& session, ResetNotice notice);
   // Ends all waiting. The queued events remain available.
   void close();

@@ -1,8 +1,10 @@
 // Messenger configuration.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <map>
 #include <string>
@@ -23,6 +25,16 @@ enum class JoinPolicy {
   manual,         // At Messenger::mark_joined.
 };
 
+// Which peers can supersede a process, by reporting a higher incarnation of its name.
+enum class SupersedePolicy {
+  // Daemons and monitors that listen. Before the process has joined, also clients.
+  servers,
+  // Monitors only. It always applies to a monitor and to a ClusterMember, which the map can also supersede.
+  monitors,
+};
+
+inline constexpr std::uint32_t kMaxChannelWeight = 1000;
+
 struct MessengerConfig {
   std::string name;  // Must equal the common name of credentials.certificate_pem.
   Credentials credentials;
@@ -40,11 +52,14 @@ struct MessengerConfig {
   JoinPolicy join_policy = JoinPolicy::first_session;
   // Until it has joined, the process connects only to names with this prefix.
   std::string peer_prefix_before_join;
+  SupersedePolicy supersede_policy = SupersedePolicy::servers;
 
   std::size_t dispatch_threads = 1;  // Peers are sharded over this many event loops.
-  // A dispatch thread with 32 or more peers runs as SCHED_BATCH and, while CPU time is short, polls every 2
-  // ms instead of waking for each message. Turn it off if the lowest latency matters more than throughput on
-  // a busy machine. See journal/wakeup-limiting.md.
+  // While an event loop is behind, up to this many threads encrypt and send for it. They start on demand, and
+  // exit when idle.
+  std::size_t max_io_threads = 4;
+  // While its threads wait for a CPU, an event loop with 32 or more peers polls at an interval of up to 2 ms
+  // instead of waking for each message. See journal/wakeup-limiting.md.
   bool limit_wakeups = true;
   // Runs handlers on a thread that does no I/O, so acks and handshakes never wait for one (by default they
   // wait up to 80 ms). Off, because the handoff costs CPU time for each message. Turn it on if handlers often
@@ -54,7 +69,13 @@ struct MessengerConfig {
   std::size_t inbox_limit_bytes = std::size_t{256} << 20;
   // The effective maximum is also at most half of the smaller queue limit.
   std::size_t max_message_bytes = std::size_t{64} << 20;
+  // Busy channels share a connection and a dispatch thread in these proportions, from 1 to kMaxChannelWeight.
+  std::array<std::uint32_t, kChannelCount> channel_weights{1, 1, 1, 1, 1, 1, 1, 1};
+  // Each received payload of at least this size starts at a multiple of it: 512 or 4096 for O_DIRECT. A power
+  // of two of at most kMaxPayloadAlignmentBytes.
+  std::size_t payload_alignment_bytes = 1;
 
+  // At least 10 ms each. A timeout above one year counts as one year.
   Duration handshake_timeout = std::chrono::seconds(5);
   Duration connection_timeout = std::chrono::seconds(6);  // Keepalives are sent at a third of this.
   Duration session_timeout = std::chrono::seconds(300);

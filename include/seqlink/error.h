@@ -13,7 +13,7 @@ enum class ErrorCode {
   session_reset,      // The handle's session has ended. Open a new handle.
   message_too_large,  // The payload exceeds Messenger::get_max_message_bytes().
   shutting_down,      // The messenger has shut down.
-  timed_out,          // The timeout expired and the operation had no effect.
+  timed_out,          // The timeout expired. Only a call may still take effect.
   called_in_handler,  // A call that would wait was made on a dispatch thread.
   invalid_argument,
   not_found,
@@ -24,6 +24,9 @@ enum class ErrorCode {
   io_error,
   corrupt_data,
   protocol_error,
+  connection_refused,  // Nothing listens at the dialed address.
+  resource_exhausted,  // A limit on memory, threads or descriptors was reached. The operation had no effect.
+  used_after_fork,     // The object belongs to the parent process. A child creates its own.
 };
 
 [[nodiscard]] std::string_view to_string(ErrorCode code);
@@ -33,11 +36,36 @@ struct Error {
   std::string message;  // Names the operation, the parameter and its value.
 };
 
+// tl::expected, with value() also for T = void. value() throws tl::bad_expected_access<E> on an error.
+template <typename T, typename E>
+class Expected : public tl::expected<T, E> {
+ public:
+  using tl::expected<T, E>::expected;
+  Expected() = default;
+  Expected(tl::expected<T, E> other) : tl::expected<T, E>(std::move(other)) {}
+};
+
+template <typename E>
+class Expected<void, E> : public tl::expected<void, E> {
+ public:
+  using tl::expected<void, E>::expected;
+  Expected() = default;
+  Expected(tl::expected<void, E> other) : tl::expected<void, E>(std::move(other)) {}
+
+  void value() const {
+    static_cast<void>(this->map([] { return true; }).value());
+  }
+};
+
 template <typename T>
-using Result = tl::expected<T, Error>;
+using Result = Expected<T, Error>;
 
 [[nodiscard]] inline tl::unexpected<Error> make_error(ErrorCode code, std::string message) {
   return tl::unexpected<Error>(Error{code, std::move(message)});
 }
 
 }  // namespace seqlink
+
+// Lets the function that is passed to and_then or or_else return an Expected.
+template <typename T, typename E>
+struct tl::detail::is_expected_impl<seqlink::Expected<T, E>> : std::true_type {};

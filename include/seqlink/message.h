@@ -1,4 +1,4 @@
-// Messages: a small header that is copied, and an immutable payload that is shared.
+// Messages: a small header that is copied, and an immutable payload and metadata that are shared.
 #pragma once
 
 #include <array>
@@ -13,6 +13,9 @@
 #include "seqlink/types.h"
 
 namespace seqlink {
+
+inline constexpr std::size_t kMaxMetadataBytes = std::size_t{64} << 10;
+inline constexpr std::size_t kMaxPayloadAlignmentBytes = 4096;
 
 // Immutable, reference-counted bytes. Copying a Payload copies no bytes. Safe to share between threads.
 class Payload {
@@ -46,7 +49,9 @@ class Payload {
 class PayloadBuffer {
  public:
   PayloadBuffer() = default;
-  explicit PayloadBuffer(std::size_t size);
+  // The address is a multiple of alignment_bytes, which must be a power of two of at most
+  // kMaxPayloadAlignmentBytes. Throws std::bad_alloc, as a standard container does.
+  explicit PayloadBuffer(std::size_t size, std::size_t alignment_bytes = 1);
   PayloadBuffer(PayloadBuffer&&) noexcept = default;
   PayloadBuffer& operator=(PayloadBuffer&&) noexcept = default;
 
@@ -90,13 +95,23 @@ class MessageHeader {
   std::uint8_t size_ = 0;
 };
 
+namespace detail {
+// Links a reply to its call. 0 in every message that the application sees or sends.
+struct CallTag {
+  std::uint64_t value = 0;
+};
+}  // namespace detail
+
 struct Message {
   Payload payload;
   MessageHeader header;
   Channel channel = 0;
+  // Up to kMaxMetadataBytes in a separate buffer, so that the payload is not copied and stays aligned.
+  Payload metadata{};
+  detail::CallTag call_tag{};
 };
 
-// What a message counts against a queue limit, in addition to its payload.
+// What a message counts against a queue limit, in addition to its payload and metadata.
 inline constexpr std::size_t kMessageOverheadBytes = 256;
 
 }  // namespace seqlink

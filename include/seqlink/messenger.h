@@ -4,6 +4,12 @@
 // Every function is safe from any thread. Handlers run on dispatch threads with no library lock held, and
 // handlers for one peer never overlap. Connections, acks and other threads' sends continue while a handler
 // blocks. A handler must not throw.
+//
+// The channel rule: work for a message on channel c may wait only for channels above c. A program that
+// follows it cannot deadlock. send_or_defer, call and reply do the waiting.
+//
+// After fork, the child holds no socket or lock of the parent's messengers. There, their functions fail with
+// used_after_fork or have no effect, and their destructors do nothing. The child may create its own.
 #pragma once
 
 #include <cstdint>
@@ -21,21 +27,20 @@
 namespace seqlink {
 
 namespace detail {
+class PendingDelivery;
+class EventLoop;
 class Runtime;
 class SessionHandle;
 }  // namespace detail
 
-// Dependent messages may use queue space that new work may not, so that a cycle of processes that must
-// each send in order to finish a handler keeps moving. A cycle that needs more than send_queue_limit_bytes
-// ends in ResetReason::deadlock; docs/concepts/guarantees.md has the bounds. Put replies that are much larger
-// than their requests on a channel of their own.
-enum class SendPriority {
-  automatic,  // dependent in on_message, and in on_writable after a refused dependent send; else new_work.
-  new_work,
-  dependent,  // Needed to finish a delivered message: a reply or a forward.
-};
+class Delivery;
+class Messenger;
 
-using SendResult = tl::expected<SequenceNumber, ErrorCode>;
+using SendResult = Expected<SequenceNumber, ErrorCode>;
+
+// The reply, or timed_out or session_reset. After either error, the peer may still execute the request.
+using CallResult = Expected<Delivery, ErrorCode>;
+using CallCallback = std::function<void(CallResult&)>;
 
 // A copyable handle to one session. After that session's reset, send fails with session_reset for good.
 // Destroying a handle does not close the session. A handle may outlive its Messenger. On a
@@ -49,24 +54,30 @@ class Session {
   // On a dispatch thread, the socket write follows when the handler returns.
   // Errors: would_block (on_writable follows), session_reset, message_too_large, shutting_down,
   // invalid_argument (message.channel >= kChannelCount).
-  [[nodiscard]] SendResult send(const Message& message,
-                                SendPriority priority = SendPriority::automatic) const;
+  [[nodiscard]] SendResult send(const Message& message) const;
 
   // Like send, but waits for queue space. Adds the errors timed_out and called_in_handler.
-  [[nodiscard]] SendResult send_wait(const Message& message, Duration timeout,
-                                     SendPriority priority = SendPriority::automatic) const;
+  [[nodiscard]] SendResult send_wait(const Message& message, Duration timeout) const;
+
+  // Sends `request`, which the peer answers with Delivery::reply. If this succeeds, `callback` runs exactly
+  // once, as a handler of this session; otherwise it never runs. A reply after `timeout` is dropped.
+  // In on_message or a callback for a message on a lower channel, this is that delivery's call_or_defer.
+  // Elsewhere it has the errors of send.
+  [[nodiscard]] Expected<void, ErrorCode> call(const Message& request, Duration timeout,
+                                               CallCallback callback) const;
 
   // Waits until every message accepted before the call is confirmed.
   // Errors: timed_out, session_reset, shutting_down, called_in_handler.
-  [[nodiscard]] tl::expected<void, ErrorCode> flush(Duration timeout) const;
+  [[nodiscard]] Expected<void, ErrorCode> flush(Duration timeout) const;
 
   // Asks the peer to confirm the accepted messages as soon as it delivers them, without waiting. Otherwise
-  // a confirmation rides on the peer's next message or keepalive.
+  // a confirmation is piggybacked on the peer's next message or keepalive.
   void request_confirmation() const;
 
-  // Stops and restarts on_message for one channel, or for all. The peer sees backpressure.
-  void pause_delivery(std::optional<Channel> channel = std::nullopt) const;
-  void resume_delivery(std::optional<Channel> channel = std::nullopt) const;
+  // Stops and restarts on_message for one channel. The peer sees backpressure.
+  // Precondition: channel < kChannelCount.
+  void pause_delivery(Channel channel) const;
+  void resume_delivery(Channel channel) const;
 
   // Ends the session without waiting. on_reset follows on both sides. Call flush first to lose nothing.
   void close() const;
@@ -75,6 +86,10 @@ class Session {
   void abort_connection() const;
 
   [[nodiscard]] const std::string& get_peer_name() const;
+  // The role that the peer's certificate proves.
+  [[nodiscard]] PeerRole get_peer_role() const;
+  // Precondition: the Messenger exists, as it does in each of its handlers.
+  [[nodiscard]] Messenger& get_messenger() const;
   // Unique within the process, from 1, and equal for all handles of one session.
   [[nodiscard]] std::uint64_t get_id() const;
   [[nodiscard]] bool is_reset() const;
@@ -86,40 +101,84 @@ class Session {
   friend bool operator==(const Session&, const Session&) = default;
 
  private:
+  friend class DeliveryContext;
+  friend class Messenger;
+
   std::shared_ptr<detail::SessionHandle> handle_;
 };
 
-// Withholds the ack and the credit of one message, and of later ones on its channel, until it is released
-// or destroyed, from any thread. It does not delay a reset.
-class DeliveryToken {
+// Sends on behalf of one received message. These functions never block and never fail with would_block.
+class DeliveryContext {
  public:
-  DeliveryToken() = default;
-  DeliveryToken(std::shared_ptr<detail::SessionHandle> handle, Channel channel, SequenceNumber sequence)
-      : handle_(std::move(handle)), channel_(channel), sequence_(sequence) {}
-  DeliveryToken(DeliveryToken&&) noexcept = default;
-  DeliveryToken& operator=(DeliveryToken&& other) noexcept;
-  ~DeliveryToken() { release(); }
+  // Sends `message` now, or keeps it until `target` has space. Meanwhile, the received message stays
+  // unconfirmed and its channel is paused. Call it once for each target of a fan-out. Messages for one
+  // channel of `target` keep their order. If `target` is reset first, its notice lists `message` as
+  // never_sent. Errors: invalid_argument (message.channel is not above the received message's),
+  // session_reset, message_too_large, shutting_down.
+  [[nodiscard]] Expected<void, ErrorCode> send_or_defer(const Session& target, const Message& message) const;
 
-  void release();
-  explicit operator bool() const { return handle_ != nullptr; }
+  // Session::call, with the sending and the errors of send_or_defer. `timeout` includes the deferral.
+  [[nodiscard]] Expected<void, ErrorCode> call_or_defer(const Session& target, const Message& request,
+                                                        Duration timeout, CallCallback callback) const;
+
+  // send_or_defer to the session that carried the received message, so a reply cannot cross a reset. The
+  // reply goes to the peer's callback if is_call(), and otherwise to its on_message. Adds the error
+  // already_exists (the call has a reply).
+  [[nodiscard]] Expected<void, ErrorCode> reply(const Message& message) const;
+
+  // Whether the peer sent the message with call.
+  [[nodiscard]] bool is_call() const;
+
+ protected:
+  DeliveryContext() = default;
+  explicit DeliveryContext(std::shared_ptr<detail::PendingDelivery> state) : state_(std::move(state)) {}
+  DeliveryContext(const DeliveryContext&) = default;
+  DeliveryContext(DeliveryContext&&) noexcept = default;
+  DeliveryContext& operator=(const DeliveryContext&) = default;
+  DeliveryContext& operator=(DeliveryContext&&) noexcept = default;
+  ~DeliveryContext() = default;
+
+  std::shared_ptr<detail::PendingDelivery> state_;
+};
+
+// The obligation to confirm one message. Until confirm, the sender gets neither confirmation nor credit for
+// it or for later messages on its channel. Copies share the obligation. If the last copy is destroyed without
+// confirm, the session is reset with delivery_abandoned, and the sender gets its messages back.
+// It does not delay a reset, and may outlive its Messenger. On an empty one, only operator bool may be
+// called.
+class DeferredConfirmation : public DeliveryContext {
+ public:
+  DeferredConfirmation() = default;
+
+  // Takes effect once no deferred send holds the message. Further calls have no effect.
+  void confirm() const;
+  explicit operator bool() const { return state_ != nullptr; }
 
  private:
-  std::shared_ptr<detail::SessionHandle> handle_;
-  Channel channel_ = 0;
-  SequenceNumber sequence_;
+  friend class Delivery;
+  explicit DeferredConfirmation(std::shared_ptr<detail::PendingDelivery> state)
+      : DeliveryContext(std::move(state)) {}
 };
 
-// The argument of on_message. The handler may move from any member.
-struct Delivery {
-  Session session;  // The session that carried the message, so a reply cannot cross a reset.
+// A received message. It exists only during its handler, which may move from any member. The message is
+// confirmed when the handler returns, unless the handler calls defer_confirmation.
+class Delivery : public DeliveryContext {
+ public:
+  Delivery(std::shared_ptr<detail::PendingDelivery> state, Message&& received_message);
+  Delivery(const Delivery&) = delete;
+  Delivery& operator=(const Delivery&) = delete;
+
+  [[nodiscard]] DeferredConfirmation defer_confirmation();
+
+  Session session;  // The session that carried the message.
   Incarnation peer_incarnation;
   SequenceNumber sequence;
   Message message;
-  DeliveryToken token;  // Released when the handler returns, unless the handler moves it elsewhere.
 };
 
-// Each handler is optional. Without on_message, messages are confirmed and discarded.
+// Each handler is optional.
 struct Handlers {
+  // Without it, a message that is not the reply to a call resets its session with delivery_abandoned.
   std::function<void(Delivery&)> on_message;
   // Runs once for each ended session that the application had a handle to, after that session's last
   // on_message and before the first of the next session with that peer.
@@ -134,11 +193,30 @@ struct Handlers {
   // The process has taken this incarnation, by advance_incarnation or because it was superseded before it
   // joined. Every session has been reset.
   std::function<void(Incarnation)> on_incarnation_change;
+  // Runs in Messenger::create, on the calling thread, before any other handler can run. It must not wait for
+  // the messenger. If create fails afterward, the messenger is destroyed.
+  std::function<void(Messenger&)> on_start;
+};
+
+// A copyable handle to a scheduled task. Destroying it does not cancel the task. It may outlive its
+// Messenger.
+class TaskHandle {
+ public:
+  // Returns true if the task had not started. It is then destroyed, and never runs. Does not wait.
+  bool cancel() const;
+
+ private:
+  friend class detail::Runtime;
+
+  std::weak_ptr<detail::Runtime> runtime_;
+  detail::EventLoop* loop_ = nullptr;
+  TimePoint time_;
+  std::uint64_t id_ = 0;
 };
 
 // What an address book or a cluster map knows about a peer.
 struct PeerInfo {
-  std::optional<Address> address;  // Unchanged if empty.
+  std::optional<Address> address;  // Unchanged if empty, or if `incarnation` is outdated.
   Incarnation incarnation;         // Lower ones are refused, and a session with one is reset.
   bool is_retired = false;         // `incarnation` itself is refused too.
 };
@@ -146,7 +224,7 @@ struct PeerInfo {
 class Messenger {
  public:
   // Locks config.data_directory, takes an incarnation, listens and starts the threads. Handlers may run
-  // before this returns.
+  // before this returns; they reach the messenger through Session::get_messenger or Handlers::on_start.
   [[nodiscard]] static Result<std::unique_ptr<Messenger>> create(MessengerConfig config, Handlers handlers);
 
   Messenger(const Messenger&) = delete;
@@ -182,8 +260,13 @@ class Messenger {
 
   // Runs `task` on the first dispatch thread, under the rules for a handler, at or after `time`. Tasks
   // with equal times run in call order. Tasks that have not started at shutdown are discarded.
-  void schedule_task(TimePoint time, std::function<void()> task);
-  void post_task(std::function<void()> task) { schedule_task(TimePoint{}, std::move(task)); }
+  TaskHandle schedule_task(TimePoint time, std::function<void()> task);
+  TaskHandle post_task(std::function<void()> task) { return schedule_task(TimePoint{}, std::move(task)); }
+  // The same on the dispatch thread of `session`, so `task` never overlaps that peer's handlers.
+  TaskHandle schedule_task(const Session& session, TimePoint time, std::function<void()> task);
+  TaskHandle post_task(const Session& session, std::function<void()> task) {
+    return schedule_task(session, TimePoint{}, std::move(task));
+  }
 
   // Closes every session, runs the outstanding on_reset handlers and stops the threads. Waits for running
   // handlers, except when called from one; the destructor then does the waiting.
@@ -192,7 +275,8 @@ class Messenger {
   [[nodiscard]] const std::string& get_name() const;
   [[nodiscard]] Incarnation get_incarnation() const;
   [[nodiscard]] Address get_listen_address() const;
-  [[nodiscard]] std::size_t get_max_message_bytes() const;
+  // The largest payload that `channel` carries. Precondition: channel < kChannelCount.
+  [[nodiscard]] std::size_t get_max_message_bytes(Channel channel = 0) const;
   // One entry for each session that has not ended. Like get_metrics, it takes time linear in the peer count.
   // The round-trip time costs a system call for each session.
   [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time = true) const;

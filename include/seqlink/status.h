@@ -23,6 +23,7 @@ enum class ResetReason {
   message_too_large,    // A message exceeds the receiver's maximum.
   deadlock,             // Handlers that must send wait for each other, and no send queue has space.
   shutdown,             // Messenger::shutdown.
+  delivery_abandoned,   // The receiver dropped a DeferredConfirmation, or has no on_message.
 };
 [[nodiscard]] std::string_view to_string(ResetReason reason);
 
@@ -64,7 +65,8 @@ struct ConnectionChange {
 struct SessionStatus {
   std::string peer_name;
   std::optional<Address> peer_address;
-  Incarnation peer_incarnation;  // 0 until the session has opened.
+  Incarnation peer_incarnation;       // 0 until the session has opened.
+  std::string peer_software_version;  // Empty until the session has connected.
   ConnectionChange connection;
   bool is_paused = false;
   std::uint64_t queued_messages = 0;  // Accepted and not confirmed, over all channels.
@@ -83,6 +85,22 @@ struct SessionStatus {
   Duration delivery_stall{};
   std::optional<ResetReason> last_reset_reason;  // Of the previous session with this peer.
   std::string last_connection_error;             // Why the latest connection or attempt ended.
+};
+
+// A channel whose oldest received message has been unconfirmed for 5 s or more.
+struct StalledChannel {
+  std::string peer_name;
+  Channel channel = 0;
+  Duration duration{};
+};
+
+struct LatencyHistogram {
+  static constexpr Duration kFirstBound = std::chrono::microseconds(250);
+
+  // Bucket i counts the samples of at most kFirstBound * 2^i that no lower bucket counts. The last has no
+  // bound.
+  std::array<std::uint64_t, 17> counts{};
+  Duration sum{};
 };
 
 // Counters since Messenger::create, and gauges.
@@ -104,6 +122,7 @@ struct MessengerMetrics {
   // The longest attempt, finished or failed. A pause of this process counts only if it falls in the TLS
   // handshake and is shorter than handshake_timeout.
   Duration max_handshake_duration{};
+  LatencyHistogram confirmation_latency;  // From the first write to the confirmation, for 1 message in 16.
 
   std::uint64_t session_count = 0;
   std::uint64_t connected_session_count = 0;
@@ -111,8 +130,9 @@ struct MessengerMetrics {
   std::uint64_t peak_send_queue_bytes = 0;
   std::uint64_t inbox_bytes = 0;
   std::uint64_t peak_inbox_bytes = 0;
-  Duration dispatch_stall{};  // How long the longest running handler has run.
-  TimePoint last_pause_end;   // When this process last resumed after a pause of over 1 s.
+  std::vector<StalledChannel> stalled_channels;  // Updated once a second.
+  Duration dispatch_stall{};                     // How long the longest running handler has run.
+  TimePoint last_pause_end;                      // When this process last resumed after a pause of over 1 s.
 };
 
 }  // namespace seqlink

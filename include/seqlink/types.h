@@ -30,9 +30,10 @@ using SequenceNumber = Counter<struct SequenceNumberTag>;
 // Grows each time a process of one name starts. 0 means unknown.
 using Incarnation = Counter<struct IncarnationTag>;
 
-// Each channel of a session has its own order, sequence numbers and credit.
+// Each channel of a session has its own order, sequence numbers and credit. Work for a message on channel c
+// may wait only for channels above c; a program that follows this rule cannot deadlock.
 using Channel = std::uint8_t;
-inline constexpr Channel kChannelCount = 4;
+inline constexpr Channel kChannelCount = 8;
 
 // An IPv4 or IPv6 literal and a TCP port.
 struct Address {
@@ -51,5 +52,10 @@ struct Address {
 
 // Removes a client's instance suffix: "admin.ops#5f2c" gives "admin.ops", the name in its certificate.
 [[nodiscard]] std::string_view get_certificate_name(std::string_view peer_name);
+
+// The role that a certificate's name grants: "monitor.*", "admin.*", "client.*", and daemon for any other.
+enum class PeerRole { daemon, monitor, admin, client };
+[[nodiscard]] PeerRole get_peer_role(std::string_view peer_name);
+[[nodiscard]] std::string_view to_string(PeerRole role);
 
 }  // namespace seqlink

@@ -40,7 +40,10 @@ MemberRuntime::~MemberRuntime() { shutdown(); }
 
 Result<void> MemberRuntime::start(Handlers handlers) {
   transport::warn_about_low_limits(kExpectedConnectionCount);
-  auto messenger = Messenger::create(config_.messenger, wrap_application_handlers(std::move(handlers)));
+  MessengerConfig messenger_config = config_.messenger;
+  messenger_config.supersede_policy = SupersedePolicy::monitors;
+  auto messenger =
+      Messenger::create(std::move(messenger_config), wrap_application_handlers(std::move(handlers)));
   SEQLINK_RETURN_IF_ERROR(messenger);
   messenger_ = std::move(*messenger);
   SEQLINK_RETURN_IF_ERROR(create_monitor_messenger());
@@ -85,6 +88,9 @@ Handlers MemberRuntime::wrap_application_handlers(Handlers handlers) {
       answer_session_query(delivery);
     } else if (on_message) {
       on_message(delivery);
+    } else {
+      std::ignore =
+          delivery.defer_confirmation();  // Resets the session, as a messenger without on_message does.
     }
   };
   hide_admin_sessions(handlers.on_reset);

@@ -35,6 +35,12 @@ std::string_view to_string(ErrorCode code) {
       return "corrupt_data";
     case ErrorCode::protocol_error:
       return "protocol_error";
+    case ErrorCode::connection_refused:
+      return "connection_refused";
+    case ErrorCode::resource_exhausted:
+      return "resource_exhausted";
+    case ErrorCode::used_after_fork:
+      return "used_after_fork";
   }
   return "unknown";
 }
@@ -61,6 +67,22 @@ std::string_view to_string(ResetReason reason) {
       return "deadlock";
     case ResetReason::shutdown:
       return "shutdown";
+    case ResetReason::delivery_abandoned:
+      return "delivery_abandoned";
+  }
+  return "unknown";
+}
+
+std::string_view to_string(PeerRole role) {
+  switch (role) {
+    case PeerRole::daemon:
+      return "daemon";
+    case PeerRole::monitor:
+      return "monitor";
+    case PeerRole::admin:
+      return "admin";
+    case PeerRole::client:
+      return "client";
   }
   return "unknown";
 }

@@ -11,7 +11,9 @@
 namespace seqlink {
 
 void FileDescriptor::close() {
-  if (descriptor_ >= 0) ::close(std::exchange(descriptor_, -1));
+  if (descriptor_ < 0) return;
+  if (fork_generation_ != 0) return close_registered_descriptor();
+  ::close(std::exchange(descriptor_, -1));
 }
 
 tl::unexpected<Error> make_system_error(std::string_view operation, int error_number) {

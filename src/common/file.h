@@ -4,7 +4,9 @@
 #include <sys/types.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -17,22 +19,31 @@ class FileDescriptor {
  public:
   FileDescriptor() = default;
   explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
-  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  FileDescriptor(FileDescriptor&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)), fork_generation_(other.fork_generation_) {}
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {
     if (this != &other) {
       close();
       descriptor_ = std::exchange(other.descriptor_, -1);
+      fork_generation_ = other.fork_generation_;
     }
     return *this;
   }
   ~FileDescriptor() { close(); }
+
+  // Owns the result of `open_descriptor`, which must not block, and preserves its errno. A child process
+  // closes the descriptor at fork. Use it for every socket, lock and event descriptor of the library.
+  [[nodiscard]] static FileDescriptor create_close_on_fork(const std::function<int()>& open_descriptor);
 
   void close();
   [[nodiscard]] int get() const { return descriptor_; }
   explicit operator bool() const { return descriptor_ >= 0; }
 
  private:
+  void close_registered_descriptor();
+
   int descriptor_ = -1;
+  std::uint32_t fork_generation_ = 0;  // 0 unless it is closed at fork.
 };
 
 // "OPERATION: strerror(error_number)", as not_found for ENOENT and io_error otherwise.

@@ -27,10 +27,18 @@ Payload Payload::make_slice(std::size_t offset, std::size_t size) const {
   return {{data_, data() + offset}, size};
 }
 
-PayloadBuffer::PayloadBuffer(std::size_t size)
-    : data_(size > 0 ? std::allocate_shared_for_overwrite<std::byte[]>(RecyclingAllocator<std::byte>(), size)
-                     : nullptr),
-      size_(size) {}
+PayloadBuffer::PayloadBuffer(std::size_t size, std::size_t alignment_bytes) : size_(size) {
+  SEQLINK_ASSERT(std::has_single_bit(alignment_bytes), "alignment_bytes {}", alignment_bytes);
+  SEQLINK_ASSERT(alignment_bytes <= kMaxPayloadAlignmentBytes, "alignment_bytes {}", alignment_bytes);
+  if (size == 0) return;
+  if (alignment_bytes == 1) {
+    data_ = std::allocate_shared_for_overwrite<std::byte[]>(RecyclingAllocator<std::byte>(), size);
+  } else {
+    const std::align_val_t alignment{alignment_bytes};
+    data_ = {static_cast<std::byte*>(::operator new(size, alignment)),
+             [alignment](std::byte* block) { ::operator delete(block, alignment); }};
+  }
+}
 
 Payload PayloadBuffer::to_payload() && {
   const std::byte* data = data_.get();

@@ -26,4 +26,10 @@ std::string_view get_certificate_name(std::string_view peer_name) {
   return peer_name.substr(0, peer_name.find('#'));
 }
 
+PeerRole get_peer_role(std::string_view peer_name) {
+  if (peer_name.starts_with("monitor.")) return PeerRole::monitor;
+  if (peer_name.starts_with("admin.")) return PeerRole::admin;
+  return peer_name.starts_with("client.") ? PeerRole::client : PeerRole::daemon;
+}
+
 }  // namespace seqlink

@@ -1,6 +1,19 @@
 seqlink_add_library(messenger
-  SOURCES event_loop.cc incarnation_file.cc messenger.cc peer_link.cc peer_resolver.cc runtime.cc runtime_identity.cc session.cc
-          event_dispatch.cc
-          run_queue_delay.cc stall_timer.cc transmit_queue.cc
+  SOURCES
+    channel_stall_detector.cc
+    delivery.cc
+    event_dispatch.cc
+    event_loop.cc
+    incarnation_file.cc
+    messenger.cc
+    peer_link.cc
+    peer_resolver.cc
+    run_queue_delay.cc
+    runtime.cc
+    runtime_identity.cc
+    session.cc
+    session_handle.cc
+    stall_timer.cc
+    transmit_queue.cc
   PUBLIC seqlink::common
   PRIVATE seqlink::session seqlink::transport)

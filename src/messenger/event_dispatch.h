@@ -6,6 +6,9 @@
 
 namespace seqlink::detail {
 
+// The message whose handler is running on the calling thread, or null.
+[[nodiscard]] PendingDelivery* get_running_delivery();
+
 // Runs on the dispatch thread of the event's link, with no library lock held.
 void dispatch_event(const Handlers& handlers, session::Event& event);
 

@@ -5,8 +5,10 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <sstream>
+#include <charconv>
 
+#include "common/incarnation.h"
+#include "common/log.h"
 #include "common/result.h"
 
 namespace seqlink::detail {
@@ -19,16 +21,24 @@ Result<Incarnation> read_incarnation(const std::filesystem::path& path) {
   const auto contents = read_file(path);
   if (!contents && contents.error().code == ErrorCode::not_found) return Incarnation{};
   SEQLINK_RETURN_IF_ERROR(contents);
-  std::istringstream stream(*contents);
-  std::string magic;
-  int version = 0;
-  std::int64_t value = 0;
-  if (stream >> magic >> version >> value && magic == kMagic && version == kFormatVersion && value > 0) {
-    return Incarnation{static_cast<std::uint64_t>(value)};
+  const std::string prefix = fmt::format("{} {} ", kMagic, kFormatVersion);
+  if (contents->starts_with(prefix)) {
+    Incarnation stored;
+    const auto parsed =
+        std::from_chars(contents->data() + prefix.size(), contents->data() + contents->size(), stored.value);
+    if (parsed.ec == std::errc{} && stored < get_max_incarnation()) return stored;
   }
-  return make_error(ErrorCode::corrupt_data,
-                    fmt::format("{}: expected \"{} {} NUMBER\"; if the file is damaged, remove it",
-                                path.string(), kMagic, kFormatVersion));
+  // As with an empty directory, a peer that knows a higher incarnation makes this process advance.
+  SEQLINK_LOG(warning, "{} is damaged: expected \"{}NUMBER\"; taking the incarnation from the wall clock",
+              path.string(), prefix);
+  return Incarnation{};
+}
+
+Result<void> check_incarnation(Incarnation incarnation) {
+  const Incarnation maximum = get_max_incarnation();
+  if (incarnation <= maximum) return {};
+  return make_error(ErrorCode::invalid_argument, fmt::format("incarnation {} exceeds the current maximum {}",
+                                                             incarnation.value, maximum.value));
 }
 
 }  // namespace
@@ -39,7 +49,8 @@ Result<IncarnationFile> IncarnationFile::open(const std::filesystem::path& direc
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error) return make_system_error("create data_directory " + directory.string(), error.value());
-  file.lock_ = FileDescriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  file.lock_ = FileDescriptor::create_close_on_fork(
+      [&] { return ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
   if (!file.lock_) return make_system_error("open data_directory " + directory.string());
   if (::flock(file.lock_.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return make_system_error("lock data_directory " + directory.string());
@@ -54,21 +65,15 @@ Result<IncarnationFile> IncarnationFile::open(const std::filesystem::path& direc
 }
 
 Result<Incarnation> IncarnationFile::take_incarnation(Incarnation floor) {
-  const std::int64_t wall_clock_us =
-      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-  const Incarnation incarnation =
-      std::max(std::max(stored_, floor).get_next(),
-               {static_cast<std::uint64_t>(std::max(wall_clock_us, std::int64_t{0}))});
+  SEQLINK_RETURN_IF_ERROR(check_incarnation(floor));
+  const Incarnation incarnation = std::max(std::max(stored_, floor).get_next(), {get_wall_clock_us()});
   SEQLINK_RETURN_IF_ERROR(store_incarnation(incarnation));
   return incarnation;
 }
 
 Result<void> IncarnationFile::store_incarnation(Incarnation incarnation) {
   if (incarnation <= stored_) return {};
-  if (incarnation.value > std::numeric_limits<std::int64_t>::max()) {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("incarnation {} exceeds 2^63 - 1", incarnation.value));
-  }
+  SEQLINK_RETURN_IF_ERROR(check_incarnation(incarnation));
   if (!path_.empty()) {
     SEQLINK_RETURN_IF_ERROR(
         write_file_atomically(path_, fmt::format("{} {} {}\n", kMagic, kFormatVersion, incarnation.value)));

@@ -1,7 +1,9 @@
 #include "seqlink/messenger.h"
 
 #include <algorithm>
+#include <bit>
 
+#include "common/deadline.h"
 #include "messenger/runtime.h"
 #include "messenger/visit_links.h"
 
@@ -36,68 +38,125 @@ Result<void> validate_config(const MessengerConfig& config) {
       check_range("inbox_limit_bytes", config.inbox_limit_bytes, kMinLimitBytes, kMaxLimitBytes));
   SEQLINK_RETURN_IF_ERROR(
       check_range("max_message_bytes", config.max_message_bytes, 0, std::size_t{1} << 31));
+  SEQLINK_RETURN_IF_ERROR(check_range("max_io_threads", config.max_io_threads, 0, 64));
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    SEQLINK_RETURN_IF_ERROR(check_range(fmt::format("channel_weights[{}]", channel),
+                                        config.channel_weights[channel], 1, kMaxChannelWeight));
+  }
+  if (!std::has_single_bit(config.payload_alignment_bytes) ||
+      config.payload_alignment_bytes > kMaxPayloadAlignmentBytes) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("payload_alignment_bytes {} is not a power of two from 1 to {}",
+                                  config.payload_alignment_bytes, kMaxPayloadAlignmentBytes));
+  }
   SEQLINK_RETURN_IF_ERROR(check_timeout("handshake_timeout", config.handshake_timeout));
   SEQLINK_RETURN_IF_ERROR(check_timeout("connection_timeout", config.connection_timeout));
   return check_timeout("session_timeout", config.session_timeout);
 }
 
+bool is_in_child(const detail::Runtime& runtime) { return runtime.get_fork_detector().is_in_child(); }
+
 }  // namespace
 
-Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) {
+Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) try {
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
   config.max_message_bytes =
       std::min({config.max_message_bytes, config.send_queue_limit_bytes / 2, config.inbox_limit_bytes / 2});
-  auto runtime = std::make_shared<detail::Runtime>(std::move(config), std::move(handlers));
-  SEQLINK_RETURN_IF_ERROR(runtime->start_threads());
-  return std::unique_ptr<Messenger>(new Messenger(std::move(runtime)));
+  for (Duration* timeout : {&config.handshake_timeout, &config.connection_timeout, &config.session_timeout})
+    *timeout = clamp_timeout(*timeout);
+  std::unique_ptr<Messenger> messenger(
+      new Messenger(std::make_shared<detail::Runtime>(std::move(config), std::move(handlers))));
+  SEQLINK_RETURN_IF_ERROR(messenger->runtime_->start_threads(*messenger));
+  return messenger;
+} catch (const std::bad_alloc&) {
+  return make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
 }
 
 Messenger::Messenger(std::shared_ptr<detail::Runtime> runtime) : runtime_(std::move(runtime)) {}
 
-Messenger::~Messenger() { shutdown(); }
+Messenger::~Messenger() {
+  shutdown();
+  if (is_in_child(*runtime_)) leak_object(std::move(runtime_));
+}
 
 Result<Session> Messenger::open_session(std::string_view peer_name) {
+  SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("open_session"));
   return runtime_->open_session(peer_name);
 }
 
 void Messenger::update_peer(std::string_view peer_name, const PeerInfo& info) {
+  if (is_in_child(*runtime_)) return;
   runtime_->update_peer(peer_name, info);
 }
 
-Result<Address> Messenger::rebind(std::uint16_t port) { return runtime_->rebind(port); }
+Result<Address> Messenger::rebind(std::uint16_t port) {
+  SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("rebind"));
+  return runtime_->rebind(port);
+}
 
 void Messenger::abort_connections() {
+  if (is_in_child(*runtime_)) return;
   for (const auto& link : runtime_->get_links()) link->abort_connection(nullptr);
 }
 
 Result<void> Messenger::replace_credentials(const Credentials& credentials) {
+  SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("replace_credentials"));
   auto context = transport::TlsContext::create(get_name(), credentials, runtime_->get_config().security);
   SEQLINK_RETURN_IF_ERROR(context);
   runtime_->get_connector().replace_tls_context(std::move(*context));
   return {};
 }
 
-void Messenger::mark_joined() { runtime_->mark_joined(); }
+void Messenger::mark_joined() {
+  if (is_in_child(*runtime_)) return;
+  runtime_->mark_joined();
+}
 
 Result<Incarnation> Messenger::advance_incarnation(Incarnation floor) {
+  SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("advance_incarnation"));
   return runtime_->advance_incarnation(floor);
 }
 
-void Messenger::schedule_task(TimePoint time, std::function<void()> task) {
-  runtime_->get_first_loop().schedule_task(time, std::move(task));
+TaskHandle Messenger::schedule_task(TimePoint time, std::function<void()> task) {
+  if (is_in_child(*runtime_)) return {};
+  return runtime_->schedule_task(runtime_->get_first_loop(), time, std::move(task));
 }
 
-void Messenger::shutdown() { runtime_->shutdown(); }
+TaskHandle Messenger::schedule_task(const Session& session, TimePoint time, std::function<void()> task) {
+  const detail::PeerLink& link = *session.handle_->link;
+  if (is_in_child(link.get_runtime())) return {};
+  return link.get_runtime().schedule_task(link.get_loop(), time, std::move(task));
+}
+
+bool TaskHandle::cancel() const {
+  const auto runtime = runtime_.lock();
+  return runtime && !is_in_child(*runtime) && loop_->cancel_task({time_, id_});
+}
+
+void Messenger::shutdown() {
+  if (is_in_child(*runtime_)) return;
+  runtime_->shutdown();
+}
 
 const std::string& Messenger::get_name() const { return runtime_->get_config().name; }
 
-Incarnation Messenger::get_incarnation() const { return runtime_->get_incarnation(); }
+Incarnation Messenger::get_incarnation() const {
+  if (is_in_child(*runtime_)) return {};
+  return runtime_->get_incarnation();
+}
 
-Address Messenger::get_listen_address() const { return runtime_->get_listen_address(); }
+Address Messenger::get_listen_address() const {
+  if (is_in_child(*runtime_)) return {};
+  return runtime_->get_listen_address();
+}
 
-std::size_t Messenger::get_max_message_bytes() const { return runtime_->get_config().max_message_bytes; }
+std::size_t Messenger::get_max_message_bytes(Channel channel) const {
+  SEQLINK_ASSERT(channel < kChannelCount, "channel {}", channel);
+  return runtime_->get_max_message_bytes(channel);
+}
 
 std::vector<SessionStatus> Messenger::list_sessions(bool include_round_trip_time) const {
+  if (is_in_child(*runtime_)) return {};
   const auto links = runtime_->get_links();
   std::vector<SessionStatus> sessions;
   sessions.reserve(links.size());
@@ -108,6 +167,9 @@ std::vector<SessionStatus> Messenger::list_sessions(bool include_round_trip_time
   return sessions;
 }
 
-MessengerMetrics Messenger::get_metrics() const { return runtime_->get_metrics(); }
+MessengerMetrics Messenger::get_metrics() const {
+  if (is_in_child(*runtime_)) return {};
+  return runtime_->get_metrics();
+}
 
 }  // namespace seqlink

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "common/incarnation.h"
 #include "common/log.h"
-#include "common/thread.h"
 #include "messenger/visit_links.h"
 
 namespace seqlink::detail {
@@ -48,12 +48,16 @@ Runtime::Runtime(MessengerConfig config, Handlers handlers)
                      config_.connection_timeout,
                      config_.session_timeout,
                      &send_budget_,
-                     &inbox_budget_},
+                     &inbox_budget_,
+                     std::make_shared<session::DeadlockDetector>(),
+                     std::make_shared<session::ReplayWindow>(),
+                     config_.payload_alignment_bytes},
       listen_address_{config_.listen_address.ip, 0} {
   for (const auto& [name, address] : config_.peer_addresses) update_peer(name, {.address = address});
 }
 
-Result<void> Runtime::start_threads() {
+Result<void> Runtime::start_threads(Messenger& messenger) {
+  messenger_ = &messenger;
   auto tls_context = transport::TlsContext::create(config_.name, config_.credentials, config_.security);
   SEQLINK_RETURN_IF_ERROR(tls_context);
   auto file = IncarnationFile::open(config_.is_client ? std::filesystem::path() : config_.data_directory);
@@ -90,9 +94,28 @@ Result<void> Runtime::start_threads() {
     SEQLINK_RETURN_IF_ERROR(address);
     listen_address_ = std::move(*address);
   }
+  schedule_maintenance();
+  if (handlers_.on_start) handlers_.on_start(messenger);
   for (const auto& loop : loops_) SEQLINK_RETURN_IF_ERROR(loop->start_threads());
   connector_->start_thread();
   return {};
+}
+
+void Runtime::schedule_maintenance() {
+  get_first_loop().schedule_task(Clock::now() + ChannelStallDetector::kCheckInterval, [this] {
+    channel_stall_detector_.check_links(config_.name, get_links());
+    schedule_maintenance();
+  });
+}
+
+TaskHandle Runtime::schedule_task(EventLoop& loop, TimePoint time, Task task) {
+  const TaskKey key = loop.schedule_task(time, std::move(task));
+  TaskHandle handle;
+  handle.runtime_ = weak_from_this();
+  handle.loop_ = &loop;
+  handle.time_ = key.time;
+  handle.id_ = key.id;
+  return handle;
 }
 
 void Runtime::shutdown() {
@@ -108,7 +131,7 @@ void Runtime::shutdown() {
     return;
 
   const std::lock_guard shutdown_lock(shutdown_mutex_);
-  connector_->stop_thread();
+  if (connector_) connector_->stop_thread();
   for (const auto& loop : loops_) loop->join_threads();
   handlers_ = {};
   const std::lock_guard identity_lock(identity_mutex_);
@@ -132,8 +155,6 @@ std::shared_ptr<PeerLink> Runtime::create_link(std::string_view peer_name) {
   link->set_may_connect(may_connect_to(peer_name));
   links_.emplace(peer_name, link);
   loop.add_link(link);
-  if (config_.limit_wakeups && links_.size() == WakeupLimiter::kMinPeerCount)
-    connector_->post_task(&set_batch_policy);
   return link;
 }
 
@@ -175,7 +196,22 @@ Result<Session> Runtime::open_session(std::string_view peer_name) {
   return make_open_error(ErrorCode::not_found, "the client instance has no session");
 }
 
+Incarnation Runtime::get_known_incarnation(std::string_view peer_name) const {
+  const std::lock_guard lock(table_mutex_);
+  if (const auto link = find_link(peer_name))
+    return link->inspect_peer(std::mem_fn(&session::Peer::get_known_incarnation));
+  const auto entry = address_book_.find(peer_name);
+  return entry != address_book_.end() ? entry->second.incarnation : Incarnation{};
+}
+
 void Runtime::update_peer(std::string_view peer_name, const PeerInfo& info) {
+  if (info.incarnation > get_max_incarnation()) {
+    SEQLINK_LOG(warning, "{}: ignoring update_peer for {:.100}: incarnation {} exceeds the maximum",
+                config_.name, peer_name, info.incarnation.value);
+    return;
+  }
+  const std::lock_guard lock(peer_update_mutex_);
+  if (info.incarnation.value != 0 && info.incarnation < get_known_incarnation(peer_name)) return;
   PeerInfo resolved = info;
   if (info.address && resolver_.set_peer_address(std::string(peer_name), *info.address))
     resolved.address.reset();
@@ -258,6 +294,7 @@ MessengerMetrics Runtime::get_metrics() const {
   for (const auto& loop : loops_)
     visit_links(*loop->get_links(), [&](const PeerLink& link) { link.add_metrics(metrics); });
   connector_->add_metrics(metrics);
+  metrics.stalled_channels = channel_stall_detector_.get_stalled_channels();
   metrics.protocol_errors += protocol_error_count_;
   metrics.send_queue_bytes = send_budget_.get_used_bytes();
   metrics.peak_send_queue_bytes = send_budget_.get_peak_bytes();

@@ -10,6 +10,8 @@
 #include <mutex>
 #include <vector>
 
+#include "common/fork.h"
+#include "messenger/channel_stall_detector.h"
 #include "messenger/incarnation_file.h"
 #include "messenger/peer_link.h"
 #include "messenger/peer_resolver.h"
@@ -23,7 +25,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
  public:
   // Precondition: `config` is valid, and its max_message_bytes is the effective maximum.
   Runtime(MessengerConfig config, Handlers handlers);
-  [[nodiscard]] Result<void> start_threads();
+  // After an error, the caller calls shutdown.
+  [[nodiscard]] Result<void> start_threads(Messenger& messenger);
   void shutdown();
 
   // runtime.cc
@@ -33,6 +36,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Address get_listen_address() const;
   [[nodiscard]] std::vector<std::shared_ptr<PeerLink>> get_links() const;
   [[nodiscard]] MessengerMetrics get_metrics() const;
+  TaskHandle schedule_task(EventLoop& loop, TimePoint time, Task task);
   void remove_link(const std::shared_ptr<PeerLink>& link);
   void report_protocol_error(std::string_view peer_name, const Error& error);
 
@@ -43,6 +47,11 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void handle_session_opened();  // Takes no lock.
   void handle_superseded(std::string_view reporter_name, Incarnation own, Incarnation reported);
 
+  [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
+  [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
+  [[nodiscard]] std::size_t get_max_message_bytes(Channel /*channel*/) const {
+    return config_.max_message_bytes;
+  }
   [[nodiscard]] const MessengerConfig& get_config() const { return config_; }
   [[nodiscard]] const session::PeerSettings& get_peer_settings() const { return peer_settings_; }
   [[nodiscard]] transport::Connector& get_connector() { return *connector_; }
@@ -55,6 +64,9 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] bool may_connect_to(std::string_view peer_name) const;
   [[nodiscard]] bool may_connect_to_any_peer() const { return may_connect_to({}); }
 
+  [[nodiscard]] bool may_supersede(std::string_view reporter_name) const;
+  [[nodiscard]] Incarnation get_known_incarnation(std::string_view peer_name) const;
+  void schedule_maintenance();
   // Precondition: info.address, if set, is no host name.
   void update_resolved_peer(std::string_view peer_name, const PeerInfo& info);
   void handle_dialed(transport::EstablishedConnection established);
@@ -65,6 +77,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void apply_identity(std::optional<session::Identity> identity, ResetReason reason);
 
   const MessengerConfig config_;
+  const ForkDetector fork_detector_;
+  Messenger* messenger_ = nullptr;
   Handlers handlers_;  // Cleared by shutdown, after the threads have ended.
   session::MemoryBudget send_budget_;
   session::MemoryBudget inbox_budget_;
@@ -73,9 +87,11 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::unique_ptr<transport::Connector> connector_;
   std::atomic<bool> has_joined_ = false;
   std::atomic<std::uint64_t> protocol_error_count_ = 0;
+  ChannelStallDetector channel_stall_detector_;
 
-  std::mutex shutdown_mutex_;  // Held while the threads are joined.
-  std::mutex identity_mutex_;  // Orders changes of identity, with their disk writes. Before table_mutex_.
+  std::mutex peer_update_mutex_;  // Serializes update_peer. Before the mutex of resolver_.
+  std::mutex shutdown_mutex_;     // Held while the threads are joined.
+  std::mutex identity_mutex_;     // Orders changes of identity, with their disk writes. Before table_mutex_.
   IncarnationFile incarnation_file_;
 
   mutable std::mutex table_mutex_;  // Guards the members below. Before a PeerLink's mutex.

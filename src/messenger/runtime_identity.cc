@@ -1,4 +1,5 @@
 // The process's own incarnation: joining, advancing and being superseded.
+#include "common/incarnation.h"
 #include "common/log.h"
 #include "messenger/runtime.h"
 
@@ -58,7 +59,24 @@ void Runtime::apply_identity(std::optional<session::Identity> identity, ResetRea
   }
 }
 
-void Runtime::handle_superseded(std::string_view /*reporter_name*/, Incarnation own, Incarnation reported) {
+bool Runtime::may_supersede(std::string_view reporter_name) const {
+  const PeerRole role = get_peer_role(reporter_name);
+  const bool is_client_instance = get_certificate_name(reporter_name) != reporter_name;
+  if (role == PeerRole::monitor && !is_client_instance) return true;
+  if (config_.supersede_policy == SupersedePolicy::monitors ||
+      get_peer_role(config_.name) == PeerRole::monitor)
+    return false;
+  return !has_joined_ || (role == PeerRole::daemon && !is_client_instance);
+}
+
+void Runtime::handle_superseded(std::string_view reporter_name, Incarnation own, Incarnation reported) {
+  const bool is_in_range = reported < get_max_incarnation();
+  if (!is_in_range || !may_supersede(reporter_name)) {
+    SEQLINK_LOG(warning, "{}: ignoring incarnation {} of this name, reported by {}: {}", config_.name,
+                reported.value, reporter_name,
+                is_in_range ? "that peer may not supersede this process" : "it exceeds the maximum");
+    return;
+  }
   const std::lock_guard identity_lock(identity_mutex_);
   if (const std::lock_guard lock(table_mutex_);
       is_shutting_down_ || is_superseded_ || own != identity_.incarnation) {

@@ -1,80 +1,91 @@
-// The public Session and DeliveryToken.
-#include <algorithm>
-
-#include "messenger/peer_link.h"
-#include "seqlink/messenger.h"
+// The public Session.
+#include "common/deadline.h"
+#include "messenger/event_dispatch.h"
+#include "messenger/pending_delivery.h"
+#include "messenger/runtime.h"
 
 namespace seqlink {
 namespace {
 
-// Clamped, so that Duration::max() does not overflow.
-TimePoint get_deadline(Duration timeout) {
-  return Clock::now() + std::clamp(timeout, Duration::zero(), Duration(std::chrono::years(100)));
+bool is_in_child(const std::shared_ptr<detail::SessionHandle>& handle) {
+  return handle->fork_detector.is_in_child();
 }
 
 }  // namespace
 
-SendResult Session::send(const Message& message, SendPriority) const {
+SendResult Session::send(const Message& message) const {
+  if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   return handle_->link->send_message(*handle_, message, std::nullopt);
 }
 
-SendResult Session::send_wait(const Message& message, Duration timeout, SendPriority) const {
+SendResult Session::send_wait(const Message& message, Duration timeout) const {
+  if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
-  return handle_->link->send_message(*handle_, message, get_deadline(timeout));
+  return handle_->link->send_message(*handle_, message, make_deadline(timeout));
 }
 
-tl::expected<void, ErrorCode> Session::flush(Duration timeout) const {
+Expected<void, ErrorCode> Session::call(const Message& request, Duration timeout,
+                                        CallCallback callback) const {
+  if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
+  detail::PendingDelivery* source = detail::get_running_delivery();
+  if (source != nullptr && request.channel <= source->channel) source = nullptr;
+  return handle_->start_call(request, timeout, std::move(callback), source);
+}
+
+Expected<void, ErrorCode> Session::flush(Duration timeout) const {
+  if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
-  return handle_->link->flush_session(*handle_, get_deadline(timeout));
+  return handle_->link->flush_session(*handle_, make_deadline(timeout));
 }
 
 void Session::request_confirmation() const {
+  if (is_in_child(handle_)) return;
   handle_->link->update_peer([&](session::Peer& peer) { peer.request_confirmation(*handle_); });
 }
 
-void Session::pause_delivery(std::optional<Channel> channel) const {
-  handle_->link->update_peer([&](session::Peer& peer) { peer.set_paused(*handle_, channel, true); });
+void Session::pause_delivery(Channel channel) const {
+  if (is_in_child(handle_)) return;
+  handle_->link->update_peer(
+      [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, true); });
 }
 
-void Session::resume_delivery(std::optional<Channel> channel) const {
-  handle_->link->update_peer([&](session::Peer& peer) { peer.set_paused(*handle_, channel, false); });
+void Session::resume_delivery(Channel channel) const {
+  if (is_in_child(handle_)) return;
+  handle_->link->update_peer(
+      [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, false); });
 }
 
-void Session::close() const { handle_->link->close_session(*handle_); }
+void Session::close() const {
+  if (!is_in_child(handle_)) handle_->link->close_session(*handle_);
+}
 
-void Session::abort_connection() const { handle_->link->abort_connection(handle_.get()); }
+void Session::abort_connection() const {
+  if (!is_in_child(handle_)) handle_->link->abort_connection(handle_.get());
+}
 
 const std::string& Session::get_peer_name() const { return handle_->link->get_name(); }
+
+PeerRole Session::get_peer_role() const { return seqlink::get_peer_role(get_peer_name()); }
+
+Messenger& Session::get_messenger() const { return handle_->link->get_runtime().get_messenger(); }
 
 std::uint64_t Session::get_id() const { return handle_->id; }
 
 bool Session::is_reset() const {
-  return handle_->link->inspect_peer([&](const session::Peer&) { return handle_->reset_reason.has_value(); });
+  return is_in_child(handle_) ||
+         handle_->link->inspect_peer([&](const session::Peer&) { return handle_->reset_reason.has_value(); });
 }
 
 SequenceNumber Session::get_confirmed_sequence(Channel channel) const {
   SEQLINK_ASSERT(channel < kChannelCount, "channel {}", channel);
+  if (is_in_child(handle_)) return {};
   return handle_->link->inspect_peer(
       [&](const session::Peer&) { return handle_->channels[channel].send_queue.confirmed; });
 }
 
-SessionStatus Session::get_status() const { return *handle_->link->get_status(handle_.get()); }
-
-DeliveryToken& DeliveryToken::operator=(DeliveryToken&& other) noexcept {
-  if (this != &other) {
-    release();
-    handle_ = std::move(other.handle_);
-    channel_ = other.channel_;
-    sequence_ = other.sequence_;
-  }
-  return *this;
-}
-
-void DeliveryToken::release() {
-  if (const auto handle = std::move(handle_)) {
-    handle->link->update_peer(
-        [&](session::Peer& peer) { peer.release_message(*handle, channel_, sequence_); });
-  }
+SessionStatus Session::get_status() const {
+  if (is_in_child(handle_)) return {.peer_name = get_peer_name()};
+  return *handle_->link->get_status(handle_.get());
 }
 
 }  // namespace seqlink

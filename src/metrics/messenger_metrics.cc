@@ -21,7 +21,7 @@ Metric make_duration_gauge(const char* name, const char* help, Duration value) {
 }  // namespace
 
 std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
-  return {
+  std::vector<Metric> metrics = {
       make_counter("messages_accepted", "Messages accepted by send.", values.messages_accepted),
       make_counter("messages_delivered", "Messages passed to on_message.", values.messages_delivered),
       make_counter("messages_replayed", "Messages sent again after a reconnect.", values.messages_replayed),
@@ -51,7 +51,15 @@ std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
       make_gauge("peak_inbox_bytes", "Maximum of seqlink_inbox_bytes.", values.peak_inbox_bytes),
       make_duration_gauge("dispatch_stall", "Elapsed time of the longest running handler.",
                           values.dispatch_stall),
+      make_gauge("stalled_channels", "Channels whose oldest received message is unconfirmed for 5 s or more.",
+                 values.stalled_channels.size()),
   };
+  for (const StalledChannel& stalled : values.stalled_channels) {
+    metrics.push_back(make_duration_gauge("channel_stall", "How long a stalled channel has made no progress.",
+                                          stalled.duration));
+    metrics.back().labels = {{"peer", stalled.peer_name}, {"channel", std::to_string(stalled.channel)}};
+  }
+  return metrics;
 }
 
 }  // namespace seqlink::metrics

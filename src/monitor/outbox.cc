@@ -32,11 +32,15 @@ void Outbox::handle_writable() {
   for (; !backlog_.empty() && try_send(backlog_.front()); backlog_.pop_front()) {
     backlog_bytes_ -= backlog_.front().payload.size() + kMessageOverheadBytes;
   }
-  if (backlog_.empty() && std::exchange(is_delivery_paused_, false)) session_.resume_delivery();
+  if (backlog_.empty() && std::exchange(is_delivery_paused_, false)) {
+    for (Channel channel = 0; channel < kChannelCount; ++channel) session_.resume_delivery(channel);
+  }
 }
 
 void Outbox::pause_delivery_during_backlog() {
-  if (has_backlog() && !std::exchange(is_delivery_paused_, true)) session_.pause_delivery();
+  if (has_backlog() && !std::exchange(is_delivery_paused_, true)) {
+    for (Channel channel = 0; channel < kChannelCount; ++channel) session_.pause_delivery(channel);
+  }
 }
 
 }  // namespace seqlink::monitor

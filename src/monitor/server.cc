@@ -200,7 +200,7 @@ class MessengerServer final : public Server, Environment {
     }
     // Consensus and the map repeat what is lost, so only a sync needs the backlog.
     if (message.channel == kSyncChannel) return outbox->second.send_message(std::move(message));
-    std::ignore = outbox->second.get_session().send(message, SendPriority::dependent);
+    std::ignore = outbox->second.get_session().send(message);
   }
 
   void send_to_client(const std::string& client_name, Message message) override {

@@ -61,6 +61,7 @@ struct PeerSettings {
   MemoryBudget* inbox_budget = nullptr;
   std::shared_ptr<DeadlockDetector> deadlock_detector = std::make_shared<DeadlockDetector>();
   std::shared_ptr<ReplayWindow> replay_window = std::make_shared<ReplayWindow>();
+  std::size_t payload_alignment_bytes = 1;
 };
 
 struct Event {
@@ -91,7 +92,15 @@ class Peer {
   [[nodiscard]] SendResult send_message(SessionState& session, const Message& message, bool is_dependent);
   void request_confirmation(SessionState& session);
   void set_paused(SessionState& session, std::optional<Channel> channel, bool is_paused);
-  void close_session(SessionState& session, TimePoint now);
+  void close_session(SessionState& session, ResetReason reason, TimePoint now);
+  void close_session(SessionState& session, TimePoint now) {
+    close_session(session, ResetReason::local_close, now);
+  }
+  // The oldest received message that is not released, or 0.
+  [[nodiscard]] SequenceNumber get_oldest_held_sequence(const SessionState& session, Channel channel) const {
+    const Inbox& inbox = session.channels[channel].inbox;
+    return inbox.entries.empty() ? SequenceNumber{} : inbox.delivered.get_next();
+  }
   [[nodiscard]] bool has_event() const;
   // Precondition: has_event(), and the previous event's handler has returned.
   [[nodiscard]] Event take_event();
@@ -122,6 +131,7 @@ class Peer {
   void observe_incarnation(Incarnation incarnation, bool is_retired, TimePoint now);
   // Resets the session and closes every connection. Without `identity`, the Peer stays stopped.
   void change_identity(std::optional<Identity> identity, ResetReason reason, TimePoint now);
+  [[nodiscard]] Incarnation get_known_incarnation() const { return peer_identity_.incarnation; }
   [[nodiscard]] ConnectionId get_active_connection() const { return active_.id; }
 
   // Frames (peer_receive.cc and peer_transmit.cc).
@@ -172,6 +182,8 @@ class Peer {
     std::size_t received_offset = 0;
     PayloadBuffer partial_payload;
     MessageHeader partial_header;
+    Payload partial_metadata;
+    detail::CallTag partial_call_tag;
   };
 
   struct ReplayPacing {

@@ -7,10 +7,17 @@
 namespace seqlink::session {
 namespace {
 
-static_assert(kChannelCount == 4);
+static_assert(kChannelCount == 8);
 template <typename PerChannel>
 std::array<PerChannel, kChannelCount> make_channels(MemoryBudget& budget) {
-  return {{{budget, 0}, {budget, 1}, {budget, 2}, {budget, 3}}};
+  return {{{budget, 0},
+           {budget, 1},
+           {budget, 2},
+           {budget, 3},
+           {budget, 4},
+           {budget, 5},
+           {budget, 6},
+           {budget, 7}}};
 }
 
 std::optional<Channel> find_dispatchable_channel(const SessionState& session) {
@@ -74,7 +81,8 @@ SendResult Peer::send_message(SessionState& session, const Message& message, boo
   }
   if (message.channel >= kChannelCount) return tl::unexpected(ErrorCode::invalid_argument);
   const std::size_t payload_size = message.payload.size();
-  if (payload_size > settings_.send_budget->get_max_message_bytes()) {
+  if (payload_size > settings_.send_budget->get_max_message_bytes() ||
+      message.metadata.size() > kMaxMetadataBytes) {
     return tl::unexpected(ErrorCode::message_too_large);
   }
   use_channel(message.channel);
@@ -126,9 +134,9 @@ void Peer::set_paused(SessionState& session, std::optional<Channel> channel, boo
   }
 }
 
-void Peer::close_session(SessionState& session, TimePoint now) {
+void Peer::close_session(SessionState& session, ResetReason reason, TimePoint now) {
   if (!session.reset_reason) {
-    reset_session(ResetReason::local_close, now);
+    reset_session(reason, now);
     update_dial();
   }
   for (Channel channel = 0; channel < kChannelCount; ++channel) discard_undispatched(session, channel);

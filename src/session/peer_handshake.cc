@@ -273,6 +273,8 @@ void Peer::reset_session(ResetReason reason, TimePoint now) {
       writer.write_frame(wire::Close{});
     } else if (reason == ResetReason::message_too_large) {
       writer.write_frame(wire::Close{wire::Close::kMessageTooLarge});
+    } else if (reason == ResetReason::delivery_abandoned) {
+      writer.write_frame(wire::Close{wire::Close::kDeliveryAbandoned});
     } else if (reason == ResetReason::deadlock) {
       writer.write_frame(wire::Close{wire::Close::kDeadlock});
     }

@@ -15,6 +15,7 @@ tl::unexpected<Error> make_protocol_error(fmt::format_string<Arguments...> forma
 
 ResetReason get_reset_reason(const wire::Close& close) {
   if (close.cause == wire::Close::kMessageTooLarge) return ResetReason::message_too_large;
+  if (close.cause == wire::Close::kDeliveryAbandoned) return ResetReason::delivery_abandoned;
   return close.cause == wire::Close::kDeadlock ? ResetReason::deadlock : ResetReason::peer_closed;
 }
 
@@ -126,7 +127,11 @@ Result<void> Peer::handle_data(const wire::Data& data) {
   cursor.is_receiving = true;
   cursor.received_offset = 0;
   cursor.partial_header = MessageHeader(data.header);
-  cursor.partial_payload = PayloadBuffer(data.payload_size);
+  cursor.partial_payload = PayloadBuffer(
+      data.payload_size,
+      data.payload_size >= settings_.payload_alignment_bytes ? settings_.payload_alignment_bytes : 1);
+  cursor.partial_metadata = Payload::copy_from(data.metadata);
+  cursor.partial_call_tag = {data.call_tag};
   return append_fragment(data.channel, data.fragment);
 }
 
@@ -142,7 +147,8 @@ Result<void> Peer::append_fragment(Channel channel, wire::Bytes fragment) {
   if (cursor.received_offset < payload.size()) return {};
   cursor.is_receiving = false;
   current_->channels[channel].inbox.entries.push_back(
-      {.message = {std::move(cursor.partial_payload).to_payload(), cursor.partial_header, channel},
+      {.message = {std::move(cursor.partial_payload).to_payload(), cursor.partial_header, channel,
+                   std::move(cursor.partial_metadata), cursor.partial_call_tag},
        .cost = get_message_cost(payload.size())});
   return {};
 }

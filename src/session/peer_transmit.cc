@@ -148,8 +148,10 @@ bool Peer::write_fragment(wire::FrameWriter& writer, Channel channel) {
   const SequenceNumber sequence = cursor.written.get_next();
   const Message& message = get_message(queue, sequence);
   const wire::Bytes rest = message.payload.get_bytes().subspan(cursor.written_offset);
-  const wire::Bytes fragment =
-      rest.first(std::min(rest.size(), writer.get_free_size() - wire::kMaxDataOverheadBytes));
+  const std::size_t overhead_bytes =
+      wire::kMaxDataOverheadBytes + (cursor.is_writing ? 0 : message.metadata.size());
+  if (writer.get_free_size() < overhead_bytes) return false;
+  const wire::Bytes fragment = rest.first(std::min(rest.size(), writer.get_free_size() - overhead_bytes));
   if (cursor.is_writing) {
     writer.write_frame(wire::Continuation{channel, fragment});
   } else {
@@ -159,7 +161,8 @@ bool Peer::write_fragment(wire::FrameWriter& writer, Channel channel) {
     if (sequence <= queue.started) ++messages_replayed_;
     queue.started = std::max(queue.started, sequence);
     writer.write_frame(wire::Data{channel, sequence, static_cast<std::uint32_t>(rest.size()),
-                                  message.header.get_bytes(), fragment});
+                                  message.header.get_bytes(), fragment, message.metadata.get_bytes(),
+                                  message.call_tag.value});
   }
   cursor.is_writing = fragment.size() < rest.size();
   cursor.written_offset = cursor.is_writing ? cursor.written_offset + fragment.size() : 0;

@@ -78,9 +78,13 @@ struct Data {
   std::uint32_t payload_size = 0;
   Bytes header;
   Bytes fragment;
-  void visit_fields(auto&& visit) { visit(channel, sequence, payload_size, header, fragment); }
+  Bytes metadata;
+  std::uint64_t call_tag = 0;
+  void visit_fields(auto&& visit) {
+    visit(channel, sequence, payload_size, header, fragment, metadata, call_tag);
+  }
 };
-inline constexpr std::size_t kMaxDataOverheadBytes = 22 + MessageHeader::kMaxBytes;
+inline constexpr std::size_t kMaxDataOverheadBytes = 34 + MessageHeader::kMaxBytes;
 
 struct Continuation {
   Channel channel = 0;
@@ -134,6 +138,7 @@ struct Keepalive {
 struct Close {
   static constexpr std::uint8_t kMessageTooLarge = 1;
   static constexpr std::uint8_t kDeadlock = 2;
+  static constexpr std::uint8_t kDeliveryAbandoned = 3;
 
   std::uint8_t cause = 0;
   void visit_fields(auto&& visit) { visit(cause); }

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <map>
 #include <optional>
 
 #include "cli/stop_signal.h"
@@ -30,7 +29,7 @@ class Receiver {
                           (header.kind == ChunkKind::data || header.kind == ChunkKind::end);
     const std::string& peer_name = delivery.session.get_peer_name();
     const bool is_allowed = sender_name_.empty() || get_certificate_name(peer_name) == sender_name_;
-    if (!session_ && is_allowed && is_chunk && !withheld_tokens_.contains(delivery.session.get_id())) {
+    if (!session_ && is_allowed && is_chunk) {
       session_ = delivery.session;
     }
     if (delivery.session != session_) {
@@ -50,7 +49,6 @@ class Receiver {
   // After the end message, the sender closes the session once it has the confirmation. Exiting before that
   // could lose the confirmation with a connection, and make a complete transfer look failed.
   void handle_reset(const Session& session, const ResetNotice& notice) {
-    withheld_tokens_.erase(session.get_id());
     if (session != session_) return;
     if (!error_ && notice.reason != ResetReason::shutdown) {
       error_ = {ErrorCode::session_reset,
@@ -67,9 +65,9 @@ class Receiver {
   }
 
  private:
-  // Keeps the first refused message's token until the reset, so that neither it nor a later one is confirmed.
-  void refuse_message(Delivery& delivery) {
-    withheld_tokens_.try_emplace(delivery.session.get_id(), std::move(delivery.token));
+  // Neither this message nor a later one of its session is confirmed or dispatched.
+  static void refuse_message(Delivery& delivery) {
+    const DeferredConfirmation confirmation = delivery.defer_confirmation();
     delivery.session.close();
   }
 
@@ -92,7 +90,6 @@ class Receiver {
   std::string sender_name_;
   const StopSignal& stop_;
   Session session_;
-  std::map<std::uint64_t, DeliveryToken> withheld_tokens_;  // By session ID.
   std::uint64_t written_bytes_ = 0;
   bool is_complete_ = false;
   std::optional<Error> error_;

@@ -61,9 +61,12 @@ void Receiver::handle_message(seqlink::Delivery& delivery) {
     record.flags |= kPausedDeliveryFlag;
   const bool is_withheld = withholdings_[{record.peer_index, record.channel}].end_time > Clock::now();
   if (header.spec.action == Action::forward && header.spec.remaining_hops > 0) {
-    forward_delivery({std::move(delivery), &record, header.spec});
+    forward_delivery(
+        {delivery.session, delivery.message.payload, delivery.defer_confirmation(), &record, header.spec});
   } else if (is_withheld || header.spec.pattern_offset % 100 < token_percent_) {
-    schedule_release({std::move(delivery), &record, header.spec}, record.peer_index);
+    schedule_release(
+        {delivery.session, delivery.message.payload, delivery.defer_confirmation(), &record, header.spec},
+        record.peer_index);
   } else {
     record.release_ns = get_time_ns();
   }
@@ -74,7 +77,7 @@ void Receiver::forward_delivery(HeldDelivery held) {
   held.spec.remaining_hops = std::min(held.spec.remaining_hops, max_remaining_hops_.load()) - 1;
   const std::string& next_hop_name = forward_names_[held.spec.pattern_offset % forward_names_.size()];
   if (const auto next_hop = messenger_.load()->open_session(next_hop_name)) {
-    const auto result = traffic_.send_message(*next_hop, held.spec, held.delivery.message.payload);
+    const auto result = traffic_.send_message(*next_hop, held.spec, held.payload);
     if (!result && result.error() == seqlink::ErrorCode::would_block) {
       pause_channel(held);
       blocked_forwards_[next_hop->get_id()].push_back(std::move(held));
@@ -96,17 +99,21 @@ void Receiver::schedule_release(HeldDelivery held, std::uint32_t peer_index) {
 
 void Receiver::pause_channel(HeldDelivery& held) {
   held.is_paused = true;
-  paused_channels_.emplace(held.delivery.session.get_id(), get_pause_scope(held.spec.channel));
-  held.delivery.session.pause_delivery(get_pause_scope(held.spec.channel));
+  paused_channels_.emplace(held.session.get_id(), get_pause_scope(held.spec.channel));
+  for (seqlink::Channel channel = 0; channel < seqlink::kChannelCount; ++channel) {
+    if (pauses_whole_session_ || channel == held.spec.channel) held.session.pause_delivery(channel);
+  }
 }
 
 void Receiver::release_delivery(HeldDelivery& held) {
-  held.delivery.message = {};
+  held.payload = {};
   held.record->release_ns = get_time_ns();
-  held.delivery.token.release();
+  held.confirmation.confirm();
   if (held.is_paused) {
-    paused_channels_.erase({held.delivery.session.get_id(), get_pause_scope(held.spec.channel)});
-    held.delivery.session.resume_delivery(get_pause_scope(held.spec.channel));
+    paused_channels_.erase({held.session.get_id(), get_pause_scope(held.spec.channel)});
+    for (seqlink::Channel channel = 0; channel < seqlink::kChannelCount; ++channel) {
+      if (pauses_whole_session_ || channel == held.spec.channel) held.session.resume_delivery(channel);
+    }
   }
 }
 
@@ -116,7 +123,7 @@ void Receiver::handle_writable(const seqlink::Session& session) {
   const std::scoped_lock lock(mutex_);
   std::deque<HeldDelivery> still_blocked;
   for (HeldDelivery& held : blocked_forwards_[session.get_id()]) {
-    const auto result = traffic_.send_message(session, held.spec, held.delivery.message.payload);
+    const auto result = traffic_.send_message(session, held.spec, held.payload);
     if (!result && result.error() == seqlink::ErrorCode::would_block) {
       still_blocked.push_back(std::move(held));
     } else {

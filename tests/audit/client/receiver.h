@@ -1,5 +1,5 @@
 // The application's handlers: they record each delivery and reset, reply, forward with the backpressure
-// pattern of docs/guides/messenger.md, and pass delivery tokens to a worker thread.
+// pattern of docs/guides/messenger.md, and pass deferred confirmations to a worker thread.
 #pragma once
 
 #include <condition_variable>
@@ -33,7 +33,9 @@ class Receiver {
 
  private:
   struct HeldDelivery {
-    seqlink::Delivery delivery;
+    seqlink::Session session;
+    seqlink::Payload payload;
+    seqlink::DeferredConfirmation confirmation;
     TrafficRecord* record = nullptr;
     MessageSpec spec;
     bool is_paused = false;
@@ -48,7 +50,7 @@ class Receiver {
   void handle_connection_change(const seqlink::Session& session, const seqlink::ConnectionChange& change);
   void handle_reset(const seqlink::Session& session, const seqlink::ResetNotice& notice);
 
-  // The argument of pause_delivery that stops `channel`.
+  // The channel that is paused to stop `channel`, or nothing for all channels.
   [[nodiscard]] std::optional<seqlink::Channel> get_pause_scope(seqlink::Channel channel) const {
     return pauses_whole_session_ ? std::nullopt : std::optional(channel);
   }

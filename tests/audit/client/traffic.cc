@@ -71,8 +71,7 @@ std::optional<TrafficHeader> Traffic::verify_message(const seqlink::Message& mes
 
 seqlink::SendResult Traffic::send_message(const seqlink::Session& session, const MessageSpec& spec,
                                           const seqlink::Payload& payload,
-                                          std::optional<seqlink::Duration> timeout,
-                                          seqlink::SendPriority priority) {
+                                          std::optional<seqlink::Duration> timeout) {
   TrafficRecord& record = start_record(session);
   record.channel = spec.channel;
   record.payload_bytes = spec.payload_bytes;
@@ -81,8 +80,7 @@ seqlink::SendResult Traffic::send_message(const seqlink::Session& session, const
 
   const TrafficHeader header{process_id_, recorder_.get_slot_index(&record), spec};
   const seqlink::Message message{payload, encode_header(header), spec.channel};
-  const auto result =
-      timeout ? session.send_wait(message, *timeout, priority) : session.send(message, priority);
+  const auto result = timeout ? session.send_wait(message, *timeout) : session.send(message);
   record.end_ns = get_time_ns();
   record.sequence = result ? result->value : 0;
   publish_field(record.result, result ? kOkResult : encode_error(result.error()));

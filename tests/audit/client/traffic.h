@@ -71,8 +71,7 @@ class Traffic {
   // Records a send, or a send_wait if `timeout` is set. `payload` must be make_payload(spec).
   seqlink::SendResult send_message(const seqlink::Session& session, const MessageSpec& spec,
                                    const seqlink::Payload& payload,
-                                   std::optional<seqlink::Duration> timeout = std::nullopt,
-                                   seqlink::SendPriority priority = seqlink::SendPriority::automatic);
+                                   std::optional<seqlink::Duration> timeout = std::nullopt);
 
   // Sets the start time and the session's fields. The caller publishes the record.
   [[nodiscard]] TrafficRecord& start_record(const seqlink::Session& session);

@@ -123,7 +123,7 @@ TEST_F(ApiTest, ChannelsHaveTheirOwnSequencesAndPauseSeparately) {
   }
   session.request_confirmation();
   ASSERT_TRUE(wait_until([&] { return session.get_status().queued_messages == 1; }));
-  EXPECT_THAT(receiver.get_delivered_indexes("daemon.1"), testing::UnorderedElementsAre(0, 2, 3));
+  EXPECT_THAT(receiver.get_delivered_indexes("daemon.1"), testing::UnorderedElementsAre(0, 2, 3, 4, 5, 6, 7));
   EXPECT_EQ(session.get_confirmed_sequence(1), SequenceNumber{0});
   EXPECT_EQ(session.get_confirmed_sequence(2), SequenceNumber{1});
   inbound.resume_delivery(1);
@@ -142,27 +142,27 @@ TEST_F(ApiTest, SmallMessageOvertakesALargeOneOnAnotherChannel) {
   EXPECT_THAT(pair.second.get_delivered_indexes("daemon.1"), ElementsAre(0, 2, 1));
 }
 
-TEST_F(ApiTest, TokensWithholdConfirmationInOrderButNotAReset) {
-  std::array<DeliveryToken, 3> tokens;
-  std::atomic<int> token_count = 0;
+TEST_F(ApiTest, DeferredConfirmationsApplyInOrderAndDoNotDelayAReset) {
+  std::array<DeferredConfirmation, 3> confirmations;
+  std::atomic<int> confirmation_count = 0;
   const TestNode sender(make_config(1));
   const TestNode receiver(make_config(2), {.on_message = [&](Delivery& delivery) {
-                            tokens.at(token_count) = std::move(delivery.token);
-                            ++token_count;
+                            confirmations.at(confirmation_count) = delivery.defer_confirmation();
+                            ++confirmation_count;
                           }});
   const Session session = sender.connect_to(receiver);
   send_messages(session, 0, 3);
   session.request_confirmation();
-  ASSERT_TRUE(wait_until([&] { return token_count == 3; }));
-  tokens[1].release();
+  ASSERT_TRUE(wait_until([&] { return confirmation_count == 3; }));
+  confirmations[1].confirm();
   EXPECT_TRUE(holds_for([&] { return session.get_confirmed_sequence().value == 0; }));
-  tokens[0] = {};
+  confirmations[0].confirm();
   ASSERT_TRUE(wait_until([&] { return session.get_confirmed_sequence().value == 2; }));
   EXPECT_GT(receiver->get_metrics().inbox_bytes, 0U);
   session.close();
   EXPECT_EQ(receiver.wait_for_reset().reason, ResetReason::peer_closed);
   EXPECT_EQ(sender.wait_for_reset().channels[0].unconfirmed.size(), 1U);
-  tokens[2].release();
+  confirmations[2].confirm();
   EXPECT_TRUE(wait_until([&] { return receiver->get_metrics().inbox_bytes == 0; }));
 }
 
@@ -172,14 +172,14 @@ TEST_F(ApiTest, BackpressureRefusesThenSignalsWritable) {
                         {.on_writable = [&](const Session&) { ++writable_count; }});
   const TestNode receiver(make_limited_config(2, kMiB));
   const Session inbound = receiver.open_session("daemon.1");
-  inbound.pause_delivery();
+  inbound.pause_delivery(0);
   const Session session = sender.connect_to(receiver);
   const std::uint64_t count = fill_send_queue(session, kKiB);
   EXPECT_EQ(get_error_code(session.send_wait(make_message(count, kKiB), 50ms)), ErrorCode::timed_out);
   EXPECT_TRUE(inbound.get_status().is_paused);
   EXPECT_EQ(receiver.get_delivery_count(), 0U);
   EXPECT_EQ(writable_count, 0);
-  inbound.resume_delivery();
+  inbound.resume_delivery(0);
   ASSERT_TRUE(wait_until([&] { return writable_count > 0; }));
   send_messages(session, count, 5000, kKiB);
   expect_clean_delivery(sender, session, receiver, count + 5000);
@@ -190,7 +190,7 @@ TEST_F(ApiTest, ResetNoticeReturnsEachUnconfirmedMessageWithItsState) {
   RelayedPair pair(make_config(1), make_config(2));
   const Session session = establish_session(pair.open_first_session());
   const Session inbound = pair.open_second_session();
-  inbound.pause_delivery();
+  inbound.pause_delivery(0);
   send_messages(session, 1, 1);
   ASSERT_TRUE(wait_until([&] { return inbound.get_status().inbox_bytes > 0; }));
   pair.update_relays([](TcpRelay& relay) {
@@ -240,10 +240,11 @@ TEST_F(ApiTest, CloseAndShutdownWakeWaitingCalls) {
 }
 
 TEST_F(ApiTest, ShutdownReportsUnconfirmedMessagesAndHandlesOutliveTheMessenger) {
-  DeliveryToken token;
+  DeferredConfirmation confirmation;
   std::optional<TestNode> node;
-  node.emplace(make_config(1),
-               Handlers{.on_message = [&](Delivery& delivery) { token = std::move(delivery.token); }});
+  node.emplace(make_config(1), Handlers{.on_message = [&](Delivery& delivery) {
+                 confirmation = delivery.defer_confirmation();
+               }});
   const TestNode peer(make_config(2));
   send_messages(peer.connect_to(*node), 0, 1);
   ASSERT_TRUE(node->wait_for_deliveries(1));
@@ -258,22 +259,14 @@ TEST_F(ApiTest, ShutdownReportsUnconfirmedMessagesAndHandlesOutliveTheMessenger)
   EXPECT_EQ(get_error_code((*node)->open_session("daemon.2")), ErrorCode::shutting_down);
   EXPECT_EQ(peer.wait_for_reset().channels[0].unconfirmed.size(), 1U);
   node.reset();
-  token.release();
+  confirmation.confirm();
   EXPECT_TRUE(session.is_reset());
   EXPECT_FALSE(session.send(make_message(2)));
   EXPECT_EQ(session.get_status().peer_name, "daemon.3");
-  session.resume_delivery();
+  session.resume_delivery(0);
   session.abort_connection();
   session.request_confirmation();
   session.close();
-}
-
-TEST_F(ApiTest, MessengerWithoutHandlersConfirmsMessages) {
-  const auto receiver = unwrap_result(Messenger::create(make_config(2), {}));
-  MessengerConfig config = make_config(1);
-  config.peer_addresses["daemon.2"] = receiver->get_listen_address();
-  const TestNode sender(config);
-  EXPECT_EQ(establish_session(sender.open_session("daemon.2")).get_confirmed_sequence(), SequenceNumber{1});
 }
 
 TEST_F(ApiTest, TasksRunInTimeOrderThenCallOrder) {

@@ -86,13 +86,13 @@ TEST_P(IncarnationTest, DelayedAcksOfAnOldSessionConfirmNothing) {
   EXPECT_EQ(pair.first.wait_for_reset().channels[0].unconfirmed.size(), 5U);
   EXPECT_EQ(pair.second.wait_for_reset().reason, ResetReason::peer_closed);
   const Session inbound = pair.open_second_session();
-  inbound.pause_delivery();
+  inbound.pause_delivery(0);
   const Session session = pair.open_first_session();
   send_messages(session, 100, 10);
   pair.relay_to_second.set_stalled(Direction::to_dialer, false);
   ASSERT_TRUE(wait_until([&] { return inbound.get_status().inbox_bytes > 0; }));
   EXPECT_TRUE(holds_for([&] { return session.get_confirmed_sequence().value == 0; }));
-  inbound.resume_delivery();
+  inbound.resume_delivery(0);
   ASSERT_TRUE(session.flush(kTestTimeout));
   EXPECT_EQ(pair.second.get_delivery_count(), 16U);
 }
@@ -198,13 +198,34 @@ TEST_F(RestartTest, DataDirectoryIsLockedWhileItsMessengerExists) {
   EXPECT_TRUE(Messenger::create(make_config(1), {}));
 }
 
-TEST_F(RestartTest, DamagedIncarnationFileIsReportedByName) {
-  ASSERT_TRUE(Messenger::create(make_config(1), {}));
-  const std::filesystem::path path = make_config(1).data_directory / "incarnation";
-  std::ofstream(path) << "damaged";
-  const auto result = Messenger::create(make_config(1), {});
-  ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, testing::HasSubstr(path.string()));
+TEST_F(RestartTest, DamagedIncarnationFileCountsAsEmpty) {
+  const TestNode peer(make_config(2));
+  const Incarnation known_incarnation{std::uint64_t{1} << 60};
+  peer->update_peer("daemon.1", {.incarnation = known_incarnation});
+  std::filesystem::create_directories(make_config(1).data_directory);
+  for (const char* contents :
+       {"", "damaged", "seqlink-incarnation 1 -5\n", "seqlink-incarnation 1 18446744073709551615\n",
+        "seqlink-incarnation 1 99999999999999999999\n"}) {
+    std::ofstream(make_config(1).data_directory / "incarnation") << contents;
+    const TestNode node(make_config(1));
+    EXPECT_LT(node->get_incarnation(), known_incarnation) << contents;
+    node.connect_to(peer);
+    EXPECT_EQ(node.wait_for_reset().reason, ResetReason::incarnation_changed);
+    establish_session(node, peer);
+    EXPECT_GT(node->get_incarnation(), known_incarnation) << contents;
+  }
+}
+
+TEST_F(RestartTest, HighestIncarnationOfTheFirstReleaseHasSuccessors) {
+  const TestNode peer(make_config(2));
+  std::filesystem::create_directories(make_config(1).data_directory);
+  std::ofstream(make_config(1).data_directory / "incarnation")
+      << "seqlink-incarnation 1 9223372036854775807\n";
+  for (std::uint64_t restart_count = 0; restart_count < 3; ++restart_count) {
+    const TestNode node(make_config(1));
+    establish_session(node, peer);
+    EXPECT_EQ(peer.get_deliveries().back().peer_incarnation.value, (std::uint64_t{1} << 63) + restart_count);
+  }
 }
 
 TEST_F(RestartTest, ManyPeersRestartWhileTheyAreDialed) {

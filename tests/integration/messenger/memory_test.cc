@@ -46,17 +46,17 @@ TEST_F(MemoryTest, StuckPeersLeaveSendQueueSpaceForAHealthyOne) {
 
 TEST_F(MemoryTest, PeersWithHeldMessagesLeaveInboxSpaceForAHealthyOne) {
   std::mutex mutex;
-  std::optional<std::vector<DeliveryToken>> held_tokens(std::in_place);
+  std::optional<std::vector<DeferredConfirmation>> confirmations(std::in_place);
   const TestNode node(make_limited_config(0, kLimitBytes), {.on_message = [&](Delivery& delivery) {
                         const std::lock_guard lock(mutex);
-                        if (!held_tokens || delivery.session.get_peer_name() == "daemon.1") return;
-                        held_tokens->push_back(std::move(delivery.token));
+                        if (!confirmations || delivery.session.get_peer_name() == "daemon.1") return;
+                        confirmations->push_back(delivery.defer_confirmation());
                       }});
   std::deque<TestNode> stuck_peers;
   std::vector<std::uint64_t> counts;
   for (std::size_t index = 0; index < kStuckPeerCount; ++index) {
     const TestNode& peer = stuck_peers.emplace_back(make_limited_config(100 + index, kLimitBytes));
-    if (index % 2 == 0) node.open_session(peer->get_name()).pause_delivery();
+    if (index % 2 == 0) node.open_session(peer->get_name()).pause_delivery(0);
     counts.push_back(fill_send_queue(peer.connect_to(node), 4 * kKiB));
   }
   ASSERT_TRUE(wait_until([&] {
@@ -71,9 +71,10 @@ TEST_F(MemoryTest, PeersWithHeldMessagesLeaveInboxSpaceForAHealthyOne) {
   expect_clean_delivery(healthy, session, node, 3002);
 
   std::unique_lock lock(mutex);
-  held_tokens.reset();
+  for (const DeferredConfirmation& confirmation : *confirmations) confirmation.confirm();
+  confirmations.reset();
   lock.unlock();
-  for (const TestNode& peer : stuck_peers) node.open_session(peer->get_name()).resume_delivery();
+  for (const TestNode& peer : stuck_peers) node.open_session(peer->get_name()).resume_delivery(0);
   for (std::size_t index = 0; index < kStuckPeerCount; ++index) {
     expect_clean_delivery(stuck_peers[index], stuck_peers[index].open_session("daemon.0"), node,
                           counts[index]);

@@ -35,7 +35,7 @@ TEST_F(MonitorServiceTest, ReadsStatusesOfADaemonWhoseSendQueueIsFull) {
                                                           .is_client = true},
                                                          {}));
   const Session session = unwrap_result(messenger->open_session("monitor.0"));
-  session.pause_delivery();
+  session.pause_delivery(0);
 
   map::proto::MapMessage body;
   map::proto::DaemonStatus& status = *body.mutable_status();

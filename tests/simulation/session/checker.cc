@@ -175,6 +175,7 @@ void Checker::check_reset_cause(const SessionRecord& session) const {
       has_cause = (process.is_client && identities_.count(session.link->peer_name) > 1) ||
                   (counterpart != nullptr && counterpart->reset_reason);
       break;
+    case ResetReason::delivery_abandoned:
     case ResetReason::local_close:
       has_cause = session.is_closed_by_application;
       break;

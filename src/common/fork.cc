@@ -1,0 +1,106 @@
+#include "common/fork.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <pthread.h>
+#include <unistd.h>
+
+#include <array>
+#include <mutex>
+#include <unordered_set>
+
+#include "common/file.h"
+
+namespace seqlink {
+
+std::atomic<std::uint32_t> fork_generation = 1;
+
+namespace {
+
+// The descriptors that a child closes. The mutex is held across fork, and across the system calls that open
+// and close them, so the child's set is exact.
+struct DescriptorRegistry {
+  std::mutex mutex;
+  std::unordered_set<int> descriptors;
+  std::array<int, 2> completion_pipe{};  // Open during a fork, if has_completion_pipe.
+  bool has_completion_pipe = false;
+};
+
+DescriptorRegistry& get_registry();
+
+void prepare_fork() {
+  DescriptorRegistry& registry = get_registry();
+  registry.mutex.lock();
+  registry.has_completion_pipe =
+      !registry.descriptors.empty() && ::pipe2(registry.completion_pipe.data(), O_CLOEXEC) == 0;
+}
+
+// Waits for the child to close its descriptors, so that the parent can reuse a port or a lock immediately.
+// The timeout covers a child that a debugger has stopped.
+void finish_fork_in_parent() {
+  constexpr int kTimeoutMs = 1000;
+  DescriptorRegistry& registry = get_registry();
+  if (registry.has_completion_pipe) {
+    ::close(registry.completion_pipe[1]);
+    pollfd entry{.fd = registry.completion_pipe[0], .events = POLLIN};
+    TEMP_FAILURE_RETRY(::poll(&entry, 1, kTimeoutMs));
+    ::close(registry.completion_pipe[0]);
+  }
+  registry.mutex.unlock();
+}
+
+void finish_fork_in_child() {
+  DescriptorRegistry& registry = get_registry();
+  ++fork_generation;
+  for (const int descriptor : registry.descriptors) ::close(descriptor);
+  registry.descriptors.clear();
+  if (registry.has_completion_pipe) {
+    for (const int descriptor : registry.completion_pipe) ::close(descriptor);
+  }
+  registry.mutex.unlock();
+}
+
+// Never destroyed, because a global's destructor may close a descriptor.
+DescriptorRegistry& get_registry() {
+  static DescriptorRegistry* const registry = [] {
+    if (::pthread_atfork(&prepare_fork, &finish_fork_in_parent, &finish_fork_in_child) != 0)
+      throw std::bad_alloc();
+    return new DescriptorRegistry;
+  }();
+  return *registry;
+}
+
+}  // namespace
+
+ForkDetector::ForkDetector() : generation_(fork_generation) { get_registry(); }
+
+Result<void> ForkDetector::check_process(std::string_view operation) const {
+  if (!is_in_child()) return {};
+  return make_error(
+      ErrorCode::used_after_fork,
+      fmt::format("{}: the object was created before fork; create a new one in the child process",
+                  operation));
+}
+
+FileDescriptor FileDescriptor::create_close_on_fork(const std::function<int()>& open_descriptor) {
+  DescriptorRegistry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  FileDescriptor file(open_descriptor());
+  if (file) {
+    registry.descriptors.insert(file.get());
+    file.fork_generation_ = fork_generation;
+  }
+  return file;
+}
+
+void FileDescriptor::close_registered_descriptor() {
+  const int descriptor = std::exchange(descriptor_, -1);
+  if (fork_generation_ != fork_generation) return;  // fork closed it, and the number may be in use again.
+  DescriptorRegistry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  registry.descriptors.erase(descriptor);
+  ::close(descriptor);
+}
+
+}  // namespace seqlink

@@ -1,0 +1,44 @@
+// One received message, from its dispatch until it is released to the protocol, which then acks it.
+// Thread-safe.
+//
+// Invariant: the message is released exactly once. That happens either when it is confirmed and has no
+// deferral, or in the destructor after the session's reset, so an unconfirmed message is never acked.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "messenger/session_handle.h"
+
+namespace seqlink::detail {
+
+class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
+ public:
+  PendingDelivery(std::shared_ptr<SessionHandle> session_handle, SequenceNumber message_sequence,
+                  const Message& message);
+  PendingDelivery(const PendingDelivery&) = delete;
+  PendingDelivery& operator=(const PendingDelivery&) = delete;
+  ~PendingDelivery();
+
+  void confirm_message();
+  // Each deferred message of this delivery pauses the channel, and delays the release if that is pending.
+  void begin_deferral();
+  void end_deferral();
+
+  const std::shared_ptr<SessionHandle> handle;
+  const SequenceNumber sequence;
+  const CallId call_id;  // 0 unless the message is a call's request.
+  const Channel channel;
+  bool is_confirmation_deferred = false;  // Used only during the handler.
+  std::atomic<bool> has_reply = false;
+
+ private:
+  void release_if_finished(session::Peer& peer);
+
+  // Guarded by the link's mutex.
+  bool is_confirmed_ = false;
+  bool is_released_ = false;
+  int deferral_count_ = 0;
+};
+
+}  // namespace seqlink::detail
