@@ -14,3 +14,6 @@ seqlink_add_library(monitor
           segment_log.cc server.cc server_config.cc write_cache.cc
   PUBLIC seqlink::monitor_core seqlink::metrics
   PRIVATE PkgConfig::ROCKSDB)
+
+target_sources(seqlink_monitor_core PRIVATE backup.cc offline_volume.cc overlay_database.cc record_stream.cc)
+target_sources(seqlink_monitor PRIVATE last_batch_file.cc)

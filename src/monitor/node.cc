@@ -46,7 +46,8 @@ Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Enviro
   }
   environment.write_log(LogLevel::warning,
                         fmt::format("starting with an empty store, to be copied from the other monitors; "
-                                    "any existing data is set aside until then: {}",
+                                    "until then any existing data is quarantined, and `seqlink-monitor "
+                                    "reinstate` can bring it back: {}",
                                     node.error().message));
   return start_node(config, Volume::create(disk, owner), environment);
 }
@@ -168,7 +169,6 @@ void Node::handle_monitor_reset(const std::string& monitor_name) {
   handle_monitor_disconnect(monitor_name);
   peers_.erase(monitor_name);
   requester_.handle_session_reset(monitor_name);
-  provider_.release_transfer(monitor_name);
 }
 
 void Node::handle_client_message(const std::string& client_name, const Message& message) {

@@ -22,8 +22,8 @@ struct NodeConfig {
   consensus::Config consensus;             // The node sets id and monitor_count.
   SyncConfig sync;
   Duration announcement_interval = std::chrono::milliseconds(200);
-  // The store is flushed this often, and after each consensus.retained_log_bytes / 2, so the log can be
-  // trimmed.
+  // The store is flushed after each consensus.retained_log_bytes / 2 of entries, so the log can be trimmed,
+  // and this often after an eighth of that, so a restart replays little.
   Duration store_flush_interval = std::chrono::seconds(5);
   Duration retry_record_lifetime = client::kRetryRecordLifetime;
 };

@@ -18,8 +18,9 @@ void Node::run_maintenance(std::function<Result<void>()> task) {
 }
 
 void Node::flush_store_if_due() {
-  const bool is_due = environment_.get_time() >= next_store_flush_time_ ||
-                      unflushed_bytes_ >= config_.consensus.retained_log_bytes / 2;
+  // RocksDB compacts after a number of flushes, whatever their size, so a flush needs a minimum of data.
+  const std::uint64_t divisor = environment_.get_time() >= next_store_flush_time_ ? 16 : 2;
+  const bool is_due = unflushed_bytes_ >= config_.consensus.retained_log_bytes / divisor;
   if (!is_due || is_flushing_store_ || store_state_.applied.index == flushed_index_) return;
   is_flushing_store_ = true;
   unflushed_bytes_ = 0;

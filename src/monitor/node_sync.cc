@@ -108,6 +108,7 @@ void Node::send_announcements() {
 
 void Node::handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement) {
   peers_[config_.monitor_names[sender]] = {announcement, environment_.get_time()};
+  if (announcement.can_provide()) requester_.handle_provider_announcement(config_.monitor_names[sender]);
   if (sender != reviewed_status_.leader) return;
   disconnected_leader_.reset();
   cross_check_.record_leader_state(decode_store_state(announcement.state()));

@@ -39,18 +39,23 @@ struct SyncChunk {
   Payload records;
 };
 
-// A chunk's payload is this prefix, its records, and one byte for is_last.
+// A chunk's payload is this prefix, its part of the record stream, and one byte for is_last.
 [[nodiscard]] std::string encode_chunk_prefix(std::uint64_t transfer_id, std::uint64_t number);
 [[nodiscard]] std::optional<SyncChunk> decode_chunk(const Payload& payload);
 
 struct SyncConfig {
-  std::size_t chunk_bytes = std::size_t{1} << 20;  // Exceeded by at most one record.
-  std::uint64_t window_chunks = 16;                // Requested and not yet written to staging.
-  std::uint64_t max_bytes_per_second = 0;          // What a requester asks for. 0 means no limit.
-  // The requester replaces a provider that sends nothing for this long.
+  std::size_t chunk_bytes = std::size_t{128} << 10;  // A larger record spans several chunks.
+  std::uint64_t window_chunks = 128;                 // Requested and not yet written to staging.
+  std::uint64_t max_bytes_per_second = 0;            // What a requester asks for. 0 means no limit.
+  // The requester replaces a provider that sends nothing for at least this long.
   Duration progress_timeout = std::chrono::seconds(5);
   // The provider releases the snapshot of a requester that asks for nothing for this long.
   Duration idle_timeout = std::chrono::seconds(60);
+  // The log is retained this long after the last announcement of a peer that is catching up.
+  Duration retention_timeout = std::chrono::minutes(10);
+  // Adds the store's size to max_retained_log_bytes. If the link is faster than the writes, less than that is
+  // written during one transfer.
+  bool extends_log_limit = false;
 };
 
 }  // namespace seqlink::monitor

@@ -5,6 +5,7 @@
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
 
 #include <array>
 #include <cstdio>
@@ -22,6 +23,9 @@ constexpr std::size_t kTableFileBytes = 64 * kMebibyte;
 // Table files that a bulk load flushes, verifies and ingests in parallel.
 constexpr std::size_t kMaxSealingTableCount = 4;
 constexpr std::size_t kRecordOverheadBytes = 32;  // An upper bound, in a rocksdb::WriteBatch.
+// A table is compacted if this many of twice as many consecutive records are tombstones. A scan skips fewer
+// in a few milliseconds, and the retry records of one flush stay below it.
+constexpr std::size_t kCompactionTombstoneCount = 16384;
 constexpr const char* kMetadataName = "metadata";
 
 // Replaces RocksDB's LOG file, whose writer aborts the process on the second write to a full disk.
@@ -57,7 +61,8 @@ rocksdb::DBOptions make_database_options(OpenMode mode) {
   options.max_open_files = 1024;
   options.max_manifest_file_size = 16 * kMebibyte;
   options.max_bgerror_resume_count = 0;
-  options.avoid_unnecessary_blocking_io = true;
+  // With this option, VerifyChecksum fails an assertion in a read-only database.
+  options.avoid_unnecessary_blocking_io = mode != OpenMode::read_only;
   options.avoid_flush_during_shutdown = true;
   options.info_log = std::make_shared<ForwardingLogger>();
   options.stats_dump_period_sec = 0;
@@ -87,7 +92,17 @@ rocksdb::ColumnFamilyOptions make_family_options(const std::shared_ptr<rocksdb::
   options.level0_file_num_compaction_trigger = 8;
   options.max_bytes_for_level_base = 512 * kMebibyte;
   options.target_file_size_base = kTableFileBytes;
+  options.table_properties_collector_factories = {rocksdb::NewCompactOnDeletionCollectorFactory(
+      2 * kCompactionTombstoneCount, kCompactionTombstoneCount)};
   return options;
+}
+
+// RocksDB also reports a table whose stat failed as corruption, with the system's error only in the text.
+bool proves_damage(const rocksdb::Status& status) {
+  if (!status.IsCorruption()) return status.IsPathNotFound() || status.IsNotFound();
+  const std::string text = status.ToString();
+  return text.find("IO error") == std::string::npos ||
+         text.find("No such file or directory") != std::string::npos;
 }
 
 rocksdb::Status scan_iterator(rocksdb::Iterator& iterator, std::string_view start_key,
@@ -121,9 +136,12 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
     });
   }
 
-  Result<void> scan_records(std::string_view start_key, const RecordVisitor& visitor) const override {
+  Result<void> scan_range(std::string_view start_key, std::string_view end_key,
+                          const RecordVisitor& visitor) const override {
     rocksdb::ReadOptions options = options_;
     options.fill_cache = false;
+    const rocksdb::Slice upper_bound(end_key);
+    if (!end_key.empty()) options.iterate_upper_bound = &upper_bound;
     const std::unique_ptr<rocksdb::Iterator> iterator(owner_->database_->NewIterator(options));
     return owner_->check_status(scan_iterator(*iterator, start_key, visitor), "scan");
   }
@@ -233,6 +251,7 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
           : rocksdb::DB::Open(options, directory, families, &result->families_, &database);
   result->database_.reset(database);
   SEQLINK_RETURN_IF_ERROR(result->check_status(status, "open"));
+  if (mode != OpenMode::read_only) SEQLINK_RETURN_IF_ERROR(result->last_batch_file_.open_file(directory));
   return result;
 }
 
@@ -247,8 +266,7 @@ RocksDatabase::~RocksDatabase() {
 
 Result<void> RocksDatabase::check_status(const rocksdb::Status& status, std::string_view operation) const {
   if (status.ok()) return {};
-  const bool is_corrupt = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound();
-  return make_error(is_corrupt ? ErrorCode::corrupt_data : ErrorCode::io_error,
+  return make_error(proves_damage(status) ? ErrorCode::corrupt_data : ErrorCode::io_error,
                     fmt::format("{} {}: {}", operation, directory_.string(), status.ToString()));
 }
 
@@ -274,10 +292,13 @@ Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability dura
   const rocksdb::Status status = database_->Write(options, &native_batch);
   if (!status.ok()) write_cache_.remove_batch(batch);
   SEQLINK_RETURN_IF_ERROR(check_status(status, "write"));
+  SEQLINK_RETURN_IF_ERROR(last_batch_file_.record_batch(batch.metadata));
   return durability == Durability::synced ? sync_writes() : Result<void>{};
 }
 
 Result<void> RocksDatabase::sync_writes() { return check_status(database_->Flush({}, families_), "sync"); }
+
+Result<void> RocksDatabase::verify_checksums() { return check_status(database_->VerifyChecksum(), "verify"); }
 
 std::unique_ptr<BulkLoader> RocksDatabase::create_bulk_loader() {
   return std::make_unique<TableLoader>(shared_from_this());

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <filesystem>
 
+#include "monitor/last_batch_file.h"
 #include "monitor/storage.h"
 #include "monitor/write_cache.h"
 
@@ -26,6 +27,8 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   Result<void> write_batch(const WriteBatch& batch, Durability durability) override;
   Result<void> sync_writes() override;
   std::unique_ptr<BulkLoader> create_bulk_loader() override;
+  Result<void> verify_checksums() override;
+  Result<LastBatch> read_last_batch() const override { return LastBatchFile::read_batch(directory_); }
 
  private:
   class RocksSnapshot;
@@ -37,6 +40,7 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;  // Records, then metadata.
   WriteCache write_cache_;
+  LastBatchFile last_batch_file_;
   std::atomic<bool> is_marked_for_removal_ = false;
 };
 

@@ -98,11 +98,14 @@ Result<std::unique_ptr<Disk>> open_rocksdb_disk(const std::filesystem::path& dat
   if (mode == OpenMode::create) {
     std::error_code error;
     std::filesystem::create_directories(data_directory, error);
-    if (error) return make_system_error("create " + data_directory.string(), error.value());
+    if (!error) std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all, error);
+    // EPERM: the directory belongs to another user, who has chosen its mode.
+    if (error && error != std::errc::operation_not_permitted)
+      return make_system_error("create " + data_directory.string(), error.value());
     SEQLINK_RETURN_IF_ERROR(sync_directory(data_directory / ".."));
   }
   const std::filesystem::path lock_path = data_directory / "disk.lock";
-  FileDescriptor lock(::open(lock_path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644));
+  FileDescriptor lock(::open(lock_path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!lock) return make_system_error("open data directory " + data_directory.string());
   if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return make_system_error("lock " + lock_path.string());

@@ -244,7 +244,7 @@ class SegmentLog final : public LogStorage {
 
   Result<void> open_file(std::uint64_t number) {
     file_path_ = get_path(number);
-    file_ = FileDescriptor(::open(file_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+    file_ = FileDescriptor(::open(file_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
     const off_t size = file_ ? ::lseek(file_.get(), 0, SEEK_END) : -1;
     if (size < 0) return make_system_error("open " + file_path_.string());
     file_bytes_ = static_cast<std::uint64_t>(size);
@@ -292,7 +292,7 @@ Result<std::unique_ptr<LogStorage>> open_segment_log(const fs::path& directory, 
   auto log = std::make_unique<SegmentLog>(directory, segment_bytes);
   if (mode != OpenMode::create) {
     SEQLINK_RETURN_IF_ERROR(log->load_segments(mode));
-  } else if (::mkdir(directory.c_str(), 0755) != 0) {
+  } else if (::mkdir(directory.c_str(), 0700) != 0) {
     return make_system_error("create " + directory.string());
   }
   return log;

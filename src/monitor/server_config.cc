@@ -35,11 +35,7 @@ void read_monitor_table(const config::TomlTable& table, NodeConfig& config) {
   if (consensus.max_retained_log_bytes < consensus.retained_log_bytes) {
     table.report_error("max_retained_log_mib", "must be at least retained_log_mib");
   }
-  // A lower rate would leave the provider without a request for longer than its idle_timeout.
-  if (const std::uint64_t rate = config.sync.max_bytes_per_second;
-      rate > 0 && rate < config.sync.chunk_bytes / 16) {
-    table.report_error("sync_rate_limit_mib_per_s", "must be 0 or at least 0.0625");
-  }
+  config.sync.extends_log_limit = !table.has_key("max_retained_log_mib");
 }
 
 }  // namespace

@@ -71,9 +71,9 @@ Result<void> list_entries(const Snapshot& snapshot, const client::proto::List& l
   const std::uint32_t limit = list.limit() == 0 ? kMaxListEntries : std::min(list.limit(), kMaxListEntries);
   const std::string start_key = std::max(list.prefix(), list.start_after() + '\0');
   std::size_t visited_bytes = 0;  // Includes omitted values, which cost as much to scan.
-  return scan_family(
-      snapshot, Family::key_value, start_key, [&](std::string_view key, std::string_view stored) {
-        if (!key.starts_with(list.prefix())) return false;
+  return scan_prefix(
+      snapshot, Family::key_value, list.prefix(), start_key,
+      [&](std::string_view key, std::string_view stored) {
         const std::size_t max_bytes = client::kMaxListPageBytes;
         if (static_cast<std::uint32_t>(response.entries_size()) >= limit || visited_bytes > max_bytes) {
           response.set_has_more(true);

@@ -45,9 +45,13 @@ class Snapshot {
 
   [[nodiscard]] virtual Result<std::optional<std::string>> read_value(std::string_view key) const = 0;
   [[nodiscard]] virtual Result<std::string> read_metadata() const = 0;
-  // Visits the records from `start_key` on, in ascending byte order.
-  [[nodiscard]] virtual Result<void> scan_records(std::string_view start_key,
-                                                  const RecordVisitor& visitor) const = 0;
+  // Visits the records from `start_key` up to but excluding `end_key`, in ascending byte order. An empty
+  // `end_key` is no bound. Unlike a visitor that stops, the bound also avoids the deleted keys beyond it.
+  [[nodiscard]] virtual Result<void> scan_range(std::string_view start_key, std::string_view end_key,
+                                                const RecordVisitor& visitor) const = 0;
+  [[nodiscard]] Result<void> scan_records(std::string_view start_key, const RecordVisitor& visitor) const {
+    return scan_range(start_key, "", visitor);
+  }
 };
 
 [[nodiscard]] inline Result<Digest> compute_digest(const Snapshot& snapshot) {
@@ -70,6 +74,13 @@ class BulkLoader {
   [[nodiscard]] virtual Result<Digest> finish_loading() = 0;
 };
 
+// The metadata record of the last batch that any process wrote to a database, whether or not it became
+// durable.
+struct LastBatch {
+  std::string metadata;
+  bool is_exact = false;  // If false, a power loss may have hidden later batches.
+};
+
 class Database {
  public:
   virtual ~Database() = default;
@@ -79,6 +90,9 @@ class Database {
   // Makes every earlier batch durable.
   [[nodiscard]] virtual Result<void> sync_writes() = 0;
   [[nodiscard]] virtual std::unique_ptr<BulkLoader> create_bulk_loader() = 0;
+  // Reads every block, also those that hold only overwritten records.
+  [[nodiscard]] virtual Result<void> verify_checksums() { return {}; }
+  [[nodiscard]] virtual Result<LastBatch> read_last_batch() const { return LastBatch{}; }
 };
 
 enum class OpenMode { create, read_write, read_only };

@@ -13,10 +13,18 @@ std::string make_store_key(Family family, std::string_view key) {
 
 Result<void> scan_family(const Snapshot& snapshot, Family family, std::string_view start_key,
                          const RecordVisitor& visitor) {
-  return snapshot.scan_records(
-      make_store_key(family, start_key), [&](std::string_view key, std::string_view value) {
-        return key.starts_with(static_cast<char>(family)) && visitor(key.substr(1), value);
-      });
+  return scan_prefix(snapshot, family, "", start_key, visitor);
+}
+
+Result<void> scan_prefix(const Snapshot& snapshot, Family family, std::string_view prefix,
+                         std::string_view start_key, const RecordVisitor& visitor) {
+  std::string end_key = make_store_key(family, prefix);
+  end_key.erase(end_key.find_last_not_of('\xff') + 1);
+  end_key.back() = static_cast<char>(static_cast<unsigned char>(end_key.back()) + 1);
+  if (start_key > prefix && !start_key.starts_with(prefix)) return {};
+  return snapshot.scan_range(
+      make_store_key(family, std::max(prefix, start_key)), end_key,
+      [&](std::string_view key, std::string_view value) { return visitor(key.substr(1), value); });
 }
 
 proto::StoreState encode_store_state(const StoreState& state) {
@@ -76,6 +84,11 @@ Result<void> StoreTransaction::write_value(Family family, std::string_view key,
   return {};
 }
 
+Result<void> StoreTransaction::insert_value(Family family, std::string_view key, std::string value) {
+  cache_.try_emplace(make_store_key(family, key));
+  return write_value(family, key, std::move(value));
+}
+
 Result<void> StoreTransaction::commit() && {
   WriteBatch batch{.metadata = encode_store_state(state_).SerializeAsString()};
   batch.mutations.reserve(cache_.size());
@@ -83,50 +96,6 @@ Result<void> StoreTransaction::commit() && {
     if (cached.is_modified) batch.mutations.push_back({key, std::move(cached.value)});
   }
   return database_->write_batch(batch, Durability::buffered);
-}
-
-Result<Chunk> read_chunk(const Snapshot& snapshot, std::string_view start_key, std::size_t max_bytes,
-                         std::string prefix) {
-  const std::size_t prefix_bytes = prefix.size();
-  Chunk chunk{.records = std::move(prefix)};
-  chunk.records.reserve(prefix_bytes + max_bytes + max_bytes / 8);
-  SEQLINK_RETURN_IF_ERROR(snapshot.scan_records(start_key, [&](std::string_view key, std::string_view value) {
-    if (chunk.records.size() - prefix_bytes >= max_bytes) {
-      chunk.next_key = key;
-      return false;
-    }
-    append_record(chunk.records, key, value);
-    return true;
-  }));
-  return chunk;
-}
-
-Result<LoadProgress> StoreLoader::add_chunk(std::string_view records) {
-  while (!records.empty()) {
-    const std::optional<RecordView> record = consume_record(records);
-    if (!record || record->key <= last_key_) {
-      return make_error(ErrorCode::protocol_error,
-                        "a chunk has a truncated record or keys that do not ascend");
-    }
-    last_key_ = record->key;
-    SEQLINK_RETURN_IF_ERROR(loader_->add_record(record->key, record->value));
-    ++progress_.key_count;
-    progress_.byte_count += record->key.size() + record->value.size();
-  }
-  return progress_;
-}
-
-Result<std::shared_ptr<Database>> StoreLoader::finish_loading(const StoreState& expected) {
-  const Result<Digest> digest = loader_->finish_loading();
-  SEQLINK_RETURN_IF_ERROR(digest);
-  if (*digest != expected.digest) {
-    return make_error(
-        ErrorCode::protocol_error,
-        fmt::format("the copy has {} keys with digest {}, expected {} keys with digest {}", digest->key_count,
-                    to_string(*digest), expected.digest.key_count, to_string(expected.digest)));
-  }
-  const WriteBatch batch{.metadata = encode_store_state(expected).SerializeAsString()};
-  return database_->write_batch(batch, Durability::synced).map([&] { return database_; });
 }
 
 }  // namespace seqlink::monitor

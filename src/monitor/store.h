@@ -20,6 +20,10 @@ enum class Family : char { key_value = 'k', map = 'm', retry = 'r' };
 [[nodiscard]] Result<void> scan_family(const Snapshot& snapshot, Family family, std::string_view start_key,
                                        const RecordVisitor& visitor);
 
+// Like scan_family, for the keys that start with `prefix`.
+[[nodiscard]] Result<void> scan_prefix(const Snapshot& snapshot, Family family, std::string_view prefix,
+                                       std::string_view start_key, const RecordVisitor& visitor);
+
 struct StoreState {
   consensus::Position applied;
   Digest digest;
@@ -42,6 +46,9 @@ class StoreTransaction {
   [[nodiscard]] Result<void> write_value(Family family, std::string_view key,
                                          std::optional<std::string> value);
 
+  // Like write_value, without reading the database. Precondition: the database does not hold the key.
+  [[nodiscard]] Result<void> insert_value(Family family, std::string_view key, std::string value);
+
   void set_applied(consensus::Position position) { state_.applied = position; }
   [[nodiscard]] const StoreState& get_state() const { return state_; }
   [[nodiscard]] Result<void> commit() &&;
@@ -62,39 +69,6 @@ class StoreTransaction {
   StoreState state_;
   Cache cache_;
   std::string store_key_;  // A buffer of load_value.
-};
-
-// A run of consecutive records, encoded by append_record.
-struct Chunk {
-  std::string records;
-  std::optional<std::string> next_key;  // Empty in the last chunk.
-};
-
-// Appends records from `start_key` on to `prefix`: at least one, and no more once they reach `max_bytes`.
-[[nodiscard]] Result<Chunk> read_chunk(const Snapshot& snapshot, std::string_view start_key,
-                                       std::size_t max_bytes, std::string prefix = {});
-
-struct LoadProgress {
-  std::uint64_t key_count = 0;
-  std::uint64_t byte_count = 0;  // Of keys and values.
-};
-
-// Fills an empty database from chunks. Owned by one thread.
-class StoreLoader {
- public:
-  explicit StoreLoader(std::shared_ptr<Database> database)
-      : database_(std::move(database)), loader_(database_->create_bulk_loader()) {}
-
-  // Returns the counts of all records so far. Errors: protocol_error if they are malformed or do not ascend.
-  [[nodiscard]] Result<LoadProgress> add_chunk(std::string_view records);
-  // Makes the store durable with state `expected`. Errors: protocol_error if its digest is another.
-  [[nodiscard]] Result<std::shared_ptr<Database>> finish_loading(const StoreState& expected);
-
- private:
-  std::shared_ptr<Database> database_;
-  std::unique_ptr<BulkLoader> loader_;
-  std::string last_key_;
-  LoadProgress progress_;
 };
 
 }  // namespace seqlink::monitor

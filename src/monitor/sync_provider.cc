@@ -16,18 +16,27 @@ void SyncProvider::handle_request(const std::string& requester, const proto::Syn
     return refuse_transfer(requester, request.transfer_id(), "the transfer is unknown or was voided");
   }
   transfer->last_request_time = environment_.get_time();
+  for (; transfer->acknowledged_count < request.received_count() && !transfer->sent_chunks.empty();
+       ++transfer->acknowledged_count) {
+    transfer->sent_chunks.pop_front();
+  }
+  if (request.needs_retransmission()) {
+    for (const Message& chunk : transfer->sent_chunks) environment_.send_to_monitor(requester, chunk);
+  }
   const std::uint64_t limit =
-      std::min(request.chunk_limit(), transfer->started_count + config_.window_chunks);
+      std::min(request.chunk_limit(), transfer->acknowledged_count + config_.window_chunks);
   while (transfer->started_count < limit) send_next_chunk(requester, *transfer);
 }
 
 void SyncProvider::start_transfer(const std::string& requester, const proto::SyncRequest& request) {
   release_transfer(requester);
   const std::uint64_t id = request.transfer_id();
-  auto cursor = std::make_shared<Cursor>(Cursor{.snapshot = volume_.get_store()->create_snapshot()});
-  transfers_[requester] = {.id = id, .cursor = cursor, .last_request_time = environment_.get_time()};
+  std::shared_ptr<const Snapshot> snapshot = volume_.get_store()->create_snapshot();
+  transfers_[requester] = {.id = id,
+                           .reader = std::make_shared<ChunkReader>(snapshot),
+                           .last_request_time = environment_.get_time()};
   environment_.run_task(
-      Lane::provide, [cursor = std::move(cursor)] { return read_store_state(*cursor->snapshot); },
+      Lane::provide, [snapshot = std::move(snapshot)] { return read_store_state(*snapshot); },
       [this, requester, id, minimum_index = request.minimum_index()](const Result<StoreState>& state) {
         if (!state) return host_.handle_storage_error(state.error());
         if (find_transfer(requester, id) == nullptr) return;
@@ -49,22 +58,24 @@ void SyncProvider::start_transfer(const std::string& requester, const proto::Syn
 
 void SyncProvider::send_next_chunk(const std::string& requester, Transfer& transfer) {
   const auto read_payload =
-      [cursor = transfer.cursor, max_bytes = config_.chunk_bytes,
+      [reader = transfer.reader, max_bytes = config_.chunk_bytes,
        prefix = encode_chunk_prefix(transfer.id, transfer.started_count++)]() -> Result<Payload> {
-    if (!cursor->next_key) return Payload{};
-    Result<Chunk> chunk = read_chunk(*cursor->snapshot, *cursor->next_key, max_bytes, prefix);
-    SEQLINK_RETURN_IF_ERROR(chunk);
-    cursor->next_key = std::move(chunk->next_key);
-    chunk->records.push_back(cursor->next_key ? 0 : 1);
-    return Payload::adopt_string(std::move(chunk->records));
+    if (reader->is_finished()) return Payload{};
+    std::string chunk = prefix;
+    chunk.reserve(prefix.size() + max_bytes + 1);
+    SEQLINK_RETURN_IF_ERROR(reader->append_chunk(chunk, max_bytes));
+    chunk.push_back(reader->is_finished() ? 1 : 0);
+    return Payload::adopt_string(std::move(chunk));
   };
   environment_.run_task(
       Lane::provide, read_payload, [this, requester, id = transfer.id](Result<Payload> payload) {
         if (!payload) return host_.handle_storage_error(payload.error());
-        if (payload->empty() || find_transfer(requester, id) == nullptr) return;
+        Transfer* current = find_transfer(requester, id);
+        if (payload->empty() || current == nullptr) return;
         sent_bytes_ += payload->size();
-        environment_.send_to_monitor(
-            requester, make_peer_message(cluster_id_, PeerMessageKind::sync_chunk, std::move(*payload)));
+        current->sent_chunks.push_back(
+            make_peer_message(cluster_id_, PeerMessageKind::sync_chunk, std::move(*payload)));
+        environment_.send_to_monitor(requester, current->sent_chunks.back());
       });
 }
 
@@ -103,7 +114,7 @@ void SyncProvider::refuse_transfer(const std::string& requester, std::uint64_t t
 
 void SyncProvider::release_transfer(const std::string& requester) {
   auto transfer = transfers_.extract(requester);
-  if (transfer) environment_.release_in_background(Lane::provide, std::move(transfer.mapped().cursor));
+  if (transfer) environment_.release_in_background(Lane::provide, std::move(transfer.mapped().reader));
 }
 
 SyncProvider::Transfer* SyncProvider::find_transfer(const std::string& requester, std::uint64_t transfer_id) {

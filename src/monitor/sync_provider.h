@@ -4,9 +4,11 @@
 // transfer comes from the one snapshot that its manifest describes.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "monitor/peer_protocol.h"
+#include "monitor/record_stream.h"
 #include "monitor/volume.h"
 
 namespace seqlink::monitor {
@@ -32,8 +34,6 @@ class SyncProvider {
 
   void handle_request(const std::string& requester, const proto::SyncRequest& request);
   void handle_release(const std::string& requester, const proto::SyncEnd& end);
-  // Releases the snapshot of `requester`, if it has one.
-  void release_transfer(const std::string& requester);
   // Voids the transfers that are idle, and all of them if this monitor may no longer provide.
   void review_transfers();
 
@@ -42,21 +42,18 @@ class SyncProvider {
   [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
  private:
-  // Owned by Lane::provide.
-  struct Cursor {
-    std::shared_ptr<const Snapshot> snapshot;
-    std::optional<std::string> next_key = "";  // Empty after the last chunk.
-  };
-
   struct Transfer {
     std::uint64_t id = 0;
-    std::shared_ptr<Cursor> cursor;
-    std::uint64_t started_count = 0;  // Chunks whose read has been submitted.
+    std::shared_ptr<ChunkReader> reader;  // Owned by Lane::provide.
+    std::uint64_t started_count = 0;      // Chunks whose read has been submitted.
+    std::uint64_t acknowledged_count = 0;
+    std::deque<Message> sent_chunks;  // From acknowledged_count on, kept for a retransmission.
     TimePoint last_request_time;
   };
 
   void start_transfer(const std::string& requester, const proto::SyncRequest& request);
   void send_next_chunk(const std::string& requester, Transfer& transfer);
+  void release_transfer(const std::string& requester);
   void refuse_transfer(const std::string& requester, std::uint64_t transfer_id, const std::string& reason);
   [[nodiscard]] Transfer* find_transfer(const std::string& requester, std::uint64_t transfer_id);
 

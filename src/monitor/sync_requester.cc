@@ -6,6 +6,14 @@
 #include "common/result.h"
 
 namespace seqlink::monitor {
+namespace {
+
+// A request also keeps the provider's snapshot pinned, so one is sent at least this often.
+constexpr Duration kRequestInterval = std::chrono::seconds(1);
+constexpr Duration kMaxAnnouncementAge = std::chrono::seconds(1);
+constexpr std::size_t kMaxTimedOutIdCount = 64;
+
+}  // namespace
 
 struct SyncRequester::Staging {
   std::optional<DatabaseId> id;
@@ -57,11 +65,26 @@ void SyncRequester::handle_tick() {
   if (attempt_->has_last_chunk) return;
   // Neither a pause of this process nor its own slow disk is the provider's silence.
   const bool is_waiting = !attempt_->manifest || attempt_->received_count < attempt_->requested_count;
-  if (!is_waiting || gap > config_.progress_timeout / 2) attempt_->last_progress_time = now;
-  if (now - attempt_->last_progress_time >= config_.progress_timeout) {
+  const bool is_paused = gap > config_.progress_timeout / 2;
+  // While no other provider is heard either, the fault is probably this monitor's link, and the transfer can
+  // resume.
+  const Duration isolation_time = now - attempt_->alternative_contact_time;
+  const bool may_resume = attempt_->received_count > 0 && isolation_time > kMaxAnnouncementAge &&
+                          now - attempt_->start_time - attempt_->active_time < config_.idle_timeout;
+  if (is_waiting && !is_paused && !may_resume) attempt_->silence += gap;
+  if (attempt_->silence >= get_progress_timeout()) {
+    timed_out_ids_.push_back(attempt_->id);
+    if (timed_out_ids_.size() > kMaxTimedOutIdCount) timed_out_ids_.pop_front();
     return abandon_attempt("no progress within progress_timeout");
   }
-  if (attempt_->manifest) request_chunks();
+  if (!attempt_->manifest) return;
+  request_chunks();
+  if (now - attempt_->last_request_time >= kRequestInterval) send_request();
+}
+
+// Another provider must repeat the whole copy, so a silent one gets as long as the copy has taken so far.
+Duration SyncRequester::get_progress_timeout() const {
+  return std::max(progress_timeout_, std::min(attempt_->active_time, config_.idle_timeout));
 }
 
 void SyncRequester::start_attempt() {
@@ -74,17 +97,20 @@ void SyncRequester::start_attempt() {
   attempt_ = Attempt{.id = environment_.draw_random(),
                      .provider = providers_.front(),
                      .start_time = now,
-                     .last_progress_time = now,
+                     .alternative_contact_time = now,
                      .staging = std::make_shared<Staging>()};
   providers_.pop_front();
   send_request();
 }
 
-void SyncRequester::send_request() {
+void SyncRequester::send_request(bool needs_retransmission) {
+  attempt_->last_request_time = environment_.get_time();
   proto::SyncRequest request;
   request.set_transfer_id(attempt_->id);
   request.set_minimum_index(minimum_index_.value);
   request.set_chunk_limit(attempt_->requested_count);
+  request.set_received_count(attempt_->received_count);
+  request.set_needs_retransmission(needs_retransmission);
   environment_.send_to_monitor(attempt_->provider,
                                make_peer_message(cluster_id_, PeerMessageKind::sync_request, request));
 }
@@ -113,7 +139,7 @@ void SyncRequester::handle_manifest(const std::string& provider, const proto::Sy
                                        state.applied.index.value, minimum_index_.value));
   }
   attempt_->manifest = state;
-  attempt_->last_progress_time = environment_.get_time();
+  attempt_->silence = {};
   environment_.write_log(LogLevel::info, fmt::format("sync: copying {} keys ({} bytes) at index {} from {}",
                                                      state.digest.key_count, state.digest.byte_count,
                                                      state.applied.index.value, provider));
@@ -121,9 +147,14 @@ void SyncRequester::handle_manifest(const std::string& provider, const proto::Sy
 }
 
 void SyncRequester::handle_chunk(const std::string& provider, SyncChunk chunk) {
+  if (std::erase(timed_out_ids_, chunk.transfer_id) > 0) {
+    progress_timeout_ = std::min(2 * progress_timeout_, config_.idle_timeout);
+  }
+  // The chunks of an earlier transfer delay this one, and show as well that the link carries data.
+  if (attempt_) attempt_->silence = {};
   if (!is_receiving(provider, chunk.transfer_id)) return;
   if (chunk.number < attempt_->received_count || chunk.number >= attempt_->requested_count) return;
-  attempt_->last_progress_time = environment_.get_time();
+  attempt_->active_time = environment_.get_time() - attempt_->start_time;
   const std::uint64_t number = chunk.number;
   attempt_->early_chunks.emplace(number, std::move(chunk));
   while (auto next = attempt_->early_chunks.extract(attempt_->received_count)) {
@@ -168,6 +199,7 @@ void SyncRequester::verify_staging() {
                                            attempt.copied.byte_count, attempt.provider, elapsed.count()));
         is_active_ = false;
         last_error_.clear();
+        progress_timeout_ = config_.progress_timeout;
         complete_(SyncedStore{std::move(*staging), *attempt.manifest});
       });
 }
@@ -177,7 +209,15 @@ void SyncRequester::handle_refusal(const std::string& provider, const proto::Syn
 }
 
 void SyncRequester::handle_session_reset(const std::string& provider) {
-  if (attempt_ && is_receiving(provider, attempt_->id)) abandon_attempt("the session was reset");
+  if (!attempt_ || !is_receiving(provider, attempt_->id)) return;
+  if (!attempt_->manifest) return abandon_attempt("the session was reset");
+  // A provider that has restarted refuses this.
+  send_request(/*needs_retransmission=*/true);
+}
+
+void SyncRequester::handle_provider_announcement(const std::string& provider) {
+  if (attempt_ && provider != attempt_->provider)
+    attempt_->alternative_contact_time = environment_.get_time();
 }
 
 void SyncRequester::handle_staging_error(const Error& error) {

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "monitor/peer_protocol.h"
+#include "monitor/record_stream.h"
 #include "monitor/volume.h"
 
 namespace seqlink::monitor {
@@ -43,6 +44,8 @@ class SyncRequester {
   void handle_manifest(const std::string& provider, const proto::SyncManifest& manifest);
   void handle_chunk(const std::string& provider, SyncChunk chunk);
   void handle_refusal(const std::string& provider, const proto::SyncEnd& end);
+  // Call for each announcement of a peer that can provide its store.
+  void handle_provider_announcement(const std::string& provider);
   void handle_session_reset(const std::string& provider);
   void handle_tick();
 
@@ -55,7 +58,10 @@ class SyncRequester {
     std::uint64_t id = 0;
     std::string provider;
     TimePoint start_time;
-    TimePoint last_progress_time;
+    TimePoint last_request_time;
+    Duration active_time{};  // From start_time to the last chunk.
+    Duration silence{};      // Since the last chunk, without the time for which the provider is not to blame.
+    TimePoint alternative_contact_time;  // The last announcement of another provider.
     std::optional<StoreState> manifest;
     std::shared_ptr<Staging> staging;
     // written_count <= received_count <= requested_count, in chunks.
@@ -68,7 +74,8 @@ class SyncRequester {
   };
 
   void start_attempt();
-  void send_request();
+  [[nodiscard]] Duration get_progress_timeout() const;
+  void send_request(bool needs_retransmission = false);
   void request_chunks();
   void stage_chunk(const SyncChunk& chunk);
   void verify_staging();
@@ -91,6 +98,8 @@ class SyncRequester {
   std::optional<Attempt> attempt_;
   TimePoint next_attempt_time_;
   TimePoint last_tick_time_;
+  Duration progress_timeout_ = config_.progress_timeout;  // Doubles when a chunk arrives after its timeout.
+  std::deque<std::uint64_t> timed_out_ids_;               // Of the latest attempts.
   std::string last_error_;
 };
 

@@ -10,7 +10,9 @@
 namespace seqlink::monitor {
 namespace {
 
-constexpr std::uint32_t kDiskFormatVersion = 2;
+constexpr std::uint32_t kDiskFormatVersion = 3;
+// Its layout is a subset. The number is raised so that release 0.1.0 refuses what later entries add.
+constexpr std::uint32_t kOldestDiskFormatVersion = 2;
 
 Result<proto::Superblock> read_superblock(Disk& disk) {
   const auto contents = disk.read_superblock();
@@ -22,12 +24,17 @@ Result<proto::Superblock> read_superblock(Disk& disk) {
   if (checksum != compute_checksum(body) || !superblock) {
     return make_error(ErrorCode::corrupt_data, "the superblock fails its checksum");
   }
-  if (superblock->version() != kDiskFormatVersion) {
+  if (superblock->version() < kOldestDiskFormatVersion || superblock->version() > kDiskFormatVersion) {
     return make_error(ErrorCode::invalid_argument,
-                      fmt::format("the disk has format version {}, and this program reads version {}",
-                                  superblock->version(), kDiskFormatVersion));
+                      fmt::format("the disk has format version {}, and this program reads versions {} to {}",
+                                  superblock->version(), kOldestDiskFormatVersion, kDiskFormatVersion));
   }
   return std::move(*superblock);
+}
+
+Result<void> write_superblock(Disk& disk, const proto::Superblock& superblock) {
+  const std::string body = superblock.SerializeAsString();
+  return disk.write_superblock(encode_integer(compute_checksum(body)) + body);
 }
 
 }  // namespace
@@ -54,12 +61,15 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
   if (!superblock->damage().empty()) {
     return make_error(ErrorCode::corrupt_data, "the disk is marked as damaged: " + superblock->damage());
   }
-  auto log = disk.open_log({superblock->log_database()}, mode);
-  SEQLINK_RETURN_IF_ERROR(log);
-  auto store = disk.open_database({superblock->store_database()}, mode);
-  SEQLINK_RETURN_IF_ERROR(store);
-  std::unique_ptr<Volume> volume(new Volume(disk, *superblock, std::move(*log), std::move(*store)));
-  if (mode == OpenMode::read_only) return volume;
+  auto opened = open_databases(disk, *superblock, mode);
+  if (!opened || mode == OpenMode::read_only) return opened;
+  std::unique_ptr<Volume> volume = std::move(*opened);
+  if (superblock->version() < kDiskFormatVersion) {
+    SEQLINK_RETURN_IF_ERROR(volume->update_superblock([](proto::Superblock& upgraded) {
+      upgraded.set_version(kDiskFormatVersion);
+      upgraded.set_is_upgraded(true);
+    }));
+  }
   // These are what a crash left of a staging store, or of the store that one replaced.
   SEQLINK_RETURN_IF_ERROR(volume->remove_databases([&](std::uint64_t id) {
     return id > superblock->log_database() && id != superblock->store_database();
@@ -67,8 +77,41 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
   return volume;
 }
 
+Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, const proto::Superblock& superblock,
+                                                       OpenMode mode) {
+  auto log = disk.open_log({superblock.log_database()}, mode);
+  SEQLINK_RETURN_IF_ERROR(log);
+  auto store = disk.open_database({superblock.store_database()}, mode);
+  SEQLINK_RETURN_IF_ERROR(store);
+  return std::unique_ptr<Volume>(new Volume(disk, superblock, std::move(*log), std::move(*store)));
+}
+
+Result<void> Volume::reinstate(Disk& disk, const Verifier& verify) {
+  Result<proto::Superblock> superblock = read_superblock(disk);
+  SEQLINK_RETURN_IF_ERROR(superblock);
+  auto ids = disk.list_databases();
+  SEQLINK_RETURN_IF_ERROR(ids);
+  std::erase_if(*ids, [&](DatabaseId id) { return id.value >= superblock->log_database(); });
+  std::ranges::sort(*ids);
+  if (ids->empty() && !superblock->damage().empty())
+    *ids = {{superblock->log_database()}, {superblock->store_database()}};
+  superblock->clear_damage();
+  // The log has the lowest number. Any other store than the live one is a leftover of a sync, which passes
+  // the verification only if it is a valid store for that log too.
+  std::optional<Error> first_error;
+  for (std::size_t index = 1; index < ids->size(); ++index) {
+    superblock->set_log_database(ids->front().value);
+    superblock->set_store_database((*ids)[index].value);
+    const Result<void> result = open_databases(disk, *superblock, OpenMode::read_only).and_then(verify);
+    if (result) return write_superblock(disk, *superblock);
+    if (!first_error) first_error = result.error();
+  }
+  return tl::make_unexpected(
+      first_error.value_or(Error{ErrorCode::not_found, "the disk holds no quarantined data"}));
+}
+
 Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owner,
-                                               const Initializer& initialize) {
+                                               const Initializer& initialize, bool is_upgraded) {
   const auto existing_ids = disk.list_databases();
   SEQLINK_RETURN_IF_ERROR(existing_ids);
   const DatabaseId log_id =
@@ -77,6 +120,7 @@ Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owne
   superblock.set_version(kDiskFormatVersion);
   superblock.set_cluster_id(owner.cluster_id);
   superblock.set_monitor_name(owner.monitor_name);
+  superblock.set_is_upgraded(is_upgraded);
   superblock.set_log_database(log_id.value);
   superblock.set_store_database(log_id.get_next().value);
   auto log = disk.open_log(log_id, OpenMode::create);
@@ -138,8 +182,7 @@ Result<void> Volume::update_superblock(const std::function<void(proto::Superbloc
   const std::lock_guard write_lock(write_mutex_);
   proto::Superblock superblock = get_superblock();
   update(superblock);
-  const std::string body = superblock.SerializeAsString();
-  SEQLINK_RETURN_IF_ERROR(disk_.write_superblock(encode_integer(compute_checksum(body)) + body));
+  SEQLINK_RETURN_IF_ERROR(write_superblock(disk_, superblock));
   const std::lock_guard lock(mutex_);
   superblock_ = std::move(superblock);
   return {};

@@ -33,7 +33,13 @@ class Volume {
   using Initializer = std::function<Result<consensus::LogMetadata>(const std::shared_ptr<Database>& store)>;
   // Starts a new log and store, empty and not initialized by default. Existing databases are set aside.
   [[nodiscard]] static Result<std::unique_ptr<Volume>> create(Disk& disk, const DiskOwner& owner,
-                                                              const Initializer& initialize = {});
+                                                              const Initializer& initialize = {},
+                                                              bool is_upgraded = false);
+
+  // Makes the quarantined or damage-marked log and store live again, if they pass `verify`. Errors: not_found
+  // (there are none), and those of `verify`.
+  using Verifier = std::function<Result<void>(std::unique_ptr<Volume>)>;
+  [[nodiscard]] static Result<void> reinstate(Disk& disk, const Verifier& verify);
 
   [[nodiscard]] LogStorage& get_log() { return *log_; }
   [[nodiscard]] std::shared_ptr<Database> get_store() const;
@@ -53,6 +59,9 @@ class Volume {
  private:
   Volume(Disk& disk, proto::Superblock superblock, std::unique_ptr<LogStorage> log,
          std::shared_ptr<Database> store);
+  [[nodiscard]] static Result<std::unique_ptr<Volume>> open_databases(Disk& disk,
+                                                                      const proto::Superblock& superblock,
+                                                                      OpenMode mode);
   [[nodiscard]] Result<void> update_superblock(const std::function<void(proto::Superblock&)>& update);
   [[nodiscard]] Result<void> remove_databases(const std::function<bool(std::uint64_t id)>& should_remove);
 

@@ -7,6 +7,7 @@
 #include "consensus/message.h"
 #include "map/daemon_map.h"
 #include "monitor/peer_protocol.h"
+#include "monitor/record_stream.h"
 #include "monitor/store.h"
 #include "support/monitor/memory_disk.h"
 

@@ -9,6 +9,7 @@
 #include "fuzz/memory_file.h"
 #include "map/map_store.h"
 #include "messenger/incarnation_file.h"
+#include "monitor/backup.h"
 #include "monitor/encoding.h"
 #include "monitor/offline.h"
 #include "monitor/state_machine.h"

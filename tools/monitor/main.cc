@@ -1,6 +1,7 @@
 // seqlink-monitor: runs one monitor, or works on the disk of a stopped one.
 #include <fmt/core.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -9,6 +10,8 @@
 #include "cli/command.h"
 #include "cli/command_line.h"
 #include "common/result.h"
+#include "monitor/backup.h"
+#include "monitor/directory_owner.h"
 #include "monitor/offline.h"
 #include "monitor/rocksdb_disk.h"
 #include "monitor/server.h"
@@ -24,6 +27,7 @@ struct Arguments {
   std::string config_path;
   std::string data_directory;
   std::string backup_path;
+  std::string uncommitted;
   DiskOwner owner;
   bool should_hash_values = false;
   bool is_summary = false;
@@ -33,6 +37,7 @@ struct Arguments {
 Result<void> run_monitor(const Arguments& arguments) {
   const Result<ServerConfig> config = load_server_config(arguments.config_path);
   SEQLINK_RETURN_IF_ERROR(config);
+  const DirectoryOwnerGuard owner_guard(config->process.messenger.data_directory);
   if (std::getenv("SEQLINK_LOG") == nullptr) set_log_level(LogLevel::info);
   // Each daemon and client holds a connection, and the usual soft limit is 1,024 descriptors.
   if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
@@ -65,13 +70,16 @@ Result<void> run_dump(const Arguments& arguments) {
                                                            : DumpDetail::values;
   std::ios::sync_with_stdio(false);
   return open_rocksdb_disk(arguments.data_directory, OpenMode::read_only).and_then([&](const auto& disk) {
-    return dump_store(*disk, detail, std::cout);
+    return dump_store(*disk, detail, std::cout).map([](const LogSuffix& suffix) {
+      std::cerr << describe_log_suffix(suffix, "They are not in the dump.");
+    });
   });
 }
 
 Result<void> run_trust_disk(const Arguments& arguments) {
   const Result<ServerConfig> config = load_server_config(arguments.config_path);
   SEQLINK_RETURN_IF_ERROR(config);
+  const DirectoryOwnerGuard owner_guard(config->process.messenger.data_directory);
   const auto disk = open_rocksdb_disk(config->process.messenger.data_directory, OpenMode::read_write);
   SEQLINK_RETURN_IF_ERROR(disk);
   const DiskOwner owner{config->node.cluster_id, config->node.name};
@@ -90,9 +98,24 @@ void print_store_state(const StoreState& state) {
              to_string(state.digest));
 }
 
+Result<void> run_reinstate(const Arguments& arguments) {
+  return open_rocksdb_disk(arguments.data_directory, OpenMode::read_write).and_then([&](const auto& disk) {
+    return reinstate_disk(*disk).map(print_store_state);
+  });
+}
+
 Result<void> run_backup(const Arguments& arguments) {
   return open_rocksdb_disk(arguments.data_directory, OpenMode::read_only).and_then([&](const auto& disk) {
-    return write_backup(*disk, arguments.backup_path).map(print_store_state);
+    std::optional<ReplayLimit> limit;
+    if (!arguments.uncommitted.empty())
+      limit = arguments.uncommitted == "include" ? ReplayLimit::whole_log : ReplayLimit::committed;
+    return write_backup(*disk, arguments.backup_path, limit).map([&](const BackupSummary& summary) {
+      print_store_state(summary.state);
+      std::cerr << describe_log_suffix(
+          summary.suffix, limit == ReplayLimit::whole_log
+                              ? "They are in the backup."
+                              : "They are not in the backup; `--uncommitted include` adds them.");
+    });
   });
 }
 
@@ -106,7 +129,10 @@ Result<void> run_restore(const Arguments& arguments) {
 void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
   const auto add_command = [&](const char* name, const char* description,
                                Result<void> (*run)(const Arguments&)) {
-    return app.add_subcommand(name, description)->callback([&, run] { result = run(arguments); });
+    return app.add_subcommand(name, description)->callback([&, run] {
+      const DirectoryOwnerGuard owner_guard(arguments.data_directory);
+      result = run(arguments);
+    });
   };
   CLI::App* run = add_command("run", "Run the monitor until SIGTERM or SIGINT", run_monitor);
   CLI::App* init = add_command(
@@ -117,15 +143,20 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
                   run_trust_disk);
   CLI::App* backup = add_command("backup", "Write the store of a stopped monitor to a file", run_backup);
   CLI::App* restore = add_command("restore", "Initialize a disk of a new cluster from a backup", run_restore);
+  CLI::App* reinstate =
+      add_command("reinstate", "Verify quarantined data, and use it again if it is intact", run_reinstate);
   for (CLI::App* command : {run, trust}) {
     command->add_option("--config", arguments.config_path, "The monitor's configuration file")->required();
   }
-  for (CLI::App* command : {init, dump, backup, restore}) {
+  for (CLI::App* command : {init, dump, backup, restore, reinstate}) {
     command->add_option("--data-directory", arguments.data_directory, "The monitor's data directory")
-        ->required();
+        ->required()
+        ->check(cli::make_non_empty_validator());
   }
   for (CLI::App* command : {init, restore}) {
-    command->add_option("--cluster-id", arguments.owner.cluster_id, "The new cluster's ID")->required();
+    command->add_option("--cluster-id", arguments.owner.cluster_id, "The new cluster's ID")
+        ->required()
+        ->check(cli::make_non_empty_validator());
     command->add_option("--name", arguments.owner.monitor_name, "The monitor's name")->required();
   }
   dump->add_flag("--summary", arguments.is_summary, "Omit the entries")
@@ -133,6 +164,10 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
                                 "Print each value's size and XXH3-64"));
   trust->add_flag("--yes", arguments.is_confirmed, "Accept the stated risk");
   backup->add_option("--output", arguments.backup_path, "The backup file to write")->required();
+  backup
+      ->add_option("--uncommitted", arguments.uncommitted,
+                   "What to do with log entries that the disk does not show as committed")
+      ->check(CLI::IsMember({"include", "omit"}));
   restore->add_option("--input", arguments.backup_path, "The backup file to read")->required();
 }
 
@@ -142,6 +177,7 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
 int main(int argc, char** argv) {
   // A write past RLIMIT_FSIZE then fails with an error that can be reported, as on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
+  ::umask(0077);  // RocksDB creates its files with mode 0644.
   CLI::App app("Runs one monitor of a seqlink cluster, or works on its disk.", "seqlink-monitor");
   app.set_version_flag("--version", std::string(seqlink::kVersion));
   app.require_subcommand(1);

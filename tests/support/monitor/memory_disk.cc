@@ -47,10 +47,13 @@ class MemorySnapshot final : public Snapshot {
 
   Result<std::string> read_metadata() const override { return contents_->metadata; }
 
-  Result<void> scan_records(std::string_view start_key, const RecordVisitor& visitor) const override {
+  Result<void> scan_range(std::string_view start_key, std::string_view end_key,
+                          const RecordVisitor& visitor) const override {
     SEQLINK_RETURN_IF_ERROR(verify_checksums());
     auto record = contents_->records.lower_bound(start_key);
-    while (record != contents_->records.end() && visitor(record->first, record->second)) ++record;
+    while (record != contents_->records.end() && (end_key.empty() || record->first < end_key) &&
+           visitor(record->first, record->second))
+      ++record;
     return {};
   }
 

@@ -4,6 +4,9 @@
 #include <sstream>
 
 #include "common/file.h"
+#include "monitor/backup.h"
+#include "monitor/last_batch_file.h"
+#include "monitor/rocksdb_disk.h"
 #include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
 
@@ -15,7 +18,7 @@ const DiskOwner kNewOwner{"new-cluster", "monitor.0"};
 
 Result<std::string> dump_to_string(Disk& disk, DumpDetail detail = DumpDetail::values) {
   std::ostringstream output;
-  return dump_store(disk, detail, output).map([&] { return output.str(); });
+  return dump_store(disk, detail, output).map([&](const LogSuffix&) { return output.str(); });
 }
 
 class OfflineTest : public TemporaryDirectoryTest {
@@ -89,6 +92,101 @@ TEST_F(OfflineTest, RestoreRefusesEveryTruncationAndFlippedByte) {
       ASSERT_FALSE(restored.get_durable_image().superblock);
     }
   }
+}
+
+// A disk as SIGKILL leaves it: two entries are flushed, three more are applied, and the last is only in the
+// log.
+class KilledDiskTest : public TemporaryDirectoryTest {
+ protected:
+  void SetUp() override {
+    TemporaryDirectoryTest::SetUp();
+    disk = require_value(open_rocksdb_disk(directory, OpenMode::create));
+    require_value(initialize_disk(*disk, kOwner));
+    const auto volume = require_value(Volume::open(*disk, kOwner, OpenMode::read_write));
+    consensus::LogMetadata metadata = require_value(volume->get_log().read_metadata());
+    metadata.term = {1};
+    for (const auto& request :
+         {make_write(1, "b", "1"), make_write(2, "c", "2"), make_write(3, "a", "3"),
+          make_write(4, "b", std::nullopt), make_write(5, "d", "5"), make_write(6, "c", "6")}) {
+      const Payload command = encode_command(CommandKind::write, request.SerializeAsString());
+      metadata.last_index = {request.request_number()};
+      require_value(volume->get_log().write_log(
+          {.entries = {{{1}, metadata.last_index, command}}, .metadata = metadata}));
+      if (request.request_number() <= 5) apply_command(*volume->get_store(), command);
+      if (request.request_number() <= 2) require_value(volume->get_store()->sync_writes());
+    }
+  }
+
+  // Returns the dump's lines for keys, after a backup and a restore.
+  std::string list_restored_keys(std::optional<ReplayLimit> limit) {
+    suffix = require_value(write_backup(*disk, directory / "backup", limit)).suffix;
+    MemoryDisk restored;
+    require_value(restore_backup(restored, kNewOwner, directory / "backup"));
+    std::istringstream dump(require_value(dump_to_string(restored)));
+    std::string keys;
+    for (std::string line; std::getline(dump, line);) {
+      if (line.starts_with("entry kv ")) keys += line.substr(9) + ";";
+    }
+    return keys;
+  }
+
+  std::unique_ptr<Disk> disk;
+  LogSuffix suffix;
+};
+
+TEST_F(KilledDiskTest, BackupHoldsEveryAppliedEntryAndStatesTheRest) {
+  EXPECT_EQ(list_restored_keys(std::nullopt), "61 3 33;63 2 32;64 5 35;");
+  EXPECT_THAT(describe_log_suffix(suffix, ""), HasSubstr("Log entries 6 to 6 hold 1 changes"));
+  EXPECT_EQ(list_restored_keys(ReplayLimit::whole_log), "61 3 33;63 6 36;64 5 35;");
+  EXPECT_THAT(require_value(dump_to_string(*disk)), HasSubstr("applied_index 5\n"));
+}
+
+TEST_F(KilledDiskTest, BackupNeedsAChoiceIfTheAppliedIndexIsLost) {
+  std::ofstream(directory / "db-2/LAST_BATCH") << "torn";
+  EXPECT_EQ(get_error_code(write_backup(*disk, directory / "backup")), ErrorCode::outcome_unknown);
+  EXPECT_FALSE(exists(directory / "backup"));
+  EXPECT_EQ(list_restored_keys(ReplayLimit::committed), "62 1 31;63 2 32;");
+  EXPECT_EQ(suffix.command_count, 4);
+}
+
+TEST_F(KilledDiskTest, BackupOmitsEntriesThatALaterLeaderMayHaveReplaced) {
+  LastBatchFile file;
+  require_value(file.open_file(directory / "db-2"));
+  require_value(file.record_batch(encode_store_state({.applied = {{2}, {6}}}).SerializeAsString()));
+  EXPECT_EQ(get_error_code(write_backup(*disk, directory / "backup")), ErrorCode::outcome_unknown);
+  EXPECT_EQ(list_restored_keys(ReplayLimit::committed), "62 1 31;63 2 32;");
+}
+
+TEST_F(KilledDiskTest, ReinstateUndoesADamageMarkAndAQuarantineOnlyOfIntactData) {
+  const std::string expected_dump = require_value(dump_to_string(*disk));
+  EXPECT_EQ(get_error_code(reinstate_disk(*disk)), ErrorCode::not_found);
+  require_value(require_value(Volume::open(*disk, kOwner, OpenMode::read_write))->mark_damaged("reason"));
+  require_value(reinstate_disk(*disk));
+  EXPECT_EQ(require_value(dump_to_string(*disk)), expected_dump);
+
+  std::filesystem::rename(directory / "db-2/CURRENT", directory / "saved");
+  require_value(Volume::create(*disk, kOwner));
+  EXPECT_EQ(get_error_code(reinstate_disk(*disk)), ErrorCode::corrupt_data);
+  EXPECT_EQ(get_error_code(dump_to_string(*disk)), ErrorCode::not_found);
+  std::filesystem::rename(directory / "saved", directory / "db-2/CURRENT");
+  require_value(reinstate_disk(*disk));
+  require_value(Volume::open(*disk, kOwner, OpenMode::read_write));
+  EXPECT_EQ(require_value(dump_to_string(*disk)), expected_dump);
+}
+
+TEST_F(KilledDiskTest, DumpDetectsAFlippedBitInEveryTable) {
+  int table_count = 0;
+  for (const auto& file : std::vector(std::filesystem::directory_iterator(directory / "db-2"), {})) {
+    if (file.path().extension() != ".sst") continue;
+    ++table_count;
+    std::string contents = require_value(read_file(file));
+    for (const auto expected_code : {std::optional(ErrorCode::corrupt_data), std::optional<ErrorCode>()}) {
+      contents[20] ^= 1;
+      require_value(write_file_atomically(file, contents));
+      EXPECT_EQ(get_error_code(dump_to_string(*disk, DumpDetail::summary)), expected_code) << file;
+    }
+  }
+  EXPECT_EQ(table_count, 4);
 }
 
 }  // namespace

@@ -1,9 +1,12 @@
+#include <rocksdb/perf_context.h>
 #include <sys/resource.h>
 
 #include <csignal>
+#include <thread>
 
 #include "common/file.h"
 #include "monitor/encoding.h"
+#include "monitor/record_stream.h"
 #include "monitor/rocksdb_disk.h"
 #include "monitor/volume.h"
 #include "support/monitor/memory_disk.h"
@@ -135,8 +138,9 @@ TEST_F(RocksDiskTest, LoaderRefusesTruncatedAndUnorderedRecords) {
   StoreLoader loader(require_value(volume->create_staging_store()).database);
   std::string chunk;
   append_record(chunk, "key", "value");
-  EXPECT_EQ(get_error_code(loader.add_chunk(chunk.substr(0, chunk.size() - 1))), ErrorCode::protocol_error);
-  require_value(loader.add_chunk(chunk));
+  EXPECT_EQ(require_value(loader.add_chunk(chunk.substr(0, chunk.size() - 1))).key_count, 0);
+  EXPECT_EQ(get_error_code(loader.finish_loading({})), ErrorCode::protocol_error);
+  EXPECT_EQ(require_value(loader.add_chunk(chunk.substr(chunk.size() - 1))).key_count, 1);
   EXPECT_EQ(get_error_code(loader.add_chunk(chunk)), ErrorCode::protocol_error);
 }
 
@@ -176,6 +180,44 @@ TEST_F(RocksDiskTest, MissingPartsAreCorruption) {
   EXPECT_EQ(get_error_code(reopen_volume()), ErrorCode::corrupt_data);
   flip_byte(directory / "superblock", 12);
   EXPECT_THAT(reopen_volume().error().message, HasSubstr("superblock fails its checksum"));
+}
+
+TEST_F(RocksDiskTest, FailedStatOfATableIsNotCorruption) {
+  apply_request(*volume->get_store(), make_write(1, "key", "value"));
+  require_value(volume->get_store()->sync_writes());
+  volume.reset();
+  const fs::path table = find_largest_file("db-2", ".sst");
+  fs::rename(table, directory / "saved");
+  fs::create_symlink(table, table);  // ELOOP stands for any error of the system.
+  EXPECT_EQ(get_error_code(reopen_volume()), ErrorCode::io_error);
+  fs::rename(directory / "saved", table);
+  require_value(reopen_volume());
+}
+
+TEST_F(RocksDiskTest, DeletedKeysCostNothingUnderAnotherPrefixAndAreCompacted) {
+  const std::shared_ptr<Database> store = volume->get_store();
+  for (const auto& value : {std::optional<std::string>("value"), std::optional<std::string>()}) {
+    WriteBatch batch{.mutations = {{"ka\xff/only", "value"}}};
+    for (std::uint64_t index = 0; index < 50'000; ++index)
+      batch.mutations.push_back({"kb/" + encode_integer(index), value});
+    require_value(store->write_batch(batch, value ? Durability::synced : Durability::buffered));
+  }
+  const auto count_skipped_tombstones = [&](std::string_view prefix) {
+    rocksdb::get_perf_context()->Reset();
+    int key_count = 0;
+    require_value(scan_prefix(*store->create_snapshot(), Family::key_value, prefix, "",
+                              [&](auto, auto) { return ++key_count > 0; }));
+    EXPECT_EQ(key_count, 1);
+    return rocksdb::get_perf_context()->internal_delete_skipped_count;
+  };
+  EXPECT_EQ(count_skipped_tombstones("a\xff"), 0);
+  EXPECT_EQ(count_skipped_tombstones(""), 50'000);
+  require_value(store->sync_writes());
+  const TimePoint deadline = Clock::now() + std::chrono::minutes(1);
+  while (count_skipped_tombstones("") > 0) {
+    ASSERT_LT(Clock::now(), deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
 }
 
 // Debian's RocksDB has assertions, and aborts if it writes to a file again after a failed write.

@@ -144,6 +144,98 @@ TEST_P(SyncTest, SlowTransferFinishesWhileCommitsPassTheRetainedLog) {
   EXPECT_EQ(scenario.get_status().completed_sync_count(), 1);
 }
 
+std::size_t count_transfers(SyncScenario& scenario) {
+  const std::string& log = scenario.cluster.get_log(scenario.requester);
+  std::size_t count = 0;
+  for (std::size_t offset = 0; (offset = log.find("sync: copying", offset + 1)) != std::string::npos;)
+    ++count;
+  return count;
+}
+
+// Carries all chunks through one queue at `bytes_per_second` until the sync completes. Returns the queue's
+// peak size.
+std::size_t run_sync_on_slow_link(SyncScenario& scenario, std::size_t bytes_per_second) {
+  NodeCluster& cluster = scenario.cluster;
+  std::deque<Packet> queue;
+  std::size_t queued_bytes = 0;
+  std::size_t peak_bytes = 0;
+  cluster.filter_packet = [&](Packet& packet) {
+    if (!packet.has_kind(PeerMessageKind::sync_chunk)) return true;
+    queued_bytes += queue.emplace_back(packet).message.payload.size();
+    peak_bytes = std::max(peak_bytes, queued_bytes);
+    return false;
+  };
+  for (const TimePoint deadline = cluster.get_time() + 10min;
+       scenario.get_status().completed_sync_count() == 0 && cluster.get_time() < deadline;) {
+    cluster.run_for(10ms);
+    if (queue.empty()) continue;
+    const Packet packet = queue.front();
+    cluster.run_for(1000ms * packet.message.payload.size() / bytes_per_second);
+    queue.pop_front();
+    queued_bytes -= packet.message.payload.size();
+    cluster.get_node(packet.recipient)
+        .handle_monitor_message(NodeCluster::get_name(packet.sender), packet.message);
+  }
+  cluster.filter_packet = nullptr;
+  return peak_bytes;
+}
+
+TEST(SyncFaultTest, ValuesFarAboveTheWindowSyncInOneTransferWithinTheWindow) {
+  SyncScenario scenario(Requester::empty_disk);
+  NodeCluster& cluster = scenario.cluster;
+  cluster.stop_monitor(scenario.requester);
+  for (std::uint64_t number = 1; number <= 3; ++number) {
+    cluster.execute_request(cluster.wait_for_leader(),
+                            make_write(number, "large" + std::to_string(number), std::string(20'000, 'v')));
+  }
+  cluster.run_for(6s);
+  cluster.start_monitor(scenario.requester);
+  EXPECT_LT(run_sync_on_slow_link(scenario, 2000), 2 * (512 + 32));
+  ASSERT_EQ(scenario.get_status().completed_sync_count(), 1);
+  EXPECT_EQ(count_transfers(scenario), 1);
+  cluster.wait_for_convergence();
+}
+
+TEST(SyncFaultTest, FinishesOnALinkThatNeedsLongerThanProgressTimeoutForOneChunk) {
+  SyncScenario scenario(Requester::empty_disk);
+  run_sync_on_slow_link(scenario, 64);
+  ASSERT_EQ(scenario.get_status().completed_sync_count(), 1);
+  scenario.cluster.wait_for_convergence();
+}
+
+TEST_P(SyncTest, TransferResumesAfterOutagesAndSessionResets) {
+  SyncScenario scenario(GetParam(), [](NodeConfig& config) { config.sync.max_bytes_per_second = 64; });
+  NodeCluster& cluster = scenario.cluster;
+  const std::size_t provider = scenario.wait_for_first_chunk();
+  for (int outage = 0; outage < 2; ++outage) {
+    cluster.filter_packet = [&](Packet& packet) { return packet.recipient != scenario.requester; };
+    cluster.run_for(20s);
+    cluster.filter_packet = nullptr;
+    cluster.get_node(provider).handle_monitor_reset(NodeCluster::get_name(scenario.requester));
+    cluster.get_node(scenario.requester).handle_monitor_reset(NodeCluster::get_name(provider));
+    cluster.run_for(1s);
+    ASSERT_EQ(scenario.get_status().state(), "syncing");
+  }
+  cluster.wait_for_convergence();
+  EXPECT_EQ(count_transfers(scenario), 1);
+}
+
+TEST(StoreFlushTest, SmallWritesAreFlushedOnlyOnceTheyAddUp) {
+  NodeCluster cluster(1, [](NodeConfig& config) { config.consensus.retained_log_bytes = 1 << 20; });
+  const auto count_durable_records = [&] {
+    return cluster.get_disk(0).get_durable_image().databases.at({2}).records.size();
+  };
+  const std::size_t initial_count = count_durable_records();
+  for (int second = 0; second < 60; ++second) {
+    cluster.write_keys(1);
+    cluster.run_for(1s);
+  }
+  EXPECT_EQ(count_durable_records(), initial_count);
+  cluster.write_keys(200);
+  cluster.run_for(6s);
+  EXPECT_GT(count_durable_records(), 150);
+}
+
 void boot_daemon(NodeCluster& cluster, int number) {
   Node& leader = cluster.get_node(cluster.wait_for_leader());
   const MapEpoch epoch = leader.get_map_summary().epoch;
@@ -274,6 +366,10 @@ TEST(SyncFaultTest, FullDiskDuringSyncIsReportedAndSyncResumesWithSpace) {
 TEST(SyncFaultTest, ProviderWithCorruptStoreStopsAndBothMonitorsRecover) {
   SyncScenario scenario(Requester::empty_disk);
   NodeCluster& cluster = scenario.cluster;
+  // More than the provider reads ahead of its first chunk.
+  cluster.stop_monitor(scenario.requester);
+  cluster.write_keys(300);
+  cluster.start_monitor(scenario.requester);
   const std::size_t provider = scenario.wait_for_first_chunk();
   cluster.get_disk(provider).corrupt_database({2});
   cluster.run_until([&] { return cluster.get_node(provider).is_stopped(); });

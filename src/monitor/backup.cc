@@ -1,0 +1,131 @@
+#include "monitor/backup.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "common/file.h"
+#include "common/result.h"
+#include "monitor/encoding.h"
+#include "monitor/record_stream.h"
+
+namespace seqlink::monitor {
+namespace {
+
+constexpr std::string_view kBackupMagic = "seqlink-backup 1\n";
+constexpr std::size_t kBackupChunkBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxBackupBlockBytes = std::size_t{64} << 20;
+
+void write_block(std::ostream& output, std::string_view block) {
+  output << encode_integer(block.size()) << encode_integer(compute_checksum(block)) << block;
+}
+
+Result<std::string> read_block(std::istream& input) {
+  std::string header(2 * sizeof(std::uint64_t), '\0');
+  input.read(header.data(), std::ssize(header));
+  std::string_view fields = header;
+  std::string block(std::min<std::uint64_t>(*consume_integer<std::uint64_t>(fields), kMaxBackupBlockBytes),
+                    '\0');
+  input.read(block.data(), std::ssize(block));
+  if (!input) return make_error(ErrorCode::corrupt_data, "the backup is truncated");
+  if (consume_integer<std::uint64_t>(fields) != compute_checksum(block)) {
+    return make_error(ErrorCode::corrupt_data, "a block of the backup fails its checksum");
+  }
+  return block;
+}
+
+Result<void> write_backup_file(const CompleteVolume& source, const std::filesystem::path& path) {
+  ::unlink(path.c_str());  // A leftover file would keep its mode.
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file) return make_system_error("create " + path.string());
+  std::ofstream output(path, std::ios::binary);
+  proto::SyncManifest manifest;
+  manifest.set_cluster_id(source.volume->get_superblock().cluster_id());
+  *manifest.mutable_state() = encode_store_state(source.state);
+  write_block(output << kBackupMagic, manifest.SerializeAsString());
+  Digest digest;
+  std::string block;
+  SEQLINK_RETURN_IF_ERROR(
+      source.snapshot->scan_records("", [&](std::string_view key, std::string_view value) {
+        digest.add_record(key, value);
+        append_record(block, key, value);
+        if (block.size() >= kBackupChunkBytes) write_block(output, std::exchange(block, {}));
+        return output.good();
+      }));
+  if (!block.empty()) write_block(output, block);
+  write_block(output, "");
+  if (!output.flush() || ::fsync(file.get()) != 0) return make_system_error("write " + path.string());
+  return verify_digest(digest, source.state.digest);
+}
+
+Result<void> load_backup(std::istream& input, const std::shared_ptr<Database>& store,
+                         const StoreState& state) {
+  StoreLoader loader(store);
+  while (true) {
+    const Result<std::string> block = read_block(input);
+    SEQLINK_RETURN_IF_ERROR(block);
+    if (block->empty()) return loader.finish_loading(state).map([](const auto&) {});
+    SEQLINK_RETURN_IF_ERROR(loader.add_chunk(*block));
+  }
+}
+
+}  // namespace
+
+Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
+                                   std::optional<ReplayLimit> limit) {
+  Result<CompleteVolume> source = open_complete_volume(disk, std::nullopt, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(source);
+  const Result<LogSuffix> suffix = replay_log(*source, limit.value_or(ReplayLimit::committed));
+  SEQLINK_RETURN_IF_ERROR(suffix);
+  if (!limit && suffix->command_count > 0 && !suffix->is_applied_index_exact) {
+    return make_error(
+        ErrorCode::outcome_unknown,
+        describe_log_suffix(
+            *suffix, "The disk was last used before a reboot, on another machine or by release 0.1.0.") +
+            "Back up after the monitor has rejoined its cluster, or add `--uncommitted include` or "
+            "`--uncommitted omit`");
+  }
+  const std::filesystem::path temporary_path = backup_path.string() + ".partial";
+  Result<void> result = write_backup_file(*source, temporary_path);
+  if (result && ::rename(temporary_path.c_str(), backup_path.c_str()) != 0) {
+    result = make_system_error("rename " + temporary_path.string());
+  }
+  if (!result) ::unlink(temporary_path.c_str());
+  SEQLINK_RETURN_IF_ERROR(result);
+  return sync_directory(absolute(backup_path).parent_path()).map([&] {
+    return BackupSummary{source->state, *suffix};
+  });
+}
+
+Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
+                                  const std::filesystem::path& backup_path) {
+  std::ifstream input(backup_path, std::ios::binary);
+  if (!input) return make_system_error("open " + backup_path.string());
+  std::string magic(kBackupMagic.size(), '\0');
+  if (!input.read(magic.data(), std::ssize(magic)) || magic != kBackupMagic) {
+    return make_error(ErrorCode::corrupt_data,
+                      backup_path.string() + " is not a monitor backup of version 1");
+  }
+  const Result<std::string> header = read_block(input);
+  SEQLINK_RETURN_IF_ERROR(header);
+  const auto manifest = parse_proto<proto::SyncManifest>(*header);
+  if (!manifest) return make_error(ErrorCode::corrupt_data, "the backup's manifest is malformed");
+  if (manifest->cluster_id() == owner.cluster_id) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("the backup is from cluster {}; restore it into a new cluster_id", owner.cluster_id));
+  }
+  const StoreState state = decode_store_state(manifest->state());
+  const consensus::LogMetadata metadata{.is_initialized = true,
+                                        .term = state.applied.term,
+                                        .base = state.applied,
+                                        .last_index = state.applied.index};
+  const auto initialize = [&](const std::shared_ptr<Database>& store) {
+    return load_backup(input, store, state).map([&] { return metadata; });
+  };
+  return create_first_volume(disk, owner, initialize).map([&] { return state; });
+}
+
+}  // namespace seqlink::monitor
