@@ -6,8 +6,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
+#include <limits>
 #include <map>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "seqlink/credentials.h"
 #include "seqlink/types.h"
@@ -34,6 +38,16 @@ enum class SupersedePolicy {
 };
 
 inline constexpr std::uint32_t kMaxChannelWeight = 1000;
+
+// Peers that cannot take resources from any others. A group has dispatch_threads, send_queue_limit_bytes and
+// inbox_limit_bytes of its own.
+struct PeerGroup {
+  // Must depend only on the name, and must not call the messenger. Empty: every peer.
+  std::function<bool(std::string_view peer_name)> contains_peer;
+  // Further peers that dial are refused. A client counts until its session ends, any other peer permanently.
+  std::size_t max_peer_count = std::numeric_limits<std::size_t>::max();
+  std::optional<Duration> session_timeout;  // Replaces that of the MessengerConfig.
+};
 
 struct MessengerConfig {
   std::string name;  // Must equal the common name of credentials.certificate_pem.
@@ -79,6 +93,9 @@ struct MessengerConfig {
   Duration handshake_timeout = std::chrono::seconds(5);
   Duration connection_timeout = std::chrono::seconds(6);  // Keepalives are sent at a third of this.
   Duration session_timeout = std::chrono::seconds(300);
+
+  // A peer belongs to the first group that contains it. The remaining peers have the first dispatch thread.
+  std::vector<PeerGroup> peer_groups;
 };
 
 }  // namespace seqlink

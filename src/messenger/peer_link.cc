@@ -43,7 +43,7 @@ PeerLink::PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::strin
                    session::Identity identity)
     : runtime_(std::move(runtime)),
       loop_(loop),
-      peer_(runtime_->get_peer_settings(), *this, std::move(peer_name), identity, draw_random_number()) {}
+      peer_(runtime_->get_peer_settings(loop), *this, std::move(peer_name), identity, draw_random_number()) {}
 
 SendResult PeerLink::send_message(SessionHandle& session, const Message& message,
                                   std::optional<TimePoint> deadline) {

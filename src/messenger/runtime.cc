@@ -40,19 +40,10 @@ std::uint64_t draw_random_number() {
 Runtime::Runtime(MessengerConfig config, Handlers handlers)
     : config_(std::move(config)),
       handlers_(std::move(handlers)),
-      send_budget_(config_.send_queue_limit_bytes, config_.max_message_bytes),
-      inbox_budget_(config_.inbox_limit_bytes, config_.max_message_bytes),
-      peer_settings_{config_.name,
-                     config_.is_client,
-                     config_.handshake_timeout,
-                     config_.connection_timeout,
-                     config_.session_timeout,
-                     &send_budget_,
-                     &inbox_budget_,
-                     std::make_shared<session::DeadlockDetector>(),
-                     std::make_shared<session::ReplayWindow>(),
-                     config_.payload_alignment_bytes},
       listen_address_{config_.listen_address.ip, 0} {
+  groups_.push_back(std::make_unique<PeerGroupState>(config_, PeerGroup{}, 0));
+  for (const PeerGroup& group : config_.peer_groups)
+    groups_.push_back(std::make_unique<PeerGroupState>(config_, group, groups_.size()));
   for (const auto& [name, address] : config_.peer_addresses) update_peer(name, {.address = address});
 }
 
@@ -67,13 +58,14 @@ Result<void> Runtime::start_threads(Messenger& messenger) {
   SEQLINK_RETURN_IF_ERROR(incarnation);
   identity_ = {*incarnation, draw_random_number()};
 
-  while (loops_.size() < config_.dispatch_threads) {
+  while (loops_.size() < groups_.size() * config_.dispatch_threads) {
+    const session::PeerSettings& settings = groups_[loops_.size() / config_.dispatch_threads]->peer_settings;
     auto poller = transport::Poller::create();
     SEQLINK_RETURN_IF_ERROR(poller);
     auto stall_timer = StallTimer::create_descriptor();
     SEQLINK_RETURN_IF_ERROR(stall_timer);
     loops_.push_back(std::make_unique<EventLoop>(std::move(*poller), std::move(*stall_timer), handlers_,
-                                                 config_, session::Peer::get_tick_interval(peer_settings_)));
+                                                 config_, session::Peer::get_tick_interval(settings)));
   }
   auto poller = transport::Poller::create();
   SEQLINK_RETURN_IF_ERROR(poller);
@@ -145,8 +137,22 @@ std::shared_ptr<PeerLink> Runtime::find_link(std::string_view peer_name) const {
   return found != links_.end() ? found->second : nullptr;
 }
 
+PeerGroupState& Runtime::get_group(std::string_view peer_name) const {
+  const auto found = std::find_if(groups_.begin() + 1, groups_.end(), [&](const auto& state) {
+    return !state->group.contains_peer || state->group.contains_peer(peer_name);
+  });
+  return found != groups_.end() ? **found : *groups_.front();
+}
+
+const session::PeerSettings& Runtime::get_peer_settings(const EventLoop& loop) const {
+  const auto found = std::ranges::find_if(loops_, [&](const auto& other) { return other.get() == &loop; });
+  return groups_[static_cast<std::size_t>(found - loops_.begin()) / config_.dispatch_threads]->peer_settings;
+}
+
 std::shared_ptr<PeerLink> Runtime::create_link(std::string_view peer_name) {
-  EventLoop& loop = *loops_[created_link_count_++ % loops_.size()];
+  PeerGroupState& group = get_group(peer_name);
+  ++group.link_count;
+  EventLoop& loop = *loops_[group.first_loop_index + group.created_link_count++ % config_.dispatch_threads];
   auto link = std::make_shared<PeerLink>(shared_from_this(), loop, std::string(peer_name), identity_);
   if (const auto entry = address_book_.find(peer_name); entry != address_book_.end()) {
     apply_peer_info(*link, entry->second);
@@ -164,7 +170,7 @@ void Runtime::remove_link(const std::shared_ptr<PeerLink>& link) {
   if (!link->inspect_peer(std::mem_fn(&session::Peer::is_removable))) return;
   link->add_metrics(removed_link_metrics_);
   link->get_loop().remove_link(link.get());
-  links_.erase(link->get_name());
+  get_group(link->get_name()).link_count -= links_.erase(link->get_name());
 }
 
 std::vector<std::shared_ptr<PeerLink>> Runtime::get_links() const {
@@ -278,7 +284,16 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
   const std::lock_guard lock(table_mutex_);
   if (is_shutting_down_ || is_superseded_ || !may_connect_to(identify->name)) return {};
   std::shared_ptr<PeerLink> link = find_link(identify->name);
-  if (!link) link = create_link(identify->name);
+  if (!link) {
+    if (const PeerGroupState& state = get_group(identify->name);
+        state.link_count >= state.group.max_peer_count) {
+      ++refused_peer_count_;
+      SEQLINK_LOG(warning, "{}: refused {}: its peer group has reached max_peer_count {}", config_.name,
+                  identify->name, state.group.max_peer_count);
+      return {};
+    }
+    link = create_link(identify->name);
+  }
   link->add_accepted_connection(std::move(established), *identify, frames);
   return {};
 }
@@ -296,10 +311,13 @@ MessengerMetrics Runtime::get_metrics() const {
   connector_->add_metrics(metrics);
   metrics.stalled_channels = channel_stall_detector_.get_stalled_channels();
   metrics.protocol_errors += protocol_error_count_;
-  metrics.send_queue_bytes = send_budget_.get_used_bytes();
-  metrics.peak_send_queue_bytes = send_budget_.get_peak_bytes();
-  metrics.inbox_bytes = inbox_budget_.get_used_bytes();
-  metrics.peak_inbox_bytes = inbox_budget_.get_peak_bytes();
+  metrics.accept_errors += refused_peer_count_;
+  for (const auto& group : groups_) {
+    metrics.send_queue_bytes += group->send_budget.get_used_bytes();
+    metrics.peak_send_queue_bytes += group->send_budget.get_peak_bytes();
+    metrics.inbox_bytes += group->inbox_budget.get_used_bytes();
+    metrics.peak_inbox_bytes += group->inbox_budget.get_peak_bytes();
+  }
   for (const auto& loop : loops_) {
     metrics.dispatch_stall = std::max(metrics.dispatch_stall, loop->get_dispatch_stall(Clock::now()));
     metrics.last_pause_end = std::max(metrics.last_pause_end, loop->get_last_pause_end());

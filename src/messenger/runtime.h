@@ -13,6 +13,7 @@
 #include "common/fork.h"
 #include "messenger/channel_stall_detector.h"
 #include "messenger/incarnation_file.h"
+#include "messenger/peer_group_state.h"
 #include "messenger/peer_link.h"
 #include "messenger/peer_resolver.h"
 
@@ -53,7 +54,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
     return config_.max_message_bytes;
   }
   [[nodiscard]] const MessengerConfig& get_config() const { return config_; }
-  [[nodiscard]] const session::PeerSettings& get_peer_settings() const { return peer_settings_; }
+  [[nodiscard]] const session::PeerSettings& get_peer_settings(const EventLoop& loop) const;
   [[nodiscard]] transport::Connector& get_connector() { return *connector_; }
   [[nodiscard]] EventLoop& get_first_loop() { return *loops_.front(); }
 
@@ -64,6 +65,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] bool may_connect_to(std::string_view peer_name) const;
   [[nodiscard]] bool may_connect_to_any_peer() const { return may_connect_to({}); }
 
+  [[nodiscard]] PeerGroupState& get_group(std::string_view peer_name) const;
   [[nodiscard]] bool may_supersede(std::string_view reporter_name) const;
   [[nodiscard]] Incarnation get_known_incarnation(std::string_view peer_name) const;
   void schedule_maintenance();
@@ -79,10 +81,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   const MessengerConfig config_;
   const ForkDetector fork_detector_;
   Messenger* messenger_ = nullptr;
-  Handlers handlers_;  // Cleared by shutdown, after the threads have ended.
-  session::MemoryBudget send_budget_;
-  session::MemoryBudget inbox_budget_;
-  const session::PeerSettings peer_settings_;
+  Handlers handlers_;                                    // Cleared by shutdown, after the threads have ended.
+  std::vector<std::unique_ptr<PeerGroupState>> groups_;  // The default group, then config_.peer_groups.
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::unique_ptr<transport::Connector> connector_;
   std::atomic<bool> has_joined_ = false;
@@ -101,7 +101,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   Address listen_address_;
   std::map<std::string, std::shared_ptr<PeerLink>, std::less<>> links_;
   std::map<std::string, PeerInfo, std::less<>> address_book_;  // Names without a link.
-  std::size_t created_link_count_ = 0;
+  std::uint64_t refused_peer_count_ = 0;
   MessengerMetrics removed_link_metrics_;
 
   // Its mutex is taken before table_mutex_. Last, so that it stops before the table is destroyed.

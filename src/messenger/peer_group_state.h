@@ -1,0 +1,36 @@
+// What the peers of one PeerGroup share. The Runtime's table mutex guards the counts.
+#pragma once
+
+#include "common/deadline.h"
+#include "seqlink/config.h"
+#include "session/peer.h"
+
+namespace seqlink::detail {
+
+struct PeerGroupState {
+  PeerGroupState(const MessengerConfig& config, PeerGroup peer_group, std::size_t group_index)
+      : group(std::move(peer_group)),
+        first_loop_index(group_index * config.dispatch_threads),
+        send_budget(config.send_queue_limit_bytes, config.max_message_bytes),
+        inbox_budget(config.inbox_limit_bytes, config.max_message_bytes),
+        peer_settings{config.name,
+                      config.is_client,
+                      config.handshake_timeout,
+                      config.connection_timeout,
+                      clamp_timeout(group.session_timeout.value_or(config.session_timeout)),
+                      &send_budget,
+                      &inbox_budget,
+                      std::make_shared<session::DeadlockDetector>(),
+                      std::make_shared<session::ReplayWindow>(),
+                      config.payload_alignment_bytes} {}
+
+  const PeerGroup group;
+  const std::size_t first_loop_index;
+  session::MemoryBudget send_budget;
+  session::MemoryBudget inbox_budget;
+  const session::PeerSettings peer_settings;
+  std::size_t link_count = 0;
+  std::size_t created_link_count = 0;
+};
+
+}  // namespace seqlink::detail
