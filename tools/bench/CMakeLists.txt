@@ -12,8 +12,9 @@ seqlink_add_library(bench_control SOURCES daemon/control_block.cc daemon/signals
 
 seqlink_add_library(load_daemon
   SOURCES daemon/daemon_context.cc daemon/load_daemon.cc daemon/load_generator.cc daemon/operation_tracker.cc
-          daemon/payload_pool.cc
-  PUBLIC seqlink::bench_control seqlink::recorder absl::flat_hash_map absl::inlined_vector CLI11::CLI11)
+          daemon/operation_tracker_client_write.cc daemon/payload_pool.cc
+  PUBLIC seqlink::bench_control seqlink::messenger seqlink::recorder absl::function_ref absl::inlined_vector
+         CLI11::CLI11)
 
 seqlink_add_executable(seqlink-load
   SOURCES daemon/background_load.cc daemon/main.cc daemon/messenger_transport.cc

@@ -94,6 +94,24 @@ TEST_P(DaemonFaultTest, DropConnectionsReplacesConnectionsAndResetsNothing) {
   EXPECT_EQ(report.at("session_resets"), 0);
 }
 
+TEST_F(BenchTest, OverloadedClientWritesMeetBackpressureAndSurviveFaults) {
+  const nlohmann::json report = run_for_report(prepare_command(
+      3, 0,
+      R"(
+    [[traffic]]
+    name = "client_writes"
+    pattern = "client_write"
+    concurrency = 200
+    sizes = [[4096, 1], [131072, 1]]
+    [application]
+    send_queue_limit_mib = 4
+    inbox_limit_mib = 4
+    )" + format_fault("drop_connections", "daemons") +
+          format_fault("mark_down_reset", "daemons", 0, 1) + format_fault("restart", "daemons", 0.2, 2)));
+  EXPECT_GT(report.at("traffic").at("client_writes").at("completed"), 0);
+  EXPECT_GT(report.at("would_block_count"), 0);
+}
+
 constexpr std::string_view kMonitorTraffic =
     "[monitor_traffic]\npreload_mib = 1\nwrites_per_s = 50\nreads_per_s = 50\nkeys = 10\n";
 

@@ -117,6 +117,14 @@ void LoadDaemon::handle_connection_change(std::uint32_t peer_index, const Connec
 }
 
 void LoadDaemon::handle_message(std::uint32_t peer_index, const Message& message) {
+  run_handler(peer_index, message, nullptr);
+}
+
+void LoadDaemon::handle_delivery(std::uint32_t peer_index, Delivery& delivery) {
+  run_handler(peer_index, delivery.message, &delivery);
+}
+
+void LoadDaemon::run_handler(std::uint32_t peer_index, const Message& message, Delivery* delivery) {
   const ApplicationSpec& application = context_.workload.application;
   if (const TimePoint blocked_until = slot_.handlers_blocked_until; blocked_until != TimePoint{}) {
     std::this_thread::sleep_until(blocked_until);
@@ -124,7 +132,7 @@ void LoadDaemon::handle_message(std::uint32_t peer_index, const Message& message
   std::unique_lock lock(application_mutex_, std::defer_lock);
   if (application.lock_hold_time > Duration::zero()) lock.lock();
   if (application.handler_cpu_time > Duration::zero()) consume_cpu_time(application.handler_cpu_time);
-  tracker_.handle_message(peer_index, message, true);
+  tracker_.handle_message(peer_index, message, true, delivery);
 }
 
 void LoadDaemon::handle_unanswerable_message(std::uint32_t peer_index, const Message& message) {

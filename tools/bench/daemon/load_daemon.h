@@ -36,6 +36,7 @@ class LoadDaemon final : public SessionHandler {
 
   void handle_connected(std::uint32_t peer_index) override;
   void handle_message(std::uint32_t peer_index, const Message& message) override;
+  void handle_delivery(std::uint32_t peer_index, Delivery& delivery) override;
   void handle_writable(std::uint32_t peer_index) override;
   void handle_reset(std::uint32_t peer_index, const ResetNotice& notice) override;
   void handle_session_available(std::uint32_t peer_index) override;
@@ -44,6 +45,7 @@ class LoadDaemon final : public SessionHandler {
   void handle_peer_map_state(std::uint32_t peer_index, bool is_up) override;
   void handle_own_map_state(bool is_up) override;
 
+  void run_handler(std::uint32_t peer_index, const Message& message, Delivery* delivery);
   [[nodiscard]] Result<void> start_transport();
   void start_load();
   void apply_faults();

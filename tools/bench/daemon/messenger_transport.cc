@@ -70,6 +70,7 @@ class MessengerTransport final : public SessionTransport {
     return session.has_value();
   }
 
+  const Session& get_session(std::uint32_t peer_index) const override { return peers_[peer_index].session; }
   void close_session(std::uint32_t peer_index) override { peers_[peer_index].session.close(); }
   void abort_connection(std::uint32_t peer_index) override { peers_[peer_index].session.abort_connection(); }
   void request_confirmation(std::uint32_t peer_index) override {
@@ -183,7 +184,7 @@ class MessengerTransport final : public SessionTransport {
     };
   }
 
-  void handle_delivery(const Delivery& delivery) {
+  void handle_delivery(Delivery& delivery) {
     const std::uint64_t session_id = delivery.session.get_id();
     if (session_id >= peer_indexes_by_session_id_.size()) peer_indexes_by_session_id_.resize(session_id + 1);
     std::optional<std::uint32_t>& index = peer_indexes_by_session_id_[session_id];
@@ -192,7 +193,7 @@ class MessengerTransport final : public SessionTransport {
     if (peers_[*index].session != delivery.session) handler_.handle_session_available(*index);
     if (peers_[*index].session != delivery.session)
       return handler_.handle_unanswerable_message(*index, delivery.message);
-    handler_.handle_message(*index, delivery.message);
+    handler_.handle_delivery(*index, delivery);
   }
 
   void handle_map_change(const DaemonList& changes) {

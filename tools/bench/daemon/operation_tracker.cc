@@ -44,12 +44,20 @@ OperationTracker::StreamQueues& OperationTracker::get_queues(Link& link, std::ui
 
 bool OperationTracker::send_message(std::uint32_t peer_index, const LoadHeader& header,
                                     const CheckedPayload& payload, Channel channel) {
+  return send_stamped(peer_index, header, payload, channel, [&](const Message& message) {
+    return transport_.send(peer_index, message) == SendStatus::accepted;
+  });
+}
+
+bool OperationTracker::send_stamped(std::uint32_t peer_index, const LoadHeader& header,
+                                    const CheckedPayload& payload, Channel channel,
+                                    absl::FunctionRef<bool(const Message&)> send) {
   check::HandleState* handle = links_[peer_index].handle;
   if (handle == nullptr) return false;
   const check::Stamp stamp = context_.recorder->make_stamp(handle, channel, payload.checksum,
                                                            std::bit_cast<check::ApplicationData>(header));
   const Message message{payload.payload, MessageHeader::copy_from(stamp), channel};
-  if (transport_.send(peer_index, message) != SendStatus::accepted) return false;
+  if (!send(message)) return false;
   context_.recorder->record_accepted(handle, stamp);
   return true;
 }
@@ -67,12 +75,15 @@ bool OperationTracker::send_request(std::uint32_t peer_index, const std::shared_
   return true;
 }
 
-bool OperationTracker::send_reply(std::uint32_t peer_index, const LoadHeader& header) {
+const CheckedPayload& OperationTracker::draw_reply_payload(const LoadHeader& header) const {
   Random random(header.request_id, SeedDomain::payloads);
-  const CheckedPayload& payload = header.kind == LoadHeader::Kind::receipt
-                                      ? empty_payload_
-                                      : reply_pools_[header.stream_index].draw_payload(random);
-  return send_message(peer_index, header, payload, context_.workload.traffic[header.stream_index].channel);
+  return header.kind == LoadHeader::Kind::receipt ? empty_payload_
+                                                  : reply_pools_[header.stream_index].draw_payload(random);
+}
+
+bool OperationTracker::send_reply(std::uint32_t peer_index, const LoadHeader& header) {
+  return send_message(peer_index, header, draw_reply_payload(header),
+                      context_.workload.traffic[header.stream_index].channel);
 }
 
 void OperationTracker::start_operation(const std::shared_ptr<Operation>& operation,
@@ -105,7 +116,8 @@ void OperationTracker::send_probe_and_abort_connection(std::uint32_t peer_index)
   if (sessions_ != nullptr && links_[peer_index].handle != nullptr) sessions_->abort_connection(peer_index);
 }
 
-void OperationTracker::handle_message(std::uint32_t peer_index, const Message& message, bool is_answerable) {
+void OperationTracker::handle_message(std::uint32_t peer_index, const Message& message, bool is_answerable,
+                                      Delivery* delivery) {
   const std::optional<check::Stamp> stamp =
       context_.recorder->record_delivery(context_.get_peer_daemon_index(peer_index), message.channel,
                                          message.header.get_bytes(), message.payload.get_bytes());
@@ -114,15 +126,25 @@ void OperationTracker::handle_message(std::uint32_t peer_index, const Message& m
   if (header.stream_index >= context_.workload.traffic.size()) return;
   switch (header.kind) {
     case LoadHeader::Kind::request:
-      if (is_answerable) answer_request(peer_index, header);
+      if (!is_answerable) break;
+      if (context_.workload.traffic[header.stream_index].pattern == TrafficPattern::client_write) {
+        replicate_write(peer_index, header, stamp->payload_checksum, *delivery);
+      } else {
+        answer_request(peer_index, header);
+      }
+      break;
+    case LoadHeader::Kind::replica_request:
+      if (is_answerable) answer_primary(peer_index, header, *delivery);
       break;
     case LoadHeader::Kind::one_way:
       finish_one_way_operation(peer_index, header, OperationOutcome::completed);
       break;
     case LoadHeader::Kind::reply:
+    case LoadHeader::Kind::failure_reply:
     case LoadHeader::Kind::receipt:
       handle_reply(peer_index, header);
       break;
+    case LoadHeader::Kind::replica_reply:
     case LoadHeader::Kind::probe:
       break;
   }
@@ -152,6 +174,8 @@ void OperationTracker::handle_reply(std::uint32_t peer_index, const LoadHeader& 
     operation = std::move(request->second);
     link.unanswered_requests.erase(request);
   }
+  if (header.kind == LoadHeader::Kind::failure_reply)
+    return finish_operation(*operation, OperationOutcome::reset, context_.get_run_time());
   if (++operation->reply_count < operation->peer_indexes.size()) return;
   const bool is_receipt = header.kind == LoadHeader::Kind::receipt;
   finish_operation(*operation, OperationOutcome::completed,

@@ -3,11 +3,12 @@
 // Each peer has a mutex, under which a message is stamped, sent and recorded. No other lock is taken under
 // it, and an operation is finished only after it is released. Every function is safe from any thread.
 //
-// A reply that meets backpressure waits as a small record, and its request is confirmed. Delivery never
-// pauses, so two daemons that flood each other cannot deadlock.
+// Except in a client_write, a reply shares its request's channel. If it meets backpressure, it waits as a
+// small record and its request is confirmed, so two daemons that flood each other cannot deadlock.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <functional>
@@ -55,7 +56,9 @@ class OperationTracker {
   // Sends a message that belongs to no operation, unless it meets backpressure, and aborts the connection.
   void send_probe_and_abort_connection(std::uint32_t peer_index);
 
-  void handle_message(std::uint32_t peer_index, const Message& message, bool is_answerable);
+  // `delivery` is null for a comparison transport, which therefore runs no client_write.
+  void handle_message(std::uint32_t peer_index, const Message& message, bool is_answerable,
+                      Delivery* delivery = nullptr);
   void handle_writable(std::uint32_t peer_index);
   void handle_reset(std::uint32_t peer_index, const ResetNotice& notice);
 
@@ -77,6 +80,9 @@ class OperationTracker {
       one_way,  // The receiver records the operation's completion.
       reply,
       probe,
+      replica_request,
+      replica_reply,
+      failure_reply,   // The session of one of the replicas was reset.
       receipt = 0x80,  // Ends a closed-loop one-way operation. The recorder does not count it as a message.
     };
     Kind kind = Kind::probe;
@@ -101,13 +107,24 @@ class OperationTracker {
     std::vector<StreamQueues> queues;  // What met backpressure, by stream. Empty until something does.
   };
 
-  // These four require the link's mutex.
+  struct PendingWrite;
+
+  // These five require the link's mutex.
+  bool send_stamped(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
+                    Channel channel, absl::FunctionRef<bool(const Message&)> send);
   bool send_message(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
                     Channel channel);
   bool send_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation);
   bool send_reply(std::uint32_t peer_index, const LoadHeader& header);
   StreamQueues& get_queues(Link& link, std::uint16_t stream_index) const;
 
+  // operation_tracker_client_write.cc
+  void replicate_write(std::uint32_t client_index, const LoadHeader& header, std::uint32_t payload_checksum,
+                       Delivery& delivery);
+  void answer_primary(std::uint32_t primary_index, LoadHeader header, const Delivery& delivery);
+  void count_replica_result(PendingWrite& write, bool has_succeeded);
+
+  [[nodiscard]] const CheckedPayload& draw_reply_payload(const LoadHeader& header) const;
   void answer_request(std::uint32_t peer_index, LoadHeader header);
   void handle_reply(std::uint32_t peer_index, const LoadHeader& header);
   void finish_operation(Operation& operation, check::OperationOutcome outcome, Duration end_time);

@@ -4,12 +4,14 @@
 
 #include "bench/daemon/transport.h"
 #include "check/recorder.h"
-#include "seqlink/status.h"
+#include "seqlink/messenger.h"
 
 namespace seqlink::bench {
 
 class SessionHandler : public TransportHandler {
  public:
+  // Takes the place of handle_message.
+  virtual void handle_delivery(std::uint32_t peer_index, Delivery& delivery) = 0;
   // The peer's session has ended. It has none until SessionTransport::open_session succeeds.
   virtual void handle_reset(std::uint32_t peer_index, const ResetNotice& notice) = 0;
   // SessionTransport::open_session is likely to succeed for a peer that has no session.
@@ -26,6 +28,7 @@ class SessionHandler : public TransportHandler {
 class SessionTransport : public Transport {
  public:
   [[nodiscard]] virtual bool open_session(std::uint32_t peer_index) = 0;
+  [[nodiscard]] virtual const Session& get_session(std::uint32_t peer_index) const = 0;
   virtual void close_session(std::uint32_t peer_index) = 0;
   virtual void abort_connection(std::uint32_t peer_index) = 0;
   virtual void request_confirmation(std::uint32_t peer_index) = 0;

@@ -45,10 +45,11 @@ Result<RunConfig> load_run_config(const BenchOptions& options) {
   workload->seed = options.seed.value_or(workload->seed);
   workload->cluster.monitor_count = options.monitor_count.value_or(workload->cluster.monitor_count);
   if (options.transport != kDefaultTransport) {
-    if (!workload->faults.empty() || options.monitor_count.value_or(0) > 0) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          fmt::format("--transport {} supports neither faults nor monitors", options.transport));
+    if (!workload->faults.empty() || options.monitor_count.value_or(0) > 0 ||
+        std::ranges::count(workload->traffic, TrafficPattern::client_write, &TrafficSpec::pattern) > 0) {
+      return make_error(ErrorCode::invalid_argument,
+                        fmt::format("--transport {} supports neither faults nor monitors nor client_write",
+                                    options.transport));
     }
     workload->cluster.monitor_count = 0;
   }

@@ -131,11 +131,15 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
 
   TrafficSpec traffic;
   traffic.name = table.get_string("name").value_or("");
-  traffic.pattern =
-      read_enumerator<TrafficPattern>(table, "pattern", {"replicate", "request_reply", "one_way"});
+  traffic.pattern = read_enumerator<TrafficPattern>(
+      table, "pattern", {"replicate", "request_reply", "one_way", "client_write"});
   const bool is_replicate = traffic.pattern == TrafficPattern::replicate;
   const std::uint32_t max_fanout = is_replicate ? workload.cluster.peers_per_daemon : 1;
   traffic.fanout = read_count(table, "fanout", 1, max_fanout, std::min(2U, max_fanout));
+  const bool is_client_write = traffic.pattern == TrafficPattern::client_write;
+  const std::uint32_t max_replica_count = is_client_write ? workload.cluster.peers_per_daemon : 0;
+  traffic.replica_count = read_count(table, "replicas", std::min(1U, max_replica_count), max_replica_count,
+                                     std::min(2U, max_replica_count));
   traffic.rate_per_daemon = table.get_number("rate_per_daemon", 0, kMaxRate).value_or(0);
   traffic.concurrency = read_count(table, "concurrency", 1, 1000000, 0);
   traffic.sizes = read_sizes(table, max_bytes);
@@ -145,7 +149,8 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
   traffic.target_count = read_count(table, "targets", traffic.fanout, daemon_count, daemon_count);
   traffic.daemon_skew = table.get_number("daemon_skew", 0, kMaxSkew).value_or(0);
   traffic.peer_skew = table.get_number("peer_skew", 0, kMaxSkew).value_or(0);
-  traffic.channel = static_cast<Channel>(read_count(table, "channel", 0, kChannelCount - 1, 0));
+  traffic.channel = static_cast<Channel>(
+      read_count(table, "channel", 0, kChannelCount - (is_client_write ? kClientWriteChannelCount : 1), 0));
   traffic.start_time =
       read_seconds(table, "start_s", warmup_start, to_seconds(workload.duration), warmup_start);
   traffic.stop_time =

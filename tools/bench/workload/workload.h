@@ -41,7 +41,8 @@ struct ApplicationSpec {
   bool has_separate_handler_thread = false;
 };
 
-enum class TrafficPattern { replicate, request_reply, one_way };
+enum class TrafficPattern { replicate, request_reply, one_way, client_write };
+inline constexpr Channel kClientWriteChannelCount = 4;
 
 struct WeightedSize {
   std::size_t payload_bytes = 0;
@@ -58,6 +59,7 @@ struct TrafficSpec {
   std::string name;
   TrafficPattern pattern = TrafficPattern::replicate;
   std::uint32_t fanout = 1;
+  std::uint32_t replica_count = 0;  // Only for client_write.
   double rate_per_daemon = 0;
   std::uint32_t concurrency = 0;  // 0 for open-loop traffic.
   std::vector<WeightedSize> sizes;
