@@ -37,19 +37,20 @@ struct PortRange {
 
 struct ClusterConfig {
   // Set name, credentials, data_directory and listen_address. The member sets join_policy and
-  // peer_prefix_before_join. The name must not start with "monitor." or "admin.".
+  // peer_prefix_before_join. The name must not start with "monitor.", "admin." or "client.".
   MessengerConfig messenger;
   std::map<std::string, Address> monitors;
   // The failure domain: 1 to 255 printable ASCII characters. The default is the machine's host name.
   std::string host;
   // The IP address that peers dial. The default is that of messenger.listen_address or, if that is a
-  // wildcard, the source address of the route to the first monitor.
+  // wildcard, the source address of the route to the monitors, which the member follows when it changes.
   std::string advertised_ip;
+  DaemonLabels labels;     // Published in the map.
   PortRange rebind_ports;  // The ports that ClusterMember::rebind chooses from.
   // Boots a new incarnation after a retirement with StateCause::down_timeout. After any other end of an
   // incarnation, the application decides with ClusterMember::boot_again.
   bool boot_after_down_timeout = true;
-  Duration stall_threshold = std::chrono::seconds(10);  // A handler that runs longer shows as `stalled`.
+  Duration stall_threshold = std::chrono::seconds(10);  // See StallCause.
   std::optional<Address> metrics_address;               // Serves Prometheus metrics at /metrics.
   // Set by load_cluster_config. The member watches its files for new credentials and monitor addresses.
   ProcessConfig source;
@@ -68,7 +69,7 @@ enum class MemberState {
 
 struct RetirementNotice {
   Incarnation incarnation;  // The one that ended.
-  // down_timeout, administrator, or boot if another process has booted under this name.
+  // down_timeout, administrator, history_lost, or boot if another process has booted under this name.
   StateCause cause = StateCause::down_timeout;
   bool is_booting_again = false;  // See ClusterConfig::boot_after_down_timeout.
 };

@@ -1,6 +1,10 @@
 // The entries of the cluster map, which the monitors replicate and every daemon follows.
 #pragma once
 
+#include <chrono>
+#include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,15 +25,33 @@ enum class DaemonState {
 
 // Why a daemon entered its current state.
 enum class StateCause {
-  boot,           // up: a new incarnation.
+  boot,           // up: a new incarnation. down: one that follows a down_timeout, until it reaches its peers.
   recovery,       // up: it reached its peers after a mark-down.
   peer_reports,   // down: peers on several hosts reported it.
   silence,        // down: neither a monitor nor a peer hears it.
   shutdown,       // down: it announced its shutdown.
   administrator,  // down or retired.
   down_timeout,   // retired: it stayed down, and no peer on another host heard it.
+  crash,          // down: its connection to a monitor closed, and its port refuses dials from several hosts.
+  no_progress,    // down: its paths to several hosts pass handshakes, but no message data.
+  unreachable_address,  // down: peers on several hosts cannot connect to its address.
+  hold,                 // down: an administrator holds it out.
+  restore,              // retired: the cluster was restored from a backup.
+  history_lost,         // retired: it has seen a map epoch that the monitors have lost.
 };
 [[nodiscard]] std::string_view to_string(StateCause cause);
+
+// Which work of a stalled daemon does not progress.
+enum class StallCause {
+  handler,   // A handler does not return.
+  delivery,  // The application does not confirm a delivery.
+  network,   // It reaches few of its peers' hosts, or the path to a peer that is up passes no message data.
+};
+[[nodiscard]] std::string_view to_string(StallCause cause);
+
+// At most 8. A key has 1 to 32 characters from A-Z, a-z, 0-9, '.', '_' and '-'. A value has 1 to 64 printable
+// ASCII characters. The failure detector uses the key "rack".
+using DaemonLabels = std::map<std::string, std::string, std::less<>>;
 
 struct DaemonInfo {
   std::string name;
@@ -38,19 +60,44 @@ struct DaemonInfo {
   Incarnation incarnation;
   DaemonState state = DaemonState::up;
   StateCause cause = StateCause::boot;
-  bool is_stalled = false;  // It is up, and one of its handlers has been running for a long time.
+  bool is_stalled = false;  // It is up, and some of its work has not progressed for its stall_threshold.
   MapEpoch state_epoch;     // The epoch in which it entered `state`.
+  StallCause stall_cause = StallCause::handler;  // Meaningful only if is_stalled.
+  bool is_held = false;  // It is not marked up, even after a restart, until an administrator releases it.
+  std::string version;   // Of its library. Empty for a boot that release 0.1.0 recorded.
+  DaemonLabels labels;
+  std::optional<Address> client_address;  // Where clients connect, if not at `address`.
 
   friend bool operator==(const DaemonInfo&, const DaemonInfo&) = default;
 };
 
 // "up", "stalled", "down" or "retired".
 [[nodiscard]] std::string_view get_display_state(const DaemonInfo& daemon);
+// The name of stall_cause if the daemon is stalled, and otherwise that of cause.
+[[nodiscard]] std::string_view get_display_cause(const DaemonInfo& daemon);
+
+// What an administrator sets for the whole cluster. docs/concepts/failure-detection.md explains each timer.
+struct ClusterSettings {
+  Duration report_timeout = std::chrono::seconds(6);
+  Duration first_connection_timeout = std::chrono::seconds(20);
+  Duration progress_timeout = std::chrono::seconds(5);
+  Duration status_timeout = std::chrono::seconds(3);
+  Duration peer_query_timeout = std::chrono::seconds(5);
+  Duration isolated_leader_timeout = std::chrono::seconds(300);
+  Duration retirement_timeout = std::chrono::seconds(60);
+
+  // Under maintenance of the cluster or of its host, a daemon is not retired for staying down.
+  bool is_in_maintenance = false;
+  std::set<std::string> maintenance_hosts;
+
+  friend bool operator==(const ClusterSettings&, const ClusterSettings&) = default;
+};
 
 // The map at `epoch`, or the part of it that changed. Sorted by name.
 struct DaemonList {
   MapEpoch epoch;
   std::vector<DaemonInfo> daemons;
+  ClusterSettings settings;
 };
 
 }  // namespace seqlink

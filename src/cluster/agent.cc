@@ -3,16 +3,14 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "map/daemon_requests.h"
 #include "map/timing.h"
+#include "seqlink/version.h"
 
 namespace seqlink::cluster {
 namespace {
 
 using map::proto::DaemonStatus;
-
-// A monitor is replaced when it leaves two statuses unanswered.
-constexpr client::MonitorSelector::Timeouts kMonitorTimeouts{.silence = 2 * map::kStatusInterval,
-                                                             .retry_delay = std::chrono::milliseconds(250)};
 
 // The limit keeps the recovery from a fault that has ended within 10 s.
 constexpr Duration kMinRecoveryBackoff = std::chrono::seconds(1);
@@ -22,80 +20,65 @@ constexpr Duration kRecoveryBackoffLifetime = std::chrono::seconds(120);
 constexpr Duration kMinReachPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxReachPollInterval = std::chrono::milliseconds(250);
 
+DaemonInfo describe_self(const AgentConfig& config) {
+  return {.host = config.host,
+          .version = std::string(kVersion),
+          .labels = config.labels,
+          .client_address = config.client_address};
+}
+
 }  // namespace
 
 Agent::Agent(AgentConfig config, AgentHost& host, TimePoint now)
     : config_(std::move(config)),
       host_(host),
       map_(host.get_map()),
-      observer_(map_, config_.host),
-      selector_(config_.monitor_names, config_.boot_nonce, kMonitorTimeouts),
+      observer_(map_, describe_self(config_), static_cast<std::uint32_t>(config_.boot_nonce)),
+      subscriber_(config_.name, config_.cluster_id, config_.monitor_names, config_.boot_nonce, host),
       next_status_time_(now) {}
 
 void Agent::handle_message(const std::string& monitor_name, const Message& message, TimePoint now) {
-  const auto body = map::decode_map_message(message.payload.get_text());
-  if (!body) {
-    SEQLINK_LOG(warning, "{} ignores a message from {}: {}", config_.name, monitor_name,
-                body.error().message);
-    return;
-  }
-  if (body->has_update()) handle_update(body->update(), now);
-  // Only a heartbeat shows that the monitor passes this daemon's status on to the leader.
-  if (!body->has_heartbeat() || !contacted_monitors_.contains(monitor_name)) return;
-  contacted_monitors_[monitor_name].heartbeat_time_ms = body->heartbeat().time_ms();
-  observer_.set_unheard_daemons(body->heartbeat());
-  selector_.handle_reply(monitor_name, false, now);
-  if (monitor_name != selector_.get_target()) return;
-
-  // Sessions stay open until a monitor answers, so an outage of all of them causes no repeated handshakes.
-  std::erase_if(contacted_monitors_, [&](const auto& monitor) {
-    const std::string& name = monitor.first;
-    if (name == monitor_name) return false;
-    host_.close_monitor_session(name);
-    selector_.handle_connection_change(name, false, now);
-    return true;
-  });
+  const MapSubscriber::Event event = subscriber_.handle_message(monitor_name, message, now);
+  if (event.changes) handle_map_changes(*event.changes, now);
+  if (event.heartbeat) observer_.set_unheard_daemons(*event.heartbeat);
+  if (event.history_error && state_ != MemberState::retired)
+    end_incarnation(StateCause::history_lost, *event.history_error + ", so it can join only after a restart",
+                    now);
 }
 
-void Agent::handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now) {
-  const auto contact = contacted_monitors_.find(monitor_name);
-  if (contact == contacted_monitors_.end()) return;
-  contact->second.is_connected = is_connected;
-  selector_.handle_connection_change(monitor_name, is_connected, now);
-}
-
-void Agent::handle_update(const map::proto::MapUpdate& update, TimePoint now) {
-  if (update.epoch() <= map_.get_epoch().value) return;  // Another monitor was faster.
-  const auto changes = host_.apply_map_update(update);
-  if (!changes) {
-    SEQLINK_LOG(warning, "{} ignores a map update: {}", config_.name, changes.error().message);
-    return;
-  }
+void Agent::handle_map_changes(const MapChanges& changes, TimePoint now) {
   observer_.record_epoch(now);
   // This precedes mark_joined, so that the first handshake already refuses a peer's old incarnations.
-  for (const map::MapEntry* entry : *changes) {
-    if (entry->name == config_.name) continue;
-    host_.update_peer(entry->name,
-                      {entry->address, entry->incarnation, entry->state == DaemonState::retired});
+  for (const map::MapEntry* entry : changes) {
+    if (entry->name != config_.name) {
+      host_.update_peer(entry->name,
+                        {entry->address, entry->incarnation, entry->state == DaemonState::retired});
+    } else if (entry->address != config_.address || (recovery_ && entry->state == DaemonState::down)) {
+      next_status_time_ = now;  // The leader ignores a request that precedes the entry's latest change.
+    }
   }
-  host_.report_map_changes(*changes);
+  host_.report_map_changes(changes);
   follow_own_entry(now);
-  // The leader ignores an address from a status that precedes the entry's latest change.
-  const auto own_entry = std::ranges::find(*changes, config_.name, &map::MapEntry::name);
-  if (own_entry != changes->end() && (*own_entry)->address != config_.address) next_status_time_ = now;
 }
 
 void Agent::follow_own_entry(TimePoint now) {
+  if (is_incarnation_ended_) advance_incarnation(now);
+  if (is_incarnation_ended_ || state_ == MemberState::retired) return;
   const map::MapEntry* entry = map_.find_entry(config_.name);
-  if (entry == nullptr || state_ == MemberState::retired) return;
-  const bool is_own_entry =
-      entry->incarnation == config_.incarnation && entry->boot_nonce == config_.boot_nonce;
-  if (state_ == MemberState::booting) continue_boot(*entry, is_own_entry, now);
-  if (state_ == MemberState::booting) return;
+  const bool is_own_entry = entry != nullptr && entry->incarnation == config_.incarnation &&
+                            entry->boot_nonce == config_.boot_nonce;
+  const bool is_member = is_own_entry && entry->state != DaemonState::retired;
+  if (state_ == MemberState::booting) continue_boot(is_member, now);
+  if (entry == nullptr || (state_ == MemberState::booting && !is_member)) return;
 
-  if (!is_own_entry || entry->state == DaemonState::retired) {
-    end_incarnation(*entry, is_own_entry, now);
+  if (!is_own_entry) {
+    end_incarnation(StateCause::boot,
+                    fmt::format("another process booted under this name at {}", to_string(entry->address)),
+                    now);
+  } else if (entry->state == DaemonState::retired) {
+    end_incarnation(entry->cause, fmt::format("retired, cause {}", to_string(entry->cause)), now);
   } else if (entry->state == DaemonState::up) {
+    if (recovery_ && recovery_->is_suspected) observer_.record_join(now);
     recovery_.reset();
     set_state(MemberState::up);
   } else if (is_shutting_down_) {
@@ -105,75 +88,80 @@ void Agent::follow_own_entry(TimePoint now) {
   }
 }
 
-void Agent::continue_boot(const map::MapEntry& entry, bool is_own_entry, TimePoint now) {
-  if (is_own_entry && entry.state != DaemonState::retired) {
+void Agent::continue_boot(bool is_committed, TimePoint now) {
+  const Incarnation floor = map_.get_boot_floor(config_.name);
+  if (is_committed) {
     SEQLINK_LOG(info, "{} joined with incarnation {} at map epoch {}", config_.name,
                 config_.incarnation.value, map_.get_epoch().value);
     observer_.record_join(now);
     host_.mark_joined();
-    set_state(MemberState::up);
+    set_state(map_.find_entry(config_.name)->state == DaemonState::up ? MemberState::up : MemberState::down);
     host_.report_join(config_.incarnation);
-  } else if (config_.incarnation <= map::get_boot_floor(entry) && advance_incarnation(entry, now)) {
-    // An old or empty disk, with a clock that is behind.
-    SEQLINK_LOG(warning, "{} boots with incarnation {}, because the map already holds {}", config_.name,
-                config_.incarnation.value, entry.incarnation.value);
+  } else if (config_.incarnation <= floor) {
+    // A restored cluster, or an old or empty disk with a clock that is behind.
+    SEQLINK_LOG(warning, "{} replaces its incarnation {}, because the map already holds {}", config_.name,
+                config_.incarnation.value, floor.value);
+    advance_incarnation(now);
   }
 }
 
-void Agent::end_incarnation(const map::MapEntry& entry, bool is_own_entry, TimePoint now) {
-  const StateCause cause = is_own_entry ? entry.cause : StateCause::boot;
+void Agent::end_incarnation(StateCause cause, std::string_view explanation, TimePoint now) {
   // Two live processes of one name would displace each other forever if either booted by itself.
   const RetirementNotice notice{.incarnation = config_.incarnation,
                                 .cause = cause,
                                 .is_booting_again = config_.boot_after_down_timeout &&
                                                     cause == StateCause::down_timeout && !is_shutting_down_};
-  // This resets every session, and the messenger connects to no daemon until the next boot is committed.
-  if (!advance_incarnation(entry, now)) return;
   SEQLINK_LOG(warning, "incarnation {} of {} ended at map epoch {}: {}; {}", notice.incarnation.value,
-              config_.name, entry.state_epoch.value,
-              is_own_entry
-                  ? fmt::format("retired, cause {}", to_string(cause))
-                  : fmt::format("another process booted under this name at {}", to_string(entry.address)),
+              config_.name, map_.get_epoch().value, explanation,
               notice.is_booting_again ? "booting again" : "waiting for the application");
   recovery_.reset();
-  set_state(notice.is_booting_again ? MemberState::booting : MemberState::retired);
+  network_fault_time_.reset();
+  // This resets every session, and the messenger connects to no daemon until the next boot is committed.
+  advance_incarnation(now);
+  should_boot_again_ = notice.is_booting_again && is_incarnation_ended_;
+  set_state(notice.is_booting_again && !is_incarnation_ended_ ? MemberState::booting : MemberState::retired);
   host_.report_retirement(notice);
 }
 
 // After a failure, the next status interval causes another attempt.
-bool Agent::advance_incarnation(const map::MapEntry& entry, TimePoint now) {
-  const auto incarnation = host_.advance_incarnation(map::get_boot_floor(entry));
+void Agent::advance_incarnation(TimePoint now) {
+  const auto incarnation = host_.advance_incarnation(map_.get_boot_floor(config_.name));
+  is_incarnation_ended_ = !incarnation;
   if (!incarnation) {
     SEQLINK_LOG(error, "{} cannot take a new incarnation: {}", config_.name, incarnation.error().message);
-    return false;
+    return;
   }
   config_.incarnation = *incarnation;
   next_status_time_ = now;
-  return true;
+  if (std::exchange(should_boot_again_, false)) boot_again(now);
 }
 
 void Agent::start_recovery(const map::MapEntry& entry, TimePoint now) {
-  // An administrator's mark-down says nothing about this daemon's links, so it neither waits nor counts.
+  // These causes say nothing about this daemon's links, so they neither wait nor count.
   Duration delay{};
-  if (entry.cause != StateCause::administrator) {
+  if (entry.cause != StateCause::administrator && entry.cause != StateCause::hold &&
+      entry.cause != StateCause::boot) {
     if (now - last_mark_down_time_ > kRecoveryBackoffLifetime) recovery_backoff_ = {};
     delay = recovery_backoff_;
     recovery_backoff_ = std::clamp(2 * recovery_backoff_, kMinRecoveryBackoff, kMaxRecoveryBackoff);
     last_mark_down_time_ = now;
   }
-  SEQLINK_LOG(warning, "{} was marked down at map epoch {}, cause {}; recovering in {} ms", config_.name,
-              entry.state_epoch.value, to_string(entry.cause), delay / std::chrono::milliseconds(1));
   recovery_ = Recovery{.down_epoch = entry.state_epoch,
-                       .heard_since = entry.cause == StateCause::administrator ? TimePoint::min() : now,
+                       .is_suspected = map::is_suspected(entry),
                        .next_step_time = now + delay,
                        .poll_interval = kMinReachPollInterval};
   set_state(MemberState::down);
+  if (entry.cause == StateCause::boot) return;  // This incarnation has never been up.
+  SEQLINK_LOG(
+      warning, "{} was marked down at map epoch {}, cause {}; recovering {}", config_.name,
+      entry.state_epoch.value, to_string(entry.cause),
+      entry.is_held ? "after its release" : fmt::format("in {} ms", delay / std::chrono::milliseconds(1)));
   host_.report_mark_down(entry.cause);
 }
 
 void Agent::continue_recovery(TimePoint now) {
-  const TimePoint since = std::max(recovery_->heard_since, host_.get_metrics().last_pause_end);
-  recovery_->has_reached_peers = observer_.has_reached_peers(host_.list_sessions(), since, now);
+  recovery_->has_reached_peers =
+      observer_.has_reached_peers(host_.list_sessions(), host_.get_metrics().last_pause_end, now);
   if (recovery_->has_reached_peers) next_status_time_ = now;
   recovery_->next_step_time = now + recovery_->poll_interval;
   recovery_->poll_interval = std::min(recovery_->poll_interval * 5 / 4, kMaxReachPollInterval);
@@ -189,9 +177,8 @@ void Agent::boot_again(TimePoint now) {
   next_status_time_ = now;
 }
 
-void Agent::set_address(Address address, TimePoint now) {
-  config_.address = std::move(address);
-  next_status_time_ = now;
+void Agent::set_address(const Address& address, TimePoint now) {
+  if (std::exchange(config_.address, address) != address) next_status_time_ = now;
 }
 
 void Agent::announce_shutdown(TimePoint now) {
@@ -200,60 +187,87 @@ void Agent::announce_shutdown(TimePoint now) {
   next_status_time_ = now;
 }
 
+void Agent::handle_peer_change(TimePoint now) {
+  next_observation_time_ =
+      std::min(next_observation_time_, std::max(now, last_observation_time_ + map::kUrgentStatusInterval));
+}
+
 void Agent::handle_timeout(TimePoint now) {
-  if (selector_.poll_target_change(now)) {
-    SEQLINK_LOG(info, "{} changes to {}", config_.name, selector_.get_target());
-    next_status_time_ = now;
-  }
+  if (subscriber_.poll_monitor_change(now)) next_status_time_ = now;
   if (recovery_ && !recovery_->has_reached_peers && now >= recovery_->next_step_time) continue_recovery(now);
-  if (now < next_status_time_) return;
-  follow_own_entry(now);
-  send_status(now);
+  const bool is_status_due = now >= next_status_time_;
+  if (is_status_due) follow_own_entry(now);
+  if (is_status_due || now >= next_observation_time_) send_status(is_status_due, now);
 }
 
 TimePoint Agent::get_next_deadline() const {
   const TimePoint deadline =
-      std::min(next_status_time_, selector_.get_next_deadline().value_or(TimePoint::max()));
+      std::min({next_status_time_, next_observation_time_, subscriber_.get_next_deadline()});
   return recovery_ && !recovery_->has_reached_peers ? std::min(deadline, recovery_->next_step_time)
                                                     : deadline;
 }
 
 DaemonStatus::Request Agent::get_request() const {
   if (is_shutting_down_) return DaemonStatus::MARK_DOWN;
+  if (is_incarnation_ended_ || config_.address.ip.empty()) return DaemonStatus::NONE;
   if (state_ == MemberState::booting) return DaemonStatus::BOOT;
   return recovery_ && recovery_->has_reached_peers ? DaemonStatus::MARK_UP : DaemonStatus::NONE;
 }
 
-void Agent::send_status(TimePoint now) {
+void Agent::add_observations(DaemonStatus& status, TimePoint now) {
+  const MessengerMetrics metrics = host_.get_metrics();
+  const std::vector<SessionStatus> sessions = host_.list_sessions();
+  const PeerObserver::Findings findings =
+      observer_.add_reports(sessions, metrics.last_pause_end, now, status);
+  status.set_is_urgent(findings.has_urgent_change);
+  has_unheard_down_peer_ = findings.has_unheard_down_peer;
+  network_fault_time_ =
+      findings.has_network_fault ? std::optional(network_fault_time_.value_or(now)) : std::nullopt;
+
+  const auto is_delivery_stalled = [&](const SessionStatus& session) {
+    return session.delivery_stall >= config_.stall_threshold;
+  };
+  if (metrics.dispatch_stall >= config_.stall_threshold) {
+    status.set_stall_cause(map::proto::HANDLER);
+  } else if (std::ranges::any_of(sessions, is_delivery_stalled)) {
+    status.set_stall_cause(map::proto::DELIVERY);
+  } else if (network_fault_time_ && now - *network_fault_time_ >= config_.stall_threshold) {
+    status.set_stall_cause(map::proto::NETWORK);
+  } else {
+    return;
+  }
+  status.set_is_stalled(true);
+}
+
+// A status that is not due is sent only for an urgent change, so repeated dials of one peer cause one report.
+void Agent::send_status(bool is_due, TimePoint now) {
   map::proto::MapMessage body;
   DaemonStatus& status = *body.mutable_status();
+  last_observation_time_ = now;
+  next_observation_time_ = TimePoint::max();
+  if (state_ == MemberState::up || state_ == MemberState::down) add_observations(status, now);
+  if (!is_due && !status.is_urgent()) return;
+
   status.set_name(config_.name);
   status.set_incarnation(config_.incarnation.value);
   status.set_boot_nonce(config_.boot_nonce);
+  status.set_sequence(++status_sequence_);
   status.set_map_epoch(map_.get_epoch().value);
   status.set_request(get_request());
-  const map::MapEntry* own_entry = map_.find_entry(config_.name);
-  if (status.request() != DaemonStatus::NONE ||
-      (own_entry != nullptr && own_entry->address != config_.address)) {
+  const bool is_boot = status.request() == DaemonStatus::BOOT;
+  if (is_boot) {
     status.set_host(config_.host);
+    *status.mutable_metadata() = map::encode_metadata(describe_self(config_));
+  }
+  const map::MapEntry* own_entry = map_.find_entry(config_.name);
+  if (is_boot || (own_entry != nullptr && own_entry->address != config_.address)) {
     status.set_ip(config_.address.ip);
     status.set_port(config_.address.port);
   }
-  if (state_ == MemberState::up || state_ == MemberState::down) {
-    const MessengerMetrics metrics = host_.get_metrics();
-    status.set_is_stalled(metrics.dispatch_stall >= config_.stall_threshold);
-    observer_.add_reports(host_.list_sessions(), metrics.last_pause_end, now, status);
-  }
-  next_status_time_ = now + map::kStatusInterval;
-  selector_.handle_request_sent(now);
-  // A monitor whose answers are late may still pass statuses on, and under overload the handshakes with the
-  // others can take longer than the leader waits.
-  const bool is_target_connected = contacted_monitors_[selector_.get_target()].is_connected;
-  for (const auto& [name, contact] : contacted_monitors_) {
-    if (name != selector_.get_target() && (is_target_connected || !contact.is_connected)) continue;
-    status.set_echoed_time_ms(contact.heartbeat_time_ms);
-    host_.send_to_monitor(name, map::encode_map_message(body));
-  }
+  // An urgent status leaves the schedule alone. One crash would otherwise synchronize the statuses of all
+  // daemons.
+  if (is_due) next_status_time_ = now + map::kStatusInterval;
+  subscriber_.send_message(std::move(body), now);
 }
 
 }  // namespace seqlink::cluster

@@ -1,13 +1,13 @@
 #include "cluster/cluster_config.h"
 
 #include <fmt/core.h>
-#include <netdb.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include <array>
 #include <climits>
 
+#include "cluster/advertised_ip.h"
+#include "common/address.h"
 #include "common/file.h"
 #include "common/result.h"
 #include "config/config_loader.h"
@@ -23,31 +23,6 @@ static_assert(kMaxConnectionTimeout / 3 < map::kHeardThreshold);
 
 tl::unexpected<Error> make_config_error(std::string_view cause) {
   return make_error(ErrorCode::invalid_argument, fmt::format("cluster config: {}", cause));
-}
-
-bool is_wildcard_ip(std::string_view ip) { return ip == "0.0.0.0" || ip == "::"; }
-
-// Connecting a datagram socket selects a route and sends nothing.
-Result<std::string> find_source_ip(const Address& destination) {
-  const std::string operation = fmt::format("find the route to {} for advertised_ip", to_string(destination));
-  const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_DGRAM};
-  addrinfo* remote = nullptr;
-  if (const int error =
-          ::getaddrinfo(destination.ip.c_str(), std::to_string(destination.port).c_str(), &hints, &remote)) {
-    return make_config_error(fmt::format("{}: {}", operation, ::gai_strerror(error)));
-  }
-  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(remote, &::freeaddrinfo);
-  const FileDescriptor socket(::socket(remote->ai_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  sockaddr_storage storage{};
-  auto* local = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t local_size = sizeof(storage);
-  std::array<char, NI_MAXHOST> ip{};
-  if (!socket || ::connect(socket.get(), remote->ai_addr, remote->ai_addrlen) != 0 ||
-      ::getsockname(socket.get(), local, &local_size) != 0 ||
-      ::getnameinfo(local, local_size, ip.data(), ip.size(), nullptr, 0, NI_NUMERICHOST) != 0) {
-    return make_system_error(operation);
-  }
-  return ip.data();
 }
 
 Result<void> validate_config(const ClusterConfig& config) {
@@ -66,6 +41,7 @@ Result<void> validate_config(const ClusterConfig& config) {
   if (first > last || (first == 0 && last != 0)) {
     return make_config_error(fmt::format("rebind_ports [{}, {}] must have 1 <= first <= last", first, last));
   }
+  SEQLINK_RETURN_IF_ERROR(map::validate_metadata(map::encode_metadata({.labels = config.labels})));
   if (config.stall_threshold <= Duration::zero())
     return make_config_error("stall_threshold must be positive");
   if (config.messenger.connection_timeout > kMaxConnectionTimeout) {
@@ -98,6 +74,9 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
     if (!config.advertised_ip.empty() && !map::validate_daemon_address(config.advertised_ip, 1)) {
       table.report_error("advertised_ip", "expected an IPv4 or IPv6 literal");
     }
+    const config::TomlTable labels = table.get_table("labels");
+    for (const std::string& key : labels.list_keys())
+      config.labels[key] = labels.get_string(key).value_or("");
     config.rebind_ports = read_rebind_ports(table);
     config.boot_after_down_timeout =
         table.get_boolean("boot_after_down_timeout").value_or(config.boot_after_down_timeout);
@@ -128,15 +107,18 @@ Result<ClusterConfig> cluster::complete_config(ClusterConfig config) {
   SEQLINK_RETURN_IF_ERROR(map::validate_host(config.host));
 
   if (config.advertised_ip.empty()) config.advertised_ip = config.messenger.listen_address.ip;
-  if (is_wildcard_ip(config.advertised_ip)) {
-    auto source_ip = find_source_ip(config.monitors.begin()->second);
-    SEQLINK_RETURN_IF_ERROR(source_ip);
-    config.advertised_ip = std::move(*source_ip);
-  }
   if (!map::validate_daemon_address(config.advertised_ip, 1)) {
     return make_config_error(
         fmt::format("advertised_ip \"{:.80}\" is not an IP literal", config.advertised_ip));
   }
+  std::vector<Address> monitor_addresses;
+  for (const auto& [name, address] : config.monitors) {
+    if (!is_host_name(address.ip)) monitor_addresses.push_back(address);
+  }
+  // A missing route is no error, because the interface may come up later.
+  const auto advertised_ip = choose_advertised_ip(config.advertised_ip, {}, monitor_addresses);
+  if (!advertised_ip && advertised_ip.error().code == ErrorCode::invalid_argument)
+    return make_config_error(advertised_ip.error().message);
   config.messenger.join_policy = JoinPolicy::manual;
   config.messenger.peer_prefix_before_join = map::kAdminPrefix;
   return config;

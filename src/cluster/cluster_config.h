@@ -5,7 +5,7 @@
 
 namespace seqlink::cluster {
 
-// Errors: invalid_argument, io_error (no route to the first monitor).
+// Errors: invalid_argument, io_error.
 [[nodiscard]] Result<ClusterConfig> complete_config(ClusterConfig config);
 
 }  // namespace seqlink::cluster

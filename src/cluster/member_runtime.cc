@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <random>
 
-#include "client/protocol.h"
+#include "cluster/advertised_ip.h"
 #include "cluster/session_report.h"
+#include "common/deadline.h"
 #include "common/log.h"
 #include "common/result.h"
-#include "config/config_loader.h"
 #include "map/session_query.h"
 #include "transport/socket_limits.h"
 
@@ -17,7 +17,15 @@ namespace {
 constexpr Duration kShutdownAnnouncementTimeout = std::chrono::milliseconds(500);
 // 200 peers, each with its old and its new connection during a rebind.
 constexpr std::uint64_t kExpectedConnectionCount = 400;
-constexpr Duration kFirstDialCheckDelay = std::chrono::milliseconds(50);
+// Below the status interval, so that the check runs with each status and needs no timer.
+constexpr Duration kAddressCheckInterval = std::chrono::milliseconds(900);
+
+ProcessConfig make_process_config(const ClusterConfig& config) {
+  ProcessConfig process_config = config.source;
+  process_config.messenger = config.messenger;
+  process_config.messenger.peer_addresses = config.monitors;
+  return process_config;
+}
 
 bool is_admin_session(const Session& session) {
   return session.get_peer_name().starts_with(map::kAdminPrefix);
@@ -34,7 +42,10 @@ void hide_admin_sessions(std::function<void(const Session&, Arguments...)>& hand
 }  // namespace
 
 MemberRuntime::MemberRuntime(ClusterConfig config, ClusterHandlers cluster_handlers)
-    : config_(std::move(config)), cluster_handlers_(std::move(cluster_handlers)) {}
+    : MapRuntime(make_process_config(config), cluster_handlers.on_map_change),
+      config_(std::move(config)),
+      cluster_handlers_(std::move(cluster_handlers)),
+      prober_(config_.messenger.listen_address.ip) {}
 
 MemberRuntime::~MemberRuntime() { shutdown(); }
 
@@ -46,21 +57,14 @@ Result<void> MemberRuntime::start(Handlers handlers) {
       Messenger::create(std::move(messenger_config), wrap_application_handlers(std::move(handlers)));
   SEQLINK_RETURN_IF_ERROR(messenger);
   messenger_ = std::move(*messenger);
-  SEQLINK_RETURN_IF_ERROR(create_monitor_messenger());
   if (config_.metrics_address) {
     auto server = metrics::MetricsServer::create(*config_.metrics_address, *messenger_,
                                                  [this] { return collect_metrics(); });
     SEQLINK_RETURN_IF_ERROR(server);
     metrics_server_ = std::move(*server);
   }
-  config::start_config_reload(
-      *monitor_messenger_, config_.source, {.on_credentials_change = [this](const Credentials& credentials) {
-        if (const auto result = messenger_->replace_credentials(credentials); !result) {
-          SEQLINK_LOG(error, "keeping the old credentials: {}", result.error().message);
-        }
-      }});
+  SEQLINK_RETURN_IF_ERROR(start_monitor_messenger());
   is_started_ = true;
-  monitor_messenger_->post_task([this] { start_agent(); });
   return {};
 }
 
@@ -70,16 +74,53 @@ void MemberRuntime::shutdown() {
   lock.unlock();
   state_changed_.notify_all();
   if (should_announce) {
-    monitor_messenger_->post_task([this] {
-      agent_->announce_shutdown(Clock::now());
-      run_agent();
-    });
+    post_protocol_task([this] { agent_->announce_shutdown(Clock::now()); });
     lock.lock();
     state_changed_.wait_for(lock, kShutdownAnnouncementTimeout, [&] { return state_ != MemberState::up; });
     lock.unlock();
   }
-  if (monitor_messenger_) monitor_messenger_->shutdown();
-  if (messenger_) messenger_->shutdown();
+  stop_messengers();
+}
+
+Result<void> MemberRuntime::wait_until_joined(Duration timeout) const {
+  const std::string& name = config_.messenger.name;
+  std::unique_lock lock(mutex_);
+  state_changed_.wait_until(lock, make_deadline(timeout),
+                            [&] { return state_ != MemberState::booting || is_shutting_down_; });
+  if (is_shutting_down_) return make_error(ErrorCode::shutting_down, name + " is shutting down");
+  if (state_ == MemberState::retired)
+    return make_error(ErrorCode::unavailable, name + " is retired, and waits for boot_again");
+  if (state_ != MemberState::booting) return {};
+  const bool has_address = !advertised_ip_.empty();
+  lock.unlock();
+  return make_error(ErrorCode::timed_out, fmt::format("the boot of {} was not committed within {} ms{}{}",
+                                                      name, timeout / std::chrono::milliseconds(1),
+                                                      has_address ? "" : "; it has no usable advertised_ip",
+                                                      describe_monitor_sessions()));
+}
+
+MemberState MemberRuntime::get_state() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+void MemberRuntime::boot_again() {
+  {
+    // The state changes here, so that a wait_until_joined that follows waits for the new boot.
+    const std::lock_guard lock(mutex_);
+    if (state_ != MemberState::retired) return;
+    state_ = MemberState::booting;
+  }
+  post_protocol_task([this] { agent_->boot_again(Clock::now()); });
+}
+
+Result<Address> MemberRuntime::rebind() {
+  const auto port = rebind_listener();
+  SEQLINK_RETURN_IF_ERROR(port);
+  // The task reads the port again, so that the last of several concurrent calls wins.
+  post_protocol_task([this] { update_address(Clock::now()); });
+  const std::lock_guard lock(mutex_);
+  return Address{advertised_ip_, *port};
 }
 
 Handlers MemberRuntime::wrap_application_handlers(Handlers handlers) {
@@ -95,29 +136,23 @@ Handlers MemberRuntime::wrap_application_handlers(Handlers handlers) {
   };
   hide_admin_sessions(handlers.on_reset);
   hide_admin_sessions(handlers.on_writable);
-  hide_admin_sessions(handlers.on_connection_change);
+  handlers.on_connection_change = [this, inner = std::move(handlers.on_connection_change)](
+                                      const Session& session, const ConnectionChange& change) {
+    handle_peer_connection(change);
+    if (inner && !is_admin_session(session)) inner(session, change);
+  };
   return handlers;
 }
 
-Result<void> MemberRuntime::create_monitor_messenger() {
-  const MessengerConfig& base = config_.messenger;
-  auto messenger = Messenger::create(
-      {.name = base.name,
-       .credentials = base.credentials,
-       .listen_address = {base.listen_address.ip, 0},
-       .peer_addresses = config_.monitors,
-       .is_client = true,
-       .security = base.security},
-      {.on_message = [this](Delivery& delivery) { handle_monitor_message(delivery); },
-       .on_reset = [this](const Session& session,
-                          ResetNotice&) { handle_monitor_connection(session, false); },
-       .on_connection_change =
-           [this](const Session& session, const ConnectionChange& change) {
-             handle_monitor_connection(session, change.state != ConnectionState::disconnected);
-           }});
-  SEQLINK_RETURN_IF_ERROR(messenger);
-  monitor_messenger_ = std::move(*messenger);
-  return {};
+// An ordinary reconnect does not wake the agent.
+void MemberRuntime::handle_peer_connection(const ConnectionChange& change) {
+  const bool is_relevant =
+      change.is_dial_refused || (change.state != ConnectionState::disconnected && has_unheard_down_peer_);
+  if (!is_relevant || !is_started_ || is_peer_change_posted_.exchange(true)) return;
+  post_protocol_task([this] {
+    is_peer_change_posted_ = false;
+    agent_->handle_peer_change(Clock::now());
+  });
 }
 
 void MemberRuntime::answer_session_query(const Delivery& delivery) const {
@@ -131,7 +166,7 @@ void MemberRuntime::answer_session_query(const Delivery& delivery) const {
   {
     const std::lock_guard lock(mutex_);
     report.set_member_state(std::string(to_string(state_)));
-    report.set_map_epoch(map_.get_epoch().value);
+    report.set_map_epoch(get_map().get_epoch().value);
   }
   const Message reply = map::make_session_query_message(Payload::adopt_string(report.SerializeAsString()));
   if (const auto sequence = delivery.session.send(reply); !sequence) {
@@ -147,82 +182,61 @@ std::vector<metrics::Metric> MemberRuntime::collect_metrics() const {
   return {{"seqlink_cluster_up", "1 if the daemon's map shows it up.", MetricType::gauge,
            state_ == MemberState::up ? 1.0 : 0.0},
           {"seqlink_cluster_map_epoch", "The epoch of the daemon's map.", MetricType::gauge,
-           static_cast<double>(map_.get_epoch().value)},
+           static_cast<double>(get_map().get_epoch().value)},
           {"seqlink_cluster_mark_downs_total", "Times that the daemon saw itself marked down.",
            MetricType::counter, static_cast<double>(mark_down_count_)},
           {"seqlink_cluster_retirements_total", "Incarnations of this process that have ended.",
            MetricType::counter, static_cast<double>(retirement_count_)}};
 }
 
-void MemberRuntime::start_agent() {
+void MemberRuntime::start_protocol(const std::vector<std::string>& monitor_names,
+                                   const std::string& cluster_id) {
   std::random_device random_device;
-  AgentConfig agent_config{.name = config_.messenger.name,
-                           .host = config_.host,
-                           .address = {config_.advertised_ip, messenger_->get_listen_address().port},
-                           .incarnation = messenger_->get_incarnation(),
-                           .boot_nonce = std::uniform_int_distribution<std::uint64_t>()(random_device),
-                           .boot_after_down_timeout = config_.boot_after_down_timeout,
-                           .stall_threshold = config_.stall_threshold};
-  for (const auto& [name, address] : config_.monitors) agent_config.monitor_names.push_back(name);
-  // With one order for all, every daemon of a failed monitor would move to the same next one.
-  std::ranges::shuffle(agent_config.monitor_names, random_device);
-  agent_.emplace(std::move(agent_config), static_cast<AgentHost&>(*this), Clock::now());
-  run_agent();
+  agent_.emplace(AgentConfig{.name = config_.messenger.name,
+                             .host = config_.host,
+                             .incarnation = messenger_->get_incarnation(),
+                             .boot_nonce = std::uniform_int_distribution<std::uint64_t>()(random_device),
+                             .monitor_names = monitor_names,
+                             .boot_after_down_timeout = config_.boot_after_down_timeout,
+                             .stall_threshold = config_.stall_threshold,
+                             .cluster_id = cluster_id,
+                             .labels = config_.labels,
+                             .client_address = client_address_},
+                 static_cast<AgentHost&>(*this), Clock::now());
 }
 
-void MemberRuntime::handle_monitor_message(const Delivery& delivery) {
-  if (map::is_map_message(delivery.message)) {
-    agent_->handle_message(delivery.session.get_peer_name(), delivery.message, Clock::now());
-    run_agent();
-  } else if (const auto result = client::apply_monitor_addresses(*monitor_messenger_, delivery.message);
-             !result) {
-    SEQLINK_LOG(warning, "ignoring a message from {}: {}", delivery.session.get_peer_name(),
-                result.error().message);
+TimePoint MemberRuntime::run_timers(TimePoint now) {
+  if (now >= next_address_check_time_ || advertised_ip_.empty()) update_address(now);
+  prober_.run_probes(agent_->get_address_checker(), now);
+  if (now >= agent_->get_next_deadline()) {
+    agent_->handle_timeout(now);
+    has_unheard_down_peer_ = agent_->has_unheard_down_peer();
+    prober_.run_probes(agent_->get_address_checker(), now);
   }
+  return agent_->get_next_deadline();
 }
 
-void MemberRuntime::handle_monitor_connection(const Session& session, bool is_connected) {
-  const auto found = monitor_sessions_.find(session.get_peer_name());
-  if (found == monitor_sessions_.end() || found->second != session) return;
-  agent_->handle_connection_change(session.get_peer_name(), is_connected, Clock::now());
-  run_agent();
-}
-
-void MemberRuntime::run_agent() {
-  if (const TimePoint now = Clock::now(); now >= agent_->get_next_deadline()) agent_->handle_timeout(now);
-  const TimePoint deadline = agent_->get_next_deadline();
-  if (!timer_times_.empty() && *timer_times_.begin() <= deadline) return;
-  timer_times_.insert(deadline);
-  monitor_messenger_->schedule_task(deadline, [this, deadline] {
-    timer_times_.erase(deadline);
-    run_agent();
-  });
-}
-
-void MemberRuntime::send_to_monitor(const std::string& monitor_name, const Message& message) {
-  const auto session = monitor_messenger_->open_session(monitor_name);
-  if (!session) return;  // The messenger is shutting down.
-  if (std::exchange(monitor_sessions_[monitor_name], *session) != *session) {
-    // A failed dial is not a connection change, and the agent would wait for its silence timeout.
-    monitor_messenger_->schedule_task(Clock::now() + kFirstDialCheckDelay, [this, session = *session] {
-      const SessionStatus status = session.get_status();
-      if (status.connection.connection_count == 0 && !status.last_connection_error.empty())
-        handle_monitor_connection(session, false);
-    });
+void MemberRuntime::update_address(TimePoint now) {
+  next_address_check_time_ = now + kAddressCheckInterval;
+  const auto ip = choose_advertised_ip(config_.advertised_ip, advertised_ip_, list_monitor_addresses());
+  if (!ip && ip.error().code == ErrorCode::invalid_argument)
+    SEQLINK_LOG(error, "{} cannot boot: {}", config_.messenger.name, ip.error().message);
+  if (ip && *ip != advertised_ip_) {
+    if (!advertised_ip_.empty()) {
+      SEQLINK_LOG(warning, "the address of {} has changed from {} to {}", config_.messenger.name,
+                  advertised_ip_, *ip);
+      // Connections from the old address would otherwise fail only at connection_timeout.
+      monitor_messenger_->abort_connections();
+      messenger_->abort_connections();
+    }
+    const std::lock_guard lock(mutex_);
+    advertised_ip_ = *ip;
   }
-  const SessionStatus status = session->get_status();
-  if (status.connection.state == ConnectionState::disconnected && status.queued_messages > 0) return;
-  // The next status replaces a refused one.
-  static_cast<void>(session->send(message));
+  agent_->set_address({advertised_ip_, messenger_->get_listen_address().port}, now);
 }
 
-void MemberRuntime::close_monitor_session(const std::string& monitor_name) {
-  if (const auto node = monitor_sessions_.extract(monitor_name)) node.mapped().close();
-}
-
-Result<MapChanges> MemberRuntime::apply_map_update(const map::proto::MapUpdate& update) {
-  const std::lock_guard lock(mutex_);
-  return map_.apply_update(update);
+Result<Incarnation> MemberRuntime::advance_incarnation(Incarnation floor) {
+  return messenger_->advance_incarnation(floor);
 }
 
 Result<std::uint16_t> MemberRuntime::rebind_listener() {
@@ -245,42 +259,13 @@ Result<std::uint16_t> MemberRuntime::rebind_listener() {
                     fmt::format("no port of rebind_ports [{}, {}] is free: {}", first, last, cause));
 }
 
-// The entries are copied, because map_ may be at a later epoch when the handler runs.
-void MemberRuntime::report_map_changes(const MapChanges& changes) {
-  if (!cluster_handlers_.on_map_change || changes.empty()) return;
-  std::unique_lock lock(mutex_);
-  const bool is_task_posted = !unreported_changes_.empty();
-  for (const map::MapEntry* entry : changes) {
-    unreported_changes_.insert_or_assign(unreported_changes_.end(), entry->name, *entry);
-    if (entry->name == config_.messenger.name) reported_own_entry_ = *entry;
-  }
-  reported_epoch_ = map_.get_epoch();
-  lock.unlock();
-  if (!is_task_posted) messenger_->post_task([this] { dispatch_map_changes(); });
-}
-
-void MemberRuntime::dispatch_map_changes() {
-  std::unique_lock lock(mutex_);
-  DaemonList changes{.epoch = reported_epoch_};
-  auto entries = std::exchange(unreported_changes_, {});
-  lock.unlock();
-  changes.daemons.reserve(entries.size());
-  for (auto& [name, entry] : entries) changes.daemons.push_back(std::move(entry));
-  cluster_handlers_.on_map_change(changes);
-}
-
 template <typename Handler, typename Argument>
 void MemberRuntime::post_notice(const Handler& handler, const Argument& argument) {
   if (!handler) return;
-  messenger_->post_task([this, &handler, argument, epoch = map_.get_epoch()] {
+  messenger_->post_task([this, &handler, argument, epoch = get_map().get_epoch()] {
     handler(argument);
     // An earlier task may have reported a later state of this daemon, and the latest state must come last.
-    std::unique_lock lock(mutex_);
-    if (reported_own_entry_.changed_epoch <= epoch) return;
-    const bool is_task_posted = !unreported_changes_.empty();
-    unreported_changes_.insert_or_assign(config_.messenger.name, reported_own_entry_);
-    lock.unlock();
-    if (!is_task_posted) messenger_->post_task([this] { dispatch_map_changes(); });
+    repeat_map_change(config_.messenger.name, epoch);
   });
 }
 

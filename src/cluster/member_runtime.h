@@ -1,56 +1,53 @@
-// Runs the Agent for a ClusterMember, between the application's messenger and a second, client-mode messenger
-// that carries only the sessions with monitors.
-//
-// The agent runs on the second messenger's dispatch thread, which no application handler can block. That
-// thread alone writes map_, so it reads map_ without mutex_. No thread calls a messenger with mutex_ held.
+// Runs the Agent for a ClusterMember, on the protocol's thread of a MapRuntime.
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 
+#include "cluster/address_prober.h"
 #include "cluster/agent.h"
+#include "cluster/map_runtime.h"
 #include "seqlink/metrics.h"
 
 namespace seqlink::cluster {
 
-class MemberRuntime final : private AgentHost {
+class MemberRuntime final : public MapRuntime, private AgentHost {
  public:
   // Precondition: `config` comes from complete_config.
   MemberRuntime(ClusterConfig config, ClusterHandlers cluster_handlers);
   ~MemberRuntime() override;
 
   [[nodiscard]] Result<void> start(Handlers handlers);
+
+  // See ClusterMember.
+  [[nodiscard]] Result<void> wait_until_joined(Duration timeout) const;
+  [[nodiscard]] MemberState get_state() const;
+  void boot_again();
+  [[nodiscard]] Result<Address> rebind();
   void shutdown();
 
  private:
-  friend class seqlink::ClusterMember;
-
   [[nodiscard]] Handlers wrap_application_handlers(Handlers handlers);
-  [[nodiscard]] Result<void> create_monitor_messenger();
+  void handle_peer_connection(const ConnectionChange& change);
   void answer_session_query(const Delivery& delivery) const;
   [[nodiscard]] std::vector<metrics::Metric> collect_metrics() const;
-  void dispatch_map_changes();
   // Returns the new port.
   [[nodiscard]] Result<std::uint16_t> rebind_listener();
 
-  // On the agent's thread.
-  void start_agent();
-  void handle_monitor_message(const Delivery& delivery);
-  void handle_monitor_connection(const Session& session, bool is_connected);
-  void run_agent();
+  // On the protocol's thread.
+  void update_address(TimePoint now);
   template <typename Handler, typename Argument>
   void post_notice(const Handler& handler, const Argument& argument);
 
-  void send_to_monitor(const std::string& monitor_name, const Message& message) override;
-  void close_monitor_session(const std::string& monitor_name) override;
-  [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
-  [[nodiscard]] Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) override;
+  void start_protocol(const std::vector<std::string>& monitor_names, const std::string& cluster_id) override;
+  [[nodiscard]] MapSubscriber& get_subscriber() override { return agent_->get_subscriber(); }
+  void handle_map_message(const std::string& monitor_name, const Message& message) override {
+    agent_->handle_message(monitor_name, message, Clock::now());
+  }
+  [[nodiscard]] TimePoint run_timers(TimePoint now) override;
+
   [[nodiscard]] std::vector<SessionStatus> list_sessions() const override {
     return messenger_->list_sessions(/*include_round_trip_time=*/false);
   }
@@ -59,10 +56,8 @@ class MemberRuntime final : private AgentHost {
     messenger_->update_peer(name, info);
   }
   void mark_joined() override { messenger_->mark_joined(); }
-  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor) override {
-    return messenger_->advance_incarnation(floor);
-  }
-  void report_map_changes(const MapChanges& changes) override;
+  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor) override;
+  void report_map_changes(const MapChanges& changes) override { queue_map_changes(changes); }
   void report_state(MemberState state) override;
   void report_join(Incarnation incarnation) override;
   void report_mark_down(StateCause cause) override;
@@ -70,27 +65,23 @@ class MemberRuntime final : private AgentHost {
 
   const ClusterConfig config_;
   const ClusterHandlers cluster_handlers_;
+  std::optional<Address> client_address_;  // With the port that start has bound.
   std::atomic<bool> is_started_ = false;
   std::atomic<std::uint64_t> mark_down_count_ = 0;
   std::atomic<std::uint64_t> retirement_count_ = 0;
+  std::atomic<bool> has_unheard_down_peer_ = false;
+  std::atomic<bool> is_peer_change_posted_ = false;
 
-  mutable std::mutex mutex_;
-  mutable std::condition_variable state_changed_;
-  map::DaemonMap map_;
+  // Guarded by mutex_.
   MemberState state_ = MemberState::booting;
   bool is_shutting_down_ = false;
-  // What on_map_change has received, or will receive next.
-  std::map<std::string, DaemonInfo> unreported_changes_;
-  MapEpoch reported_epoch_;
-  map::MapEntry reported_own_entry_;
+  std::string advertised_ip_;  // Empty until it is known. The protocol's thread alone writes it.
 
-  // Owned by the agent's thread.
+  // Owned by the protocol's thread.
   std::optional<Agent> agent_;
-  std::map<std::string, Session> monitor_sessions_;
-  std::set<TimePoint> timer_times_;  // Of the tasks that are scheduled, which cannot be cancelled.
+  AddressProber prober_;
+  TimePoint next_address_check_time_;
 
-  std::unique_ptr<Messenger> messenger_;
-  std::unique_ptr<Messenger> monitor_messenger_;
   std::unique_ptr<metrics::MetricsServer> metrics_server_;
 };
 

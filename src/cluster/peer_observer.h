@@ -4,8 +4,10 @@
 
 #include <deque>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
+#include "cluster/address_checker.h"
 #include "map/daemon_map.h"
 #include "seqlink/status.h"
 
@@ -13,22 +15,38 @@ namespace seqlink::cluster {
 
 class PeerObserver {
  public:
-  // `map` must outlive the observer.
-  PeerObserver(const map::DaemonMap& map, std::string host) : map_(map), host_(std::move(host)) {}
+  // What add_reports found, besides the reports.
+  struct Findings {
+    // A peer that is up has begun to refuse dials, or a report that keeps a peer down has been withdrawn.
+    bool has_urgent_change = false;
+    bool has_unheard_down_peer = false;
+    // It misses most of its peers' hosts, or the path to a peer that is up passes no data.
+    bool has_network_fault = false;
+  };
+
+  // `map` must outlive the observer. `self` has this daemon's host and labels.
+  PeerObserver(const map::DaemonMap& map, DaemonInfo self, std::uint32_t random_number)
+      : map_(map), self_(std::move(self)), address_checker_(map, random_number) {}
 
   // Call when the map has advanced. A peer's silence counts only from when this daemon saw it come up.
   void record_epoch(TimePoint now);
-  // Call when the boot is committed. Before that, the daemon could not have heard anyone.
-  void record_join(TimePoint now) { join_time_ = now; }
+  // Call when the boot is committed, and at a recovery from a fault. Earlier silence says nothing about a
+  // peer.
+  void record_join(TimePoint now) {
+    join_time_ = now;
+    address_checker_.clear_results();
+  }
   void set_unheard_daemons(const map::proto::Heartbeat& heartbeat);
 
-  // Fills in peer_count, silent_peers, is_discounted and heard_peers.
-  void add_reports(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end, TimePoint now,
-                   map::proto::DaemonStatus& status) const;
+  // Fills in peer_count, the failure reports, is_discounted and heard_peers.
+  Findings add_reports(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end, TimePoint now,
+                       map::proto::DaemonStatus& status);
 
-  // Whether peers that are up have been heard since `since` on several other hosts, or on all such hosts.
-  [[nodiscard]] bool has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint since,
+  // Whether it hears peers that are up on several hosts outside its failure domain, or on all such hosts.
+  [[nodiscard]] bool has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end,
                                        TimePoint now) const;
+
+  [[nodiscard]] AddressChecker& get_address_checker() { return address_checker_; }
 
  private:
   struct EpochTime {
@@ -36,14 +54,27 @@ class PeerObserver {
     TimePoint time;
   };
 
+  // What one call of add_reports leaves for the next.
+  struct ReportState {
+    std::vector<const map::MapEntry*> refusing_peers;      // Sorted.
+    std::vector<const map::MapEntry*> unheard_down_peers;  // Sorted.
+    // When each peer was first heard during its session's current transmit stall. Never iterated.
+    std::unordered_map<const map::MapEntry*, TimePoint> stall_heard_times;
+  };
+
   [[nodiscard]] bool is_silent(const SessionStatus& session, const map::MapEntry& peer, TimePoint now) const;
+  [[nodiscard]] bool check_progress_timeout(const SessionStatus& session, const map::MapEntry& peer,
+                                            TimePoint last_pause_end, TimePoint now,
+                                            ReportState& next_state) const;
   [[nodiscard]] bool is_missing_most_hosts(const std::vector<SessionStatus>& sessions) const;
 
   const map::DaemonMap& map_;
-  std::string host_;
+  DaemonInfo self_;
+  AddressChecker address_checker_;
   TimePoint join_time_;
   std::deque<EpochTime> epoch_times_;         // Ascending. The first is the only one that may be old.
   std::vector<std::string> unheard_daemons_;  // Sorted.
+  ReportState state_;
 };
 
 }  // namespace seqlink::cluster

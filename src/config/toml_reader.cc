@@ -87,6 +87,13 @@ Result<TomlTable> TomlTable::parse_text(std::string_view text, std::string file_
 
 bool TomlTable::has_key(std::string_view key) const { return table_->contains(key); }
 
+std::vector<std::string> TomlTable::list_keys() const {
+  std::vector<std::string> keys;
+  if (table_ == nullptr) return keys;
+  for (const auto& [key, value] : *table_) keys.emplace_back(key.str());
+  return keys;
+}
+
 std::size_t TomlTable::get_line(std::string_view key) const {
   const toml::node* node = table_->get(key);
   return std::max<std::size_t>((node ? node : table_)->source().begin.line, 1);

@@ -26,6 +26,7 @@ class TomlTable {
   [[nodiscard]] static Result<TomlTable> parse_text(std::string_view text, std::string file_name);
 
   [[nodiscard]] bool has_key(std::string_view key) const;
+  [[nodiscard]] std::vector<std::string> list_keys() const;
   // The key's line, or the table's if the key is missing.
   [[nodiscard]] std::size_t get_line(std::string_view key) const;
   // Accepts the key, if present, without checking its value.

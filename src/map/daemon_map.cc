@@ -2,11 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "common/result.h"
 
 namespace seqlink::map {
 
-DaemonMap::DaemonMap(const DaemonMap& other) : epoch_(other.epoch_), entries_(other.entries_) {
+DaemonMap::DaemonMap(const DaemonMap& other)
+    : epoch_(other.epoch_), cluster_record_(other.cluster_record_), entries_(other.entries_) {
   for (auto& [name, entry] : entries_) index_.emplace(name, &entry);
 }
 
@@ -28,6 +31,11 @@ Result<std::vector<const MapEntry*>> DaemonMap::apply_update(const proto::MapUpd
                       entry->changed_epoch.value, entry->name, update.base_epoch(), update.epoch()));
     }
     if (entry->changed_epoch > epoch_) decoded.push_back(std::move(*entry));
+  }
+  if (!update.cluster_record().empty()) {
+    auto record = decode_cluster_record(update.cluster_record());
+    SEQLINK_RETURN_IF_ERROR(record);
+    cluster_record_ = std::move(*record);
   }
 
   std::vector<const MapEntry*> changed;
@@ -53,12 +61,25 @@ proto::MapUpdate DaemonMap::make_update(MapEpoch base_epoch) const {
   for (const auto& [name, entry] : entries_) {
     if (entry.changed_epoch > base_epoch) update.add_records(encode_record(entry));
   }
+  if (cluster_record_.changed_epoch > base_epoch)
+    update.set_cluster_record(encode_cluster_record(cluster_record_));
   return update;
 }
 
 const MapEntry* DaemonMap::find_entry(std::string_view name) const {
   const auto found = index_.find(name);
   return found == index_.end() ? nullptr : found->second;
+}
+
+Incarnation DaemonMap::get_boot_floor(std::string_view name) const {
+  const MapEntry* entry = find_entry(name);
+  return std::max(cluster_record_.incarnation_floor,
+                  entry == nullptr ? Incarnation{} : map::get_boot_floor(*entry));
+}
+
+std::string_view get_failure_domain(const DaemonInfo& daemon) {
+  const auto rack = daemon.labels.find("rack");
+  return rack == daemon.labels.end() ? daemon.host : rack->second;
 }
 
 Incarnation get_boot_floor(const DaemonInfo& daemon) {

@@ -11,6 +11,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "map/cluster_record.h"
 #include "map/map_message.h"
 
 namespace seqlink::map {
@@ -32,17 +33,34 @@ class DaemonMap {
   [[nodiscard]] const MapEntry* find_entry(std::string_view name) const;
   [[nodiscard]] const Entries& get_entries() const { return entries_; }
   [[nodiscard]] MapEpoch get_epoch() const { return epoch_; }
+  [[nodiscard]] const ClusterRecord& get_cluster_record() const { return cluster_record_; }
+  [[nodiscard]] const ClusterSettings& get_settings() const { return cluster_record_.settings; }
+  // A boot of `name` is accepted only above this.
+  [[nodiscard]] Incarnation get_boot_floor(std::string_view name) const;
 
  private:
   MapEpoch epoch_;
+  ClusterRecord cluster_record_;
   Entries entries_;
   // A daemon looks up each of its peers every second, and a search of entries_ misses the cache at each
   // level.
   std::unordered_map<std::string_view, MapEntry*> index_;
 };
 
-// A boot is accepted only above this. Peers record a retired incarnation n as n + 1.
+// The lowest incarnation that peers accept. They record a retired incarnation n as n + 1.
 [[nodiscard]] Incarnation get_boot_floor(const DaemonInfo& daemon);
+
+// Such a daemon is not expected to run. Any other that is not up makes the cluster unhealthy.
+[[nodiscard]] inline bool is_retired_by_administrator(const DaemonInfo& daemon) {
+  return daemon.state == DaemonState::retired && daemon.cause == StateCause::administrator;
+}
+
+[[nodiscard]] inline bool is_in_maintenance(const DaemonInfo& daemon, const ClusterSettings& settings) {
+  return settings.is_in_maintenance || settings.maintenance_hosts.contains(daemon.host);
+}
+
+// Its rack label, or its host if it has none.
+[[nodiscard]] std::string_view get_failure_domain(const DaemonInfo& daemon);
 
 // Whether `status` comes from the process whose boot `entry` records.
 [[nodiscard]] bool is_status_of_entry(const proto::DaemonStatus& status, const MapEntry& entry);

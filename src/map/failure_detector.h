@@ -1,4 +1,4 @@
-// Decides, on the leader, which daemons to mark down and which to retire.
+// Decides, on the leader, which daemons to mark down, which suspected ones to mark up, and which to retire.
 //
 // It holds only what this leader has observed in this term: each daemon repeats its reports every second, so
 // a new leader needs nothing from the old one, and every timeout restarts with it. Its clock does not advance
@@ -7,18 +7,18 @@
 
 #include <cstddef>
 #include <optional>
-#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
 #include "map/daemon_map.h"
+#include "map/report_tally.h"
 
 namespace seqlink::map {
 
 struct Verdict {
   std::string name;
-  MapEpoch state_epoch;  // The verdict is void once the entry has another.
+  MapEpoch map_epoch;  // The verdict is void once the entry or the settings change after it.
   DaemonState state = DaemonState::down;
   StateCause cause = StateCause::peer_reports;
   std::string evidence;  // For the log.
@@ -39,44 +39,54 @@ class FailureDetector {
   [[nodiscard]] const std::vector<std::string>& get_unheard_daemons() const { return unheard_daemons_; }
 
  private:
+  static constexpr Duration kNever = -std::chrono::days(365);
+
   // Each Duration is a value of clock_.
   struct Observation {
     MapEpoch state_epoch;
-    Duration state_time{};                           // When the leader first saw state_epoch.
-    Duration status_time{};                          // Of the last status, or state_time if that is later.
-    Duration contact_time = -std::chrono::hours(1);  // Of the last status, in any state.
+    Duration state_time{};   // When the leader first saw state_epoch, or last saw a reason not to retire it.
+    Duration status_time{};  // Of the last status, or state_time if that is later.
+    Duration contact_time = kNever;  // Of the last status, in any state.
     std::optional<proto::DaemonStatus> status;
+    bool is_disconnected = false;  // The connection that carried its latest status has closed.
     TimePoint report_expiry;  // Not a value of clock_: a report also ages during a pause of this monitor.
-    std::optional<Duration> query_time;  // Since when it has been in unheard_daemons_.
-    Duration peer_heard_time = -std::chrono::hours(1);
-    Duration remote_peer_heard_time = -std::chrono::hours(1);  // By a peer on another host.
+    std::optional<Duration> query_time;        // Since when it has been in unheard_daemons_.
+    std::optional<Duration> attribution_time;  // Since when paths without progress are attributed to it.
+    Duration peer_heard_time = kNever;
+    Duration remote_peer_heard_time = kNever;  // By a peer on another host.
   };
 
-  struct ReportTally {
-    std::size_t report_count = 0;  // Discounted ones included.
-    std::size_t credible_count = 0;
-    std::set<std::string_view> credible_hosts;
+  // What one evaluation knows about the whole cluster.
+  struct ClusterCondition {
+    bool is_hearing_most = false;
+    // A fault of some daemons or links leaves most daemons unreported. Overload of the whole cluster does
+    // not.
+    bool are_most_reported = false;
+    std::size_t required_domain_count =
+        0;  // The failure domains that must report a daemon that the leader hears.
   };
-  using ReportTallies = std::unordered_map<const MapEntry*, ReportTally>;
 
   void advance_clock(TimePoint now);
   Observation& get_observation(const MapEntry& entry);
-  [[nodiscard]] ReportTallies tally_reports();
-  [[nodiscard]] bool are_most_heard_daemons_reported(const ReportTallies& tallies);
-  [[nodiscard]] bool is_hearing_most_daemons();
+  [[nodiscard]] bool is_unheard(const Observation& observation) const;
+  [[nodiscard]] ReportTally tally_reports();
+  [[nodiscard]] ClusterCondition assess_cluster(const ReportTally& tally);
   void update_peer_query(const MapEntry& entry, Observation& observation);
   [[nodiscard]] std::optional<Verdict> check_reports(const MapEntry& entry, const Observation& observation,
-                                                     const ReportTally& tally, bool is_overloaded) const;
+                                                     const DaemonReports& reports,
+                                                     const ClusterCondition& cluster) const;
   [[nodiscard]] std::optional<Verdict> check_silence(const MapEntry& entry, const Observation& observation,
                                                      bool is_corroborated) const;
+  [[nodiscard]] std::optional<Verdict> check_recovery(const MapEntry& entry,
+                                                      const Observation& observation) const;
   [[nodiscard]] std::optional<Verdict> check_retirement(const MapEntry& entry,
-                                                        const Observation& observation) const;
+                                                        Observation& observation) const;
 
   const DaemonMap& map_;
   TimePoint last_call_time_;
   Duration clock_{};
-  Duration isolation_time_ =
-      -std::chrono::hours(1);  // When the leader last heard fewer than half of the daemons.
+  Duration isolation_time_ = kNever;  // When the leader last heard fewer than half of the daemons.
+  Duration resume_time_{};            // The end of this monitor's latest pause.
   std::unordered_map<const MapEntry*, Observation> observations_;  // Never iterated.
   std::vector<std::string> unheard_daemons_;
 };

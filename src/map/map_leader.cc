@@ -4,35 +4,28 @@
 #include <utility>
 
 #include "common/log.h"
+#include "map/daemon_requests.h"
 #include "map/timing.h"
 
 namespace seqlink::map {
 namespace {
 
 constexpr Duration kProposalRetryInterval = std::chrono::seconds(1);
-// Every epoch wakes every daemon, so the interval between epochs grows with the cluster: the whole cluster
-// receives at most 10,000 updates a second. The first change after an idle interval does not wait.
+// Every epoch wakes every daemon, so the sustained interval between epochs grows with the cluster: the whole
+// cluster receives at most 10,000 updates a second. A burst covers one mark-down, its late reports and its
+// recovery.
 constexpr Duration kMinEpochInterval = std::chrono::milliseconds(40);
 constexpr Duration kEpochIntervalPerDaemon = std::chrono::microseconds(100);
-
-Address get_address(const proto::DaemonStatus& status) {
-  return {status.ip(), static_cast<std::uint16_t>(status.port())};
-}
-
-MapEntry enter_state(MapEntry entry, DaemonState state, StateCause cause, MapEpoch epoch) {
-  entry.state = state;
-  entry.cause = cause;
-  entry.is_stalled = false;
-  entry.state_epoch = epoch;
-  entry.changed_epoch = epoch;
-  return entry;
-}
+constexpr int kEpochBurstCount = 3;
+// An evaluation takes time linear in the cluster's size, and urgent statuses must not fill the leader's
+// thread.
+constexpr Duration kUrgentEvaluationIntervalPerDaemon = std::chrono::microseconds(20);
 
 void log_change(const MapEntry& entry, std::string_view evidence) {
   const auto describe_change = [&] {
     return fmt::format("map epoch {}: {} (host {}, {}, incarnation {}) is {}, cause {}{}{}",
                        entry.changed_epoch.value, entry.name, entry.host, to_string(entry.address),
-                       entry.incarnation.value, get_display_state(entry), to_string(entry.cause),
+                       entry.incarnation.value, get_display_state(entry), get_display_cause(entry),
                        evidence.empty() ? "" : ": ", evidence);
   };
   // Separate call sites have separate rate limits, so a storm of one kind does not hide the others.
@@ -49,65 +42,18 @@ void log_change(const MapEntry& entry, std::string_view evidence) {
 
 }  // namespace
 
-Result<proto::AdminReply> list_records(const DaemonMap& map, const proto::AdminRequest& request) {
-  proto::AdminReply reply;
-  reply.set_epoch(map.get_epoch().value);
-  if (request.names().empty()) {
-    for (const auto& [name, entry] : map.get_entries()) reply.add_records(encode_record(entry));
-  }
-  for (const std::string_view name :
-       std::set<std::string_view>(request.names().begin(), request.names().end())) {
-    const MapEntry* entry = map.find_entry(name);
-    if (entry == nullptr) {
-      return make_error(ErrorCode::not_found,
-                        fmt::format("daemon \"{:.80}\" is not in the map at epoch {}", name, reply.epoch()));
-    }
-    reply.add_records(encode_record(*entry));
-  }
-  return reply;
-}
-
 MapLeader::MapLeader(const DaemonMap& map, MapHost& host, TimePoint now)
-    : map_(map), host_(host), detector_(map, now), next_evaluation_time_(now), next_proposal_time_(now) {}
+    : map_(map),
+      host_(host),
+      detector_(map, now),
+      last_evaluation_time_(now - kEvaluationInterval),
+      next_proposal_time_(now),
+      epoch_budget_time_(now) {}
 
 void MapLeader::handle_status(const proto::DaemonStatus& status, TimePoint now) {
   detector_.record_status(status, now);
-  if (get_requested_entry(status)) requests_[status.name()] = status;
-}
-
-std::optional<MapEntry> MapLeader::get_requested_entry(const proto::DaemonStatus& status) const {
-  const MapEpoch epoch = map_.get_epoch().get_next();
-  const MapEntry* current = map_.find_entry(status.name());
-  if (status.request() == proto::DaemonStatus::BOOT) {
-    if (current != nullptr && Incarnation{status.incarnation()} <= get_boot_floor(*current))
-      return std::nullopt;
-    return enter_state(
-        {{status.name(), status.host(), get_address(status), {status.incarnation()}}, status.boot_nonce()},
-        DaemonState::up, StateCause::boot, epoch);
-  }
-  if (current == nullptr || !is_status_of_entry(status, *current)) return std::nullopt;
-
-  // A delayed request must not undo a later mark-down.
-  if (current->state == DaemonState::down && status.request() == proto::DaemonStatus::MARK_UP &&
-      status.map_epoch() >= current->state_epoch.value) {
-    MapEntry entry = enter_state(*current, DaemonState::up, StateCause::recovery, epoch);
-    entry.address = get_address(status);
-    return entry;
-  }
-  if (current->state == DaemonState::retired) return std::nullopt;
-  const bool is_up = current->state == DaemonState::up;
-  if (is_up && status.request() == proto::DaemonStatus::MARK_DOWN) {
-    return enter_state(*current, DaemonState::down, StateCause::shutdown, epoch);
-  }
-  const bool is_stalled = is_up && status.is_stalled();
-  const bool has_new_address = !status.ip().empty() && status.map_epoch() >= current->changed_epoch.value &&
-                               get_address(status) != current->address;
-  if (is_stalled == current->is_stalled && !has_new_address) return std::nullopt;
-  MapEntry entry = *current;
-  entry.is_stalled = is_stalled;
-  if (has_new_address) entry.address = get_address(status);
-  entry.changed_epoch = epoch;
-  return entry;
+  has_urgent_status_ |= is_urgent_status(status);
+  if (make_requested_entry(map_, status)) requests_[status.name()] = status;
 }
 
 void MapLeader::enqueue_admin_request(std::string_view peer_name, proto::AdminRequest request,
@@ -116,8 +62,11 @@ void MapLeader::enqueue_admin_request(std::string_view peer_name, proto::AdminRe
 }
 
 void MapLeader::handle_tick(TimePoint now) {
-  if (now >= next_evaluation_time_) {
-    next_evaluation_time_ = now + kEvaluationInterval;
+  const Duration urgent_interval = kUrgentEvaluationIntervalPerDaemon * std::ssize(map_.get_entries());
+  const Duration elapsed = now - last_evaluation_time_;
+  if (elapsed >= kEvaluationInterval || (has_urgent_status_ && elapsed >= urgent_interval)) {
+    last_evaluation_time_ = now;
+    has_urgent_status_ = false;
     verdicts_ = detector_.evaluate_daemons(now);
   }
   if (proposal_) {
@@ -130,65 +79,56 @@ void MapLeader::handle_tick(TimePoint now) {
   if (has_work && now >= next_proposal_time_) start_proposal(now);
 }
 
-void MapLeader::add_state_change(const MapEntry& current, DaemonState state, StateCause cause,
-                                 std::string evidence, Changes& changes) const {
-  changes[current.name] = {enter_state(current, state, cause, map_.get_epoch().get_next()),
-                           std::move(evidence)};
-}
-
-void MapLeader::add_admin_changes(AdminCall& call, Changes& changes) const {
-  call.error.reset();
-  if (const auto records = list_records(map_, call.request); !records) {
-    call.error = records.error();
-    return;
-  }
-  const DaemonState state =
-      call.request.operation() == proto::AdminRequest::RETIRE ? DaemonState::retired : DaemonState::down;
-  for (const std::string& name : call.request.names()) {
-    const auto changed = changes.find(name);
-    const MapEntry& current = changed == changes.end() ? *map_.find_entry(name) : changed->second.entry;
-    if (current.state >= state) continue;
-    add_state_change(current, state, StateCause::administrator, "requested by " + call.peer_name, changes);
-  }
-}
-
 void MapLeader::start_proposal(TimePoint now) {
   Proposal proposal{.base_epoch = map_.get_epoch(),
                     .retry_time = now + kProposalRetryInterval,
                     .admin_calls = std::exchange(admin_calls_, {})};
+  const MapEpoch epoch = proposal.base_epoch.get_next();
+  auto& changes = proposal.changes.daemons;
   std::set<std::string_view> admin_names;
   for (AdminCall& call : proposal.admin_calls) {
-    add_admin_changes(call, proposal.changes);
+    const auto result = add_admin_changes(map_, call.peer_name, call.request, proposal.changes);
+    call.error = result ? std::nullopt : std::optional(result.error());
     admin_names.insert(call.request.names().begin(), call.request.names().end());
   }
   // The epoch that answers an administrator must show the requested state, even if the daemon already had it.
   // So that daemon's own request waits for the next epoch.
   std::erase_if(requests_, [&](const auto& request) {
     if (admin_names.contains(request.first)) return false;
-    if (auto entry = get_requested_entry(request.second))
-      proposal.changes[request.first] = {std::move(*entry)};
+    if (auto entry = make_requested_entry(map_, request.second)) changes[request.first] = {std::move(*entry)};
     return true;
   });
   for (Verdict& verdict : std::exchange(verdicts_, {})) {
     const MapEntry& current = *map_.find_entry(verdict.name);
-    if (current.state_epoch != verdict.state_epoch || proposal.changes.contains(verdict.name)) continue;
-    add_state_change(current, verdict.state, verdict.cause, std::move(verdict.evidence), proposal.changes);
+    const MapEpoch changed_epoch = std::max(current.changed_epoch, map_.get_cluster_record().changed_epoch);
+    if (changed_epoch > verdict.map_epoch || proposal.changes.cluster_record) continue;
+    if (changes.contains(verdict.name) || admin_names.contains(verdict.name)) continue;
+    changes[verdict.name] = {change_state(current, verdict.state, verdict.cause, epoch),
+                             std::move(verdict.evidence)};
   }
   // An administrator's request that changes nothing is still proposed, with no record. That creates no epoch,
   // and shows that the answer was computed from the current map.
-  if (proposal.changes.empty() && proposal.admin_calls.empty()) return;
+  if (changes.empty() && proposal.admin_calls.empty()) return;
 
   proto::MapMessage body;
-  body.mutable_update()->set_base_epoch(proposal.base_epoch.value);
-  body.mutable_update()->set_epoch(proposal.base_epoch.get_next().value);
-  for (const auto& [name, change] : proposal.changes)
-    body.mutable_update()->add_records(encode_record(change.entry));
+  proto::MapUpdate& update = *body.mutable_update();
+  update.set_base_epoch(proposal.base_epoch.value);
+  update.set_epoch(epoch.value);
+  for (const auto& [name, change] : changes) update.add_records(encode_record(change.entry));
+  if (proposal.changes.cluster_record)
+    update.set_cluster_record(encode_cluster_record(*proposal.changes.cluster_record));
   proposal.command = encode_map_message(std::move(body)).payload.get_text();
 
-  const auto daemon_count = static_cast<Duration::rep>(map_.get_entries().size() + proposal.changes.size());
-  next_proposal_time_ = now + std::max(kMinEpochInterval, kEpochIntervalPerDaemon * daemon_count);
+  schedule_next_proposal(map_.get_entries().size() + changes.size(), now);
   proposal_ = std::move(proposal);
   host_.propose_map_command(proposal_->command);
+}
+
+void MapLeader::schedule_next_proposal(std::size_t daemon_count, TimePoint now) {
+  const Duration interval = kEpochIntervalPerDaemon * static_cast<Duration::rep>(daemon_count);
+  epoch_budget_time_ = std::max(epoch_budget_time_, now) + interval;
+  next_proposal_time_ =
+      std::max(now + kMinEpochInterval, epoch_budget_time_ - (kEpochBurstCount - 1) * interval);
 }
 
 void MapLeader::handle_applied_command(std::string_view command) {
@@ -202,7 +142,11 @@ void MapLeader::handle_applied_command(std::string_view command) {
                         std::make_move_iterator(proposal.admin_calls.end()));
     return;
   }
-  for (const auto& [name, change] : proposal.changes) log_change(change.entry, change.evidence);
+  for (const auto& [name, change] : proposal.changes.daemons) log_change(change.entry, change.evidence);
+  if (proposal.changes.cluster_record) {
+    SEQLINK_LOG(warning, "map epoch {}: the cluster settings are {}", map_.get_epoch().value,
+                describe_settings(map_.get_settings()));
+  }
   for (const AdminCall& call : proposal.admin_calls) {
     call.callback(call.error ? tl::make_unexpected(*call.error) : list_records(map_, call.request));
   }

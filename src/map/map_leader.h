@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "map/admin_operations.h"
 #include "map/failure_detector.h"
 #include "map/map_service.h"
 
@@ -22,7 +23,7 @@ class MapLeader {
 
   // Precondition: `status` has been validated.
   void handle_status(const proto::DaemonStatus& status, TimePoint now);
-  // Precondition: the operation is MARK_DOWN or RETIRE.
+  // Precondition: validate_admin_change has accepted `request`.
   void enqueue_admin_request(std::string_view peer_name, proto::AdminRequest request, AdminCallback callback);
   // Call after each committed command has been applied or found stale.
   void handle_applied_command(std::string_view command);
@@ -42,39 +43,28 @@ class MapLeader {
     std::optional<Error> error;  // Reported once the proposal has shown that the map was current.
   };
 
-  struct Change {
-    MapEntry entry;
-    std::string evidence;
-  };
-  using Changes = std::map<std::string, Change, std::less<>>;
-
   struct Proposal {
     std::string command;
     MapEpoch base_epoch;
     TimePoint retry_time;
-    Changes changes;
+    EpochChanges changes;
     std::vector<AdminCall> admin_calls;
   };
 
-  [[nodiscard]] std::optional<MapEntry> get_requested_entry(const proto::DaemonStatus& status) const;
-  void add_state_change(const MapEntry& current, DaemonState state, StateCause cause, std::string evidence,
-                        Changes& changes) const;
-  void add_admin_changes(AdminCall& call, Changes& changes) const;
+  void schedule_next_proposal(std::size_t daemon_count, TimePoint now);
   void start_proposal(TimePoint now);
 
   const DaemonMap& map_;
   MapHost& host_;
   FailureDetector detector_;
-  TimePoint next_evaluation_time_;
+  TimePoint last_evaluation_time_;
+  bool has_urgent_status_ = false;  // Since the last evaluation.
   TimePoint next_proposal_time_;
+  TimePoint epoch_budget_time_;  // When the epochs so far would have ended at the sustained rate.
   std::map<std::string, proto::DaemonStatus> requests_;
   std::vector<Verdict> verdicts_;
   std::vector<AdminCall> admin_calls_;
   std::optional<Proposal> proposal_;
 };
-
-// The records of the named daemons, or of all if `request` names none. Errors: not_found.
-[[nodiscard]] Result<proto::AdminReply> list_records(const DaemonMap& map,
-                                                     const proto::AdminRequest& request);
 
 }  // namespace seqlink::map

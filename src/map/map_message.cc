@@ -7,25 +7,44 @@
 #include <limits>
 
 #include "common/result.h"
+#include "map/cluster_record.h"
 
 namespace seqlink::map {
 namespace {
 
 constexpr std::string_view kHeaderText = "seqlink.map";
 constexpr std::size_t kMaxHostBytes = 255;
+constexpr std::size_t kMaxVersionBytes = 32;
+constexpr int kMaxLabelCount = 8;
+constexpr std::size_t kMaxLabelKeyBytes = 32;
+constexpr std::size_t kMaxLabelValueBytes = 64;
 
 static_assert(static_cast<int>(DaemonState::retired) == proto::DaemonState_MAX);
-static_assert(static_cast<int>(StateCause::down_timeout) == proto::StateCause_MAX);
+static_assert(static_cast<int>(StateCause::history_lost) == proto::StateCause_MAX);
+static_assert(static_cast<int>(StallCause::network) == proto::StallCause_MAX);
+
+Result<void> validate_text(std::string_view parameter, std::string_view text, std::size_t max_bytes) {
+  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
+  if (!text.empty() && text.size() <= max_bytes && std::ranges::all_of(text, is_printable)) return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      fmt::format("{} \"{:.80}\" must have 1 to {} printable ASCII characters", parameter, text, max_bytes));
+}
 
 bool parse_message(std::string_view encoded, google::protobuf::MessageLite& message) {
   return message.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()));
 }
 
 Result<void> validate_record(const proto::DaemonRecord& record) {
-  SEQLINK_RETURN_IF_ERROR(validate_daemon_name(record.name()));
+  // A map of release 0.1.0 can hold a name that validate_daemon_name refuses.
+  SEQLINK_RETURN_IF_ERROR(validate_name(record.name()));
   SEQLINK_RETURN_IF_ERROR(validate_host(record.host()));
   SEQLINK_RETURN_IF_ERROR(validate_daemon_address(record.ip(), record.port()));
-  if (proto::DaemonState_IsValid(record.state()) && proto::StateCause_IsValid(record.cause())) return {};
+  SEQLINK_RETURN_IF_ERROR(validate_metadata(record.metadata()));
+  if (proto::DaemonState_IsValid(record.state()) && proto::StateCause_IsValid(record.cause()) &&
+      proto::StallCause_IsValid(record.stall_cause())) {
+    return {};
+  }
   return make_error(ErrorCode::invalid_argument,
                     fmt::format("state {} or cause {} of {} is unknown", static_cast<int>(record.state()),
                                 static_cast<int>(record.cause()), record.name()));
@@ -61,19 +80,15 @@ Result<proto::MapMessage> decode_map_message(std::string_view encoded) {
 
 Result<void> validate_daemon_name(std::string_view name) {
   SEQLINK_RETURN_IF_ERROR(validate_name(name));
-  if (!name.starts_with(kMonitorPrefix) && !name.starts_with(kAdminPrefix)) return {};
+  if (!name.starts_with(kMonitorPrefix) && !name.starts_with(kAdminPrefix) &&
+      !name.starts_with(kClientPrefix))
+    return {};
   return make_error(ErrorCode::invalid_argument,
-                    fmt::format(R"(daemon name "{}" must not start with "{}" or "{}")", name, kMonitorPrefix,
-                                kAdminPrefix));
+                    fmt::format(R"(daemon name "{}" must not start with "{}", "{}" or "{}")", name,
+                                kMonitorPrefix, kAdminPrefix, kClientPrefix));
 }
 
-Result<void> validate_host(std::string_view host) {
-  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
-  if (!host.empty() && host.size() <= kMaxHostBytes && std::ranges::all_of(host, is_printable)) return {};
-  return make_error(
-      ErrorCode::invalid_argument,
-      fmt::format("host \"{:.80}\" must have 1 to {} printable ASCII characters", host, kMaxHostBytes));
-}
+Result<void> validate_host(std::string_view host) { return validate_text("host", host, kMaxHostBytes); }
 
 Result<void> validate_daemon_address(const std::string& ip, std::uint32_t port) {
   in6_addr binary{};
@@ -85,6 +100,50 @@ Result<void> validate_daemon_address(const std::string& ip, std::uint32_t port) 
       ErrorCode::invalid_argument,
       fmt::format("daemon address needs an IP literal and a port from 1 to 65535, got \"{:.80}\" and {}", ip,
                   port));
+}
+
+Result<void> validate_metadata(const proto::DaemonMetadata& metadata) {
+  if (!metadata.version().empty())
+    SEQLINK_RETURN_IF_ERROR(validate_text("version", metadata.version(), kMaxVersionBytes));
+  if (metadata.labels_size() > kMaxLabelCount) {
+    return make_error(ErrorCode::invalid_argument, fmt::format("labels has {} entries, expected at most {}",
+                                                               metadata.labels_size(), kMaxLabelCount));
+  }
+  for (const proto::DaemonMetadata::Label& label : metadata.labels()) {
+    if (label.key().size() > kMaxLabelKeyBytes || !validate_name(label.key())) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          fmt::format(
+              "labels key \"{:.80}\" must have 1 to {} characters from A-Z, a-z, 0-9, '.', '_' and '-'",
+              label.key(), kMaxLabelKeyBytes));
+    }
+    SEQLINK_RETURN_IF_ERROR(validate_text("labels value", label.value(), kMaxLabelValueBytes));
+  }
+  if (metadata.client_ip().empty()) return {};
+  return validate_daemon_address(metadata.client_ip(), metadata.client_port());
+}
+
+proto::DaemonMetadata encode_metadata(const DaemonInfo& daemon) {
+  proto::DaemonMetadata metadata;
+  metadata.set_version(daemon.version);
+  for (const auto& [key, value] : daemon.labels) {
+    proto::DaemonMetadata::Label& label = *metadata.add_labels();
+    label.set_key(key);
+    label.set_value(value);
+  }
+  if (daemon.client_address) {
+    metadata.set_client_ip(daemon.client_address->ip);
+    metadata.set_client_port(daemon.client_address->port);
+  }
+  return metadata;
+}
+
+void apply_metadata(const proto::DaemonMetadata& metadata, DaemonInfo& daemon) {
+  daemon.version = metadata.version();
+  for (const proto::DaemonMetadata::Label& label : metadata.labels())
+    daemon.labels[label.key()] = label.value();
+  if (!metadata.client_ip().empty())
+    daemon.client_address = {metadata.client_ip(), static_cast<std::uint16_t>(metadata.client_port())};
 }
 
 std::string encode_record(const MapEntry& entry) {
@@ -100,6 +159,9 @@ std::string encode_record(const MapEntry& entry) {
   record.set_is_stalled(entry.is_stalled);
   record.set_state_epoch(entry.state_epoch.value);
   record.set_changed_epoch(entry.changed_epoch.value);
+  record.set_stall_cause(static_cast<proto::StallCause>(entry.stall_cause));
+  record.set_is_held(entry.is_held);
+  *record.mutable_metadata() = encode_metadata(entry);
   return record.SerializeAsString();
 }
 
@@ -112,20 +174,26 @@ Result<MapEntry> decode_record(std::string_view encoded) {
   if (const auto validation = validate_record(record); !validation) {
     return make_error(ErrorCode::corrupt_data, "daemon record: " + validation.error().message);
   }
-  return MapEntry{{.name = record.name(),
-                   .host = record.host(),
-                   .address = {record.ip(), static_cast<std::uint16_t>(record.port())},
-                   .incarnation = {record.incarnation()},
-                   .state = static_cast<DaemonState>(record.state()),
-                   .cause = static_cast<StateCause>(record.cause()),
-                   .is_stalled = record.is_stalled(),
-                   .state_epoch = {record.state_epoch()}},
-                  record.boot_nonce(),
-                  MapEpoch{record.changed_epoch()}};
+  MapEntry entry{{.name = record.name(),
+                  .host = record.host(),
+                  .address = {record.ip(), static_cast<std::uint16_t>(record.port())},
+                  .incarnation = {record.incarnation()},
+                  .state = static_cast<DaemonState>(record.state()),
+                  .cause = static_cast<StateCause>(record.cause()),
+                  .is_stalled = record.is_stalled(),
+                  .state_epoch = {record.state_epoch()},
+                  .stall_cause = static_cast<StallCause>(record.stall_cause()),
+                  .is_held = record.is_held()},
+                 record.boot_nonce(),
+                 MapEpoch{record.changed_epoch()}};
+  apply_metadata(record.metadata(), entry);
+  return entry;
 }
 
 Result<DaemonList> decode_admin_reply(const proto::AdminReply& reply) {
-  DaemonList list{.epoch = {reply.epoch()}};
+  auto cluster = decode_cluster_record(reply.cluster_record());
+  SEQLINK_RETURN_IF_ERROR(cluster);
+  DaemonList list{.epoch = {reply.epoch()}, .settings = std::move(cluster->settings)};
   for (const std::string& encoded : reply.records()) {
     auto entry = decode_record(encoded);
     SEQLINK_RETURN_IF_ERROR(entry);

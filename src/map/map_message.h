@@ -14,6 +14,7 @@ namespace seqlink::map {
 
 inline constexpr std::uint32_t kFormatVersion = 1;
 inline constexpr std::string_view kMonitorPrefix = "monitor.";
+inline constexpr std::string_view kClientPrefix = "client.";
 inline constexpr std::string_view kAdminPrefix = "admin.";
 
 struct MapSummary {
@@ -22,7 +23,8 @@ struct MapSummary {
   std::size_t stalled_count = 0;
   std::size_t down_count = 0;
   std::size_t retired_count = 0;
-  std::size_t subscriber_count = 0;  // Daemons that follow the map through this monitor.
+  std::size_t missing_count = 0;     // Retired, and not by an administrator. Included in retired_count.
+  std::size_t subscriber_count = 0;  // Daemons and clients that follow the map through this monitor.
 };
 
 // A map message travels on channel 0 with the header "seqlink.map", and its payload is a proto::MapMessage.
@@ -33,10 +35,21 @@ struct MapSummary {
 // Errors: protocol_error.
 [[nodiscard]] Result<proto::MapMessage> decode_map_message(std::string_view encoded);
 
+// Whether monitors act on `status` without waiting for their next interval.
+[[nodiscard]] inline bool is_urgent_status(const proto::DaemonStatus& status) {
+  return status.request() != proto::DaemonStatus::NONE || status.is_urgent() || status.is_disconnected();
+}
+
 // Errors: invalid_argument.
 [[nodiscard]] Result<void> validate_daemon_name(std::string_view name);
 [[nodiscard]] Result<void> validate_host(std::string_view host);
 [[nodiscard]] Result<void> validate_daemon_address(const std::string& ip, std::uint32_t port);
+[[nodiscard]] Result<void> validate_metadata(const proto::DaemonMetadata& metadata);
+
+// The fields version, labels and client_address of `daemon`.
+[[nodiscard]] proto::DaemonMetadata encode_metadata(const DaemonInfo& daemon);
+// Precondition: `metadata` has been validated.
+void apply_metadata(const proto::DaemonMetadata& metadata, DaemonInfo& daemon);
 
 // A DaemonRecord in memory.
 struct MapEntry : DaemonInfo {

@@ -1,13 +1,14 @@
 #include "map/map_service.h"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 #include <optional>
+#include <unordered_map>
 #include <utility>
 
 #include "common/log.h"
 #include "common/result.h"
+#include "map/admin_operations.h"
 #include "map/map_leader.h"
 #include "map/map_store.h"
 #include "map/subscriptions.h"
@@ -16,10 +17,9 @@
 namespace seqlink::map {
 namespace {
 
-constexpr int kMaxAdminNames = 10'000;
 constexpr std::size_t kMaxStatusBytes = std::size_t{1} << 20;
-// Leaves room to count on from any accepted incarnation.
-constexpr std::uint64_t kMaxIncarnation = std::numeric_limits<std::int64_t>::max();
+// A messenger can report a closed connection before it delivers that connection's last messages.
+constexpr Duration kLateDeliveryInterval = std::chrono::milliseconds(100);
 
 // The coarse resolution lets many daemons share one encoded heartbeat.
 std::uint64_t get_heartbeat_time_ms(TimePoint now) {
@@ -30,45 +30,47 @@ std::uint64_t get_heartbeat_time_ms(TimePoint now) {
 
 void drop_late_reports(proto::DaemonStatus& status, std::uint64_t echoed_time_ms, TimePoint now) {
   const std::uint64_t age_ms = get_heartbeat_time_ms(now) - echoed_time_ms;  // A future time wraps around.
-  if (echoed_time_ms == 0 || std::cmp_greater(age_ms, kMaxEchoAge / std::chrono::milliseconds(1)))
-    status.clear_silent_peers();
+  if (echoed_time_ms != 0 && std::cmp_less_equal(age_ms, kMaxEchoAge / std::chrono::milliseconds(1))) return;
+  status.clear_silent_peers();
+  status.clear_refusing_peers();
+  status.clear_no_progress_peers();
+  status.clear_unreachable_peers();
 }
 
 Result<void> validate_status(const proto::DaemonStatus& status) {
   SEQLINK_RETURN_IF_ERROR(validate_daemon_name(status.name()));
-  if (status.incarnation() == 0 || status.incarnation() > kMaxIncarnation) {
-    return make_error(ErrorCode::invalid_argument, fmt::format("incarnation {} must be from 1 to {}",
-                                                               status.incarnation(), kMaxIncarnation));
-  }
+  if (status.incarnation() == 0) return make_error(ErrorCode::invalid_argument, "incarnation must not be 0");
   const bool is_boot = status.request() == proto::DaemonStatus::BOOT;
   if (is_boot) SEQLINK_RETURN_IF_ERROR(validate_host(status.host()));
-  if (!is_boot && status.request() != proto::DaemonStatus::MARK_UP && status.ip().empty()) return {};
+  SEQLINK_RETURN_IF_ERROR(validate_metadata(status.metadata()));
+  if (!proto::StallCause_IsValid(status.stall_cause())) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("stall_cause {} is unknown", static_cast<int>(status.stall_cause())));
+  }
+  if (!is_boot && status.ip().empty()) return {};
   return validate_daemon_address(status.ip(), status.port());
-}
-
-Result<void> validate_admin_change(std::string_view peer_name, const proto::AdminRequest& request) {
-  if (!peer_name.starts_with(kAdminPrefix)) {
-    return make_error(ErrorCode::permission_denied,
-                      fmt::format("{} may not mark down or retire a daemon: the name must start with \"{}\"",
-                                  get_certificate_name(peer_name), kAdminPrefix));
-  }
-  if (request.names().empty() || request.names_size() > kMaxAdminNames) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        fmt::format("the request names {} daemons, expected 1 to {}", request.names_size(), kMaxAdminNames));
-  }
-  return {};
 }
 
 }  // namespace
 
 class MapService::State {
  public:
-  State(std::string monitor_name, MapHost& host)
-      : monitor_name_(std::move(monitor_name)), host_(host), subscriptions_(store_.get_map(), host) {}
+  State(std::string monitor_name, MapHost& host, std::string cluster_id)
+      : monitor_name_(std::move(monitor_name)),
+        cluster_id_(std::move(cluster_id)),
+        host_(host),
+        subscriptions_(store_, host, cluster_id_) {}
 
  private:
   friend class MapService;
+
+  // The sender of the latest status on one session.
+  struct DaemonSession {
+    std::uint64_t incarnation = 0;
+    std::uint64_t boot_nonce = 0;
+    std::uint64_t sequence = 0;
+    TimePoint disconnect_time = TimePoint::min();
+  };
 
   void restart_role(TimePoint now) {
     if (leader_) leader_->fail_admin_requests();
@@ -96,6 +98,7 @@ class MapService::State {
     if (!heartbeat_ || heartbeat_time_ms_ != get_heartbeat_time_ms(now)) {
       heartbeat_time_ms_ = get_heartbeat_time_ms(now);
       proto::MapMessage body;
+      body.set_cluster_id(cluster_id_);
       body.mutable_heartbeat()->set_epoch(store_.get_map().get_epoch().value);
       body.mutable_heartbeat()->set_time_ms(heartbeat_time_ms_);
       body.mutable_heartbeat()->mutable_unheard_daemons()->Assign(unheard_daemons_.begin(),
@@ -105,31 +108,80 @@ class MapService::State {
     host_.send_map_message(peer_name, *heartbeat_);
   }
 
-  Result<void> handle_daemon_message(const std::string& peer_name, const Message& message, TimePoint now) {
+  Result<void> refuse_message(const std::string& peer_name, std::string reason) {
+    subscriptions_.cancel_subscription(peer_name);
+    proto::MapMessage body;
+    body.set_cluster_id(cluster_id_);
+    body.mutable_refusal()->set_reason(reason);
+    host_.send_map_message(peer_name, encode_map_message(std::move(body)));
+    return make_error(ErrorCode::permission_denied, std::move(reason));
+  }
+
+  [[nodiscard]] bool is_other_history(MapEpoch epoch, std::uint64_t digest) const {
+    const std::uint64_t own_digest = store_.get_digest(epoch);
+    return digest != 0 && own_digest != 0 && digest != own_digest;
+  }
+
+  Result<void> serve_subscriber(const std::string& peer_name, MapEpoch epoch, bool has_other_history,
+                                TimePoint now) {
+    const MapEpoch own_epoch = store_.get_map().get_epoch();
+    if (has_other_history) {
+      return refuse_message(
+          peer_name, fmt::format("the monitors, at map epoch {}, have lost the epoch {} that {} has seen",
+                                 own_epoch.value, epoch.value, get_certificate_name(peer_name)));
+    }
+    // The history of a subscriber that is ahead cannot be compared yet, so it gets no update.
+    if (epoch <= own_epoch) subscriptions_.renew_subscription(peer_name, epoch, now);
+    send_heartbeat(peer_name, now);
+    return {};
+  }
+
+  Result<void> handle_client_message(const std::string& peer_name, const Message& message, TimePoint now) {
     if (message.payload.size() > kMaxStatusBytes) {
       return make_error(ErrorCode::message_too_large, fmt::format("{} bytes exceed the limit of {}",
                                                                   message.payload.size(), kMaxStatusBytes));
     }
     auto body = decode_map_message(message.payload.get_text());
     SEQLINK_RETURN_IF_ERROR(body);
-    proto::DaemonStatus& status = *body->mutable_status();
+    if (!body->cluster_id().empty() && body->cluster_id() != cluster_id_) {
+      return refuse_message(peer_name, fmt::format("cluster_id is \"{:.80}\", expected \"{}\"",
+                                                   body->cluster_id(), cluster_id_));
+    }
+    if (body->has_status()) return handle_status(peer_name, *body->mutable_status(), body->map_digest(), now);
+    if (!body->has_subscription())
+      return make_error(ErrorCode::permission_denied,
+                        "expected a status or a subscription from a peer that is no member");
+    if (!is_serving(now)) return {};
+    const MapEpoch epoch{body->subscription().map_epoch()};
+    return serve_subscriber(peer_name, epoch, is_other_history(epoch, body->map_digest()), now);
+  }
+
+  Result<void> handle_status(const std::string& peer_name, proto::DaemonStatus& status,
+                             std::uint64_t map_digest, TimePoint now) {
     if (status.name() != get_certificate_name(peer_name)) {
       return make_error(ErrorCode::permission_denied,
                         fmt::format("expected its own status, got that of \"{:.80}\"", status.name()));
     }
     SEQLINK_RETURN_IF_ERROR(validate_status(status));
+    DaemonSession& session = daemon_sessions_[peer_name];
+    session = {status.incarnation(), status.boot_nonce(), status.sequence(), session.disconnect_time};
     if (!is_serving(now)) return {};
     drop_late_reports(status, status.echoed_time_ms(), now);
+    status.set_is_disconnected(now < session.disconnect_time + kLateDeliveryInterval);
+    const MapEntry* entry = store_.get_map().find_entry(status.name());
+    status.set_has_other_history(is_other_history({status.map_epoch()}, map_digest) ||
+                                 (entry != nullptr && entry->cause == StateCause::history_lost &&
+                                  entry->boot_nonce == status.boot_nonce()));
 
-    subscriptions_.renew_subscription(peer_name, {status.map_epoch()}, now);
-    send_heartbeat(peer_name, now);
-    if (leader_) {
-      leader_->handle_status(status, now);
-    } else {
-      if (status.request() != proto::DaemonStatus::NONE) next_forward_time_ = now;
-      unforwarded_statuses_[peer_name] = std::move(status);
-    }
-    return {};
+    auto result = serve_subscriber(peer_name, {status.map_epoch()}, status.has_other_history(), now);
+    pass_status_to_leader(peer_name, std::move(status), now);
+    return result;
+  }
+
+  void pass_status_to_leader(const std::string& peer_name, proto::DaemonStatus status, TimePoint now) {
+    if (leader_) return leader_->handle_status(status, now);
+    if (is_urgent_status(status)) next_forward_time_ = now;
+    unforwarded_statuses_[peer_name] = std::move(status);
   }
 
   Result<void> handle_monitor_message(const std::string& peer_name, const Message& message, TimePoint now) {
@@ -164,9 +216,11 @@ class MapService::State {
   }
 
   std::string monitor_name_;
+  std::string cluster_id_;
   MapHost& host_;
   MapStore store_;
   Subscriptions subscriptions_;
+  std::unordered_map<std::string, DaemonSession> daemon_sessions_;
 
   std::string leader_name_;
   std::uint64_t term_ = 0;
@@ -183,8 +237,8 @@ class MapService::State {
   std::uint64_t heartbeat_time_ms_ = 0;
 };
 
-MapService::MapService(std::string monitor_name, MapHost& host)
-    : state_(std::make_unique<State>(std::move(monitor_name), host)) {}
+MapService::MapService(std::string monitor_name, MapHost& host, std::string cluster_id)
+    : state_(std::make_unique<State>(std::move(monitor_name), host, std::move(cluster_id))) {}
 
 MapService::~MapService() = default;
 
@@ -208,15 +262,33 @@ void MapService::set_leader(std::string_view leader_name, std::uint64_t term, Ti
   state_->restart_role(now);
 }
 
-void MapService::handle_message(const std::string& peer_name, const Message& message, TimePoint now) {
-  const auto result = peer_name.starts_with(kMonitorPrefix)
-                          ? state_->handle_monitor_message(peer_name, message, now)
-                          : state_->handle_daemon_message(peer_name, message, now);
+void MapService::handle_message(const std::string& monitor_name, const Message& message, TimePoint now) {
+  const auto result = state_->handle_monitor_message(monitor_name, message, now);
+  if (!result)
+    SEQLINK_LOG(warning, "ignored a map message from {}: {}", monitor_name, result.error().message);
+}
+
+void MapService::handle_client_message(const std::string& peer_name, const Message& message, TimePoint now) {
+  const auto result = state_->handle_client_message(peer_name, message, now);
   if (!result) SEQLINK_LOG(warning, "refused a map message from {}: {}", peer_name, result.error().message);
+}
+
+void MapService::handle_disconnect(const std::string& peer_name, TimePoint now) {
+  const auto session = state_->daemon_sessions_.find(peer_name);
+  if (session == state_->daemon_sessions_.end() || !state_->is_serving(now)) return;
+  session->second.disconnect_time = now;
+  proto::DaemonStatus status;
+  status.set_name(std::string(get_certificate_name(peer_name)));
+  status.set_incarnation(session->second.incarnation);
+  status.set_boot_nonce(session->second.boot_nonce);
+  status.set_sequence(session->second.sequence);
+  status.set_is_disconnected(true);
+  state_->pass_status_to_leader(peer_name, std::move(status), now);
 }
 
 void MapService::handle_session_reset(const std::string& peer_name) {
   state_->subscriptions_.cancel_subscription(peer_name);
+  state_->daemon_sessions_.erase(peer_name);
 }
 
 void MapService::handle_admin_request(std::string_view peer_name, const proto::AdminRequest& request,
@@ -258,6 +330,8 @@ MapSummary MapService::get_summary() const {
     summary.stalled_count += entry.is_stalled ? 1 : 0;
     summary.down_count += entry.state == DaemonState::down ? 1 : 0;
     summary.retired_count += entry.state == DaemonState::retired ? 1 : 0;
+    summary.missing_count +=
+        entry.state == DaemonState::retired && !is_retired_by_administrator(entry) ? 1 : 0;
   }
   return summary;
 }

@@ -21,7 +21,7 @@ using AdminCallback = std::function<void(Result<proto::AdminReply>)>;
 class MapService {
  public:
   // `host` must outlive the service.
-  MapService(std::string monitor_name, MapHost& host);
+  MapService(std::string monitor_name, MapHost& host, std::string cluster_id = {});
   ~MapService();
 
   // Replaces the in-memory map with the store's. Call it at start and after a sync has been installed.
@@ -36,13 +36,17 @@ class MapService {
   // this monitor is recovering, syncing or diverged. A call with unchanged values does nothing.
   void set_leader(std::string_view leader_name, std::uint64_t term, TimePoint now);
 
-  // Takes a message for which is_map_message holds, from a daemon or a monitor, and checks the sender's role.
-  void handle_message(const std::string& peer_name, const Message& message, TimePoint now);
+  // Each takes a message for which is_map_message holds. Precondition: `monitor_name` is a member.
+  void handle_message(const std::string& monitor_name, const Message& message, TimePoint now);
+  // For any other peer. Checks the sender's role.
+  void handle_client_message(const std::string& peer_name, const Message& message, TimePoint now);
+  // Call when the connection of any peer closes.
+  void handle_disconnect(const std::string& peer_name, TimePoint now);
   void handle_session_reset(const std::string& peer_name);
 
   // Calls `callback` exactly once, possibly before it returns. LIST and READ_EPOCH are served from this
-  // monitor's applied map. MARK_DOWN and RETIRE need the leader and a peer_name "admin.*", and change all
-  // the named daemons in one epoch, or none.
+  // monitor's applied map. The others need the leader and a peer_name "admin.*", and make all
+  // their changes in one epoch, or none.
   // Errors: permission_denied, invalid_argument, not_found, unavailable (not the leader), outcome_unknown.
   void handle_admin_request(std::string_view peer_name, const proto::AdminRequest& request, TimePoint now,
                             AdminCallback callback);

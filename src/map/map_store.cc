@@ -1,5 +1,7 @@
 #include "map/map_store.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 #include "common/result.h"
 
@@ -7,6 +9,17 @@ namespace seqlink::map {
 namespace {
 
 constexpr std::string_view kDaemonKeyPrefix = "daemon/";
+constexpr std::string_view kClusterKey = "cluster";
+// Incarnations follow the wall clock in microseconds, so this covers clocks that are up to 8 years ahead.
+constexpr std::uint64_t kRestoreIncarnationMargin = std::uint64_t{1} << 48;
+
+// FNV-1a, which is the same in every release and on every platform. Never 0.
+std::uint64_t compute_digest(std::string_view command) {
+  std::uint64_t digest = 0xcbf29ce484222325;
+  for (const char character : command)
+    digest = (digest ^ static_cast<unsigned char>(character)) * 0x100000001b3;
+  return std::max<std::uint64_t>(digest, 1);
+}
 
 std::string make_epoch_key(MapEpoch epoch) { return fmt::format("epoch/{:020}", epoch.value); }
 
@@ -19,6 +32,8 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   SEQLINK_RETURN_IF_ERROR(scan_store([&](std::string_view key, std::string_view value) {
     if (key.starts_with(kDaemonKeyPrefix)) {
       whole_map.add_records(std::string(value));
+    } else if (key == kClusterKey) {
+      whole_map.set_cluster_record(std::string(value));
     } else if (const auto body = decode_map_message(value);
                body && key == make_epoch_key({body->update().epoch()})) {
       commands[{body->update().epoch()}] = value;
@@ -40,6 +55,8 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   }
   map_ = std::move(map);
   commands_ = std::move(commands);
+  digests_.clear();
+  for (const auto& [epoch, command] : commands_) digests_[epoch] = compute_digest(command);
   return {};
 }
 
@@ -52,7 +69,7 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
   const proto::MapUpdate& update = body->update();
   const MapEpoch epoch = map_.get_epoch().get_next();
   if (update.base_epoch() != map_.get_epoch().value || update.epoch() != epoch.value ||
-      update.records().empty()) {
+      (update.records().empty() && update.cluster_record().empty())) {
     return {};
   }
   const auto changed = map_.apply_update(update);
@@ -68,10 +85,13 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
   for (const MapEntry* entry : *changed) {
     writes.push_back({std::string(kDaemonKeyPrefix) + entry->name, update.records(record_index++)});
   }
+  if (!update.cluster_record().empty()) writes.push_back({std::string(kClusterKey), update.cluster_record()});
+  digests_[epoch] = compute_digest(command);
   writes.push_back({make_epoch_key(epoch), commands_[epoch] = command});
   if (commands_.size() > kRetainedEpochCount) {
     writes.push_back({make_epoch_key(commands_.begin()->first), std::nullopt});
     commands_.erase(commands_.begin());
+    digests_.erase(digests_.begin());
   }
   return writes;
 }
@@ -87,8 +107,44 @@ Result<proto::AdminReply> MapStore::read_epoch(MapEpoch epoch) const {
     proto::AdminReply reply;
     reply.set_epoch(epoch.value);
     *reply.mutable_records() = body.update().records();
+    reply.set_cluster_record(body.update().cluster_record());
     return reply;
   });
+}
+
+std::uint64_t MapStore::get_digest(MapEpoch epoch) const {
+  const auto found = digests_.find(epoch);
+  return found == digests_.end() ? 0 : found->second;
+}
+
+Result<std::vector<StoreWrite>> make_restored_map(const StoreScanner& scan_store, std::uint64_t min_epoch,
+                                                  Incarnation min_incarnation) {
+  MapStore store;
+  SEQLINK_RETURN_IF_ERROR(store.load_map(scan_store));
+  const DaemonMap& map = store.get_map();
+  const MapEpoch epoch = std::max(map.get_epoch(), MapEpoch{min_epoch}).get_next();
+  ClusterRecord cluster = map.get_cluster_record();
+  Incarnation highest = std::max(min_incarnation, cluster.incarnation_floor);
+  for (const auto& [name, entry] : map.get_entries()) highest = std::max(highest, entry.incarnation);
+  cluster.incarnation_floor = {highest.value + kRestoreIncarnationMargin};
+  cluster.changed_epoch = epoch;
+
+  proto::MapMessage body;
+  proto::MapUpdate& update = *body.mutable_update();
+  update.set_epoch(epoch.value);
+  update.set_cluster_record(encode_cluster_record(cluster));
+  std::vector<StoreWrite> writes{{std::string(kClusterKey), update.cluster_record()}};
+  for (auto [name, entry] : map.get_entries()) {
+    if (!is_retired_by_administrator(entry)) entry.cause = StateCause::restore;
+    entry.state = DaemonState::retired;
+    entry.is_stalled = false;
+    entry.incarnation = cluster.incarnation_floor;  // Peers then refuse every process of the old cluster.
+    entry.state_epoch = entry.changed_epoch = epoch;
+    writes.push_back({std::string(kDaemonKeyPrefix) + name, *update.add_records() = encode_record(entry)});
+  }
+  writes.push_back(
+      {make_epoch_key(epoch), std::string(encode_map_message(std::move(body)).payload.get_text())});
+  return writes;
 }
 
 }  // namespace seqlink::map

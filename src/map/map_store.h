@@ -1,5 +1,6 @@
 // The map, its recent epochs, and their keys in the replicated store:
 //
+//   cluster       a proto::ClusterRecord, once it has changed
 //   daemon/NAME   a proto::DaemonRecord
 //   epoch/NUMBER  the command that created the epoch, for the last kRetainedEpochCount; NUMBER has 20 digits
 //
@@ -28,12 +29,22 @@ class MapStore {
   [[nodiscard]] std::vector<StoreWrite> apply_command(std::string_view command);
   // The records that changed in `epoch`. Errors: not_found.
   [[nodiscard]] Result<proto::AdminReply> read_epoch(MapEpoch epoch) const;
+  // Identifies the command that created `epoch`. 0 unless the epoch is retained.
+  [[nodiscard]] std::uint64_t get_digest(MapEpoch epoch) const;
 
   [[nodiscard]] const DaemonMap& get_map() const { return map_; }
 
  private:
   DaemonMap map_;
   std::map<MapEpoch, std::string> commands_;
+  std::map<MapEpoch, std::uint64_t> digests_;  // Has the keys of commands_.
 };
+
+// Returns the whole key family of a cluster that is restored from the store of `scan_store`. Its epoch is
+// above `min_epoch`, every daemon is retired, and every later boot is above `min_incarnation` and above any
+// incarnation that the old cluster can have reached since. Errors: those of MapStore::load_map.
+[[nodiscard]] Result<std::vector<StoreWrite>> make_restored_map(const StoreScanner& scan_store,
+                                                                std::uint64_t min_epoch,
+                                                                Incarnation min_incarnation = {});
 
 }  // namespace seqlink::map

@@ -35,6 +35,8 @@ void Subscriptions::send_update(const std::string& peer_name, Subscriber& subscr
   if (is_new) {
     proto::MapMessage body;
     *body.mutable_update() = map_.make_update(subscriber.sent_epoch);
+    body.set_cluster_id(cluster_id_);
+    body.set_map_digest(store_.get_digest(map_.get_epoch()));
     cached->second = encode_map_message(std::move(body));
   }
   // After a refusal, the daemon's next status causes another attempt.

@@ -1,4 +1,4 @@
-// Sends the map to the daemons that follow it through one monitor.
+// Sends the map to the daemons and clients that follow it through one monitor.
 //
 // A subscriber gets one update from its last epoch to the current one, however many epochs lie between, and
 // subscribers at the same epoch share one encoded payload. Sans-I/O, and owned by the map service's thread.
@@ -7,15 +7,16 @@
 #include <map>
 #include <string>
 
-#include "map/daemon_map.h"
 #include "map/map_host.h"
+#include "map/map_store.h"
 
 namespace seqlink::map {
 
 class Subscriptions {
  public:
-  // `map` and `host` must outlive the object.
-  Subscriptions(const DaemonMap& map, MapHost& host) : map_(map), host_(host) {}
+  // `store` and `host` must outlive the object.
+  Subscriptions(const MapStore& store, MapHost& host, std::string cluster_id)
+      : store_(store), map_(store.get_map()), host_(host), cluster_id_(std::move(cluster_id)) {}
 
   // Starts or renews the subscription, and sends what the daemon lacks.
   void renew_subscription(const std::string& peer_name, MapEpoch known_epoch, TimePoint now);
@@ -35,8 +36,10 @@ class Subscriptions {
 
   void send_update(const std::string& peer_name, Subscriber& subscriber);
 
+  const MapStore& store_;
   const DaemonMap& map_;
   MapHost& host_;
+  std::string cluster_id_;
   std::map<std::string, Subscriber> subscribers_;
   MapEpoch published_epoch_;
   MapEpoch cached_epoch_;

@@ -1,5 +1,5 @@
-// The timers of the failure detector, which daemons and monitors must agree on.
-// docs/concepts/failure-detection.md explains the rules that use them.
+// The fixed timers of the failure detector, which daemons and monitors must agree on. Those that an
+// administrator changes are in ClusterSettings. docs/concepts/failure-detection.md explains the rules.
 #pragma once
 
 #include <chrono>
@@ -11,12 +11,10 @@ namespace seqlink::map {
 
 // Daemon.
 inline constexpr Duration kStatusInterval = std::chrono::seconds(1);
+// Reports that must not wait for the next status are merged over this interval.
+inline constexpr Duration kUrgentStatusInterval = std::chrono::milliseconds(25);
 // A peer that has been silent for less counts as heard.
 inline constexpr Duration kHeardThreshold = std::chrono::seconds(4);
-// A peer that has been silent for longer is reported.
-inline constexpr Duration kReportThreshold = std::chrono::seconds(6);
-// Replaces kReportThreshold until a session's first connection: a cold start queues handshakes for seconds.
-inline constexpr Duration kFirstConnectionReportThreshold = std::chrono::seconds(20);
 
 // Any monitor. A lossless session can deliver a status minutes late, so failure reports count only if they
 // answer a heartbeat that is at most this old.
@@ -30,24 +28,21 @@ inline constexpr Duration kLeaderContactTimeout = std::chrono::seconds(1);
 // Leader.
 inline constexpr Duration kEvaluationInterval = std::chrono::milliseconds(250);
 inline constexpr Duration kReportLifetime = std::chrono::seconds(3);
-// Without a status for this long, a daemon is unheard, and its peers are asked whether they hear it.
-inline constexpr Duration kUnheardThreshold = std::chrono::seconds(3);
-// An unheard daemon that no peer hears for this long is marked down.
-inline constexpr Duration kPeerQueryTimeout = std::chrono::seconds(5);
-// A peer's statement that it hears a daemon keeps that daemon up, or unretired, for this long.
+// A new leader collects reports for this long before it concludes that a daemon is no longer reported.
+inline constexpr Duration kReportCollectionTime = std::chrono::milliseconds(2500);
+// Reports of paths without progress arrive up to a reconnect apart, and outlast a repair by up to a
+// keepalive. They count against a daemon once they have been attributed to it for this long.
+inline constexpr Duration kAttributionTime = std::chrono::seconds(4);
+// A peer's statement that it hears a daemon keeps that daemon up for this long.
 inline constexpr Duration kHeardLifetime = std::chrono::seconds(4);
-// Replaces kPeerQueryTimeout while the leader may itself be cut off from the daemons.
-inline constexpr Duration kIsolatedLeaderTimeout = std::chrono::seconds(300);
-inline constexpr Duration kRetirementTimeout = std::chrono::seconds(60);
+// The same for a retirement. The longer lifetime lets that peer change its monitor.
+inline constexpr Duration kRetirementHeardLifetime = std::chrono::seconds(10);
+
+// The first status to a monitor has no heartbeat to echo, so the second one carries the reports.
+static_assert(2 * kStatusInterval + kForwardInterval < kReportCollectionTime);
+static_assert(2 * kStatusInterval + kForwardInterval < kReportLifetime);
 
 // The "several hosts" that report a daemon, and that a daemon reaches before it asks to be marked up.
 inline constexpr std::size_t kRequiredHostCount = 2;
-
-inline constexpr Duration kDetectionBound = std::chrono::seconds(10);
-static_assert(kReportThreshold + kStatusInterval + kForwardInterval + kEvaluationInterval < kDetectionBound);
-static_assert(kUnheardThreshold + kPeerQueryTimeout + 3 * kEvaluationInterval < kDetectionBound);
-static_assert(kHeardThreshold + kHeardLifetime + kForwardInterval + kEvaluationInterval < kDetectionBound);
-// The query reaches a peer in the answer to one status, and the peer answers with the next.
-static_assert(2 * kStatusInterval + 2 * kForwardInterval < kPeerQueryTimeout);
 
 }  // namespace seqlink::map

@@ -25,7 +25,7 @@ Node::Node(const NodeConfig& config, std::unique_ptr<Volume> volume, Environment
     : config_(config),
       environment_(environment),
       volume_(std::move(volume)),
-      map_service_(config.name, *this),
+      map_service_(config.name, *this, config.cluster_id),
       provider_(config.sync, config.cluster_id, *volume_, environment, *this),
       requester_(config.sync, config.cluster_id, *volume_, environment,
                  [this](std::optional<SyncedStore> synced) { complete_sync(std::move(synced)); }) {}
@@ -158,6 +158,7 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
 }
 
 void Node::handle_monitor_disconnect(const std::string& monitor_name) {
+  map_service_.handle_disconnect(monitor_name, environment_.get_time());
   const std::optional<consensus::MonitorId> peer = find_monitor(monitor_name);
   if (!peer || is_stopped()) return;
   if (peer == reviewed_status_.leader) disconnected_leader_ = peer;
@@ -173,7 +174,7 @@ void Node::handle_monitor_reset(const std::string& monitor_name) {
 
 void Node::handle_client_message(const std::string& client_name, const Message& message) {
   if (map::is_map_message(message))
-    return map_service_.handle_message(client_name, message, environment_.get_time());
+    return map_service_.handle_client_message(client_name, message, environment_.get_time());
   client_service_->handle_message(client_name, message);
 }
 

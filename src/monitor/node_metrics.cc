@@ -50,14 +50,17 @@ std::vector<metrics::Metric> collect_metrics(const Node& node) {
   add_counter("seqlink_monitor_cross_checks_total", "Comparisons with the leader's digest.",
               node.get_cross_check().get_comparison_count());
   add_gauge("seqlink_monitor_map_epoch", "Epoch of the cluster map.", map.epoch.value);
-  add_gauge("seqlink_monitor_map_subscribers", "Daemons that follow the map through this monitor.",
-            map.subscriber_count);
+  add_gauge("seqlink_monitor_map_subscribers",
+            "Daemons and clients that follow the map through this monitor.", map.subscriber_count);
   for (const auto& [state, count] : {std::pair("up", map.up_count - map.stalled_count),
                                      {"stalled", map.stalled_count},
                                      {"down", map.down_count},
                                      {"retired", map.retired_count}}) {
     add_gauge("seqlink_monitor_daemons", "Daemons in the map, by state.", count, {{"state", state}});
   }
+  add_gauge("seqlink_monitor_unhealthy_daemons",
+            "Daemons that are stalled, down, or retired other than by an administrator.",
+            map.stalled_count + map.down_count + map.missing_count);
   return result;
 }
 

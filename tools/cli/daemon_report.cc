@@ -5,12 +5,33 @@
 #include <algorithm>
 
 #include "cli/deploy/layout.h"
+#include "map/daemon_map.h"
 
 namespace seqlink::cli {
+namespace {
+
+using map::is_in_maintenance;
+
+std::string describe_details(const DaemonInfo& daemon, const ClusterSettings& settings) {
+  std::vector<std::string> parts;
+  if (daemon.is_held) parts.emplace_back("held");
+  if (is_in_maintenance(daemon, settings)) parts.emplace_back("maintenance");
+  if (daemon.client_address) parts.push_back("clients at " + to_string(*daemon.client_address));
+  for (const auto& [key, value] : daemon.labels) parts.push_back(fmt::format("{}={}", key, value));
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+}  // namespace
 
 bool is_daemon_healthy(const DaemonInfo& daemon) {
-  if (daemon.state == DaemonState::retired) return daemon.cause == StateCause::administrator;
-  return daemon.state == DaemonState::up && !daemon.is_stalled;
+  return (daemon.state == DaemonState::up && !daemon.is_stalled) || map::is_retired_by_administrator(daemon);
+}
+
+std::string describe_maintenance(const ClusterSettings& settings) {
+  std::vector<std::string> scopes(settings.maintenance_hosts.begin(), settings.maintenance_hosts.end());
+  if (settings.is_in_maintenance) scopes.insert(scopes.begin(), "the whole cluster");
+  if (scopes.empty()) return "maintenance: none\n";
+  return escape_text(fmt::format("maintenance: {}", fmt::join(scopes, ", "))) + "\n";
 }
 
 void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
@@ -20,7 +41,7 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
     return;
   }
   Json counts{{"up", 0}, {"stalled", 0}, {"down", 0}, {"retired", 0}};
-  DaemonList not_up{.epoch = daemons->epoch};
+  DaemonList not_up{.epoch = daemons->epoch, .settings = daemons->settings};
   for (const DaemonInfo& daemon : daemons->daemons) {
     const std::string state(get_display_state(daemon));
     counts[state] = counts[state].get<int>() + 1;
@@ -31,6 +52,13 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
                              counts["retired"].dump(), daemons->epoch.value);
   const Report details = make_daemon_report(not_up);
   if (!not_up.daemons.empty()) report.text += details.text;
+  if (std::ranges::count(not_up.daemons, DaemonState::retired, &DaemonInfo::state) > 0)
+    report.text += "Start each retired daemon, or remove it with `seqlink daemon retire NAME`.\n";
+  const ClusterSettings& settings = daemons->settings;
+  if (settings.is_in_maintenance || !settings.maintenance_hosts.empty())
+    report.text += describe_maintenance(settings);
+  counts["is_in_maintenance"] = settings.is_in_maintenance;
+  counts["maintenance_hosts"] = settings.maintenance_hosts;
   counts["epoch"] = daemons->epoch.value;
   counts["unhealthy"] = details.json["daemons"];
   report.json["daemons"] = std::move(counts);
@@ -40,18 +68,25 @@ Report make_daemon_report(DaemonList list) {
   std::ranges::sort(list.daemons, deploy::is_name_less, &DaemonInfo::name);
   Json daemons = Json::array();
   std::vector<std::vector<std::string>> rows{
-      {"DAEMON", "HOST", "ADDRESS", "INCARNATION", "STATE", "CAUSE", "SINCE_EPOCH"}};
+      {"DAEMON", "HOST", "ADDRESS", "INCARNATION", "STATE", "CAUSE", "SINCE_EPOCH", "VERSION", "DETAIL"}};
   for (const DaemonInfo& daemon : list.daemons) {
-    daemons.push_back({{"name", daemon.name},
-                       {"host", daemon.host},
-                       {"address", to_string(daemon.address)},
-                       {"incarnation", daemon.incarnation.value},
-                       {"state", get_display_state(daemon)},
-                       {"cause", to_string(daemon.cause)},
-                       {"state_epoch", daemon.state_epoch.value}});
+    daemons.push_back(
+        {{"name", daemon.name},
+         {"host", daemon.host},
+         {"address", to_string(daemon.address)},
+         {"incarnation", daemon.incarnation.value},
+         {"state", get_display_state(daemon)},
+         {"cause", get_display_cause(daemon)},
+         {"state_epoch", daemon.state_epoch.value},
+         {"version", daemon.version.empty() ? Json() : Json(daemon.version)},
+         {"client_address", daemon.client_address ? Json(to_string(*daemon.client_address)) : Json()},
+         {"labels", daemon.labels},
+         {"is_held", daemon.is_held},
+         {"is_in_maintenance", is_in_maintenance(daemon, list.settings)}});
     rows.push_back({daemon.name, daemon.host, to_string(daemon.address),
                     std::to_string(daemon.incarnation.value), std::string(get_display_state(daemon)),
-                    std::string(to_string(daemon.cause)), std::to_string(daemon.state_epoch.value)});
+                    std::string(get_display_cause(daemon)), std::to_string(daemon.state_epoch.value),
+                    daemon.version.empty() ? "-" : daemon.version, describe_details(daemon, list.settings)});
   }
   return {.json = {{"epoch", list.epoch.value}, {"daemons", std::move(daemons)}},
           .text = format_table(std::move(rows))};

@@ -9,6 +9,8 @@ namespace seqlink::cli {
 // It is up and not stalled, or an administrator has retired it.
 [[nodiscard]] bool is_daemon_healthy(const DaemonInfo& daemon);
 
+// One line.
+[[nodiscard]] std::string describe_maintenance(const ClusterSettings& settings);
 // Adds the count of each state, and the entries of the unhealthy daemons.
 void append_daemon_summary(Report& report, const Result<DaemonList>& daemons);
 [[nodiscard]] Report make_daemon_report(DaemonList list);

@@ -43,7 +43,8 @@ AgentConfig DaemonProcess::make_agent_config() {
                      .address = get_address(),
                      .incarnation = incarnation_,
                      .boot_nonce = boot_nonce_,
-                     .stall_threshold = 10s};
+                     .stall_threshold = 10s,
+                     .labels = slot_.labels};
   for (Machine index = 0; index < monitors_.get_count(); ++index) {
     const auto offset = static_cast<std::ptrdiff_t>(environment_.draw_index(index + 1));
     config.monitor_names.insert(config.monitor_names.begin() + offset, monitors_.get_monitor(index).name);
@@ -54,6 +55,17 @@ AgentConfig DaemonProcess::make_agent_config() {
 void DaemonProcess::kill_process(bool is_power_loss) {
   is_alive_ = false;
   has_closed_sockets_ = !is_power_loss;
+  if (has_closed_sockets_) abort_monitor_connections();
+}
+
+void DaemonProcess::abort_monitor_connections() {
+  for (const auto& [monitor_index, session] : monitor_sessions_) {
+    if (!std::exchange(session->is_connected, false)) continue;
+    SimulatedMonitor& monitor = monitors_.get_monitor(monitor_index);
+    agent_.handle_connection_change(monitor.name, false, get_local_time());
+    if (monitor.is_running() && environment_.can_send(slot_.machine, monitor_index))
+      monitor.service->handle_disconnect(session->client_name, environment_.get_time());
+  }
 }
 
 void DaemonProcess::add_pause(int count) {
@@ -97,6 +109,30 @@ void DaemonProcess::run_step() {
     run_monitor_session(index, *session);
   }
   if (get_local_time() >= agent_.get_next_deadline()) agent_.handle_timeout(get_local_time());
+  run_probes();
+}
+
+void DaemonProcess::run_probes() {
+  AddressChecker& checker = agent_.get_address_checker();
+  for (const AddressProbe& probe : checker.take_probes()) {
+    const std::size_t peer_index = parse_name_index(probe.peer_name);
+    checker.handle_probe_result(probe,
+                                can_reach_host(peer_index) && has_listener(peer_index, probe.address.port));
+  }
+}
+
+bool DaemonProcess::is_dial_rejected(std::size_t peer_index) const {
+  return slot_.dial_rejection_count > 0 && slots_[peer_index].machine != slot_.machine;
+}
+
+bool DaemonProcess::can_reach_host(std::size_t peer_index) const {
+  return !is_dial_rejected(peer_index) && slots_[peer_index].wrong_address_count == 0 &&
+         environment_.can_connect(slot_.machine, slots_[peer_index].machine);
+}
+
+bool DaemonProcess::has_listener(std::size_t peer_index, std::uint16_t port) const {
+  return std::ranges::any_of(slots_[peer_index].processes,
+                             [&](const auto& remote) { return remote->is_alive_ && remote->port_ == port; });
 }
 
 void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& session) {
@@ -130,7 +166,7 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
   }
   while (!session.to_monitor.empty() && monitor.is_running() &&
          environment_.can_send(slot_.machine, monitor_index)) {
-    monitor.service->handle_message(session.client_name, session.to_monitor.front(), now);
+    monitor.service->handle_client_message(session.client_name, session.to_monitor.front(), now);
     session.to_monitor.pop_front();
   }
 }
@@ -146,7 +182,11 @@ void DaemonProcess::run_peer_session(std::size_t peer_index) {
     if (!is_sending || !environment_.can_connect(slots_[peer_index].machine, slot_.machine)) {
       peer.last_failure_time = now;
     }
-    if (can_hear && is_sending && now >= peer.next_keepalive_time) {
+    // Data that cannot pass blocks the keepalives behind it.
+    const bool is_blocked = environment_.has_mtu_fault(slots_[peer_index].machine, slot_.machine);
+    if (is_blocked) peer.last_failure_time = now;
+    if (can_hear && is_sending && !is_blocked && now >= peer.next_keepalive_time) {
+      if (peer.last_failure_time != now) peer.progress_time = running_time_;
       peer.heard_time = running_time_;
       peer.next_keepalive_time = now + kKeepaliveInterval;
     }
@@ -160,10 +200,17 @@ void DaemonProcess::run_peer_session(std::size_t peer_index) {
 }
 
 void DaemonProcess::dial_peer(std::size_t peer_index) {
-  if (!is_joined_ || slot_.are_dials_refused ||
-      !environment_.can_connect(slot_.machine, slots_[peer_index].machine)) {
-    return;
-  }
+  if (!is_joined_) return;
+  Peer& peer = peers_[peer_index];
+  const auto& processes = slots_[peer_index].processes;
+  const bool has_power =
+      !processes.empty() && (processes.back()->is_alive_ || processes.back()->has_closed_sockets_);
+  const bool is_refused = peer.remote == nullptr &&
+                          (is_dial_rejected(peer_index) ||
+                           (can_reach_host(peer_index) && has_power && !has_listener(peer_index, peer.port)));
+  if (!std::exchange(peer.is_dial_refused, is_refused) && is_refused)
+    agent_.handle_peer_change(get_local_time());
+  if (!can_reach_host(peer_index)) return;
   for (const auto& remote : slots_[peer_index].processes) {
     if (!remote->is_running() || !remote->is_joined_ || remote->port_ != peers_[peer_index].port) continue;
     if (remote->incarnation_ < peers_[peer_index].lowest_accepted) continue;
@@ -176,12 +223,15 @@ void DaemonProcess::dial_peer(std::size_t peer_index) {
 void DaemonProcess::accept_connection(DaemonProcess& remote) {
   Peer& peer = peers_[remote.slot_.index];
   if (peer.incarnation != remote.incarnation_) peer.connection_count = 0;
+  if (peer.connection_count == 0) peer.progress_time = running_time_;
   if (peer.remote != &remote) peer.last_failure_time = environment_.get_time();
   peer.is_open = true;
   peer.incarnation = peer.lowest_accepted = remote.incarnation_;
   peer.remote = &remote;
   ++peer.connection_count;
   peer.needs_new_connection = false;
+  peer.is_dial_refused = false;
+  if (agent_.has_unheard_down_peer()) agent_.handle_peer_change(get_local_time());
   peer.heard_time = running_time_;
   peer.established_time = get_local_time();
   peer.next_keepalive_time = environment_.get_time() + environment_.draw_duration(kStep, kKeepaliveInterval);
@@ -232,13 +282,16 @@ std::vector<SessionStatus> DaemonProcess::list_sessions() const {
   for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
     const Peer& peer = peers_[peer_index];
     if (!peer.is_open) continue;
-    sessions.push_back({.peer_name = slots_[peer_index].name,
-                        .peer_incarnation = peer.incarnation,
-                        .connection = {.state = peer.remote != nullptr ? ConnectionState::connected
-                                                                       : ConnectionState::disconnected,
-                                       .established_at = peer.established_time,
-                                       .connection_count = peer.connection_count},
-                        .silence = running_time_ - peer.heard_time});
+    sessions.push_back(
+        {.peer_name = slots_[peer_index].name,
+         .peer_incarnation = peer.incarnation,
+         .connection = {.state = peer.remote != nullptr ? ConnectionState::connected
+                                                        : ConnectionState::disconnected,
+                        .established_at = peer.established_time,
+                        .connection_count = peer.connection_count,
+                        .is_dial_refused = peer.is_dial_refused},
+         .silence = running_time_ - peer.heard_time,
+         .transmit_stall = peer.connection_count == 0 ? Duration() : running_time_ - peer.progress_time});
   }
   return sessions;
 }
@@ -250,7 +303,7 @@ MessengerMetrics DaemonProcess::get_metrics() const {
 
 void DaemonProcess::update_peer(const std::string& name, const PeerInfo& info) {
   Peer& peer = peers_[parse_name_index(name)];
-  peer.port = info.address.value().port;
+  if (std::exchange(peer.port, info.address.value().port) != info.address->port) peer.is_dial_refused = false;
   peer.lowest_accepted =
       std::max(peer.lowest_accepted, info.is_retired ? info.incarnation.get_next() : info.incarnation);
   if (peer.connection_count > 0 && peer.incarnation < peer.lowest_accepted) reset_session(peer);
@@ -287,9 +340,10 @@ void DaemonProcess::rebind_listener() {
 }
 
 Result<Incarnation> DaemonProcess::advance_incarnation(Incarnation floor) {
-  incarnation_ = take_incarnation(std::max(floor, incarnation_));
   is_joined_ = false;
   for (Peer& peer : peers_) reset_session(peer);
+  if (slot_.full_disk_count > 0) return make_error(ErrorCode::io_error, "the disk is full");
+  incarnation_ = take_incarnation(std::max(floor, incarnation_));
   return incarnation_;
 }
 

@@ -22,7 +22,11 @@ struct DaemonSlot {
   std::vector<std::size_t> peer_indexes;  // The daemons that its application opens sessions to.
   Incarnation stored_incarnation;
   Duration wall_clock_offset{};
-  bool are_dials_refused = false;
+  DaemonLabels labels;
+  // Each counts overlapping faults.
+  int dial_rejection_count = 0;  // Its host's firewall rejects its dials of peers.
+  int wrong_address_count = 0;   // Dials of its advertised address time out.
+  int full_disk_count = 0;
   std::vector<std::unique_ptr<DaemonProcess>> processes;  // The dead ones too, oldest first.
 };
 
@@ -39,6 +43,7 @@ class DaemonProcess final : public AgentHost {
   void step_clock_back(Duration amount) { clock_offset_ -= amount; }
   void rebind_listener();
   void abort_connections();
+  void abort_monitor_connections();
   void boot_again() { agent_.boot_again(get_local_time()); }
 
   [[nodiscard]] bool is_alive() const { return is_alive_; }
@@ -65,6 +70,8 @@ class DaemonProcess final : public AgentHost {
     bool needs_new_connection = false;
     // In this process's running time, which excludes its pauses.
     Duration heard_time{};
+    Duration progress_time{};  // Likewise. The application always has data for each peer.
+    bool is_dial_refused = false;
     TimePoint established_time;
     TimePoint last_failure_time;
     TimePoint next_keepalive_time;
@@ -77,6 +84,10 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] AgentConfig make_agent_config();
   void run_monitor_session(Machine monitor_index, MonitorSession& session);
   void run_peer_session(std::size_t peer_index);
+  void run_probes();
+  [[nodiscard]] bool is_dial_rejected(std::size_t peer_index) const;
+  [[nodiscard]] bool can_reach_host(std::size_t peer_index) const;
+  [[nodiscard]] bool has_listener(std::size_t peer_index, std::uint16_t port) const;
   void dial_peer(std::size_t peer_index);
   void accept_connection(DaemonProcess& remote);
   void reset_session(Peer& peer);

@@ -46,6 +46,11 @@ class Environment {
   [[nodiscard]] bool can_connect(Machine first, Machine second) const {
     return can_send(first, second) && can_send(second, first);
   }
+  // The machine's port passes handshakes, and drops the large packets of message data.
+  void add_mtu_fault(Machine machine, int count) { mtu_fault_counts_.at(machine) += count; }
+  [[nodiscard]] bool has_mtu_fault(Machine first, Machine second) const {
+    return first != second && mtu_fault_counts_[first] + mtu_fault_counts_[second] > 0;
+  }
 
   template <typename... Arguments>
   void require_invariant(bool holds, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -59,6 +64,7 @@ class Environment {
   TimePoint now_ = kStartTime;
   std::mt19937_64 random_;
   std::array<std::array<int, kMaxMachines>, kMaxMachines> cut_counts_{};
+  std::array<int, kMaxMachines> mtu_fault_counts_{};
   std::optional<std::string> violation_;
 };
 

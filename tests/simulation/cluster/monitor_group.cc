@@ -105,7 +105,9 @@ void MonitorGroup::commit_proposals() {
     log_.push_back(std::move(proposals_.front().command));
     proposals_.pop_front();
     const auto update = map::decode_map_message(log_.back()).value().update();
-    if (update.base_epoch() + 1 != history_.size() || update.records().empty()) continue;
+    if (update.base_epoch() + 1 != history_.size() ||
+        (update.records().empty() && update.cluster_record().empty()))
+      continue;
     proposal_times_.push_back(proposal_time);
     history_.push_back(history_.back());
     environment_.require_invariant(history_.back().apply_update(update).has_value(), "epoch {} is invalid",

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "common/log.h"
 #include "simulation/cluster/world.h"
 
 namespace seqlink::cluster::simulation {
@@ -54,7 +55,8 @@ class RandomRun {
     constexpr std::array<std::size_t, 4> kMonitorCounts{1, 3, 5, 5};
     constexpr std::array<std::size_t, 4> kPeerPercents{0, 40, 100, 100};
     return {kMonitorCounts.at(environment.draw_index(4)), 1 + environment.draw_index(6),
-            1 + environment.draw_index(3), kPeerPercents.at(environment.draw_index(4))};
+            1 + environment.draw_index(3), kPeerPercents.at(environment.draw_index(4)),
+            environment.draw_index(3)};
   }
 
   Duration draw_fault_duration() {
@@ -63,6 +65,12 @@ class RandomRun {
     const Duration duration = environment_.draw_duration(limit / 3, limit);
     fault_end_time_ = std::max(fault_end_time_, environment_.get_time() + duration);
     return duration;
+  }
+
+  void write_trace(std::string_view fault, Duration duration) const {
+    SEQLINK_LOG(info, "at {} ms, among {} hosts of {} daemons with {}% peers: {} for {} ms",
+                (environment_.get_time() - kStartTime) / 1ms, topology_.host_count,
+                topology_.daemons_per_host, topology_.peer_percent, fault, duration / 1ms);
   }
 
   Scope draw_scope() { return static_cast<Scope>(environment_.draw_index(3)); }
@@ -75,7 +83,9 @@ class RandomRun {
       world_.start_daemon(index, static_cast<Disk>(environment_.draw_index(3)));
     };
     DaemonProcess* process = &world_.get_process(index);
-    switch (environment_.draw_index(7)) {
+    const std::size_t kind = environment_.draw_index(11);
+    write_trace(fmt::format("fault {} of daemon {}", kind, index), duration);
+    switch (kind) {
       case 0:
         world_.kill_daemon(index, environment_.draw_boolean());
         world_.schedule_action(duration, start_daemon);
@@ -98,6 +108,20 @@ class RandomRun {
         world_.send_admin_request(AdminRequest::MARK_DOWN,
                                   {index, environment_.draw_index(world_.get_daemon_count())});
         break;
+      case 6:
+        if (process->is_running()) process->rebind_listener();
+        break;
+      case 7:
+        process->abort_connections();
+        process->abort_monitor_connections();
+        break;
+      case 8:
+        world_.kill_daemon(index);
+        start_daemon();
+        break;
+      case 9:
+        world_.fill_disk(index, duration);
+        [[fallthrough]];
       default:
         world_.send_admin_request(AdminRequest::RETIRE, {index});
     }
@@ -106,8 +130,17 @@ class RandomRun {
   void inject_network_fault() {
     const std::size_t host_index = environment_.draw_index(topology_.host_count);
     const Duration duration = draw_fault_duration();
-    if (environment_.draw_index(4) == 0) {
+    const std::size_t kind = environment_.draw_index(8);
+    write_trace(fmt::format("network fault {} of host {}", kind, host_index), duration);
+    if (kind == 0) {
       world_.cut_hosts_apart(host_index, environment_.draw_index(topology_.host_count), duration);
+    } else if (kind == 1) {
+      // With two such hosts and few paths, the evidence can equal that of a fault of their common peer.
+      world_.limit_host_mtu(topology_.host_count - 1, duration);
+    } else if (kind == 2) {
+      world_.make_address_wrong(environment_.draw_index(world_.get_daemon_count()), duration);
+    } else if (kind == 3) {
+      world_.reject_host_dials(0, duration);
     } else {
       const Scope scope = draw_scope();
       world_.cut_host(host_index, scope, duration, environment_.draw_boolean());
@@ -124,6 +157,7 @@ class RandomRun {
       world_.run_for(environment_.draw_duration({}, 3 * kStep));
     }
     const Duration duration = draw_fault_duration();
+    write_trace(fmt::format("fault of monitor {}", index), duration);
     const bool is_variant = environment_.draw_boolean();
     switch (environment_.draw_index(3)) {
       case 0:
@@ -165,11 +199,9 @@ class ClusterSimulationTest : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(ClusterSimulationTest, KeepsSafetyAndLivenessUnderRandomFaults) {
   const std::uint64_t first_seed = read_setting("SEQLINK_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_setting("SEQLINK_SEED_COUNT", kDefaultSeedCount);
-  std::map<StateCause, std::size_t> change_counts{{StateCause::recovery, 0},
-                                                  {StateCause::peer_reports, 0},
-                                                  {StateCause::silence, 0},
-                                                  {StateCause::administrator, 0},
-                                                  {StateCause::down_timeout, 0}};
+  std::map<StateCause, std::size_t> change_counts{
+      {StateCause::recovery, 0}, {StateCause::peer_reports, 0},  {StateCause::silence, 0},
+      {StateCause::crash, 0},    {StateCause::administrator, 0}, {StateCause::down_timeout, 0}};
   for (std::uint64_t seed = first_seed + GetParam(); seed < first_seed + seed_count; seed += kShardCount) {
     RandomRun run(seed);
     World& world = run.run_faults();

@@ -1,54 +1,15 @@
-// Scripted faults. Each case runs under several seeds, and under every check of the World.
+// Scripted faults of processes, monitors and whole links.
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "map/map_store.h"
-#include "simulation/cluster/world.h"
+#include "simulation/cluster/scenario_fixture.h"
 
 namespace seqlink::cluster::simulation {
 namespace {
 
 using map::proto::AdminRequest;
-
-class ClusterScenarioTest : public testing::TestWithParam<std::uint64_t> {
- protected:
-  void create_world(Topology topology = {}) { world.emplace(GetParam(), topology); }
-
-  void start_cluster(Topology topology = {}) {
-    create_world(topology);
-    world->start_all_daemons();
-    world->require_convergence();
-    world->run_for(3s);
-  }
-
-  void TearDown() override { EXPECT_EQ(world->get_environment().get_violation(), std::nullopt); }
-
-  bool wait_until_state(std::size_t index, DaemonState state, Duration timeout = kLivenessBound) {
-    return world->run_until([&] { return world->get_entry(index).state == state; }, timeout);
-  }
-
-  std::vector<std::size_t> list_down_daemons() {
-    std::vector<std::size_t> indexes;
-    for (std::size_t index = 0; index < world->get_daemon_count(); ++index) {
-      if (world->get_entry(index).state != DaemonState::up) indexes.push_back(index);
-    }
-    return indexes;
-  }
-
-  std::size_t count_mark_downs() {
-    return world->count_changes(StateCause::peer_reports) + world->count_changes(StateCause::silence);
-  }
-
-  std::optional<World> world;
-};
-
-std::vector<std::size_t> make_indexes(std::size_t count) {
-  std::vector<std::size_t> indexes(count);
-  std::iota(indexes.begin(), indexes.end(), 0);
-  return indexes;
-}
 
 TEST_P(ClusterScenarioTest, PowerCycleOntoTheSameAddressIsANewIncarnation) {
   start_cluster();
@@ -129,7 +90,7 @@ TEST_P(ClusterScenarioTest, HostWhoseDialsAreRefusedMarksNoDaemonDown) {
   // Only host 0 opens its sessions, so no peer's dial makes up for its own.
   for (std::size_t index = 0; index < world->get_daemon_count(); ++index) {
     DaemonSlot& slot = world->get_slot(index);
-    slot.are_dials_refused = index < 3;
+    slot.dial_rejection_count = index < 3 ? 1 : 0;
     if (index >= 3) std::erase_if(slot.peer_indexes, [](std::size_t peer_index) { return peer_index < 3; });
   }
   world->start_all_daemons();
@@ -142,7 +103,7 @@ TEST_P(ClusterScenarioTest, ReportsOfAThirdOfTheDaemonsAreMergedIntoAFewEpochs) 
   start_cluster({.host_count = 15, .daemons_per_host = 8, .peer_percent = 30});
   const std::uint64_t epoch = world->get_map().get_epoch().value;
   const std::size_t message_count = world->get_monitors().get_monitor_message_count();
-  for (std::size_t index = 0; index < 120; index += 3) world->kill_daemon(index);
+  for (std::size_t index = 0; index < 120; index += 3) world->kill_daemon(index, true);
   world->run_for(kLivenessBound);
   EXPECT_EQ(list_down_daemons().size(), 40);
   EXPECT_LE(world->get_map().get_epoch().value - epoch, 12);
@@ -180,7 +141,7 @@ TEST_P(ClusterScenarioTest, ReportsFarApartDoNotAddUp) {
 
 TEST_P(ClusterScenarioTest, DeathIsRecordedAlthoughTheLeaderDiesWithTheReports) {
   start_cluster();
-  world->kill_daemon(0);
+  world->kill_daemon(0, true);
   world->run_for(4s);
   ASSERT_EQ(world->get_entry(0).state, DaemonState::up);
   world->restart_monitor(world->get_monitors().get_leader().value(), 1h);

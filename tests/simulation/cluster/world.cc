@@ -20,6 +20,8 @@ World::World(std::uint64_t seed, Topology topology)
                       .name = fmt::format("daemon.{}", index),
                       .host = fmt::format("host.{}", host_index),
                       .machine = topology.monitor_count + host_index});
+    if (topology.hosts_per_rack != 0)
+      slots_.back().labels["rack"] = fmt::format("rack.{}", host_index / topology.hosts_per_rack);
     for (std::size_t peer_index = 0; peer_index < index; ++peer_index) {
       if (environment_.draw_index(100) >= topology.peer_percent) continue;
       slots_[index].peer_indexes.push_back(peer_index);
@@ -114,6 +116,8 @@ void World::check_transition(const MapEntry* previous, const MapEntry& entry) {
   DaemonRecord& record = records_[parse_name_index(entry.name)];
   if (entry.state == DaemonState::up) record.last_running_time = environment_.get_time();
   if (entry.state == DaemonState::down) record.down_time = environment_.get_time();
+  environment_.require_invariant(!entry.is_held || entry.state != DaemonState::up, "{} is held and up",
+                                 entry.name);
   if (previous == nullptr) return;
 
   if (entry.incarnation != previous->incarnation || entry.boot_nonce != previous->boot_nonce) {
@@ -126,7 +130,7 @@ void World::check_transition(const MapEntry* previous, const MapEntry& entry) {
   }
   environment_.require_invariant(previous->state != DaemonState::retired, "{} left the state retired",
                                  entry.name);
-  if (entry.cause == StateCause::peer_reports || entry.cause == StateCause::silence) check_mark_down(entry);
+  if (std::ranges::count(kDetectedCauses, entry.cause) != 0) check_mark_down(entry);
   if (entry.cause == StateCause::down_timeout) check_retirement(*previous);
 }
 
@@ -145,8 +149,13 @@ void World::check_mark_down(const MapEntry& entry) {
 void World::check_retirement(const MapEntry& previous) {
   const std::size_t index = parse_name_index(previous.name);
   const Duration down_duration = environment_.get_time() - records_[index].down_time;
-  environment_.require_invariant(previous.state == DaemonState::down && down_duration >= 60s,
-                                 "{} was retired after {} ms down", previous.name, down_duration / 1ms);
+  const ClusterSettings& settings = monitors_.get_history()[checked_epoch_ + 1].get_settings();
+  environment_.require_invariant(
+      !settings.is_in_maintenance && !settings.maintenance_hosts.contains(previous.host),
+      "{} was retired under maintenance", previous.name);
+  environment_.require_invariant(
+      previous.state == DaemonState::down && down_duration >= settings.retirement_timeout,
+      "{} was retired after {} ms down", previous.name, down_duration / 1ms);
   if (environment_.get_time() - monitor_fault_end_time_ < kLivenessBound) return;
   for (const DaemonSlot& slot : slots_) {
     for (const auto& process : slot.processes) {
@@ -166,6 +175,7 @@ void World::check_detection() {
     records_[parse_name_index(name)].last_running_time = now;
     // It answers no peer until it learns that its boot is committed.
     if (process->get_state() == MemberState::booting) record_daemon_fault(parse_name_index(name), {});
+    if (process->get_port() != entry.address.port) record_daemon_fault(parse_name_index(name), {});
     ++running_count;
   }
   // The bound holds while at least half of the daemons run.

@@ -1,8 +1,9 @@
 // A whole cluster on virtual time, with its faults and its checker. One seed determines a run.
 //
 // After each step it checks every new epoch: incarnations only grow, retirement is final and comes only after
-// the timeout, and no daemon is marked down unless a recent fault hit it. It also checks that a dead or
-// paused daemon is down within 10 s while the monitors are healthy.
+// the timeout and outside maintenance, a held daemon is never up, and no daemon is marked down unless a
+// recent fault hit it. It also checks that a dead or paused daemon is down within 10 s while the monitors are
+// healthy.
 #pragma once
 
 #include <functional>
@@ -18,7 +19,12 @@ struct Topology {
   std::size_t host_count = 5;
   std::size_t daemons_per_host = 3;
   std::size_t peer_percent = 100;  // The probability of a session between two daemons.
+  std::size_t hosts_per_rack = 0;  // With 0, no daemon has a rack label.
 };
+
+// The causes of the mark-downs that the failure detector decides.
+inline constexpr std::array kDetectedCauses{StateCause::peer_reports, StateCause::silence, StateCause::crash,
+                                            StateCause::no_progress, StateCause::unreachable_address};
 
 enum class Disk { intact, empty, old };
 enum class Scope { peers, monitors, everyone };
@@ -44,12 +50,21 @@ class World {
   // With `is_one_way`, only what the machine sends is dropped.
   void cut_host(std::size_t host_index, Scope scope, Duration duration, bool is_one_way = false);
   void cut_hosts_apart(std::size_t first_host, std::size_t second_host, Duration duration);
+  // Cuts hosts 0 to host_count - 1 from the other hosts, and not from the monitors.
+  void cut_host_group(std::size_t host_count, Duration duration);
+  void limit_host_mtu(std::size_t host_index, Duration duration);
+  // Its connections also close, so that it has to dial.
+  void reject_host_dials(std::size_t host_index, Duration duration);
+  void make_address_wrong(std::size_t index, Duration duration);
+  void fill_disk(std::size_t index, Duration duration);
   void restart_monitor(Machine index, Duration downtime, bool is_wiped = false);
   void pause_monitor(Machine index, Duration duration);
   // Scope::peers cuts it from the daemons, Scope::monitors from the other monitors.
   void cut_monitor(Machine index, Scope scope, Duration duration, bool is_one_way = false);
   void send_admin_request(map::proto::AdminRequest::Operation operation,
                           const std::vector<std::size_t>& indexes);
+  // Runs until the leader answers, and requires success.
+  void change_settings(const map::proto::AdminRequest& request);
 
   [[nodiscard]] Environment& get_environment() { return environment_; }
   [[nodiscard]] MonitorGroup& get_monitors() { return monitors_; }
@@ -73,6 +88,7 @@ class World {
 
   void run_step();
   void cut_machines(Machine machine, Machine first, Machine end, Duration duration, bool is_one_way);
+  void increment_for(int& fault_count, Duration duration);
   void record_daemon_fault(std::size_t index, Duration duration);
   void record_monitor_fault(Duration duration);
   void check_transition(const map::MapEntry* previous, const map::MapEntry& entry);

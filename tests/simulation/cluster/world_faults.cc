@@ -79,6 +79,57 @@ void World::cut_hosts_apart(std::size_t first_host, std::size_t second_host, Dur
   }
 }
 
+void World::cut_host_group(std::size_t host_count, Duration duration) {
+  const Machine first_other = topology_.monitor_count + host_count;
+  for (Machine machine = topology_.monitor_count; machine < first_other; ++machine)
+    cut_machines(machine, first_other, kMaxMachines, duration, false);
+  for (const DaemonSlot& slot : slots_) {
+    if (slot.machine < first_other) record_daemon_fault(slot.index, duration);
+  }
+}
+
+void World::increment_for(int& fault_count, Duration duration) {
+  ++fault_count;
+  schedule_action(duration, [&fault_count] { --fault_count; });
+}
+
+void World::limit_host_mtu(std::size_t host_index, Duration duration) {
+  const Machine machine = topology_.monitor_count + host_index;
+  environment_.add_mtu_fault(machine, 1);
+  schedule_action(duration, [this, machine] { environment_.add_mtu_fault(machine, -1); });
+  network_fault_end_time_ = std::max(network_fault_end_time_, environment_.get_time() + duration);
+  for (const DaemonSlot& slot : slots_) {
+    if (slot.machine == machine) record_daemon_fault(slot.index, duration);
+  }
+}
+
+void World::reject_host_dials(std::size_t host_index, Duration duration) {
+  for (DaemonSlot& slot : slots_) {
+    if (slot.machine != topology_.monitor_count + host_index) continue;
+    increment_for(slot.dial_rejection_count, duration);
+    for (const auto& process : slot.processes) process->abort_connections();
+  }
+}
+
+void World::make_address_wrong(std::size_t index, Duration duration) {
+  record_daemon_fault(index, duration);
+  increment_for(slots_[index].wrong_address_count, duration);
+}
+
+void World::fill_disk(std::size_t index, Duration duration) {
+  increment_for(slots_[index].full_disk_count, duration);
+}
+
+void World::change_settings(const AdminRequest& request) {
+  const auto is_confirmed = std::make_shared<bool>();
+  monitors_.get_monitor(monitors_.get_leader().value())
+      .service->handle_admin_request(
+          "admin.0#1", request, environment_.get_time(),
+          [is_confirmed](const Result<map::proto::AdminReply>& reply) { *is_confirmed = reply.has_value(); });
+  environment_.require_invariant(run_until([&] { return *is_confirmed; }, 1s),
+                                 "a change of the settings failed");
+}
+
 void World::restart_monitor(Machine index, Duration downtime, bool is_wiped) {
   record_monitor_fault(downtime);
   monitors_.kill_monitor(index);
@@ -103,7 +154,8 @@ void World::send_admin_request(AdminRequest::Operation operation, const std::vec
   AdminRequest request;
   request.set_operation(operation);
   for (const std::size_t index : indexes) request.add_names(slots_[index].name);
-  const DaemonState expected = operation == AdminRequest::RETIRE ? DaemonState::retired : DaemonState::down;
+  DaemonState expected = operation == AdminRequest::RETIRE ? DaemonState::retired : DaemonState::down;
+  if (operation == AdminRequest::RELEASE) expected = DaemonState::up;  // Any state.
   const auto check_reply =
       [=, this, request_epoch = get_map().get_epoch()](const Result<map::proto::AdminReply>& reply) {
         if (!reply) return;

@@ -11,8 +11,10 @@ using testing::ElementsAre;
 class AgentStatusTest : public testing::Test, private AgentHost {
  protected:
   AgentStatusTest() {
-    agent.emplace(AgentConfig{.name = "daemon.0", .monitor_names = {"monitor.0", "monitor.1", "monitor.2"}},
-                  static_cast<AgentHost&>(*this), now);
+    agent.emplace(
+        AgentConfig{
+            .name = "daemon.0", .incarnation = {1}, .monitor_names = {"monitor.0", "monitor.1", "monitor.2"}},
+        static_cast<AgentHost&>(*this), now);
   }
 
   std::vector<std::string> list_next_status_recipients() {

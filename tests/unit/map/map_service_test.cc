@@ -36,8 +36,8 @@ class MapServiceTest : public testing::Test, public MapHost {
   void send_status(const DaemonStatus& status, const std::string& peer_name = "") {
     proto::MapMessage body;
     *body.mutable_status() = status;
-    service.handle_message(peer_name.empty() ? status.name() + "#1" : peer_name, encode_map_message(body),
-                           now);
+    service.handle_client_message(peer_name.empty() ? status.name() + "#1" : peer_name,
+                                  encode_map_message(body), now);
   }
 
   void commit_proposals() {
@@ -99,7 +99,7 @@ TEST_F(MapServiceTest, RefusesAStatusForAnotherNameOrWithInvalidFields) {
   DaemonStatus status = make_boot("daemon.1");
   status.set_port(70000);
   send_status(status);
-  service.handle_message("daemon.1#1", make_map_message(Payload::copy_from("\xff\xff")), now);
+  service.handle_client_message("daemon.1#1", make_map_message(Payload::copy_from("\xff\xff")), now);
   commit_proposals();
   EXPECT_TRUE(store.empty());
 }

@@ -1,0 +1,68 @@
+// What a client of the storage daemons links: a Messenger that follows the cluster map.
+//
+//   auto config = seqlink::load_process_config("client.0/seqlink.toml");
+//   auto client = seqlink::ClusterClient::create(*config, {.on_message = handle_message});
+//   auto session = (*client)->get_messenger().open_session("daemon.8");
+//
+// The monitors push each change of the map. The client is not in the map, and reports no failures. Every
+// function is safe from any thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "seqlink/cluster_map.h"
+#include "seqlink/messenger.h"
+#include "seqlink/process_config.h"
+
+namespace seqlink {
+
+namespace cluster {
+class ClientRuntime;
+}  // namespace cluster
+
+// Gets the latest entry of each daemon that changed since the previous call, and the whole map in the first
+// call. It runs on the messenger's first dispatch thread, which already knows the addresses.
+using MapChangeHandler = std::function<void(const DaemonList&)>;
+
+class ClusterClient {
+ public:
+  // config.messenger must have is_client set, and the monitors in peer_addresses. Does not wait for the map.
+  // Handlers may run before this returns. Errors: invalid_argument, and those of Messenger::create.
+  [[nodiscard]] static Result<std::unique_ptr<ClusterClient>> create(const ProcessConfig& config,
+                                                                     Handlers handlers = {},
+                                                                     MapChangeHandler on_map_change = {});
+
+  ClusterClient(const ClusterClient&) = delete;
+  ClusterClient& operator=(const ClusterClient&) = delete;
+  // Calls shutdown. Must not run in a handler.
+  ~ClusterClient();
+
+  // Waits until the client has a map. Must not run in a handler. Errors: timed_out, shutting_down,
+  // unavailable (the monitors have lost an epoch of this client's map; create a new client).
+  [[nodiscard]] Result<void> wait_for_map(Duration timeout) const;
+
+  // Opens sessions to daemons by name, at their client_address if they have one. Messages queue until the
+  // daemon is in the map, and a session is reset when its daemon restarts or is retired.
+  [[nodiscard]] Messenger& get_messenger() const;
+
+  [[nodiscard]] MapEpoch get_map_epoch() const;
+  [[nodiscard]] std::optional<DaemonInfo> find_daemon(std::string_view name) const;
+  // Copies the whole map.
+  [[nodiscard]] DaemonList list_daemons() const;
+
+  // Uses `credentials` for later handshakes, with daemons and with monitors. No session is reset.
+  [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
+
+  // Stops following the map, and shuts the messenger down.
+  void shutdown();
+
+ private:
+  explicit ClusterClient(std::unique_ptr<cluster::ClientRuntime> runtime);
+
+  std::unique_ptr<cluster::ClientRuntime> runtime_;
+};
+
+}  // namespace seqlink

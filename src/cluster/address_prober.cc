@@ -1,0 +1,35 @@
+#include "cluster/address_prober.h"
+
+#include <poll.h>
+
+#include "transport/socket.h"
+
+namespace seqlink::cluster {
+namespace {
+
+// Includes one retransmission of the SYN.
+constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
+
+}  // namespace
+
+void AddressProber::run_probes(AddressChecker& checker, TimePoint now) {
+  std::erase_if(probes_, [&](const RunningProbe& running) {
+    pollfd descriptor{.fd = running.socket.get(), .events = POLLOUT};
+    const bool has_ended = ::poll(&descriptor, 1, 0) == 1;
+    if (!has_ended && now < running.deadline) return false;
+    checker.handle_probe_result(running.probe,
+                                has_ended && transport::get_connect_result(running.socket.get()));
+    return true;
+  });
+  for (AddressProbe& probe : checker.take_probes()) {
+    auto socket = transport::start_connect(source_ip_, probe.address);
+    if (!socket) {
+      checker.handle_probe_result(probe, false);
+      continue;
+    }
+    transport::set_abortive_close(socket->get());  // Leaves no socket in TIME_WAIT.
+    probes_.push_back({std::move(probe), std::move(*socket), now + kProbeTimeout});
+  }
+}
+
+}  // namespace seqlink::cluster

@@ -1,0 +1,133 @@
+#include "seqlink/cluster_client.h"
+
+#include "cluster/map_runtime.h"
+#include "common/deadline.h"
+#include "common/log.h"
+#include "common/result.h"
+#include "map/timing.h"
+
+namespace seqlink {
+namespace cluster {
+
+class ClientRuntime final : public MapRuntime {
+ public:
+  ClientRuntime(ProcessConfig config, MapChangeHandler on_map_change)
+      : MapRuntime(std::move(config), std::move(on_map_change)) {}
+  ~ClientRuntime() override { shutdown(); }
+
+  Result<void> start(MessengerConfig config, Handlers handlers) {
+    config.peer_addresses.clear();
+    auto messenger = Messenger::create(std::move(config), std::move(handlers));
+    SEQLINK_RETURN_IF_ERROR(messenger);
+    messenger_ = std::move(*messenger);
+    return start_monitor_messenger();
+  }
+
+  void shutdown() {
+    set_result(make_error(ErrorCode::shutting_down, "the client has shut down"));
+    stop_messengers();
+  }
+
+  Result<void> wait_for_map(Duration timeout) const {
+    std::unique_lock lock(mutex_);
+    if (state_changed_.wait_until(lock, make_deadline(timeout), [&] { return result_.has_value(); }))
+      return *result_;
+    lock.unlock();
+    return make_error(ErrorCode::timed_out,
+                      fmt::format("no monitor sent the map within {} ms{}",
+                                  timeout / std::chrono::milliseconds(1), describe_monitor_sessions()));
+  }
+
+ private:
+  // An error is final.
+  void set_result(Result<void> result) {
+    const std::lock_guard lock(mutex_);
+    if (!result_ || result_->has_value()) result_ = std::move(result);
+    state_changed_.notify_all();
+  }
+
+  void start_protocol(const std::vector<std::string>& monitor_names, const std::string& cluster_id) override {
+    subscriber_.emplace(messenger_->get_name(), cluster_id, monitor_names, 0, *this);
+  }
+
+  MapSubscriber& get_subscriber() override { return *subscriber_; }
+
+  void handle_map_message(const std::string& monitor_name, const Message& message) override {
+    const MapSubscriber::Event event = subscriber_->handle_message(monitor_name, message, Clock::now());
+    if (event.changes) {
+      for (const map::MapEntry* entry : *event.changes) {
+        messenger_->update_peer(entry->name, {entry->client_address.value_or(entry->address),
+                                              entry->incarnation, entry->state == DaemonState::retired});
+      }
+      queue_map_changes(*event.changes);
+    }
+    // A cluster without daemons sends only heartbeats.
+    if (event.changes || (event.heartbeat && event.heartbeat->epoch() == 0)) set_result({});
+    if (event.history_error) {
+      SEQLINK_LOG(error, "the map no longer changes: {}", *event.history_error);
+      set_result(make_error(ErrorCode::unavailable, *event.history_error));
+    }
+  }
+
+  TimePoint run_timers(TimePoint now) override {
+    if (subscriber_->poll_monitor_change(now) || now >= next_renewal_time_) {
+      map::proto::MapMessage body;
+      body.mutable_subscription()->set_map_epoch(get_map().get_epoch().value);
+      subscriber_->send_message(std::move(body), now);
+      next_renewal_time_ = now + map::kStatusInterval;
+    }
+    return std::min(next_renewal_time_, subscriber_->get_next_deadline());
+  }
+
+  std::optional<Result<void>> result_;  // Of wait_for_map. Guarded by mutex_.
+
+  // Owned by the protocol's thread.
+  std::optional<MapSubscriber> subscriber_;
+  TimePoint next_renewal_time_;
+};
+
+}  // namespace cluster
+
+Result<std::unique_ptr<ClusterClient>> ClusterClient::create(const ProcessConfig& config, Handlers handlers,
+                                                             MapChangeHandler on_map_change) {
+  if (!config.messenger.is_client) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("messenger.is_client is not set for {}; a daemon uses ClusterMember",
+                                  config.messenger.name));
+  }
+  if (config.messenger.peer_addresses.empty())
+    return make_error(ErrorCode::invalid_argument, "messenger.peer_addresses lists no monitor");
+  auto runtime = std::make_unique<cluster::ClientRuntime>(config, std::move(on_map_change));
+  SEQLINK_RETURN_IF_ERROR(runtime->start(config.messenger, std::move(handlers)));
+  return std::unique_ptr<ClusterClient>(new ClusterClient(std::move(runtime)));
+}
+
+ClusterClient::ClusterClient(std::unique_ptr<cluster::ClientRuntime> runtime)
+    : runtime_(std::move(runtime)) {}
+
+ClusterClient::~ClusterClient() {
+  shutdown();
+  if (runtime_->get_fork_detector().is_in_child()) leak_object(std::move(runtime_));
+}
+
+Result<void> ClusterClient::wait_for_map(Duration timeout) const {
+  SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("wait_for_map"));
+  return runtime_->wait_for_map(timeout);
+}
+
+Messenger& ClusterClient::get_messenger() const { return runtime_->get_messenger(); }
+MapEpoch ClusterClient::get_map_epoch() const { return runtime_->get_map_epoch(); }
+std::optional<DaemonInfo> ClusterClient::find_daemon(std::string_view name) const {
+  return runtime_->find_daemon(name);
+}
+DaemonList ClusterClient::list_daemons() const { return runtime_->list_daemons(); }
+
+Result<void> ClusterClient::replace_credentials(const Credentials& credentials) {
+  return runtime_->replace_credentials(credentials);
+}
+
+void ClusterClient::shutdown() {
+  if (!runtime_->get_fork_detector().is_in_child()) runtime_->shutdown();
+}
+
+}  // namespace seqlink

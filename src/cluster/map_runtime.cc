@@ -1,0 +1,209 @@
+#include "cluster/map_runtime.h"
+
+#include <algorithm>
+#include <random>
+
+#include "client/protocol.h"
+#include "common/address.h"
+#include "common/log.h"
+#include "common/result.h"
+#include "config/config_loader.h"
+
+namespace seqlink::cluster {
+namespace {
+
+constexpr Duration kFirstDialCheckDelay = std::chrono::milliseconds(50);
+
+}  // namespace
+
+MapRuntime::MapRuntime(ProcessConfig config, std::function<void(const DaemonList&)> on_map_change)
+    : process_config_(std::move(config)), on_map_change_(std::move(on_map_change)) {}
+
+MapEpoch MapRuntime::get_map_epoch() const {
+  if (fork_detector_.is_in_child()) return {};
+  const std::lock_guard lock(mutex_);
+  return map_.get_epoch();
+}
+
+std::optional<DaemonInfo> MapRuntime::find_daemon(std::string_view name) const {
+  if (fork_detector_.is_in_child()) return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  const DaemonInfo* daemon = map_.find_entry(name);
+  return daemon == nullptr ? std::nullopt : std::optional(*daemon);
+}
+
+DaemonList MapRuntime::list_daemons() const {
+  if (fork_detector_.is_in_child()) return {};
+  const std::lock_guard lock(mutex_);
+  DaemonList list{.epoch = map_.get_epoch(), .settings = map_.get_settings()};
+  list.daemons.reserve(map_.get_entries().size());
+  for (const auto& [name, entry] : map_.get_entries()) list.daemons.push_back(entry);
+  return list;
+}
+
+Result<void> MapRuntime::replace_credentials(const Credentials& credentials) {
+  SEQLINK_RETURN_IF_ERROR(messenger_->replace_credentials(credentials));
+  return monitor_messenger_->replace_credentials(credentials);
+}
+
+Result<void> MapRuntime::start_monitor_messenger() {
+  const MessengerConfig& base = process_config_.messenger;
+  auto messenger = Messenger::create(
+      {.name = base.name,
+       .credentials = base.credentials,
+       .listen_address = {base.listen_address.ip, 0},
+       .peer_addresses = base.peer_addresses,
+       .is_client = true,
+       .security = base.security},
+      {.on_message = [this](Delivery& delivery) { handle_monitor_message(delivery); },
+       .on_reset = [this](const Session& session,
+                          ResetNotice&) { handle_monitor_connection(session, false); },
+       .on_connection_change =
+           [this](const Session& session, const ConnectionChange& change) {
+             handle_monitor_connection(session, change.state != ConnectionState::disconnected);
+           }});
+  SEQLINK_RETURN_IF_ERROR(messenger);
+  monitor_messenger_ = std::move(*messenger);
+  post_protocol_task([this] { start_protocol(shuffle_monitor_names(), process_config_.cluster_id); });
+  config::start_config_reload(
+      *monitor_messenger_, process_config_, {.on_credentials_change = [this](const Credentials& credentials) {
+        if (const auto result = messenger_->replace_credentials(credentials); !result) {
+          SEQLINK_LOG(error, "keeping the old credentials: {}", result.error().message);
+        }
+      }});
+  return {};
+}
+
+void MapRuntime::stop_messengers() {
+  if (monitor_messenger_) monitor_messenger_->shutdown();
+  if (messenger_) messenger_->shutdown();
+}
+
+// With one order for all, every subscriber of a failed monitor would move to the same next one.
+std::vector<std::string> MapRuntime::shuffle_monitor_names() const {
+  std::vector<std::string> names;
+  for (const auto& [name, address] : process_config_.messenger.peer_addresses) names.push_back(name);
+  std::ranges::shuffle(names, std::random_device());
+  return names;
+}
+
+std::vector<Address> MapRuntime::list_monitor_addresses() const {
+  std::vector<Address> addresses;
+  for (auto [name, address] : process_config_.messenger.peer_addresses) {
+    const auto session = monitor_sessions_.find(name);
+    if (is_host_name(address.ip) && session != monitor_sessions_.end())
+      address = session->second.get_status().peer_address.value_or(address);
+    if (!is_host_name(address.ip)) addresses.push_back(std::move(address));
+  }
+  return addresses;
+}
+
+std::string MapRuntime::describe_monitor_sessions() const {
+  std::string text;
+  for (const SessionStatus& session : monitor_messenger_->list_sessions()) {
+    const bool is_connected = session.connection.state != ConnectionState::disconnected;
+    text += fmt::format("; {} is {}{}{}", session.peer_name,
+                        is_connected ? "connected, so the monitors may have no quorum or another cluster_id"
+                                     : "not connected",
+                        session.last_connection_error.empty() ? "" : ": ", session.last_connection_error);
+  }
+  return text;
+}
+
+void MapRuntime::post_protocol_task(std::function<void()> task) {
+  monitor_messenger_->post_task([this, task = std::move(task)] {
+    task();
+    run_protocol();
+  });
+}
+
+void MapRuntime::handle_monitor_message(const Delivery& delivery) {
+  if (map::is_map_message(delivery.message)) {
+    handle_map_message(delivery.session.get_peer_name(), delivery.message);
+  } else if (const auto result = client::apply_monitor_addresses(*monitor_messenger_, delivery.message);
+             !result) {
+    SEQLINK_LOG(warning, "ignoring a message from {}: {}", delivery.session.get_peer_name(),
+                result.error().message);
+  }
+  run_protocol();
+}
+
+void MapRuntime::handle_monitor_connection(const Session& session, bool is_connected) {
+  const auto found = monitor_sessions_.find(session.get_peer_name());
+  if (found == monitor_sessions_.end() || found->second != session) return;
+  get_subscriber().handle_connection_change(session.get_peer_name(), is_connected, Clock::now());
+  run_protocol();
+}
+
+void MapRuntime::run_protocol() {
+  const TimePoint deadline = run_timers(Clock::now());
+  if (std::exchange(timer_time_, deadline) == deadline) return;
+  timer_.cancel();
+  timer_ = monitor_messenger_->schedule_task(deadline, [this] {
+    timer_time_ = TimePoint::max();
+    run_protocol();
+  });
+}
+
+void MapRuntime::send_to_monitor(const std::string& monitor_name, const Message& message) {
+  const auto session = monitor_messenger_->open_session(monitor_name);
+  if (!session) return;  // The messenger is shutting down.
+  if (std::exchange(monitor_sessions_[monitor_name], *session) != *session) {
+    // Only a refused dial is a connection change. After another failure, the subscriber would wait for its
+    // silence timeout.
+    monitor_messenger_->schedule_task(Clock::now() + kFirstDialCheckDelay, [this, session = *session] {
+      const SessionStatus status = session.get_status();
+      if (status.connection.connection_count == 0 && !status.last_connection_error.empty())
+        handle_monitor_connection(session, false);
+    });
+  }
+  const SessionStatus status = session->get_status();
+  if (status.connection.state == ConnectionState::disconnected && status.queued_messages > 0) return;
+  // The next message replaces a refused one.
+  static_cast<void>(session->send(message));
+}
+
+void MapRuntime::close_monitor_session(const std::string& monitor_name) {
+  if (const auto node = monitor_sessions_.extract(monitor_name)) node.mapped().close();
+}
+
+Result<MapChanges> MapRuntime::apply_map_update(const map::proto::MapUpdate& update) {
+  const std::lock_guard lock(mutex_);
+  return map_.apply_update(update);
+}
+
+void MapRuntime::queue_map_changes(const MapChanges& changes) {
+  if (!on_map_change_) return;
+  std::unique_lock lock(mutex_);
+  for (const map::MapEntry* entry : changes)
+    unreported_changes_.insert_or_assign(unreported_changes_.end(), entry->name, *entry);
+  reported_epoch_ = map_.get_epoch();
+  reported_settings_ = map_.get_settings();
+  if (std::exchange(is_dispatch_posted_, true)) return;
+  lock.unlock();
+  messenger_->post_task([this] { dispatch_map_changes(); });
+}
+
+void MapRuntime::repeat_map_change(std::string_view name, MapEpoch epoch) {
+  std::unique_lock lock(mutex_);
+  const map::MapEntry* entry = map_.find_entry(name);
+  // A change after reported_epoch_ is about to be queued.
+  if (entry == nullptr || entry->changed_epoch <= epoch || entry->changed_epoch > reported_epoch_) return;
+  unreported_changes_.insert_or_assign(entry->name, *entry);
+  if (std::exchange(is_dispatch_posted_, true)) return;
+  lock.unlock();
+  messenger_->post_task([this] { dispatch_map_changes(); });
+}
+
+void MapRuntime::dispatch_map_changes() {
+  std::unique_lock lock(mutex_);
+  DaemonList changes{.epoch = reported_epoch_, .settings = reported_settings_};
+  auto entries = std::exchange(unreported_changes_, {});
+  is_dispatch_posted_ = false;
+  lock.unlock();
+  changes.daemons.reserve(entries.size());
+  for (auto& [name, entry] : entries) changes.daemons.push_back(std::move(entry));
+  on_map_change_(changes);
+}
+
+}  // namespace seqlink::cluster

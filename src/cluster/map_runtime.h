@@ -1,0 +1,95 @@
+// What a ClusterMember and a ClusterClient share: the application's messenger, the map, and a second,
+// client-mode messenger that carries only the sessions with monitors.
+//
+// The protocol runs on the second messenger's dispatch thread, which no application handler can block. That
+// thread alone writes map_, so it reads map_ without mutex_. No thread calls a messenger with mutex_ held.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "cluster/map_subscriber.h"
+#include "common/fork.h"
+#include "seqlink/messenger.h"
+#include "seqlink/process_config.h"
+
+namespace seqlink::cluster {
+
+class MapRuntime : public virtual SubscriberHost {
+ public:
+  // Safe from any thread. In a forked child, they see an empty map.
+  [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
+  [[nodiscard]] MapEpoch get_map_epoch() const;
+  [[nodiscard]] std::optional<DaemonInfo> find_daemon(std::string_view name) const;
+  [[nodiscard]] DaemonList list_daemons() const;
+  [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
+  [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
+
+ protected:
+  // config.messenger.peer_addresses holds the monitors.
+  MapRuntime(ProcessConfig config, std::function<void(const DaemonList&)> on_map_change);
+
+  // Calls start_protocol on the protocol's thread.
+  [[nodiscard]] Result<void> start_monitor_messenger();
+  // The derived class's destructor must call it.
+  void stop_messengers();
+  [[nodiscard]] std::string describe_monitor_sessions() const;
+  // Runs `task` on the protocol's thread, and then the protocol's timers.
+  void post_protocol_task(std::function<void()> task);
+
+  // On the protocol's thread.
+  virtual void start_protocol(const std::vector<std::string>& monitor_names,
+                              const std::string& cluster_id) = 0;
+  [[nodiscard]] virtual MapSubscriber& get_subscriber() = 0;
+  virtual void handle_map_message(const std::string& monitor_name, const Message& message) = 0;
+  // Does what is due, and returns the next deadline.
+  [[nodiscard]] virtual TimePoint run_timers(TimePoint now) = 0;
+  // The IP addresses of the monitors, as far as they are known.
+  [[nodiscard]] std::vector<Address> list_monitor_addresses() const;
+  // Passes the entries to on_map_change.
+  void queue_map_changes(const MapChanges& changes);
+  // From any thread: passes the entry to on_map_change again if a state after `epoch` has been queued.
+  void repeat_map_change(std::string_view name, MapEpoch epoch);
+
+  [[nodiscard]] const map::DaemonMap& get_map() const final { return map_; }
+
+  mutable std::mutex mutex_;
+  mutable std::condition_variable state_changed_;
+  std::unique_ptr<Messenger> messenger_;
+  std::unique_ptr<Messenger> monitor_messenger_;
+
+ private:
+  void handle_monitor_message(const Delivery& delivery);
+  void handle_monitor_connection(const Session& session, bool is_connected);
+  void run_protocol();
+  void dispatch_map_changes();
+  [[nodiscard]] std::vector<std::string> shuffle_monitor_names() const;
+
+  void send_to_monitor(const std::string& monitor_name, const Message& message) final;
+  void close_monitor_session(const std::string& monitor_name) final;
+  [[nodiscard]] Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) final;
+
+  const ProcessConfig process_config_;
+  const std::function<void(const DaemonList&)> on_map_change_;
+  ForkDetector fork_detector_;
+
+  // Guarded by mutex_.
+  map::DaemonMap map_;
+  // What on_map_change receives next. The entries are copies, because map_ may be at a later epoch by then.
+  std::map<std::string, DaemonInfo> unreported_changes_;
+  ClusterSettings reported_settings_;
+  MapEpoch reported_epoch_;
+  bool is_dispatch_posted_ = false;
+
+  // Owned by the protocol's thread.
+  std::map<std::string, Session> monitor_sessions_;
+  TaskHandle timer_;
+  TimePoint timer_time_ = TimePoint::max();
+};
+
+}  // namespace seqlink::cluster

@@ -1,0 +1,109 @@
+#include "cluster/map_subscriber.h"
+
+#include "common/log.h"
+#include "common/result.h"
+#include "map/timing.h"
+
+namespace seqlink::cluster {
+namespace {
+
+// A monitor is replaced when it leaves two messages unanswered.
+constexpr client::MonitorSelector::Timeouts kMonitorTimeouts{.silence = 2 * map::kStatusInterval,
+                                                             .retry_delay = std::chrono::milliseconds(250)};
+// A follower that lags for longer than kLeaderContactTimeout stops answering.
+constexpr Duration kMaxMonitorLag = 5 * map::kLeaderContactTimeout;
+
+}  // namespace
+
+MapSubscriber::MapSubscriber(std::string name, std::string cluster_id,
+                             const std::vector<std::string>& monitor_names, std::size_t first_monitor_index,
+                             SubscriberHost& host)
+    : name_(std::move(name)),
+      cluster_id_(std::move(cluster_id)),
+      host_(host),
+      selector_(monitor_names, first_monitor_index, kMonitorTimeouts) {}
+
+MapSubscriber::Event MapSubscriber::handle_message(const std::string& monitor_name, const Message& message,
+                                                   TimePoint now) {
+  auto body = map::decode_map_message(message.payload.get_text());
+  auto event = body ? handle_body(monitor_name, std::move(*body), now)
+                    : Result<Event>(tl::make_unexpected(body.error()));
+  if (event) return std::move(*event);
+  SEQLINK_LOG(error, "{} ignores a message from {}: {}", name_, monitor_name, event.error().message);
+  return {};
+}
+
+Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monitor_name,
+                                                        map::proto::MapMessage body, TimePoint now) {
+  if (cluster_id_.empty()) cluster_id_ = body.cluster_id();
+  if (body.cluster_id() != cluster_id_) {
+    return make_error(
+        ErrorCode::permission_denied,
+        fmt::format(R"(its cluster_id is "{:.80}", expected "{}")", body.cluster_id(), cluster_id_));
+  }
+  if (body.has_refusal()) return Event{.history_error = body.refusal().reason()};
+  // Another monitor may have been faster.
+  if (body.has_update() && body.update().epoch() > host_.get_map().get_epoch().value) {
+    auto changes = host_.apply_map_update(body.update());
+    SEQLINK_RETURN_IF_ERROR(changes);
+    map_digest_ = body.map_digest();
+    return Event{.changes = std::move(*changes)};
+  }
+  // Only a heartbeat shows that the monitor is in contact with the leader.
+  if (!body.has_heartbeat() || !contacted_monitors_.contains(monitor_name)) return Event{};
+  handle_heartbeat(monitor_name, body.heartbeat(), now);
+  return Event{.heartbeat = std::move(*body.mutable_heartbeat())};
+}
+
+void MapSubscriber::handle_heartbeat(const std::string& monitor_name, const map::proto::Heartbeat& heartbeat,
+                                     TimePoint now) {
+  const std::uint64_t epoch = host_.get_map().get_epoch().value;
+  behind_since_ = heartbeat.epoch() < epoch ? std::optional(behind_since_.value_or(now)) : std::nullopt;
+  if (now - behind_since_.value_or(now) > kMaxMonitorLag) {
+    SEQLINK_LOG(error,
+                "{} has seen map epoch {}, but {} is at epoch {}: the monitors may have lost committed data",
+                name_, epoch, monitor_name, heartbeat.epoch());
+  }
+  contacted_monitors_[monitor_name].heartbeat_time_ms = heartbeat.time_ms();
+  selector_.handle_reply(monitor_name, false, now);
+  if (monitor_name != selector_.get_target()) return;
+
+  // Sessions stay open until a monitor answers, so an outage of all of them causes no repeated handshakes.
+  std::erase_if(contacted_monitors_, [&](const auto& monitor) {
+    const std::string& name = monitor.first;
+    if (name == monitor_name) return false;
+    host_.close_monitor_session(name);
+    selector_.handle_connection_change(name, false, now);
+    return true;
+  });
+}
+
+void MapSubscriber::handle_connection_change(const std::string& monitor_name, bool is_connected,
+                                             TimePoint now) {
+  const auto contact = contacted_monitors_.find(monitor_name);
+  if (contact == contacted_monitors_.end()) return;
+  contact->second.is_connected = is_connected;
+  selector_.handle_connection_change(monitor_name, is_connected, now);
+}
+
+bool MapSubscriber::poll_monitor_change(TimePoint now) {
+  if (!selector_.poll_target_change(now)) return false;
+  SEQLINK_LOG(info, "{} changes to {}", name_, selector_.get_target());
+  return true;
+}
+
+void MapSubscriber::send_message(map::proto::MapMessage body, TimePoint now) {
+  body.set_cluster_id(cluster_id_);
+  body.set_map_digest(map_digest_);
+  selector_.handle_request_sent(now);
+  // A monitor whose answers are late may still pass statuses on, and under overload the handshakes with the
+  // others can take longer than the leader waits.
+  const bool is_target_connected = contacted_monitors_[selector_.get_target()].is_connected;
+  for (const auto& [name, contact] : contacted_monitors_) {
+    if (name != selector_.get_target() && (is_target_connected || !contact.is_connected)) continue;
+    if (body.has_status()) body.mutable_status()->set_echoed_time_ms(contact.heartbeat_time_ms);
+    host_.send_to_monitor(name, map::encode_map_message(body));
+  }
+}
+
+}  // namespace seqlink::cluster

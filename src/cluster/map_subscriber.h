@@ -1,0 +1,83 @@
+// Follows the map through one monitor at a time, for a daemon or a client, and fails over to another monitor.
+//
+// The owner sends one message each second, and the monitor answers with a heartbeat and the missing epochs.
+// Each message carries the cluster's ID and the digest of the latest epoch, so neither another cluster nor
+// one that has lost epochs can extend this map. Sans-I/O, and owned by one thread.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/monitor_selector.h"
+#include "map/daemon_map.h"
+
+namespace seqlink::cluster {
+
+using MapChanges = std::vector<const map::MapEntry*>;
+
+// No function may call back into the subscriber or its owner.
+class SubscriberHost {
+ public:
+  virtual ~SubscriberHost() = default;
+
+  // Opens a session if there is none. May drop the message while an earlier one waits for a connection.
+  virtual void send_to_monitor(const std::string& monitor_name, const Message& message) = 0;
+  virtual void close_monitor_session(const std::string& monitor_name) = 0;
+
+  // The host owns the map, because the application's threads read it.
+  [[nodiscard]] virtual const map::DaemonMap& get_map() const = 0;
+  [[nodiscard]] virtual Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) = 0;
+};
+
+class MapSubscriber {
+ public:
+  // What one message meant. At most one member has a value.
+  struct Event {
+    std::optional<MapChanges> changes;
+    std::optional<map::proto::Heartbeat> heartbeat;
+    std::optional<std::string> history_error;  // The monitors have lost an epoch of this map.
+  };
+
+  // `host` must outlive the subscriber. With an empty `cluster_id`, it takes that of the first answer.
+  // Precondition: `monitor_names` is not empty.
+  MapSubscriber(std::string name, std::string cluster_id, const std::vector<std::string>& monitor_names,
+                std::size_t first_monitor_index, SubscriberHost& host);
+
+  // Takes a message for which map::is_map_message holds.
+  [[nodiscard]] Event handle_message(const std::string& monitor_name, const Message& message, TimePoint now);
+  // Also call it with is_connected = false when the session resets.
+  void handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now);
+
+  // Returns true if it has changed its monitor. The owner then sends its message at once.
+  [[nodiscard]] bool poll_monitor_change(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return selector_.get_next_deadline().value_or(TimePoint::max());
+  }
+
+  // `body` holds a status or a subscription.
+  void send_message(map::proto::MapMessage body, TimePoint now);
+
+ private:
+  struct MonitorContact {
+    std::uint64_t heartbeat_time_ms = 0;  // From its latest heartbeat.
+    bool is_connected = false;
+  };
+
+  [[nodiscard]] Result<Event> handle_body(const std::string& monitor_name, map::proto::MapMessage body,
+                                          TimePoint now);
+  void handle_heartbeat(const std::string& monitor_name, const map::proto::Heartbeat& heartbeat,
+                        TimePoint now);
+
+  std::string name_;
+  std::string cluster_id_;
+  SubscriberHost& host_;
+  client::MonitorSelector selector_;
+  std::map<std::string, MonitorContact> contacted_monitors_;  // The monitors that have a session.
+  std::uint64_t map_digest_ = 0;
+  std::optional<TimePoint> behind_since_;  // Every heartbeat since then had an epoch below that of the map.
+};
+
+}  // namespace seqlink::cluster

@@ -1,0 +1,21 @@
+// The changes of the map that a daemon requests for itself. Stateless.
+#pragma once
+
+#include <optional>
+
+#include "map/daemon_map.h"
+
+namespace seqlink::map {
+
+// `entry` with `state` and `cause` in `epoch`. state_epoch changes only if the state does.
+[[nodiscard]] MapEntry change_state(MapEntry entry, DaemonState state, StateCause cause, MapEpoch epoch);
+
+// Whether the failure detector, and not the daemon's request alone, decides when `entry` is marked up.
+[[nodiscard]] bool is_suspected(const MapEntry& entry);
+
+// The sender's entry in the next epoch, or nothing if `status` changes nothing.
+// Precondition: `status` has been validated.
+[[nodiscard]] std::optional<MapEntry> make_requested_entry(const DaemonMap& map,
+                                                           const proto::DaemonStatus& status);
+
+}  // namespace seqlink::map
