@@ -17,7 +17,7 @@ LightDaemon::LightDaemon(const std::string& name, std::string host, const Creden
   context_ = {{name, true, defaults_.handshake_timeout, defaults_.connection_timeout,
                defaults_.session_timeout, &send_budget_, &inbox_budget_},
               {{1}, random()},
-              test::unwrap_result(transport::TlsContext::create(name, credentials, defaults_.security)),
+              test::unwrap_result(transport::Authenticator::create(name, credentials, defaults_.security)),
               &poller,
               this};
   cluster::AgentConfig config{.name = name,

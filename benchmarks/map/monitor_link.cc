@@ -18,11 +18,11 @@ std::shared_ptr<session::SessionState> MonitorLink::create_session() {
 }
 
 void MonitorLink::start_dial(Duration delay, bool /*is_urgent*/) {
-  if (!dial_socket_) dial_deadline_ = Clock::now() + delay;
+  if (!dial_socket_ && !setup_) dial_deadline_ = Clock::now() + delay;
 }
 
 void MonitorLink::cancel_dial() {
-  handshake_.reset();
+  setup_.reset();
   dial_socket_.close();
   dial_deadline_ = TimePoint::max();
 }
@@ -47,24 +47,29 @@ void MonitorLink::poll_socket(TimePoint now) {
 
 Result<void> MonitorLink::continue_dial(TimePoint now) {
   if (now >= dial_deadline_) {
-    if (dial_socket_) return make_error(ErrorCode::timed_out, "handshake_timeout expired");
+    if (dial_socket_ || setup_) return make_error(ErrorCode::timed_out, "handshake_timeout expired");
     auto socket = transport::start_connect("0.0.0.0", address_);
     SEQLINK_RETURN_IF_ERROR(socket);
     dial_socket_ = std::move(*socket);
     dial_deadline_ = now + context_.settings.handshake_timeout;
     return context_.poller->add_descriptor(dial_socket_.get(), EPOLLOUT, context_.poller_context);
   }
-  if (!dial_socket_) return {};
-  if (!handshake_) {
+  if (!dial_socket_ && !setup_) return {};
+  using State = transport::ConnectionSetup::State;
+  Result<State> state;
+  if (!setup_) {
     if (pollfd request{dial_socket_.get(), POLLOUT, 0}; ::poll(&request, 1, 0) == 0) return {};
     SEQLINK_RETURN_IF_ERROR(transport::get_connect_result(dial_socket_.get()));
     context_.poller->modify_descriptor(dial_socket_.get(), EPOLLIN, context_.poller_context);
-    handshake_.emplace(context_.tls_context, dial_socket_.get(), peer_.get_name());
+    state =
+        setup_.emplace(context_.authenticator, std::move(dial_socket_), peer_.get_name(), now).begin_dial();
+  } else {
+    state = setup_->receive_input();
   }
-  const Result<bool> is_finished = handshake_->continue_handshake();
-  SEQLINK_RETURN_IF_ERROR(is_finished);
-  if (!*is_finished) return {};
-  connection_.emplace(std::move(dial_socket_), handshake_->get_keys());
+  if (state == State::needs_tls_step) state = setup_->run_tls_step();
+  SEQLINK_RETURN_IF_ERROR(state);
+  if (*state != State::established) return {};
+  connection_ = setup_->take_connection().connection;
   cancel_dial();
   is_closed_ = false;
   connection_id_ = connection_id_.get_next();

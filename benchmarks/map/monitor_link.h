@@ -3,15 +3,15 @@
 #pragma once
 
 #include "session/peer.h"
+#include "transport/connection_setup.h"
 #include "transport/poller.h"
-#include "transport/tls.h"
 
 namespace seqlink::benchmark {
 
 struct ClientContext {
   session::PeerSettings settings;
   session::Identity identity;
-  std::shared_ptr<transport::TlsContext> tls_context;
+  std::shared_ptr<transport::Authenticator> authenticator;
   const transport::Poller* poller = nullptr;
   void* poller_context = nullptr;
 };
@@ -41,9 +41,9 @@ class MonitorLink final : private session::PeerHost {
   const ClientContext& context_;
   const Address address_;
   TimePoint dial_deadline_ = TimePoint::max();  // Its start, and then its timeout.
-  FileDescriptor dial_socket_;
-  std::optional<transport::TlsHandshake> handshake_;
-  std::optional<transport::Connection> connection_;
+  FileDescriptor dial_socket_;                  // Until it is connected.
+  std::optional<transport::ConnectionSetup> setup_;
+  std::unique_ptr<transport::Connection> connection_;
   session::ConnectionId connection_id_;
   bool is_closed_ = false;
   session::Peer peer_;

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "seqlink/error.h"
 
@@ -18,8 +19,18 @@ struct CertificateAuthority {
 // What one process needs. The certificate's common name is the process's name.
 struct Credentials {
   std::string ca_certificate_pem;  // One certificate, or several while the authority is being replaced.
-  std::string certificate_pem;
-  std::string private_key_pem;
+  std::string certificate_pem;     // May be followed by intermediate certificates.
+  std::string private_key_pem;     // ECDSA (P-256, P-384 or P-521), Ed25519, or RSA of at least 2,048 bits.
+};
+
+struct CertificateInfo {
+  std::string name;  // The common name.
+  // SHA-256 of the SubjectPublicKeyInfo, as 64 lower-case hexadecimal digits. Revocation uses it, because the
+  // holder of a certificate can change its ECDSA signature, and so the hash of the whole certificate.
+  std::string key_fingerprint;
+  std::chrono::sys_seconds expires_at;
+
+  friend bool operator==(const CertificateInfo&, const CertificateInfo&) = default;
 };
 
 // Offsets from the current wall-clock time. The default start tolerates clocks that run behind.
@@ -32,6 +43,9 @@ struct CertificateValidity {
                                                                         CertificateValidity validity = {});
 [[nodiscard]] Result<Credentials> issue_credentials(const CertificateAuthority& authority,
                                                     std::string_view name, CertificateValidity validity = {});
+
+// One entry for each certificate in `pem`. Errors: invalid_argument if there is none.
+[[nodiscard]] Result<std::vector<CertificateInfo>> describe_certificates(std::string_view pem);
 
 // A credentials directory holds ca.crt and, for each name, NAME.crt and NAME.key. The directory that
 // issues certificates also holds ca.key. The save functions create it, and write keys with mode 0600.

@@ -16,6 +16,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -248,8 +249,17 @@ class Messenger {
   // Aborts every connection, as Session::abort_connection does.
   void abort_connections();
 
-  // Uses `credentials` for later handshakes. No session is reset.
+  // Uses `credentials` for later handshakes, and closes the connections of peers whose authority they no
+  // longer hold. No session is reset.
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
+
+  // Replaces the set of revoked keys (CertificateInfo::key_fingerprint). A peer with one of them in its
+  // certificate chain loses its connections at once, and is refused, as when a certificate expires.
+  void set_revoked_keys(std::set<std::string> key_fingerprints);
+  // The process's certificate, its intermediates, then its authorities.
+  [[nodiscard]] std::vector<CertificateInfo> list_certificates() const;
+  // That of the newest connection with the peer's name. Takes time linear in the connection count.
+  [[nodiscard]] std::optional<CertificateInfo> get_peer_certificate(std::string_view peer_name) const;
 
   // See JoinPolicy::manual.
   void mark_joined();

@@ -50,12 +50,6 @@ template <typename Function>
   }
 }
 
-// Superseded by create_library_thread.
-template <typename Function>
-[[nodiscard]] std::thread start_library_thread(const char* name, Function function) {
-  return std::move(create_library_thread(name, std::move(function)).value());
-}
-
 // The calling thread then does not preempt another when it wakes, such as the busy daemon that woke it.
 inline void set_batch_policy() {
   const sched_param parameters{};

@@ -101,10 +101,22 @@ void Messenger::abort_connections() {
 
 Result<void> Messenger::replace_credentials(const Credentials& credentials) {
   SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("replace_credentials"));
-  auto context = transport::TlsContext::create(get_name(), credentials, runtime_->get_config().security);
-  SEQLINK_RETURN_IF_ERROR(context);
-  runtime_->get_connector().replace_tls_context(std::move(*context));
-  return {};
+  return runtime_->get_connector().get_authenticator().replace_credentials(credentials);
+}
+
+void Messenger::set_revoked_keys(std::set<std::string> key_fingerprints) {
+  if (is_in_child(*runtime_)) return;
+  runtime_->get_connector().get_authenticator().set_revoked_keys(std::move(key_fingerprints));
+}
+
+std::vector<CertificateInfo> Messenger::list_certificates() const {
+  if (is_in_child(*runtime_)) return {};
+  return runtime_->get_connector().get_authenticator().list_certificates();
+}
+
+std::optional<CertificateInfo> Messenger::get_peer_certificate(std::string_view peer_name) const {
+  if (is_in_child(*runtime_)) return std::nullopt;
+  return runtime_->get_connector().get_authenticator().get_peer_certificate(get_certificate_name(peer_name));
 }
 
 void Messenger::mark_joined() {

@@ -49,8 +49,9 @@ Runtime::Runtime(MessengerConfig config, Handlers handlers)
 
 Result<void> Runtime::start_threads(Messenger& messenger) {
   messenger_ = &messenger;
-  auto tls_context = transport::TlsContext::create(config_.name, config_.credentials, config_.security);
-  SEQLINK_RETURN_IF_ERROR(tls_context);
+  auto authenticator = transport::Authenticator::create(config_.name, config_.credentials, config_.security,
+                                                        config_.is_client);
+  SEQLINK_RETURN_IF_ERROR(authenticator);
   auto file = IncarnationFile::open(config_.is_client ? std::filesystem::path() : config_.data_directory);
   SEQLINK_RETURN_IF_ERROR(file);
   incarnation_file_ = std::move(*file);
@@ -77,8 +78,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) {
         if (auto result = handle_accepted(std::move(established)); !result)
           report_protocol_error(name, result.error());
       }};
-  connector_ = std::make_unique<transport::Connector>(std::move(*poller), std::move(*tls_context),
-                                                      config_.listen_address.ip, config_.handshake_timeout,
+  connector_ = std::make_unique<transport::Connector>(std::move(*poller), std::move(*authenticator), config_,
                                                       std::move(callbacks));
   connector_->set_joined(may_connect_to_any_peer());
   if (!config_.is_client) {
@@ -89,8 +89,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) {
   schedule_maintenance();
   if (handlers_.on_start) handlers_.on_start(messenger);
   for (const auto& loop : loops_) SEQLINK_RETURN_IF_ERROR(loop->start_threads());
-  connector_->start_thread();
-  return {};
+  return connector_->start_thread();
 }
 
 void Runtime::schedule_maintenance() {
@@ -262,11 +261,11 @@ void Runtime::handle_dialed(transport::EstablishedConnection established) {
   if (link) link->add_dialed_connection(std::move(established), listen_port);
 }
 
-void Runtime::handle_dial_failure(const std::string& peer_name, const std::string& error) {
+void Runtime::handle_dial_failure(const std::string& peer_name, const Error& error) {
   resolver_.handle_dial_failure(peer_name);
   const std::lock_guard lock(table_mutex_);
   if (const auto link = find_link(peer_name)) {
-    link->update_peer([&](session::Peer& peer) { peer.handle_dial_failure(error, Clock::now()); });
+    link->update_peer([&](session::Peer& peer) { peer.handle_dial_failure(error.message, Clock::now()); });
   }
 }
 

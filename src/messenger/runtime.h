@@ -72,7 +72,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   // Precondition: info.address, if set, is no host name.
   void update_resolved_peer(std::string_view peer_name, const PeerInfo& info);
   void handle_dialed(transport::EstablishedConnection established);
-  void handle_dial_failure(const std::string& peer_name, const std::string& error);
+  void handle_dial_failure(const std::string& peer_name, const Error& error);
   [[nodiscard]] Result<void> handle_accepted(transport::EstablishedConnection established);
   // These two need identity_mutex_.
   [[nodiscard]] Result<Incarnation> take_incarnation(Incarnation floor);

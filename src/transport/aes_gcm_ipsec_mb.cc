@@ -1,16 +1,13 @@
-// x86-64 only. Unlike OpenSSL 3.0, this library uses VAES and has no per-call parameter lookup.
+// Unlike OpenSSL 3.0, IPsec-MB uses VAES and has no per-call parameter lookup. It exists only for x86-64.
 // See journal/record-encryption.md.
-#include <intel-ipsec-mb.h>
-#include <openssl/crypto.h>
-
 #include "transport/aes_gcm.h"
 
-// The library exports these, but its header declares only their equivalents for older processors.
-extern "C" {
-decltype(aes_gcm_pre_128_sse) aes_gcm_pre_128_vaes_avx512;
-decltype(aes_gcm_enc_128_sse) aes_gcm_enc_128_vaes_avx512;
-decltype(aes_gcm_dec_128_sse) aes_gcm_dec_128_vaes_avx512;
-}
+#ifdef __x86_64__
+
+#include <intel-ipsec-mb.h>
+#include <nettle/memops.h>
+
+#include <optional>
 
 namespace seqlink::transport {
 namespace {
@@ -21,53 +18,71 @@ struct GcmFunctions {
   aes_gcm_enc_dec_t decrypt;
 };
 
-GcmFunctions select_functions() {
-  // Initializing a manager runs a self-test of every algorithm, which makes 3 MiB of their code resident.
-  if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2)
-    return {aes_gcm_pre_128_vaes_avx512, aes_gcm_enc_128_vaes_avx512, aes_gcm_dec_128_vaes_avx512};
+// init_mb_mgr_auto reads only CPUID, so it selects instructions whose registers the kernel has not enabled.
+// __builtin_cpu_supports also reads XCR0.
+std::optional<GcmFunctions> select_functions() {
+  if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul") || !__builtin_cpu_supports("avx2"))
+    return std::nullopt;
+  // A manager takes 200 KB, and these functions do not use it.
   const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
-  SEQLINK_ASSERT(manager != nullptr);
-  init_mb_mgr_auto(manager.get(), nullptr);
-  SEQLINK_ASSERT(manager->imb_errno == 0, "AES-GCM needs AES-NI: {}", imb_get_strerror(manager->imb_errno));
-  return {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
+  if (!manager) return std::nullopt;
+  if (__builtin_cpu_supports("avx512f")) {
+    init_mb_mgr_auto(manager.get(), nullptr);
+  } else {
+    init_mb_mgr_avx2(manager.get());
+  }
+  if (imb_get_errno(manager.get()) != 0) return std::nullopt;
+  return GcmFunctions{manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
 }
 
-const GcmFunctions& get_functions() {
-  static const GcmFunctions functions = select_functions();
-  return functions;
-}
+class IpsecMbAesGcm final : public AesGcm {
+ public:
+  IpsecMbAesGcm(const GcmFunctions& functions, const Key& key) : functions_(functions) {
+    functions_.expand_key(key.data(), &key_);
+  }
+  ~IpsecMbAesGcm() override { ::explicit_bzero(&key_, sizeof(key_)); }
 
-AesGcm::Tag transform_bytes(aes_gcm_enc_dec_t transform, const gcm_key_data& key, const AesGcm::Nonce& nonce,
-                            wire::Bytes associated_data, wire::MutableBytes bytes) {
-  auto* data = reinterpret_cast<std::uint8_t*>(bytes.data());
-  gcm_context_data context;
-  AesGcm::Tag tag{};
-  transform(&key, &context, data, data, bytes.size(), nonce.data(),
-            reinterpret_cast<const std::uint8_t*>(associated_data.data()), associated_data.size(), tag.data(),
-            tag.size());
-  return tag;
-}
+  Tag encrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes) override {
+    return transform_bytes(functions_.encrypt, nonce, associated_data, bytes);
+  }
+
+  bool decrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes,
+                     Tag tag) override {
+    const Tag computed = transform_bytes(functions_.decrypt, nonce, associated_data, bytes);
+    return memeql_sec(computed.data(), tag.data(), tag.size()) != 0;
+  }
+
+ private:
+  [[nodiscard]] Tag transform_bytes(aes_gcm_enc_dec_t transform, const Nonce& nonce,
+                                    wire::Bytes associated_data, wire::MutableBytes bytes) const {
+    auto* data = reinterpret_cast<std::uint8_t*>(bytes.data());
+    gcm_context_data context;
+    Tag tag{};
+    transform(&key_, &context, data, data, bytes.size(), nonce.data(),
+              reinterpret_cast<const std::uint8_t*>(associated_data.data()), associated_data.size(),
+              tag.data(), tag.size());
+    return tag;
+  }
+
+  const GcmFunctions functions_;
+  alignas(64) gcm_key_data key_{};
+};
 
 }  // namespace
 
-struct alignas(64) AesGcm::State {
-  gcm_key_data key;
-};
-
-AesGcm::AesGcm(const Key& key) : state_(std::make_unique<State>()) {
-  get_functions().expand_key(key.data(), &state_->key);
-}
-
-AesGcm::~AesGcm() { OPENSSL_cleanse(state_.get(), sizeof(State)); }
-
-AesGcm::Tag AesGcm::encrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes) {
-  return transform_bytes(get_functions().encrypt, state_->key, nonce, associated_data, bytes);
-}
-
-bool AesGcm::decrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes,
-                           Tag tag) {
-  const Tag computed = transform_bytes(get_functions().decrypt, state_->key, nonce, associated_data, bytes);
-  return CRYPTO_memcmp(computed.data(), tag.data(), tag.size()) == 0;
+std::unique_ptr<AesGcm> AesGcm::create_with_ipsec_mb(const Key& key) {
+  static const std::optional<GcmFunctions> functions = select_functions();
+  return functions ? std::make_unique<IpsecMbAesGcm>(*functions, key) : nullptr;
 }
 
 }  // namespace seqlink::transport
+
+#else
+
+namespace seqlink::transport {
+
+std::unique_ptr<AesGcm> AesGcm::create_with_ipsec_mb(const Key& /*key*/) { return nullptr; }
+
+}  // namespace seqlink::transport
+
+#endif

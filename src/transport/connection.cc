@@ -1,36 +1,85 @@
 #include "transport/connection.h"
 
+#include <pthread.h>
 #include <sys/socket.h>
 
 #include "transport/socket.h"
 
 namespace seqlink::transport {
+namespace {
 
-Connection::Connection(FileDescriptor socket, const ConnectionKeys& keys)
+// exit() destroys a thread_local object before the globals, whose destructors may still send. It leaves a
+// pthread key's value alone, and the end of a thread destroys that after every thread_local object.
+template <std::size_t kSize>
+wire::MutableBytes get_thread_buffer() {
+  static const pthread_key_t key = [] {
+    pthread_key_t created = 0;
+    const int status = ::pthread_key_create(&created, &std::free);
+    SEQLINK_ASSERT(status == 0, "pthread_key_create: error {}", status);
+    return created;
+  }();
+  void* buffer = ::pthread_getspecific(key);
+  if (buffer == nullptr) [[unlikely]] {
+    buffer = std::malloc(kSize);
+    SEQLINK_ASSERT(buffer != nullptr, "allocate {} bytes", kSize);
+    ::pthread_setspecific(key, buffer);
+  }
+  return {static_cast<std::byte*>(buffer), kSize};
+}
+
+}  // namespace
+
+Connection::Connection(FileDescriptor socket, std::unique_ptr<Authenticator::Registration> registration,
+                       const Secret& send_secret, wire::Bytes preamble)
     : socket_(std::move(socket)),
-      sender_(keys.security, keys.send_secret),
-      receiver_(keys.security, keys.receive_secret) {}
+      registration_(std::move(registration)),
+      unsent_(preamble.begin(), preamble.end()),
+      sender_(registration_->get_security(), send_secret) {}
+
+std::unique_ptr<Connection> Connection::create_dialed(FileDescriptor socket,
+                                                      Authenticator::Authentication authentication,
+                                                      wire::Bytes request) {
+  std::unique_ptr<Connection> connection(
+      new Connection(std::move(socket), std::move(authentication.registration),
+                     authentication.secrets.dialer_traffic_secret, request));
+  connection->reply_secret_ = authentication.secrets.reply_secret;
+  return connection;
+}
+
+std::unique_ptr<Connection> Connection::create_accepted(FileDescriptor socket,
+                                                        Authenticator::Authentication authentication,
+                                                        wire::Bytes input) {
+  SEQLINK_ASSERT(input.size() <= kMaxRecordBytes, "input size {}", input.size());
+  AcceptorReply reply{.next_dial_index = authentication.registration->get_next_dial_index()};
+  const Secret send_secret = seal_reply(reply, authentication.secrets.reply_secret);
+  std::unique_ptr<Connection> connection(new Connection(
+      std::move(socket), std::move(authentication.registration), send_secret, get_object_bytes(reply)));
+  connection->receiver_.emplace(connection->registration_->get_security(),
+                                authentication.secrets.dialer_traffic_secret);
+  connection->partial_record_.assign(input.begin(), input.end());
+  return connection;
+}
 
 void Connection::close_socket() {
   // With unread bytes, close would send a reset and discard the unsent ones.
   std::array<std::byte, 64> idle_record{};
   if (is_idle_record_ignored_) ::recv(socket_.get(), idle_record.data(), idle_record.size(), 0);
+  registration_.reset();
   socket_.close();
 }
 
 void Connection::update_readable_threshold(std::size_t max_frame_size) {
-  const std::size_t threshold = receiver_.get_overhead_bytes() + wire::kIdleFrameBytes + 1;
+  const std::size_t threshold = receiver_->get_overhead_bytes() + wire::kIdleFrameBytes + 1;
   // The last bytes of a record must wake the reader, however few they are.
   const bool should_ignore =
-      partial_record_.empty() || receiver_.get_record_size(partial_record_, max_frame_size).value_or(0) >=
+      partial_record_.empty() || receiver_->get_record_size(partial_record_, max_frame_size).value_or(0) >=
                                      partial_record_.size() + threshold;
   if (std::exchange(is_idle_record_ignored_, should_ignore) != should_ignore)
     set_readable_threshold(socket_.get(), should_ignore ? threshold : 1);
 }
 
 wire::MutableBytes Connection::get_send_buffer() {
-  thread_local const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kMaxRecordBytes);
-  return {buffer.get(), kMaxRecordBytes};
+  return get_thread_buffer<kMaxRecordsPerSend * kMaxRecordBytes>();
 }
 
 std::size_t Connection::send_bytes(wire::Bytes bytes) {
@@ -41,6 +90,12 @@ std::size_t Connection::send_bytes(wire::Bytes bytes) {
   return 0;
 }
 
+void Connection::send_or_queue_bytes(wire::Bytes bytes) {
+  if (unsent_.empty()) bytes = bytes.subspan(send_bytes(bytes));
+  unsent_.insert(unsent_.end(), bytes.begin(), bytes.end());
+  if (!std::exchange(has_sent_record_, true) && !unsent_.empty()) send_unsent_bytes();
+}
+
 void Connection::send_unsent_bytes() {
   const auto sent_size = static_cast<std::ptrdiff_t>(send_bytes(unsent_));
   unsent_ = std::vector<std::byte>(unsent_.begin() + sent_size, unsent_.end());
@@ -48,13 +103,28 @@ void Connection::send_unsent_bytes() {
 
 Result<wire::MutableBytes> Connection::receive_bytes() {
   // One read is bounded, so that a bulk stream cannot keep the thread from other connections.
-  constexpr std::size_t kBufferSize = 2 * kMaxRecordBytes;
-  thread_local const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kBufferSize);
-  std::byte* end = std::copy(partial_record_.begin(), partial_record_.end(), buffer.get());
-  const ssize_t size = ::recv(socket_.get(), end, kBufferSize - partial_record_.size(), 0);
+  const wire::MutableBytes buffer = get_thread_buffer<2 * kMaxRecordBytes>();
+  std::byte* end = std::copy(partial_record_.begin(), partial_record_.end(), buffer.data());
+  __builtin_prefetch(registration_.get());
+  const ssize_t size = ::recv(socket_.get(), end, buffer.size() - partial_record_.size(), 0);
+  if (const Error* cause = registration_->get_end_cause()) return tl::unexpected(*cause);
   if (size == 0) return make_error(ErrorCode::io_error, "the peer closed the connection");
   if (size < 0 && errno != EAGAIN) return make_system_error("receive");
-  return wire::MutableBytes(buffer.get(), end + std::max(size, ssize_t{0}));
+  return wire::MutableBytes(buffer.data(), end + std::max(size, ssize_t{0}));
+}
+
+Result<void> Connection::receive_reply(wire::MutableBytes& input) {
+  const auto reply = parse_reply(input);
+  if (reply && !*reply) return {};
+  const Result<Secret> secret = reply ? open_reply(**reply, *reply_secret_) : tl::unexpected(reply.error());
+  // A close or a timeout, which overload causes, says nothing about the secrets. Only an answer erases them.
+  if (!secret) registration_->erase_secrets();
+  SEQLINK_RETURN_IF_ERROR(secret);
+  registration_->handle_reply(**reply);
+  receiver_.emplace(registration_->get_security(), *secret);
+  reply_secret_.reset();
+  input = input.subspan(sizeof(AcceptorReply));
+  return {};
 }
 
 }  // namespace seqlink::transport

@@ -1,4 +1,6 @@
-// A TCP connection after its TLS handshake, as a stream of records. Not thread-safe.
+// An authenticated TCP connection, as a stream of records.
+//
+// One thread may send while another receives: the two directions share no mutable state.
 //
 // Records are built and opened in per-thread buffers. A connection holds memory of its own only while a
 // record is partly sent or partly received.
@@ -10,74 +12,109 @@
 
 #include "common/file.h"
 #include "common/result.h"
+#include "transport/authenticator.h"
 #include "transport/record_codec.h"
 
 namespace seqlink::transport {
 
-struct ConnectionKeys {
-  Security security = Security::encrypted;
-  TrafficSecret send_secret{};
-  TrafficSecret receive_secret{};
-};
-
 class Connection {
  public:
-  Connection(FileDescriptor socket, const ConnectionKeys& keys);
+  static constexpr std::size_t kMaxRecordsPerSend = 4;
+
+  // The dialer's end, which can send at once. `request` is empty or a ResumeRequest, and leaves with the
+  // first record.
+  [[nodiscard]] static std::unique_ptr<Connection> create_dialed(FileDescriptor socket,
+                                                                 Authenticator::Authentication authentication,
+                                                                 wire::Bytes request);
+  // The acceptor's end. Its AcceptorReply leaves with its first record. `input` was read from the socket
+  // together with the handshake, and has at most kMaxRecordBytes.
+  [[nodiscard]] static std::unique_ptr<Connection> create_accepted(
+      FileDescriptor socket, Authenticator::Authentication authentication, wire::Bytes input);
 
   // Calls write_frames(wire::FrameWriter&), which must write a frame, and sends the result as one record.
   // What the socket does not take stays here. A write error is left for receive_records to report, so that
   // the frames that the peer sent before it closed are still read. Returns the record's size.
   template <typename WriteFrames>
   std::size_t send_record(WriteFrames&& write_frames) {
-    const wire::MutableBytes buffer = get_send_buffer();
-    wire::FrameWriter writer(buffer.subspan(kRecordHeaderBytes, wire::kMaxRecordFrameBytes));
-    write_frames(writer);
-    const wire::Bytes record = sender_.seal_record(buffer, writer.get_written_bytes().size());
-    const std::size_t sent_size = has_unsent_bytes() ? 0 : send_bytes(record);
-    unsent_.insert(unsent_.end(), record.begin() + static_cast<std::ptrdiff_t>(sent_size), record.end());
-    return record.size();
+    return send_records([&](wire::FrameWriter& writer) {
+      write_frames(writer);
+      return false;
+    });
   }
 
-  [[nodiscard]] bool has_unsent_bytes() const { return !unsent_.empty(); }
+  // The same for up to kMaxRecordsPerSend records in one system call: write_frames writes one record in each
+  // call, and returns whether another follows. Encryption starts after its last call. Returns the total size.
+  template <typename WriteFrames>
+  std::size_t send_records(WriteFrames&& write_frames) {
+    const wire::MutableBytes buffer = get_send_buffer();
+    std::array<std::size_t, kMaxRecordsPerSend> frame_sizes{};
+    std::size_t record_count = 0;
+    std::size_t size = 0;
+    for (bool has_more = true; has_more && record_count < kMaxRecordsPerSend; ++record_count) {
+      wire::FrameWriter writer(buffer.subspan(size + kRecordHeaderBytes, wire::kMaxRecordFrameBytes));
+      has_more = write_frames(writer);
+      frame_sizes[record_count] = writer.get_written_bytes().size();
+      size += frame_sizes[record_count] + sender_.get_overhead_bytes();
+    }
+    for (std::size_t index = 0, offset = 0; index < record_count; ++index)
+      offset += sender_.seal_record(buffer.subspan(offset), frame_sizes[index]).size();
+    send_or_queue_bytes(buffer.first(size));
+    return size;
+  }
+
+  [[nodiscard]] bool has_unsent_bytes() const { return !unsent_.empty() && has_sent_record_; }
   void send_unsent_bytes();
 
   // Reads the socket once, and calls handle_frames(wire::Bytes) for each whole record until it returns false.
   // After an error or a false, the connection must be closed.
+  // Errors: io_error, protocol_error, permission_denied (either certificate is not trusted), and unavailable:
+  // a secret is gone, and a new dial, which uses certificates, needs no backoff.
   template <typename HandleFrames>
   [[nodiscard]] Result<void> receive_records(std::size_t max_frame_size, HandleFrames&& handle_frames) {
     auto input = receive_bytes();
     SEQLINK_RETURN_IF_ERROR(input);
-    while (!input->empty()) {
-      const auto record_size = receiver_.get_record_size(*input, max_frame_size);
+    if (!receiver_) SEQLINK_RETURN_IF_ERROR(receive_reply(*input));
+    while (receiver_ && !input->empty()) {
+      const auto record_size = receiver_->get_record_size(*input, max_frame_size);
       SEQLINK_RETURN_IF_ERROR(record_size);
       if (*record_size == 0 || *record_size > input->size()) break;
-      const auto frames = receiver_.open_record(input->first(*record_size));
+      const auto frames = receiver_->open_record(input->first(*record_size));
       SEQLINK_RETURN_IF_ERROR(frames);
       if (!handle_frames(*frames)) return {};
       *input = input->subspan(*record_size);
     }
     partial_record_ = std::vector<std::byte>(input->begin(), input->end());
-    update_readable_threshold(max_frame_size);
+    if (receiver_) update_readable_threshold(max_frame_size);
     return {};
   }
 
   [[nodiscard]] bool has_partial_record() const { return !partial_record_.empty(); }
   [[nodiscard]] int get_socket() const { return socket_.get(); }
+  // Only the destructor may follow.
   void close_socket();
 
  private:
+  Connection(FileDescriptor socket, std::unique_ptr<Authenticator::Registration> registration,
+             const Secret& send_secret, wire::Bytes preamble);
+
   [[nodiscard]] static wire::MutableBytes get_send_buffer();
   [[nodiscard]] std::size_t send_bytes(wire::Bytes bytes);
+  void send_or_queue_bytes(wire::Bytes bytes);
   // Returns the partial record followed by the new bytes.
   [[nodiscard]] Result<wire::MutableBytes> receive_bytes();
+  // Once `input` starts with a whole AcceptorReply, removes it and creates receiver_.
+  [[nodiscard]] Result<void> receive_reply(wire::MutableBytes& input);
   void update_readable_threshold(std::size_t max_frame_size);
 
   FileDescriptor socket_;
   bool is_idle_record_ignored_ = false;
+  bool has_sent_record_ = false;  // Until then, unsent_ holds the request or the reply.
+  std::unique_ptr<Authenticator::Registration> registration_;  // Destroyed before socket_.
   std::vector<std::byte> unsent_;
   std::vector<std::byte> partial_record_;
   RecordCodec sender_;
-  RecordCodec receiver_;
+  std::optional<RecordCodec> receiver_;
+  std::optional<Secret> reply_secret_;  // Set exactly while receiver_ is not.
 };
 
 }  // namespace seqlink::transport

@@ -1,10 +1,11 @@
-// The thread that listens, dials and runs TLS handshakes, so that their CPU time stays off the data path.
+// The thread that listens, dials and authenticates connections, so that their CPU time stays off the data
+// path.
 //
 // Public functions are thread-safe and never wait for the thread, except stop_thread. Callbacks run on the
 // thread with no lock held. Connections that have not proved a name are bounded in count, size and time.
 //
-// Under overload, handshakes that have begun go first, then reconnects, then first connections. Serving all
-// in turn would make all of them time out. See journal/dial-congestion.md.
+// A resumption is served at once. Certificate handshakes wait in a queue, those that have begun first: under
+// overload, serving all in turn would make all of them time out. See journal/dial-congestion.md.
 #pragma once
 
 #include <atomic>
@@ -12,135 +13,141 @@
 #include <list>
 #include <map>
 #include <mutex>
-#include <random>
 #include <set>
 #include <thread>
 
 #include "seqlink/status.h"
+#include "transport/connection_setup.h"
+#include "transport/dial_queue.h"
 #include "transport/dial_window.h"
-#include "transport/poller.h"
-#include "transport/tls.h"
+#include "transport/handshake_workers.h"
+#include "transport/listeners.h"
 
 namespace seqlink::transport {
-
-struct EstablishedConnection {
-  std::unique_ptr<Connection> connection;
-  std::string certificate_name;
-  TimePoint started_at;
-  std::vector<std::byte> first_frames;  // Accepted connections only: the dialer's first record.
-};
 
 class Connector {
  public:
   struct Callbacks {
     std::function<void(EstablishedConnection)> on_dialed;
-    std::function<void(const std::string& peer_name, const std::string& error)> on_dial_failed;
+    // The code is connection_refused, permission_denied (a certificate), timed_out, protocol_error or
+    // io_error.
+    std::function<void(const std::string& peer_name, const Error& error)> on_dial_failed;
     std::function<void(EstablishedConnection)> on_accepted;
   };
 
-  Connector(Poller poller, std::shared_ptr<TlsContext> tls_context, std::string source_ip,
-            Duration handshake_timeout, Callbacks callbacks);
+  // Uses listen_address.ip, handshake_timeout and peer_prefix_before_join of `config`.
+  Connector(Poller poller, std::shared_ptr<Authenticator> authenticator, const MessengerConfig& config,
+            Callbacks callbacks);
   Connector(const Connector&) = delete;
   Connector& operator=(const Connector&) = delete;
 
-  void start_thread();
-  // Closes the listener and every attempt. Must not be called from a callback.
+  [[nodiscard]] Result<void> start_thread();
+  // Closes the listeners and every attempt. Must not be called from a callback.
   void stop_thread();
 
-  // Listens on `address`, and returns it with the actual port. The current listener accepts for 2 s more.
-  [[nodiscard]] Result<Address> replace_listener(const Address& address);
-  void replace_tls_context(std::shared_ptr<TlsContext> tls_context);
+  // See Listeners.
+  [[nodiscard]] Result<Address> replace_listener(const Address& address) {
+    return listeners_.replace_listener(address);
+  }
+  [[nodiscard]] Result<Address> add_listener(const Address& address) {
+    return listeners_.add_listener(address);
+  }
+  [[nodiscard]] Authenticator& get_authenticator() const { return *authenticator_; }
   // At most one dial exists for each name. See session::PeerHost::start_dial.
   void start_dial(const std::string& peer_name, const Address& address, Duration delay, bool is_urgent);
   void cancel_dial(const std::string& peer_name);
-  // A process that has not joined refuses most peers after their handshake. So while `is_joined` is false,
-  // reconnects that need certificates wait for the join, for at most a quarter of handshake_timeout.
+  // A process that has not joined refuses most peers, which then back off. So while `is_joined` is false,
+  // their connections wait for the join, for at most a quarter of handshake_timeout.
   void set_joined(bool is_joined);
   void post_task(std::function<void()> task);
   void add_metrics(MessengerMetrics& metrics) const;
 
  private:
-  struct Attempt {
-    std::string dialed_name;  // Empty for an accepted connection.
-    Address address;
-    TimePoint started_at;
-    FileDescriptor socket;
-    std::unique_ptr<TlsHandshake> handshake;
-    EstablishedConnection result;  // Has the socket once TLS has finished.
-    std::list<Attempt>::iterator position;
-    std::optional<TimePoint> cancelled_at;  // Dials only.
-    // Accepted connections only.
-    TimePoint connected_at;             // Before its time in the listener's backlog.
-    std::optional<KeyOffer> key_offer;  // Set when its ClientHello arrives.
+  enum class Stage {
+    connecting,
+    awaiting_input,
+    awaiting_tls_step,
+    running_tls_step,
+    awaiting_join,
+    refused
   };
-  // Accepted connections with a ClientHello that is not answered yet, oldest first.
-  using HelloQueue = std::set<std::pair<TimePoint, Attempt*>>;
+  struct Attempt;
+  using Attempts = std::list<std::shared_ptr<Attempt>>;  // Oldest first. A worker shares a running one.
+  // Whether the handshake has not begun, then its age.
+  using TlsQueue = std::multimap<std::pair<bool, TimePoint>, Attempt*>;
 
-  struct DialQueue {
-    bool is_urgent = false;
-    bool is_redial = false;                       // A handshake with the peer has succeeded before.
-    std::multimap<TimePoint, std::string> names;  // By earliest start.
-  };
-  struct QueuedDial {
-    Address address;
-    DialQueue* queue = nullptr;
-    std::multimap<TimePoint, std::string>::iterator position;
+  struct Attempt {
+    Attempt(std::shared_ptr<Authenticator> authenticator, FileDescriptor descriptor, std::string name);
+
+    const std::string dialed_name;  // Empty for an accepted connection.
+    const TimePoint started_at = Clock::now();
+    const int socket;
+    ConnectionSetup setup;  // The only member that a worker uses.
+    Address address;        // Dials only.
+    Stage stage = Stage::awaiting_input;
+    bool is_polled = false;
+    Attempts* list = nullptr;  // Null once it is removed.
+    Attempts::iterator position;
+    TlsQueue::iterator tls_position;            // In Stage::awaiting_tls_step.
+    ConnectionSetup::State state_after_join{};  // In Stage::awaiting_join.
+    std::optional<TimePoint> cancelled_at;      // Dials only.
+    TimePoint connected_at = started_at;        // Before its time in the listener's backlog.
+    TimePoint awaited_since = started_at;       // The peer has owed its next flight since then.
   };
 
   void run_loop();
-  [[nodiscard]] Duration draw_idle_dial_delay();
   // Returns false if no dial to `peer_name` is running afterwards.
-  [[nodiscard]] bool continue_running_dial(const std::string& peer_name, const Address& address,
-                                           bool is_urgent);
-  void remove_queued_dial(const std::string& peer_name);
-  // These five return when they next have work.
-  [[nodiscard]] TimePoint answer_client_hellos();
-  [[nodiscard]] TimePoint begin_due_dials(TimePoint now);
-  [[nodiscard]] TimePoint expire_attempts(std::list<Attempt>& attempts, TimePoint now);
+  [[nodiscard]] bool continue_running_dial(const std::string& peer_name, const Address& address);
+  // These return when they next have work.
+  [[nodiscard]] TimePoint run_tls_steps();
+  [[nodiscard]] TimePoint expire_attempts(Attempts& attempts, TimePoint now);
   [[nodiscard]] TimePoint close_cancelled_dials(TimePoint now);
+  [[nodiscard]] TimePoint end_join_waits(TimePoint now);
   [[nodiscard]] TimePoint update_accepting(TimePoint now);
-  void begin_dial(const std::string& peer_name, const Address& address);
-  void accept_connections(const FileDescriptor& listener);
-  void close_previous_listener();  // Precondition: mutex_ is held.
-  [[nodiscard]] HelloQueue& get_hello_queue(KeyOffer key_offer);
-  void add_attempt(std::list<Attempt>& attempts, Attempt attempt, std::uint32_t events);
-  // Returns true when the attempt has its result.
-  [[nodiscard]] Result<bool> continue_attempt(Attempt& attempt);
-  [[nodiscard]] static Result<bool> receive_first_record(Attempt& attempt);
-  void handle_attempt_event(Attempt& attempt, std::uint32_t events);
-  void advance_attempt(Attempt& attempt);
-  void fail_attempt(Attempt& attempt, const Error& error);
-  Attempt remove_attempt(Attempt& attempt);
 
+  [[nodiscard]] TimePoint get_next_start(DialClass dial_class) const;
+  void begin_due_dials(TimePoint now);
+  void begin_dial(DialClass dial_class);
+  void accept_connections();
+  [[nodiscard]] Attempt& add_attempt(Attempts& attempts, FileDescriptor socket,
+                                     const std::string& dialed_name);
+  [[nodiscard]] bool must_wait_for_join(const Attempt& attempt, ConnectionSetup::State state) const;
+  void report_failure(const Attempt& attempt, const Error& error);
+  // Each of these may remove `attempt`, and no other.
+  void handle_socket_event(Attempt& attempt);
+  void handle_setup_state(Attempt& attempt, const Result<ConnectionSetup::State>& state);
+  void wait_for_event(Attempt& attempt, Stage stage, std::uint32_t events);
+  void finish_attempt(Attempt& attempt);
+  void fail_attempt(Attempt& attempt, const Error& error);
+  void close_after_refusal(Attempt& attempt);
+  std::shared_ptr<Attempt> remove_attempt(Attempt& attempt);
+
+  const std::shared_ptr<Authenticator> authenticator_;
   const std::string source_ip_;
+  const std::string peer_prefix_before_join_;
   const Duration handshake_timeout_;
+  const std::size_t max_accept_count_;
   const Callbacks callbacks_;
   Poller poller_;
+  Listeners listeners_{poller_};
   std::thread thread_;
-  std::atomic<std::uint64_t> resumed_count_ = 0;
   std::atomic<std::uint64_t> failed_accept_count_ = 0;
   std::atomic<std::uint64_t> accept_error_count_ = 0;
 
-  std::mutex mutex_;  // Guards the members down to tasks_. A leaf lock.
+  std::mutex mutex_;  // Guards the next two members. A leaf lock.
   bool is_stopping_ = false;
-  bool is_accepting_ = true;
-  FileDescriptor listener_;
-  FileDescriptor previous_listener_;
-  TimePoint previous_listener_deadline_;
   std::vector<std::function<void()>> tasks_;
 
   // Owned by the thread.
-  std::shared_ptr<TlsContext> tls_context_;
-  std::list<Attempt> dials_;  // Oldest first, like accepts_.
-  std::list<Attempt> accepts_;
-  std::array<HelloQueue, 3> hello_queues_;  // By KeyOffer.
-  bool is_joined_ = true;
+  Attempts resumption_dials_;
+  Attempts certificate_dials_;
+  Attempts accepts_;
   std::map<std::string, Attempt*> dials_by_name_;
-  std::map<std::string, QueuedDial> queued_dials_;
-  // In order of priority.
-  std::array<DialQueue, 4> dial_queues_{{{true, true}, {true, false}, {false, true}, {false, false}}};
+  TlsQueue tls_queue_;
+  DialQueue dial_queue_;
   DialWindow dial_window_;
-  std::minstd_rand random_{std::random_device()()};
+  HandshakeWorkers workers_;
+  bool is_joined_ = true;
   TimePoint accept_retry_at_;
 };
 

@@ -32,6 +32,8 @@ bool add_extension(X509* certificate, X509* issuer, int nid, const char* value) 
 Result<CertificateAuthority> create_certificate(std::string_view name, CertificateValidity validity,
                                                 X509* issuer, EVP_PKEY* issuer_key) {
   SEQLINK_RETURN_IF_ERROR(validate_name(name));
+  const transport::OpenSslScope scope;
+  SEQLINK_RETURN_IF_ERROR(scope);
   const OpenSslPointer<EVP_PKEY> key(EVP_EC_gen("P-256"));
   const OpenSslPointer<X509> owner(X509_new());
   X509* certificate = owner.get();
@@ -58,7 +60,8 @@ Result<CertificateAuthority> create_certificate(std::string_view name, Certifica
       add_extension(certificate, issuer, NID_key_usage,
                     is_authority ? "critical,keyCertSign" : "critical,digitalSignature") &&
       add_extension(certificate, issuer, NID_subject_key_identifier, "hash") &&
-      (is_authority || add_extension(certificate, issuer, NID_authority_key_identifier, "keyid")) &&
+      (is_authority || X509_get0_subject_key_id(issuer) == nullptr ||
+       add_extension(certificate, issuer, NID_authority_key_identifier, "keyid")) &&
       X509_sign(certificate, issuer_key, EVP_sha256()) > 0 &&
       PEM_write_bio_X509(certificate_pem.get(), certificate) == 1 &&
       PEM_write_bio_PrivateKey(key_pem.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1;
@@ -98,6 +101,8 @@ Result<CertificateAuthority> create_certificate_authority(std::string_view clust
 
 Result<Credentials> issue_credentials(const CertificateAuthority& authority, std::string_view name,
                                       CertificateValidity validity) {
+  const transport::OpenSslScope scope;
+  SEQLINK_RETURN_IF_ERROR(scope);
   const auto issuer =
       transport::read_certificate(transport::make_memory_bio(authority.certificate_pem).get());
   const auto issuer_key = transport::parse_private_key(authority.private_key_pem);
@@ -109,6 +114,17 @@ Result<Credentials> issue_credentials(const CertificateAuthority& authority, std
   SEQLINK_RETURN_IF_ERROR(issued);
   return Credentials{authority.certificate_pem, std::move(issued->certificate_pem),
                      std::move(issued->private_key_pem)};
+}
+
+Result<std::vector<CertificateInfo>> describe_certificates(std::string_view pem) {
+  const transport::OpenSslScope scope;
+  SEQLINK_RETURN_IF_ERROR(scope);
+  std::vector<CertificateInfo> descriptions;
+  for (const auto& certificate : transport::parse_certificates(pem, nullptr))
+    descriptions.push_back(transport::describe_certificate(certificate.get()));
+  if (descriptions.empty())
+    return make_error(ErrorCode::invalid_argument, "the text holds no PEM certificate");
+  return descriptions;
 }
 
 Result<void> save_certificate_authority(const std::filesystem::path& directory,

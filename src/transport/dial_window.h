@@ -1,4 +1,5 @@
-// Congestion control for dials: how many may be in their handshake at once, and how long each one counts.
+// Congestion control for dials with certificates: how many may be in their handshake at once, and how long
+// each one counts.
 //
 // When many daemons share the CPU, the queues of their handshakes can outgrow handshake_timeout, and every
 // handshake then fails after its CPU time is spent. The signal is how long a peer's reply waits for this

@@ -1,7 +1,6 @@
 // Ownership and error helpers for OpenSSL.
 #pragma once
 
-#include <openssl/core_dispatch.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
@@ -9,20 +8,46 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
+
+#include "seqlink/credentials.h"
 
 namespace seqlink::transport {
 
+// Every use of OpenSSL's global state is inside a scope, which may be nested.
+//
+// If the host process has initialized OpenSSL before this library, exit() frees that state while library
+// threads and the destructors of globals still run. That cleanup waits for the open scopes, and later scopes
+// are false.
+class OpenSslScope {
+ public:
+  OpenSslScope();
+  OpenSslScope(const OpenSslScope&) = delete;
+  OpenSslScope& operator=(const OpenSslScope&) = delete;
+  ~OpenSslScope();
+
+  explicit operator bool() const { return is_usable_; }
+  // With operator bool, this makes a scope an argument for SEQLINK_RETURN_IF_ERROR.
+  [[nodiscard]] static Error error() { return {ErrorCode::shutting_down, "the process is exiting"}; }
+
+ private:
+  bool is_usable_;
+};
+
 struct OpenSslDeleter {
-  void operator()(BIO* object) const { BIO_free(object); }
-  void operator()(EVP_CIPHER_CTX* object) const { EVP_CIPHER_CTX_free(object); }
-  void operator()(EVP_MAC* object) const { EVP_MAC_free(object); }
-  void operator()(EVP_MAC_CTX* object) const { EVP_MAC_CTX_free(object); }
-  void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
-  void operator()(SSL* object) const { SSL_free(object); }
-  void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }
-  void operator()(X509* object) const { X509_free(object); }
-  void operator()(X509_EXTENSION* object) const { X509_EXTENSION_free(object); }
-  void operator()(X509_STORE_CTX* object) const { X509_STORE_CTX_free(object); }
+  template <typename T>
+  void operator()(T* object) const {
+    if (const OpenSslScope scope; scope) free_object(object);
+  }
+
+  static void free_object(BIO* object) { BIO_free(object); }
+  static void free_object(EVP_CIPHER_CTX* object) { EVP_CIPHER_CTX_free(object); }
+  static void free_object(EVP_PKEY* object) { EVP_PKEY_free(object); }
+  static void free_object(SSL* object) { SSL_free(object); }
+  static void free_object(SSL_CTX* object) { SSL_CTX_free(object); }
+  static void free_object(X509* object) { X509_free(object); }
+  static void free_object(X509_EXTENSION* object) { X509_EXTENSION_free(object); }
+  static void free_object(X509_STORE_CTX* object) { X509_STORE_CTX_free(object); }
 };
 
 template <typename T>
@@ -33,11 +58,6 @@ inline std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
   return reason != nullptr ? reason : "the connection was closed";
-}
-
-template <typename Function>
-OSSL_DISPATCH make_dispatch_entry(int function_id, Function* function) {
-  return {function_id, reinterpret_cast<void (*)()>(function)};
 }
 
 inline OpenSslPointer<BIO> make_memory_bio(std::string_view text) {
@@ -63,5 +83,10 @@ inline OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem) {
   return OpenSslPointer<EVP_PKEY>(
       PEM_read_bio_PrivateKey(make_memory_bio(pem).get(), nullptr, nullptr, &passphrase));
 }
+
+// The certificates in `pem`, up to the first invalid one.
+[[nodiscard]] std::vector<OpenSslPointer<X509>> parse_certificates(std::string_view pem,
+                                                                   OSSL_LIB_CTX* library_context);
+[[nodiscard]] CertificateInfo describe_certificate(const X509* certificate);
 
 }  // namespace seqlink::transport

@@ -1,33 +1,26 @@
 #include "transport/record_codec.h"
 
 #include <isa-l/crc.h>
-#include <openssl/hmac.h>
 
 #include <cstring>
 
 namespace seqlink::transport {
 
-RecordCodec::RecordCodec(Security security, const TrafficSecret& secret) : secret_(secret) {
+RecordCodec::RecordCodec(Security security, const Secret& secret) : secret_(secret) {
   if (security == Security::encrypted) derive_next_key();
 }
 
 void RecordCodec::derive_next_key() {
-  struct {
-    TrafficSecret next_secret;
+  struct KeyMaterial {
+    Secret next_secret;
     AesGcm::Key key;
     AesGcm::Nonce nonce_base;
-    std::array<unsigned char, 4> unused;
-  } material;
-  static_assert(sizeof(material) == 64);
-  constexpr std::string_view kLabel = "seqlink record key";
-  const unsigned char* output = HMAC(EVP_sha512(), secret_.data(), sizeof(secret_),
-                                     reinterpret_cast<const unsigned char*>(kLabel.data()), kLabel.size(),
-                                     reinterpret_cast<unsigned char*>(&material), nullptr);
-  SEQLINK_ASSERT(output != nullptr);
+  };
+  auto material = derive_keys<KeyMaterial>(secret_, "seqlink2 record");
   secret_ = material.next_secret;
   nonce_base_ = material.nonce_base;
-  cipher_.emplace(material.key);
-  OPENSSL_cleanse(&material, sizeof(material));
+  cipher_ = AesGcm::create(material.key);
+  ::explicit_bzero(material.key.data(), material.key.size());
 }
 
 AesGcm::Nonce RecordCodec::take_nonce() {
@@ -68,11 +61,6 @@ Result<std::size_t> RecordCodec::get_record_size(wire::Bytes input, std::size_t 
   std::memcpy(&frame_size, input.data(), sizeof(frame_size));
   if (frame_size != 0 && frame_size <= max_frame_size)
     return kRecordHeaderBytes + frame_size + get_trailer_size();
-  // A TLS 1.3 client finishes before the server has checked its certificate, so the alert arrives here.
-  constexpr std::uint32_t kTlsRecordPrefix = 0x00030317;
-  if (record_number_ == 0 && frame_size == kTlsRecordPrefix) {
-    return make_error(ErrorCode::permission_denied, "the peer refused the certificate of this process");
-  }
   return make_error(ErrorCode::protocol_error,
                     fmt::format("record size {} is outside 1 to {}", frame_size, max_frame_size));
 }

@@ -1,14 +1,15 @@
-// The record layer that follows the TLS handshake, for one direction of one connection. Not thread-safe.
+// The record layer that follows the handshake, for one direction of one connection. Not thread-safe.
 //
 // A record is a 32-bit frame size, the frames, and a trailer: an AES-128-GCM tag, or a CRC32C. The record's
 // number enters both, so a removed, repeated or reordered record fails its check.
 #pragma once
 
 #include <array>
-#include <optional>
+#include <memory>
 
 #include "seqlink/config.h"
 #include "transport/aes_gcm.h"
+#include "transport/secret.h"
 
 namespace seqlink::transport {
 
@@ -16,14 +17,12 @@ inline constexpr std::size_t kRecordHeaderBytes = 4;
 inline constexpr std::size_t kMaxRecordBytes =
     kRecordHeaderBytes + wire::kMaxRecordFrameBytes + sizeof(AesGcm::Tag);
 
-using TrafficSecret = std::array<unsigned char, 32>;
-
 class RecordCodec {
  public:
   // At most 258 GiB under one key, which is inside the limit that TLS 1.3 sets for AES-GCM.
   static constexpr std::uint64_t kRecordsPerKey = std::uint64_t{1} << 22;
 
-  RecordCodec(Security security, const TrafficSecret& secret);
+  RecordCodec(Security security, const Secret& secret);
 
   // `buffer` holds `frame_size` bytes of frames at offset kRecordHeaderBytes, with room for the trailer.
   // Returns the record, made in place.
@@ -43,10 +42,10 @@ class RecordCodec {
   [[nodiscard]] std::uint32_t take_checksum(wire::MutableBytes bytes);
   void derive_next_key();
 
-  std::optional<AesGcm> cipher_;
+  std::unique_ptr<AesGcm> cipher_;  // Null with Security::crc.
   std::uint64_t record_number_ = 0;
   AesGcm::Nonce nonce_base_{};
-  TrafficSecret secret_;
+  Secret secret_;
 };
 
 }  // namespace seqlink::transport

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <array>
 
@@ -41,6 +42,9 @@ Result<Address> query_address(int socket, int (*query)(int, sockaddr*, socklen_t
     return Address{::inet_ntop(AF_INET, &address.ipv4.sin_addr, ip.data(), ip.size()),
                    ntohs(address.ipv4.sin_port)};
   }
+  if (const in6_addr& ipv6 = address.ipv6.sin6_addr; IN6_IS_ADDR_V4MAPPED(&ipv6))
+    return Address{::inet_ntop(AF_INET, &ipv6.s6_addr32[3], ip.data(), ip.size()),
+                   ntohs(address.ipv6.sin6_port)};
   return Address{::inet_ntop(AF_INET6, &address.ipv6.sin6_addr, ip.data(), ip.size()),
                  ntohs(address.ipv6.sin6_port)};
 }
@@ -60,7 +64,8 @@ bool set_option(const FileDescriptor& socket, int level, int option, int value) 
 Result<FileDescriptor> open_socket(const SocketAddress& address) {
   // Bounds the unsent bytes that the kernel holds in front of a control frame or another channel's message.
   constexpr int kMaxUnsentBytes = 128 << 10;
-  FileDescriptor socket(::socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  FileDescriptor socket = FileDescriptor::create_close_on_fork(
+      [&] { return ::socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
   if (!socket || !set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1) ||
       !set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes) ||
       !set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1)) {
@@ -69,7 +74,17 @@ Result<FileDescriptor> open_socket(const SocketAddress& address) {
   return socket;
 }
 
+tl::unexpected<Error> make_connect_error(int error_number) {
+  tl::unexpected<Error> error = make_system_error("connect", error_number);
+  if (error_number == ECONNREFUSED) error.value().code = ErrorCode::connection_refused;
+  return error;
+}
+
 }  // namespace
+
+bool is_ipv6_supported() {
+  return static_cast<bool>(FileDescriptor(::socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)));
+}
 
 Result<FileDescriptor> open_listener(const Address& address) {
   const auto socket_address = to_socket_address(address);
@@ -77,7 +92,9 @@ Result<FileDescriptor> open_listener(const Address& address) {
   auto socket = open_socket(*socket_address);
   SEQLINK_RETURN_IF_ERROR(socket);
   constexpr int kBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
-  if (::bind(socket->get(), &socket_address->generic, sizeof(SocketAddress)) != 0 ||
+  const bool is_ipv6 = socket_address->generic.sa_family == AF_INET6;
+  if ((is_ipv6 && !set_option(*socket, IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
+      ::bind(socket->get(), &socket_address->generic, sizeof(SocketAddress)) != 0 ||
       ::listen(socket->get(), kBacklog) != 0) {
     return make_system_error("listen on " + to_string(address));
   }
@@ -92,13 +109,13 @@ Result<FileDescriptor> start_connect(const std::string& source_ip, const Address
   auto socket = open_socket(*target);
   SEQLINK_RETURN_IF_ERROR(socket);
   // Deferring the choice of port to connect lets connections to different targets share source ports.
-  if (source->generic.sa_family == target->generic.sa_family &&
+  if (!is_wildcard_ip(source_ip) && source->generic.sa_family == target->generic.sa_family &&
       (!set_option(*socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1) ||
        ::bind(socket->get(), &source->generic, sizeof(SocketAddress)) != 0)) {
     return make_system_error("bind to " + source_ip);
   }
   if (::connect(socket->get(), &target->generic, sizeof(SocketAddress)) != 0 && errno != EINPROGRESS) {
-    return make_system_error("connect");
+    return make_connect_error(errno);
   }
   return socket;
 }
@@ -107,8 +124,13 @@ Result<void> get_connect_result(int socket) {
   int error_number = 0;
   socklen_t size = sizeof(error_number);
   if (::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size) != 0) error_number = errno;
-  if (error_number != 0) return make_system_error("connect", error_number);
+  if (error_number != 0) return make_connect_error(error_number);
   return {};
+}
+
+bool has_connect_ended(int socket) {
+  pollfd request{socket, POLLOUT, 0};
+  return ::poll(&request, 1, 0) == 1;
 }
 
 Result<Address> get_local_address(int socket) { return query_address(socket, &::getsockname); }
@@ -118,6 +140,12 @@ Duration get_round_trip_time(int socket) { return std::chrono::microseconds(get_
 
 Duration get_receive_idle_time(int socket) {
   return std::chrono::milliseconds(get_tcp_info(socket).tcpi_last_data_recv);
+}
+
+bool is_closed_by_peer(int socket) { return get_tcp_info(socket).tcpi_state != TCP_ESTABLISHED; }
+
+void set_deferred_accept(const FileDescriptor& listener) {
+  set_option(listener, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
 }
 
 void set_readable_threshold(int socket, std::size_t byte_count) {

@@ -1,5 +1,6 @@
 #include "transport/tls_provider.h"
 
+#include <openssl/core_dispatch.h>
 #include <openssl/provider.h>
 
 #include <algorithm>
@@ -9,15 +10,14 @@
 
 #include "common/assert.h"
 #include "transport/openssl.h"
-#include "transport/tls_key_schedule.h"
 
 namespace seqlink::transport {
 namespace {
 
 // The first name of each algorithm that is offered, whatever the operation.
-constexpr std::array<std::string_view, 15> kAlgorithmNames{
-    "AES-128-GCM", "CTR-DRBG", "EC",   "ECDH",   "ECDSA",    "ED25519",  "HMAC",    "RSA",
-    "RSA-PSS",     "SEED-SRC", "SHA1", "X25519", "SHA2-256", "SHA2-384", "SHA2-512"};
+constexpr std::array<std::string_view, 16> kAlgorithmNames{
+    "AES-128-GCM", "CTR-DRBG", "EC",   "ECDH",   "ECDSA",    "ED25519",  "HMAC",     "RSA",
+    "RSA-PSS",     "SEED-SRC", "SHA1", "X25519", "SHA2-256", "SHA2-384", "SHA2-512", "TLS13-KDF"};
 
 bool is_offered(int operation, const OSSL_ALGORITHM& algorithm) {
   const std::string_view names = algorithm.algorithm_names;
@@ -26,14 +26,19 @@ bool is_offered(int operation, const OSSL_ALGORITHM& algorithm) {
          std::string_view(algorithm.property_definition).ends_with("structure=SubjectPublicKeyInfo");
 }
 
+template <typename Function>
+OSSL_DISPATCH make_dispatch_entry(int function_id, Function* function) {
+  return {function_id, reinterpret_cast<void (*)()>(function)};
+}
+
 struct AlgorithmCatalog {
   OSSL_PROVIDER* default_provider = OSSL_PROVIDER_load(OSSL_LIB_CTX_new(), "default");
   std::map<int, std::vector<OSSL_ALGORITHM>> algorithms_by_operation;  // Each list ends with a null entry.
 
   AlgorithmCatalog() {
     SEQLINK_ASSERT(default_provider != nullptr, "{}", take_openssl_error());
-    for (const int operation : {OSSL_OP_DIGEST, OSSL_OP_CIPHER, OSSL_OP_MAC, OSSL_OP_RAND, OSSL_OP_KEYMGMT,
-                                OSSL_OP_KEYEXCH, OSSL_OP_SIGNATURE, OSSL_OP_DECODER}) {
+    for (const int operation : {OSSL_OP_DIGEST, OSSL_OP_CIPHER, OSSL_OP_MAC, OSSL_OP_KDF, OSSL_OP_RAND,
+                                OSSL_OP_KEYMGMT, OSSL_OP_KEYEXCH, OSSL_OP_SIGNATURE, OSSL_OP_DECODER}) {
       int is_uncacheable = 0;
       std::vector<OSSL_ALGORITHM>& algorithms = algorithms_by_operation[operation];
       for (const auto* algorithm =
@@ -43,7 +48,6 @@ struct AlgorithmCatalog {
       }
       algorithms.emplace_back();
     }
-    algorithms_by_operation[OSSL_OP_KDF] = {get_tls_key_schedule_algorithm(), {}};
   }
 };
 
@@ -75,18 +79,28 @@ int initialize_provider(const OSSL_CORE_HANDLE* /*handle*/, const OSSL_DISPATCH*
   return 1;
 }
 
-}  // namespace
+struct LibraryContext {
+  OSSL_LIB_CTX* context;
+  const EVP_CIPHER* aes_gcm_cipher;
+};
 
-OSSL_LIB_CTX* get_tls_library_context() {
-  static OSSL_LIB_CTX* const context = [] {
+const LibraryContext& get_library_context() {
+  static const LibraryContext library_context = [] {
+    const OpenSslScope scope;
     OSSL_LIB_CTX* created = OSSL_LIB_CTX_new();
     const bool has_succeeded = created != nullptr &&
                                OSSL_PROVIDER_add_builtin(created, "seqlink", &initialize_provider) == 1 &&
                                OSSL_PROVIDER_load(created, "seqlink") != nullptr;
     SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
-    return created;
+    return LibraryContext{created, EVP_CIPHER_fetch(created, "AES-128-GCM", nullptr)};
   }();
-  return context;
+  return library_context;
 }
+
+}  // namespace
+
+OSSL_LIB_CTX* get_tls_library_context() { return get_library_context().context; }
+
+const EVP_CIPHER* get_aes_gcm_cipher() { return get_library_context().aes_gcm_cipher; }
 
 }  // namespace seqlink::transport

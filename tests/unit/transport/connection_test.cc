@@ -6,36 +6,45 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
-#include "support/cluster/unwrap_result.h"
 #include "support/messenger/wait_until.h"
 #include "transport/socket.h"
+#include "unit/transport/setup_fixture.h"
 
 namespace seqlink::transport {
 namespace {
-
-using test::unwrap_result;
 
 bool is_readable(int socket) {
   pollfd request{socket, POLLIN, 0};
   return ::poll(&request, 1, 0) == 1;
 }
 
-class ConnectionReadinessTest : public testing::TestWithParam<Security> {
+class ConnectionReadinessTest : public SetupTest, public testing::WithParamInterface<Security> {
  protected:
+  // The sender's records are made over a socket pair, and the test forwards them over TCP.
   void SetUp() override {
     const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
     sender_socket =
         unwrap_result(start_connect("127.0.0.1", unwrap_result(get_local_address(listener.get()))));
     ASSERT_TRUE(test::wait_until([&] { return is_readable(listener.get()); }));
-    receiver.emplace(FileDescriptor(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK)),
-                     ConnectionKeys{GetParam()});
-    ASSERT_EQ(receive_record_count(), 0);
+    const Process from = create_process("daemon.3", GetParam());
+    const Process to = create_process("daemon.4", GetParam());
+    ASSERT_FALSE(is_next_dial_resumed(from, to));
+    write_socket(sender_socket.get(), dial.emplace(from, to).take_first_flight());
+    Endpoint acceptor(to, ::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK), "");
+    ASSERT_TRUE(test::wait_until(
+        [&] { return acceptor.result.connection || acceptor.run_step() == State::established; }));
+    receiver = std::move(acceptor.result.connection);
+  }
+
+  std::vector<std::byte> take_sent_bytes() {
+    const std::string text = read_socket(dial->acceptor.socket);
+    const wire::Bytes bytes = std::as_bytes(std::span(text));
+    return {bytes.begin(), bytes.end()};
   }
 
   std::vector<std::byte> make_record(std::size_t frame_size) {
-    std::vector<std::byte> buffer(frame_size + 32);
-    buffer.resize(codec_.seal_record(buffer, frame_size).size());
-    return buffer;
+    dial->dialer.send_text(std::string(frame_size, 'x'));
+    return take_sent_bytes();
   }
 
   // Returns whether the receiver's socket is readable once the bytes have arrived.
@@ -56,10 +65,8 @@ class ConnectionReadinessTest : public testing::TestWithParam<Security> {
   }
 
   FileDescriptor sender_socket;
-  std::optional<Connection> receiver;
-
- private:
-  RecordCodec codec_{GetParam(), {}};
+  std::optional<Dial> dial;
+  std::unique_ptr<Connection> receiver;
 };
 
 TEST_P(ConnectionReadinessTest, OnlyAnIdleRecordWaitsForTheNextRead) {
@@ -88,6 +95,18 @@ TEST_P(ConnectionReadinessTest, AnUnreadIdleRecordDoesNotTurnTheCloseIntoAReset)
   ASSERT_TRUE(test::wait_until([&] { return is_readable(sender_socket.get()); }));
   char byte = 0;
   EXPECT_EQ(::recv(sender_socket.get(), &byte, 1, 0), 0);
+}
+
+TEST_P(ConnectionReadinessTest, OneSendCarriesABoundedNumberOfRecords) {
+  const std::size_t size =
+      dial->dialer.result.connection->send_records([frame_size = 1](wire::FrameWriter& writer) mutable {
+        writer.write_bytes(std::vector<std::byte>(frame_size *= 3));
+        return true;
+      });
+  const std::vector<std::byte> records = take_sent_bytes();
+  EXPECT_EQ(records.size(), size);
+  EXPECT_TRUE(deliver_bytes(records));
+  EXPECT_EQ(receive_record_count(), Connection::kMaxRecordsPerSend);
 }
 
 INSTANTIATE_TEST_SUITE_P(Modes, ConnectionReadinessTest, testing::Values(Security::encrypted, Security::crc));

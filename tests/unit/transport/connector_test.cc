@@ -8,15 +8,16 @@
 
 #include <deque>
 #include <future>
+#include <latch>
 
-#include "support/cluster/unwrap_result.h"
+#include "support/messenger/wait_until.h"
 #include "transport/socket.h"
+#include "unit/transport/setup_fixture.h"
 
 namespace seqlink::transport {
 namespace {
 
 using namespace std::chrono_literals;
-using test::unwrap_result;
 
 DialWindow make_settled_window(Duration read_delay) {
   DialWindow window;
@@ -42,87 +43,91 @@ TEST(DialWindowTest, ForgetsCongestionWhenIdle) {
   EXPECT_EQ(window.get_slot_count(), DialWindow().get_slot_count());
 }
 
-// The thread is not started, so no time passes for the previous listener.
-TEST(ConnectorListenerTest, KeepsOnlyThePreviousPortAndCanReturnToIt) {
-  const auto authority = unwrap_result(create_certificate_authority("test"));
-  const auto context = unwrap_result(TlsContext::create(
-      "daemon.1", unwrap_result(issue_credentials(authority, "daemon.1")), Security::encrypted));
-  Connector connector(unwrap_result(Poller::create()), context, "127.0.0.1", 5s, {});
-  const Address first = unwrap_result(connector.replace_listener({"127.0.0.1", 0}));
-  const Address second = unwrap_result(connector.replace_listener({"127.0.0.1", 0}));
-  EXPECT_FALSE(open_listener(first));
-  EXPECT_EQ(unwrap_result(connector.replace_listener(first)), first);
-  EXPECT_FALSE(open_listener(second));
-  connector.stop_thread();
-  EXPECT_TRUE(open_listener(second));
+TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
+  std::latch all_running(4);
+  HandshakeWorkers workers(3);
+  EXPECT_FALSE(workers.submit_job([] {}, HandshakeWorkers::kWaitingJobsPerThread - 1));
+  for (int count = 0; count < 3; ++count)
+    ASSERT_TRUE(workers.submit_job([&] { all_running.arrive_and_wait(); }, 100));
+  all_running.arrive_and_wait();
 }
 
-// The connector's thread starts only after the test's ClientHellos are in the listener's backlog.
-class ConnectorTest : public testing::Test {
+// The connector's thread starts only after the test's first flights are in the listener's backlog.
+class ConnectorTest : public SetupTest {
  protected:
   void TearDown() override { connector->stop_thread(); }
 
-  void create_connector(Duration handshake_timeout, Connector::Callbacks callbacks = {}) {
-    connector = std::make_unique<Connector>(unwrap_result(Poller::create()), context, "127.0.0.1",
-                                            handshake_timeout, std::move(callbacks));
-    address_ = unwrap_result(connector->replace_listener({"127.0.0.1", 0}));
+  void create_connector(Duration handshake_timeout, Connector::Callbacks callbacks = {},
+                        const std::string& ip = "127.0.0.1") {
+    MessengerConfig config;
+    config.handshake_timeout = handshake_timeout;
+    config.peer_prefix_before_join = "monitor.";
+    callbacks.on_accepted = [](EstablishedConnection accepted) {
+      accepted.connection->send_record(
+          [&](wire::FrameWriter& writer) { writer.write_bytes(accepted.first_frames); });
+    };
+    connector = std::make_unique<Connector>(unwrap_result(Poller::create()), first.authenticator, config,
+                                            std::move(callbacks));
+    listen_address = unwrap_result(connector->replace_listener({ip, 0}));
   }
 
-  // Returns the dialer's socket.
-  int queue_client_hello(KeyOffer key_offer = KeyOffer::none) {
-    const auto dialer_context = create_context(fmt::format("dialer.{}", sockets_.size()));
-    if (key_offer != KeyOffer::none)
-      exchange_keys(dialer_context, key_offer == KeyOffer::known_key ? context : create_context("daemon.1"));
-    const int socket = sockets_.emplace_back(unwrap_result(start_connect("127.0.0.1", address_))).get();
+  // These return the dialer's socket.
+  int queue_first_flight(const Process& dialer) {
+    const int socket = ::dup(unwrap_result(start_connect("0.0.0.0", listen_address)).get());
     wait_for_event(socket, POLLOUT);
-    unwrap_result(TlsHandshake(dialer_context, socket, "daemon.1").continue_handshake());
+    Endpoint& endpoint = endpoints_.emplace_back(dialer, socket, first.name);
+    if (unwrap_result(endpoint.begin_dial()) == State::established) endpoint.send_text("request");
     return socket;
   }
+  int queue_client_hello() { return queue_first_flight(second); }
+  // The secret is one that the dialer shares with `acceptor`.
+  int queue_resumption(const std::string& dialer_name, const Process& acceptor) {
+    const Process dialer = create_process(dialer_name);
+    EXPECT_FALSE(is_next_dial_resumed(dialer, acceptor));
+    return queue_first_flight(dialer);
+  }
 
-  [[nodiscard]] static bool is_client_hello_answered(int socket) {
+  [[nodiscard]] static bool is_flight_answered(int socket) {
     wait_for_event(socket, POLLIN);
-    char byte = 0;
-    return ::recv(socket, &byte, 1, 0) == 1;
+    return !read_socket(socket).empty();
   }
 
   // Starts the thread, and returns the sockets in the order of their answers, which epoll keeps.
   std::vector<int> list_answered_sockets() {
     Poller poller = unwrap_result(Poller::create());
-    for (FileDescriptor& socket : sockets_)
-      unwrap_result(poller.add_descriptor(socket.get(), EPOLLIN, &socket));
-    connector->start_thread();
-    for (const FileDescriptor& socket : sockets_) wait_for_event(socket.get(), POLLIN);
+    for (Endpoint& endpoint : endpoints_)
+      unwrap_result(poller.add_descriptor(endpoint.socket, EPOLLIN, &endpoint));
+    unwrap_result(connector->start_thread());
+    for (const Endpoint& endpoint : endpoints_) wait_for_event(endpoint.socket, POLLIN);
     std::vector<int> sockets;
-    for (const epoll_event& event : poller.wait_for_events({}))
-      sockets.push_back(static_cast<FileDescriptor*>(event.data.ptr)->get());
+    for (const epoll_event& event : poller.wait_for_events(Duration{}))
+      sockets.push_back(static_cast<Endpoint*>(event.data.ptr)->socket);
     return sockets;
   }
 
   // Returns whether a dial that is cancelled and restarted for `new_port` keeps its connection.
-  bool is_dial_continued(std::optional<std::uint16_t> new_port, bool is_urgent) {
+  bool is_dial_continued(std::optional<std::uint16_t> new_port) {
     create_connector(1h, {.on_dialed = [](EstablishedConnection) {},
-                          .on_dial_failed = [](const std::string&, const std::string&) {}});
-    connector->start_thread();
+                          .on_dial_failed = [](const std::string&, const Error&) {}});
+    unwrap_result(connector->start_thread());
     const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
     const Address address = unwrap_result(get_local_address(listener.get()));
-    connector->start_dial("daemon.2", address, {}, true);
+    const Process peer = create_process(new_port ? "daemon.3" : "daemon.4");
+    connector->start_dial(peer.name, address, {}, true);
     wait_for_event(listener.get(), POLLIN);
-    const FileDescriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK));
-    wait_for_event(socket.get(), POLLIN);
+    Endpoint acceptor(peer, ::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK), "");
+    wait_for_event(acceptor.socket, POLLIN);
 
     std::promise<void> is_restarted;
     connector->post_task([&] {
-      connector->cancel_dial("daemon.2");
-      connector->start_dial("daemon.2", {address.ip, new_port.value_or(address.port)}, {}, is_urgent);
+      connector->cancel_dial(peer.name);
+      connector->start_dial(peer.name, {address.ip, new_port.value_or(address.port)}, {}, true);
       connector->post_task([&] { is_restarted.set_value(); });
     });
     is_restarted.get_future().wait();
-    TlsHandshake handshake(create_context("daemon.2"), socket.get(), "");
-    Result<bool> is_finished = handshake.continue_handshake();
-    for (; is_finished && !*is_finished; is_finished = handshake.continue_handshake())
-      wait_for_event(socket.get(), POLLIN);
+    const bool is_continued = acceptor.run_step() && is_flight_answered(acceptor.socket);
     connector->stop_thread();
-    return is_finished.has_value();
+    return is_continued;
   }
 
   static void wait_for_event(int socket, short events) {
@@ -130,92 +135,133 @@ class ConnectorTest : public testing::Test {
     ASSERT_EQ(::poll(&request, 1, 90'000), 1);
   }
 
-  [[nodiscard]] std::shared_ptr<TlsContext> create_context(std::string_view name) const {
-    return unwrap_result(
-        TlsContext::create(name, unwrap_result(issue_credentials(authority, name)), Security::encrypted));
-  }
-
-  const CertificateAuthority authority = unwrap_result(create_certificate_authority("test"));
-  const std::shared_ptr<TlsContext> context = create_context("daemon.1");
   std::unique_ptr<Connector> connector;
+  Address listen_address;
 
  private:
-  static void exchange_keys(const std::shared_ptr<TlsContext>& dialer_context,
-                            const std::shared_ptr<TlsContext>& acceptor_context) {
-    std::array<int, 2> pair{};
-    ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()), 0);
-    const std::array sockets{FileDescriptor(pair[0]), FileDescriptor(pair[1])};
-    TlsHandshake dialer(dialer_context, sockets[0].get(), "daemon.1");
-    TlsHandshake acceptor(acceptor_context, sockets[1].get(), "");
-    for (TlsHandshake* side : {&dialer, &acceptor, &dialer, &acceptor})
-      unwrap_result(side->continue_handshake());
-  }
-
-  Address address_;
-  std::deque<FileDescriptor> sockets_;
+  std::deque<Endpoint> endpoints_;
 };
+
+// The thread is not started, so no time passes for the previous listener.
+TEST_F(ConnectorTest, KeepsOnlyThePreviousPortAndCanReturnToIt) {
+  create_connector(1h);
+  const Address next_address = unwrap_result(connector->replace_listener({"127.0.0.1", 0}));
+  EXPECT_FALSE(open_listener(listen_address));
+  EXPECT_EQ(unwrap_result(connector->replace_listener(listen_address)), listen_address);
+  EXPECT_FALSE(open_listener(next_address));
+  connector->stop_thread();
+  EXPECT_TRUE(open_listener(next_address));
+}
+
+TEST_F(ConnectorTest, AdditionalListenerOutlastsRebinds) {
+  create_connector(1h);
+  listen_address = unwrap_result(connector->add_listener({"127.0.0.2", 0}));
+  for (int count = 0; count < 3; ++count) unwrap_result(connector->replace_listener({"127.0.0.1", 0}));
+  unwrap_result(connector->start_thread());
+  EXPECT_TRUE(is_flight_answered(queue_client_hello()));
+}
+
+TEST_F(ConnectorTest, DefaultListenerAcceptsBothAddressFamilies) {
+  create_connector(1h, {}, MessengerConfig().listen_address.ip);
+  if (!open_listener({"::1", 0})) GTEST_SKIP() << "this host has no IPv6 loopback address";
+  EXPECT_EQ(listen_address.ip, "0.0.0.0");
+  unwrap_result(connector->start_thread());
+  for (const char* ip : {"127.0.0.1", "::1"}) {
+    listen_address.ip = ip;
+    EXPECT_TRUE(is_flight_answered(queue_client_hello())) << ip;
+  }
+}
+
+TEST_F(ConnectorTest, ClosedPortIsReportedAsConnectionRefused) {
+  std::promise<ErrorCode> code;
+  create_connector(
+      1h, {.on_dial_failed = [&](const std::string&, const Error& error) { code.set_value(error.code); }});
+  unwrap_result(connector->start_thread());
+  connector->start_dial("daemon.2", {"127.0.0.2", listen_address.port}, {}, true);
+  EXPECT_EQ(code.get_future().get(), ErrorCode::connection_refused);
+  connector->stop_thread();
+}
+
+TEST_F(ConnectorTest, SilentConnectionsNeitherKeepOutADialerNorCountAsFailures) {
+  create_connector(1h);
+  unwrap_result(connector->start_thread());
+  std::vector<FileDescriptor> silent_sockets(300);
+  for (FileDescriptor& socket : silent_sockets)
+    socket = unwrap_result(start_connect("0.0.0.0", listen_address));
+  const auto is_evicted = [](const FileDescriptor& socket) { return is_closed_by_peer(socket.get()); };
+  ASSERT_TRUE(
+      test::wait_until([&] { return std::ranges::count_if(silent_sockets, is_evicted) >= 300 - 256; }));
+  EXPECT_TRUE(is_flight_answered(queue_client_hello()));
+  MessengerMetrics metrics;
+  connector->add_metrics(metrics);
+  EXPECT_EQ(metrics.failed_handshakes, 0U);
+}
 
 TEST_F(ConnectorTest, DoesNotAnswerADialerThatHasClosed) {
   create_connector(1h);
   const int socket = queue_client_hello();
   ::shutdown(socket, SHUT_WR);
-  connector->start_thread();
-  EXPECT_FALSE(is_client_hello_answered(socket));
+  unwrap_result(connector->start_thread());
+  EXPECT_FALSE(is_flight_answered(socket));
 }
 
 TEST_F(ConnectorTest, DoesNotAnswerADialerThatIsAboutToTimeOut) {
   create_connector(500ms);
   const int socket = queue_client_hello();
   std::this_thread::sleep_for(450ms);
-  connector->start_thread();
-  EXPECT_FALSE(is_client_hello_answered(socket));
+  unwrap_result(connector->start_thread());
+  EXPECT_FALSE(is_flight_answered(socket));
 }
 
-TEST_F(ConnectorTest, AnswersReconnectsBeforeEarlierFirstConnections) {
+TEST_F(ConnectorTest, AnswersAResumptionBeforeEarlierCertificateHandshakes) {
   create_connector(1h);
-  std::vector<int> first_sockets(40);
-  std::ranges::generate(first_sockets, [&] { return queue_client_hello(); });
-  const int unknown_key_socket = queue_client_hello(KeyOffer::unknown_key);
-  const int known_key_socket = queue_client_hello(KeyOffer::known_key);
+  std::vector<int> hello_sockets(6);
+  std::ranges::generate(hello_sockets, [&] { return queue_client_hello(); });
+  const int resumption_socket = queue_resumption("daemon.3", first);
   const std::vector<int> sockets = list_answered_sockets();
-  ASSERT_EQ(sockets.size(), first_sockets.size() + 2);
-  EXPECT_EQ(sockets[0], known_key_socket);
-  EXPECT_EQ(sockets[1], unknown_key_socket);
-  for (const int socket : sockets) EXPECT_TRUE(is_client_hello_answered(socket));
+  ASSERT_EQ(sockets.size(), hello_sockets.size() + 1);
+  EXPECT_EQ(sockets[0], resumption_socket);
+  for (const int socket : sockets) EXPECT_TRUE(is_flight_answered(socket));
 }
 
-TEST_F(ConnectorTest, ReconnectToAPreviousProcessWaitsForTheJoin) {
+TEST_F(ConnectorTest, AnswersEveryClientHelloOfABurst) {
+  create_connector(1h);
+  std::vector<int> sockets(60);
+  std::ranges::generate(sockets, [&] { return queue_client_hello(); });
+  unwrap_result(connector->start_thread());
+  for (const int socket : sockets) EXPECT_TRUE(is_flight_answered(socket));
+}
+
+TEST_F(ConnectorTest, ReconnectsWaitForTheJoinUnlessItNeedsThem) {
   create_connector(1h);
   connector->set_joined(false);
-  const int reconnect_socket = queue_client_hello(KeyOffer::unknown_key);
-  const int first_socket = queue_client_hello();
-  connector->start_thread();
-  EXPECT_TRUE(is_client_hello_answered(first_socket));
-  pollfd request{reconnect_socket, POLLIN, 0};
-  EXPECT_EQ(::poll(&request, 1, 0), 0);
+  const std::array waiting_sockets{queue_resumption("daemon.3", create_process(first.name)),
+                                   queue_resumption("daemon.4", first)};
+  const std::array needed_sockets{queue_resumption("monitor.0", first), queue_client_hello()};
+  unwrap_result(connector->start_thread());
+  for (const int socket : needed_sockets) EXPECT_TRUE(is_flight_answered(socket));
+  for (const int socket : waiting_sockets) EXPECT_EQ(read_socket(socket), "");
   connector->set_joined(true);
-  EXPECT_TRUE(is_client_hello_answered(reconnect_socket));
+  for (const int socket : waiting_sockets) EXPECT_TRUE(is_flight_answered(socket));
 }
 
 TEST_F(ConnectorTest, ReconnectIsAnsweredIfTheJoinIsLate) {
   create_connector(12s);
   connector->set_joined(false);
-  const int socket = queue_client_hello(KeyOffer::unknown_key);
-  connector->start_thread();
-  EXPECT_TRUE(is_client_hello_answered(socket));
+  const int socket = queue_resumption("daemon.3", create_process(first.name));
+  unwrap_result(connector->start_thread());
+  EXPECT_TRUE(is_flight_answered(socket));
 }
 
-TEST_F(ConnectorTest, RestartedDialKeepsItsConnectionUnlessAMessageWaitsForANewPort) {
+TEST_F(ConnectorTest, RestartedDialKeepsItsConnectionUnlessThePortHasChanged) {
   const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
-  const std::uint16_t new_port = unwrap_result(get_local_address(listener.get())).port;
-  EXPECT_TRUE(is_dial_continued(std::nullopt, true));
-  EXPECT_TRUE(is_dial_continued(new_port, false));
-  EXPECT_FALSE(is_dial_continued(new_port, true));
+  EXPECT_TRUE(is_dial_continued(std::nullopt));
+  EXPECT_FALSE(is_dial_continued(unwrap_result(get_local_address(listener.get())).port));
 }
 
 TEST_F(ConnectorTest, CancelledDialIsClosedWithoutACallback) {
   create_connector(1h);  // A call of an empty callback would end the test.
-  connector->start_thread();
+  unwrap_result(connector->start_thread());
   const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
   connector->start_dial("daemon.2", unwrap_result(get_local_address(listener.get())), {}, true);
   wait_for_event(listener.get(), POLLIN);

@@ -5,8 +5,6 @@
 #include <numeric>
 #include <vector>
 
-#include "transport/openssl.h"
-
 namespace seqlink::transport {
 namespace {
 
@@ -18,7 +16,7 @@ std::vector<std::byte> seal_frames(RecordCodec& codec, std::size_t frame_size) {
 
 class RecordCodecTest : public testing::TestWithParam<Security> {
  protected:
-  static RecordCodec make_codec() { return {GetParam(), TrafficSecret{1, 2, 3}}; }
+  static RecordCodec make_codec() { return {GetParam(), Secret{{1, 2, 3}}}; }
 };
 
 TEST_P(RecordCodecTest, RejectsEveryFlippedBit) {
@@ -50,8 +48,8 @@ TEST_P(RecordCodecTest, RejectsOversizedRecordFromItsHeader) {
 INSTANTIATE_TEST_SUITE_P(Modes, RecordCodecTest, testing::Values(Security::encrypted, Security::crc));
 
 TEST(RecordKeyTest, BothDirectionsAgreeAcrossAKeyChange) {
-  RecordCodec sender(Security::encrypted, {7});
-  RecordCodec receiver(Security::encrypted, {7});
+  RecordCodec sender(Security::encrypted, Secret{{7}});
+  RecordCodec receiver(Security::encrypted, Secret{{7}});
   std::array<std::byte, 32> buffer{};
   for (std::uint64_t number = 0; number < RecordCodec::kRecordsPerKey + 2; ++number) {
     const std::size_t size = sender.seal_record(buffer, 1).size();
@@ -60,31 +58,26 @@ TEST(RecordKeyTest, BothDirectionsAgreeAcrossAKeyChange) {
 }
 
 // Peers may be built on different AES-GCM libraries.
-TEST(AesGcmTest, MatchesOpenSslAtEveryBlockBoundary) {
+TEST(AesGcmTest, BothImplementationsAgreeAtEveryBlockBoundary) {
   const AesGcm::Key key{9, 8, 7};
   const AesGcm::Nonce nonce{1, 2, 3};
-  const std::array<unsigned char, 4> associated_data{4, 5, 6, 7};
-  AesGcm cipher(key);
+  const std::array<std::byte, 4> associated_data{std::byte{4}, std::byte{5}};
+  const std::array ciphers{AesGcm::create_with_openssl(key), AesGcm::create_with_ipsec_mb(key)};
+  if (!ciphers[1]) GTEST_SKIP() << "this processor cannot run IPsec-MB";
   for (int size = 1; size < 70000; size += size < 1600 ? 1 : 4099) {
     std::vector<unsigned char> plaintext(size);
     std::iota(plaintext.begin(), plaintext.end(), 0);
-    std::vector<unsigned char> expected(size);
-    AesGcm::Tag expected_tag;
-    int output_size = 0;
-    const OpenSslPointer<EVP_CIPHER_CTX> context(EVP_CIPHER_CTX_new());
-    EVP_EncryptInit_ex(context.get(), EVP_aes_128_gcm(), nullptr, key.data(), nonce.data());
-    EVP_EncryptUpdate(context.get(), nullptr, &output_size, associated_data.data(), sizeof(associated_data));
-    EVP_EncryptUpdate(context.get(), expected.data(), &output_size, plaintext.data(), size);
-    EVP_EncryptFinal_ex(context.get(), expected_tag.data(), &output_size);
-    EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_AEAD_GET_TAG, sizeof(expected_tag), expected_tag.data());
-
-    std::vector<unsigned char> actual = plaintext;
-    const auto bytes = std::as_writable_bytes(std::span(actual));
-    ASSERT_EQ(cipher.encrypt_bytes(nonce, std::as_bytes(std::span(associated_data)), bytes), expected_tag)
-        << size;
-    ASSERT_EQ(actual, expected) << size;
-    ASSERT_TRUE(cipher.decrypt_bytes(nonce, std::as_bytes(std::span(associated_data)), bytes, expected_tag));
-    ASSERT_EQ(actual, plaintext) << size;
+    std::array texts{plaintext, plaintext};
+    const std::array bytes{std::as_writable_bytes(std::span(texts[0])),
+                           std::as_writable_bytes(std::span(texts[1]))};
+    const AesGcm::Tag tag = ciphers[0]->encrypt_bytes(nonce, associated_data, bytes[0]);
+    ASSERT_EQ(ciphers[1]->encrypt_bytes(nonce, associated_data, bytes[1]), tag) << size;
+    ASSERT_EQ(texts[0], texts[1]) << size;
+    for (const std::size_t index : {0, 1}) {
+      ASSERT_TRUE(ciphers[index]->decrypt_bytes(nonce, associated_data, bytes[index], tag)) << size;
+      ASSERT_EQ(texts[index], plaintext) << size;
+      ASSERT_FALSE(ciphers[index]->decrypt_bytes(nonce, associated_data, bytes[index], tag)) << size;
+    }
   }
 }
 

@@ -1,222 +1,194 @@
-// TLS handshakes over a socket pair: resumption, its failures, key types, and unmodified OpenSSL as the peer.
-#include "transport/tls.h"
+// Certificate handshakes: failures, wire versions, kinds of certificates, and unmodified OpenSSL as the peer.
+#include <openssl/x509v3.h>
 
-#include <gmock/gmock.h>
-#include <sys/socket.h>
+#include <fstream>
 
-#include "support/cluster/unwrap_result.h"
+#include "support/temporary_directory.h"
+#include "unit/transport/setup_fixture.h"
 
 namespace seqlink::transport {
 namespace {
 
-using test::unwrap_result;
-using testing::HasSubstr;
-using testing::Not;
-
-std::array<FileDescriptor, 2> create_socket_pair() {
-  std::array<int, 2> sockets{};
-  EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
-  return {FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
+OpenSslPointer<EVP_PKEY> create_key(const std::string& type) {
+  return OpenSslPointer<EVP_PKEY>(type.starts_with("RSA-") ? EVP_RSA_gen(std::stoul(type.substr(4)))
+                                  : type.starts_with("ED") ? EVP_PKEY_Q_keygen(nullptr, nullptr, type.c_str())
+                                                           : EVP_EC_gen(type.c_str()));
 }
 
-struct Process {
-  std::string name;
-  std::shared_ptr<TlsContext> context;
-};
+using Extensions = std::map<int, const char*>;
 
-struct HandshakePair {
-  HandshakePair(const Process& from, const Process& to)
-      : dialer(from.context, sockets[0].get(), to.name), acceptor(to.context, sockets[1].get(), "") {}
-
-  // Returns whether the handshake was resumed.
-  bool finish_handshake() {
-    for (const bool is_last_flight : {false, true}) {
-      EXPECT_EQ(unwrap_result(dialer.continue_handshake()), is_last_flight);
-      EXPECT_EQ(unwrap_result(acceptor.continue_handshake()), is_last_flight);
-    }
-    EXPECT_EQ(dialer.get_keys().send_secret, acceptor.get_keys().receive_secret);
-    EXPECT_EQ(dialer.get_keys().receive_secret, acceptor.get_keys().send_secret);
-    EXPECT_NE(dialer.get_keys().send_secret, dialer.get_keys().receive_secret);
-    return acceptor.is_resumed();
+// Without an issuer, the certificate is self-signed.
+CertificateAuthority create_certificate(const std::string& name, const CertificateAuthority* issuer,
+                                        const std::string& key_type, const Extensions& extensions = {}) {
+  const auto key = create_key(key_type);
+  const OpenSslPointer<X509> certificate(X509_new());
+  X509_set_version(certificate.get(), X509_VERSION_3);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -3600);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate.get()), "CN", MBSTRING_UTF8,
+                             reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0);
+  const auto parent =
+      issuer != nullptr ? read_certificate(make_memory_bio(issuer->certificate_pem).get()) : nullptr;
+  const auto parent_key = issuer != nullptr ? parse_private_key(issuer->private_key_pem) : nullptr;
+  X509_set_issuer_name(certificate.get(), X509_get_subject_name((parent ? parent : certificate).get()));
+  X509_set_pubkey(certificate.get(), key.get());
+  for (const auto& [nid, value] : extensions) {
+    const OpenSslPointer<X509_EXTENSION> extension(X509V3_EXT_nconf_nid(nullptr, nullptr, nid, value));
+    X509_add_ext(certificate.get(), extension.get(), -1);
   }
-
-  std::string take_client_hello() {
-    EXPECT_FALSE(unwrap_result(dialer.continue_handshake()));
-    std::string bytes(4096, '\0');
-    bytes.resize(static_cast<std::size_t>(::recv(sockets[1].get(), bytes.data(), bytes.size(), 0)));
-    return bytes;
-  }
-
-  void send_to_acceptor(std::string_view bytes) const {
-    EXPECT_EQ(::send(sockets[0].get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
-  }
-
-  std::array<FileDescriptor, 2> sockets = create_socket_pair();
-  TlsHandshake dialer;
-  TlsHandshake acceptor;
-};
-
-bool is_handshake_resumed(const Process& from, const Process& to) {
-  HandshakePair pair(from, to);
-  const bool is_resumed = pair.finish_handshake();
-  EXPECT_EQ(pair.acceptor.get_peer_name(), from.name);
-  return is_resumed;
+  EXPECT_GT(X509_sign(certificate.get(), (parent ? parent_key : key).get(), EVP_sha384()), 0);
+  const OpenSslPointer<BIO> certificate_pem(BIO_new(BIO_s_mem()));
+  const OpenSslPointer<BIO> key_pem(BIO_new(BIO_s_mem()));
+  PEM_write_bio_X509(certificate_pem.get(), certificate.get());
+  PEM_write_bio_PrivateKey(key_pem.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  return {get_bio_text(certificate_pem.get()), get_bio_text(key_pem.get())};
 }
 
-class TlsTest : public testing::Test {
+class TlsTest : public SetupTest {
  protected:
-  [[nodiscard]] Process create_process(const std::string& name) const {
-    return {name, unwrap_result(TlsContext::create(name, unwrap_result(issue_credentials(authority, name)),
-                                                   Security::encrypted))};
+  [[nodiscard]] Credentials create_credentials(const std::string& key_type,
+                                               const Extensions& extensions = {}) const {
+    const auto [certificate, key] = create_certificate("daemon.9", &authority, key_type, extensions);
+    return {authority.certificate_pem, certificate, key};
   }
 
-  const CertificateAuthority authority = unwrap_result(create_certificate_authority("test"));
-  const Process first = create_process("daemon.1");
-  const Process second = create_process("daemon.2");
+  // A peer with OpenSSL's own providers and one ALPN name.
+  static OpenSslPointer<SSL> create_openssl_peer(const Credentials& credentials, int socket,
+                                                 const std::string& protocol) {
+    const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
+    SSL_CTX_use_cert_and_key(context.get(),
+                             read_certificate(make_memory_bio(credentials.certificate_pem).get()).get(),
+                             parse_private_key(credentials.private_key_pem).get(), nullptr, 1);
+    SSL_CTX_set1_groups_list(context.get(), "X25519");
+    const std::string protocols = static_cast<char>(protocol.size()) + protocol;
+    SSL_CTX_set_alpn_protos(context.get(), reinterpret_cast<const unsigned char*>(protocols.data()),
+                            protocols.size());
+    SSL_CTX_set_alpn_select_cb(context.get(), [](auto...) { return SSL_TLSEXT_ERR_ALERT_FATAL; }, nullptr);
+    OpenSslPointer<SSL> ssl(SSL_new(context.get()));
+    SSL_set_fd(ssl.get(), socket);
+    return ssl;
+  }
+
+  static std::string get_credentials_error(const Credentials& credentials) {
+    return get_error(TlsContext::create("daemon.9", credentials, Security::encrypted)).message;
+  }
 };
 
-TEST_F(TlsTest, LaterHandshakesAreResumedInBothDirections) {
-  EXPECT_FALSE(is_handshake_resumed(first, second));
-  for (int round = 0; round < 3; ++round) {
-    EXPECT_TRUE(is_handshake_resumed(first, second));
-    EXPECT_TRUE(is_handshake_resumed(first, second));
-    EXPECT_TRUE(is_handshake_resumed(second, first));
-  }
+TEST_F(TlsTest, AbandonedHandshakeIsNotACertificateError) {
+  Dial dial(first, second);
+  unwrap_result(dial.dialer.begin_dial());
+  unwrap_result(dial.acceptor.run_step());
+  ::shutdown(dial.dialer.socket, SHUT_WR);
+  EXPECT_EQ(get_error(dial.acceptor.run_step()).code, ErrorCode::io_error);
 }
 
-TEST_F(TlsTest, RestartedPeerFallsBackToCertificates) {
-  EXPECT_FALSE(is_handshake_resumed(first, second));
-  const Process restarted = create_process(second.name);
-  EXPECT_FALSE(is_handshake_resumed(first, restarted));
-  EXPECT_TRUE(is_handshake_resumed(first, restarted));
+TEST_F(TlsTest, DialerRefusesAnotherName) {
+  Process third = create_process("daemon.3");
+  third.name = second.name;
+  Dial dial(first, third);
+  unwrap_result(dial.dialer.begin_dial());
+  unwrap_result(dial.acceptor.run_step());
+  EXPECT_THAT(get_error(dial.dialer.run_step()).message, HasSubstr("is for the name daemon.3"));
 }
 
-TEST_F(TlsTest, SimultaneousDialsLeaveUsableKeys) {
-  EXPECT_FALSE(is_handshake_resumed(first, second));
-  HandshakePair outbound(first, second);
-  HandshakePair inbound(second, first);
-  for (const bool is_last_flight : {false, true}) {
-    for (TlsHandshake* side : {&outbound.dialer, &inbound.dialer, &outbound.acceptor, &inbound.acceptor})
-      ASSERT_EQ(unwrap_result(side->continue_handshake()), is_last_flight);
-  }
-  EXPECT_TRUE(is_handshake_resumed(first, second));
-  EXPECT_TRUE(is_handshake_resumed(second, first));
+TEST_F(TlsTest, RefusedCertificateIsPermissionDeniedOnBothSides) {
+  const Process expired{"daemon.3", unwrap_result(issue_credentials(authority, "daemon.3",
+                                                                    {.not_after = -std::chrono::hours(1)}))};
+  Dial dial(expired, second);
+  dial.send_first_record();
+  EXPECT_EQ(get_error(dial.acceptor.run_step()).code, ErrorCode::permission_denied);
+  EXPECT_EQ(get_error(dial.dialer.receive_text()).code, ErrorCode::permission_denied);
+  EXPECT_FALSE(expired.authenticator->has_secret(second.name));
 }
 
-TEST_F(TlsTest, UsedKeyIsErasedByTheNextHandshake) {
-  EXPECT_FALSE(is_handshake_resumed(first, second));
-  const std::string old_hello = HandshakePair(first, second).take_client_hello();
-  for (const bool is_key_expected : {true, true, false}) {
-    HandshakePair replay(first, second);
-    replay.send_to_acceptor(old_hello);
-    EXPECT_FALSE(unwrap_result(replay.acceptor.continue_handshake()));
-    EXPECT_EQ(replay.acceptor.is_resumed(), is_key_expected);
-    EXPECT_TRUE(is_handshake_resumed(first, second));
-  }
+TEST_F(TlsTest, RefusalOfVersion1NamesBothVersionsWhicheverSideDials) {
+  const std::string expected_text = "the peer uses wire version 1, and this process uses wire version 2";
+  Dial inbound(first, second);
+  const auto client = create_openssl_peer(first.credentials, inbound.dialer.socket, "seqlink/1");
+  SSL_connect(client.get());
+  EXPECT_EQ(get_error(inbound.acceptor.run_step()).message, expected_text);
+  EXPECT_EQ(SSL_get_error(client.get(), SSL_connect(client.get())), SSL_ERROR_SSL);
+
+  Dial outbound(first, second);
+  unwrap_result(outbound.dialer.begin_dial());
+  SSL_accept(create_openssl_peer(second.credentials, outbound.acceptor.socket, "seqlink/1").get());
+  EXPECT_EQ(get_error(outbound.dialer.run_step()).message, expected_text);
 }
 
-TEST_F(TlsTest, FailedResumptionMakesTheNextDialUseCertificates) {
-  EXPECT_FALSE(is_handshake_resumed(first, second));
-  HandshakePair pair(first, second);
-  std::string hello = pair.take_client_hello();
-  hello.back() ^= 1;  // In the binder, which proves possession of the key.
-  pair.send_to_acceptor(hello);
-  EXPECT_FALSE(pair.acceptor.continue_handshake().has_value());
-  EXPECT_FALSE(pair.dialer.continue_handshake().has_value());
-  EXPECT_FALSE(is_handshake_resumed(first, second));
+TEST_F(TlsTest, CertificateFileMayHoldItsIntermediate) {
+  const Extensions authority_extensions{{NID_basic_constraints, "critical,CA:TRUE"}};
+  const auto root = create_certificate("root", nullptr, "P-256", authority_extensions);
+  const auto intermediate = create_certificate("intermediate", &root, "P-256", authority_extensions);
+  const auto leaf = create_certificate("daemon.9", &intermediate, "P-256");
+  const Process chained{
+      "daemon.9",
+      {root.certificate_pem, leaf.certificate_pem + intermediate.certificate_pem, leaf.private_key_pem}};
+  EXPECT_FALSE(
+      is_next_dial_resumed(chained, {"daemon.3", unwrap_result(issue_credentials(root, "daemon.3"))}));
+  EXPECT_FALSE(
+      is_next_dial_resumed({"daemon.4", unwrap_result(issue_credentials(root, "daemon.4"))}, chained));
 }
 
-TEST_F(TlsTest, ClosedConnectionKeepsTheKeyAndIsNotACertificateError) {
-  EXPECT_FALSE(is_handshake_resumed(first, second));
-  for (const std::size_t closing_side : {0, 1}) {
-    HandshakePair pair(first, second);
-    EXPECT_FALSE(unwrap_result(pair.dialer.continue_handshake()));
-    if (closing_side == 0) unwrap_result(pair.acceptor.continue_handshake());
-    ::shutdown(pair.sockets[closing_side].get(), SHUT_WR);
-    const Result<bool> result = (closing_side == 0 ? pair.acceptor : pair.dialer).continue_handshake();
-    ASSERT_FALSE(result.has_value());
-    EXPECT_EQ(result.error().code, ErrorCode::io_error);
-    EXPECT_THAT(result.error().message, Not(HasSubstr("certificate")));
-    EXPECT_TRUE(is_handshake_resumed(first, second));
-  }
+TEST_F(TlsTest, UnusableCredentialsAreRefusedWithTheirCause) {
+  EXPECT_THAT(get_credentials_error(create_credentials("RSA-1024")), HasSubstr("RSA with 1024 bits"));
+  EXPECT_THAT(get_credentials_error(create_credentials("ED448")), HasSubstr("ED448"));
+  EXPECT_THAT(get_credentials_error(create_credentials("secp256k1")), HasSubstr("secp256k1"));
+  EXPECT_THAT(get_credentials_error(create_credentials("P-256", {{NID_ext_key_usage, "serverAuth"}})),
+              HasSubstr("does not allow clientAuth"));
+  const Credentials client_credentials = create_credentials("P-256", {{NID_ext_key_usage, "clientAuth"}});
+  EXPECT_THAT(get_credentials_error(client_credentials), HasSubstr("does not allow serverAuth"));
+  EXPECT_TRUE(TlsContext::create("daemon.9", client_credentials, Security::encrypted, true));
+  const auto weak_authority =
+      create_certificate("weak", nullptr, "RSA-1024", {{NID_basic_constraints, "CA:TRUE"}});
+  const auto leaf = create_certificate("daemon.9", &weak_authority, "P-256");
+  EXPECT_THAT(
+      get_credentials_error({weak_authority.certificate_pem, leaf.certificate_pem, leaf.private_key_pem}),
+      HasSubstr("\"weak\": CA certificate key too weak"));
 }
 
-TEST_F(TlsTest, AbandonedFirstHandshakeIsNotACertificateError) {
-  HandshakePair pair(first, second);
-  EXPECT_FALSE(unwrap_result(pair.dialer.continue_handshake()));
-  EXPECT_FALSE(unwrap_result(pair.acceptor.continue_handshake()));
-  ::shutdown(pair.sockets[0].get(), SHUT_WR);
-  const Result<bool> result = pair.acceptor.continue_handshake();
-  ASSERT_FALSE(result.has_value());
-  EXPECT_EQ(result.error().code, ErrorCode::io_error) << result.error().message;
-}
-
-TEST_F(TlsTest, KeyOfOnePeerDoesNotAuthenticateAnother) {
-  const Process third = create_process("daemon.3");
-  EXPECT_FALSE(is_handshake_resumed(first, second));
-  EXPECT_FALSE(is_handshake_resumed(first, third));
-  HandshakePair pair(first, {second.name, third.context});
-  EXPECT_FALSE(unwrap_result(pair.dialer.continue_handshake()));
-  EXPECT_FALSE(unwrap_result(pair.acceptor.continue_handshake()));
-  const Result<bool> result = pair.dialer.continue_handshake();
-  ASSERT_FALSE(result.has_value());
-  EXPECT_THAT(result.error().message, HasSubstr("is for the name daemon.3"));
+// OpenSSL reads the file once, so the handshake runs in a new process.
+TEST_F(TlsTest, IgnoresTheMachinesOpenSslConfiguration) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  std::optional<test::TemporaryDirectory> directory(std::in_place);
+  const std::filesystem::path path = directory->get_path() / "openssl.cnf";
+  std::ofstream(path) << "openssl_conf = a\n[a]\nssl_conf = b\n[b]\nsystem_default = c\n[c]\n"
+                         "MaxProtocol = TLSv1.2\nProtocol = -TLSv1.3\nCipherString = DEFAULT@SECLEVEL=5\n"
+                         "SignatureAlgorithms = ed448\nClientSignatureAlgorithms = ed448\n";
+  ::setenv("OPENSSL_CONF", path.c_str(), 1);
+  EXPECT_EXIT(
+      {
+        directory.reset();
+        std::exit(is_next_dial_resumed(first, second) || HasFailure() ? 1 : 0);
+      },
+      testing::ExitedWithCode(0), "");
+  ::unsetenv("OPENSSL_CONF");
 }
 
 class TlsKeyTypeTest : public TlsTest, public testing::WithParamInterface<std::string> {};
 
-// The peer uses OpenSSL's own providers, so it also checks this library's key schedule.
 TEST_P(TlsKeyTypeTest, AgreesOnKeysWithUnmodifiedOpenSsl) {
-  const std::string& type = GetParam();
-  const OpenSslPointer<EVP_PKEY> key(type == "RSA"       ? EVP_RSA_gen(2048)
-                                     : type == "ED25519" ? EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519")
-                                                         : EVP_EC_gen(type.c_str()));
-  const Credentials issued = unwrap_result(issue_credentials(authority, "daemon.9"));
-  const auto certificate = read_certificate(make_memory_bio(issued.certificate_pem).get());
-  ASSERT_EQ(X509_set_pubkey(certificate.get(), key.get()), 1);
-  ASSERT_GT(X509_sign(certificate.get(), parse_private_key(authority.private_key_pem).get(), EVP_sha384()),
-            0);
-  const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_client_method()));
-  ASSERT_EQ(SSL_CTX_use_cert_and_key(context.get(), certificate.get(), key.get(), nullptr, 1), 1);
-  SSL_CTX_set1_groups_list(context.get(), "X25519");
-  constexpr std::string_view kProtocols = "\x09seqlink/1";
-  SSL_CTX_set_alpn_protos(context.get(), reinterpret_cast<const unsigned char*>(kProtocols.data()),
-                          kProtocols.size());
-
-  const auto sockets = create_socket_pair();
-  const OpenSslPointer<SSL> client(SSL_new(context.get()));
-  SSL_set_fd(client.get(), sockets[0].get());
-  TlsHandshake acceptor(first.context, sockets[1].get(), "");
+  const Process process{"daemon.9", create_credentials(GetParam())};
+  Dial dial(process, first);
+  const auto client = create_openssl_peer(process.credentials, dial.dialer.socket, "seqlink/2");
   for (const bool is_last_flight : {false, true}) {
     ASSERT_EQ(SSL_connect(client.get()) == 1, is_last_flight) << take_openssl_error();
-    ASSERT_EQ(unwrap_result(acceptor.continue_handshake()), is_last_flight);
+    ASSERT_EQ(unwrap_result(dial.acceptor.run_step()), State::needs_input);
   }
-  EXPECT_EQ(acceptor.get_peer_name(), "daemon.9");
-  constexpr std::string_view kLabel = "EXPERIMENTAL seqlink keys";
-  std::array<TrafficSecret, 5> material{};
+  constexpr std::string_view kLabel = "EXPERIMENTAL seqlink2 keys";
+  std::array<Secret, 7> material{};
   ASSERT_EQ(SSL_export_keying_material(client.get(), reinterpret_cast<unsigned char*>(material.data()),
                                        sizeof(material), kLabel.data(), kLabel.size(), nullptr, 0, 0),
             1);
-  EXPECT_EQ(acceptor.get_keys().receive_secret, material[0]);
-  EXPECT_EQ(acceptor.get_keys().send_secret, material[1]);
-
-  const auto encode_pem = [](const auto& write_pem) {
-    const OpenSslPointer<BIO> bio(BIO_new(BIO_s_mem()));
-    EXPECT_EQ(write_pem(bio.get()), 1);
-    return get_bio_text(bio.get());
-  };
-  const Credentials credentials{
-      authority.certificate_pem,
-      encode_pem([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate.get()); }),
-      encode_pem([&](BIO* bio) {
-        return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-      })};
-  const Process process{"daemon.9",
-                        unwrap_result(TlsContext::create("daemon.9", credentials, Security::crc))};
-  EXPECT_FALSE(is_handshake_resumed(second, process));
+  std::array<std::byte, 32> buffer{};
+  write_socket(dial.dialer.socket,
+               to_text(RecordCodec(Security::encrypted, material[0]).seal_record(buffer, 1)));
+  EXPECT_EQ(unwrap_result(dial.acceptor.run_step()), State::established);
+  EXPECT_EQ(dial.acceptor.result.certificate_name, "daemon.9");
+  EXPECT_FALSE(is_next_dial_resumed(second, process));
 }
 
-INSTANTIATE_TEST_SUITE_P(KeyTypes, TlsKeyTypeTest, testing::Values("P-256", "P-384", "ED25519", "RSA"));
+INSTANTIATE_TEST_SUITE_P(KeyTypes, TlsKeyTypeTest,
+                         testing::Values("P-256", "P-384", "P-521", "ED25519", "RSA-2048"));
 
 }  // namespace
 }  // namespace seqlink::transport

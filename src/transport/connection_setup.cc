@@ -1,0 +1,115 @@
+#include "transport/connection_setup.h"
+
+#include <sys/socket.h>
+
+namespace seqlink::transport {
+
+ConnectionSetup::ConnectionSetup(std::shared_ptr<Authenticator> authenticator, FileDescriptor socket,
+                                 std::string dialed_name, TimePoint started_at)
+    : authenticator_(std::move(authenticator)),
+      is_dialer_(!dialed_name.empty()),
+      socket_(std::move(socket)),
+      result_{.certificate_name = std::move(dialed_name), .started_at = started_at} {}
+
+ConnectionSetup::State ConnectionSetup::begin_dial() {
+  ResumeRequest request;
+  auto authentication = authenticator_->create_request(socket_.get(), result_.certificate_name, request);
+  if (!authentication) return State::needs_tls_step;
+  is_resumed_ = true;
+  result_.connection =
+      Connection::create_dialed(std::move(socket_), std::move(*authentication), get_object_bytes(request));
+  return State::established;
+}
+
+Result<ConnectionSetup::State> ConnectionSetup::receive_input() {
+  if (result_.connection) return receive_first_records();
+  std::array<std::byte, 16 << 10> buffer;
+  const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  if (size == 0) return make_error(ErrorCode::io_error, "the peer closed the connection in its handshake");
+  if (size < 0 && errno == EAGAIN) return State::needs_input;
+  if (size < 0) return make_system_error("receive a handshake");
+  has_received_input_ = true;
+  input_.insert(input_.end(), buffer.begin(), buffer.begin() + size);
+  // No TLS record starts with the first byte of a request.
+  if (tls_ || input_.front() != static_cast<std::byte>(ResumeRequest::kMagic.front()))
+    return State::needs_tls_step;
+  return input_.size() < sizeof(ResumeRequest) ? State::needs_input : accept_request();
+}
+
+Result<ConnectionSetup::State> ConnectionSetup::accept_request() {
+  ResumeRequest request;
+  std::memcpy(&request, input_.data(), sizeof(request));
+  if (request.magic != ResumeRequest::kMagic)
+    return make_error(ErrorCode::protocol_error, "the first bytes are neither TLS nor a resumption request");
+  auto authentication = authenticator_->accept_request(socket_.get(), request);
+  if (!authentication && authentication.error().code == ErrorCode::unavailable) return State::needs_refusal;
+  SEQLINK_RETURN_IF_ERROR(authentication);
+  is_resumed_ = true;
+  return accept_connection(std::move(*authentication), std::span(input_).subspan(sizeof(request)));
+}
+
+Result<ConnectionSetup::State> ConnectionSetup::run_tls_step() {
+  if (!tls_) tls_.emplace(authenticator_->get_tls_context(), result_.certificate_name);
+  std::vector<std::byte> output;
+  auto tls_result = tls_->process_input(input_, output);
+  if (!tls_result) send_refusal(output);
+  SEQLINK_RETURN_IF_ERROR(tls_result);
+  if (!*tls_result) return send_flight(output, 0).map([] { return State::needs_input; });
+
+  tls_.reset();
+  if (is_dialer_ && !input_.empty())
+    return make_error(ErrorCode::protocol_error, "the acceptor sent bytes before the first record");
+  auto authentication =
+      authenticator_->add_tls_result(socket_.get(), std::move(**tls_result), result_.started_at);
+  if (!authentication && !is_dialer_) send_refusal(get_object_bytes(ReplyStatus::certificate_revoked));
+  SEQLINK_RETURN_IF_ERROR(authentication);
+  if (!is_dialer_) return accept_connection(std::move(*authentication), input_);
+  // The kernel holds the last flight back for up to 200 ms, so that it shares a packet with the first record.
+  SEQLINK_RETURN_IF_ERROR(send_flight(output, MSG_MORE));
+  result_.connection = Connection::create_dialed(std::move(socket_), std::move(*authentication), {});
+  return State::established;
+}
+
+Result<ConnectionSetup::State> ConnectionSetup::accept_connection(
+    Authenticator::Authentication authentication, wire::Bytes input) {
+  result_.certificate_name = authentication.registration->get_peer_name();
+  result_.connection = Connection::create_accepted(std::move(socket_), std::move(authentication), input);
+  return receive_first_records();
+}
+
+// This fails if the dialer has closed the connection behind its flight, so an abandoned dial is dropped.
+Result<ConnectionSetup::State> ConnectionSetup::receive_first_records() {
+  std::vector<std::byte>& first_frames = result_.first_frames;
+  SEQLINK_RETURN_IF_ERROR(
+      result_.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
+        first_frames.insert(first_frames.end(), frames.begin(), frames.end());
+        return true;
+      }));
+  return first_frames.empty() ? State::needs_input : State::established;
+}
+
+Result<void> ConnectionSetup::send_flight(wire::Bytes bytes, int flags) {
+  if (bytes.empty()) return {};
+  // The socket's buffer is empty and larger than a flight, unless the kernel is out of TCP memory.
+  const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), flags | MSG_NOSIGNAL);
+  if (size != std::ssize(bytes)) return make_system_error("send a handshake", size < 0 ? errno : ENOBUFS);
+  has_sent_flight_ = true;
+  return {};
+}
+
+void ConnectionSetup::refuse_secret() { send_refusal(get_object_bytes(ReplyStatus::unknown_secret)); }
+
+void ConnectionSetup::send_refusal(wire::Bytes bytes) {
+  has_sent_refusal_ =
+      !bytes.empty() && send_flight(bytes, MSG_MORE) && ::shutdown(socket_.get(), SHUT_WR) == 0;
+  tls_.reset();
+}
+
+bool ConnectionSetup::discard_input() {
+  if (!has_sent_refusal_) return false;
+  std::array<std::byte, 16 << 10> buffer;
+  const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  return size > 0 || (size < 0 && errno == EAGAIN);
+}
+
+}  // namespace seqlink::transport

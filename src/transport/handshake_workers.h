@@ -1,0 +1,45 @@
+// Threads that take TLS steps from the connector while many wait. They start on demand and end when idle, so
+// a process in its steady state has none. One thread calls the public functions.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <list>
+#include <mutex>
+#include <thread>
+
+namespace seqlink::transport {
+
+class HandshakeWorkers {
+ public:
+  static constexpr std::size_t kWaitingJobsPerThread = 4;
+
+  explicit HandshakeWorkers(std::size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  HandshakeWorkers(const HandshakeWorkers&) = delete;
+  HandshakeWorkers& operator=(const HandshakeWorkers&) = delete;
+  ~HandshakeWorkers() { stop_threads(); }
+
+  // Starts the threads that the caller's `waiting_count` jobs justify, as far as the system allows.
+  // Returns false if no thread would take `job` soon. The caller then runs it.
+  [[nodiscard]] bool submit_job(std::function<void()> job, std::size_t waiting_count);
+  // Waits for the running jobs, and discards the others.
+  void stop_threads();
+
+ private:
+  struct Worker {
+    std::thread thread;
+    bool has_ended = false;
+  };
+
+  void run_worker(Worker& worker);
+
+  const std::size_t max_thread_count_;
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable condition_;
+  std::list<Worker> workers_;
+  std::deque<std::function<void()>> jobs_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace seqlink::transport

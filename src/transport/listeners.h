@@ -1,0 +1,49 @@
+// A process's listening sockets. Thread-safe; its mutex is a leaf lock.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "transport/poller.h"
+
+namespace seqlink::transport {
+
+class Listeners {
+ public:
+  // `poller` reports a waiting connection with this object as the context.
+  explicit Listeners(const Poller& poller) : poller_(poller) {}
+
+  // These two listen on `address`, and return it with the actual port. A wildcard address accepts both IPv4
+  // and IPv6. The listener of the previous replace_listener accepts for 2 s more.
+  [[nodiscard]] Result<Address> replace_listener(const Address& address);
+  [[nodiscard]] Result<Address> add_listener(const Address& address);
+  // Later calls of those fail with shutting_down.
+  void close_listeners();
+
+  // Appends up to `max_count` connections to `sockets`. Listeners take turns to go first.
+  [[nodiscard]] Result<void> accept_connections(std::size_t max_count, std::vector<FileDescriptor>& sockets);
+  // While this is false, connections wait in the kernel's backlog and cause no event.
+  void set_accepting(bool is_accepting);
+  // Returns the next deadline.
+  [[nodiscard]] TimePoint close_replaced_listener(TimePoint now);
+
+ private:
+  enum class Role { primary, replaced, additional };
+  struct Listener {
+    FileDescriptor socket;
+    Role role;
+  };
+
+  // These two need mutex_.
+  [[nodiscard]] Result<Address> open_socket(const Address& address, Role role);
+  void close_sockets(Role role);
+
+  const Poller& poller_;
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<Listener> listeners_;
+  TimePoint replaced_deadline_ = TimePoint::max();
+  bool is_accepting_ = true;
+  bool is_closed_ = false;
+};
+
+}  // namespace seqlink::transport

@@ -1,0 +1,88 @@
+#include "transport/openssl.h"
+
+#include <fmt/format.h>
+#include <nettle/sha2.h>
+#include <pthread.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <thread>
+
+namespace seqlink::transport {
+namespace {
+
+std::atomic<int> open_scope_count = 0;  // Only the outermost scope of each thread counts.
+std::atomic<bool> has_cleanup_started = false;
+thread_local int scope_depth = 0;
+
+// OPENSSL_cleanup calls this before it frees anything.
+void wait_for_open_scopes() {
+  has_cleanup_started = true;
+  while (open_scope_count > (scope_depth > 0 ? 1 : 0))
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+bool initialize_openssl() {
+  // The threads that hold scopes do not exist in a child process.
+  ::pthread_atfork(nullptr, nullptr, [] { open_scope_count = 0; });
+  // OPENSSL_INIT_NO_ATEXIT has an effect only in the first initialization of the process.
+  return OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1 && OPENSSL_init_ssl(0, nullptr) == 1 &&
+         OPENSSL_atexit(&wait_for_open_scopes) == 1;
+}
+
+bool enter_scope() {
+  static const bool is_initialized = initialize_openssl();
+  if (scope_depth == 0) {
+    ++open_scope_count;
+    if (!is_initialized || has_cleanup_started) {
+      --open_scope_count;
+      return false;
+    }
+  }
+  ++scope_depth;
+  return true;
+}
+
+std::string compute_key_fingerprint(const X509* certificate) {
+  unsigned char* encoded_key = nullptr;
+  const int size = i2d_X509_PUBKEY(X509_get_X509_PUBKEY(certificate), &encoded_key);
+  if (size <= 0) return {};
+  sha256_ctx hash;
+  sha256_init(&hash);
+  sha256_update(&hash, static_cast<std::size_t>(size), encoded_key);
+  OPENSSL_free(encoded_key);
+  std::array<std::uint8_t, SHA256_DIGEST_SIZE> digest{};
+  sha256_digest(&hash, digest.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+}  // namespace
+
+OpenSslScope::OpenSslScope() : is_usable_(enter_scope()) {}
+
+OpenSslScope::~OpenSslScope() {
+  if (is_usable_ && --scope_depth == 0) --open_scope_count;
+}
+
+std::vector<OpenSslPointer<X509>> parse_certificates(std::string_view pem, OSSL_LIB_CTX* library_context) {
+  const auto bio = make_memory_bio(pem);
+  std::vector<OpenSslPointer<X509>> certificates;
+  while (auto certificate = read_certificate(bio.get(), library_context))
+    certificates.push_back(std::move(certificate));
+  ERR_clear_error();
+  return certificates;
+}
+
+CertificateInfo describe_certificate(const X509* certificate) {
+  std::array<char, 128> name{};
+  const int name_size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
+                                                  name.data(), static_cast<int>(name.size()));
+  std::tm expiry{};
+  const bool has_expiry = ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) == 1;
+  return {.name = {name.data(), static_cast<std::size_t>(std::max(name_size, 0))},
+          .key_fingerprint = compute_key_fingerprint(certificate),
+          .expires_at = std::chrono::sys_seconds(std::chrono::seconds(has_expiry ? ::timegm(&expiry) : 0))};
+}
+
+}  // namespace seqlink::transport

@@ -1,0 +1,37 @@
+// Key material and its derivation. Stateless, and usable at any time during the exit of the process.
+#pragma once
+
+#include <array>
+#include <cstring>
+#include <span>
+#include <string_view>
+
+#include "wire/frames.h"
+
+namespace seqlink::transport {
+
+// 256 bits that are erased when they are destroyed.
+struct Secret : std::array<unsigned char, 32> {
+  ~Secret() { ::explicit_bzero(data(), size()); }
+};
+
+// The object representation of a struct without padding.
+template <typename T>
+[[nodiscard]] wire::Bytes get_object_bytes(const T& object) {
+  return std::as_bytes(std::span(&object, 1));
+}
+
+// HKDF-Expand (RFC 5869) with SHA-256. Its `info` is `label` followed by `context`, at most 96 bytes
+// together.
+void expand_secret(const Secret& secret, std::string_view label, wire::Bytes context,
+                   wire::MutableBytes output);
+
+// Returns a struct of byte arrays that expand_secret has filled.
+template <typename Output>
+[[nodiscard]] Output derive_keys(const Secret& secret, std::string_view label, wire::Bytes context = {}) {
+  Output output{};
+  expand_secret(secret, label, context, std::as_writable_bytes(std::span(&output, 1)));
+  return output;
+}
+
+}  // namespace seqlink::transport
