@@ -2,14 +2,12 @@
 // every child from the main thread.
 #pragma once
 
-#include <sys/types.h>
-
 #include <cstdint>
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
+#include "cli/deploy/child_process.h"
 #include "seqlink/error.h"
 #include "seqlink/types.h"
 
@@ -19,18 +17,15 @@ namespace seqlink::bench {
 class SupervisedProcess {
  public:
   SupervisedProcess(std::string name, std::vector<std::string> arguments, std::filesystem::path log_path);
-  SupervisedProcess(const SupervisedProcess&) = delete;
-  SupervisedProcess& operator=(const SupervisedProcess&) = delete;
-  ~SupervisedProcess();
 
   // Appends the child's standard output and error to the log. Precondition: !is_running().
   [[nodiscard]] Result<void> start();
-  [[nodiscard]] bool is_running() const { return pid_ != 0; }
+  [[nodiscard]] bool is_running() const { return child_.get_pid() != 0; }
 
   // The functions below do nothing if the process is not running.
-  void send_signal(int signal_number);
+  void send_signal(int signal_number) const { child_.send_signal(signal_number); }
   // Sends SIGSTOP and waits until every thread has stopped.
-  void stop_and_wait();
+  void stop_and_wait() const { child_.pause_process(); }
   // Sends SIGKILL without waiting.
   void request_kill();
   void kill_and_wait();
@@ -42,20 +37,18 @@ class SupervisedProcess {
   [[nodiscard]] Result<void> check_exit_status(bool should_wait);
 
   // User plus system time.
-  [[nodiscard]] Duration get_cpu_time() const;
+  [[nodiscard]] Duration get_cpu_time() const { return earlier_cpu_time_ + child_.get_cpu_time(); }
   // The peak of the running process and of those that request_kill ended.
   [[nodiscard]] std::uint64_t get_peak_resident_bytes();
   [[nodiscard]] const std::string& get_name() const { return name_; }
 
  private:
-  std::optional<int> reap_process(int options);
-
   std::string name_;
   std::vector<std::string> arguments_;
   std::filesystem::path log_path_;
-  pid_t pid_ = 0;
+  deploy::ChildProcess child_;
   bool is_kill_requested_ = false;
-  Duration reaped_cpu_time_{};
+  Duration earlier_cpu_time_{};
   std::uint64_t peak_resident_bytes_ = 0;
 };
 

@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -19,13 +21,44 @@ namespace {
 
 using StandardDescriptors = std::array<int, 3>;
 
-Result<pid_t> spawn_program(const std::vector<std::string>& arguments, StandardDescriptors descriptors,
-                            bool is_detached) {
+std::vector<char*> make_argument_pointers(const std::vector<std::string>& arguments) {
   std::vector<char*> pointers;
   pointers.reserve(arguments.size() + 1);
   for (const std::string& argument : arguments) pointers.push_back(const_cast<char*>(argument.c_str()));
   pointers.push_back(nullptr);
+  return pointers;
+}
 
+Result<FileDescriptor> open_log(const std::filesystem::path& path) {
+  FileDescriptor log(::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!log) return make_system_error(fmt::format("open {}", path.string()));
+  return log;
+}
+
+constexpr int kExecFailureStatus = 127;
+
+// Runs between fork and exec, so it calls only async-signal-safe functions.
+[[noreturn]] void execute_child(char* const* arguments, int log_descriptor, pid_t parent_pid) {
+  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_pid) ::_exit(kExecFailureStatus);
+  // In its own process group, the child does not receive the terminal's SIGINT.
+  ::setpgid(0, 0);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGUSR1);
+  ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  ::dup2(log_descriptor, STDOUT_FILENO);
+  ::dup2(log_descriptor, STDERR_FILENO);
+  ::execv(arguments[0], arguments);
+  ::_exit(kExecFailureStatus);
+}
+
+Duration convert_time(const timeval& time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
+}
+
+Result<pid_t> spawn_program(const std::vector<std::string>& arguments, StandardDescriptors descriptors,
+                            bool is_detached) {
+  const std::vector<char*> pointers = make_argument_pointers(arguments);
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   for (int index = 0; index < 3; ++index)
@@ -46,7 +79,8 @@ Result<pid_t> spawn_program(const std::vector<std::string>& arguments, StandardD
 }
 
 int to_exit_status(int wait_status) {
-  return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 128 + WTERMSIG(wait_status);
+  return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
+                                : ChildProcess::kSignalStatusBase + WTERMSIG(wait_status);
 }
 
 int wait_for_process(pid_t pid) {
@@ -61,12 +95,27 @@ int wait_for_process(pid_t pid) {
 Result<ChildProcess> ChildProcess::start_program(const std::vector<std::string>& arguments,
                                                  const std::filesystem::path& log_path, bool is_detached) {
   const FileDescriptor input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
-  const FileDescriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  if (!log) return make_system_error(fmt::format("open {}", log_path.string()));
-  const auto pid = spawn_program(arguments, {input.get(), log.get(), log.get()}, is_detached);
+  const auto log = open_log(log_path);
+  SEQLINK_RETURN_IF_ERROR(log);
+  const auto pid = spawn_program(arguments, {input.get(), log->get(), log->get()}, is_detached);
   SEQLINK_RETURN_IF_ERROR(pid);
   ChildProcess process;
   process.pid_ = *pid;
+  return process;
+}
+
+// posix_spawn cannot set the parent-death signal.
+Result<ChildProcess> ChildProcess::start_supervised_program(const std::vector<std::string>& arguments,
+                                                            const std::filesystem::path& log_path) {
+  const auto log = open_log(log_path);
+  SEQLINK_RETURN_IF_ERROR(log);
+  const std::vector<char*> pointers = make_argument_pointers(arguments);
+  const pid_t parent_pid = ::getpid();
+  const pid_t pid = ::fork();
+  if (pid == 0) execute_child(pointers.data(), log->get(), parent_pid);
+  if (pid < 0) return make_system_error(fmt::format("start {}", arguments[0]));
+  ChildProcess process;
+  process.pid_ = pid;
   return process;
 }
 
@@ -75,6 +124,7 @@ ChildProcess& ChildProcess::operator=(ChildProcess&& other) noexcept {
   kill_process();
   pid_ = std::exchange(other.pid_, 0);
   exit_status_ = other.exit_status_;
+  final_cpu_time_ = other.final_cpu_time_;
   return *this;
 }
 
@@ -92,23 +142,32 @@ void ChildProcess::pause_process() const {
 void ChildProcess::kill_process() {
   if (pid_ <= 0) return;
   send_signal(SIGKILL);
-  exit_status_ = wait_for_process(std::exchange(pid_, 0));
+  reap_process(0);
+}
+
+bool ChildProcess::reap_process(int wait_options) {
+  int wait_status = 0;
+  rusage usage{};
+  if (TEMP_FAILURE_RETRY(::wait4(pid_, &wait_status, wait_options, &usage)) != pid_) return false;
+  pid_ = 0;
+  exit_status_ = to_exit_status(wait_status);
+  final_cpu_time_ = convert_time(usage.ru_utime) + convert_time(usage.ru_stime);
+  return true;
 }
 
 std::optional<int> ChildProcess::wait_for_exit(Duration timeout) {
-  const TimePoint deadline = Clock::now() + timeout;
-  while (pid_ > 0) {
-    int wait_status = 0;
-    if (::waitpid(pid_, &wait_status, WNOHANG) == pid_) {
-      pid_ = 0;
-      exit_status_ = to_exit_status(wait_status);
-    } else if (Clock::now() >= deadline) {
-      break;
-    } else {
-      std::this_thread::sleep_for(std::chrono::milliseconds(2));
-    }
-  }
+  const TimePoint start_time = Clock::now();
+  while (pid_ > 0 && !reap_process(WNOHANG) && Clock::now() - start_time < timeout)
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
   return exit_status_;
+}
+
+Duration ChildProcess::get_cpu_time() const {
+  clockid_t clock{};
+  timespec time{};
+  if (pid_ <= 0 || ::clock_getcpuclockid(pid_, &clock) != 0 || ::clock_gettime(clock, &time) != 0)
+    return final_cpu_time_;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 Result<ProgramResult> run_program(const std::vector<std::string>& arguments,

@@ -14,11 +14,18 @@ namespace seqlink::deploy {
 
 class ChildProcess {
  public:
+  static constexpr int kSignalStatusBase = 128;
+
   // Runs arguments[0], searched in PATH, and appends its standard output and error to `log_path`. A
   // detached process gets its own session.
   [[nodiscard]] static Result<ChildProcess> start_program(const std::vector<std::string>& arguments,
                                                           const std::filesystem::path& log_path,
                                                           bool is_detached = false);
+
+  // Like start_program, but arguments[0] is a path. The process has its own process group, starts with
+  // SIGUSR1 blocked, and is killed when the calling thread ends.
+  [[nodiscard]] static Result<ChildProcess> start_supervised_program(
+      const std::vector<std::string>& arguments, const std::filesystem::path& log_path);
 
   ChildProcess() = default;
   ChildProcess(ChildProcess&& other) noexcept { *this = std::move(other); }
@@ -33,13 +40,18 @@ class ChildProcess {
   void pause_process() const;
   // Sends SIGKILL and waits for the exit.
   void kill_process();
-  // Returns the exit status, or 128 plus the signal number, or nothing if `timeout` expires.
+  // Returns the exit status, or kSignalStatusBase plus the signal number, or nothing if `timeout` expires.
   std::optional<int> wait_for_exit(Duration timeout);
+  // User plus system time, also after the exit.
+  [[nodiscard]] Duration get_cpu_time() const;
   // Leaves the process running after this object is destroyed.
   void release_process() { pid_ = 0; }
 
  private:
+  bool reap_process(int wait_options);
+
   pid_t pid_ = 0;
+  Duration final_cpu_time_{};
   std::optional<int> exit_status_;
 };
 
