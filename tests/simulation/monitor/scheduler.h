@@ -7,42 +7,26 @@
 #include <initializer_list>
 #include <random>
 #include <string>
-#include <tuple>
 #include <vector>
 
-#include "seqlink/types.h"
+#include "support/simulation/event_queue.h"
 
 namespace seqlink::monitor_simulation {
 
-class Scheduler {
+class Scheduler : public test::EventQueue {
  public:
   explicit Scheduler(std::uint64_t seed) : generator_(seed) {}
 
-  [[nodiscard]] TimePoint get_time() const { return now_; }
-
-  // Events of equal time run in the order in which they were scheduled.
-  void schedule_at(TimePoint time, std::function<void()> action) {
-    events_.push_back({std::max(time, now_), ++event_count_, std::move(action)});
-    std::ranges::push_heap(events_, is_later);
-  }
   void schedule_after(Duration delay, std::function<void()> action) {
-    schedule_at(now_ + delay, std::move(action));
+    schedule_at(get_time() + delay, std::move(action));
   }
 
   // Returns false if `timeout` passes or a violation occurs before `condition` holds.
   bool run_until(const std::function<bool()>& condition, Duration timeout) {
-    const TimePoint deadline = now_ + timeout;
+    const TimePoint deadline = get_time() + timeout;
     while (violation_.empty()) {
       if (condition()) return true;
-      if (events_.empty() || events_.front().time > deadline) {
-        now_ = deadline;
-        break;
-      }
-      std::ranges::pop_heap(events_, is_later);
-      const Event event = std::move(events_.back());
-      events_.pop_back();
-      now_ = event.time;
-      event.action();
+      if (!run_next_event(deadline)) break;
     }
     return false;
   }
@@ -72,19 +56,7 @@ class Scheduler {
   std::function<void(const std::string&)> trace;
 
  private:
-  struct Event {
-    TimePoint time;
-    std::uint64_t number;
-    std::function<void()> action;
-  };
-  static constexpr auto is_later = [](const Event& left, const Event& right) {
-    return std::tie(left.time, left.number) > std::tie(right.time, right.number);
-  };
-
   std::mt19937_64 generator_;
-  TimePoint now_ = TimePoint(std::chrono::hours(1));
-  std::uint64_t event_count_ = 0;
-  std::vector<Event> events_;
   std::string violation_;
 };
 

@@ -9,7 +9,7 @@
 #include <stdexcept>
 #include <vector>
 
-#include "seqlink/types.h"
+#include "support/simulation/event_queue.h"
 
 namespace seqlink::session::simulation {
 
@@ -54,30 +54,19 @@ class Random {
   std::mt19937_64 engine_;
 };
 
-class Scheduler : public Random {
+class Scheduler : public Random, public test::EventQueue {
  public:
   Scheduler(std::uint64_t seed, bool is_tracing) : Random(seed), is_tracing_(is_tracing) {}
 
-  [[nodiscard]] TimePoint get_time() const { return now_; }
-  [[nodiscard]] std::uint64_t get_step_count() const { return step_count_; }
-
   void schedule_step(Duration delay, std::function<void()> action) {
-    steps_.push_back({now_ + delay, ++scheduled_count_, std::move(action)});
-    std::ranges::push_heap(steps_, is_later);
+    schedule_at(get_time() + delay, std::move(action));
   }
 
   void run_for(Duration duration) {
     constexpr std::uint64_t kMaxStepCount = 50'000'000;
-    const TimePoint end = now_ + duration;
-    while (!steps_.empty() && steps_.front().time <= end) {
-      std::ranges::pop_heap(steps_, is_later);
-      const Step step = std::move(steps_.back());
-      steps_.pop_back();
-      now_ = step.time;
-      check_that(++step_count_ < kMaxStepCount, "P3: step_count reached {}", kMaxStepCount);
-      step.action();
-    }
-    now_ = end;
+    const TimePoint end = get_time() + duration;
+    while (run_next_event(end))
+      check_that(get_step_count() < kMaxStepCount, "P3: step_count reached {}", kMaxStepCount);
   }
 
   [[nodiscard]] bool is_tracing() const { return is_tracing_; }
@@ -85,27 +74,12 @@ class Scheduler : public Random {
   template <typename... Arguments>
   void write_trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
     if (!is_tracing_) return;
-    fmt::print("{:10.6f} {}\n", std::chrono::duration<double>(now_ - kStartTime).count(),
+    fmt::print("{:10.6f} {}\n", std::chrono::duration<double>(get_time() - kStartTime).count(),
                fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
  private:
-  struct Step {
-    TimePoint time;
-    std::uint64_t order;
-    std::function<void()> action;
-  };
-
-  static constexpr TimePoint kStartTime{1h};
-  static constexpr auto is_later = [](const Step& left, const Step& right) {
-    return std::tie(left.time, left.order) > std::tie(right.time, right.order);
-  };
-
   const bool is_tracing_;
-  TimePoint now_ = kStartTime;
-  std::vector<Step> steps_;
-  std::uint64_t scheduled_count_ = 0;
-  std::uint64_t step_count_ = 0;
 };
 
 }  // namespace seqlink::session::simulation
