@@ -1,2 +1,3 @@
 seqlink_add_executable(hello SOURCES hello.cc LIBRARIES seqlink::messenger)
 seqlink_add_executable(replicated_log SOURCES replicated_log.cc LIBRARIES seqlink::cluster)
+seqlink_add_executable(object_store SOURCES object_store.cc LIBRARIES seqlink::cluster)

@@ -1,8 +1,10 @@
 """The programs in examples/, as real processes."""
 
+import shutil
+import signal
 from pathlib import Path
 
-from processes import BINARY_DIRECTORY, SEQLINK, Process, ProcessGroup, run_program
+from processes import BINARY_DIRECTORY, SEQLINK, Process, ProcessGroup, run_program, wait_until
 
 
 def test_hello_prints_the_reply(process_group: ProcessGroup, tmp_path: Path) -> None:
@@ -37,3 +39,48 @@ def test_replicated_log_repairs_a_restarted_replica(process_group: ProcessGroup,
     primary.assert_exit_status(0)
     assert "repairing daemon.2" in primary.read_errors()
     assert healthy_replica.read_output() == restarted_replica.read_output() == b"".join(halves)
+
+
+def test_object_store_keeps_acknowledged_writes_under_faults(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    cluster_directory = tmp_path / "cluster"
+    process_group.start_monitors(cluster_directory, daemon_count=3)
+    run_program(SEQLINK, "cluster", "issue", "-d", cluster_directory, "client.store")
+    names = [f"daemon.{index}" for index in range(3)]
+
+    def start_process(mode: str, name: str) -> Process:
+        config_path = cluster_directory / name / "seqlink.toml"
+        return process_group.start_program(BINARY_DIRECTORY / "object_store", mode, config_path, *names)
+
+    def wait_for_writes() -> None:
+        expected_count = client.read_output().count(b"\n") + 100
+        wait_until(
+            lambda: client.read_output().count(b"\n") >= expected_count or client.child.poll() is not None
+        )
+        assert client.child.poll() is None, client.read_errors()
+
+    daemons = [start_process("serve", name) for name in names]
+    client = start_process("verify", "client.store")
+    wait_for_writes()
+
+    daemons[0].child.send_signal(signal.SIGSTOP)
+    wait_until(lambda: " down " in run_program(SEQLINK, "daemon", "list", "-d", cluster_directory))
+    daemons[0].child.send_signal(signal.SIGCONT)
+    wait_for_writes()
+
+    for daemon in daemons:
+        daemon.kill_process()
+    daemons = [start_process("serve", name) for name in names]
+    wait_for_writes()
+
+    daemons[2].kill_process()
+    (objects_directory,) = (cluster_directory / names[2]).rglob("objects")
+    shutil.rmtree(objects_directory.parent)
+    daemons[2] = start_process("serve", names[2])
+    wait_for_writes()
+
+    client.close_input()
+    client.assert_exit_status(0)
+    assert "on daemon.2" in daemons[0].read_errors() + daemons[1].read_errors()
+    assert all(daemon.child.poll() is None for daemon in daemons)
