@@ -167,6 +167,11 @@ double read_peak_resident_mib(pid_t pid) {
   return std::stod(status.substr(status.find("VmHWM:") + std::strlen("VmHWM:"))) / 1024;
 }
 
+double read_written_mib(pid_t pid) {
+  const std::string counters = test::unwrap_result(read_file(fmt::format("/proc/{}/io", pid)));
+  return std::stod(counters.substr(counters.find("write_bytes:") + std::strlen("write_bytes:"))) / (1 << 20);
+}
+
 double measure_one_failover(StoreCluster& cluster, std::mt19937& generator) {
   const Operation write = make_write_operation(cluster, "key", kKeyCount, kValueBytes);
   const std::size_t leader_index = wait_for_members(cluster);
@@ -240,7 +245,9 @@ Figures measure_sync(StoreCluster& cluster, const ScenarioOptions& options) {
   run_operation_count(make_write_operation(cluster, "preload", value_count, options.preload_value_bytes),
                       std::clamp<std::size_t>((4 << 20) / options.preload_value_bytes, 1, 1024), value_count);
   const auto store_mib = static_cast<double>(options.store_mib);
-  Figures figures{{"preload_mib_per_s", store_mib / get_seconds_since(preload_start_time)}};
+  Figures figures{
+      {"preload_mib_per_s", store_mib / get_seconds_since(preload_start_time)},
+      {"preload_write_amplification", read_written_mib(cluster.get_process(0).get_pid()) / store_mib}};
   const std::size_t empty_index = (wait_for_members(cluster) + 1) % kMemberCount;
   cluster.erase_member(empty_index);
   for (std::size_t index = 0; index < kMemberCount; ++index) {

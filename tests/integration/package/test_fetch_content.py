@@ -20,3 +20,14 @@ def test_fetched_messenger_survives_a_reconnect(tmp_path: Path) -> None:
     assert_survives_reconnect(
         build_consumer(tmp_path, url_option, *WITHOUT_MONITOR_DEPENDENCIES) / "reconnect"
     )
+
+
+def test_subproject_with_the_cluster_library_never_looks_for_rocksdb(tmp_path: Path) -> None:
+    (tmp_path / "main.cc").write_text("int main() {}\n")
+    (tmp_path / "CMakeLists.txt").write_text(
+        "cmake_minimum_required(VERSION 3.25)\nproject(consumer LANGUAGES CXX)\n"
+        f'add_subdirectory("{SOURCE_DIRECTORY}" seqlink)\n'
+        "add_executable(daemon main.cc)\ntarget_link_libraries(daemon PRIVATE seqlink::cluster)\n"
+    )
+    run_program("cmake", "-GNinja", "-S", tmp_path, "-B", tmp_path / "build")
+    assert "ROCKSDB" not in (tmp_path / "build/CMakeCache.txt").read_text()

@@ -1,0 +1,2 @@
+seqlink_add_pytest(test_deployment.py integration)
+seqlink_add_pytest(test_host_names.py integration)

@@ -1,0 +1,164 @@
+"""The commands that create a cluster's files, and those that work on a stopped monitor's disk."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program
+
+SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
+
+
+def run_json(cluster_directory, *arguments):
+    return json.loads(run_program(SEQLINK, *arguments, "--json", "--directory", cluster_directory))
+
+
+def read_usage_error(cluster_directory, *arguments):
+    result = subprocess.run([SEQLINK, *arguments, "-d", cluster_directory], capture_output=True, text=True)
+    assert result.returncode == 2, result.stderr
+    return result.stderr
+
+
+def init_cluster(cluster_directory, *options, monitor_count=1, daemon_count=0):
+    sizes = [f"--monitors={monitor_count}", f"--daemons={daemon_count}"]
+    run_json(cluster_directory, "cluster", "init", *sizes, *options)
+    return cluster_directory
+
+
+def start_monitors(process_group, cluster_directory):
+    monitors = [
+        process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
+        for config_path in sorted(cluster_directory.glob("monitor.*/seqlink.toml"))
+    ]
+    run_json(cluster_directory, "kv", "list", "--timeout=100")
+    return monitors
+
+
+def test_init_refuses_ten_monitors(tmp_path):
+    addresses = [f"127.0.0.1:{7000 + index}" for index in range(10)]
+    assert "1 to 9 monitors, not 10" in read_usage_error(tmp_path, "cluster", "init", "--monitor", *addresses)
+    assert not list(tmp_path.iterdir())
+
+
+def test_issue_needs_an_explicit_role(tmp_path):
+    init_cluster(tmp_path)
+    assert "states no role" in read_usage_error(tmp_path, "cluster", "issue", "tenant1")
+    assert 'start with "client."' in read_usage_error(
+        tmp_path, "cluster", "issue", "tenant1", "--role=client"
+    )
+    assert "has the role admin" in read_usage_error(tmp_path, "cluster", "issue", "admin.1", "--role=daemon")
+    assert not (tmp_path / "tenant1").exists()
+    run_json(tmp_path, "cluster", "issue", "osd.1", "--role=daemon")
+    run_json(tmp_path, "cluster", "issue", "client.tenant1")
+
+
+def test_empty_option_value_never_takes_the_next_argument(process_group, tmp_path):
+    directory = init_cluster(tmp_path / "cluster")
+    start_monitors(process_group, directory)
+    run_json(directory, "kv", "put", "key", "")
+    assert run_json(directory, "kv", "cas", "--if-value=", "key", "new")["is_applied"]
+    assert run_json(directory, "kv", "list", "--start-after=", "k")["entries"][0]["value"] == "new"
+    assert "--monitors" in read_usage_error(
+        tmp_path / "other", "cluster", "init", "--monitors=", "--daemons=0"
+    )
+    assert "--days" in read_usage_error(directory, "cluster", "renew", "--days=", "5")
+
+
+def test_keys_and_store_are_private_despite_leftover_files(process_group, tmp_path):
+    directory = init_cluster(tmp_path / "cluster")
+    key_path = directory / "monitor.0/credentials/monitor.0.key"
+    data_directory = directory / "monitor.0/data"
+    for path in (key_path.with_suffix(".key.tmp"), tmp_path / "backup.partial"):
+        path.touch()
+        path.chmod(0o644)
+    data_directory.chmod(0o755)
+    run_json(directory, "cluster", "renew")
+    run_program(
+        SEQLINK_MONITOR, "backup", "--data-directory", data_directory, "--output", tmp_path / "backup"
+    )
+    start_monitors(process_group, directory)
+    for path in (key_path, tmp_path / "backup", data_directory, *data_directory.rglob("*")):
+        assert path.stat().st_mode & 0o077 == 0, path
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_commands_of_root_keep_the_owner(tmp_path):
+    process_directory = init_cluster(tmp_path / "cluster") / "monitor.0"
+    (process_directory / "data/disk.lock").unlink()
+    run_program("chown", "-R", "4321:4322", process_directory)
+    run_program(SEQLINK_MONITOR, "dump", "--data-directory", process_directory / "data")
+    assert (process_directory / "data/disk.lock").stat().st_uid == 4321
+    run_program(SEQLINK_MONITOR, "trust-disk", "--yes", "--config", process_directory / "seqlink.toml")
+    run_json(tmp_path / "cluster", "cluster", "renew")
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in process_directory.rglob("*")} == {
+        (4321, 4322)
+    }
+
+
+def test_units_restart_after_a_signal_that_systemd_calls_clean():
+    units = list((SOURCE_DIRECTORY / "packaging/systemd").iterdir())
+    assert [re.findall(r"^Restart=(.*)", unit.read_text(), re.MULTILINE) for unit in units] == [
+        ["always"]
+    ] * 2
+
+
+def use_cluster(process_group, directory):
+    """Boots a daemon, writes a key and kills everything. Returns the version, epoch and incarnation."""
+    processes = start_monitors(process_group, directory)
+    daemon_config = directory / "daemon.0/seqlink.toml"
+    processes.append(
+        process_group.start_program(BINARY_DIRECTORY / "seqlink-load", "--config", daemon_config)
+    )
+    run_json(directory, "status", "--wait=100", "--daemons=1")
+    version = run_json(directory, "kv", "put", directory.name, "value")["index"]
+    daemon_list = run_json(directory, "daemon", "list")
+    for process in processes:
+        process.kill_process()
+    return version, daemon_list["epoch"], daemon_list["daemons"][0]["incarnation"]
+
+
+def test_each_restore_of_a_killed_monitor_exceeds_all_earlier_counters(process_group, tmp_path):
+    backup_path = tmp_path / "backup"
+    old_directory = init_cluster(tmp_path / "old", daemon_count=1)
+    old_version, _, _ = use_cluster(process_group, old_directory)
+    run_program(
+        SEQLINK_MONITOR,
+        "backup",
+        "--data-directory",
+        old_directory / "monitor.0/data",
+        "--output",
+        backup_path,
+    )
+    earlier_counters = use_cluster(process_group, old_directory)
+    for name in ("first", "second"):
+        directory = init_cluster(tmp_path / name, "--restore", backup_path, monitor_count=3, daemon_count=1)
+        if name == "second":
+            # Each monitor is restored by hand, at its own time.
+            for monitor_directory in directory.glob("monitor.*"):
+                cluster_id = re.search(
+                    r'cluster_id = "(.*)"', (monitor_directory / "seqlink.toml").read_text()
+                )[1]
+                shutil.rmtree(monitor_directory / "data")
+                options = [
+                    "--cluster-id",
+                    cluster_id,
+                    "--name",
+                    monitor_directory.name,
+                    "--input",
+                    backup_path,
+                ]
+                run_program(
+                    SEQLINK_MONITOR, "restore", *options, "--data-directory", monitor_directory / "data"
+                )
+        counters = use_cluster(process_group, directory)
+        assert all(new > old for new, old in zip(counters, earlier_counters, strict=True))
+        earlier_counters = counters
+        start_monitors(process_group, directory)
+        entries = run_json(directory, "kv", "list")["entries"]
+        assert {entry["key"]: entry["version"] for entry in entries} == {
+            "old": old_version,
+            name: counters[0],
+        }
