@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <deque>
 #include <future>
+#include <latch>
 
 #include "common/log.h"
 #include "common/result.h"
@@ -26,6 +27,8 @@ constexpr std::size_t kRecordOverheadBytes = 32;  // An upper bound, in a rocksd
 // A table is compacted if this many of twice as many consecutive records are tombstones. A scan skips fewer
 // in a few milliseconds, and the retry records of one flush stay below it.
 constexpr std::size_t kCompactionTombstoneCount = 16384;
+constexpr int kReadThreadCount = 3;
+constexpr std::size_t kMinKeysPerReadThread = 12;  // Fewer lookups take less time than waking a thread.
 constexpr const char* kMetadataName = "metadata";
 
 // Replaces RocksDB's LOG file, whose writer aborts the process on the second write to a full disk.
@@ -128,6 +131,34 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
     if (auto value = owner_->write_cache_.find_value(key, options_.snapshot->GetSequenceNumber()))
       return value;
     return read_from_family(owner_->families_[0], key);
+  }
+
+  std::vector<Result<std::optional<std::string>>> read_values(
+      const std::vector<std::string>& keys) const override {
+    std::vector<Result<std::optional<std::string>>> values(keys.size());
+    std::vector<std::size_t> missed_indexes;
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      *values[index] = owner_->write_cache_.find_value(keys[index], options_.snapshot->GetSequenceNumber());
+      if (!*values[index]) missed_indexes.push_back(index);
+    }
+    std::atomic<std::size_t> next_miss = 0;
+    const auto read_missed_keys = [&] {
+      for (std::size_t miss = next_miss++; miss < missed_indexes.size(); miss = next_miss++) {
+        values[missed_indexes[miss]] = read_from_family(owner_->families_[0], keys[missed_indexes[miss]]);
+      }
+    };
+    const int helper_count =
+        std::min(static_cast<int>(missed_indexes.size() / kMinKeysPerReadThread), kReadThreadCount);
+    std::latch running_helpers(helper_count);
+    for (int helper = 0; helper < helper_count; ++helper) {
+      owner_->read_pool_->SubmitJob([&] {
+        read_missed_keys();
+        running_helpers.count_down();
+      });
+    }
+    read_missed_keys();
+    running_helpers.wait();
+    return values;
   }
 
   Result<std::string> read_metadata() const override {
@@ -240,6 +271,7 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
   }
   auto result = std::make_shared<RocksDatabase>();
   result->directory_ = directory;
+  result->read_pool_.reset(rocksdb::NewThreadPool(kReadThreadCount));
   const rocksdb::DBOptions options = make_database_options(mode);
   const rocksdb::ColumnFamilyOptions family_options = make_family_options(block_cache);
   const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
@@ -256,6 +288,7 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
 }
 
 RocksDatabase::~RocksDatabase() {
+  read_pool_->JoinAllThreads();
   for (rocksdb::ColumnFamilyHandle* family : families_) {
     database_->DestroyColumnFamilyHandle(family).PermitUncheckedError();
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <rocksdb/db.h>
+#include <rocksdb/threadpool.h>
 
 #include <atomic>
 #include <filesystem>
@@ -40,6 +41,7 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;  // Records, then metadata.
   WriteCache write_cache_;
+  std::unique_ptr<rocksdb::ThreadPool> read_pool_;  // For Snapshot::read_values.
   LastBatchFile last_batch_file_;
   std::atomic<bool> is_marked_for_removal_ = false;
 };

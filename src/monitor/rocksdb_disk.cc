@@ -11,6 +11,7 @@
 
 #include "common/file.h"
 #include "common/result.h"
+#include "monitor/list_directory.h"
 #include "monitor/rocksdb_database.h"
 #include "monitor/segment_log.h"
 
@@ -41,7 +42,7 @@ class RocksDisk final : public Disk {
   Result<std::vector<DatabaseId>> list_databases() override {
     std::vector<DatabaseId> ids;
     std::error_code error;
-    for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
+    for (const auto& entry : list_directory(directory_, error)) {
       const std::string name = entry.path().filename();
       if (!name.starts_with(kDatabasePrefix)) continue;
       DatabaseId id;
@@ -58,6 +59,9 @@ class RocksDisk final : public Disk {
 
   Result<std::shared_ptr<Database>> open_database(DatabaseId id, OpenMode mode) override {
     auto database = RocksDatabase::open(get_path(id), mode, block_cache_);
+    // RocksDB ignores some failed system calls and reports their consequence. Damage is what repeats.
+    if (!database && database.error().code == ErrorCode::corrupt_data)
+      database = RocksDatabase::open(get_path(id), mode, block_cache_);
     SEQLINK_RETURN_IF_ERROR(database);
     const std::lock_guard lock(mutex_);
     open_databases_[id] = *database;

@@ -12,6 +12,7 @@
 
 #include "common/file.h"
 #include "common/result.h"
+#include "monitor/list_directory.h"
 #include "monitor/log_record.h"
 
 namespace seqlink::monitor {
@@ -46,7 +47,7 @@ class SegmentLog final : public LogStorage {
   Result<void> load_segments(OpenMode mode) {
     std::vector<std::uint64_t> numbers;
     std::error_code error;
-    for (const auto& entry : fs::directory_iterator(directory_, error)) {
+    for (const auto& entry : list_directory(directory_, error)) {
       const std::string name = entry.path().filename();
       std::uint64_t number = 0;
       std::from_chars(name.data(), name.data() + name.size(), number);

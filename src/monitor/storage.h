@@ -44,6 +44,14 @@ class Snapshot {
   virtual ~Snapshot() = default;
 
   [[nodiscard]] virtual Result<std::optional<std::string>> read_value(std::string_view key) const = 0;
+  // Like read_value for each key, possibly on several threads.
+  [[nodiscard]] virtual std::vector<Result<std::optional<std::string>>> read_values(
+      const std::vector<std::string>& keys) const {
+    std::vector<Result<std::optional<std::string>>> values;
+    values.reserve(keys.size());
+    for (const std::string& key : keys) values.push_back(read_value(key));
+    return values;
+  }
   [[nodiscard]] virtual Result<std::string> read_metadata() const = 0;
   // Visits the records from `start_key` up to but excluding `end_key`, in ascending byte order. An empty
   // `end_key` is no bound. Unlike a visitor that stops, the bound also avoids the deleted keys beyond it.

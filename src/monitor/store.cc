@@ -1,6 +1,6 @@
 #include "monitor/store.h"
 
-#include <fmt/core.h>
+#include <algorithm>
 
 #include "common/result.h"
 #include "monitor/encoding.h"
@@ -65,6 +65,18 @@ Result<StoreTransaction::Cache::iterator> StoreTransaction::load_value(Family fa
   auto value = snapshot_->read_value(store_key_);
   SEQLINK_RETURN_IF_ERROR(value);
   return cache_.emplace_hint(position, store_key_, CachedValue{std::move(*value)});
+}
+
+Result<void> StoreTransaction::prefetch_values(Family family, std::vector<std::string> keys) {
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  for (std::string& key : keys) key.insert(key.begin(), static_cast<char>(family));
+  auto values = snapshot_->read_values(keys);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    SEQLINK_RETURN_IF_ERROR(values[index]);
+    cache_.try_emplace(cache_.end(), std::move(keys[index]), CachedValue{std::move(*values[index])});
+  }
+  return {};
 }
 
 Result<const std::optional<std::string>*> StoreTransaction::read_value(Family family, std::string_view key) {

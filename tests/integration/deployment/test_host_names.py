@@ -14,7 +14,16 @@ from pathlib import Path
 import pytest
 from processes import BINARY_DIRECTORY, SEQLINK, ProcessGroup, run_program, wait_until
 
-UNSHARE = "unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc".split()
+UNSHARE = [
+    "unshare",
+    "--map-root-user",
+    "--net",
+    "--mount",
+    "--pid",
+    "--fork",
+    "--kill-child",
+    "--mount-proc",
+]
 NO_ANSWER = "no answer"
 
 
