@@ -8,13 +8,18 @@
 
 #include "common/file.h"
 #include "common/result.h"
+#include "map/map_store.h"
 #include "monitor/encoding.h"
 #include "monitor/record_stream.h"
 
 namespace seqlink::monitor {
 namespace {
 
-constexpr std::string_view kBackupMagic = "seqlink-backup 1\n";
+constexpr std::string_view kBackupMagic = "seqlink-backup 2\n";
+constexpr std::string_view kVersion1Magic = "seqlink-backup 1\n";  // The same layout, without grants.
+constexpr char kMemberListFamily = 'c';
+// A clock that shows an earlier day was never set.
+constexpr std::chrono::sys_days kEarliestRestoreDay = std::chrono::year(2025) / 1 / 1;
 constexpr std::size_t kBackupChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxBackupBlockBytes = std::size_t{64} << 20;
 
@@ -60,16 +65,66 @@ Result<void> write_backup_file(const CompleteVolume& source, const std::filesyst
   return verify_digest(digest, source.state.digest);
 }
 
-Result<void> load_backup(std::istream& input, const std::shared_ptr<Database>& store,
-                         const StoreState& state) {
-  StoreLoader loader(store);
-  while (true) {
-    const Result<std::string> block = read_block(input);
-    SEQLINK_RETURN_IF_ERROR(block);
-    if (block->empty()) return loader.finish_loading(state).map([](const auto&) {});
-    SEQLINK_RETURN_IF_ERROR(loader.add_chunk(*block));
+// Writes the store of the new cluster: the backup's records, with a restored map and no member list.
+class StoreRestorer {
+ public:
+  StoreRestorer(const std::shared_ptr<Database>& store, consensus::Position position)
+      : loader_(store), state_{.applied = position} {}
+
+  Result<StoreState> load_backup(std::istream& input, const Digest& expected_digest) {
+    Digest digest;
+    while (true) {
+      const Result<std::string> block = read_block(input);
+      SEQLINK_RETURN_IF_ERROR(block);
+      if (block->empty()) break;
+      for (std::string_view records = *block; !records.empty();) {
+        const std::optional<RecordView> record = consume_record(records);
+        if (!record || record->key.empty())
+          return make_error(ErrorCode::corrupt_data, "a record of the backup is malformed");
+        digest.add_record(record->key, record->value);
+        SEQLINK_RETURN_IF_ERROR(restore_record(record->key, record->value));
+      }
+    }
+    SEQLINK_RETURN_IF_ERROR(verify_digest(digest, expected_digest));
+    SEQLINK_RETURN_IF_ERROR(write_map_once());
+    return loader_.finish_loading(state_).map([&](const auto&) { return state_; });
   }
-}
+
+ private:
+  Result<void> restore_record(std::string_view key, std::string_view value) {
+    const auto family = static_cast<Family>(key.front());
+    if (family > Family::map) SEQLINK_RETURN_IF_ERROR(write_map_once());
+    if (family == Family::map) old_map_.emplace_back(key.substr(1), value);
+    return family == Family::map || key.front() == kMemberListFamily ? Result<void>{}
+                                                                     : write_record(key, value);
+  }
+
+  Result<void> write_map_once() {
+    if (std::exchange(is_map_written_, true)) return {};
+    const auto scan_old_map = [&](const map::StoreVisitor& visit) -> Result<void> {
+      for (const auto& [key, value] : old_map_) visit(key, value);
+      return {};
+    };
+    auto writes = map::make_restored_map(scan_old_map, state_.applied.index.value,
+                                         Incarnation{state_.applied.index.value});
+    SEQLINK_RETURN_IF_ERROR(writes);
+    std::ranges::sort(*writes, {}, &map::StoreWrite::key);
+    for (const auto& [key, value] : *writes) {
+      if (value) SEQLINK_RETURN_IF_ERROR(write_record(make_store_key(Family::map, key), *value));
+    }
+    return {};
+  }
+
+  Result<void> write_record(std::string_view key, std::string_view value) {
+    state_.digest.add_record(key, value);
+    return loader_.add_record(key, value);
+  }
+
+  StoreLoader loader_;
+  StoreState state_;
+  std::vector<std::pair<std::string, std::string>> old_map_;
+  bool is_map_written_ = false;
+};
 
 }  // namespace
 
@@ -100,13 +155,13 @@ Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& back
 }
 
 Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
-                                  const std::filesystem::path& backup_path) {
+                                  const std::filesystem::path& backup_path, RestoreTime time) {
   std::ifstream input(backup_path, std::ios::binary);
   if (!input) return make_system_error("open " + backup_path.string());
   std::string magic(kBackupMagic.size(), '\0');
-  if (!input.read(magic.data(), std::ssize(magic)) || magic != kBackupMagic) {
+  if (!input.read(magic.data(), std::ssize(magic)) || (magic != kBackupMagic && magic != kVersion1Magic)) {
     return make_error(ErrorCode::corrupt_data,
-                      backup_path.string() + " is not a monitor backup of version 1");
+                      backup_path.string() + " is not a monitor backup of version 1 or 2");
   }
   const Result<std::string> header = read_block(input);
   SEQLINK_RETURN_IF_ERROR(header);
@@ -117,15 +172,26 @@ Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
         ErrorCode::invalid_argument,
         fmt::format("the backup is from cluster {}; restore it into a new cluster_id", owner.cluster_id));
   }
-  const StoreState state = decode_store_state(manifest->state());
-  const consensus::LogMetadata metadata{.is_initialized = true,
-                                        .term = state.applied.term,
-                                        .base = state.applied,
-                                        .last_index = state.applied.index};
+  const StoreState backup = decode_store_state(manifest->state());
+  const consensus::Position position{backup.applied.term.get_next(),
+                                     {static_cast<std::uint64_t>(time.time_since_epoch().count())}};
+  if (time < kEarliestRestoreDay || position.index <= backup.applied.index) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("the time of the restore, {} microseconds since 1970, precedes the backup; "
+                                  "set this machine's clock",
+                                  time.time_since_epoch().count()));
+  }
+  StoreState state;
   const auto initialize = [&](const std::shared_ptr<Database>& store) {
-    return load_backup(input, store, state).map([&] { return metadata; });
+    return StoreRestorer(store, position)
+        .load_backup(input, backup.digest)
+        .map([&](const StoreState& restored) {
+          state = restored;
+          return consensus::LogMetadata{
+              .is_initialized = true, .term = position.term, .base = position, .last_index = position.index};
+        });
   };
-  return create_first_volume(disk, owner, initialize).map([&] { return state; });
+  return create_first_volume(disk, owner, initialize, magic == kVersion1Magic).map([&] { return state; });
 }
 
 }  // namespace seqlink::monitor

@@ -17,9 +17,15 @@ struct BackupSummary {
 [[nodiscard]] Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
                                                  std::optional<ReplayLimit> limit = std::nullopt);
 
-// Like initialize_disk, with the store of a backup. Errors: already_exists, corrupt_data, invalid_argument
-// (the backup is from owner.cluster_id, whose monitors could take the old store for a current one).
-[[nodiscard]] Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
-                                                const std::filesystem::path& backup_path);
+using RestoreTime = std::chrono::sys_time<std::chrono::microseconds>;
+
+// Like initialize_disk, with the store of a backup. The log index and the map epoch continue from `time` in
+// microseconds. No cluster commits a million entries a second, so they exceed those of every cluster that was
+// created or restored earlier. Equal arguments give equal stores.
+// Errors: already_exists, corrupt_data, invalid_argument (`time` is too early, or the backup is from
+// owner.cluster_id, whose monitors could take the old store for a current one).
+[[nodiscard]] Result<StoreState> restore_backup(
+    Disk& disk, const DiskOwner& owner, const std::filesystem::path& backup_path,
+    RestoreTime time = std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now()));
 
 }  // namespace seqlink::monitor

@@ -269,6 +269,8 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
   if (std::error_code error; mode != OpenMode::create && !exists(directory / "CURRENT", error) && !error) {
     return make_error(ErrorCode::corrupt_data, fmt::format("{}/CURRENT is missing", directory.string()));
   }
+  // RocksDB logs an error if it has to create the directory, and reports it if this fails.
+  if (std::error_code error; mode == OpenMode::create) create_directory(directory, error);
   auto result = std::make_shared<RocksDatabase>();
   result->directory_ = directory;
   result->read_pool_.reset(rocksdb::NewThreadPool(kReadThreadCount));

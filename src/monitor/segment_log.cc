@@ -26,6 +26,9 @@ constexpr std::size_t kMaxSpareSegmentCount = 6;
 // A write below kSmallWriteBytes that extends its file is followed by this many zeros, for the next writes.
 constexpr std::size_t kPaddingBytes = std::size_t{256} << 10;
 constexpr std::size_t kSmallWriteBytes = kPaddingBytes / 8;
+constexpr std::uint64_t kPageBytes = 4096;
+constexpr std::uint64_t kMaxFolioBytes = std::uint64_t{2} << 20;
+constexpr Duration kIdleInterval = std::chrono::milliseconds(200);
 
 // Adjacent records, which hold the current version of `indexes`.
 struct Extent {
@@ -210,10 +213,13 @@ class SegmentLog final : public LogStorage {
 
   Result<void> append_write(const consensus::LogWrite& write) {
     if (!file_ || end_.offset >= segment_bytes_) SEQLINK_RETURN_IF_ERROR(start_segment());
+    evict_large_folio_if_idle();
     const std::vector<LogRecord> records = encode_log_write(write, write_number_ + 1, end_, buffer_);
     const std::size_t byte_count = buffer_.size();
-    if (byte_count < kSmallWriteBytes && end_.offset + byte_count > file_bytes_)
+    if (byte_count < kSmallWriteBytes && end_.offset + byte_count > file_bytes_) {
       buffer_.append(kPaddingBytes, '\0');
+      last_evicted_page_ = {};
+    }
     SEQLINK_RETURN_IF_ERROR(write_at_end(buffer_).and_then([&] { return sync_file(); }));
     file_bytes_ = std::max(file_bytes_, end_.offset + buffer_.size());
     end_.offset += byte_count;
@@ -221,6 +227,17 @@ class SegmentLog final : public LogStorage {
     // Without the seal, damage to the last write would look like a torn write. The next write replaces it.
     std::ignore = write_at_end(encode_log_seal(end_));
     return {};
+  }
+
+  // An earlier large write may have left the end of the log in a folio of up to kMaxFolioBytes. The kernel
+  // counts all of it as written for each small write, and some file systems do write all of it.
+  void evict_large_folio_if_idle() {
+    const TimePoint now = Clock::now();
+    if (now - std::exchange(last_write_time_, now) < kIdleInterval) return;
+    const std::pair page(end_.segment_number, end_.offset / kPageBytes);
+    if (std::exchange(last_evicted_page_, page) == page) return;
+    ::posix_fadvise(file_.get(), static_cast<off_t>(end_.offset / kMaxFolioBytes * kMaxFolioBytes),
+                    kMaxFolioBytes, POSIX_FADV_DONTNEED);
   }
 
   Result<void> start_segment() {
@@ -278,6 +295,8 @@ class SegmentLog final : public LogStorage {
   FileDescriptor file_;
   std::uint64_t file_bytes_ = 0;
   std::string buffer_;
+  TimePoint last_write_time_;
+  std::pair<std::uint64_t, std::uint64_t> last_evicted_page_;  // A segment number and a page number.
 
   mutable std::mutex mutex_;  // Guards the members below, and is never held during I/O.
   consensus::LogMetadata metadata_;

@@ -28,6 +28,8 @@ struct Arguments {
   std::string data_directory;
   std::string backup_path;
   std::string uncommitted;
+  std::int64_t restore_time_us =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   DiskOwner owner;
   bool should_hash_values = false;
   bool is_summary = false;
@@ -122,7 +124,9 @@ Result<void> run_backup(const Arguments& arguments) {
 Result<void> run_restore(const Arguments& arguments) {
   SEQLINK_RETURN_IF_ERROR(validate_name(arguments.owner.monitor_name));
   return open_rocksdb_disk(arguments.data_directory, OpenMode::create).and_then([&](const auto& disk) {
-    return restore_backup(*disk, arguments.owner, arguments.backup_path).map(print_store_state);
+    return restore_backup(*disk, arguments.owner, arguments.backup_path,
+                          RestoreTime(std::chrono::microseconds(arguments.restore_time_us)))
+        .map(print_store_state);
   });
 }
 
@@ -168,6 +172,11 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
       ->add_option("--uncommitted", arguments.uncommitted,
                    "What to do with log entries that the disk does not show as committed")
       ->check(CLI::IsMember({"include", "omit"}));
+  restore
+      ->add_option("--time-us", arguments.restore_time_us,
+                   "The time of the restore, from `date +%s%6N` (default: now). Monitors with different "
+                   "times sync at their first start")
+      ->transform(cli::make_decimal_validator());
   restore->add_option("--input", arguments.backup_path, "The backup file to read")->required();
 }
 

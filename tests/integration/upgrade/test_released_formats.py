@@ -1,6 +1,7 @@
 """The monitor disks and the backup that release 0.1.0 wrote open whole. See write_fixtures.sh."""
 
 import json
+import operator
 import re
 import shutil
 import tarfile
@@ -36,18 +37,21 @@ def decode_field(entry, name):
     return entry[name].encode() if name in entry else bytes.fromhex(entry[f"{name}_hex"])
 
 
-def assert_store_equals(cluster_directory, expected_directory):
+def assert_store_equals(cluster_directory, expected_directory, is_restored=False):
     entries = [
         [decode_field(entry, "key").hex(), entry["version"], decode_field(entry, "value").hex()]
         for entry in run_json(cluster_directory, "kv", "list")["entries"]
     ]
     assert entries == json.loads((expected_directory / "expected.json").read_text())
-    fields = ("name", "host", "address", "incarnation", "state", "cause")
+    fields = ("name", "host", "address", "state", "cause")
     daemons = run_json(cluster_directory, "daemon", "list")["daemons"]
     expected_daemons = json.loads((expected_directory / "daemons.json").read_text())["daemons"]
     assert [[daemon[field] for field in fields] for daemon in daemons] == [
         [daemon[field] for field in fields] for daemon in expected_daemons
     ]
+    compare = operator.gt if is_restored else operator.eq
+    for daemon, expected in zip(daemons, expected_daemons, strict=True):
+        assert compare(daemon["incarnation"], expected["incarnation"])
 
 
 @pytest.mark.parametrize("fixture_name", ["clean", "killed"])
@@ -80,4 +84,4 @@ def test_released_backup_restores(process_group, tmp_path, fixture_directory):
     backup_path = fixture_directory / "store.backup"
     run_json(cluster_directory, "cluster", "init", "--monitors=3", "--daemons=0", "--restore", backup_path)
     start_monitors(process_group, cluster_directory)
-    assert_store_equals(cluster_directory, fixture_directory / "clean")
+    assert_store_equals(cluster_directory, fixture_directory / "clean", is_restored=True)

@@ -1,6 +1,7 @@
 #include "monitor/offline.h"
 
 #include <fstream>
+#include <regex>
 #include <sstream>
 
 #include "common/file.h"
@@ -70,11 +71,21 @@ TEST_F(OfflineTest, RestoreNeedsNewClusterAndReproducesStore) {
   MemoryDisk restored;
   EXPECT_EQ(get_error_code(restore_backup(restored, kOwner, directory / "backup")),
             ErrorCode::invalid_argument);
-  require_value(restore_backup(restored, kNewOwner, directory / "backup"));
+  EXPECT_THAT(restore_backup(restored, kNewOwner, directory / "backup", RestoreTime(std::chrono::hours(1)))
+                  .error()
+                  .message,
+              HasSubstr("clock"));
+  const RestoreTime time(std::chrono::seconds(1'800'000'000));
+  const StoreState state = require_value(restore_backup(restored, kNewOwner, directory / "backup", time));
+  EXPECT_EQ(state.applied.index.value, 1'800'000'000'000'000);
+  MemoryDisk other_disk;
+  EXPECT_EQ(require_value(restore_backup(other_disk, kNewOwner, directory / "backup", time)), state);
   restored.crash();
-  std::string expected = require_value(dump_to_string(disk));
-  expected.replace(expected.find("old"), 3, "new");
-  EXPECT_EQ(require_value(dump_to_string(restored)), expected);
+  const auto list_entries_without_map = [](Disk& source) {
+    const std::string dump = require_value(dump_to_string(source));
+    return std::regex_replace(dump.substr(dump.find("entry ")), std::regex("entry map .*\n"), "");
+  };
+  EXPECT_EQ(list_entries_without_map(restored), list_entries_without_map(disk));
 }
 
 TEST_F(OfflineTest, RestoreRefusesEveryTruncationAndFlippedByte) {

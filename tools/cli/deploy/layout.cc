@@ -86,7 +86,8 @@ Result<void> write_process(const ClusterLayout& layout, const SharedSettings& se
 }
 
 Result<ChildProcess> start_disk_initialization(const ClusterLayout& layout, const ClusterSpec& spec,
-                                               const std::string& cluster_id, const std::string& name) {
+                                               const std::string& cluster_id, const std::string& name,
+                                               std::int64_t time_us) {
   std::vector<std::string> arguments{get_sibling_program_path("seqlink-monitor"),
                                      spec.backup_file.empty() ? "init" : "restore",
                                      "--cluster-id",
@@ -95,7 +96,8 @@ Result<ChildProcess> start_disk_initialization(const ClusterLayout& layout, cons
                                      name,
                                      "--data-directory",
                                      layout.get_data_directory(name)};
-  if (!spec.backup_file.empty()) arguments.insert(arguments.end(), {"--input", spec.backup_file});
+  if (!spec.backup_file.empty())
+    arguments.insert(arguments.end(), {"--input", spec.backup_file, "--time-us", std::to_string(time_us)});
   return ChildProcess::start_program(arguments, layout.get_log_path(name));
 }
 
@@ -131,10 +133,12 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
   SEQLINK_RETURN_IF_ERROR(authority);
   settings.authority = std::move(*authority);
   SEQLINK_RETURN_IF_ERROR(save_certificate_authority(layout.get_authority_directory(), settings.authority));
+  const std::int64_t time_us =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   std::map<std::string, ChildProcess> initializations;
   for (const ProcessSpec& monitor : spec.monitors) {
     SEQLINK_RETURN_IF_ERROR(write_process(layout, settings, monitor));
-    auto process = start_disk_initialization(layout, spec, settings.cluster_id, monitor.name);
+    auto process = start_disk_initialization(layout, spec, settings.cluster_id, monitor.name, time_us);
     SEQLINK_RETURN_IF_ERROR(process);
     initializations[monitor.name] = std::move(*process);
   }
