@@ -18,24 +18,24 @@ Authenticator::Registration::Registration(Authenticator& owner, std::shared_ptr<
       position_(owner.registrations_.insert(owner.registrations_.end(), this)) {}
 
 Authenticator::Registration::~Registration() {
-  const std::lock_guard lock(owner_->mutex_);
+  const MutexLock lock(owner_->mutex_);
   owner_->registrations_.erase(position_);
 }
 
 std::uint64_t Authenticator::Registration::get_next_dial_index() const {
-  const std::lock_guard lock(owner_->mutex_);
+  const MutexLock lock(owner_->mutex_);
   const auto& chain = association_->dial_chain;
   return chain ? chain->get_next_index() : 0;
 }
 
 void Authenticator::Registration::handle_reply(const AcceptorReply& reply) const {
   if (is_resumed_) ++owner_->resumption_count_;
-  const std::lock_guard lock(owner_->mutex_);
+  const MutexLock lock(owner_->mutex_);
   if (auto& chain = association_->accept_chain) chain->skip_to_index(reply.next_dial_index);
 }
 
 void Authenticator::Registration::erase_secrets() const {
-  const std::lock_guard lock(owner_->mutex_);
+  const MutexLock lock(owner_->mutex_);
   owner_->erase_secrets(*association_);
 }
 
@@ -53,7 +53,7 @@ Result<std::shared_ptr<Authenticator>> Authenticator::create(std::string_view na
 Result<void> Authenticator::replace_credentials(const Credentials& credentials) {
   auto context = TlsContext::create(name_, credentials, security_, is_client_);
   SEQLINK_RETURN_IF_ERROR(context);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto previous_context = std::exchange(tls_context_, std::move(*context));
   if (previous_context && previous_context->get_own_chain() != tls_context_->get_own_chain()) {
     for (const auto& [id, association] : std::exchange(associations_by_accept_id_, {}))
@@ -64,13 +64,13 @@ Result<void> Authenticator::replace_credentials(const Credentials& credentials) 
 }
 
 void Authenticator::set_revoked_keys(std::set<std::string> key_fingerprints) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   revoked_keys_ = std::move(key_fingerprints);
   end_untrusted_associations(Clock::now(), get_wall_time());
 }
 
 Duration Authenticator::expire_associations(TimePoint now, std::chrono::sys_seconds wall_time) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (now >= next_renewal_ || wall_time >= next_expiry_) end_untrusted_associations(now, wall_time);
   // A certificate may last longer than a Duration can hold.
   const std::chrono::seconds until_expiry =
@@ -135,7 +135,7 @@ void Authenticator::end_untrusted_associations(TimePoint now, std::chrono::sys_s
 }
 
 std::shared_ptr<const TlsContext> Authenticator::get_tls_context() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return tls_context_;
 }
 
@@ -147,7 +147,7 @@ std::vector<CertificateInfo> Authenticator::list_certificates() const {
 }
 
 std::optional<CertificateInfo> Authenticator::get_peer_certificate(std::string_view name) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Registration* registration : std::views::reverse(registrations_)) {
     if (registration->get_peer_name() == name) return registration->association_->peer_chain.front();
   }
@@ -156,7 +156,7 @@ std::optional<CertificateInfo> Authenticator::get_peer_certificate(std::string_v
 }
 
 bool Authenticator::has_secret(std::string_view peer_name) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return associations_by_name_.contains(peer_name);
 }
 
@@ -175,7 +175,7 @@ Result<Authenticator::Authentication> Authenticator::add_tls_result(int socket, 
   association->dial_chain.emplace(result.dial_seed);
   association->accept_chain.emplace(result.accept_seed);
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   SEQLINK_RETURN_IF_ERROR(check_trust(*association, now, get_wall_time()));
   // Crossing handshakes can finish in a different order on each side, so the previous one is kept if it
   // overlaps.
@@ -193,7 +193,7 @@ Result<Authenticator::Authentication> Authenticator::add_tls_result(int socket, 
 std::optional<Authenticator::Authentication> Authenticator::create_request(int socket,
                                                                            std::string_view peer_name,
                                                                            ResumeRequest& request) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto candidates = list_associations(peer_name);
   if (candidates.empty()) return std::nullopt;
   // The order is the same on both sides, so they agree on the association to keep.
@@ -208,7 +208,7 @@ std::optional<Authenticator::Authentication> Authenticator::create_request(int s
 
 Result<Authenticator::Authentication> Authenticator::accept_request(int socket,
                                                                     const ResumeRequest& request) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = associations_by_accept_id_.find(request.chain_id);
   if (found == associations_by_accept_id_.end() ||
       !check_trust(*found->second, Clock::now(), get_wall_time()))

@@ -10,9 +10,9 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 
+#include "common/mutex.h"
 #include "transport/tls.h"
 
 namespace seqlink::transport {
@@ -108,32 +108,36 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
   [[nodiscard]] Result<Authentication> accept_request(int socket, const ResumeRequest& request);
 
  private:
-  // These need mutex_.
   [[nodiscard]] Result<void> check_trust(const Association& association, TimePoint now,
-                                         std::chrono::sys_seconds wall_time) const;
-  void schedule_expiry(const Association& association);
-  void end_untrusted_associations(TimePoint now, std::chrono::sys_seconds wall_time);
+                                         std::chrono::sys_seconds wall_time) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void schedule_expiry(const Association& association) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void end_untrusted_associations(TimePoint now, std::chrono::sys_seconds wall_time)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The caller must own a reference to `association`.
-  void erase_secrets(Association& association);
-  void erase_other_secrets(const Association& association);  // Those of the same peer name.
+  void erase_secrets(Association& association) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void erase_other_secrets(const Association& association)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);  // Those of the same peer name.
   // Oldest first.
-  [[nodiscard]] std::vector<std::shared_ptr<Association>> list_associations(std::string_view peer_name) const;
+  [[nodiscard]] std::vector<std::shared_ptr<Association>> list_associations(std::string_view peer_name) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::string name_;
   Security security_ = Security::encrypted;
   bool is_client_ = false;
   std::atomic<std::uint64_t> resumption_count_ = 0;
 
-  mutable std::mutex mutex_;  // Guards the members below, and the chains and end_cause of each Association.
-  std::shared_ptr<const TlsContext> tls_context_;
-  std::set<std::string> revoked_keys_;
+  mutable Mutex mutex_;  // Also guards the chains and end_cause of each Association.
+  std::shared_ptr<const TlsContext> tls_context_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> revoked_keys_ ABSL_GUARDED_BY(mutex_);
   // The associations that have secrets. A name has two only after overlapping certificate handshakes.
-  std::multimap<std::string, std::shared_ptr<Association>, std::less<>> associations_by_name_;
-  std::map<ChainId, std::shared_ptr<Association>> associations_by_accept_id_;
-  std::list<Registration*> registrations_;  // Oldest first.
+  std::multimap<std::string, std::shared_ptr<Association>, std::less<>> associations_by_name_
+      ABSL_GUARDED_BY(mutex_);
+  std::map<ChainId, std::shared_ptr<Association>> associations_by_accept_id_ ABSL_GUARDED_BY(mutex_);
+  std::list<Registration*> registrations_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
   // No association ends before these.
-  TimePoint next_renewal_ = TimePoint::max();
-  std::chrono::sys_seconds next_expiry_ = std::chrono::sys_seconds::max();
+  TimePoint next_renewal_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
+  std::chrono::sys_seconds next_expiry_ ABSL_GUARDED_BY(mutex_) = std::chrono::sys_seconds::max();
 };
 
 [[nodiscard]] inline std::chrono::sys_seconds get_wall_time() {

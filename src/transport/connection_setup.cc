@@ -77,7 +77,6 @@ Result<ConnectionSetup::State> ConnectionSetup::accept_connection(
   return receive_first_records();
 }
 
-// This fails if the dialer has closed the connection behind its flight, so an abandoned dial is dropped.
 Result<ConnectionSetup::State> ConnectionSetup::receive_first_records() {
   std::vector<std::byte>& first_frames = result_.first_frames;
   SEQLINK_RETURN_IF_ERROR(

@@ -71,7 +71,7 @@ void Connector::stop_thread() {
   listeners_.close_listeners();
   std::vector<std::function<void()>> discarded_tasks;  // Destroyed without the lock.
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopping_ = true;
     discarded_tasks.swap(tasks_);
   }
@@ -137,7 +137,7 @@ void Connector::run_loop() {
   while (true) {
     std::vector<std::function<void()>> tasks;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (is_stopping_) return;
       tasks.swap(tasks_);
     }

@@ -12,10 +12,10 @@
 #include <functional>
 #include <list>
 #include <map>
-#include <mutex>
 #include <set>
 #include <thread>
 
+#include "common/mutex.h"
 #include "seqlink/status.h"
 #include "transport/connection_setup.h"
 #include "transport/dial_queue.h"
@@ -134,9 +134,9 @@ class Connector {
   std::atomic<std::uint64_t> failed_accept_count_ = 0;
   std::atomic<std::uint64_t> accept_error_count_ = 0;
 
-  std::mutex mutex_;  // Guards the next two members. A leaf lock.
-  bool is_stopping_ = false;
-  std::vector<std::function<void()>> tasks_;
+  Mutex mutex_;  // A leaf lock.
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<std::function<void()>> tasks_ ABSL_GUARDED_BY(mutex_);
 
   // Owned by the thread.
   Attempts resumption_dials_;

@@ -34,7 +34,7 @@ void Listeners::close_sockets(Role role) {
 Result<Address> Listeners::replace_listener(const Address& address) {
   // After a rebind, peers dial the old port until they learn the new one.
   constexpr Duration kReplacedListenerLifetime = std::chrono::seconds(2);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   close_sockets(Role::replaced);  // It may hold the requested port.
   auto bound_address = open_socket(address, Role::primary);
   SEQLINK_RETURN_IF_ERROR(bound_address);
@@ -48,18 +48,18 @@ Result<Address> Listeners::replace_listener(const Address& address) {
 }
 
 Result<Address> Listeners::add_listener(const Address& address) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return open_socket(address, Role::additional);
 }
 
 void Listeners::close_listeners() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_closed_ = true;
   for (const Role role : {Role::primary, Role::replaced, Role::additional}) close_sockets(role);
 }
 
 Result<void> Listeners::accept_connections(std::size_t max_count, std::vector<FileDescriptor>& sockets) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (listeners_.size() > 1) std::ranges::rotate(listeners_, listeners_.begin() + 1);
   for (const Listener& listener : listeners_) {
     while (max_count > 0) {
@@ -80,14 +80,14 @@ Result<void> Listeners::accept_connections(std::size_t max_count, std::vector<Fi
 }
 
 void Listeners::set_accepting(bool is_accepting) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(is_accepting_, is_accepting) == is_accepting) return;
   for (const Listener& listener : listeners_)
     poller_.modify_descriptor(listener.socket.get(), is_accepting ? EPOLLIN : 0U, this);
 }
 
 TimePoint Listeners::close_replaced_listener(TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (now >= replaced_deadline_) {
     close_sockets(Role::replaced);
     replaced_deadline_ = TimePoint::max();

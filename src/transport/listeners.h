@@ -1,9 +1,9 @@
 // A process's listening sockets. Thread-safe; its mutex is a leaf lock.
 #pragma once
 
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "transport/poller.h"
 
 namespace seqlink::transport {
@@ -34,16 +34,16 @@ class Listeners {
     Role role;
   };
 
-  // These two need mutex_.
-  [[nodiscard]] Result<Address> open_socket(const Address& address, Role role);
-  void close_sockets(Role role);
+  [[nodiscard]] Result<Address> open_socket(const Address& address, Role role)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void close_sockets(Role role) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const Poller& poller_;
-  std::mutex mutex_;  // Guards the members below.
-  std::vector<Listener> listeners_;
-  TimePoint replaced_deadline_ = TimePoint::max();
-  bool is_accepting_ = true;
-  bool is_closed_ = false;
+  Mutex mutex_;
+  std::vector<Listener> listeners_ ABSL_GUARDED_BY(mutex_);
+  TimePoint replaced_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
+  bool is_accepting_ ABSL_GUARDED_BY(mutex_) = true;
+  bool is_closed_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace seqlink::transport

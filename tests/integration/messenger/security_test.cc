@@ -28,6 +28,13 @@ class SecurityTest : public MessengerTest {
     return outbound.get_status().last_connection_error + "; " + inbound.get_status().last_connection_error;
   }
 
+  static void expect_disconnection(const Session& session, std::string_view cause) {
+    EXPECT_TRUE(wait_until([&] {
+      return !is_connected(session) &&
+             session.get_status().last_connection_error.find(cause) != std::string::npos;
+    })) << session.get_status().last_connection_error;
+  }
+
   // Returns whether a payload is visible on the wire.
   bool is_payload_plaintext(Security first_security, Security second_security) const {
     MessengerConfig first_config = make_config(1);
@@ -77,6 +84,59 @@ TEST_F(SecurityTest, RefusesACertificateThatExpiresWhileItsProcessRuns) {
 
   ASSERT_TRUE(expiring->replace_credentials(make_config(2).credentials));
   expect_clean_delivery(node, session, expiring, 2);
+}
+
+TEST_F(SecurityTest, ExpiryClosesAnOpenConnection) {
+  MessengerConfig config = make_config(2);
+  config.credentials = unwrap_result(issue_credentials(environment.authority, "daemon.2", {.not_after = 4s}));
+  const TestNode node(make_config(1));
+  const TestNode expiring(config);
+  expect_disconnection(establish_session(node, expiring), "expired");
+}
+
+TEST_F(SecurityTest, RevocationClosesAnOpenConnectionUntilThePeerHasANewKey) {
+  const TestNode node(make_config(1));
+  const TestNode peer(make_config(2));
+  const Session session = establish_session(peer, node);
+  const CertificateInfo certificate = peer->list_certificates().at(0);
+  EXPECT_EQ(node->get_peer_certificate("daemon.2"), certificate);
+  node->set_revoked_keys({certificate.key_fingerprint});
+  send_messages(session, 1, 1);
+  expect_disconnection(session, "revoked");
+  EXPECT_EQ(node.get_delivery_count(), 1U);
+  ASSERT_TRUE(peer->replace_credentials(make_config(2).credentials));
+  expect_clean_delivery(peer, session, node, 2);
+}
+
+TEST_F(SecurityTest, RemovingAnAuthorityClosesAnOpenConnection) {
+  const TestNode node(make_config(1));
+  const TestNode peer(make_config(2));
+  const Session session = establish_session(peer, node);
+  const CertificateAuthority next_authority = unwrap_result(create_certificate_authority("next"));
+  ASSERT_TRUE(node->replace_credentials(unwrap_result(issue_credentials(next_authority, "daemon.1"))));
+  send_messages(session, 1, 1);
+  expect_disconnection(session, "certificate");
+  EXPECT_EQ(node.get_delivery_count(), 1U);
+}
+
+TEST_F(SecurityTest, ReplayedFirstFlightNeitherDeliversNorReplacesTheConnection) {
+  const TestNode server(make_config(1));
+  const TestNode client(environment.make_client_config("client.1"));
+  const Session session = establish_session(client, server);
+  const TcpRelay relay(server->get_listen_address());
+  client.connect_to("daemon.1", relay.get_address());
+  session.abort_connection();
+  send_messages(session, 1, 1);
+  expect_clean_delivery(client, session, server, 2);
+  ASSERT_EQ(server->get_metrics().resumed_tls_handshakes, 1U);
+
+  const TcpSocket socket = TcpSocket::connect_to(server->get_listen_address());
+  socket.write_all(relay.get_captured_bytes(Direction::to_target));
+  ASSERT_TRUE(wait_until([&] { return socket.is_closed_by_peer(); }));
+  send_messages(session, 2, 1);
+  expect_clean_delivery(client, session, server, 3);
+  EXPECT_EQ(server->get_metrics().resumed_tls_handshakes, 1U);
+  EXPECT_EQ(get_connection_count(session), 2U);
 }
 
 TEST_F(SecurityTest, RefusesACertificateOutsideItsValidity) {
