@@ -59,26 +59,24 @@ Result<void> Authenticator::replace_credentials(const Credentials& credentials) 
     for (const auto& [id, association] : std::exchange(associations_by_accept_id_, {}))
       erase_secrets(*association);
   }
-  end_untrusted_associations(Clock::now(), get_wall_time());
+  end_untrusted_associations(get_wall_time());
   return {};
 }
 
 void Authenticator::set_revoked_keys(std::set<std::string> key_fingerprints) {
   const MutexLock lock(mutex_);
   revoked_keys_ = std::move(key_fingerprints);
-  end_untrusted_associations(Clock::now(), get_wall_time());
+  end_untrusted_associations(get_wall_time());
 }
 
-Duration Authenticator::expire_associations(TimePoint now, std::chrono::sys_seconds wall_time) {
+Duration Authenticator::expire_associations(std::chrono::sys_seconds wall_time) {
   const MutexLock lock(mutex_);
-  if (now >= next_renewal_ || wall_time >= next_expiry_) end_untrusted_associations(now, wall_time);
+  if (wall_time >= next_expiry_) end_untrusted_associations(wall_time);
   // A certificate may last longer than a Duration can hold.
-  const std::chrono::seconds until_expiry =
-      std::min(next_expiry_, wall_time + std::chrono::days(1)) - wall_time;
-  return std::min<Duration>(next_renewal_ - now, until_expiry);
+  return std::min(next_expiry_, wall_time + std::chrono::days(1)) - wall_time;
 }
 
-Result<void> Authenticator::check_trust(const Association& association, TimePoint now,
+Result<void> Authenticator::check_trust(const Association& association,
                                         std::chrono::sys_seconds wall_time) const {
   for (const CertificateInfo& certificate : association.peer_chain) {
     if (revoked_keys_.contains(certificate.key_fingerprint)) {
@@ -99,26 +97,25 @@ Result<void> Authenticator::check_trust(const Association& association, TimePoin
                                     association.get_peer_name(), authority.name));
     }
   }
-  if (association.renew_at <= now)
+  if (association.renew_at <= wall_time)
     return make_error(ErrorCode::unavailable, "the connection's secrets have reached their maximum age");
   return {};
 }
 
 void Authenticator::schedule_expiry(const Association& association) {
-  next_renewal_ = std::min(next_renewal_, association.renew_at);
+  next_expiry_ = std::min(next_expiry_, association.renew_at);
   for (const CertificateInfo& certificate : association.peer_chain)
     next_expiry_ = std::min(next_expiry_, certificate.expires_at);
 }
 
-void Authenticator::end_untrusted_associations(TimePoint now, std::chrono::sys_seconds wall_time) {
-  next_renewal_ = TimePoint::max();
+void Authenticator::end_untrusted_associations(std::chrono::sys_seconds wall_time) {
   next_expiry_ = std::chrono::sys_seconds::max();
   std::set<std::shared_ptr<Association>> associations;
   for (const auto& [id, association] : associations_by_accept_id_) associations.insert(association);
   for (const Registration* registration : registrations_) associations.insert(registration->association_);
   for (const auto& association : associations) {
     if (association->end_cause) continue;
-    if (const Result<void> trust = check_trust(*association, now, wall_time)) {
+    if (const Result<void> trust = check_trust(*association, wall_time)) {
       schedule_expiry(*association);
     } else {
       association->end_cause = trust.error();
@@ -162,7 +159,6 @@ bool Authenticator::has_secret(std::string_view peer_name) const {
 
 Result<Authenticator::Authentication> Authenticator::add_tls_result(int socket, TlsResult result,
                                                                     TimePoint started_at) {
-  const TimePoint now = Clock::now();
   // Both sides compute the same lifetime from the random identifiers.
   const int fraction = (result.dial_seed.id[0] ^ result.accept_seed.id[0]) << 8 |
                        (result.dial_seed.id[1] ^ result.accept_seed.id[1]);
@@ -170,13 +166,13 @@ Result<Authenticator::Authentication> Authenticator::add_tls_result(int socket, 
   association->peer_chain = std::move(result.peer_chain);
   association->authority_indexes = std::move(result.authority_indexes);
   association->security = result.security;
-  association->created_at = now;
-  association->renew_at = now + kMinLifetime + (kMaxLifetime - kMinLifetime) / 65536 * fraction;
+  association->created_at = Clock::now();
+  association->renew_at = get_wall_time() + kMinLifetime + (kMaxLifetime - kMinLifetime) * fraction / 65536;
   association->dial_chain.emplace(result.dial_seed);
   association->accept_chain.emplace(result.accept_seed);
 
   const MutexLock lock(mutex_);
-  SEQLINK_RETURN_IF_ERROR(check_trust(*association, now, get_wall_time()));
+  SEQLINK_RETURN_IF_ERROR(check_trust(*association, get_wall_time()));
   // Crossing handshakes can finish in a different order on each side, so the previous one is kept if it
   // overlaps.
   const auto earlier_associations = list_associations(association->get_peer_name());
@@ -201,7 +197,7 @@ std::optional<Authenticator::Authentication> Authenticator::create_request(int s
     return std::min(candidate->dial_chain->get_id(), candidate->accept_chain->get_id());
   });
   erase_other_secrets(*association);
-  if (!check_trust(*association, Clock::now(), get_wall_time())) return std::nullopt;
+  if (!check_trust(*association, get_wall_time())) return std::nullopt;
   return Authentication{std::make_unique<Registration>(*this, association, socket, true),
                         association->dial_chain->create_request(request)};
 }
@@ -210,8 +206,7 @@ Result<Authenticator::Authentication> Authenticator::accept_request(int socket,
                                                                     const ResumeRequest& request) {
   const MutexLock lock(mutex_);
   const auto found = associations_by_accept_id_.find(request.chain_id);
-  if (found == associations_by_accept_id_.end() ||
-      !check_trust(*found->second, Clock::now(), get_wall_time()))
+  if (found == associations_by_accept_id_.end() || !check_trust(*found->second, get_wall_time()))
     return make_error(ErrorCode::unavailable, "the resumption secret is unknown");
   const std::shared_ptr<Association>& association = found->second;
   const auto secrets = association->accept_chain->accept_request(request);

@@ -24,7 +24,7 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
     std::vector<std::size_t> authority_indexes;  // See TlsResult.
     Security security = Security::encrypted;
     TimePoint created_at;
-    TimePoint renew_at;
+    std::chrono::sys_seconds renew_at;
     // Both are empty once the secrets are erased.
     std::optional<SecretChain> dial_chain;
     std::optional<SecretChain> accept_chain;
@@ -35,8 +35,8 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
 
  public:
   // An association ends after a random time between these, so that the renewals of a cluster are spread out.
-  static constexpr Duration kMinLifetime = std::chrono::days(6);
-  static constexpr Duration kMaxLifetime = std::chrono::days(7);
+  static constexpr std::chrono::seconds kMinLifetime = std::chrono::days(6);
+  static constexpr std::chrono::seconds kMaxLifetime = std::chrono::days(7);
 
   // An open connection's entry. The authenticator shuts the socket down when the peer is no longer trusted,
   // so this must be destroyed before the socket is closed.
@@ -86,8 +86,8 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
   // that the next connection with each peer presents that certificate.
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
   void set_revoked_keys(std::set<std::string> key_fingerprints);
-  // Ends what has expired by these times. Returns the time until the next expiry.
-  Duration expire_associations(TimePoint now, std::chrono::sys_seconds wall_time);
+  // Ends what has expired by `wall_time`. Returns the time until the next expiry.
+  Duration expire_associations(std::chrono::sys_seconds wall_time);
 
   [[nodiscard]] std::shared_ptr<const TlsContext> get_tls_context() const;
   // The process's certificate, its intermediates, then its authorities.
@@ -108,12 +108,11 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
   [[nodiscard]] Result<Authentication> accept_request(int socket, const ResumeRequest& request);
 
  private:
-  [[nodiscard]] Result<void> check_trust(const Association& association, TimePoint now,
+  [[nodiscard]] Result<void> check_trust(const Association& association,
                                          std::chrono::sys_seconds wall_time) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void schedule_expiry(const Association& association) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void end_untrusted_associations(TimePoint now, std::chrono::sys_seconds wall_time)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void end_untrusted_associations(std::chrono::sys_seconds wall_time) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The caller must own a reference to `association`.
   void erase_secrets(Association& association) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void erase_other_secrets(const Association& association)
@@ -135,8 +134,7 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
       ABSL_GUARDED_BY(mutex_);
   std::map<ChainId, std::shared_ptr<Association>> associations_by_accept_id_ ABSL_GUARDED_BY(mutex_);
   std::list<Registration*> registrations_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
-  // No association ends before these.
-  TimePoint next_renewal_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
+  // No association ends before this.
   std::chrono::sys_seconds next_expiry_ ABSL_GUARDED_BY(mutex_) = std::chrono::sys_seconds::max();
 };
 

@@ -54,7 +54,7 @@ class Connection {
       wire::FrameWriter writer(buffer.subspan(size + kRecordHeaderBytes, wire::kMaxRecordFrameBytes));
       has_more = write_frames(writer);
       frame_sizes[record_count] = writer.get_written_bytes().size();
-      size += frame_sizes[record_count] + sender_.get_overhead_bytes();
+      size += frame_sizes[record_count] + sender_.get_overhead_bytes(record_count);
     }
     for (std::size_t index = 0, offset = 0; index < record_count; ++index)
       offset += sender_.seal_record(buffer.subspan(offset), frame_sizes[index]).size();

@@ -84,11 +84,12 @@ void Connector::stop_thread() {
 }
 
 void Connector::post_task(std::function<void()> task) {
-  std::unique_lock lock(mutex_);
-  if (is_stopping_) return;
-  tasks_.push_back(std::move(task));
-  if (tasks_.size() > 1) return;
-  lock.unlock();
+  {
+    const MutexLock lock(mutex_);
+    if (is_stopping_) return;
+    tasks_.push_back(std::move(task));
+    if (tasks_.size() > 1) return;
+  }
   poller_.wake_waiter();
 }
 
@@ -148,7 +149,7 @@ void Connector::run_loop() {
         std::min({run_tls_steps(), end_join_waits(now), close_cancelled_dials(now),
                   expire_attempts(resumption_dials_, now), expire_attempts(certificate_dials_, now),
                   expire_attempts(accepts_, now), update_accepting(now),
-                  now + std::min(kMaxWait, authenticator_->expire_associations(now, get_wall_time()))});
+                  now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
     for (const DialClass dial_class : kDialClasses) deadline = std::min(deadline, get_next_start(dial_class));
     // An event removes only its own attempt, so the other pointers in the batch stay valid.
     for (const epoll_event& event : poller_.wait_for_events(deadline - Clock::now())) {
@@ -362,6 +363,8 @@ void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state)
     wait_for_event(attempt, Stage::awaiting_input, EPOLLIN);
   } else if (*state == State::needs_tls_step) {
     const bool is_hello = attempt.dialed_name.empty() && !attempt.setup.has_sent_flight();
+    // After a reset, the socket no longer has the address for the log line of a refused certificate.
+    if (is_hello) attempt.address = get_remote_address(attempt.socket).value_or(Address{});
     attempt.stage = Stage::awaiting_tls_step;
     attempt.tls_position = tls_queue_.emplace(std::pair(is_hello, attempt.connected_at), &attempt);
   } else if (*state == State::needs_refusal) {
@@ -404,7 +407,8 @@ void Connector::report_failure(const Attempt& attempt, const Error& error) {
   const bool is_probe =
       !is_dial && attempt.stage == Stage::awaiting_input && !attempt.setup.has_received_input();
   if (is_probe || attempt.stage == Stage::refused) return;
-  const Address address = is_dial ? attempt.address : get_remote_address(attempt.socket).value_or(Address{});
+  const Address address =
+      attempt.address.port != 0 ? attempt.address : get_remote_address(attempt.socket).value_or(Address{});
   const std::string description = to_string(address) + ": " + error.message;
   if (error.code == ErrorCode::permission_denied || error.code == ErrorCode::protocol_error) {
     SEQLINK_LOG(warning, "handshake with {}", description);

@@ -83,7 +83,7 @@ class Connector {
     const TimePoint started_at = Clock::now();
     const int socket;
     ConnectionSetup setup;  // The only member that a worker uses.
-    Address address;        // Dials only.
+    Address address;        // Empty for an accepted resumption.
     Stage stage = Stage::awaiting_input;
     bool is_polled = false;
     Attempts* list = nullptr;  // Null once it is removed.

@@ -61,6 +61,8 @@ std::string compute_key_fingerprint(const X509* certificate) {
 
 OpenSslScope::OpenSslScope() : is_usable_(enter_scope()) {}
 
+bool OpenSslScope::is_cleanup_waiting() { return has_cleanup_started; }
+
 OpenSslScope::~OpenSslScope() {
   if (is_usable_ && --scope_depth == 0) --open_scope_count;
 }

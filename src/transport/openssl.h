@@ -27,6 +27,8 @@ class OpenSslScope {
   ~OpenSslScope();
 
   explicit operator bool() const { return is_usable_; }
+  // From then on, calls in a scope that is still open can fail with misleading errors.
+  [[nodiscard]] static bool is_cleanup_waiting();
   // With operator bool, this makes a scope an argument for SEQLINK_RETURN_IF_ERROR.
   [[nodiscard]] static Error error() { return {ErrorCode::shutting_down, "the process is exiting"}; }
 

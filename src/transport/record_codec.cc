@@ -6,8 +6,8 @@
 
 namespace seqlink::transport {
 
-RecordCodec::RecordCodec(Security security, const Secret& secret) : secret_(secret) {
-  if (security == Security::encrypted) derive_next_key();
+RecordCodec::RecordCodec(Security security, const Secret& secret) : security_(security), secret_(secret) {
+  derive_next_key();
 }
 
 void RecordCodec::derive_next_key() {
@@ -43,7 +43,8 @@ wire::Bytes RecordCodec::seal_record(wire::MutableBytes buffer, std::size_t fram
   const auto header = static_cast<std::uint32_t>(frame_size);
   std::memcpy(buffer.data(), &header, sizeof(header));
   const std::size_t trailer_offset = kRecordHeaderBytes + frame_size;
-  if (cipher_) {
+  const std::size_t record_size = frame_size + get_overhead_bytes();
+  if (is_encrypted()) {
     const AesGcm::Nonce nonce = take_nonce();
     const AesGcm::Tag tag = cipher_->encrypt_bytes(nonce, buffer.first(kRecordHeaderBytes),
                                                    buffer.subspan(kRecordHeaderBytes, frame_size));
@@ -52,23 +53,22 @@ wire::Bytes RecordCodec::seal_record(wire::MutableBytes buffer, std::size_t fram
     const std::uint32_t checksum = take_checksum(buffer.first(trailer_offset));
     std::memcpy(&buffer[trailer_offset], &checksum, sizeof(checksum));
   }
-  return buffer.first(trailer_offset + get_trailer_size());
+  return buffer.first(record_size);
 }
 
 Result<std::size_t> RecordCodec::get_record_size(wire::Bytes input, std::size_t max_frame_size) const {
   std::uint32_t frame_size = 0;
   if (input.size() < sizeof(frame_size)) return 0;
   std::memcpy(&frame_size, input.data(), sizeof(frame_size));
-  if (frame_size != 0 && frame_size <= max_frame_size)
-    return kRecordHeaderBytes + frame_size + get_trailer_size();
+  if (frame_size != 0 && frame_size <= max_frame_size) return frame_size + get_overhead_bytes();
   return make_error(ErrorCode::protocol_error,
                     fmt::format("record size {} is outside 1 to {}", frame_size, max_frame_size));
 }
 
 Result<wire::Bytes> RecordCodec::open_record(wire::MutableBytes record) {
-  const std::size_t trailer_offset = record.size() - get_trailer_size();
+  const std::size_t trailer_offset = kRecordHeaderBytes + record.size() - get_overhead_bytes();
   const wire::MutableBytes frames = record.subspan(kRecordHeaderBytes, trailer_offset - kRecordHeaderBytes);
-  if (cipher_) {
+  if (is_encrypted()) {
     AesGcm::Tag tag;
     std::memcpy(&tag, &record[trailer_offset], sizeof(tag));
     const AesGcm::Nonce nonce = take_nonce();

@@ -2,6 +2,8 @@
 //
 // A record is a 32-bit frame size, the frames, and a trailer: an AES-128-GCM tag, or a CRC32C. The record's
 // number enters both, so a removed, repeated or reordered record fails its check.
+// Record 0 is encrypted in both modes, because a resuming dialer sends it before the acceptor has proved its
+// name.
 #pragma once
 
 #include <array>
@@ -30,19 +32,23 @@ class RecordCodec {
 
   // Returns the size of the record that `input` starts, or 0 if its header is incomplete.
   [[nodiscard]] Result<std::size_t> get_record_size(wire::Bytes input, std::size_t max_frame_size) const;
-  [[nodiscard]] std::size_t get_overhead_bytes() const { return kRecordHeaderBytes + get_trailer_size(); }
+  // Of the next record, or of the one that `record_offset` others precede.
+  [[nodiscard]] std::size_t get_overhead_bytes(std::size_t record_offset = 0) const {
+    return kRecordHeaderBytes + (is_encrypted(record_offset) ? sizeof(AesGcm::Tag) : sizeof(std::uint32_t));
+  }
   // Checks one whole record, and returns its frames, decrypted in place.
   [[nodiscard]] Result<wire::Bytes> open_record(wire::MutableBytes record);
 
  private:
-  [[nodiscard]] std::size_t get_trailer_size() const {
-    return cipher_ ? sizeof(AesGcm::Tag) : sizeof(std::uint32_t);
+  [[nodiscard]] bool is_encrypted(std::size_t record_offset = 0) const {
+    return security_ == Security::encrypted || record_number_ + record_offset == 0;
   }
   [[nodiscard]] AesGcm::Nonce take_nonce();
   [[nodiscard]] std::uint32_t take_checksum(wire::MutableBytes bytes);
   void derive_next_key();
 
-  std::unique_ptr<AesGcm> cipher_;  // Null with Security::crc.
+  std::unique_ptr<AesGcm> cipher_;
+  Security security_;
   std::uint64_t record_number_ = 0;
   AesGcm::Nonce nonce_base_{};
   Secret secret_;

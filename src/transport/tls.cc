@@ -53,6 +53,7 @@ Result<std::optional<TlsResult>> TlsHandshake::process_input(std::vector<std::by
 }
 
 Error TlsHandshake::describe_failure() const {
+  if (OpenSslScope::is_cleanup_waiting()) return OpenSslScope::error();
   const int reason = ERR_GET_REASON(ERR_peek_error());
   const std::string description = take_openssl_error();
   if (!refused_protocols_.empty() || reason == SSL_AD_REASON_OFFSET + SSL_AD_NO_APPLICATION_PROTOCOL)

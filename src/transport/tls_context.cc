@@ -60,7 +60,7 @@ Result<void> check_key_type(const EVP_PKEY* key) {
 
 Result<void> verify_own_chain(SSL_CTX* context, int purpose) {
   STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(context, &intermediates);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
   const OpenSslPointer<X509_STORE_CTX> verifier(X509_STORE_CTX_new_ex(get_tls_library_context(), nullptr));
   if (!verifier || X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
                                        SSL_CTX_get0_certificate(context), intermediates) != 1) {

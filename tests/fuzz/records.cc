@@ -5,8 +5,16 @@
 namespace seqlink::transport {
 namespace {
 
-Result<wire::Bytes> open_first_record(Security security, wire::MutableBytes input) {
+// Record 0 is encrypted in both modes, so the codec starts behind it.
+RecordCodec make_codec(Security security) {
   RecordCodec codec(security, {});
+  std::array<std::byte, 32> buffer{};
+  std::ignore = codec.seal_record(buffer, 1);
+  return codec;
+}
+
+Result<wire::Bytes> open_first_record(Security security, wire::MutableBytes input) {
+  RecordCodec codec = make_codec(security);
   const auto record_size = codec.get_record_size(input, wire::kMaxRecordFrameBytes);
   if (!record_size || *record_size == 0 || *record_size > input.size()) {
     return make_error(ErrorCode::protocol_error, "the input has no whole record");
@@ -24,7 +32,7 @@ void check_record(test::InputReader& reader) {
 
   record.resize(kRecordHeaderBytes + frames.size() + sizeof(AesGcm::Tag));
   std::ranges::copy(frames, record.begin() + kRecordHeaderBytes);
-  record.resize(RecordCodec(security, {}).seal_record(record, frames.size()).size());
+  record.resize(make_codec(security).seal_record(record, frames.size()).size());
   std::vector<std::byte> damaged_record = record;
   const auto opened = open_first_record(security, record);
   SEQLINK_ASSERT(opened && std::ranges::equal(*opened, frames));

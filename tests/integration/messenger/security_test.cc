@@ -139,6 +139,33 @@ TEST_F(SecurityTest, ReplayedFirstFlightNeitherDeliversNorReplacesTheConnection)
   EXPECT_EQ(get_connection_count(session), 2U);
 }
 
+TEST_F(SecurityTest, CrossingReconnectsNeverNeedCertificates) {
+  RelayedPair pair(make_config(1), make_config(2));
+  const Session outbound = establish_session(pair.open_first_session());
+  const Session inbound = establish_session(pair.open_second_session());
+  const TcpRelay relay_to_first(pair.first->get_listen_address());
+  const TcpRelay relay_to_second(pair.second->get_listen_address());
+  pair.relay_to_first.set_target(relay_to_first.get_address());
+  pair.relay_to_second.set_target(relay_to_second.get_address());
+  for (std::uint64_t count = 1; count < 20; ++count) {
+    pair.set_partitioned(true);
+    for (const auto& [session, relay] :
+         {std::pair(outbound, &pair.relay_to_second), {inbound, &pair.relay_to_first}}) {
+      const std::size_t dial_count = relay->get_counters().accepted_connections;
+      session.abort_connection();
+      send_messages(session, count, 1);
+      ASSERT_TRUE(wait_until([&] { return relay->get_counters().accepted_connections > dial_count; }));
+    }
+    pair.set_partitioned(false);
+    expect_clean_delivery(pair.first, outbound, pair.second, count + 1);
+    expect_clean_delivery(pair.second, inbound, pair.first, count + 1);
+    std::this_thread::sleep_for(110ms);  // The abort of a younger connection would increase the backoff.
+  }
+  // A ClientHello carries the ALPN name in plain text.
+  for (const TcpRelay* relay : {&relay_to_first, &relay_to_second})
+    EXPECT_THAT(relay->get_captured_bytes(Direction::to_target), testing::Not(HasSubstr("seqlink/2")));
+}
+
 TEST_F(SecurityTest, RefusesACertificateOutsideItsValidity) {
   for (const CertificateValidity validity :
        {CertificateValidity{-48h, -24h}, CertificateValidity{24h, 48h}}) {

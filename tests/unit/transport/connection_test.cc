@@ -78,7 +78,7 @@ TEST_P(ConnectionReadinessTest, OnlyAnIdleRecordWaitsForTheNextRead) {
 
 TEST_P(ConnectionReadinessTest, TheRestOfASplitRecordIsReadableAtEveryOffset) {
   constexpr std::size_t kFrameSize = 50;
-  for (std::size_t offset = 1; offset < kFrameSize + RecordCodec(GetParam(), {}).get_overhead_bytes();
+  for (std::size_t offset = 1; offset < kFrameSize + RecordCodec(GetParam(), {}).get_overhead_bytes(1);
        ++offset) {
     const std::vector<std::byte> record = make_record(kFrameSize);
     deliver_bytes(std::span(record).first(offset));

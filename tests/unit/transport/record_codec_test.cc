@@ -16,7 +16,12 @@ std::vector<std::byte> seal_frames(RecordCodec& codec, std::size_t frame_size) {
 
 class RecordCodecTest : public testing::TestWithParam<Security> {
  protected:
-  static RecordCodec make_codec() { return {GetParam(), Secret{{1, 2, 3}}}; }
+  // Record 0 is encrypted in both modes, so the codec starts behind it.
+  static RecordCodec make_codec() {
+    RecordCodec codec(GetParam(), Secret{{1, 2, 3}});
+    seal_frames(codec, 1);
+    return codec;
+  }
 };
 
 TEST_P(RecordCodecTest, RejectsEveryFlippedBit) {

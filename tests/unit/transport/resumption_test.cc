@@ -67,7 +67,19 @@ TEST_F(ResumptionTest, DamagedRequestIsRefusedAndConsumesNoIndex) {
   EXPECT_TRUE(is_flight_accepted(flight, second));
 }
 
-// With CRC records, only the reply's tag proves the acceptor.
+TEST_F(ResumptionTest, CrcModeEncryptsOnlyTheFirstRecord) {
+  const Process dialer = create_process("daemon.3", Security::crc);
+  const Process acceptor = create_process("daemon.4", Security::crc);
+  EXPECT_FALSE(is_next_dial_resumed(dialer, acceptor));
+  Dial dial(dialer, acceptor);
+  dial.send_first_record();
+  EXPECT_THAT(read_socket(dial.acceptor.socket, MSG_PEEK), testing::Not(HasSubstr("request")));
+  dial.answer_first_record();
+  dial.dialer.send_text("later");
+  EXPECT_THAT(read_socket(dial.acceptor.socket, MSG_PEEK), HasSubstr("later"));
+  EXPECT_EQ(unwrap_result(dial.acceptor.receive_text()), "later");
+}
+
 TEST_F(ResumptionTest, DamagedReplyIsRefusedInCrcMode) {
   const Process dialer = create_process("daemon.3", Security::crc);
   const Process acceptor = create_process("daemon.4", Security::crc);
@@ -78,7 +90,6 @@ TEST_F(ResumptionTest, DamagedReplyIsRefusedInCrcMode) {
     ASSERT_EQ(dial.acceptor.run_step(), State::established);
     dial.acceptor.send_text("reply");
     std::string reply = read_socket(dial.dialer.socket);
-    EXPECT_THAT(reply, HasSubstr("reply"));
     reply[offset] ^= 1;
     write_socket(dial.acceptor.socket, reply);
     EXPECT_EQ(get_error(dial.dialer.receive_text()).code, ErrorCode::protocol_error) << "offset " << offset;

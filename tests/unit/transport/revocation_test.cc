@@ -69,16 +69,16 @@ TEST_F(RevocationTest, RemovedAuthorityEndsConnectionsAndHandshakesInProgress) {
 
 TEST_F(RevocationTest, ExpiryEndsConnections) {
   const auto expires_at = first.authenticator->list_certificates().at(0).expires_at;
-  expect_ended_connections([&] { second.authenticator->expire_associations(Clock::now(), expires_at); },
+  expect_ended_connections([&] { second.authenticator->expire_associations(expires_at); },
                            ErrorCode::permission_denied, "has expired");
 }
 
 TEST_F(RevocationTest, SecretsEndBetweenTheirMinimumAndMaximumAge) {
-  const TimePoint start = Clock::now();
+  const auto start = get_wall_time();
   const auto advance_time = [&] {
-    second.authenticator->expire_associations(start + Authenticator::kMinLifetime - 1s, get_wall_time());
+    second.authenticator->expire_associations(start + Authenticator::kMinLifetime - 1s);
     EXPECT_TRUE(second.authenticator->has_secret(first.name));
-    second.authenticator->expire_associations(Clock::now() + Authenticator::kMaxLifetime, get_wall_time());
+    second.authenticator->expire_associations(get_wall_time() + Authenticator::kMaxLifetime);
   };
   expect_ended_connections(advance_time, ErrorCode::unavailable, "maximum age");
 }
