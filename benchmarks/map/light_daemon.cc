@@ -72,12 +72,13 @@ void LightDaemon::send_to_monitor(const std::string& monitor_name, const Message
   const auto session = peer.open_session(Clock::now());
   const SessionStatus status = peer.get_status(*session);
   if (status.connection.state != ConnectionState::disconnected || status.queued_messages == 0)
-    std::ignore = peer.send_message(*session, message, false);
+    std::ignore = peer.send_message(*session, message);
 }
 
 void LightDaemon::close_monitor_session(const std::string& monitor_name) {
   session::Peer& peer = links_.at(monitor_name).get_peer();
-  if (session::SessionState* session = peer.get_current_session()) peer.close_session(*session, Clock::now());
+  if (session::SessionState* session = peer.get_current_session())
+    peer.close_session(*session, ResetReason::local_close, Clock::now());
 }
 
 // Decodes only the records that contain its name. A thread that decoded whole maps for hundreds of daemons

@@ -10,7 +10,7 @@ MonitorLink::MonitorLink(const ClientContext& context, const std::string& monito
     : context_(context),
       address_(std::move(address)),
       peer_(context.settings, *this, monitor_name, context.identity, context.identity.nonce) {
-  peer_.set_dial_enabled(true);
+  peer_.set_dial_enabled(true, Clock::now());
 }
 
 std::shared_ptr<session::SessionState> MonitorLink::create_session() {
@@ -34,7 +34,7 @@ void MonitorLink::send_frames(session::ConnectionId /*id*/, wire::Bytes frames) 
 void MonitorLink::poll_socket(TimePoint now) {
   if (const Result<void> result = continue_dial(now); !result) {
     cancel_dial();
-    peer_.handle_dial_failure(result.error().message, now);
+    peer_.handle_dial_failure(result.error());
   }
   if (!connection_ || is_closed_) return;
   const Result<void> result =
@@ -42,7 +42,7 @@ void MonitorLink::poll_socket(TimePoint now) {
         peer_.handle_frames(connection_id_, frames, now);
         return !is_closed_;
       });
-  if (!result) peer_.handle_connection_error(connection_id_, result.error().message, now);
+  if (!result) peer_.handle_connection_error(connection_id_, result.error(), now);
 }
 
 Result<void> MonitorLink::continue_dial(TimePoint now) {
@@ -81,7 +81,7 @@ void MonitorLink::transmit_frames(TimePoint now) {
   if (std::exchange(is_closed_, false)) connection_.reset();
   if (!connection_) return;
   if (connection_->has_unsent_bytes()) connection_->send_unsent_bytes();
-  peer_.start_replay_turn(now);
+  peer_.handle_wakeup(now);
   while (peer_.has_output())
     connection_->send_record([&](wire::FrameWriter& writer) { peer_.write_frames(writer, now); });
 }

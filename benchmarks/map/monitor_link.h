@@ -33,7 +33,7 @@ class MonitorLink final : private session::PeerHost {
   void send_frames(session::ConnectionId id, wire::Bytes frames) override;
   void close_connection(session::ConnectionId /*id*/) override { is_closed_ = true; }
   void handle_connection_activated() override {}
-  void schedule_replay_turn() override {}  // transmit_frames polls for it.
+  void schedule_wakeup() override {}  // transmit_frames polls for it.
   void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/) override {}
 
   [[nodiscard]] Result<void> continue_dial(TimePoint now);

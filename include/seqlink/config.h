@@ -79,9 +79,10 @@ struct MessengerConfig {
   // wait up to 80 ms). Off, because the handoff costs CPU time for each message. Turn it on if handlers often
   // run for milliseconds. See journal/handler-thread.md.
   bool separate_handler_thread = false;
-  std::size_t send_queue_limit_bytes = std::size_t{256} << 20;
-  std::size_t inbox_limit_bytes = std::size_t{256} << 20;
-  // The effective maximum is also at most half of the smaller queue limit.
+  // Totals over all peers. Over half of each is the channels' reserves, which are used only under overload.
+  std::size_t send_queue_limit_bytes = std::size_t{1} << 30;
+  std::size_t inbox_limit_bytes = std::size_t{1} << 30;
+  // A payload is also at most 1/16 of the smaller queue limit on channels 0 to 3, and 1/256 on the others.
   std::size_t max_message_bytes = std::size_t{64} << 20;
   // Busy channels share a connection and a dispatch thread in these proportions, from 1 to kMaxChannelWeight.
   std::array<std::uint32_t, kChannelCount> channel_weights{1, 1, 1, 1, 1, 1, 1, 1};

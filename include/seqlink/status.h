@@ -21,7 +21,6 @@ enum class ResetReason {
   incarnation_changed,  // This process took a new incarnation.
   superseded,           // A peer knows a higher incarnation of this process's name.
   message_too_large,    // A message exceeds the receiver's maximum.
-  deadlock,             // Handlers that must send wait for each other, and no send queue has space.
   shutdown,             // Messenger::shutdown.
   delivery_abandoned,   // The receiver dropped a DeferredConfirmation, or has no on_message.
 };

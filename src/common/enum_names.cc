@@ -63,8 +63,6 @@ std::string_view to_string(ResetReason reason) {
       return "superseded";
     case ResetReason::message_too_large:
       return "message_too_large";
-    case ResetReason::deadlock:
-      return "deadlock";
     case ResetReason::shutdown:
       return "shutdown";
     case ResetReason::delivery_abandoned:

@@ -13,7 +13,7 @@ void ChannelStallDetector::check_links(std::string_view local_name,
     const auto* handle = static_cast<const SessionHandle*>(peer.get_current_session());
     if (handle == nullptr) return;
     for (Channel channel = 0; channel < kChannelCount; ++channel) {
-      const SequenceNumber sequence = peer.get_oldest_held_sequence(*handle, channel);
+      const SequenceNumber sequence = session::Peer::get_oldest_held_sequence(*handle, channel);
       if (sequence.value == 0) continue;
       const MessageKey key{handle->id, channel, sequence};
       const auto previous = previous_durations.find(key);

@@ -60,8 +60,6 @@ bool is_in_child(const detail::Runtime& runtime) { return runtime.get_fork_detec
 
 Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) try {
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
-  config.max_message_bytes =
-      std::min({config.max_message_bytes, config.send_queue_limit_bytes / 2, config.inbox_limit_bytes / 2});
   for (Duration* timeout : {&config.handshake_timeout, &config.connection_timeout, &config.session_timeout})
     *timeout = clamp_timeout(*timeout);
   std::unique_ptr<Messenger> messenger(

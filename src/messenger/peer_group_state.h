@@ -20,9 +20,8 @@ struct PeerGroupState {
                       clamp_timeout(group.session_timeout.value_or(config.session_timeout)),
                       &send_budget,
                       &inbox_budget,
-                      std::make_shared<session::DeadlockDetector>(),
-                      std::make_shared<session::ReplayWindow>(),
-                      config.payload_alignment_bytes} {}
+                      config.payload_alignment_bytes,
+                      config.channel_weights} {}
 
   const PeerGroup group;
   const std::size_t first_loop_index;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/incarnation.h"
 #include "common/log.h"
 #include "messenger/runtime.h"
 #include "transport/socket.h"
@@ -67,14 +68,15 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, Ti
   const MutexLock lock(mutex_);
   std::array<SequenceNumber, kChannelCount> targets;
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
-    targets[channel] = session.channels[channel].send_queue.get_last_accepted();
+    targets[channel] = session.get_last_accepted(channel);
   }
   const auto is_confirmed = [&] {
-    return std::ranges::equal(session.channels, targets, [](const auto& channel, SequenceNumber target) {
-      return channel.send_queue.confirmed >= target;
-    });
+    for (Channel channel = 0; channel < kChannelCount; ++channel) {
+      if (session.get_confirmed(channel) < targets[channel]) return false;
+    }
+    return true;
   };
-  if (!session.reset_reason) peer_.request_confirmation(session);
+  if (!session.reset_reason) session::Peer::request_confirmation(session);
   finish_update();
   ++waiter_count_;
   while (!is_confirmed() && !session.reset_reason && !is_shutting_down_ &&
@@ -89,7 +91,7 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, Ti
 void PeerLink::close_session(SessionHandle& session) {
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     flush_frames();  // A handler's earlier sends precede its close.
-    peer.close_session(session, Clock::now());
+    peer.close_session(session, ResetReason::local_close, Clock::now());
   });
 }
 
@@ -97,7 +99,8 @@ void PeerLink::abort_connection(const SessionHandle* session) {
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (active_ == nullptr || (session != nullptr && session->reset_reason)) return;
     transport::set_abortive_close(active_->connection->get_socket());
-    peer.handle_connection_error(active_->id, "aborted by the application", Clock::now());
+    peer.handle_connection_error(active_->id, {ErrorCode::io_error, "aborted by the application"},
+                                 Clock::now());
   });
 }
 
@@ -139,7 +142,7 @@ void PeerLink::add_dialed_connection(transport::EstablishedConnection establishe
     if (const LinkConnection* added = register_connection(std::move(established.connection))) {
       peer.add_dialed_connection(added->id, listen_port, established.started_at, Clock::now());
     } else {
-      peer.handle_dial_failure("this process cannot take the connection", Clock::now());
+      peer.handle_dial_failure({ErrorCode::unavailable, "this process cannot take the connection"});
     }
   });
 }
@@ -152,7 +155,7 @@ void PeerLink::add_accepted_connection(transport::EstablishedConnection establis
     if (added == nullptr) return;
     const session::ConnectionId id = added->id;
     const TimePoint now = Clock::now();
-    peer.add_accepted_connection(id, identify, established.started_at, now);
+    peer.add_accepted_connection(id, identify, established.started_at);
     peer.handle_frames(id, frames, now);
     if (!is_address_configured_ && identify.listen_port != 0 && source)
       update_address({source->ip, identify.listen_port});
@@ -167,13 +170,13 @@ void PeerLink::set_address(const Address& address) {
 }
 
 void PeerLink::update_address(const Address& address) {
-  if (std::exchange(address_, address) != address) peer_.set_dial_enabled(may_connect_);
+  if (std::exchange(address_, address) != address) peer_.set_dial_enabled(may_connect_, Clock::now());
 }
 
 void PeerLink::set_may_connect(bool may_connect) {
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (std::exchange(may_connect_, may_connect) != may_connect)
-      peer.set_dial_enabled(may_connect && address_);
+      peer.set_dial_enabled(may_connect && address_, Clock::now());
   });
 }
 
@@ -199,12 +202,12 @@ void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
     });
   } catch (const std::bad_alloc&) {
     // The peer replays the message on the next connection.
-    result = make_error(ErrorCode::unavailable, "receive: out of memory");
+    result = make_error(ErrorCode::resource_exhausted, "receive: out of memory");
   }
   if (result) return;
   if (result.error().code == ErrorCode::protocol_error)
     runtime_->report_protocol_error(get_name(), result.error());
-  peer_.handle_connection_error(connection.id, result.error().message, now);
+  peer_.handle_connection_error(connection.id, result.error(), now);
 }
 
 bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now) {
@@ -245,10 +248,7 @@ std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
     queue_events();
     return std::nullopt;
   }
-  session::Event event = peer_.take_event();
-  // A reset notice frees queue space and credit for the next session.
-  if (event.kind == session::Event::Kind::reset) finish_update();
-  return event;
+  return peer_.take_event();
 }
 
 Transmitter::Outcome PeerLink::transmit_queued(bool is_io_thread) {
@@ -394,11 +394,13 @@ void PeerLink::handle_connection_activated() {
 }
 
 // The caller holds the mutex of any link, so another thread takes this link's.
-void PeerLink::schedule_replay_turn() {
+void PeerLink::schedule_wakeup() {
   runtime_->get_connector().post_task([link = shared_from_this()] {
-    link->update_peer([](session::Peer& peer) { peer.start_replay_turn(Clock::now()); });
+    link->update_peer([](session::Peer& peer) { peer.handle_wakeup(Clock::now()); });
   });
 }
+
+Incarnation PeerLink::get_max_incarnation() const { return seqlink::get_max_incarnation(); }
 
 void PeerLink::handle_superseded(Incarnation own, Incarnation reported) {
   runtime_->get_connector().post_task([runtime = runtime_.get(), name = get_name(), own, reported] {

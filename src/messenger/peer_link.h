@@ -97,7 +97,12 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void close_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void handle_connection_activated() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void schedule_replay_turn() override;
+  void handle_connection_deactivated() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { active_ = nullptr; }
+  bool may_connect() const override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return may_connect_ && !is_shutting_down_;
+  }
+  Incarnation get_max_incarnation() const override;
+  void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported) override;
 
   void finish_update() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

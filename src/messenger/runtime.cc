@@ -265,7 +265,7 @@ void Runtime::handle_dial_failure(const std::string& peer_name, const Error& err
   resolver_.handle_dial_failure(peer_name);
   const std::lock_guard lock(table_mutex_);
   if (const auto link = find_link(peer_name)) {
-    link->update_peer([&](session::Peer& peer) { peer.handle_dial_failure(error.message, Clock::now()); });
+    link->update_peer([&](session::Peer& peer) { peer.handle_dial_failure(error); });
   }
 }
 

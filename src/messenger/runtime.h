@@ -24,7 +24,7 @@ namespace seqlink::detail {
 
 class Runtime : public std::enable_shared_from_this<Runtime> {
  public:
-  // Precondition: `config` is valid, and its max_message_bytes is the effective maximum.
+  // Precondition: `config` is valid.
   Runtime(MessengerConfig config, Handlers handlers);
   // After an error, the caller calls shutdown.
   [[nodiscard]] Result<void> start_threads(Messenger& messenger);
@@ -50,8 +50,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
-  [[nodiscard]] std::size_t get_max_message_bytes(Channel /*channel*/) const {
-    return config_.max_message_bytes;
+  [[nodiscard]] std::size_t get_max_message_bytes(Channel channel) const {
+    return groups_.front()->peer_settings.limits.payload_bytes[channel];
   }
   [[nodiscard]] const MessengerConfig& get_config() const { return config_; }
   [[nodiscard]] const session::PeerSettings& get_peer_settings(const EventLoop& loop) const;

@@ -40,7 +40,7 @@ Expected<void, ErrorCode> Session::flush(Duration timeout) const {
 
 void Session::request_confirmation() const {
   if (is_in_child(handle_)) return;
-  handle_->link->update_peer([&](session::Peer& peer) { peer.request_confirmation(*handle_); });
+  handle_->link->update_peer([&](session::Peer&) { session::Peer::request_confirmation(*handle_); });
 }
 
 void Session::pause_delivery(Channel channel) const {
@@ -79,8 +79,7 @@ bool Session::is_reset() const {
 SequenceNumber Session::get_confirmed_sequence(Channel channel) const {
   SEQLINK_ASSERT(channel < kChannelCount, "channel {}", channel);
   if (is_in_child(handle_)) return {};
-  return handle_->link->inspect_peer(
-      [&](const session::Peer&) { return handle_->channels[channel].send_queue.confirmed; });
+  return handle_->link->inspect_peer([&](const session::Peer&) { return handle_->get_confirmed(channel); });
 }
 
 SessionStatus Session::get_status() const {

@@ -19,7 +19,7 @@ SendResult SessionHandle::try_send(session::Peer& peer, const Message& message) 
         message.metadata.size() > kMaxMetadataBytes;
     return tl::unexpected(is_too_large ? ErrorCode::message_too_large : ErrorCode::would_block);
   }
-  return peer.send_message(*this, message, false);
+  return peer.send_message(*this, message);
 }
 
 void SessionHandle::set_application_pause(session::Peer& peer, Channel channel, bool is_paused) {
@@ -95,7 +95,7 @@ void SessionHandle::send_deferred_messages() {
     // Higher channels first: their messages complete work that is already in progress.
     for (auto queue = deferred_queues_->rbegin(); queue != deferred_queues_->rend(); ++queue) {
       while (!queue->empty()) {
-        const SendResult result = peer.send_message(*this, (*queue)[0].message, false);
+        const SendResult result = peer.send_message(*this, (*queue)[0].message);
         // The peer's limit is unknown until the session first connects.
         if (!result && result.error() == ErrorCode::message_too_large)
           peer.close_session(*this, ResetReason::message_too_large, Clock::now());

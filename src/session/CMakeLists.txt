@@ -1,4 +1,4 @@
 seqlink_add_library(session
-  SOURCES deadlock_detector.cc flow_control.cc memory_budget.cc peer_application.cc peer_handshake.cc
-          peer_receive.cc peer_replay.cc peer_timers.cc peer_transmit.cc replay_window.cc
+  SOURCES dial_scheduler.cc handshake.cc memory_budget.cc peer_application.cc peer_connection.cc peer_stream.cc
+          peer_timers.cc receive_channel.cc replay_pacer.cc replay_window.cc send_channel.cc send_quota.cc
   PUBLIC seqlink::wire)

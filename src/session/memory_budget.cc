@@ -1,12 +1,17 @@
 #include "session/memory_budget.h"
 
 #include <algorithm>
+#include <bitset>
 #include <utility>
-
-#include "common/assert.h"
 
 namespace seqlink::session {
 namespace {
+
+// Fractions of the limit.
+constexpr std::size_t kSharesDivisor = 4;
+constexpr std::size_t kLargePayloadDivisor = 16;
+constexpr std::size_t kSmallPayloadDivisor = 256;
+constexpr std::size_t kMetadataDivisor = 256;
 
 std::size_t subtract_saturating(std::size_t left, std::size_t right) {
   return left > right ? left - right : 0;
@@ -14,155 +19,247 @@ std::size_t subtract_saturating(std::size_t left, std::size_t right) {
 
 }  // namespace
 
+wire::MessageLimits derive_message_limits(std::size_t limit_bytes, std::size_t max_message_bytes) {
+  wire::MessageLimits limits;
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    const std::size_t divisor = channel < kFirstSmallChannel ? kLargePayloadDivisor : kSmallPayloadDivisor;
+    limits.payload_bytes[channel] =
+        static_cast<std::uint32_t>(std::min(max_message_bytes, limit_bytes / divisor));
+  }
+  limits.metadata_bytes =
+      static_cast<std::uint32_t>(std::min(kMaxMetadataBytes, limit_bytes / kMetadataDivisor));
+  return limits;
+}
+
 MemoryBudget::MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes)
-    : reserve_size_(limit_bytes / 4),
-      overflow_size_(get_message_cost(max_message_bytes)),
-      pool_size_(limit_bytes - reserve_size_ - overflow_size_),
-      reserve_free_(reserve_size_),
-      overflow_free_(overflow_size_),
-      pool_free_(pool_size_) {
-  SEQLINK_ASSERT(reserve_size_ + overflow_size_ <= limit_bytes, "limit_bytes {} max_message_bytes {}",
-                 limit_bytes, max_message_bytes);
+    : limits_(derive_message_limits(limit_bytes, max_message_bytes)),
+      shares_size_(limit_bytes / kSharesDivisor),
+      shares_free_(shares_size_),
+      pool_size_(limit_bytes - shares_size_) {
+  SEQLINK_ASSERT(limit_bytes >= kMinLimitBytes, "limit_bytes {}", limit_bytes);
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    reserves_[channel].size_bytes =
+        2 * get_message_cost(std::size_t{limits_.payload_bytes[channel]} + limits_.metadata_bytes);
+    pool_size_ -= reserves_[channel].size_bytes;
+  }
+  pool_free_ = pool_size_;
 }
 
 std::size_t MemoryBudget::get_share_bytes(Channel channel) const {
-  // Channel 0 gets 8 of a peer's 12 parts and the others 1 each, which leaves slack for new peers.
-  constexpr std::size_t kMinPeerCount = 200;
-  const std::size_t peer_count = std::max(kMinPeerCount, peer_count_.load(std::memory_order_relaxed));
-  return reserve_size_ * (channel == 0 ? 8 : 1) / (12 * peer_count);
-}
-
-std::size_t MemoryBudget::get_reserve_offer(const Account& account, Channel channel) const {
-  return std::min(reserve_free_, subtract_saturating(get_share_bytes(channel), account.reserve_bytes));
-}
-
-std::size_t MemoryBudget::get_pool_offer(const Account& account, Need need) const {
-  if (exclusive_count_ > 0 && need < Need::deadlock) return 0;
-  const std::size_t lendable = subtract_saturating(pool_free_, pool_size_ / 4);
-  // The upper half of the pool is lent generously. Below that each stuck account takes 1/33 of what is
-  // lendable, so 100 of them leave 4% of it.
-  const std::size_t ordinary = std::max(lendable / 32, subtract_saturating(pool_free_, pool_size_ / 2) / 2);
-  std::size_t allowance = 0;
-  switch (need) {
-    case Need::silent_peer:
-      allowance = lendable / 32;
-      break;
-    case Need::ordinary:
-      allowance = ordinary;
-      break;
-    case Need::dependent:
-      allowance = 2 * ordinary;
-      break;
-    case Need::second_message:
-      allowance = std::max(2 * ordinary, lendable / 2);
-      break;
-    case Need::first_message:
-      return lendable - lendable / 4;
-    case Need::waiting_peer:
-      return std::max(subtract_saturating(lendable, pool_size_ / 8), lendable / 32);
-    case Need::deadlock:
-    case Need::exclusive:
-      return pool_free_;
-  }
-  return std::min(lendable, subtract_saturating(allowance, account.pool_bytes + account.overflow_bytes));
-}
-
-bool MemoryBudget::try_grow_account(Account& account, Channel channel, std::size_t capacity, Need need) {
-  const std::size_t missing = subtract_saturating(capacity, account.get_capacity());
-  if (missing == 0 && !account.is_waiting) return true;
-  const std::lock_guard lock(mutex_);
-  set_exclusive(account, need == Need::exclusive);
-  const std::size_t reserve_bytes = std::min(missing, get_reserve_offer(account, channel));
-  std::size_t pool_bytes = missing - reserve_bytes;
-  if (pool_bytes > get_pool_offer(account, need)) {
-    const std::size_t overflow_bytes = pool_bytes - (need >= Need::deadlock ? pool_free_ : 0);
-    if (need < Need::first_message || !try_take_overflow(account, overflow_bytes, need)) return false;
-    pool_bytes -= overflow_bytes;
-  }
-  remove_waiter(account);
-  take_bytes(account, reserve_bytes, pool_bytes);
-  return true;
-}
-
-bool MemoryBudget::try_take_overflow(Account& account, std::size_t bytes, Need need) {
-  if (!account.is_waiting) {
-    account.is_waiting = true;
-    overflow_waiters_.push_back(&account);
-  }
-  // In a deadlock, the first waiter may need the very bytes that only this account's progress can free.
-  const bool is_next =
-      need >= Need::deadlock || (overflow_waiters_.front() == &account && exclusive_count_ == 0);
-  if (!is_next || bytes > overflow_free_) return false;
-  overflow_free_ -= bytes;
-  account.overflow_bytes += bytes;
-  return true;
-}
-
-void MemoryBudget::grow_account_partially(Account& account, Channel channel, std::size_t capacity,
-                                          bool may_borrow) {
-  const std::size_t missing = subtract_saturating(capacity, account.get_capacity());
-  if (missing == 0) return;
-  const std::lock_guard lock(mutex_);
-  const std::size_t reserve_bytes = std::min(missing, get_reserve_offer(account, channel));
-  const std::size_t pool_offer = may_borrow ? get_pool_offer(account, Need::ordinary) : 0;
-  take_bytes(account, reserve_bytes, std::min(missing - reserve_bytes, pool_offer));
-}
-
-void MemoryBudget::take_bytes(Account& account, std::size_t reserve_bytes, std::size_t pool_bytes) {
-  reserve_free_ -= reserve_bytes;
-  account.reserve_bytes += reserve_bytes;
-  pool_free_ -= pool_bytes;
-  account.pool_bytes += pool_bytes;
-}
-
-void MemoryBudget::shrink_account(Account& account, std::size_t capacity) {
-  std::size_t surplus = subtract_saturating(account.get_capacity(), capacity);
-  if (surplus == 0) return;
-  const auto return_bytes = [&surplus](std::size_t& held_bytes, std::size_t& free_bytes) {
-    const std::size_t bytes = std::min(surplus, held_bytes);
-    held_bytes -= bytes;
-    free_bytes += bytes;
-    surplus -= bytes;
-  };
-  const std::lock_guard lock(mutex_);
-  return_bytes(account.overflow_bytes, overflow_free_);
-  return_bytes(account.pool_bytes, pool_free_);
-  return_bytes(account.reserve_bytes, reserve_free_);
-}
-
-void MemoryBudget::cancel_wait(Account& account) {
-  if (!account.is_waiting) return;
-  const std::lock_guard lock(mutex_);
-  remove_waiter(account);
-}
-
-void MemoryBudget::set_exclusive(Account& account, bool is_exclusive) {
-  if (std::exchange(account.is_exclusive, is_exclusive)) --exclusive_count_;
-  if (is_exclusive) ++exclusive_count_;
-}
-
-void MemoryBudget::remove_waiter(Account& account) {
-  set_exclusive(account, false);
-  if (std::exchange(account.is_waiting, false)) std::erase(overflow_waiters_, &account);
-}
-
-bool MemoryBudget::is_over_allowance(const Account& account) const {
-  if (account.overflow_bytes > 0) return true;
-  if (account.pool_bytes == 0) return false;
-  const std::lock_guard lock(mutex_);
-  return !overflow_waiters_.empty() || get_pool_offer(account, Need::dependent) == 0;
-}
-
-void MemoryBudget::add_used_bytes(std::size_t bytes) {
-  const std::size_t used = used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes;
-  std::size_t peak = get_peak_bytes();
-  while (used > peak && !peak_bytes_.compare_exchange_weak(peak, used, std::memory_order_relaxed)) {
-  }
+  // A session's channels take 5 of its 6 parts, which leaves slack for new and ended sessions.
+  constexpr std::size_t kPartsPerSession = 6;
+  constexpr std::size_t kMinSessionCount = 200;
+  const std::size_t session_count =
+      std::max(kMinSessionCount, session_count_.load(std::memory_order_relaxed));
+  return get_channel_share(shares_size_ / (kPartsPerSession * session_count), channel);
 }
 
 std::size_t MemoryBudget::get_borrowed_bytes() const {
-  const std::lock_guard lock(mutex_);
-  return pool_size_ - pool_free_ + overflow_size_ - overflow_free_;
+  const MutexLock lock(mutex_);
+  std::size_t bytes = pool_size_ - pool_free_;
+  for (const Reserve& reserve : reserves_) bytes += reserve.lent_bytes;
+  return bytes;
+}
+
+std::size_t MemoryBudget::get_pool_allowance(AllocationPriority priority) const {
+  // 100 stuck accounts that take this much, one after another, leave a fifth of what was free.
+  constexpr std::size_t kStuckAccountDivisor = 64;
+  const std::size_t small_allowance = pool_free_ / kStuckAccountDivisor;
+  const std::size_t upper_half_free = subtract_saturating(pool_free_, pool_size_ / 2);
+  if (priority == AllocationPriority::silent_peer) return small_allowance;
+  if (priority == AllocationPriority::window) return std::max(small_allowance, upper_half_free);
+  return priority == AllocationPriority::second_message ? pool_free_ : pool_size_;
+}
+
+void MemoryBudget::serve_waiters(const Waiter* caller) {
+  std::bitset<kChannelCount> is_reserve_claimed;
+  bool is_contended = false;
+  for (auto& [ticket, waiter] : waiters_) {
+    if (waiter.state != Waiter::State::queued || !waiter.ready_at) continue;
+    if (waiter.bytes <= pool_free_) {
+      pool_free_ -= waiter.bytes;
+      waiter.state = Waiter::State::granted_from_pool;
+    } else if (!is_reserve_claimed[waiter.channel]) {
+      is_reserve_claimed[waiter.channel] = !serve_from_reserve(waiter);
+    }
+    if (waiter.state == Waiter::State::queued) {
+      is_contended = true;
+    } else if (&waiter != caller) {
+      waiter.handler->schedule_wakeup();
+    }
+  }
+  is_contended_.store(is_contended, std::memory_order_relaxed);
+}
+
+bool MemoryBudget::serve_from_reserve(Waiter& waiter) {
+  Reserve& reserve = reserves_[waiter.channel];
+  const std::size_t usable_bytes = reserve.size_bytes - reserve.stalled_bytes;
+  const std::size_t moving_bytes = reserve.lent_bytes - reserve.stalled_bytes;
+  const std::size_t bytes = waiter.bytes <= usable_bytes ? waiter.bytes : waiter.min_bytes;
+  if (bytes > usable_bytes) return true;
+  if (moving_bytes > 0 && moving_bytes + bytes > usable_bytes / 2) return false;
+  // The peer may have stopped together with the stalled ones. Its next ping decides.
+  if (reserve.stalled_bytes > 0 && waiter.ready_at < reserve.stalled_at) return false;
+  reserve.lent_bytes += bytes;
+  waiter.bytes = bytes;
+  waiter.state = Waiter::State::granted_from_reserve;
+  return true;
+}
+
+MemoryAccount::~MemoryAccount() {
+  is_closed_ = true;
+  cancel_wait();
+  if (used_bytes_ > 0) remove_used_bytes(used_bytes_);
+  shrink_to(0);
+}
+
+void MemoryAccount::add_used_bytes(std::size_t bytes) {
+  used_bytes_ += bytes;
+  const std::size_t total = budget_.used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes;
+  std::size_t peak = budget_.get_peak_bytes();
+  while (total > peak && !budget_.peak_bytes_.compare_exchange_weak(peak, total, std::memory_order_relaxed)) {
+  }
+}
+
+void MemoryAccount::remove_used_bytes(std::size_t bytes) {
+  used_bytes_ -= bytes;
+  budget_.used_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
+  record_progress();
+}
+
+void MemoryAccount::take_share() {
+  const std::size_t bytes =
+      std::min(budget_.shares_free_, subtract_saturating(budget_.get_share_bytes(channel_), share_bytes_));
+  budget_.shares_free_ -= bytes;
+  share_bytes_ += bytes;
+}
+
+std::size_t MemoryAccount::get_pool_offer(AllocationPriority priority) const {
+  return std::min(budget_.pool_free_,
+                  subtract_saturating(budget_.get_pool_allowance(priority), pool_bytes_ + reserve_bytes_));
+}
+
+bool MemoryAccount::try_grow(std::size_t capacity, AllocationPriority priority) {
+  if (capacity <= get_capacity()) return true;
+  const MutexLock lock(budget_.mutex_);
+  take_share();
+  const std::size_t missing_bytes = subtract_saturating(capacity, get_capacity());
+  if (missing_bytes > get_pool_offer(priority)) return false;
+  budget_.pool_free_ -= missing_bytes;
+  pool_bytes_ += missing_bytes;
+  return true;
+}
+
+void MemoryAccount::grow_partially(std::size_t capacity) {
+  if (capacity <= get_capacity() && share_bytes_ >= budget_.get_share_bytes(channel_)) return;
+  const MutexLock lock(budget_.mutex_);
+  take_share();
+  const std::size_t bytes =
+      std::min(subtract_saturating(capacity, get_capacity()), get_pool_offer(AllocationPriority::window));
+  budget_.pool_free_ -= bytes;
+  pool_bytes_ += bytes;
+}
+
+void MemoryAccount::shrink_to(std::size_t capacity) {
+  if (capacity >= get_capacity()) return;
+  if (!is_closed_) capacity = std::max(capacity, std::min(share_bytes_, budget_.get_share_bytes(channel_)));
+  std::size_t surplus_bytes = get_capacity() - capacity;
+  if (surplus_bytes == 0) return;
+  const auto take_surplus = [&surplus_bytes](std::size_t& held_bytes) {
+    const std::size_t bytes = std::min(surplus_bytes, held_bytes);
+    held_bytes -= bytes;
+    surplus_bytes -= bytes;
+    return bytes;
+  };
+  const MutexLock lock(budget_.mutex_);
+  MemoryBudget::Reserve& reserve = budget_.reserves_[channel_];
+  const std::size_t reserve_bytes = take_surplus(reserve_bytes_);
+  reserve.lent_bytes -= reserve_bytes;
+  if (is_stalled_) reserve.stalled_bytes -= reserve_bytes;
+  budget_.pool_free_ += take_surplus(pool_bytes_);
+  budget_.shares_free_ += take_surplus(share_bytes_);
+  budget_.serve_waiters();
+}
+
+bool MemoryAccount::is_over_allowance() const {
+  if (!is_borrowing()) return false;
+  if (reserve_bytes_ > 0 || budget_.is_contended()) return true;
+  const MutexLock lock(budget_.mutex_);
+  // The factor is hysteresis: a window's own bytes lower its allowance.
+  return pool_bytes_ > 2 * budget_.get_pool_allowance(AllocationPriority::window);
+}
+
+MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, std::size_t min_bytes,
+                                                           std::optional<TimePoint> ready_at,
+                                                           WakeupHandler& handler) {
+  using State = MemoryBudget::Waiter::State;
+  const MutexLock lock(budget_.mutex_);
+  if (ticket_ == 0) ticket_ = ++budget_.last_ticket_;
+  const auto entry = budget_.waiters_.try_emplace(ticket_, MemoryBudget::Waiter{&handler, channel_}).first;
+  MemoryBudget::Waiter& waiter = entry->second;
+  const std::tuple request(bytes, min_bytes, ready_at);
+  if (auto queued = std::tie(waiter.bytes, waiter.min_bytes, waiter.ready_at);
+      waiter.state == State::queued && queued != request) {
+    queued = request;
+    budget_.serve_waiters(&waiter);
+  }
+  is_waiting_ = waiter.state == State::queued;
+  if (is_waiting_) return WaitResult::queued;
+  const MemoryBudget::Waiter result = budget_.waiters_.extract(entry).mapped();
+  if (result.state == State::dismissed) return WaitResult::dismissed;
+  if (std::exchange(is_stalled_, false)) budget_.reserves_[channel_].stalled_bytes -= reserve_bytes_;
+  (result.state == State::granted_from_pool ? pool_bytes_ : reserve_bytes_) += result.bytes;
+  ticket_ = 0;
+  idle_tick_count_ = 1;  // A grant is no evidence that the peer runs.
+  return WaitResult::granted;
+}
+
+void MemoryAccount::cancel_wait() {
+  using State = MemoryBudget::Waiter::State;
+  if (!std::exchange(is_waiting_, false)) return;
+  const MutexLock lock(budget_.mutex_);
+  const MemoryBudget::Waiter waiter = budget_.waiters_.extract(std::exchange(ticket_, 0)).mapped();
+  if (waiter.state == State::granted_from_pool) budget_.pool_free_ += waiter.bytes;
+  if (waiter.state == State::granted_from_reserve) budget_.reserves_[channel_].lent_bytes -= waiter.bytes;
+  budget_.serve_waiters();
+}
+
+void MemoryAccount::dismiss_waiters() {
+  using State = MemoryBudget::Waiter::State;
+  const MutexLock lock(budget_.mutex_);
+  for (auto& [ticket, waiter] : budget_.waiters_) {
+    if (waiter.state != State::queued || waiter.channel != channel_ || !waiter.ready_at) continue;
+    waiter.state = State::dismissed;
+    waiter.handler->schedule_wakeup();
+  }
+}
+
+void MemoryAccount::handle_tick(TimePoint now, bool is_peer_responsive) {
+  // Whole ticks without progress. A peer that answers is given time for its handler.
+  constexpr int kResponsiveStallTickCount = 4;
+  if (idle_tick_count_ <= kResponsiveStallTickCount) ++idle_tick_count_;
+  set_stalled(reserve_bytes_ > 0 && idle_tick_count_ > (is_peer_responsive ? kResponsiveStallTickCount : 1),
+              now);
+}
+
+void MemoryAccount::close_account(TimePoint now) {
+  is_closed_ = true;
+  cancel_wait();
+  shrink_to(used_bytes_);
+  set_stalled(reserve_bytes_ > 0, now);
+}
+
+void MemoryAccount::set_stalled(bool is_stalled, TimePoint now) {
+  if (std::exchange(is_stalled_, is_stalled) == is_stalled) return;
+  const MutexLock lock(budget_.mutex_);
+  MemoryBudget::Reserve& reserve = budget_.reserves_[channel_];
+  if (is_stalled) {
+    reserve.stalled_bytes += reserve_bytes_;
+    reserve.stalled_at = std::max(reserve.stalled_at, now);
+  } else {
+    reserve.stalled_bytes -= reserve_bytes_;
+  }
+  budget_.serve_waiters();
 }
 
 }  // namespace seqlink::session

@@ -1,100 +1,177 @@
-// One memory limit, shared by the channels of all peers. Thread-safe; its mutex is a leaf lock.
+// One memory limit, shared by the channels of all sessions. See docs/internals/sessions.md#memory.
 //
-// The limit has three parts:
-// - The reserve, a quarter, holds each account's guaranteed share.
-// - The overflow holds one maximum-size message. It serves, in FIFO order, accounts that can make no
-//   progress otherwise, so every message gets through eventually.
-// - The pool is the rest. An account may borrow a fraction of what is free, so stuck accounts leave space.
-//   Its last quarter is lent only in a deadlock.
+// - The shares, a quarter of the limit, give each account a little memory that no other can take.
+// - The pool is lent to any account that asks while it has room.
+// - Each channel has a reserve of two maximum-size messages, lent in FIFO order to accounts that have nothing
+//   else to wait for.
+//
+// No deadlock: only messages of channel c hold its reserve, and they wait only for higher channels.
+// No starvation by stuck peers: accounts that move hold at most half of a reserve, so however many stop at
+// once, the other half is free. It is lent only for peers that have answered a ping since that stall was
+// detected.
 //
 // Invariant: the capacities of all accounts add up to at most the limit.
 #pragma once
 
 #include <atomic>
-#include <cstddef>
-#include <deque>
-#include <mutex>
+#include <map>
+#include <optional>
 
-#include "seqlink/message.h"
+#include "common/mutex.h"
+#include "session/peer_host.h"
+#include "wire/parameters.h"
 
 namespace seqlink::session {
 
-[[nodiscard]] inline std::size_t get_message_cost(std::size_t payload_size) {
-  return payload_size + kMessageOverheadBytes;
-}
+// The channels from this one on have smaller shares and a smaller maximum message.
+inline constexpr Channel kFirstSmallChannel = 4;
 
+[[nodiscard]] inline std::size_t get_message_cost(std::size_t body_size) {
+  return body_size + kMessageOverheadBytes;
+}
+[[nodiscard]] inline std::size_t get_message_cost(const Message& message) {
+  return get_message_cost(message.payload.size() + message.metadata.size());
+}
+[[nodiscard]] inline std::size_t get_channel_share(std::size_t channel_0_share_bytes, Channel channel) {
+  return channel < kFirstSmallChannel ? channel_0_share_bytes : channel_0_share_bytes / 4;
+}
+// The largest messages for which `limit_bytes` has room in every channel's reserve.
+[[nodiscard]] wire::MessageLimits derive_message_limits(std::size_t limit_bytes,
+                                                        std::size_t max_message_bytes);
+
+// How much of the free pool an account may take, from least to most.
+enum class AllocationPriority { silent_peer, window, second_message, first_message };
+
+// Thread-safe. Its mutex is held during WakeupHandler::schedule_wakeup.
 class MemoryBudget {
  public:
-  struct Account {
-    std::size_t reserve_bytes = 0;
-    std::size_t pool_bytes = 0;
-    std::size_t overflow_bytes = 0;
-    bool is_waiting = false;    // In the queue for the overflow.
-    bool is_exclusive = false;  // Waiting with Need::exclusive.
+  static constexpr std::size_t kMinLimitBytes = 64 << 10;
 
-    [[nodiscard]] std::size_t get_capacity() const { return reserve_bytes + pool_bytes + overflow_bytes; }
-  };
-
-  // How much of the free pool an account may take, from least to most.
-  enum class Need {
-    silent_peer,  // New work for a peer that may be stuck.
-    ordinary,
-    dependent,       // A reply or forward: twice the ordinary allowance.
-    second_message,  // Keeps large messages pipelined.
-    first_message,   // The account is empty. May wait for the overflow.
-    waiting_peer,    // A dependent message to a peer that waits for acks itself. May wait for the overflow.
-    deadlock,        // Any free byte of the pool and the overflow, ahead of the accounts that wait.
-    exclusive,       // Like deadlock. While it waits, nothing is lent for a need below deadlock.
-  };
-
-  // Precondition: get_message_cost(max_message_bytes) <= limit_bytes * 3 / 4.
   MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes);
 
-  void add_peer() { peer_count_.fetch_add(1, std::memory_order_relaxed); }
-  void remove_peer() { peer_count_.fetch_sub(1, std::memory_order_relaxed); }
+  void add_session() { session_count_.fetch_add(1, std::memory_order_relaxed); }
+  void remove_session() { session_count_.fetch_sub(1, std::memory_order_relaxed); }
   [[nodiscard]] std::size_t get_share_bytes(Channel channel) const;
-  // What all accounts together can borrow.
-  [[nodiscard]] std::size_t get_shared_bytes() const { return pool_size_ + overflow_size_; }
-  [[nodiscard]] std::size_t get_max_message_bytes() const { return overflow_size_ - kMessageOverheadBytes; }
-
-  // Raises the account's capacity to `capacity`, or changes nothing and returns false. After a failure with
-  // a need that may wait, the caller must retry periodically or call cancel_wait.
-  [[nodiscard]] bool try_grow_account(Account& account, Channel channel, std::size_t capacity, Need need);
-  // Raises the capacity towards `capacity`, as far as the share and, if allowed, ordinary borrowing go.
-  void grow_account_partially(Account& account, Channel channel, std::size_t capacity, bool may_borrow);
-  void shrink_account(Account& account, std::size_t capacity);
-  void cancel_wait(Account& account);
-  // Whether the account should give borrowed capacity back instead of reusing it.
-  [[nodiscard]] bool is_over_allowance(const Account& account) const;
+  [[nodiscard]] const wire::MessageLimits& get_limits() const { return limits_; }
+  // Whether an account whose peer is ready waits for memory.
+  [[nodiscard]] bool is_contended() const { return is_contended_.load(std::memory_order_relaxed); }
 
   // Bytes of messages that exist, which is at most the sum of the capacities.
-  void add_used_bytes(std::size_t bytes);
-  void remove_used_bytes(std::size_t bytes) { used_bytes_.fetch_sub(bytes, std::memory_order_relaxed); }
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t get_peak_bytes() const { return peak_bytes_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t get_borrowed_bytes() const;
 
  private:
-  [[nodiscard]] std::size_t get_reserve_offer(const Account& account, Channel channel) const;
-  [[nodiscard]] std::size_t get_pool_offer(const Account& account, Need need) const;
-  [[nodiscard]] bool try_take_overflow(Account& account, std::size_t bytes, Need need);
-  void take_bytes(Account& account, std::size_t reserve_bytes, std::size_t pool_bytes);
-  void remove_waiter(Account& account);
-  void set_exclusive(Account& account, bool is_exclusive);
+  friend class MemoryAccount;
+
+  struct Reserve {
+    std::size_t size_bytes = 0;
+    std::size_t lent_bytes = 0;
+    std::size_t stalled_bytes = 0;  // The part of lent_bytes that stalled accounts hold.
+    TimePoint stalled_at;           // When the latest of those stalls was detected.
+  };
+
+  struct Waiter {
+    enum class State { queued, granted_from_pool, granted_from_reserve, dismissed };
+
+    WakeupHandler* handler = nullptr;
+    Channel channel = 0;
+    State state = State::queued;
+    std::size_t bytes = 0;
+    std::size_t min_bytes = 0;
+    std::optional<TimePoint> ready_at;
+  };
+
+  // What an account may hold of the pool in total.
+  [[nodiscard]] std::size_t get_pool_allowance(AllocationPriority priority) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Wakes each waiter that it serves, except the caller.
+  void serve_waiters(const Waiter* caller = nullptr) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns false if later waiters must leave the reserve to this one.
+  [[nodiscard]] bool serve_from_reserve(Waiter& waiter) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::atomic<std::size_t> used_bytes_ = 0;
   std::atomic<std::size_t> peak_bytes_ = 0;
-  std::atomic<std::size_t> peer_count_ = 0;
-  const std::size_t reserve_size_;
-  const std::size_t overflow_size_;
-  const std::size_t pool_size_;
+  std::atomic<std::size_t> session_count_ = 0;
+  std::atomic<bool> is_contended_ = false;
+  const wire::MessageLimits limits_;
+  const std::size_t shares_size_;
 
-  mutable std::mutex mutex_;  // Guards the members below.
-  std::size_t reserve_free_;
-  std::size_t overflow_free_;
-  std::size_t pool_free_;
-  std::size_t exclusive_count_ = 0;
-  std::deque<const Account*> overflow_waiters_;
+  mutable Mutex mutex_;
+  std::size_t shares_free_ ABSL_GUARDED_BY(mutex_);
+  std::size_t pool_size_ ABSL_GUARDED_BY(mutex_);
+  std::size_t pool_free_ ABSL_GUARDED_BY(mutex_);
+  std::array<Reserve, kChannelCount> reserves_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::uint64_t, Waiter> waiters_ ABSL_GUARDED_BY(mutex_);  // By ticket.
+  std::uint64_t last_ticket_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+// What one channel of one session holds of a budget. Guarded like its Peer. Invariant: used bytes <=
+// capacity.
+class MemoryAccount {
+ public:
+  enum class WaitResult { queued, granted, dismissed };
+
+  MemoryAccount(MemoryBudget& budget, Channel channel) : budget_(budget), channel_(channel) {}
+  MemoryAccount(const MemoryAccount&) = delete;
+  MemoryAccount& operator=(const MemoryAccount&) = delete;
+  // An account that is closed and empty may outlive its budget.
+  ~MemoryAccount();
+
+  void add_used_bytes(std::size_t bytes);
+  void remove_used_bytes(std::size_t bytes);
+
+  // Raises the capacity to `capacity`, or only to the guaranteed share and returns false.
+  [[nodiscard]] bool try_grow(std::size_t capacity, AllocationPriority priority);
+  // Raises the capacity to the guaranteed share, and towards `capacity` as far as a window may borrow.
+  void grow_partially(std::size_t capacity);
+  // Lowers the capacity to `capacity`. Until it is closed, the account keeps its guaranteed share.
+  void shrink_to(std::size_t capacity);
+  // Whether the account should return borrowed capacity instead of reusing it.
+  [[nodiscard]] bool is_over_allowance() const;
+
+  // Joins the queue for `bytes` more capacity, updates that request, or takes its result. If stalled accounts
+  // leave no room for `bytes`, the grant is `min_bytes`. `ready_at` is when the peer was last known to be
+  // ready for the message; without it, the account keeps its position and is passed over.
+  [[nodiscard]] WaitResult wait_for_capacity(std::size_t bytes, std::size_t min_bytes,
+                                             std::optional<TimePoint> ready_at, WakeupHandler& handler);
+  void cancel_wait();
+  // Dismisses the other waiters of this channel. One that waits again regains its position.
+  void dismiss_waiters();
+
+  void record_progress() { idle_tick_count_ = 0; }
+  void handle_tick(TimePoint now, bool is_peer_responsive);
+  // The session has ended, so the account gets no more ticks and only shrinks.
+  void close_account(TimePoint now);
+
+  [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
+  [[nodiscard]] std::size_t get_capacity() const { return share_bytes_ + pool_bytes_ + reserve_bytes_; }
+  [[nodiscard]] std::size_t get_share_bytes() const { return share_bytes_; }
+  [[nodiscard]] bool is_borrowing() const { return pool_bytes_ + reserve_bytes_ > 0; }
+  [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  // Whether the budget's decisions depend on the liveness of this account's peer.
+  [[nodiscard]] bool needs_ping() const { return is_waiting_ || reserve_bytes_ > 0; }
+  [[nodiscard]] Channel get_channel() const { return channel_; }
+  [[nodiscard]] const MemoryBudget& get_budget() const { return budget_; }
+
+ private:
+  void take_share() ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  [[nodiscard]] std::size_t get_pool_offer(AllocationPriority priority) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  void set_stalled(bool is_stalled, TimePoint now);
+
+  MemoryBudget& budget_;
+  std::size_t used_bytes_ = 0;
+  std::size_t share_bytes_ = 0;
+  std::size_t pool_bytes_ = 0;
+  std::size_t reserve_bytes_ = 0;
+  std::uint64_t ticket_ = 0;  // The position in the queue, or 0.
+  const Channel channel_;
+  std::uint8_t idle_tick_count_ = 0;
+  bool is_waiting_ = false;
+  bool is_stalled_ = false;
+  bool is_closed_ = false;
 };
 
 }  // namespace seqlink::session

@@ -1,54 +1,21 @@
-// Everything that a process knows about one peer name: the peer record, the handshake, the current session
-// with replay and credit, and the ordered events for the application. See docs/internals/sessions.md.
+// Everything that a process knows about one peer name. A Peer routes frames, calls and ticks to its
+// Handshake, channels and pacer, and orders the events for the application. See docs/internals/sessions.md.
 //
 // Sans-I/O: time and randomness are parameters, and sockets are behind PeerHost. The host serializes all
 // calls on one Peer. After any call it writes frames while has_output(), and dispatches while has_event().
 #pragma once
 
-#include <array>
-#include <memory>
-#include <optional>
-#include <random>
 #include <string>
 #include <vector>
 
 #include "seqlink/messenger.h"
-#include "session/deadlock_detector.h"
-#include "session/flow_control.h"
-#include "session/replay_window.h"
+#include "session/dial_scheduler.h"
+#include "session/handshake.h"
+#include "session/replay_pacer.h"
 #include "session/session_state.h"
-#include "wire/frames.h"
+#include "session/timer_table.h"
 
 namespace seqlink::session {
-
-using ConnectionId = Counter<struct ConnectionIdTag>;  // Chosen by the host; not 0, never reused.
-
-// An incarnation and the random number of the process that took it. A nonce of 0 is unknown.
-struct Identity {
-  Incarnation incarnation;
-  std::uint64_t nonce = 0;
-};
-
-// A Peer calls these from inside its own functions, so none may call back into it.
-class PeerHost {
- public:
-  virtual ~PeerHost() = default;
-
-  [[nodiscard]] virtual std::shared_ptr<SessionState> create_session() = 0;
-  // Leads to add_dialed_connection or handle_dial_failure. Reschedules a dial that has not begun, and has no
-  // effect on one that has. Urgent dials go first.
-  virtual void start_dial(Duration delay, bool is_urgent) = 0;
-  virtual void cancel_dial() = 0;
-  // Sends one record, after everything written to that connection so far.
-  virtual void send_frames(ConnectionId connection, wire::Bytes frames) = 0;
-  // The host may still pass frames of that connection; they are ignored.
-  virtual void close_connection(ConnectionId connection) = 0;
-  virtual void handle_connection_activated() = 0;
-  // The host calls start_replay_turn soon. Unlike the others, any Peer of the process may call this one.
-  virtual void schedule_replay_turn() = 0;
-  // The peer knows `reported`, which supersedes `own`. The host calls change_identity on every Peer later.
-  virtual void handle_superseded(Incarnation own, Incarnation reported) = 0;
-};
 
 // What all peers of a process share.
 struct PeerSettings {
@@ -59,9 +26,12 @@ struct PeerSettings {
   Duration session_timeout;
   MemoryBudget* send_budget = nullptr;
   MemoryBudget* inbox_budget = nullptr;
-  std::shared_ptr<DeadlockDetector> deadlock_detector = std::make_shared<DeadlockDetector>();
-  std::shared_ptr<ReplayWindow> replay_window = std::make_shared<ReplayWindow>();
   std::size_t payload_alignment_bytes = 1;
+  std::array<std::uint32_t, kChannelCount> channel_weights = MessengerConfig().channel_weights;
+  std::shared_ptr<ReplayWindow> replay_window = std::make_shared<ReplayWindow>();
+
+  // The largest messages that the process sends and receives.
+  wire::MessageLimits limits = wire::get_common_limits(send_budget->get_limits(), inbox_budget->get_limits());
 };
 
 struct Event {
@@ -72,7 +42,6 @@ struct Event {
   SequenceNumber sequence;              // message
   Message message;                      // message
   std::unique_ptr<ResetNotice> notice;  // reset
-  bool is_dependent = false;            // writable: the refused message was dependent.
   ConnectionChange connection;          // connection_change
 };
 
@@ -89,23 +58,19 @@ class Peer {
 
   // Returns null if the process is stopped, or if the peer is a client instance without a session.
   [[nodiscard]] std::shared_ptr<SessionState> open_session(TimePoint now);
-  [[nodiscard]] SendResult send_message(SessionState& session, const Message& message, bool is_dependent);
-  void request_confirmation(SessionState& session);
-  void set_paused(SessionState& session, std::optional<Channel> channel, bool is_paused);
+  // A writable event or a reset follows would_block. The retry can be refused again.
+  [[nodiscard]] SendResult send_message(SessionState& session, const Message& message);
+  static void request_confirmation(SessionState& session);
+  void set_paused(SessionState& session, Channel channel, bool is_paused);
+  // `reason` is local_close or delivery_abandoned.
   void close_session(SessionState& session, ResetReason reason, TimePoint now);
-  void close_session(SessionState& session, TimePoint now) {
-    close_session(session, ResetReason::local_close, now);
-  }
-  // The oldest received message that is not released, or 0.
-  [[nodiscard]] SequenceNumber get_oldest_held_sequence(const SessionState& session, Channel channel) const {
-    const Inbox& inbox = session.channels[channel].inbox;
-    return inbox.entries.empty() ? SequenceNumber{} : inbox.delivered.get_next();
-  }
   [[nodiscard]] bool has_event() const;
   // Precondition: has_event(), and the previous event's handler has returned.
   [[nodiscard]] Event take_event();
-  // Called once for each message event, when its delivery token is released.
+  // Called once for each message event, when the application has finished with it.
   void release_message(SessionState& session, Channel channel, SequenceNumber sequence);
+  // The oldest received message that is not released, or 0.
+  [[nodiscard]] static SequenceNumber get_oldest_held_sequence(const SessionState& session, Channel channel);
   [[nodiscard]] SessionStatus get_status(const SessionState& session) const;
   void add_metrics(MessengerMetrics& metrics) const;
   [[nodiscard]] const std::string& get_name() const { return peer_name_; }
@@ -113,44 +78,44 @@ class Peer {
   // Whether this is a client instance of which nothing remains, so that the host drops the record.
   [[nodiscard]] bool is_removable() const;
 
-  // Connections and incarnations (peer_handshake.cc).
+  // Connections and incarnations (peer_connection.cc).
 
-  // TLS has proved the peer's name. `started_at` is the start of the attempt.
+  // Only the named peer can read the connection. `started_at` is the start of the attempt.
   void add_dialed_connection(ConnectionId connection, std::uint16_t listen_port, TimePoint started_at,
                              TimePoint now);
-  void add_accepted_connection(ConnectionId connection, const wire::Identify& identify, TimePoint started_at,
-                               TimePoint now);
-  void handle_dial_failure(std::string_view error, TimePoint now);
-  // The connection failed, or the host aborts it. The Peer calls close_connection if it knows it.
-  void handle_connection_error(ConnectionId connection, std::string_view error, TimePoint now);
-  // The host calls this with true whenever the peer's address changes.
-  void set_dial_enabled(bool is_enabled);
+  // The host then passes the rest of the first record to handle_frames.
+  void add_accepted_connection(ConnectionId connection, const wire::Identify& identify, TimePoint started_at);
+  void handle_dial_failure(const Error& error);
+  // The connection failed, or the host aborts it. The Peer calls close_connection if it knows it. The code
+  // `unavailable` says that the peer lacks the resumption secret, so that the next dial needs no backoff.
+  void handle_connection_error(ConnectionId connection, const Error& error, TimePoint now);
+  // The host also calls this whenever the peer's address changes.
+  void set_dial_enabled(bool is_enabled, TimePoint now);
   // After a rebind: dials while the active connection keeps carrying traffic.
   void replace_connection();
   // Records an incarnation that the cluster map reports. A retired incarnation n counts as n + 1.
   void observe_incarnation(Incarnation incarnation, bool is_retired, TimePoint now);
-  // Resets the session and closes every connection. Without `identity`, the Peer stays stopped.
+  // Resets the session. Without `identity`, the Peer stays stopped. With the reason incarnation_changed, it
+  // keeps the connection for the next identity.
   void change_identity(std::optional<Identity> identity, ResetReason reason, TimePoint now);
-  [[nodiscard]] Incarnation get_known_incarnation() const { return peer_identity_.incarnation; }
   [[nodiscard]] ConnectionId get_active_connection() const { return active_.id; }
+  [[nodiscard]] Incarnation get_known_incarnation() const { return handshake_.get_peer_incarnation(); }
 
-  // Frames (peer_receive.cc and peer_transmit.cc).
+  // Frames (peer_stream.cc).
 
-  // Takes the frames of one record. An invalid frame closes that connection and keeps the session.
+  // Takes the frames of whole records. An invalid frame closes that connection and keeps the session.
   void handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now);
   // Whether something cannot wait for the next message or keepalive.
   [[nodiscard]] bool has_output() const;
   // Fills one record for the active connection. Precondition: has_output(), and at least 1 KiB of space.
   void write_frames(wire::FrameWriter& writer, TimePoint now);
 
-  // Paced replay (peer_replay.cc).
-
-  void start_replay_turn(TimePoint now);
-
   // Timers (peer_timers.cc).
 
   // The host calls this every get_tick_interval(), after it has read its sockets.
   void handle_tick(TimePoint now, Duration dispatch_stall);
+  // Takes the memory or the replay batch that has been granted to this Peer.
+  void handle_wakeup(TimePoint now);
   // Whether the peer's next keepalive may have arrived. If not, a tick needs no read of the active
   // connection.
   [[nodiscard]] bool is_keepalive_expected(TimePoint now) const;
@@ -159,193 +124,161 @@ class Peer {
   [[nodiscard]] static Duration get_tick_interval(const PeerSettings& settings);
 
  private:
-  struct Handshake {
+  // A connection that is not the active one. It is closed handshake_timeout after `started_at`.
+  struct Candidate {
+    enum class State {
+      spare,      // It carried a session that has ended, and can carry the next one.
+      accepted,   // This side has sent nothing yet.
+      requested,  // This side has started a handshake.
+      answered,   // The follower has answered the controller with a Hello.
+    };
+
     ConnectionId id;
+    State state = State::accepted;
     TimePoint started_at;
-    TimePoint added_at;  // When a follower sends its Hello.
-  };
+    TimePoint requested_at;
+    std::vector<std::byte> deferred_frame;  // The peer's request on a spare, while this side may not connect.
 
-  // One channel's state on the active connection.
-  struct ChannelCursor {
-    SequenceNumber written;  // Messages up to this one are written whole, or were received before.
-    std::size_t credit_bytes = 0;
-    std::size_t written_offset = 0;  // Payload bytes written of message `written + 1`, if is_writing.
-    bool is_writing = false;
-    bool has_requested_credit = false;
-    bool is_receiving = false;
-    SequenceNumber sent_ack_request;
-    SequenceNumber acked;              // The last `delivered` that was sent to the peer.
-    SequenceNumber prompt_ack_end;     // The peer's last AckRequest.
-    std::size_t min_credit_bytes = 0;  // Since the last check for unused credit.
-    std::size_t credit_return_bytes = 0;
-    SequenceNumber replay_end;
-    std::size_t received_offset = 0;
-    PayloadBuffer partial_payload;
-    MessageHeader partial_header;
-    Payload partial_metadata;
-    detail::CallTag partial_call_tag;
-  };
-
-  struct ReplayPacing {
-    enum class State { idle, waiting, writing, probing };
-
-    ReplayPacing(ReplayWindow& window, std::function<void()> on_turn_granted)
-        : member(window, std::move(on_turn_granted)) {}
-
-    ReplayWindow::Member member;
-    State state = State::idle;
-    bool is_backing_off = false;
-    Duration backoff{};
-    TimePoint idle_since;
-    TimePoint slow_since;  // The end of the last turn that took less than the base timeout.
-    TimePoint started_at;  // Of the current turn, like the members below.
-    Duration timeout{};
-    std::size_t granted_bytes = 0;
-    std::size_t written_bytes = 0;
+    [[nodiscard]] bool has_sent_request() const { return state >= State::requested; }
   };
 
   struct ActiveConnection {
+    enum class State {
+      none,
+      awaiting_accept,  // The follower has sent an early Resume.
+      awaiting_resume,
+      streaming,
+    };
+
     ConnectionId id;
-    bool has_resume = false;
+    State state = State::none;
+    // This side's Resume follows the record that is being read, so that it covers that record's early data.
+    bool is_resume_pending = false;
+    bool accepts_early_resume = false;
+    bool is_skipping_early_message = false;
+    bool is_early = false;    // This side dialed it, and activated it without a request.
+    bool is_adopted = false;  // The peer is known to treat it as active.
     bool has_written_since_tick = false;
-    bool is_keepalive_pending = false;  // Rides on the next record.
+    bool is_keepalive_pending = false;  // It is piggybacked on the next record.
     bool is_keepalive_urgent = false;
-    bool is_probe_pending = false;
-    bool is_write_held = false;  // Messages wait for a turn of `pacing`.
-    Channel next_channel = 0;
-    TimePoint last_frame_at;
-    std::unique_ptr<ReplayPacing> pacing;
-    std::array<ChannelCursor, kChannelCount> cursors;
+    bool is_ping_pending = false;
+    std::optional<wire::Ping> unanswered_ping;
+    std::unique_ptr<ReplayPacer> pacer;
     TimePoint started_at;
-    TimePoint resume_awaited_since;  // When this side sent the frame that the peer's Resume answers.
-    TimePoint keepalive_due_at;
-    TimePoint idle_deadline;
-    std::size_t peer_standing_credit_bytes = 0;
+    TimePoint requested_at;  // When this side sent the frame that the peer's Resume answers.
     std::optional<wire::Keepalive> sent_keepalive;
   };
 
-  // peer_handshake.cc
-  [[nodiscard]] bool begin_handshake(ConnectionId connection, TimePoint started_at, TimePoint now);
-  [[nodiscard]] wire::Hello make_hello() const;
-  [[nodiscard]] Result<void> handle_handshake_frame(ConnectionId connection, const wire::Frame& frame,
-                                                    TimePoint now);
-  void handle_hello(ConnectionId connection, const wire::Hello& hello, TimePoint now);
-  void handle_accept(ConnectionId connection, const wire::Accept& accept, TimePoint now);
-  void handle_record_gone(ConnectionId connection, const wire::RecordGone& frame, TimePoint now);
-  void record_peer_identity(Identity identity, ResetReason reason, TimePoint now);
-  void open_epoch(std::uint64_t epoch, TimePoint now);
-  void activate_connection(ConnectionId connection, TimePoint now);
-  void close_connection(ConnectionId connection, std::string_view error, TimePoint now);
-  void release_active_connection();
-  void close_handshakes();
-  void reset_open_session(ResetReason reason, TimePoint now);
-  void reset_session(ResetReason reason, TimePoint now);
-  void update_dial();
-  [[nodiscard]] bool is_in_handshake(ConnectionId connection) const;
-  [[nodiscard]] bool has_open_epoch() const { return current_ && current_->peer_incarnation.value != 0; }
+  struct Counters {
+    std::uint64_t messages_accepted = 0;
+    std::uint64_t messages_delivered = 0;
+    std::uint64_t payload_bytes_accepted = 0;
+    std::uint64_t payload_bytes_delivered = 0;
+    std::uint64_t messages_replayed = 0;
+    std::uint64_t would_block_count = 0;
+    std::uint64_t session_resets = 0;
+    std::uint64_t handshakes = 0;
+    std::uint64_t failed_handshakes = 0;
+    std::uint64_t protocol_errors = 0;
+    Duration max_handshake_duration{};
+    LatencyHistogram confirmation_latency;
+  };
 
-  // peer_receive.cc
-  [[nodiscard]] Result<void> handle_active_frame(const wire::Frame& frame, TimePoint now);
-  [[nodiscard]] Result<void> handle_resume(const wire::Resume& resume, TimePoint now);
-  [[nodiscard]] Result<void> handle_data(const wire::Data& data);
-  [[nodiscard]] Result<void> append_fragment(Channel channel, wire::Bytes fragment);
-  [[nodiscard]] Result<void> handle_ack(const wire::Ack& ack);
-  void handle_keepalive(const wire::Keepalive& keepalive, TimePoint now);
-  void trim_acked_messages(Channel channel, SequenceNumber delivered);
-
-  // peer_transmit.cc
-  [[nodiscard]] bool has_credited_message(Channel channel) const;
-  [[nodiscard]] bool can_write_message(Channel channel) const;
-  [[nodiscard]] bool needs_credit_request(Channel channel) const;
-  void write_acks(wire::FrameWriter& writer);
-  void write_requests(wire::FrameWriter& writer, Channel channel);
-  [[nodiscard]] WaitReport make_wait_report() const;
-  void write_keepalive(wire::FrameWriter& writer, std::uint8_t flags);
-  void write_probe(wire::FrameWriter& writer);
-  [[nodiscard]] bool write_fragment(wire::FrameWriter& writer, Channel channel);
-  void update_replay_state(TimePoint now);
-
-  // peer_replay.cc
-  void record_outage(Duration duration, TimePoint now);
-  void begin_replay(TimePoint now);
-  [[nodiscard]] bool has_unwritten_message() const;
-  [[nodiscard]] bool has_credited_message() const;
-  void request_replay_turn();
-  [[nodiscard]] Duration get_base_turn_timeout() const;
-  void add_replay_bytes(std::size_t bytes);
-  void finish_replay_turn(TimePoint now);
-  void handle_replay_tick(TimePoint now);
-  void end_pacing();
-
-  // peer_timers.cc
-  void handle_connection_tick(TimePoint now);
-  void handle_send_tick();
-  void handle_inbox_tick();
-  // Returns nothing unless the process appears to be deadlocked.
-  [[nodiscard]] std::optional<MemoryBudget::Need> get_deadlock_need() const;
+  // What a reset does with the active connection.
+  enum class Disposal { close, keep_as_spare };
 
   // peer_application.cc
   void create_current_session(TimePoint now);
   void end_current_session(ResetReason reason, TimePoint now);
   void set_connection_state(ConnectionState state, TimePoint now);
-  void use_channel(Channel channel);
-  void update_writable(Channel channel);
-  void discard_undispatched(SessionState& session, Channel channel);
-  [[nodiscard]] std::unique_ptr<ResetNotice> make_reset_notice(SessionState& session);
+  ChannelState& use_channel(SessionState& session, Channel channel) const {
+    return session.channels.use_channel(channel, *settings_.send_budget, *settings_.inbox_budget);
+  }
+
+  // peer_connection.cc
+  [[nodiscard]] Candidate* find_candidate(ConnectionId connection);
+  [[nodiscard]] bool add_candidate(ConnectionId connection, TimePoint started_at);
+  void write_request(wire::FrameWriter& writer, Candidate& candidate, TimePoint now);
+  void send_request(Candidate& candidate, TimePoint now);
+  void write_resume(wire::FrameWriter& writer, bool is_early, TimePoint now);
+  void send_pending_resume(TimePoint now);
+  [[nodiscard]] Result<void> handle_handshake_frame(ConnectionId connection, const wire::Frame& frame,
+                                                    wire::Bytes encoded_frame, TimePoint now);
+  [[nodiscard]] Result<void> handle_offer(Candidate& candidate, const wire::Hello* hello,
+                                          const wire::Accept* accept, TimePoint now);
+  [[nodiscard]] Result<void> handle_restart(ConnectionId connection, const wire::Restart& restart,
+                                            TimePoint now);
+  void handle_record_gone(ConnectionId connection, const wire::RecordGone& frame, TimePoint now);
+  void activate_connection(ConnectionId connection, ActiveConnection::State state);
+  void deactivate_connection();
+  void close_connection(ConnectionId connection, const Error& error, TimePoint now);
+  void close_handshakes();
+  void close_candidates(std::initializer_list<Candidate::State> states);
+  void reset_session(ResetReason reason, Disposal disposal, TimePoint now);
+  void update_dial();
+  void use_spare_connection(TimePoint now);
+
+  // peer_stream.cc
+  [[nodiscard]] Result<void> handle_session_frame(const wire::Frame& frame, TimePoint now);
+  [[nodiscard]] Result<void> handle_control_frame(const wire::Frame& frame, TimePoint now);
+  [[nodiscard]] Result<void> handle_resume(const wire::Resume& resume, TimePoint now);
+  void record_arrivals(std::uint64_t fragment_count);
+  void write_control_frames(wire::FrameWriter& writer, TimePoint now);
+  void request_ping() { active_.is_ping_pending |= !timers_.is_running(Timer::pong); }
+  void write_ping(wire::FrameWriter& writer, TimePoint now);
+  void update_sender(SendChannel& sender, TimePoint now);
+  void update_receiver(ReceiveChannel& receiver);
+  void update_pacer();
+  [[nodiscard]] bool is_streaming() const { return active_.state == ActiveConnection::State::streaming; }
+
+  // peer_timers.cc
+  void apply_parameters(wire::Parameters parameters);
+  void handle_connection_tick(TimePoint now);
+  void start_pong_timer(TimePoint now);
+  [[nodiscard]] bool has_recent_outage(TimePoint now) const;
 
   const PeerSettings& settings_;
   PeerHost& host_;
   std::shared_ptr<SessionState> current_;           // The open session or the unbound handle.
   RingQueue<std::shared_ptr<SessionState>> ended_;  // Their events come before those of current_.
-  std::uint64_t messages_accepted_ = 0;
-  std::uint64_t messages_delivered_ = 0;
-  std::uint64_t payload_bytes_accepted_ = 0;
-  std::uint64_t payload_bytes_delivered_ = 0;
+  TimePoint last_heard_at_;
+  wire::MessageLimits send_limits_ = settings_.limits;  // Includes the peer's, once they are known.
   ActiveConnection active_;
-  std::array<SendAccount, kChannelCount> send_accounts_;
-  std::array<ReceiveCredit, kChannelCount> receive_credits_;
-
-  // The peer record.
-  Identity peer_identity_;
-  std::uint64_t epoch_ = 0;
-  std::uint64_t generation_ = 0;
+  Counters counters_;
+  PeerLiveness liveness_{host_};
+  TimerTable timers_;
+  std::minstd_rand random_;
 
   const std::string peer_name_;
-  const bool is_controller_;
   const bool is_peer_client_;
   const std::uint64_t record_token_;     // Distinguishes this record from an earlier one of the same name.
   std::uint64_t peer_record_token_ = 0;  // Client only.
   std::uint64_t instance_;               // Client only: the suffix of its name.
-  Identity identity_;
+  Handshake handshake_;
+  DialScheduler dialer_{host_, random_};
+  std::vector<Candidate> candidates_;
+  ConnectionId replaced_connection_;  // Closed after the reply on its replacement.
+  ConnectionId last_established_connection_;
   bool is_stopped_ = false;
-  std::minstd_rand random_;
-
-  std::vector<Handshake> handshakes_;
-  bool is_dial_enabled_ = false;
-  bool is_dialing_ = false;
-  bool is_dial_urgent_ = false;
   bool needs_replacement_ = false;
-  unsigned failure_count_ = 0;
+  // No attempt has failed since the session's last connection, so the same process is likely to answer. Early
+  // data to a restarted one would turn never_sent messages into maybe_delivered ones.
+  bool may_send_early_data_ = false;
 
-  TimePoint last_heard_at_;
-  TimePoint disconnected_at_;
-  TimePoint long_outage_at_ = TimePoint::min();  // When one was last seen.
-  Duration silence_{};                           // As of the last tick.
-  DeadlockDetector::Edge wait_edge_{*settings_.deadlock_detector};
-  Duration dispatch_stall_{};
+  // From the peer's last handshake or keepalive.
+  std::string peer_software_version_;
+  Duration connection_timeout_ = settings_.connection_timeout;
+  Duration keepalive_interval_{};
+  std::size_t peer_standing_credit_bytes_ = 0;
   Duration peer_dispatch_stall_{};
-  std::uint64_t tick_count_ = 0;
+  std::optional<Duration> min_round_trip_time_;
 
+  TimePoint last_tick_at_;
+  TimePoint long_outage_at_ = TimePoint::min();  // When one was last seen.
+  Duration silence_{};                           // As of the last tick, like the next member.
+  Duration dispatch_stall_{};
   std::optional<ResetReason> last_reset_reason_;
   std::string last_connection_error_;
-  std::uint64_t messages_replayed_ = 0;
-  std::uint64_t would_block_count_ = 0;
-  std::uint64_t session_resets_ = 0;
-  std::uint64_t handshake_count_ = 0;
-  std::uint64_t failed_handshakes_ = 0;
-  std::uint64_t protocol_errors_ = 0;
-  Duration max_handshake_duration_{};
-  Duration min_round_trip_time_ = Duration::max();  // In a handshake.
 };
 
 }  // namespace seqlink::session

@@ -1,61 +1,133 @@
-// The queues and counters of one session. Only its Peer changes them, and they are guarded like it.
+// One session: its channels and its pending events. Only its Peer changes it, and it is guarded like that
+// Peer.
 #pragma once
 
-#include <array>
+#include <memory>
 #include <optional>
 
-#include "common/ring_queue.h"
-#include "seqlink/status.h"
+#include "session/receive_channel.h"
+#include "session/send_channel.h"
 
 namespace seqlink::session {
 
-// Invariant: confirmed <= started <= get_last_accepted().
-struct SendQueue {
-  RingQueue<Message> messages;  // Sequence numbers from confirmed + 1.
-  SequenceNumber confirmed;
-  SequenceNumber started;        // The highest one of which any connection has carried a byte.
-  SequenceNumber ack_requested;  // The highest one for which the application waits.
+// What the channels of a session share by weight.
+enum class Resource : std::uint8_t { connection, dispatch };
 
-  [[nodiscard]] SequenceNumber get_last_accepted() const { return {confirmed.value + messages.size()}; }
+struct ChannelState {
+  ChannelState(MemoryBudget& send_budget, MemoryBudget& inbox_budget, Channel channel)
+      : index(channel), receiver(inbox_budget, channel), sender(send_budget, channel) {}
+
+  const Channel index;
+  std::unique_ptr<ChannelState> next;
+  std::array<std::uint64_t, 2> virtual_times{};  // For each Resource: the service received, over the weight.
+  ReceiveChannel receiver;
+  SendChannel sender;
 };
 
-// Invariant: delivered <= dispatched <= get_received().
-struct Inbox {
-  struct Entry {
-    Message message;  // Moved out at dispatch.
-    bool is_released = false;
-    std::size_t cost = 0;
+// The channels that a session has used. The others take no memory, and no time in a loop.
+class ChannelList {
+ public:
+  template <typename State>
+  struct Iterator {
+    State* state = nullptr;
+
+    State& operator*() const { return *state; }
+    void operator++() { state = state->next.get(); }
+    bool operator==(const Iterator&) const = default;
   };
 
-  RingQueue<Entry> entries;  // Sequence numbers from delivered + 1.
-  SequenceNumber delivered;
-  SequenceNumber dispatched;
-  SequenceNumber head_at_tick;  // The first undelivered message at the last tick, or 0.
-  bool is_paused = false;
-  bool is_paused_after_refusal = false;  // A dependent send was refused just before the pause.
+  [[nodiscard]] Iterator<ChannelState> begin() { return {first_ ? &*first_ : nullptr}; }
+  [[nodiscard]] Iterator<ChannelState> end() { return {}; }
+  [[nodiscard]] Iterator<const ChannelState> begin() const { return {first_ ? &*first_ : nullptr}; }
+  [[nodiscard]] Iterator<const ChannelState> end() const { return {}; }
 
-  [[nodiscard]] SequenceNumber get_received() const { return {delivered.value + entries.size()}; }
-  [[nodiscard]] bool can_dispatch_on_receipt() const { return entries.empty() && !is_paused; }
-  [[nodiscard]] bool has_undispatched() const { return dispatched < get_received(); }
+  [[nodiscard]] const ChannelState* find_channel(Channel index) const { return by_index_[index]; }
+  [[nodiscard]] ChannelState& use_channel(Channel index, MemoryBudget& send_budget,
+                                          MemoryBudget& inbox_budget) {
+    ChannelState*& state = by_index_[index];
+    if (state != nullptr) [[likely]]
+      return *state;
+    if (!first_) return *(state = &first_.emplace(send_budget, inbox_budget, index));
+    auto added = std::make_unique<ChannelState>(send_budget, inbox_budget, index);
+    added->next = std::move(first_->next);
+    first_->next = std::move(added);
+    return *(state = first_->next.get());
+  }
+
+  template <typename Predicate>
+  [[nodiscard]] bool has_channel(Predicate predicate) const {
+    auto channel = begin();
+    while (channel != end() && !predicate(*channel)) ++channel;
+    return channel != end();
+  }
+
+  // Start-time fair queuing: returns the eligible channel that is furthest behind its weight, or null. A
+  // channel that was idle goes first, but has saved nothing up.
+  template <typename Predicate>
+  [[nodiscard]] ChannelState* select_channel(Resource resource, Predicate is_eligible) {
+    const auto kind = static_cast<std::size_t>(resource);
+    ChannelState* selected = nullptr;
+    for (ChannelState& channel : *this) {
+      const bool is_earlier =
+          selected == nullptr || channel.virtual_times[kind] < selected->virtual_times[kind];
+      if (is_earlier && is_eligible(channel)) selected = &channel;
+    }
+    return selected;
+  }
+  void charge_channel(Resource resource, ChannelState& channel, std::size_t cost, std::uint32_t weight) {
+    constexpr std::uint64_t kTimeScale = 1 << 16;
+    const auto kind = static_cast<std::size_t>(resource);
+    std::uint64_t& clock = virtual_clocks_[kind];
+    clock = std::max(clock, channel.virtual_times[kind]);
+    if (clock >> 63 != 0) [[unlikely]] {  // Restarts before an overflow.
+      clock = 0;
+      for (ChannelState& other : *this) other.virtual_times[kind] = 0;
+    }
+    channel.virtual_times[kind] = clock + cost * kTimeScale / weight;
+  }
+
+ private:
+  std::array<std::uint64_t, 2> virtual_clocks_{};
+  std::array<ChannelState*, kChannelCount> by_index_{};
+  std::optional<ChannelState> first_;  // Stored inline: most sessions use one channel.
 };
 
-struct SessionState {
-  struct ChannelState {
-    SendQueue send_queue;
-    Inbox inbox;
-  };
+class SessionState {
+ public:
+  [[nodiscard]] SequenceNumber get_confirmed(Channel index) const {
+    const ChannelState* channel = channels.find_channel(index);
+    return channel != nullptr ? channel->sender.get_confirmed() : SequenceNumber{};
+  }
+  // After the reset notice, this equals get_confirmed.
+  [[nodiscard]] SequenceNumber get_last_accepted(Channel index) const {
+    const ChannelState* channel = channels.find_channel(index);
+    return channel != nullptr ? channel->sender.get_last_accepted() : SequenceNumber{};
+  }
+  [[nodiscard]] bool is_paused(Channel index) const {
+    const ChannelState* channel = channels.find_channel(index);
+    return channel != nullptr && channel->receiver.is_paused();
+  }
+  [[nodiscard]] bool has_data_in_flight() const {
+    return written_fragment_count > arrived_fragment_count &&
+           channels.has_channel(
+               [](const ChannelState& channel) { return channel.sender.has_message_in_flight(); });
+  }
 
+  ConnectionChange connection;
   std::optional<ResetReason> reset_reason;
   bool is_observed = false;        // The application has, or had, a handle.
   bool has_lost_messages = false;  // The reset left messages unconfirmed.
   bool has_writable_event = false;
-  bool has_dependent_writable_event = false;
   bool has_connection_event = false;
-  Channel channel_count = 1;  // Channels from this one on have never been used, so loops skip them.
-  Channel next_dispatch_channel = 0;
   Incarnation peer_incarnation;  // 0 while the handle is unbound.
-  std::array<ChannelState, kChannelCount> channels;
-  ConnectionChange connection;
+  // Data and Continuation frames. The difference of the last two is in flight, as of the peer's last report.
+  std::uint64_t received_fragment_count = 0;
+  std::uint64_t written_fragment_count = 0;
+  std::uint64_t arrived_fragment_count = 0;
+  // Time with data in flight since the last arrival or ack. Handshakes and keepalives do not clear it,
+  // because they pass on a path that drops large packets.
+  Duration transmit_stall{};
+  ChannelList channels;
 };
 
 }  // namespace seqlink::session

@@ -1,1 +1,1 @@
-seqlink_add_library(wire SOURCES frames.cc PUBLIC seqlink::common)
+seqlink_add_library(wire SOURCES frames.cc parameters.cc PUBLIC seqlink::common)

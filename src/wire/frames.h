@@ -23,6 +23,26 @@ using MutableBytes = std::span<std::byte>;
 // A 64 KiB payload fits in one record together with its header and the acks of all channels.
 inline constexpr std::size_t kMaxRecordFrameBytes = 65536 + 512;
 
+// An incarnation and the random number of the process that took it. A nonce of 0 is unknown.
+struct Identity {
+  friend bool operator==(const Identity&, const Identity&) = default;
+
+  Incarnation incarnation;
+  std::uint64_t nonce = 0;
+};
+static_assert(sizeof(Identity) == 16);
+
+// What a receiver has of one channel, and the credit with which a connection starts.
+struct ChannelPosition {
+  SequenceNumber received;
+  SequenceNumber delivered;
+  std::uint64_t partial_bytes = 0;  // Of the metadata and the payload of message `received + 1`.
+  std::uint64_t credit_bytes = 0;
+};
+static_assert(sizeof(ChannelPosition) == 32);
+
+[[nodiscard]] inline std::uint64_t to_clock_ns(TimePoint time) { return time.time_since_epoch().count(); }
+
 // Each frame lists its fields in wire order. Bytes and strings have a 32-bit length prefix.
 
 // The dialer's first frame. `record_token` is 0, or what a client received in its session's Resume.
@@ -33,23 +53,33 @@ struct Identify {
   void visit_fields(auto&& visit) { visit(name, listen_port, record_token); }
 };
 
-struct Hello {
-  Incarnation incarnation;
-  std::uint64_t nonce = 0;
-  Incarnation known_peer_incarnation;
-  std::uint64_t known_peer_nonce = 0;
-  std::uint64_t closed_epoch = 0;
-  void visit_fields(auto&& visit) {
-    visit(incarnation, nonce, known_peer_incarnation, known_peer_nonce, closed_epoch);
-  }
+// From the controller: asks for a Hello.
+struct HelloRequest {
+  std::uint8_t padding = 0;  // Only Idle may have one byte.
+  void visit_fields(auto&& visit) { visit(padding); }
 };
 
-struct Accept {
-  Incarnation incarnation;
-  std::uint64_t nonce = 0;
+// From the follower: what it knows of the session.
+struct Hello {
+  enum class State : std::uint8_t { closed, open, resuming };  // After `resuming`, an early Resume follows.
+
+  Identity sender;
+  Identity receiver;
   std::uint64_t epoch = 0;
   std::uint64_t generation = 0;
-  void visit_fields(auto&& visit) { visit(incarnation, nonce, epoch, generation); }
+  State state = State::closed;
+  Bytes parameters;  // See wire/parameters.h.
+  void visit_fields(auto&& visit) { visit(sender, receiver, epoch, generation, state, parameters); }
+};
+
+// From the controller: makes this connection the active one of `epoch`.
+struct Accept {
+  Identity sender;
+  Identity receiver;
+  std::uint64_t epoch = 0;
+  std::uint64_t generation = 0;
+  Bytes parameters;
+  void visit_fields(auto&& visit) { visit(sender, receiver, epoch, generation, parameters); }
 };
 
 struct Reject {
@@ -63,25 +93,35 @@ struct RecordGone {
   void visit_fields(auto&& visit) { visit(incarnation); }
 };
 
-struct Resume {
-  std::uint64_t record_token = 0;
-  std::array<SequenceNumber, kChannelCount> received{};
-  std::array<SequenceNumber, kChannelCount> delivered{};
-  std::array<std::uint64_t, kChannelCount> credit_bytes{};
-  void visit_fields(auto&& visit) { visit(record_token, received, delivered, credit_bytes); }
+// The sender has taken a new incarnation. It ends the session and keeps the connection.
+struct Restart {
+  Identity sender;
+  void visit_fields(auto&& visit) { visit(sender); }
 };
 
-// Starts a message. Continuation frames follow until `payload_size` bytes have arrived.
+struct Resume {
+  std::uint8_t is_early = 0;  // Not 0 in a dialer's first flight.
+  std::uint64_t record_token = 0;
+  std::uint64_t standing_credit_bytes = 0;
+  std::uint64_t fragment_count = 0;
+  std::uint64_t clock_ns = 0;  // The sender's monotonic clock.
+  std::array<ChannelPosition, kChannelCount> channels{};
+  void visit_fields(auto&& visit) {
+    visit(is_early, record_token, standing_credit_bytes, fragment_count, clock_ns, channels);
+  }
+};
+
+// Starts a message. Fragments carry its metadata and then its payload, and none spans both.
 struct Data {
   Channel channel = 0;
   SequenceNumber sequence;
+  std::uint64_t call_tag = 0;
+  std::uint32_t metadata_size = 0;
   std::uint32_t payload_size = 0;
   Bytes header;
   Bytes fragment;
-  Bytes metadata;
-  std::uint64_t call_tag = 0;
   void visit_fields(auto&& visit) {
-    visit(channel, sequence, payload_size, header, fragment, metadata, call_tag);
+    visit(channel, sequence, call_tag, metadata_size, payload_size, header, fragment);
   }
 };
 inline constexpr std::size_t kMaxDataOverheadBytes = 34 + MessageHeader::kMaxBytes;
@@ -106,7 +146,7 @@ struct AckRequest {
   void visit_fields(auto&& visit) { visit(channel, sequence); }
 };
 
-// The next message needs `needed_bytes` of credit, and all unwritten messages need `backlog_bytes`.
+// The next message needs `needed_bytes` of credit, and all unconfirmed messages cost `backlog_bytes`.
 struct CreditRequest {
   Channel channel = 0;
   std::uint64_t needed_bytes = 0;
@@ -123,37 +163,58 @@ struct CreditReturn {
 struct Keepalive {
   friend bool operator==(const Keepalive&, const Keepalive&) = default;
 
-  static constexpr std::uint8_t kReplyRequested = 1;
-
-  std::uint8_t flags = 0;
   std::uint32_t dispatch_stall_ms = 0;
-  std::uint64_t standing_credit_bytes = 0;  // Unused channel 0 credit above this is to be returned.
-  std::uint32_t wait_depth = 0;             // See session/deadlock_detector.h.
-  std::uint64_t wait_label = 0;
-  void visit_fields(auto&& visit) {
-    visit(flags, dispatch_stall_ms, standing_credit_bytes, wait_depth, wait_label);
-  }
+  std::uint64_t standing_credit_bytes = 0;  // Unused credit above this is to be returned.
+  std::uint64_t fragment_count = 0;         // Data and Continuation frames received in this session.
+  void visit_fields(auto&& visit) { visit(dispatch_stall_ms, standing_credit_bytes, fragment_count); }
 };
 
-struct Close {
-  static constexpr std::uint8_t kMessageTooLarge = 1;
-  static constexpr std::uint8_t kDeadlock = 2;
-  static constexpr std::uint8_t kDeliveryAbandoned = 3;
-
-  std::uint8_t cause = 0;
-  void visit_fields(auto&& visit) { visit(cause); }
-};
-
-// Repeats the connection's last Keepalive, which reported nothing. It is the only frame of one byte, so a
-// receiver can leave a record of that size unread until its next tick. See journal/idle-cost.md.
+// Repeats the connection's last Keepalive. It is the only frame of one byte, so a receiver can leave a record
+// of that size unread until its next tick. See journal/idle-cost.md.
 struct Idle {
   void visit_fields(auto&& visit) { visit(); }
 };
 inline constexpr std::size_t kIdleFrameBytes = 1;
 
-// A frame's type byte is its index here.
-using Frame = std::variant<Identify, Hello, Accept, Reject, RecordGone, Resume, Data, Continuation, Ack,
-                           AckRequest, CreditRequest, CreditReturn, Keepalive, Close, Idle>;
+// Identifiers grow, and a Pong answers every Ping up to its own.
+struct Ping {
+  std::uint64_t identifier = 0;
+  void visit_fields(auto&& visit) { visit(identifier); }
+};
+
+struct Pong {
+  std::uint64_t identifier = 0;
+  std::uint8_t ready_channels = 0;  // Bit c: the application takes messages on channel c.
+  std::uint64_t clock_ns = 0;       // The sender's monotonic clock.
+  void visit_fields(auto&& visit) { visit(identifier, ready_channels, clock_ns); }
+};
+static_assert(kChannelCount == 8);
+
+// Ends the session. Both sides may keep the connection for the next one.
+struct Close {
+  enum class Cause : std::uint8_t { closed, message_too_large, delivery_abandoned };
+
+  Cause cause = Cause::closed;
+  void visit_fields(auto&& visit) { visit(cause); }
+};
+
+// A frame's type byte is its index here. Those before Resume belong to the handshake.
+using Frame = std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
+                           Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping,
+                           Pong, Close>;
+
+template <typename FrameType>
+inline constexpr auto kFrameType = static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index());
+
+[[nodiscard]] inline bool is_handshake_frame(const Frame& frame) {
+  return frame.index() < kFrameType<Resume>;
+}
+
+template <typename... Arguments>
+[[nodiscard]] tl::unexpected<Error> make_protocol_error(fmt::format_string<Arguments...> format,
+                                                        Arguments&&... arguments) {
+  return make_error(ErrorCode::protocol_error, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
 
 // Decodes the frame at the start of `input` and removes it. The frame's spans point into `input`.
 [[nodiscard]] Result<Frame> decode_frame(Bytes& input);
@@ -165,7 +226,7 @@ class FrameWriter {
 
   template <typename FrameType>
   void write_frame(FrameType frame) {
-    write_field(static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index()));
+    write_field(kFrameType<FrameType>);
     frame.visit_fields([&](const auto&... fields) { (write_field(fields), ...); });
   }
 

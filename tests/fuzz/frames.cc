@@ -1,8 +1,11 @@
 // Any bytes decode to frames or to an error, and a decoded frame encodes to the bytes that it came from.
+// Decoded handshake parameters survive another encoding.
 #include "wire/frames.h"
 
 #include <algorithm>
 #include <vector>
+
+#include "wire/parameters.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   namespace wire = seqlink::wire;
@@ -16,5 +19,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   const wire::Bytes written = writer.get_written_bytes();
   SEQLINK_ASSERT(std::ranges::equal(written, input.first(written.size())));
+  if (const auto parameters = wire::decode_parameters(input))
+    SEQLINK_ASSERT(wire::decode_parameters(wire::encode_parameters(*parameters)).value() == *parameters);
   return 0;
 }

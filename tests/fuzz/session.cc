@@ -16,7 +16,7 @@ class FuzzedHost final : public PeerHost {
   FuzzedHost(const std::uint8_t* data, std::size_t size) : reader_(data, size) {}
 
   void run_steps() {
-    peer_.set_dial_enabled(true);
+    peer_.set_dial_enabled(true, now_);
     while (!reader_.is_empty()) {
       run_step();
       for (int record_count = 0; peer_.has_output(); ++record_count) {
@@ -34,14 +34,14 @@ class FuzzedHost final : public PeerHost {
   void send_frames(ConnectionId /*connection*/, wire::Bytes /*frames*/) override {}
   void close_connection(ConnectionId /*connection*/) override {}
   void handle_connection_activated() override {}
-  void schedule_replay_turn() override {}
+  void schedule_wakeup() override {}
   void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/) override {}
 
  private:
   void run_step() {
-    const std::size_t step = reader_.read_index(13);
+    const std::size_t step = reader_.read_index(20);
     if (step == 0) {
-      peer_.add_accepted_connection(connection_ = connection_.get_next(), {}, now_, now_);
+      peer_.add_accepted_connection(connection_ = connection_.get_next(), {}, now_);
     } else if (step == 1) {
       peer_.handle_tick(now_ += 1s, {});
     } else if (step == 2 && peer_.has_event()) {
@@ -51,29 +51,42 @@ class FuzzedHost final : public PeerHost {
     } else if (step == 3 || step == 4) {
       const auto session = peer_.open_session(now_);
       if (!session) return;
-      if (step == 4) return peer_.close_session(*session, now_);
+      if (step == 4) return peer_.close_session(*session, ResetReason::local_close, now_);
       Message message{Payload::adopt_string(std::string(reader_.read_integer<std::uint16_t>(), 'x'))};
+      if (reader_.read_bool()) message.metadata = Payload::copy_from("metadata");
       fill_field(message.channel);
-      std::ignore = peer_.send_message(*session, message, reader_.read_bool());
+      std::ignore = peer_.send_message(*session, message);
     } else if (step == 5) {
-      peer_.start_replay_turn(now_);
+      peer_.handle_wakeup(now_);
+    } else if (step == 6) {
+      peer_.add_dialed_connection(connection_ = connection_.get_next(), 1, now_, now_);
+    } else if (step == 7) {
+      peer_.handle_connection_error(connection_, {ErrorCode::io_error, "closed by the peer"}, now_);
+    } else if (step == 8) {
+      incarnation_ = incarnation_.get_next();
+      peer_.change_identity(reader_.read_bool() ? std::optional(Identity{incarnation_, 7}) : std::nullopt,
+                            ResetReason::incarnation_changed, now_);
+    } else if (step == 9 && peer_.get_current_session() != nullptr) {
+      peer_.set_paused(*peer_.get_current_session(), reader_.read_index(kChannelCount), reader_.read_bool());
     } else {
-      receive_frame(std::make_index_sequence<std::variant_size_v<wire::Frame>>());
+      wire::FrameWriter writer(buffer_);
+      for (std::size_t count = 1 + reader_.read_index(4); count > 0; --count)
+        write_frame(writer, std::make_index_sequence<std::variant_size_v<wire::Frame>>());
+      peer_.handle_frames({connection_.value - reader_.read_index(2)}, writer.get_written_bytes(), now_);
     }
   }
 
   // Builds a well-formed frame, so that the input is spent on values and not on framing.
   template <std::size_t... Types>
-  void receive_frame(std::index_sequence<Types...> /*types*/) {
+  void write_frame(wire::FrameWriter& writer, std::index_sequence<Types...> /*types*/) {
     wire::Frame frame = reader_.choose_from({wire::Frame(std::in_place_index<Types>)...});
-    wire::FrameWriter writer(buffer_);
     std::visit(
         [&](auto& typed_frame) {
           typed_frame.visit_fields([&](auto&... fields) { (this->fill_field(fields), ...); });
+          if constexpr (requires { typed_frame.parameters; }) typed_frame.parameters = parameters_;
           writer.write_frame(typed_frame);
         },
         frame);
-    peer_.handle_frames({connection_.value - reader_.read_index(2)}, writer.get_written_bytes(), now_);
   }
 
   template <typename Field>
@@ -83,6 +96,16 @@ class FuzzedHost final : public PeerHost {
       field = value < 240 ? value : reader_.read_integer<Field>();
     } else if constexpr (requires { field.value; }) {
       fill_field(field.value);
+    } else if constexpr (std::is_enum_v<Field>) {
+      field = static_cast<Field>(reader_.read_integer<std::uint8_t>());
+    } else if constexpr (std::is_same_v<Field, Identity>) {
+      fill_field(field.incarnation);
+      fill_field(field.nonce);
+    } else if constexpr (std::is_same_v<Field, wire::ChannelPosition>) {
+      if (!reader_.read_bool()) return;
+      for (auto* value :
+           {&field.received.value, &field.delivered.value, &field.partial_bytes, &field.credit_bytes})
+        fill_field(*value);
     } else if constexpr (std::is_same_v<Field, wire::Bytes>) {
       static constexpr std::array<std::byte, 255> kZeros{};
       field = std::span(kZeros).first(reader_.read_integer<std::uint8_t>());
@@ -99,7 +122,10 @@ class FuzzedHost final : public PeerHost {
       settings_, *this, reader_.choose_from({"daemon.1", "daemon.3", "admin.a#1", "zone.a#1"}), {{5}, 7}, 1};
   ConnectionId connection_{2};
   TimePoint now_{1h};
-  std::array<std::byte, 2048> buffer_{};
+  Incarnation incarnation_{5};
+  const std::vector<std::byte> parameters_ = wire::encode_parameters(
+      {"0.2.0", reader_.choose_from<Duration>({6s, 1ns, Duration::max()}), settings_.limits});
+  std::array<std::byte, 4096> buffer_{};
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "integration/messenger/fixture.h"
 
@@ -85,7 +86,7 @@ TEST_F(MemoryTest, PeersWithHeldMessagesLeaveInboxSpaceForAHealthyOne) {
 
 TEST_F(MemoryTest, CutsInsideMessagesLeakNoBudget) {
   constexpr std::size_t kCutCount = 100;
-  RelayedPair pair(make_limited_config(1, kMiB), make_limited_config(2, kMiB));
+  RelayedPair pair(make_limited_config(1, kLimitBytes), make_limited_config(2, kLimitBytes));
   pair.relay_to_first.set_refusing(true);
   // A dial that update_peer cancels takes a fault without reaching its offset, so there are spare ones.
   for (std::size_t index = 0; index < 10 * kCutCount; ++index) {
@@ -94,7 +95,8 @@ TEST_F(MemoryTest, CutsInsideMessagesLeakNoBudget) {
   }
   const Session session = pair.open_first_session();
   const std::size_t payload_bytes = pair.first->get_max_message_bytes();
-  send_messages(session, 0, 1, payload_bytes);
+  // Each connection adds at most 180 KiB to a message of 512 KiB.
+  std::jthread sender([&] { send_messages(session, 0, 40, payload_bytes); });
   // Setting the address restarts the backoff, which would otherwise grow to 1 s for each cut.
   ASSERT_TRUE(wait_until([&, previous_count = std::size_t{0}]() mutable {
     const std::size_t count = pair.relay_to_second.get_counters().triggered_faults;
@@ -105,8 +107,8 @@ TEST_F(MemoryTest, CutsInsideMessagesLeakNoBudget) {
     return count >= kCutCount;
   }));
   pair.relay_to_second.clear_connection_faults();
-  send_messages(session, 1, 20, payload_bytes);
-  expect_clean_delivery(pair.first, session, pair.second, 21);
+  sender.join();
+  expect_clean_delivery(pair.first, session, pair.second, 40);
   EXPECT_EQ(pair.first->get_metrics().send_queue_bytes, 0U);
   EXPECT_EQ(pair.second->get_metrics().inbox_bytes, 0U);
 }

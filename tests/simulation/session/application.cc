@@ -11,6 +11,15 @@ Link& get_link(const SessionRecord& session) { return static_cast<Link&>(*sessio
 
 void Application::start_workload() {
   World& world = process_.world;
+  for (std::size_t offset = 1; offset <= world.daemon_names.size(); ++offset) {
+    const std::string& name =
+        world.daemon_names[(process_.get_node_index() + offset) % world.daemon_names.size()];
+    if (name == process_.name) continue;
+    if (offset == 1 || world.options.peer_percent == 100 ||
+        world.scheduler.draw_percent(world.options.peer_percent))
+      peer_names_.push_back(name);
+  }
+  std::ranges::sort(peer_names_, {}, [](const std::string& name) { return std::pair(name.size(), name); });
   process_.schedule_step(world.scheduler.draw_duration(world.options.send_interval, 8),
                          [this] { send_burst(); });
   if (world.options.absent_peer_count == 0) return;
@@ -20,7 +29,7 @@ void Application::start_workload() {
 
 void Application::send_burst() {
   World& world = process_.world;
-  if (!world.has_faults) return;
+  if (!world.is_workload_running) return;
   Scheduler& scheduler = world.scheduler;
   process_.schedule_step(scheduler.draw_duration(2 * world.options.send_interval), [this] { send_burst(); });
   SessionRecord* session = open_session(draw_link());
@@ -28,7 +37,7 @@ void Application::send_burst() {
   for (std::size_t count = 1 + scheduler.draw_below(world.options.burst_count); count > 0; --count) {
     const auto channel = static_cast<Channel>(scheduler.draw_below(world.options.channel_count));
 
-    if (world.options.is_ring() && channel != 0) {
+    if (world.options.is_ring() && channel > 1) {
       send_beside_ring(channel);
       continue;
     }
@@ -42,23 +51,27 @@ void Application::send_burst() {
     get_link(*session).update_peer([&](Peer& peer) { peer.request_confirmation(*session); });
 }
 
-// The size is the largest for which an inbox holds this message and one of the ring.
 void Application::send_beside_ring(Channel channel) {
-  World& world = process_.world;
-  const std::string name = world.scheduler.draw_from(world.daemon_names);
-  SessionRecord* session = name == process_.name ? nullptr : open_session(process_.get_link(name));
-  if (session == nullptr) return;
-  const std::size_t max_bytes = std::min(
-      process_.max_message_bytes, process_.inbox_budget.get_shared_bytes() -
-                                      get_message_cost(world.options.payload_bytes) - kMessageOverheadBytes);
-  start_send({session, channel,
-              world.scheduler.draw_percent(50) ? max_bytes : world.scheduler.draw_scaled(max_bytes, 3), 0});
+  const std::string name = process_.world.scheduler.draw_from(process_.world.daemon_names);
+  if (name != process_.name) send_message(process_.get_link(name), channel, draw_payload_bytes());
+}
+
+void Application::send_message(Link& link, Channel channel, std::size_t payload_bytes) {
+  if (SessionRecord* session = open_session(link)) start_send({session, channel, payload_bytes, 0});
+}
+
+void Application::send_largest_messages() {
+  const std::vector<std::string>& names = process_.world.daemon_names;
+  for (std::size_t index = names.size(); index-- > 0;) {
+    for (Channel channel = 0; channel < kChannelCount && names[index] != process_.name; ++channel)
+      send_message(process_.get_link(names[index]), channel, process_.max_message_bytes);
+  }
 }
 
 std::size_t Application::draw_payload_bytes() {
   const Options& options = process_.world.options;
-  if (options.forwarding == Forwarding::equal_size_ring) return options.payload_bytes;
-  return std::min(process_.world.scheduler.draw_scaled(options.payload_bytes, 6), process_.max_message_bytes);
+  return options.has_fixed_size ? options.payload_bytes
+                                : process_.world.scheduler.draw_scaled(options.payload_bytes, 6);
 }
 
 void Application::send_to_all_daemons() {
@@ -80,7 +93,7 @@ void Application::fill_absent_peer_queues() {
   for (std::size_t index = 0; index < process_.world.options.absent_peer_count; ++index) {
     SessionRecord* session = open_session(process_.get_link(fmt::format("absent.{}", index)));
     if (session == nullptr || session->reset_reason) return;
-    for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    for (Channel channel = 0; channel < kFirstSmallChannel; ++channel) {
       while (first_payload_bytes > 0 && !try_send({session, channel, first_payload_bytes, 0}))
         first_payload_bytes /= 2;
       while (first_payload_bytes > 0 && try_send({session, channel, first_payload_bytes, 0})) {
@@ -98,9 +111,7 @@ Link& Application::draw_link() {
   std::vector<Link*> links = process_.list_links();
   std::erase_if(links,
                 [](const Link* link) { return get_certificate_name(link->peer_name) == link->peer_name; });
-  for (const std::string& name : world.daemon_names) {
-    if (name != process_.name) links.push_back(&process_.get_link(name));
-  }
+  for (const std::string& name : peer_names_) links.push_back(&process_.get_link(name));
   return *world.scheduler.draw_from(links);
 }
 
@@ -113,11 +124,12 @@ SessionRecord* Application::open_session(Link& link) {
   return session;
 }
 
-void Application::close_session(Link& link) {
+void Application::close_session(Link& link, ResetReason reason) {
   SessionRecord* session = open_session(link);
   if (session == nullptr) return;
-  session->is_closed_by_application = true;
-  link.update_peer([&](Peer& peer) { peer.close_session(*session, process_.world.scheduler.get_time()); });
+  if (!session->requested_reason) session->requested_reason = reason;
+  link.update_peer(
+      [&](Peer& peer) { peer.close_session(*session, reason, process_.world.scheduler.get_time()); });
 }
 
 void Application::pause_delivery(Link& link, Duration duration) {
@@ -125,8 +137,20 @@ void Application::pause_delivery(Link& link, Duration duration) {
   if (session == nullptr) return;
   const auto channel =
       static_cast<Channel>(process_.world.scheduler.draw_below(process_.world.options.channel_count));
-  change_pause_count(*session, channel, 1);
-  defer_action(duration, [this, session, channel] { change_pause_count(*session, channel, -1); });
+  pause_channel(*session, channel, duration);
+}
+
+void Application::pause_all_deliveries() {
+  for (const std::string& name : process_.world.daemon_names) {
+    SessionRecord* session = name == process_.name ? nullptr : open_session(process_.get_link(name));
+    for (Channel channel = 0; channel < kChannelCount && session != nullptr; ++channel)
+      pause_channel(*session, channel, 1h);
+  }
+}
+
+void Application::pause_channel(SessionRecord& session, Channel channel, Duration duration) {
+  change_pause_count(session, channel, 1);
+  defer_action(duration, [this, &session, channel] { change_pause_count(session, channel, -1); });
 }
 
 void Application::change_pause_count(SessionRecord& session, Channel channel, int change) {
@@ -137,27 +161,56 @@ void Application::change_pause_count(SessionRecord& session, Channel channel, in
 }
 
 bool Application::try_send(const Send& send) {
-  const Message message =
-      Checker::make_message(*send.session, send.channel, send.payload_bytes, send.remaining_hops);
+  World& world = process_.world;
+  const Message message = Checker::make_message(*send.session, send.channel, send.payload_bytes,
+                                                send.metadata_bytes, send.remaining_hops);
   SendResult result;
   get_link(*send.session).update_peer([&](Peer& peer) {
-    result = peer.send_message(*send.session, message, send.cause.has_value());
-    process_.world.checker.record_send(*send.session, message, send.cause.has_value(), result,
-                                       process_.send_budget);
+    result = peer.send_message(*send.session, message);
+    world.checker.record_send(*send.session, message, result, process_.send_budget);
   });
   if (!result && result.error() == ErrorCode::would_block) return false;
-  if (send.cause) release_token(*send.cause);
+  if (send.cause && result && world.scheduler.draw_percent(world.options.await_forward_percent)) {
+    get_link(*send.session).update_peer([&](Peer&) { Peer::request_confirmation(*send.session); });
+    release_after_confirmation(send, *result, 4 * world.options.latency);
+  } else if (send.cause) {
+    release_token(*send.cause);
+  }
   return true;
 }
 
-void Application::start_send(const Send& send) {
+void Application::release_after_confirmation(const Send& forward, SequenceNumber sequence,
+                                             Duration poll_interval) {
+  if (forward.session->reset_reason || forward.session->get_confirmed(forward.channel) >= sequence)
+    return release_token(forward.cause.value());
+  process_.schedule_step(poll_interval, [=, this] {
+    release_after_confirmation(forward, sequence, std::min<Duration>(2 * poll_interval, 500ms));
+  });
+}
+
+void Application::start_send(Send send) {
+  World& world = process_.world;
+  const wire::MessageLimits& limits = process_.settings.limits;
+  send.payload_bytes = std::min<std::size_t>(send.payload_bytes, limits.payload_bytes[send.channel]);
+  if (world.scheduler.draw_percent(world.options.metadata_percent))
+    send.metadata_bytes = std::min<std::size_t>(
+        limits.metadata_bytes, world.scheduler.draw_scaled(std::size_t{2} * limits.metadata_bytes, 6));
   if (try_send(send)) return;
   const auto is_same_stream = [&](const Send& other) {
     return other.session == send.session && other.channel == send.channel && !other.cause;
   };
-  if (!send.cause && std::ranges::any_of(refused_sends_, is_same_stream)) return;
-  if (send.cause) change_pause_count(*send.cause->session, send.cause->channel, 1);
-  refused_sends_.emplace_back(send).refused_at = process_.world.scheduler.get_time();
+  if (send.cause) {
+    change_pause_count(*send.cause->session, send.cause->channel, 1);
+  } else if (std::ranges::any_of(refused_sends_, is_same_stream) ||
+             world.scheduler.draw_percent(world.options.give_up_percent)) {
+    return;
+  }
+  refused_sends_.push_back(send);
+}
+
+bool Application::has_refused_send(const SessionRecord& session, Channel channel) const {
+  return std::ranges::any_of(
+      refused_sends_, [&](const Send& send) { return send.session == &session && send.channel == channel; });
 }
 
 void Application::retry_refused_sends(const SessionRecord& session) {
@@ -211,14 +264,17 @@ void Application::handle_message(SessionRecord& session, const Event& event) {
   World& world = process_.world;
   const Token token{&session, event.message.channel,
                     world.checker.record_delivery(session, event.sequence, event.message)};
-  if (token.tag.remaining_hops > 0) {
+  const std::size_t higher_channel_count = kChannelCount - 1 - token.channel;
+  if (token.tag.remaining_hops > 0 && higher_channel_count > 0) {
     const bool is_reply = !world.options.is_ring() && world.scheduler.draw_percent(50);
     SessionRecord* target = is_reply ? &session : open_session(draw_link());
     if (target == nullptr) return release_token(token);
-    const std::size_t payload_bytes = world.options.forwarding == Forwarding::any_size
-                                          ? draw_payload_bytes()
-                                          : event.message.payload.size();
-    start_send({target, token.channel, payload_bytes, token.tag.remaining_hops - 1, token});
+    const bool is_last_daemon = process_.get_node_index() + 1 == world.options.daemon_count;
+    const std::size_t channel_step = world.options.is_ring()
+                                         ? static_cast<std::size_t>(is_last_daemon)
+                                         : 1 + world.scheduler.draw_scaled(higher_channel_count - 1, 6);
+    start_send({target, static_cast<Channel>(token.channel + channel_step), draw_payload_bytes(),
+                token.tag.remaining_hops - 1, token});
   } else if (world.has_faults && world.scheduler.draw_percent(world.options.blocked_handler_percent)) {
     handler_blocked_at_ = world.scheduler.get_time();
     defer_action(world.scheduler.draw_duration(20s, 10), [this, token] {
@@ -251,21 +307,6 @@ void Application::stop_faults() {
   for (auto& action : deferred_actions_) {
     if (action) std::exchange(action, nullptr)();
   }
-}
-
-void Application::check_deadlock_reset() const {
-  const Options& options = process_.world.options;
-  check_that(!options.is_ring(), "P4: a ring within the documented bounds is deadlocked");
-  const std::size_t shared_bytes = options.limit_bytes - options.limit_bytes / 4;
-  bool has_dependent_refusal = false;
-  for (const Send& send : refused_sends_) {
-    if (!send.cause || process_.world.scheduler.get_time() - send.refused_at < 1s) continue;
-    has_dependent_refusal = true;
-    check_that(process_.queued_bytes + get_message_cost(send.payload_bytes) > shared_bytes,
-               "cause: {} reports a deadlock with {} queued bytes, although a payload of {} bytes fits",
-               process_.label, process_.queued_bytes, send.payload_bytes);
-  }
-  check_that(has_dependent_refusal, "cause: {} reports a deadlock without a refused send", process_.label);
 }
 
 Duration Application::get_dispatch_stall() const {

@@ -1,5 +1,6 @@
 // The workload of one process. It follows the API's rules: a refused message is retried only from the
-// writable event, and a handler that cannot send keeps its token and pauses its channel.
+// writable event, and a handler that cannot send keeps its token and pauses its channel. A handler waits only
+// for higher channels, or for the next link of a ring.
 #pragma once
 
 #include <list>
@@ -18,18 +19,21 @@ class Application {
   void start_workload();
   // Sends one message, of up to the maximum size, to each other daemon.
   void send_to_all_daemons();
-  void close_session(Link& link);
+  // Sends a message of the maximum size on every channel to each other daemon, the last daemon first.
+  void send_largest_messages();
+  void send_message(Link& link, Channel channel, std::size_t payload_bytes);
+  void close_session(Link& link, ResetReason reason = ResetReason::local_close);
+  void pause_all_deliveries();
   void pause_delivery(Link& link, Duration duration);
   // Returns from the blocked handler, releases the held tokens and ends the injected pauses.
   void stop_faults();
 
   void schedule_dispatch();
   void dispatch_remaining_events();
-  // Checks that this process had to reset a session: dependent sends have waited for a second, and none
-  // of those fits.
-  void check_deadlock_reset() const;
   [[nodiscard]] Duration get_dispatch_stall() const;
   [[nodiscard]] bool has_refused_send() const { return !refused_sends_.empty(); }
+
+  [[nodiscard]] bool has_refused_send(const SessionRecord& session, Channel channel) const;
 
  private:
   struct Token {
@@ -44,7 +48,7 @@ class Application {
     std::size_t payload_bytes;
     std::uint32_t remaining_hops;
     std::optional<Token> cause;  // The delivery that this send finishes.
-    TimePoint refused_at;
+    std::size_t metadata_bytes = 0;
   };
 
   void send_burst();
@@ -55,18 +59,22 @@ class Application {
   [[nodiscard]] SessionRecord* open_session(Link& link);
   // Returns false if the result is would_block.
   bool try_send(const Send& send);
-  void start_send(const Send& send);
+  // Fits the sizes to the channel, and retries after a refusal.
+  void start_send(Send send);
+  void release_after_confirmation(const Send& forward, SequenceNumber sequence, Duration poll_interval);
   void retry_refused_sends(const SessionRecord& session);
 
   void dispatch_events();
   bool dispatch_event();
   void handle_message(SessionRecord& session, const Event& event);
   void release_token(const Token& token);
+  void pause_channel(SessionRecord& session, Channel channel, Duration duration);
   void change_pause_count(SessionRecord& session, Channel channel, int change);
   // Runs `action` after `delay`, or when faults stop.
   void defer_action(Duration delay, std::function<void()> action);
 
   Process& process_;
+  std::vector<std::string> peer_names_;  // The daemons to which new work and forwards go.
   std::list<Send> refused_sends_;
   std::map<std::pair<std::uint32_t, Channel>, int> pause_counts_;
   std::vector<std::function<void()>> deferred_actions_;

@@ -3,14 +3,20 @@
 namespace seqlink::session::simulation {
 namespace {
 
-Payload get_expected_payload(const MessageTag& tag, std::size_t payload_bytes) {
+Message make_expected_message(const MessageTag& tag, Channel channel, std::size_t payload_bytes,
+                              std::size_t metadata_bytes) {
   constexpr std::size_t kOffsetCount = 4093;
   static const Payload pattern = [] {
     std::string bytes((1 << 20) + kOffsetCount, '\0');
     std::ranges::generate(bytes, std::minstd_rand(1));
     return Payload::adopt_string(std::move(bytes));
   }();
-  return pattern.make_slice((tag.session_id * 131 + tag.index) % kOffsetCount, payload_bytes);
+  const std::size_t offset = (tag.session_id * 131 + tag.index) % kOffsetCount;
+  return {pattern.make_slice(offset, payload_bytes),
+          MessageHeader::copy_from(tag),
+          channel,
+          pattern.make_slice(offset + 1, metadata_bytes),
+          {offset}};
 }
 
 MessageTag get_tag(const Message& message) {
@@ -21,14 +27,20 @@ MessageTag get_tag(const Message& message) {
 
 void check_payload(const SessionRecord& sender, const Message& message) {
   const MessageTag tag = get_tag(message);
-  const std::size_t payload_bytes = sender.streams[message.channel].messages.at(tag.index).payload_bytes;
-  check_that(message.payload.get_text() == get_expected_payload(tag, payload_bytes).get_text(),
-             "P1: message {} of session {} has a wrong payload", tag.index, sender.id);
+  const SessionRecord::SentMessage& sent = sender.streams[message.channel].messages.at(tag.index);
+  const Message expected =
+      make_expected_message(tag, message.channel, sent.payload_bytes, sent.metadata_bytes);
+  check_that(message.payload.get_text() == expected.payload.get_text() &&
+                 message.metadata.get_text() == expected.metadata.get_text() &&
+                 message.call_tag.value == expected.call_tag.value,
+             "P1: message {} of session {} has a wrong payload, metadata or call tag", tag.index, sender.id);
 }
 
 void settle_next_message(SessionRecord& session, Channel channel) {
   SessionRecord::Stream& stream = session.streams[channel];
-  const std::size_t cost = get_message_cost(stream.messages[stream.settled_count++].payload_bytes);
+  const SessionRecord::SentMessage& sent = stream.messages[stream.settled_count++];
+  const std::size_t cost = get_message_cost(sent.payload_bytes + sent.metadata_bytes);
+  stream.queued_bytes -= cost;
   session.link->queued_bytes[channel] -= cost;
   session.link->process->queued_bytes -= cost;
 }
@@ -43,6 +55,8 @@ void Statistics::add_statistics(const Statistics& other) {
   deliveries += other.deliveries;
   refusals += other.refusals;
   activations += other.activations;
+  reused_connections += other.reused_connections;
+  early_messages += other.early_messages;
   replays += other.replays;
   never_sent_messages += other.never_sent_messages;
   maybe_delivered_messages += other.maybe_delivered_messages;
@@ -96,16 +110,17 @@ void Checker::record_activation(LinkRecord& link, ConnectionId connection, Conne
   SessionRecord& session = *link.current_session;
   scheduler_.write_trace("{} activates connection {} for session {}", link.process->label, connection.value,
                          session.id);
-  session.connected_at = scheduler_.get_time();
-  activations_[connection] = {&session, ++statistics.activations};
-  const auto remote = activations_.find(remote_connection);
-  if (remote == activations_.end()) return;
-
-  // The controller activates first, so this side is the follower.
-  SessionRecord& counterpart = *remote->second.session;
+  ++statistics.activations;
+  // The controller activates first.
+  const auto remote = activations_.extract(remote_connection);
+  if (remote.empty()) {
+    activations_[connection] = {&session, statistics.activations};
+    return;
+  }
+  SessionRecord& counterpart = *remote.mapped().session;
   session.connection_counterpart = &counterpart;
   counterpart.connection_counterpart = &session;
-  check_that(std::exchange(adopted_orders_[counterpart.id], remote->second.order) < remote->second.order,
+  check_that(std::exchange(adopted_orders_[counterpart.id], remote.mapped().order) < remote.mapped().order,
              "P3: session {} leaves its connection for one that the controller has replaced", session.id);
   check_that(session.peer_incarnation == counterpart.own_identity.incarnation &&
                  counterpart.peer_incarnation == session.own_identity.incarnation,
@@ -128,13 +143,13 @@ bool Checker::record_written_frames(SessionRecord& session, wire::Bytes frames) 
   return has_message;
 }
 
-void Checker::check_link(LinkRecord& link, const Peer& peer) {
+void Checker::check_link(LinkRecord& link) {
   SessionRecord* session = link.current_session;
   if (session == nullptr) return;
   settle_confirmed_messages(*session);
   if (session->reset_reason) {
     check_reset_cause(*std::exchange(link.current_session, nullptr));
-  } else if (peer.get_active_connection().value != 0) {
+  } else if (session->connection.state != ConnectionState::disconnected) {
     session->connected_at = scheduler_.get_time();
     check_that(link.retired_incarnation < session->peer_incarnation, "P2: session {} has a retired peer",
                session->id);
@@ -144,7 +159,7 @@ void Checker::check_link(LinkRecord& link, const Peer& peer) {
 void Checker::settle_confirmed_messages(SessionRecord& session) {
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     const SessionRecord::Stream& stream = session.streams[channel];
-    while (stream.settled_count < session.channels[channel].send_queue.confirmed.value) {
+    while (stream.settled_count < session.get_confirmed(channel).value) {
       check_that(stream.messages.at(stream.settled_count).is_released,
                  "P1: message {} on channel {} of session {} is confirmed but not delivered",
                  stream.settled_count, channel, session.id);
@@ -175,9 +190,8 @@ void Checker::check_reset_cause(const SessionRecord& session) const {
       has_cause = (process.is_client && identities_.count(session.link->peer_name) > 1) ||
                   (counterpart != nullptr && counterpart->reset_reason);
       break;
-    case ResetReason::delivery_abandoned:
     case ResetReason::local_close:
-      has_cause = session.is_closed_by_application;
+      has_cause = session.requested_reason == ResetReason::local_close;
       break;
     case ResetReason::session_timeout:
       has_cause = scheduler_.get_time() - session.connected_at >= session_timeout_;
@@ -186,10 +200,10 @@ void Checker::check_reset_cause(const SessionRecord& session) const {
       has_cause = counterpart != nullptr && (has_oversized_message(session, *counterpart) ||
                                              has_oversized_message(*counterpart, session));
       break;
-    case ResetReason::deadlock:
-      if (counterpart == nullptr || counterpart->reset_reason != ResetReason::deadlock)
-        process.check_deadlock_reset();
-      has_cause = true;
+    case ResetReason::delivery_abandoned:
+      has_cause =
+          session.requested_reason == ResetReason::delivery_abandoned ||
+          (counterpart != nullptr && counterpart->requested_reason == ResetReason::delivery_abandoned);
       break;
     case ResetReason::incarnation_changed:
     case ResetReason::superseded:
@@ -210,38 +224,40 @@ void Checker::record_handle(SessionRecord& session) {
 }
 
 Message Checker::make_message(const SessionRecord& session, Channel channel, std::size_t payload_bytes,
-                              std::uint32_t remaining_hops) {
+                              std::size_t metadata_bytes, std::uint32_t remaining_hops) {
   const MessageTag tag{session.id, static_cast<std::uint32_t>(session.streams[channel].messages.size()),
                        remaining_hops};
-  return {get_expected_payload(tag, payload_bytes), MessageHeader::copy_from(tag), channel};
+  return make_expected_message(tag, channel, payload_bytes, metadata_bytes);
 }
 
-void Checker::record_send(SessionRecord& session, const Message& message, bool is_dependent,
-                          const SendResult& result, const MemoryBudget& budget) {
+void Checker::record_send(SessionRecord& session, const Message& message, const SendResult& result,
+                          const MemoryBudget& budget) {
   LinkRecord& link = *session.link;
-  const std::size_t cost = get_message_cost(message.payload.size());
-  scheduler_.write_trace("{} sends {} bytes on channel {} of session {}, is_dependent {}: {}",
-                         link.process->label, message.payload.size(), message.channel, session.id,
-                         is_dependent, result ? "accepted" : to_string(result.error()));
+  SessionRecord::Stream& stream = session.streams[message.channel];
+  const std::size_t cost = get_message_cost(message);
+  scheduler_.write_trace("{} sends {} bytes on channel {} of session {}: {}", link.process->label,
+                         message.payload.size(), message.channel, session.id,
+                         result ? "accepted" : to_string(result.error()));
   if (session.reset_reason) {
     check_that(!result && result.error() != ErrorCode::would_block,
                "P1: session {} takes a send after its reset", session.id);
   } else if (result) {
-    auto& messages = session.streams[message.channel].messages;
-    messages.push_back({message.payload.size()});
+    auto& messages = stream.messages;
+    messages.push_back({message.payload.size(), message.metadata.size()});
+    stream.queued_bytes += cost;
     check_that(result->value == messages.size(), "P1: send returns sequence {}, expected {}", result->value,
                messages.size());
     session.max_payload_bytes = std::max(session.max_payload_bytes, message.payload.size());
     link.queued_bytes[message.channel] += cost;
     link.process->queued_bytes += cost;
+  } else if (result.error() == ErrorCode::message_too_large) {
+    check_that(message.payload.size() > link.peer_max_message_bytes, "P4: a payload of {} bytes is too large",
+               message.payload.size());
   } else {
     ++statistics.refusals;
     check_that(result.error() == ErrorCode::would_block, "P4: send fails with {}", to_string(result.error()));
-    const bool may_yield = !is_dependent && session.has_dependent_refusal;
-    check_that(
-        may_yield || link.queued_bytes[message.channel] + cost > budget.get_share_bytes(message.channel),
-        "P3: session {} is refused within its guaranteed share", session.id);
-    session.has_dependent_refusal |= is_dependent;
+    check_that(stream.queued_bytes + cost > budget.get_share_bytes(message.channel),
+               "P3: session {} is refused within its guaranteed share", session.id);
   }
 }
 

@@ -19,14 +19,14 @@ struct ProcessRecord {
   bool is_client = false;
   bool is_alive = true;
   std::size_t max_message_bytes = 0;
-  std::size_t queued_bytes = 0;                // Accepted, and neither confirmed nor returned in a notice.
-  std::function<void()> check_deadlock_reset;  // Called when this process is the first to report a deadlock.
+  std::size_t queued_bytes = 0;  // Accepted, and neither confirmed nor returned in a notice.
 };
 
 // What one process has seen of one peer name.
 struct LinkRecord {
   ProcessRecord* process = nullptr;
   std::string peer_name;
+  std::size_t peer_max_message_bytes = 0;
   SessionRecord* current_session = nullptr;
   std::map<std::uint32_t, const SessionRecord*>
       handles;  // By id: those that the application has, until the notice.
@@ -38,6 +38,7 @@ struct LinkRecord {
 struct SessionRecord : SessionState {
   struct SentMessage {
     std::size_t payload_bytes = 0;
+    std::size_t metadata_bytes = 0;
     bool is_released = false;  // By the receiving application.
     bool is_reported_never_sent = false;
   };
@@ -45,6 +46,7 @@ struct SessionRecord : SessionState {
     std::vector<SentMessage> messages;
     std::size_t written_count = 0;  // Messages that have started on any connection.
     std::size_t dispatched_count = 0;
+    std::size_t queued_bytes = 0;
     std::size_t settled_count = 0;  // Confirmed, or returned in the notice.
   };
 
@@ -55,10 +57,10 @@ struct SessionRecord : SessionState {
   SessionRecord* message_counterpart = nullptr;     // The other side, as shown by a delivery.
   SessionRecord* connection_counterpart = nullptr;  // The other side, as shown by the latest handshake.
   TimePoint created_at;
-  TimePoint connected_at;  // The last step with an active connection, or created_at.
-  bool is_closed_by_application = false;
+  TimePoint connected_at;                       // The last step with a connection, or created_at.
+  std::optional<ResetReason> requested_reason;  // Of the application's first close.
   bool has_notice = false;
-  bool has_dependent_refusal = false;
+
   std::size_t max_payload_bytes = 0;
 };
 
@@ -73,6 +75,8 @@ struct Statistics {
   std::uint64_t deliveries = 0;
   std::uint64_t refusals = 0;
   std::uint64_t activations = 0;
+  std::uint64_t reused_connections = 0;  // Activations of a connection that an earlier session had.
+  std::uint64_t early_messages = 0;      // Written in a first flight.
   std::uint64_t replays = 0;
   std::uint64_t never_sent_messages = 0;
   std::uint64_t maybe_delivered_messages = 0;
@@ -98,15 +102,16 @@ class Checker {
   // Returns whether a message starts in `frames`.
   static bool record_written_frames(SessionRecord& session, wire::Bytes frames);
   // Called after each step of the link's Peer.
-  void check_link(LinkRecord& link, const Peer& peer);
+  void check_link(LinkRecord& link);
 
   // The application got `session` from open_session or in an event.
   static void record_handle(SessionRecord& session);
   // Returns the next message of `session` on `channel`.
   [[nodiscard]] static Message make_message(const SessionRecord& session, Channel channel,
-                                            std::size_t payload_bytes, std::uint32_t remaining_hops);
-  void record_send(SessionRecord& session, const Message& message, bool is_dependent,
-                   const SendResult& result, const MemoryBudget& budget);
+                                            std::size_t payload_bytes, std::size_t metadata_bytes,
+                                            std::uint32_t remaining_hops);
+  void record_send(SessionRecord& session, const Message& message, const SendResult& result,
+                   const MemoryBudget& budget);
   MessageTag record_delivery(SessionRecord& session, SequenceNumber sequence, const Message& message);
   void record_release(const MessageTag& tag, Channel channel);
   void record_notice(SessionRecord& session, const ResetNotice& notice);

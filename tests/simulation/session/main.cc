@@ -25,9 +25,10 @@ int main(int argc, char** argv) {
     }
   });
   fmt::print(
-      "steps={} deliveries={} refusals={} activations={} replays={} never_sent={} maybe_delivered={}\n",
-      total.steps, total.deliveries, total.refusals, total.activations, total.replays,
-      total.never_sent_messages, total.maybe_delivered_messages);
+      "steps={} deliveries={} refusals={} activations={} reused_connections={} early_messages={} replays={} "
+      "never_sent={} maybe_delivered={}\n",
+      total.steps, total.deliveries, total.refusals, total.activations, total.reused_connections,
+      total.early_messages, total.replays, total.never_sent_messages, total.maybe_delivered_messages);
   for (const auto& [reason, count] : total.notices) fmt::print("{}={}\n", to_string(reason), count);
   return exit_status;
 }

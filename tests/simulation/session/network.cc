@@ -54,6 +54,8 @@ Duration Network::enqueue_on_link(std::size_t source_index, std::size_t target_i
 void Network::send_record(Socket& socket, wire::Bytes frames) {
   check_that(!socket.is_closed, "host: write to the closed connection {}", socket.id.value);
   check_that(!frames.empty(), "host: has_output is true, but write_frames wrote nothing");
+  ++record_count_;
+  if (has_faults_ && frames.size() > max_record_bytes_) socket.remote->is_severed = true;
   socket.remote->inbound_bytes += frames.size();
   enqueue_record(*socket.remote, frames);
   if (!has_faults_ || socket.records_until_fault == 0) return;

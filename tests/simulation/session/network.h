@@ -50,6 +50,7 @@ class Network {
   [[nodiscard]] Socket& get_socket(ConnectionId id) { return sockets_[id.value - 1]; }
   [[nodiscard]] std::vector<Socket*> list_open_sockets();
   [[nodiscard]] std::size_t get_connection_count() const { return sockets_.size() / 2; }
+  [[nodiscard]] std::size_t get_record_count() const { return record_count_; }
   [[nodiscard]] bool is_writable(const Socket& socket) const;
   [[nodiscard]] bool is_reachable(std::size_t source_index, std::size_t target_index) const;
   [[nodiscard]] Duration draw_latency();
@@ -67,6 +68,8 @@ class Network {
   void cut_connection(Socket& socket, bool is_silent);
   // Holds the records from one node to another.
   void set_partitioned(std::size_t source_index, std::size_t target_index, bool is_partitioned);
+  // A longer record blackholes its connection in that direction, as on a path with a wrong MTU.
+  void set_max_record_bytes(std::size_t bytes) { max_record_bytes_ = bytes; }
   // Ends partitions and delays. Connections that were cut silently stay half-open.
   void stop_faults();
 
@@ -81,6 +84,8 @@ class Network {
   TimePoint uplink_idle_at_;
   TimePoint downlink_idle_at_;
   Duration max_link_delay_{};
+  std::size_t max_record_bytes_ = wire::kMaxRecordFrameBytes;
+  std::size_t record_count_ = 0;
   bool has_faults_ = true;
 };
 

@@ -6,32 +6,40 @@ namespace seqlink::session::simulation {
 
 namespace {
 
-// The largest messages for which docs/concepts/guarantees.md promises a ring without a deadlock.
-void draw_ring(Random& random, Options& options) {
-  options.forwarding = random.draw_from({Forwarding::mixed_size_ring, Forwarding::equal_size_ring});
-  options.daemon_count = random.draw_from({2, 3, 6});
-  options.client_count = options.absent_peer_count = 0;
-  options.has_smaller_receiver = false;
-  options.forward_percent = 100;
+void draw_overload(Random& random, Options& options) {
+  options.limit_bytes = random.draw_from({64 << 10, 256 << 10});
+  options.payload_bytes = options.max_message_bytes = options.limit_bytes / random.draw_from({16, 16, 32});
+  options.has_fixed_size = random.draw_percent(50);
   options.burst_count = 12;
-  options.max_hop_count = 6;
-  // Forwarding a message of an ended session frees no space at its sender, so the bounds exclude resets.
-  options.session_timeout = 300s;
-  std::erase_if(options.faults, [](Fault fault) {
-    return (fault >= Fault::crash && fault <= Fault::retirement) || fault == Fault::close_session;
-  });
-  const std::size_t divisor = options.forwarding == Forwarding::mixed_size_ring ? options.daemon_count : 1;
-  options.payload_bytes =
-      std::min(options.max_message_bytes, options.limit_bytes * 3 / 8 / divisor - kMessageOverheadBytes);
 }
 
-// Cycles that often need more memory than exists.
-void draw_overloaded_mesh(Random& random, Options& options) {
-  options.limit_bytes = random.draw_from({8 << 10, 32 << 10});
-  options.payload_bytes = options.max_message_bytes = options.limit_bytes / random.draw_from({2, 4});
+void draw_overloaded_cycles(Random& random, Options& options, Forwarding forwarding) {
+  draw_overload(random, options);
+  options.forwarding = forwarding;
+  options.daemon_count = random.draw_from({2, 3, 6});
+  options.channel_count = random.draw_from<Channel>({2, 4, kChannelCount});
   options.forward_percent = 100;
-  options.burst_count = 12;
-  options.max_hop_count = 4;
+  options.max_hop_count = options.is_ring() ? options.daemon_count - 1 : 4;
+  if (options.is_ring()) options.client_count = 0;
+}
+
+// Without other faults, so that any gap in delivery is due to the stuck daemons.
+void draw_stuck_daemons(Random& random, Options& options) {
+  draw_overload(random, options);
+  options.daemon_count = random.draw_from({3, 5, 8});
+  options.stuck_daemon_count = 1 + random.draw_below(options.daemon_count - 2);
+  options.stop_kind = random.draw_from({StopKind::pause, StopKind::partition, StopKind::pause_delivery});
+  options.first_connection_timeout = random.draw_from<Duration>({6s, 30s});
+  options.session_timeout = 300s;
+  options.latency = random.draw_from<Duration>({100us, 2ms});
+  options.fault_phase = 20 * options.latency + random.draw_duration(100 * options.latency);
+  options.send_interval = options.fault_phase / 15;
+  options.client_count = 0;
+  options.has_smaller_receiver = false;
+  options.faults.clear();
+  options.delayed_record_percent = options.faulty_connection_percent = options.lost_secret_percent = 0;
+  options.forward_percent = options.token_percent = options.blocked_handler_percent =
+      options.give_up_percent = 0;
 }
 
 }  // namespace
@@ -39,11 +47,11 @@ void draw_overloaded_mesh(Random& random, Options& options) {
 Options draw_options(std::uint64_t seed) {
   Random random(~seed);
   Options options;
-  options.daemon_count = random.draw_from({2, 2, 2, 3, 3, 4});
+  options.daemon_count = random.draw_from({2, 2, 2, 3, 3, 5});
   options.client_count = random.draw_from({0, 0, 0, 1, 2});
   options.session_timeout = random.draw_from<Duration>({2s, 8s, 300s, 300s});
-  options.limit_bytes = random.draw_from({8 << 10, 32 << 10, 128 << 10, 1 << 20});
-  options.max_message_bytes = options.limit_bytes / random.draw_from({2, 4, 16});
+  options.limit_bytes = random.draw_from({64 << 10, 256 << 10, 1 << 20, 8 << 20});
+  options.max_message_bytes = options.limit_bytes / random.draw_from({16, 32, 128});
   options.absent_peer_count = random.draw_from({0, 0, 0, 0, 0, 0, 1, 4});
   options.has_smaller_receiver = random.draw_percent(5);
 
@@ -59,7 +67,7 @@ Options draw_options(std::uint64_t seed) {
   options.burst_count = random.draw_from({1, 3, 12});
   options.payload_bytes =
       std::min(options.max_message_bytes, random.draw_from<std::size_t>({64, 4 << 10, 64 << 10}));
-  options.channel_count = random.draw_from<Channel>({1, 1, 2, kChannelCount});
+  options.channel_count = random.draw_from<Channel>({1, 2, 4, kChannelCount});
   options.forward_percent = random.draw_from({0, 30, 100});
   options.token_percent = random.draw_from({0, 0, 30});
   options.blocked_handler_percent = random.draw_from({0, 0, 5});
@@ -69,22 +77,34 @@ Options draw_options(std::uint64_t seed) {
   for (std::size_t fault = 0; fault < kFaultCount; ++fault) {
     if (random.draw_percent(enabled_percent)) options.faults.push_back(static_cast<Fault>(fault));
   }
-  if (random.draw_percent(25)) options.forwarding = Forwarding::any_size;
-  if (random.draw_percent(10)) {
-    draw_ring(random, options);
+  options.peer_percent = random.draw_from({30, 100});
+  options.first_connection_timeout = random.draw_from<Duration>({6s, 6s, 6s, 1500ms});
+  options.lost_secret_percent = random.draw_from({0, 20});
+  options.max_join_delay = random.draw_from<Duration>({0s, 8s});
+  options.metadata_percent = random.draw_from({0, 50});
+  options.give_up_percent = random.draw_from({0, 0, 50});
+  options.await_forward_percent = random.draw_from({0, 50});
+  if (random.draw_percent(30)) {
+    for (std::uint32_t& weight : options.channel_weights)
+      weight = random.draw_from({1U, 3U, kMaxChannelWeight});
+  }
+  if (random.draw_percent(15)) {
+    draw_overloaded_cycles(random, options, random.draw_from({Forwarding::any_peer, Forwarding::ring}));
   } else if (random.draw_percent(5)) {
-    draw_overloaded_mesh(random, options);
+    draw_stuck_daemons(random, options);
   }
   return options;
 }
 
 std::string to_string(const Options& options) {
   return fmt::format(
-      "daemon_count {} client_count {} absent_peer_count {} session_timeout {} s limit_bytes {} "
+      "daemon_count {} client_count {} absent_peer_count {} stuck_daemon_count {} stop_kind {} "
+      "session_timeout {} s limit_bytes {} "
       "max_message_bytes {} payload_bytes {} channel_count {} forward_percent {} forwarding {}",
-      options.daemon_count, options.client_count, options.absent_peer_count, options.session_timeout / 1s,
-      options.limit_bytes, options.max_message_bytes, options.payload_bytes, options.channel_count,
-      options.forward_percent, static_cast<int>(options.forwarding));
+      options.daemon_count, options.client_count, options.absent_peer_count, options.stuck_daemon_count,
+      static_cast<int>(options.stop_kind), options.session_timeout / 1s, options.limit_bytes,
+      options.max_message_bytes, options.payload_bytes, options.channel_count, options.forward_percent,
+      static_cast<int>(options.forwarding));
 }
 
 }  // namespace seqlink::session::simulation

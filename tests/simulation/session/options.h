@@ -24,26 +24,33 @@ enum class Fault {
   abort_connection,
   close_session,
   pause_delivery,
+  abandon_delivery,
 };
-inline constexpr std::size_t kFaultCount = 14;
+inline constexpr std::size_t kFaultCount = 15;
 
-// Where handlers that must send in order to finish send, and how much.
+// Where handlers that must send in order to finish send. A forward has any size.
 enum class Forwarding {
-  same_size,  // To a random peer.
-  any_size,   // To a random peer, so that a cycle can need more memory than exists.
-  // Channel 0 forwards to the next daemon within the documented bounds, so no deadlock may occur. The other
-  // channels carry large messages to any daemon, which are not forwarded.
-  mixed_size_ring,
-  equal_size_ring,  // Every payload has payload_bytes.
+  any_peer,  // On a higher channel.
+  // Channels 0 and 1 forward to the next daemon for up to one lap, and the link into the first daemon goes up
+  // by one channel. The other channels carry messages to any daemon, which are not forwarded.
+  ring,
 };
+
+// How the stuck daemons stop.
+enum class StopKind { pause, partition, pause_delivery };
 
 struct Options {
   std::size_t daemon_count = 2;
   std::size_t client_count = 0;
   std::size_t absent_peer_count = 0;  // Names that never answer. Each daemon fills its queues to them.
 
+  std::size_t stuck_daemon_count = 0;  // The last daemons stop at once after fault_phase.
+  StopKind stop_kind = StopKind::pause;
+  unsigned peer_percent = 100;  // Each process sends to the next daemon, and to this part of the others.
+
+  Duration first_connection_timeout = MessengerConfig().connection_timeout;  // Of the first daemon.
   Duration session_timeout = MessengerConfig().session_timeout;
-  std::size_t limit_bytes = 1 << 20;  // Of the send queues, and of the inboxes.
+  std::size_t limit_bytes = 8 << 20;  // Of the send queues, and of the inboxes.
   std::size_t max_message_bytes = 1 << 17;
   bool has_smaller_receiver = false;  // The first daemon has half of max_message_bytes.
 
@@ -56,12 +63,20 @@ struct Options {
   unsigned delayed_record_percent = 0;     // Records that take up to 8 s.
   unsigned faulty_connection_percent = 0;  // Connections that fail after a few records.
 
+  unsigned lost_secret_percent = 0;  // Dials whose acceptor cannot read the first flight.
+  Duration max_join_delay = 0s;      // After a new incarnation, a process waits this long before it connects.
+
   Duration send_interval = 200ms;
   std::size_t burst_count = 3;
   std::size_t payload_bytes = 2048;  // Sizes are drawn below this.
+  bool has_fixed_size = false;       // Every payload has payload_bytes.
+  unsigned metadata_percent = 0;
   Channel channel_count = 1;
+  std::array<std::uint32_t, kChannelCount> channel_weights = MessengerConfig().channel_weights;
+  unsigned give_up_percent = 0;  // Refused new messages that are not retried.
   unsigned forward_percent = 0;  // New messages whose handlers must send in order to finish.
-  Forwarding forwarding = Forwarding::same_size;
+  Forwarding forwarding = Forwarding::any_peer;
+  unsigned await_forward_percent = 0;  // Handlers that also wait until their forward is confirmed.
   std::size_t max_hop_count = 2;
   unsigned token_percent = 0;
   unsigned blocked_handler_percent = 0;
@@ -71,7 +86,7 @@ struct Options {
   std::vector<Fault> faults;          // Drawn with equal probability.
   bool has_unreliable_disks = false;  // A process may start with an empty or old disk and a stepped clock.
 
-  [[nodiscard]] bool is_ring() const { return forwarding >= Forwarding::mixed_size_ring; }
+  [[nodiscard]] bool is_ring() const { return forwarding == Forwarding::ring; }
 };
 
 // Each seed enables a random subset of the faults and features, so that none hides the effect of another.

@@ -11,8 +11,15 @@ std::string format_field(const Field& field) {
     return std::to_string(field.value);
   } else if constexpr (std::is_same_v<Field, wire::Bytes>) {
     return fmt::format("{}B", field.size());
-  } else if constexpr (std::is_same_v<Field, std::array<SequenceNumber, kChannelCount>>) {
-    return fmt::format("[{}, {}, {}, {}]", field[0].value, field[1].value, field[2].value, field[3].value);
+  } else if constexpr (std::is_same_v<Field, Identity>) {
+    return fmt::format("{}/{:x}", field.incarnation.value, field.nonce % 0x1000);
+  } else if constexpr (std::is_enum_v<Field>) {
+    return std::to_string(static_cast<int>(field));
+  } else if constexpr (std::is_same_v<Field, decltype(wire::Resume::channels)>) {
+    std::string text;
+    for (const auto& [received, delivered, partial_bytes, credit_bytes] : field)
+      text += fmt::format("[{} {} {} {}]", received.value, delivered.value, partial_bytes, credit_bytes);
+    return text;
   } else {
     return fmt::format("{}", field);
   }
@@ -20,9 +27,9 @@ std::string format_field(const Field& field) {
 
 std::string format_frames(wire::Bytes frames) {
   static constexpr std::array<std::string_view, std::variant_size_v<wire::Frame>> kNames = {
-      "Identify",      "Hello",        "Accept",       "Reject", "RecordGone",
-      "Resume",        "Data",         "Continuation", "Ack",    "AckRequest",
-      "CreditRequest", "CreditReturn", "Keepalive",    "Close",  "Idle"};
+      "Identify",  "HelloRequest", "Hello",        "Accept", "Reject",     "RecordGone",    "Restart",
+      "Resume",    "Data",         "Continuation", "Ack",    "AckRequest", "CreditRequest", "CreditReturn",
+      "Keepalive", "Idle",         "Ping",         "Pong",   "Close"};
   std::string text;
   while (!frames.empty()) {
     wire::Frame frame = wire::decode_frame(frames).value();
@@ -40,14 +47,17 @@ std::size_t get_max_message_bytes(const Options& options, std::size_t node_index
 }  // namespace
 
 Link::Link(Process& host_process, const std::string& name)
-    : LinkRecord{.process = &host_process, .peer_name = name},
+    : LinkRecord{.process = &host_process,
+                 .peer_name = name,
+                 .peer_max_message_bytes = get_max_message_bytes(
+                     host_process.world.options, name == host_process.world.daemon_names[0] ? 0 : 1)},
       owner(host_process),
       peer(owner.settings, *this, name, owner.identity, owner.world.scheduler.draw_number()),
       max_share_bytes_(MemoryBudget(owner.world.options.limit_bytes, 0).get_share_bytes(0)) {}
 
 void Link::finish_step() {
   World& world = owner.world;
-  world.checker.check_link(*this, peer);
+  world.checker.check_link(*this);
   owner.check_budgets();
   if (peer.has_event()) owner.application.schedule_dispatch();
   if (peer.is_removable()) owner.remove_link(*this);
@@ -68,19 +78,23 @@ void Link::write_output() {
          world.network.is_writable(world.network.get_socket(peer.get_active_connection()))) {
     wire::FrameWriter writer({buffer.data(), world.options.record_bytes});
     peer.write_frames(writer, world.scheduler.get_time());
-    if (Checker::record_written_frames(*current_session, writer.get_written_bytes()))
-      unused_credit_check_count_ = 0;
+
     send_frames(peer.get_active_connection(), writer.get_written_bytes());
   }
   if (peer.has_event()) owner.application.schedule_dispatch();
 }
 
 void Link::check_unused_credit() {
-  const std::size_t credit_bytes =
-      current_session == nullptr ? 0 : peer.get_status(*current_session).send_credit_bytes;
+  std::size_t credit_bytes = 0;  // Above the shares.
+  if (current_session != nullptr && peer.get_status(*current_session).send_credit_bytes > 0) {
+    for (const ChannelState& channel : current_session->channels) {
+      const std::size_t share_bytes = get_channel_share(max_share_bytes_, channel.index);
+      credit_bytes += std::max(channel.sender.get_credit_bytes(), share_bytes) - share_bytes;
+    }
+  }
   const bool is_unchanged = std::exchange(credit_bytes_, credit_bytes) == credit_bytes;
-  const bool is_borrowed = credit_bytes > max_share_bytes_;
-  unused_credit_check_count_ = is_unchanged && is_borrowed ? unused_credit_check_count_ + 1 : 0;
+
+  unused_credit_check_count_ = is_unchanged && credit_bytes > 0 ? unused_credit_check_count_ + 1 : 0;
   check_that(unused_credit_check_count_ < 2 * 20,
              "P4: {} keeps {} bytes of unused credit from {} for 20 ticks", owner.label, credit_bytes,
              peer_name);
@@ -111,7 +125,11 @@ void Link::schedule_dial_step(Duration delay, std::function<void()> action) {
 
 void Link::begin_dial() {
   World& world = owner.world;
-  check_that(std::ranges::count(connections, peer.get_active_connection()) == std::ssize(connections),
+  check_that(std::ranges::all_of(connections,
+                                 [this](ConnectionId id) {
+                                   return id == peer.get_active_connection() ||
+                                          spare_connections_.contains(id);
+                                 }),
              "P3: {} dials {} during a handshake", owner.label, peer_name);
   has_dial_begun_ = true;
   // While an old process is alive, the address may lead to either.
@@ -150,10 +168,20 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
   cancel_dial();
   if (is_repeated && !has_failed) start_dial({}, true);
   if (has_failed) {
-    peer.handle_dial_failure("the dial failed", now);
+    peer.handle_dial_failure({ErrorCode::connection_refused, "the dial failed"});
   } else {
     Socket& socket = world.network.create_connection(owner, *target);
-    socket.is_severed = socket.remote->is_severed = world.dial_fault == DialFault::stalled_handshake;
+    const bool is_secret_lost =
+        world.has_faults && world.scheduler.draw_percent(world.options.lost_secret_percent);
+    socket.is_severed = socket.remote->is_severed =
+        is_secret_lost || world.dial_fault == DialFault::stalled_handshake;
+    if (is_secret_lost) {
+      owner.schedule_step(2 * world.options.latency, [this, id = socket.id] {
+        peer.handle_connection_error(id, {ErrorCode::unavailable, "unknown secret"},
+                                     owner.world.scheduler.get_time());
+        finish_step();
+      });
+    }
     world.scheduler.write_trace("{} dials {}: connection {}/{}", owner.label, target->label, socket.id.value,
                                 socket.remote->id.value);
     connections.push_back(socket.id);
@@ -164,6 +192,13 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
 }
 
 void Link::send_frames(ConnectionId connection, wire::Bytes frames) {
+  const auto first_type =
+      frames.empty() ? wire::kFrameType<wire::Idle> : static_cast<std::uint8_t>(frames[0]);
+  if (first_type != wire::kFrameType<wire::Restart>) spare_connections_.erase(connection);
+  if (current_session != nullptr && Checker::record_written_frames(*current_session, frames)) {
+    unused_credit_check_count_ = 0;
+    if (first_type == wire::kFrameType<wire::Identify>) ++owner.world.checker.statistics.early_messages;
+  }
   owner.world.network.send_record(owner.world.network.get_socket(connection), frames);
 }
 
@@ -177,13 +212,29 @@ void Link::handle_connection_activated() {
   const Socket& socket = owner.world.network.get_socket(peer.get_active_connection());
   owner.world.checker.record_activation(*this, socket.id, socket.remote->id);
   owner.has_joined = true;
+  active_connection_ = socket.id;
+  check_that(owner.may_connect && !owner.is_stopped, "P2: {} opens a session although it may not connect",
+             owner.label);
+  if (first_sessions_.try_emplace(socket.id, current_session).first->second != current_session)
+    ++owner.world.checker.statistics.reused_connections;
   unused_credit_check_count_ = 0;  // Credit belongs to a connection.
 }
 
-void Link::schedule_replay_turn() {
+void Link::handle_connection_deactivated() {
+  spare_connections_.insert(std::exchange(active_connection_, {}));
+}
+
+bool Link::may_connect() const { return owner.may_connect; }
+
+void Link::update_dial_enabled() {
+  peer.set_dial_enabled(owner.may_connect && get_certificate_name(peer_name) == peer_name,
+                        owner.world.scheduler.get_time());
+}
+
+void Link::schedule_wakeup() {
   World& world = owner.world;
   owner.schedule_step(world.scheduler.draw_duration(world.options.latency, 4), [this] {
-    update_peer([this](Peer&) { peer.start_replay_turn(owner.world.scheduler.get_time()); });
+    update_peer([this](Peer&) { peer.handle_wakeup(owner.world.scheduler.get_time()); });
   });
 }
 
@@ -200,18 +251,19 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                     .label = fmt::format("{}/{}", process_name, shared_world.processes.size()),
                     .identity = {incarnation, shared_world.scheduler.draw_number()},
                     .is_client = node_index >= shared_world.options.daemon_count,
-                    .max_message_bytes = get_max_message_bytes(shared_world.options, node_index),
-                    .check_deadlock_reset = [this] { application.check_deadlock_reset(); }},
+                    .max_message_bytes = get_max_message_bytes(shared_world.options, node_index)},
       world(shared_world),
       send_budget(world.options.limit_bytes, max_message_bytes),
       inbox_budget(world.options.limit_bytes, max_message_bytes),
       settings{.local_name = name,
                .is_client = is_client,
                .handshake_timeout = MessengerConfig().handshake_timeout,
-               .connection_timeout = MessengerConfig().connection_timeout,
+               .connection_timeout = node_index == 0 ? world.options.first_connection_timeout
+                                                     : MessengerConfig().connection_timeout,
                .session_timeout = world.options.session_timeout,
                .send_budget = &send_budget,
-               .inbox_budget = &inbox_budget},
+               .inbox_budget = &inbox_budget,
+               .channel_weights = world.options.channel_weights},
       stored_incarnation(incarnation),
       node_index_(node_index) {
   world.checker.record_identity(*this);
@@ -233,7 +285,7 @@ Link& Process::get_link(const std::string& peer_name) {
   link = &link_storage_.emplace_back(*this, peer_name);
   if (is_stopped)
     link->peer.change_identity(std::nullopt, ResetReason::superseded, world.scheduler.get_time());
-  link->peer.set_dial_enabled(get_certificate_name(peer_name) == peer_name);
+  link->update_dial_enabled();
   return *link;
 }
 
@@ -322,12 +374,23 @@ void Process::change_identity(std::optional<Incarnation> incarnation, ResetReaso
   is_stopped = !incarnation;
   has_joined = false;
   if (incarnation) world.checker.record_identity(*this);
+  const TimePoint now = world.scheduler.get_time();
+  for (Link* link : list_links())
+    link->update_peer([&](Peer& peer) { peer.change_identity(std::nullopt, reason, now); });
+  if (!incarnation) return;
+  may_connect = !world.has_faults || world.options.max_join_delay == 0s;
   for (Link* link : list_links()) {
-    link->update_peer([&](Peer& peer) {
-      peer.change_identity(incarnation ? std::optional(identity) : std::nullopt, reason,
-                           world.scheduler.get_time());
-    });
+    link->update_dial_enabled();
+    link->update_peer([&](Peer& peer) { peer.change_identity(identity, reason, now); });
   }
+  if (may_connect) return;
+  schedule_step(world.scheduler.draw_duration(world.options.max_join_delay, 12),
+                [this] { allow_connections(); });
+}
+
+void Process::allow_connections() {
+  if (std::exchange(may_connect, true)) return;
+  for (Link* link : list_links()) link->update_peer([&](Peer&) { link->update_dial_enabled(); });
 }
 
 void Process::handle_record(Socket& socket, wire::Bytes frames) {
@@ -342,13 +405,14 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
 }
 
 void Process::accept_connection(Socket& socket, wire::Bytes frames) {
+  if (socket.is_closed || !may_connect) return world.network.close_socket(socket);
   const auto identify = std::get<wire::Identify>(wire::decode_frame(frames).value());
   const TimePoint now = world.scheduler.get_time();
   Link& link = get_link(std::string(identify.name));
   socket_links[socket.id] = &link;
   link.connections.push_back(socket.id);
   link.update_peer([&](Peer& peer) {
-    peer.add_accepted_connection(socket.id, identify, now, now);
+    peer.add_accepted_connection(socket.id, identify, now);
     peer.handle_frames(socket.id, frames, now);
   });
 }
@@ -358,7 +422,8 @@ void Process::handle_remote_close(Socket& socket) {
   const auto entry = socket_links.find(socket.id);
   if (entry == socket_links.end()) return world.network.close_socket(socket);
   entry->second->update_peer([&](Peer& peer) {
-    peer.handle_connection_error(socket.id, "closed by the peer", world.scheduler.get_time());
+    peer.handle_connection_error(socket.id, {ErrorCode::io_error, "closed by the peer"},
+                                 world.scheduler.get_time());
   });
 }
 

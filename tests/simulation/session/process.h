@@ -21,10 +21,12 @@ struct World {
   const Options options;
   Scheduler scheduler;
   Network network{scheduler, options};
-  Checker checker{scheduler, options.session_timeout};
+
   std::vector<std::string> daemon_names;
   std::deque<Process> processes;  // Dead ones stay, because scheduled steps refer to them.
+  Checker checker{scheduler, options.session_timeout};  // Its sessions hold memory of the processes.
   bool has_faults = true;
+  bool is_workload_running = true;
   DialFault dial_fault = DialFault::none;
 };
 
@@ -40,6 +42,7 @@ class Link final : public PeerHost, public LinkRecord {
     finish_step();
   }
   void write_output();
+  void update_dial_enabled();
   // Credit above the guaranteed share must be used or returned. Called before and after each tick, so that a
   // return cannot cancel out a grant of the same size.
   void check_unused_credit();
@@ -50,7 +53,9 @@ class Link final : public PeerHost, public LinkRecord {
   void send_frames(ConnectionId connection, wire::Bytes frames) override;
   void close_connection(ConnectionId connection) override;
   void handle_connection_activated() override;
-  void schedule_replay_turn() override;
+  void handle_connection_deactivated() override;
+  [[nodiscard]] bool may_connect() const override;
+  void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported) override;
 
   Process& owner;
@@ -65,7 +70,10 @@ class Link final : public PeerHost, public LinkRecord {
   // The step is dropped if the dial is cancelled or rescheduled first.
   void schedule_dial_step(Duration delay, std::function<void()> action);
 
-  const std::size_t max_share_bytes_;  // What a process with few peers grants for good.
+  const std::size_t max_share_bytes_;  // What a process with few peers grants permanently.
+  ConnectionId active_connection_;
+  std::set<ConnectionId> spare_connections_;  // Deactivated, and without a request of this side.
+  std::map<ConnectionId, const SessionRecord*> first_sessions_;
   std::uint64_t dial_generation_ = 0;
   bool has_dial_begun_ = false;
   bool is_dial_repeated_ =
@@ -92,6 +100,7 @@ class Process final : public SocketOwner, public ProcessRecord {
   // With `is_silent`, peers do not learn that the connections are gone.
   void crash_process(bool is_silent);
   void shut_down();
+  void allow_connections();
   void advance_incarnation(Incarnation floor);
   void handle_superseded(Incarnation own, Incarnation reported);
 
@@ -110,6 +119,7 @@ class Process final : public SocketOwner, public ProcessRecord {
   Incarnation stored_incarnation;
   bool has_joined = false;
   bool is_stopped = false;
+  bool may_connect = true;
 
  private:
   void handle_tick();

@@ -57,11 +57,9 @@ TEST_P(ReplayTest, BacklogDrainsWithoutDelayingReconnects) {
   ASSERT_GT(backlog_bytes, 8 * kLinkBytesPerSecond);
   outage == Outage::pause ? limited.resume_process() : simulation.set_isolated(0, false);
 
-  // The link has capacity to spare for the backlog in about 22 s. A backlog in both limited directions misses
-  // the 35 s; see journal/replay-pacing.md.
-  const Duration drain_time = direction == Direction::both && outage == Outage::partition ? 45s : 35s;
+  // The link has capacity to spare for the backlog in about 22 s.
   simulation.run_for(MessengerConfig().handshake_timeout);
-  for (Duration time = MessengerConfig().handshake_timeout; time < drain_time; time += 1s) {
+  for (Duration time = MessengerConfig().handshake_timeout; time < 35s; time += 1s) {
     ASSERT_EQ(count_disconnected_sessions(limited), 0U) << "second " << time / 1s;
     simulation.run_for(1s);
   }

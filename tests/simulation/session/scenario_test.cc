@@ -72,7 +72,7 @@ TEST_P(SessionScenarioTest, PausedDaemonDoesNotStopTheOthers) {
 }
 
 TEST_P(SessionScenarioTest, NewWorkForASilentPeerBorrowsLittleUntilThePeerAnswers) {
-  // At about 100 KB/s, the queue would reach 3 MB during the pause, and the ordinary allowance is 1.8 MB.
+  // At about 100 KB/s, the queue would reach 3 MB during the pause, and a window may take 2.4 MB.
   constexpr std::size_t kLimitBytes = 16 << 20;
   Simulation simulation(GetParam(), {.limit_bytes = kLimitBytes, .send_interval = 15ms});
   const Process& sender = simulation.get_process(other_index);
@@ -107,24 +107,24 @@ TEST_P(SessionScenarioTest, PartitionOf30SecondsKeepsTheSessionAndOneOf5MinutesR
 }
 
 TEST_P(SessionScenarioTest, LongSaturatedRingSurvivesAPausedDaemonAndAPausedConsumer) {
-  // The chain of waiting daemons is longer than DeadlockDetector::kResetDepth.
   Simulation simulation(GetParam(), {.daemon_count = 30,
-                                     .limit_bytes = 32 << 10,
+                                     .limit_bytes = 128 << 10,
                                      .max_message_bytes = 8 << 10,
                                      .send_interval = 100ms,
                                      .payload_bytes = 8 << 10,
+                                     .has_fixed_size = true,
                                      .forward_percent = 100,
-                                     .forwarding = Forwarding::equal_size_ring,
-                                     .max_hop_count = 40});
-  Process& faulty = simulation.get_process(faulty_index + 1);
+                                     .forwarding = Forwarding::ring,
+                                     .max_hop_count = 29});
+  Process& faulty = simulation.get_process(faulty_index + 28);
   simulation.run_for(2s);
   faulty.pause_process();
   simulation.run_for(30s);
   faulty.resume_process();
-  faulty.application.pause_delivery(faulty.get_link(simulation.get_process(faulty_index).name), 1h);
+  faulty.application.pause_delivery(faulty.get_link(simulation.get_process(faulty_index + 27).name), 1h);
   simulation.run_for(30s);
-  const Process& farthest = simulation.get_process(faulty_index + 4);
-  EXPECT_GT(farthest.settings.deadlock_detector->get_report(0).depth, DeadlockDetector::kResetDepth);
+  for (std::size_t index = 0; index < faulty.get_node_index(); ++index)
+    EXPECT_TRUE(simulation.get_process(index).application.has_refused_send()) << "daemon " << index;
   EXPECT_THAT(simulation.finish_run().notices, IsEmpty());
 }
 
@@ -180,7 +180,7 @@ TEST_P(SessionScenarioTest, RestartBesideAHalfEstablishedSessionNeedsFewHandshak
 }
 
 TEST_P(SessionScenarioTest, ThousandsOfCutsInsideMessagesLeakNoBudget) {
-  Simulation simulation(GetParam(), {.limit_bytes = 32 << 10,
+  Simulation simulation(GetParam(), {.limit_bytes = 256 << 10,
                                      .max_message_bytes = 16 << 10,
                                      .record_bytes = 1024,
                                      .socket_buffer_bytes = 2048,
@@ -203,7 +203,13 @@ TEST_P(SessionScenarioTest, HundredPeersBlackholedFor10MinutesStayWithinTheLimit
   const std::uint64_t deliveries = simulation.get_statistics().deliveries;
   simulation.run_for(5min);
   EXPECT_GT(simulation.get_statistics().deliveries, deliveries + 4000);
-  EXPECT_GT(simulation.get_process(0).queued_bytes, 8U << 20);
+  // The absent peers hold the pool of 2.5 MiB and their shares, so the largest message needs the reserve.
+  Process& sender = simulation.get_process(0);
+  EXPECT_GT(sender.send_budget.get_borrowed_bytes(), 2U << 20);
+  sender.application.send_largest_messages();
+  simulation.run_for(1s);
+  for (Channel channel = 1; channel < kChannelCount; ++channel)
+    EXPECT_EQ(sender.get_link("daemon.1").current_session->streams[channel].dispatched_count, 1U);
   EXPECT_THAT(simulation.finish_run().notices, ElementsAre(Pair(ResetReason::local_close, 200)));
 }
 

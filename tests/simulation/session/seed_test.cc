@@ -18,21 +18,15 @@ TEST_P(SessionSeedTest, KeepsEveryPromise) {
   }
   // The faults have to reach every outcome.
   EXPECT_GT(total.deliveries, 10 * kSeedsPerCase);
-  EXPECT_GT(
-      std::min({total.refusals, total.replays, total.never_sent_messages, total.maybe_delivered_messages}),
-      100U);
-  EXPECT_EQ(total.notices.size(), static_cast<std::size_t>(ResetReason::shutdown) + 1);
+  EXPECT_GT(std::min({total.refusals, total.reused_connections, total.early_messages, total.replays,
+                      total.never_sent_messages, total.maybe_delivered_messages}),
+            100U);
+  EXPECT_EQ(total.notices.size(), static_cast<std::size_t>(ResetReason::delivery_abandoned) + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(From, SessionSeedTest,
                          testing::Range<std::uint64_t>(1, 8 * kSeedsPerCase, kSeedsPerCase),
                          testing::PrintToStringParamName());
-
-// Seeds that once ended in a deadlock reset although the cycle could still move.
-TEST(SessionRegressionTest, SeedsKeepEveryPromise) {
-  for (const std::uint64_t seed : {5354, 50626, 124671, 330051, 392524})
-    EXPECT_NO_THROW(run_seed(seed)) << "seed " << seed;
-}
 
 TEST(SessionDeterminismTest, SeedReproducesItsTrace) {
   const auto capture_trace = [](std::uint64_t seed) {

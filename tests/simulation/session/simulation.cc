@@ -123,10 +123,13 @@ void Simulation::inject_process_fault(Fault fault, Process& process) {
   } else if (fault == Fault::abort_connection && link != nullptr &&
              link->peer.get_active_connection().value != 0) {
     link->update_peer([&](Peer& peer) {
-      peer.handle_connection_error(peer.get_active_connection(), "aborted", scheduler.get_time());
+      peer.handle_connection_error(peer.get_active_connection(), {ErrorCode::io_error, "aborted"},
+                                   scheduler.get_time());
     });
   } else if (fault == Fault::close_session && link != nullptr) {
     process.application.close_session(*link);
+  } else if (fault == Fault::abandon_delivery && link != nullptr) {
+    process.application.close_session(*link, ResetReason::delivery_abandoned);
   } else if (fault == Fault::pause_delivery && link != nullptr) {
     process.application.pause_delivery(*link, scheduler.draw_duration(20s, 8));
   }
@@ -146,15 +149,71 @@ void Simulation::publish_incarnation(const Process& subject, bool is_retired) {
           if (is_retired) world_.checker.record_retirement(link, incarnation);
           link.update_peer([&](Peer& peer) {
             peer.observe_incarnation(incarnation, is_retired, world_.scheduler.get_time());
-            peer.set_dial_enabled(true);
+            link.update_dial_enabled();
           });
         });
   }
 }
 
+void Simulation::stop_daemons(std::size_t count, StopKind kind) {
+  for (std::size_t index = world_.options.daemon_count - count; index < world_.options.daemon_count;
+       ++index) {
+    Process& process = *nodes_[index];
+    if (kind == StopKind::pause) process.pause_process();
+    if (kind == StopKind::partition) set_isolated(index, true);
+    if (kind == StopKind::pause_delivery) process.application.pause_all_deliveries();
+  }
+}
+
+// The daemons with the first `daemon_count` indexes have to deliver everything that they offer each other.
+void Simulation::wait_for_deliveries(std::size_t daemon_count, Duration max_gap) {
+  struct Progress {
+    std::size_t delivery_count = 0;
+    TimePoint time;
+  };
+
+  std::vector<Progress> progress(kChannelCount, {0, world_.scheduler.get_time()});
+  for (bool is_waiting = true; std::exchange(is_waiting, false); run_for(50ms)) {
+    for (Channel channel = 0; channel < kChannelCount; ++channel) {
+      std::size_t delivery_count = 0;
+      bool has_work = false;
+      for (std::size_t pair = 0; pair < daemon_count * daemon_count; ++pair) {
+        Process& sender = *nodes_[pair / daemon_count];
+        const std::string& name = world_.daemon_names[pair % daemon_count];
+        const SessionRecord* session = name == sender.name ? nullptr : sender.get_link(name).current_session;
+        if (session == nullptr) continue;
+        const SessionRecord::Stream& stream = session->streams[channel];
+        delivery_count += stream.dispatched_count;
+        has_work |= stream.dispatched_count < stream.messages.size() ||
+                    sender.application.has_refused_send(*session, channel);
+      }
+      const TimePoint now = world_.scheduler.get_time();
+      if (!has_work || delivery_count != progress[channel].delivery_count)
+        progress[channel] = {delivery_count, now};
+      check_that(now - progress[channel].time <= max_gap,
+                 "P3: stuck daemons stop channel {} between the others for {} ms", channel, max_gap / 1ms);
+      is_waiting |= has_work;
+    }
+  }
+}
+
+void Simulation::check_isolation() {
+  const Options& options = world_.options;
+  const std::size_t healthy_count = options.daemon_count - options.stuck_daemon_count;
+  // A peer that still answers pings is given one second for its handler.
+  const Duration max_gap = options.stop_kind == StopKind::pause_delivery ? 2s : 1s;
+  stop_daemons(options.stuck_daemon_count, options.stop_kind);
+  run_for(options.fault_phase);
+  world_.is_workload_running = false;
+  wait_for_deliveries(healthy_count, max_gap);
+  for (std::size_t index = 0; index < healthy_count; ++index)
+    nodes_[index]->application.send_largest_messages();
+  wait_for_deliveries(healthy_count, max_gap);
+}
+
 void Simulation::stop_faults() {
   world_.scheduler.write_trace("faults stop");
-  world_.has_faults = false;
+  world_.has_faults = world_.is_workload_running = false;
   for (Process* process : list_live_processes()) {
     if (nodes_[process->get_node_index()] != process)
       process->crash_process(world_.scheduler.draw_percent(50));
@@ -166,6 +225,7 @@ void Simulation::stop_faults() {
   world_.network.stop_faults();
   for (Process* process : nodes_) {
     if (process->is_stopped) process->advance_incarnation({});
+    process->allow_connections();
     process->application.stop_faults();
   }
 }
@@ -272,6 +332,7 @@ Statistics run_seed(std::uint64_t seed, bool is_tracing) {
   const Options options = draw_options(seed);
   Simulation simulation(seed, options, is_tracing);
   simulation.run_for(options.fault_phase);
+  if (options.stuck_daemon_count > 0) simulation.check_isolation();
   return simulation.finish_run();
 }
 

@@ -13,6 +13,8 @@ class Simulation {
 
   // Runs the workload, with faults drawn from the options.
   void run_for(Duration duration) { world_.scheduler.run_for(duration); }
+  // Stops the stuck daemons, and checks that the others keep delivering messages of every size.
+  void check_isolation();
   // Stops the faults and the workload, and checks liveness.
   Statistics finish_run();
 
@@ -23,6 +25,8 @@ class Simulation {
   void start_process(std::size_t node_index);
   void set_isolated(std::size_t node_index, bool is_isolated);
   void cut_all_connections();
+  // Stops the last `count` daemons, until the faults end.
+  void stop_daemons(std::size_t count, StopKind kind);
   void set_dial_fault(DialFault fault) { world_.dial_fault = fault; }
 
  private:
@@ -36,6 +40,7 @@ class Simulation {
   // Whether the link's peer can still connect. A client instance that has ended cannot.
   [[nodiscard]] bool has_live_peer(const Link& link);
   [[nodiscard]] bool is_connected(const Link& link);
+  void wait_for_deliveries(std::size_t daemon_count, Duration max_gap);
   void wait_for_connections();
   void wait_for_drained_queues();
   void check_idle_state();

@@ -28,7 +28,7 @@ TEST(WorkloadTest, AppliesDefaults) {
   EXPECT_EQ(workload.warmup, 3s);
   EXPECT_EQ(workload.cluster.monitor_count, 5);
   EXPECT_EQ(workload.cluster.daemons_per_host, 12);
-  EXPECT_EQ(workload.application.send_queue_limit_bytes, 256 << 20);
+  EXPECT_EQ(workload.application.send_queue_limit_bytes, 1 << 30);
   EXPECT_FALSE(workload.monitor_traffic);
   const TrafficSpec& traffic = workload.traffic.at(0);
   EXPECT_EQ(traffic.reply_bytes, 128);
@@ -112,7 +112,7 @@ TEST(WorkloadTest, ErrorsNameFileLineAndKey) {
       {"", "fan_out = 2", "test.toml:11: traffic.fan_out: unknown key"},
       {"", "[monitors]", "test.toml:11: monitors: unknown key"},
       {"", "fanout = 5", "test.toml:11: traffic.fanout: 5 is out of range 1 to 4"},
-      {"", "channel = 4", "test.toml:11: traffic.channel: 4 is out of range 0 to 3"},
+      {"", "channel = 8", "test.toml:11: traffic.channel: 8 is out of range 0 to 7"},
       {"", "sources = 9", "test.toml:11: traffic.sources: 9 is out of range 1 to 8"},
       {"", "peer_skew = nan", "test.toml:11: traffic.peer_skew: nan is out of range"},
       {"", "concurrency = 4", "test.toml:11: traffic.concurrency: cannot be combined with rate_per_daemon"},

@@ -69,7 +69,7 @@ ClusterSpec read_cluster(const TomlTable& table) {
 
 ApplicationSpec read_application(const TomlTable& table) {
   const auto read_limit_bytes = [&](std::string_view key) {
-    return static_cast<std::size_t>(table.get_number(key, 1, 1 << 20).value_or(256) * kMebibyte);
+    return static_cast<std::size_t>(table.get_number(key, 1, 1 << 20).value_or(1024) * kMebibyte);
   };
   const ApplicationSpec application{
       .handler_cpu_time = to_duration(table.get_number("handler_cpu_us", 0, 1e8).value_or(0) / 1e6),
@@ -126,7 +126,7 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
   const std::uint32_t daemon_count = workload.cluster.daemon_count;
   const std::size_t smaller_limit =
       std::min(workload.application.send_queue_limit_bytes, workload.application.inbox_limit_bytes);
-  const std::int64_t max_bytes = std::min(kMaxPayloadBytes, static_cast<std::int64_t>(smaller_limit / 2));
+  const std::int64_t max_bytes = std::min(kMaxPayloadBytes, static_cast<std::int64_t>(smaller_limit / 16));
   const double warmup_start = -to_seconds(workload.warmup);
 
   TrafficSpec traffic;

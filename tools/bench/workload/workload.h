@@ -33,8 +33,8 @@ struct ClusterSpec {
 struct ApplicationSpec {
   Duration handler_cpu_time{};
   std::uint32_t sender_thread_count = 0;
-  std::size_t send_queue_limit_bytes = std::size_t{256} << 20;
-  std::size_t inbox_limit_bytes = std::size_t{256} << 20;
+  std::size_t send_queue_limit_bytes = std::size_t{1} << 30;
+  std::size_t inbox_limit_bytes = std::size_t{1} << 30;
   Duration lock_hold_time{};
   Duration lock_period{};
   bool should_limit_wakeups = true;

@@ -1,0 +1,455 @@
+// A Peer's connections: dials, handshakes and resets. See docs/internals/sessions.md#handshake.
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/result.h"
+#include "seqlink/version.h"
+#include "session/peer.h"
+
+namespace seqlink::session {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Room for the handshake frames, or for the final acks and Close.
+using ControlBuffer = std::array<std::byte, 1024>;
+// Room for the handshake frames and the messages that share their record.
+using FlightBuffer = std::array<std::byte, 32 << 10>;
+
+template <typename FrameType>
+void send_frame(PeerHost& host, ConnectionId connection, FrameType frame) {
+  ControlBuffer buffer;
+  wire::FrameWriter writer(buffer);
+  writer.write_frame(frame);
+  host.send_frames(connection, writer.get_written_bytes());
+}
+
+std::vector<std::byte> encode_parameters(const PeerSettings& settings) {
+  return wire::encode_parameters({std::string(kVersion), settings.connection_timeout, settings.limits});
+}
+
+Result<void> check_incarnation(Identity identity, const PeerHost& host) {
+  const Incarnation max_incarnation = host.get_max_incarnation();
+  if (identity.incarnation.value != 0 && identity.incarnation <= max_incarnation) return {};
+  return wire::make_protocol_error("incarnation {} is outside 1 to {}", identity.incarnation.value,
+                                   max_incarnation.value);
+}
+
+// After a change of incarnation, a Restart or the next handshake gives the peer the exact reason.
+std::optional<wire::Close::Cause> get_close_cause(ResetReason reason) {
+  if (reason == ResetReason::local_close || reason == ResetReason::shutdown)
+    return wire::Close::Cause::closed;
+  if (reason == ResetReason::message_too_large) return wire::Close::Cause::message_too_large;
+  if (reason == ResetReason::delivery_abandoned) return wire::Close::Cause::delivery_abandoned;
+  return std::nullopt;
+}
+
+Error make_refusal(std::string cause) { return {ErrorCode::permission_denied, std::move(cause)}; }
+
+}  // namespace
+
+Peer::Candidate* Peer::find_candidate(ConnectionId connection) {
+  const auto found = std::ranges::find(candidates_, connection, &Candidate::id);
+  return found != candidates_.end() ? &*found : nullptr;
+}
+
+bool Peer::add_candidate(ConnectionId connection, TimePoint started_at) {
+  constexpr std::size_t kMaxCandidateCount = 16;
+  if (is_stopped_ || candidates_.size() >= kMaxCandidateCount) {
+    host_.close_connection(connection);
+    return false;
+  }
+  candidates_.push_back({.id = connection, .started_at = started_at});
+  // This also cancels a finished dial, because a start_dial that raced with its end would begin another one.
+  update_dial();
+  return true;
+}
+
+void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_port, TimePoint started_at,
+                                 TimePoint now) {
+  // Otherwise the dial finished before its cancellation took effect: the session has ended or is connected.
+  if (!dialer_.is_dialing()) return host_.close_connection(connection);
+  if (!add_candidate(connection, started_at)) return;
+  current_->connection.is_dial_refused = false;
+  const std::string name =
+      settings_.is_client ? fmt::format("{}#{:016x}", settings_.local_name, instance_) : settings_.local_name;
+  FlightBuffer buffer;
+  wire::FrameWriter writer(buffer);
+  writer.write_frame(wire::Identify{name, listen_port, peer_record_token_});
+  if (active_.id.value != 0 || !std::exchange(may_send_early_data_, false) || has_recent_outage(now)) {
+    write_request(writer, candidates_.back(), now);
+    return host_.send_frames(connection, writer.get_written_bytes());
+  }
+  if (handshake_.is_controller()) {
+    handshake_.open_connection(nullptr);
+    activate_connection(connection, ActiveConnection::State::awaiting_resume);
+  } else {
+    writer.write_frame(handshake_.make_hello(true, encode_parameters(settings_)));
+    activate_connection(connection, ActiveConnection::State::awaiting_accept);
+  }
+  active_.is_early = true;
+  active_.requested_at = now;
+  write_resume(writer, true, now);
+  for (ChannelState& channel : current_->channels) {
+    counters_.messages_replayed += channel.sender.write_early_messages(
+        writer, get_channel_share(peer_standing_credit_bytes_, channel.index), now);
+  }
+  host_.send_frames(connection, writer.get_written_bytes());
+}
+
+void Peer::add_accepted_connection(ConnectionId connection, const wire::Identify& identify,
+                                   TimePoint started_at) {
+  const bool has_session_ended = last_reset_reason_.has_value();
+  const bool is_other_record = identify.record_token != 0 && identify.record_token != record_token_;
+  if (is_peer_client_ && !is_stopped_ && (has_session_ended || is_other_record)) {
+    send_frame(host_, connection, wire::RecordGone{handshake_.get_identity().incarnation});
+    return host_.close_connection(connection);
+  }
+  std::ignore = add_candidate(connection, started_at);
+}
+
+void Peer::write_request(wire::FrameWriter& writer, Candidate& candidate, TimePoint now) {
+  if (std::exchange(candidate.state, Candidate::State::requested) == Candidate::State::spare)
+    candidate.started_at = now;
+  candidate.requested_at = now;
+  if (handshake_.is_controller()) {
+    writer.write_frame(wire::HelloRequest{});
+  } else {
+    writer.write_frame(handshake_.make_hello(false, encode_parameters(settings_)));
+  }
+}
+
+void Peer::send_request(Candidate& candidate, TimePoint now) {
+  ControlBuffer buffer;
+  wire::FrameWriter writer(buffer);
+  write_request(writer, candidate, now);
+  host_.send_frames(candidate.id, writer.get_written_bytes());
+}
+
+// The controller's Resume always follows an Accept.
+void Peer::write_resume(wire::FrameWriter& writer, bool is_early, TimePoint now) {
+  if (handshake_.is_controller()) writer.write_frame(handshake_.make_accept(encode_parameters(settings_)));
+  wire::Resume resume{static_cast<std::uint8_t>(is_early), record_token_,
+                      settings_.inbox_budget->get_share_bytes(0), current_->received_fragment_count,
+                      wire::to_clock_ns(now)};
+  for (ChannelState& channel : current_->channels)
+    resume.channels[channel.index] = channel.receiver.take_position();
+  writer.write_frame(resume);
+}
+
+void Peer::send_pending_resume(TimePoint now) {
+  if (std::exchange(active_.is_resume_pending, false)) {
+    FlightBuffer buffer;
+    wire::FrameWriter writer(buffer);
+    write_resume(writer, false, now);
+    // After an outage the path may be congested, or may drop large packets.
+    if (has_output() && !has_recent_outage(now) && current_->transmit_stall < keepalive_interval_)
+      write_frames(writer, now);
+    host_.send_frames(active_.id, writer.get_written_bytes());
+  }
+  // Closed after the send, so that the follower usually sees the replacement first and reports no outage.
+  if (replaced_connection_.value != 0) host_.close_connection(std::exchange(replaced_connection_, {}));
+}
+
+void Peer::use_spare_connection(TimePoint now) {
+  const auto spare = std::ranges::find(candidates_, Candidate::State::spare, &Candidate::state);
+  if (spare == candidates_.end() || is_stopped_ || !host_.may_connect()) return;
+  if (!spare->deferred_frame.empty()) {
+    handle_frames(spare->id, std::exchange(spare->deferred_frame, {}), now);
+  } else if (current_ && active_.id.value == 0) {
+    send_request(*spare, now);
+  }
+}
+
+Result<void> Peer::handle_handshake_frame(ConnectionId connection, const wire::Frame& frame,
+                                          wire::Bytes encoded_frame, TimePoint now) {
+  if (const auto* restart = std::get_if<wire::Restart>(&frame))
+    return handle_restart(connection, *restart, now);
+  const bool is_controller = handshake_.is_controller();
+  const auto* hello = is_controller ? std::get_if<wire::Hello>(&frame) : nullptr;
+  const auto* accept = is_controller ? nullptr : std::get_if<wire::Accept>(&frame);
+  if (connection == active_.id) {
+    if (is_streaming() || active_.is_resume_pending)
+      return wire::make_protocol_error("frame of type {} after the handshake", frame.index());
+    if (accept != nullptr && handshake_.continues_session(*accept)) {
+      handshake_.open_connection(accept);
+      active_.state = ActiveConnection::State::awaiting_resume;
+      host_.handle_connection_activated();
+      return {};
+    }
+    // The peer does not have the session that the first flight assumed, so a full handshake follows.
+    candidates_.push_back(
+        {connection, Candidate::State::requested, active_.started_at, active_.requested_at});
+    deactivate_connection();
+    set_connection_state(ConnectionState::disconnected, now);
+  }
+
+  Candidate& candidate = *find_candidate(connection);
+  const bool is_hello_request = !is_controller && std::holds_alternative<wire::HelloRequest>(frame);
+  const auto* reject = std::get_if<wire::Reject>(&frame);
+  const auto* record_gone = std::get_if<wire::RecordGone>(&frame);
+  const Incarnation own_incarnation = handshake_.get_identity().incarnation;
+  if (candidate.state == Candidate::State::spare && (is_stopped_ || !host_.may_connect())) {
+    candidate.deferred_frame.assign(encoded_frame.begin(), encoded_frame.end());
+  } else if (hello != nullptr || accept != nullptr) {
+    return handle_offer(candidate, hello, accept, now);
+  } else if (is_hello_request) {
+    if (!candidate.has_sent_request()) send_request(candidate, now);
+    candidate.state = Candidate::State::answered;
+  } else if (reject != nullptr && reject->known_peer_incarnation >= own_incarnation) {
+    host_.handle_superseded(own_incarnation, reject->known_peer_incarnation);
+    close_connection(connection, make_refusal("the peer knows a higher incarnation of this process"), now);
+  } else if (settings_.is_client && record_gone != nullptr) {
+    handle_record_gone(connection, *record_gone, now);
+  } else {
+    return wire::make_protocol_error("invalid frame of type {} in the handshake", frame.index());
+  }
+  return {};
+}
+
+// One of `hello` and `accept` is null.
+Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, const wire::Accept* accept,
+                                TimePoint now) {
+  using Action = Handshake::Action;
+  SEQLINK_RETURN_IF_ERROR(check_incarnation(hello != nullptr ? hello->sender : accept->sender, host_));
+  auto parameters = wire::decode_parameters(hello != nullptr ? hello->parameters : accept->parameters);
+  SEQLINK_RETURN_IF_ERROR(parameters);
+  const auto [action, reset_reason] = hello != nullptr
+                                          ? handshake_.handle_hello(*hello, active_.is_adopted)
+                                          : handshake_.handle_accept(*accept, !candidate.has_sent_request());
+  const ConnectionId connection = candidate.id;
+  if (candidate.state == Candidate::State::spare) candidate.started_at = now;
+  if (hello != nullptr) candidate.requested_at = now;
+  if (action == Action::answer_with_hello) {
+    send_request(candidate, now);
+    candidate.state = Candidate::State::answered;
+  } else if (action == Action::reject) {
+    send_frame(host_, connection, wire::Reject{handshake_.get_peer_incarnation()});
+    close_connection(connection, make_refusal("the peer's incarnation is superseded"), now);
+  } else if (action == Action::report_superseded && hello != nullptr) {
+    host_.handle_superseded(handshake_.get_identity().incarnation, hello->receiver.incarnation);
+    close_connection(connection, make_refusal("the peer knows a higher incarnation of this process"), now);
+  } else if (action == Action::close) {
+    close_connection(connection, make_refusal("a newer connection or session has replaced this one"), now);
+  } else {
+    if (reset_reason) reset_session(*reset_reason, Disposal::close, now);
+    if (find_candidate(connection) == nullptr)
+      return {};  // A reset ends a client instance and its connections.
+    if (!current_) create_current_session(now);
+    // Dispatch threads read this without a lock once the session is open.
+    if (!handshake_.is_epoch_open()) current_->peer_incarnation = handshake_.get_peer_incarnation();
+    handshake_.open_connection(accept);
+    apply_parameters(std::move(*parameters));
+    activate_connection(connection, ActiveConnection::State::awaiting_resume);
+    active_.is_resume_pending = true;
+    active_.accepts_early_resume = action == Action::resume;
+    last_heard_at_ = now;
+  }
+  return {};
+}
+
+Result<void> Peer::handle_restart(ConnectionId connection, const wire::Restart& restart, TimePoint now) {
+  SEQLINK_RETURN_IF_ERROR(check_incarnation(restart.sender, host_));
+  if (handshake_.is_outdated(restart.sender)) {
+    close_connection(connection, make_refusal("the peer's incarnation is superseded"), now);
+  } else if (handshake_.record_peer_identity(restart.sender)) {
+    reset_session(ResetReason::peer_restarted,
+                  connection == active_.id ? Disposal::keep_as_spare : Disposal::close, now);
+  }
+  return {};
+}
+
+void Peer::handle_record_gone(ConnectionId connection, const wire::RecordGone& frame, TimePoint now) {
+  close_connection(connection, make_refusal("the peer has no record of this client instance"), now);
+  if (handshake_.is_epoch_open()) {
+    // A lower incarnation counts too: that process learns that it is superseded only from a new instance.
+    const bool has_restarted = frame.incarnation > handshake_.get_peer_incarnation();
+    reset_session(has_restarted ? ResetReason::peer_restarted : ResetReason::peer_closed, Disposal::close,
+                  now);
+  } else {
+    ++instance_;  // An unbound handle has exchanged nothing, so it continues as a new instance.
+    close_handshakes();
+  }
+}
+
+void Peer::observe_incarnation(Incarnation incarnation, bool is_retired, TimePoint now) {
+  const Incarnation lowest_valid = is_retired ? incarnation.get_next() : incarnation;
+  if (lowest_valid <= handshake_.get_peer_incarnation()) return;
+  // These lead to a process that may be gone, and would delay a dial for handshake_timeout.
+  close_candidates({Candidate::State::spare, Candidate::State::requested});
+  if (handshake_.record_peer_identity({lowest_valid, 0})) {
+    reset_session(is_retired ? ResetReason::peer_retired : ResetReason::peer_restarted, Disposal::close, now);
+  }
+  update_dial();
+}
+
+void Peer::activate_connection(ConnectionId connection, ActiveConnection::State state) {
+  const Candidate candidate = *find_candidate(connection);
+  std::erase_if(candidates_, [&](const Candidate& other) { return other.id == connection; });
+  if (active_.id.value != 0) {
+    if (replaced_connection_.value != 0) host_.close_connection(replaced_connection_);
+    replaced_connection_ = active_.id;
+    deactivate_connection();
+  }
+  active_ = {.id = connection,
+             .state = state,
+             .has_written_since_tick = true,
+             .started_at = candidate.started_at,
+             .requested_at = candidate.requested_at};
+  timers_.start_timer(Timer::resume, candidate.started_at + settings_.handshake_timeout);
+  needs_replacement_ = false;
+  if (state != ActiveConnection::State::awaiting_accept) host_.handle_connection_activated();
+}
+
+void Peer::deactivate_connection() {
+  for (ChannelState& channel : current_->channels) channel.receiver.revoke_credit();
+  active_ = {};
+  liveness_.set_responsive(false);
+  timers_.stop_timer(Timer::resume);
+  timers_.stop_timer(Timer::pong);
+  host_.handle_connection_deactivated();
+}
+
+void Peer::close_connection(ConnectionId connection, const Error& error, TimePoint now) {
+  std::optional<TimePoint> failed_attempt_start;
+  if (const Candidate* candidate = find_candidate(connection)) {
+    if (candidate->state != Candidate::State::spare) failed_attempt_start = candidate->started_at;
+    std::erase_if(candidates_, [&](const Candidate& other) { return other.id == connection; });
+    if (!failed_attempt_start) return host_.close_connection(connection);
+  } else if (connection == active_.id) {
+    if (!is_streaming()) {
+      failed_attempt_start = active_.started_at;
+    } else if (now - current_->connection.established_at > milliseconds(100)) {
+      dialer_.reset_backoff();
+    } else {
+      dialer_.increase_backoff();  // A repeating error must not spin.
+    }
+    deactivate_connection();
+    set_connection_state(ConnectionState::disconnected, now);
+  } else {
+    return;
+  }
+  if (failed_attempt_start) {
+    counters_.max_handshake_duration =
+        std::max(counters_.max_handshake_duration, now - *failed_attempt_start);
+    ++counters_.failed_handshakes;
+    error.code == ErrorCode::unavailable ? dialer_.reset_backoff() : dialer_.increase_backoff();
+  }
+  last_connection_error_ = error.message;
+  SEQLINK_LOG(debug, "{}: connection with {} closed: {}", settings_.local_name, peer_name_, error.message);
+  host_.close_connection(connection);
+}
+
+void Peer::handle_connection_error(ConnectionId connection, const Error& error, TimePoint now) {
+  close_connection(connection, error, now);
+  update_dial();
+}
+
+void Peer::close_handshakes() {
+  close_candidates({Candidate::State::accepted, Candidate::State::requested, Candidate::State::answered});
+}
+
+void Peer::close_candidates(std::initializer_list<Candidate::State> states) {
+  std::erase_if(candidates_, [&](const Candidate& candidate) {
+    const bool is_closed = std::ranges::count(states, candidate.state) > 0;
+    if (is_closed) host_.close_connection(candidate.id);
+    return is_closed;
+  });
+}
+
+void Peer::reset_session(ResetReason reason, Disposal disposal, TimePoint now) {
+  const bool has_client = settings_.is_client || is_peer_client_;
+  if (const ConnectionId connection = active_.id; connection.value != 0) {
+    ControlBuffer buffer;
+    wire::FrameWriter writer(buffer);
+    if (active_.is_resume_pending) write_resume(writer, false, now);
+    for (ChannelState& channel : current_->channels) channel.receiver.write_ack(writer);
+    if (const auto cause = get_close_cause(reason)) writer.write_frame(wire::Close{*cause});
+    if (!writer.get_written_bytes().empty()) host_.send_frames(connection, writer.get_written_bytes());
+    // A client's next session has another name, so it needs another connection.
+    const bool is_kept = disposal == Disposal::keep_as_spare && is_streaming() && !has_client;
+    deactivate_connection();
+    if (is_kept) {
+      candidates_.push_back({.id = connection, .state = Candidate::State::spare, .started_at = now});
+    } else {
+      host_.close_connection(connection);
+    }
+  }
+  handshake_.close_epoch();
+  if (settings_.is_client) {
+    ++instance_;
+    peer_record_token_ = 0;
+    handshake_.clear_counters();
+  }
+  if (has_client) close_handshakes();
+  needs_replacement_ = may_send_early_data_ = false;
+  dialer_.reset_backoff();
+  end_current_session(reason, now);
+}
+
+void Peer::change_identity(std::optional<Identity> identity, ResetReason reason, TimePoint now) {
+  const bool continues = reason == ResetReason::incarnation_changed;
+  if (current_) reset_session(reason, continues ? Disposal::keep_as_spare : Disposal::close, now);
+  close_handshakes();
+  if (!continues) close_candidates({Candidate::State::spare});
+  is_stopped_ = !identity;
+  if (identity) {
+    handshake_.set_identity(*identity);
+    for (const Candidate& spare : candidates_) send_frame(host_, spare.id, wire::Restart{*identity});
+    use_spare_connection(now);
+  }
+  update_dial();
+}
+
+void Peer::handle_dial_failure(const Error& error) {
+  dialer_.handle_dial_failure();
+  ++counters_.failed_handshakes;
+  last_connection_error_ = error.message;
+  may_send_early_data_ = false;
+  if (current_ && current_->connection.state == ConnectionState::disconnected) {
+    const bool is_refused = error.code == ErrorCode::connection_refused;
+    if (!std::exchange(current_->connection.is_dial_refused, is_refused) && is_refused)
+      current_->has_connection_event = true;
+  }
+  update_dial();
+}
+
+void Peer::set_dial_enabled(bool is_enabled, TimePoint now) {
+  // An unanswered handshake with the old address would delay a dial for handshake_timeout.
+  close_candidates({Candidate::State::requested});
+  if (active_.is_early && !active_.is_adopted)
+    close_connection(active_.id, {ErrorCode::unavailable, "the peer's address has changed"}, now);
+  dialer_.set_enabled(is_enabled);
+  if (current_) current_->connection.is_dial_refused = false;
+  use_spare_connection(now);
+  update_dial();
+}
+
+// A spare would keep the next session on the old address.
+void Peer::replace_connection() {
+  close_candidates({Candidate::State::spare});
+  needs_replacement_ = current_ != nullptr;
+  dialer_.cancel_dial();
+  dialer_.reset_backoff();
+  update_dial();
+}
+
+void Peer::update_dial() {
+  const bool is_connected = active_.id.value != 0;
+  // A connection in TCP's retransmission backoff can stay nearly silent long after the path has recovered.
+  const bool is_failing = is_streaming() && silence_ >= connection_timeout_ / 12 * 7;
+  const bool is_in_handshake = std::ranges::any_of(
+      candidates_, [](const Candidate& candidate) { return candidate.state != Candidate::State::spare; });
+  if (!current_ || is_in_handshake || (is_connected && !needs_replacement_ && !is_failing))
+    return dialer_.cancel_dial();
+  const bool is_urgent = !is_connected && current_->channels.has_channel([](const ChannelState& channel) {
+    return channel.sender.has_unstarted_message();
+  });
+  // The controller's dial usually makes the follower's unnecessary. A first one needs certificates.
+  const bool is_delayed =
+      !is_urgent && !handshake_.is_controller() && !needs_replacement_ && !settings_.is_client;
+  const milliseconds follower_delay(may_send_early_data_ ? 50 : 200);
+  dialer_.request_dial(is_delayed ? follower_delay : Duration::zero(), is_urgent);
+}
+
+}  // namespace seqlink::session

@@ -1,0 +1,52 @@
+// What the session layer needs from the process that runs it: sockets, dials and wakeups.
+#pragma once
+
+#include <limits>
+#include <memory>
+
+#include "wire/frames.h"
+
+namespace seqlink::session {
+
+class SessionState;
+
+using ConnectionId = Counter<struct ConnectionIdTag>;  // Chosen by the host; not 0, never reused.
+using wire::Identity;
+
+class WakeupHandler {
+ public:
+  virtual ~WakeupHandler() = default;
+
+  // The host calls Peer::handle_wakeup soon. Any Peer of the process may call this, from any thread and with
+  // locks held, so it may take only leaf locks.
+  virtual void schedule_wakeup() = 0;
+};
+
+// A Peer calls these from inside its own functions, so none may call back into it.
+class PeerHost : public WakeupHandler {
+ public:
+  [[nodiscard]] virtual std::shared_ptr<SessionState> create_session() = 0;
+  // Leads to add_dialed_connection or handle_dial_failure. Reschedules a dial that has not begun, and has no
+  // effect on one that has. Urgent dials go first.
+  virtual void start_dial(Duration delay, bool is_urgent) = 0;
+  virtual void cancel_dial() = 0;
+  // While this is false, no session starts on a spare connection. The host calls set_dial_enabled after a
+  // change.
+  [[nodiscard]] virtual bool may_connect() const { return true; }
+  // Sends one record, after everything written to that connection so far.
+  virtual void send_frames(ConnectionId connection, wire::Bytes frames) = 0;
+  // The host may still pass frames of that connection; they are ignored.
+  virtual void close_connection(ConnectionId connection) = 0;
+  virtual void handle_connection_activated() = 0;
+  // No connection is active. The host keeps reading the one that was, which can be activated again.
+  virtual void handle_connection_deactivated() {}
+  // The peer claims to know `reported`, which supersedes `own`. If the host trusts that peer, it calls
+  // change_identity on every Peer later.
+  virtual void handle_superseded(Incarnation own, Incarnation reported) = 0;
+  // A peer that presents a higher incarnation is refused, and that number is not recorded.
+  [[nodiscard]] virtual Incarnation get_max_incarnation() const {
+    return {std::numeric_limits<std::uint64_t>::max() - 1};
+  }
+};
+
+}  // namespace seqlink::session

@@ -1,0 +1,282 @@
+// The frames of an active connection. Acks and keepalives are piggybacked on any record; has_output says when
+// one is worth a packet.
+#include <algorithm>
+#include <bit>
+
+#include "common/log.h"
+#include "common/result.h"
+#include "session/peer.h"
+
+namespace seqlink::session {
+namespace {
+
+ResetReason get_reset_reason(const wire::Close& close) {
+  if (close.cause == wire::Close::Cause::message_too_large) return ResetReason::message_too_large;
+  if (close.cause == wire::Close::Cause::delivery_abandoned) return ResetReason::delivery_abandoned;
+  return ResetReason::peer_closed;
+}
+
+void add_sample(LatencyHistogram& histogram, Duration latency) {
+  const auto bound_count =
+      static_cast<std::uint64_t>((latency - Duration(1)) / LatencyHistogram::kFirstBound);
+  ++histogram.counts[std::min<std::size_t>(std::bit_width(bound_count), histogram.counts.size() - 1)];
+  histogram.sum += latency;
+}
+
+constexpr auto has_credited_message = [](const ChannelState& channel) {
+  return channel.sender.has_credited_message();
+};
+constexpr auto is_replaying = [](const ChannelState& channel) { return channel.sender.is_replaying(); };
+
+}  // namespace
+
+void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now) {
+  const bool was_streaming = connection == active_.id && is_streaming();
+  if (connection == active_.id) {
+    last_heard_at_ = now;
+    active_.is_adopted = true;
+  }
+  while (!frames.empty() && (connection == active_.id || find_candidate(connection) != nullptr)) {
+    const wire::Bytes input = frames;
+    const Result<void> result = wire::decode_frame(frames).and_then([&](const wire::Frame& frame) {
+      if (wire::is_handshake_frame(frame))
+        return handle_handshake_frame(connection, frame, input.first(input.size() - frames.size()), now);
+      // On another connection, it belongs to a session that has ended or to a first flight that was not
+      // taken.
+      return connection == active_.id ? handle_session_frame(frame, now) : Result<void>();
+    });
+    if (!result) {
+      ++counters_.protocol_errors;
+      SEQLINK_LOG(warning, "{}: protocol error from {}: {}", settings_.local_name, peer_name_,
+                  result.error().message);
+      close_connection(connection, result.error(), now);
+    }
+  }
+  if (active_.pacer) update_pacer();
+  if (was_streaming && connection == active_.id && !active_.is_resume_pending) return;
+  send_pending_resume(now);
+  update_dial();
+}
+
+Result<void> Peer::handle_session_frame(const wire::Frame& frame, TimePoint now) {
+  if (!is_streaming()) {
+    const auto* resume = std::get_if<wire::Resume>(&frame);
+    if (resume == nullptr || (resume->is_early != 0 && !active_.accepts_early_resume)) return {};
+    return handle_resume(*resume, now);
+  }
+  if (const auto* data = std::get_if<wire::Data>(&frame)) {
+    if (!settings_.limits.allows_message(data->channel, data->payload_size, data->metadata_size)) {
+      reset_session(ResetReason::message_too_large, Disposal::keep_as_spare, now);
+      return {};
+    }
+    ReceiveChannel& receiver = use_channel(*current_, data->channel).receiver;
+    if (active_.is_resume_pending && !receiver.try_grant_early_credit(*data)) {
+      active_.is_skipping_early_message = true;
+      return {};
+    }
+    active_.is_skipping_early_message = false;
+    ++current_->received_fragment_count;
+    return receiver.handle_data(*data, settings_.payload_alignment_bytes);
+  }
+  if (const auto* ack = std::get_if<wire::Ack>(&frame)) {
+    SendChannel& sender = use_channel(*current_, ack->channel).sender;
+    if (ack->delivered > sender.get_confirmed()) current_->transmit_stall = {};
+    SEQLINK_RETURN_IF_ERROR(sender.handle_ack(*ack));
+    update_sender(sender, now);
+    return {};
+  }
+  if (const auto* continuation = std::get_if<wire::Continuation>(&frame)) {
+    if (active_.is_resume_pending && active_.is_skipping_early_message) return {};
+    ++current_->received_fragment_count;
+    return use_channel(*current_, continuation->channel).receiver.handle_continuation(continuation->fragment);
+  }
+  return handle_control_frame(frame, now);
+}
+
+Result<void> Peer::handle_control_frame(const wire::Frame& frame, TimePoint now) {
+  if (const auto* keepalive = std::get_if<wire::Keepalive>(&frame)) {
+    peer_dispatch_stall_ = std::chrono::milliseconds(keepalive->dispatch_stall_ms);
+    peer_standing_credit_bytes_ = keepalive->standing_credit_bytes;
+    record_arrivals(keepalive->fragment_count);
+  } else if (const auto* ack_request = std::get_if<wire::AckRequest>(&frame)) {
+    use_channel(*current_, ack_request->channel).receiver.handle_ack_request(ack_request->sequence);
+  } else if (const auto* request = std::get_if<wire::CreditRequest>(&frame)) {
+    const wire::MessageLimits& limits = settings_.limits;
+    if (request->needed_bytes >
+        get_message_cost(std::size_t{limits.payload_bytes[request->channel]} + limits.metadata_bytes)) {
+      reset_session(ResetReason::message_too_large, Disposal::keep_as_spare, now);
+      return {};
+    }
+    ReceiveChannel& receiver = use_channel(*current_, request->channel).receiver;
+    receiver.handle_credit_request(*request, liveness_);
+    if (receiver.get_account().is_waiting()) request_ping();
+  } else if (const auto* credit_return = std::get_if<wire::CreditReturn>(&frame)) {
+    return use_channel(*current_, credit_return->channel)
+        .receiver.handle_credit_return(credit_return->returned_bytes);
+  } else if (const auto* ping = std::get_if<wire::Ping>(&frame)) {
+    active_.unanswered_ping = *ping;
+  } else if (const auto* pong = std::get_if<wire::Pong>(&frame)) {
+    if (!liveness_.handle_pong(*pong))
+      return wire::make_protocol_error("PONG {} answers no PING", pong->identifier);
+    timers_.stop_timer(Timer::pong);
+    if (active_.pacer) active_.pacer->handle_pong(*pong, now);
+    handle_wakeup(now);
+  } else if (const auto* close = std::get_if<wire::Close>(&frame)) {
+    reset_session(get_reset_reason(*close), Disposal::keep_as_spare, now);
+  } else if (!std::holds_alternative<wire::Idle>(frame)) {
+    return wire::make_protocol_error("frame of type {} after the handshake", frame.index());
+  }
+  return {};
+}
+
+Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
+  if (active_.state != ActiveConnection::State::awaiting_resume)
+    return wire::make_protocol_error("RESUME before ACCEPT");
+  std::size_t backlog_bytes = 0;
+  for (Channel index = 0; index < kChannelCount; ++index) {
+    const wire::ChannelPosition& position = resume.channels[index];
+    if (current_->channels.find_channel(index) == nullptr && position.credit_bytes == 0) continue;
+    SendChannel& sender = use_channel(*current_, index).sender;
+    SEQLINK_RETURN_IF_ERROR(sender.resume_at(position));
+    backlog_bytes += sender.get_account().get_used_bytes();
+  }
+  active_.state = ActiveConnection::State::streaming;
+  record_arrivals(resume.fragment_count);
+  current_->written_fragment_count = resume.fragment_count;
+  peer_standing_credit_bytes_ = resume.standing_credit_bytes;
+  if (settings_.is_client) peer_record_token_ = resume.record_token;
+  may_send_early_data_ = true;
+  silence_ = {};
+  liveness_.set_silent(false);
+  liveness_.set_responsive(true);
+  timers_.stop_timer(Timer::resume);
+  for (const Timer timer : {Timer::keepalive, Timer::credit_return}) timers_.start_timer(timer, now);
+  // A dial of the controller that has not been answered yet could only displace this connection.
+  if (handshake_.is_controller()) close_candidates({Candidate::State::requested});
+
+  if (std::exchange(last_established_connection_, active_.id) != active_.id) ++counters_.handshakes;
+  counters_.max_handshake_duration = std::max(counters_.max_handshake_duration, now - active_.started_at);
+  if (resume.is_early == 0)
+    min_round_trip_time_ =
+        std::min(min_round_trip_time_.value_or(Duration::max()), now - active_.requested_at);
+  ++current_->connection.connection_count;
+  current_->connection.established_at = now;
+  set_connection_state(
+      current_->channels.has_channel(is_replaying) ? ConnectionState::replaying : ConnectionState::connected,
+      now);
+  if (backlog_bytes > ReplayWindow::kMinBatchBytes && has_recent_outage(now)) {
+    active_.pacer = std::make_unique<ReplayPacer>(*settings_.replay_window, host_,
+                                                  min_round_trip_time_.value_or(Duration::zero()),
+                                                  get_tick_interval(settings_), resume.clock_ns, now);
+  }
+  handle_wakeup(now);
+  return {};
+}
+
+void Peer::record_arrivals(std::uint64_t fragment_count) {
+  if (std::exchange(current_->arrived_fragment_count, fragment_count) < fragment_count)
+    current_->transmit_stall = {};
+}
+
+void Peer::update_sender(SendChannel& sender, TimePoint now) {
+  if (const auto latency = sender.take_latency_sample(now))
+    add_sample(counters_.confirmation_latency, *latency);
+  if (!sender.has_refusal()) return;
+  const bool was_waiting = sender.get_account().is_waiting();
+  if (sender.try_end_refusal(liveness_, now)) current_->has_writable_event = true;
+  if (!was_waiting && sender.get_account().is_waiting()) request_ping();
+}
+
+void Peer::update_receiver(ReceiveChannel& receiver) {
+  if (!receiver.has_credit_request()) return;
+  const bool was_waiting = receiver.get_account().is_waiting();
+  receiver.serve_credit_request(liveness_);
+  if (!was_waiting && receiver.get_account().is_waiting()) request_ping();
+}
+
+void Peer::update_pacer() {
+  using Backlog = ReplayPacer::Backlog;
+  const ChannelList& channels = current_->channels;
+  Backlog backlog = Backlog::empty;
+  if (channels.has_channel(
+          [](const ChannelState& channel) { return channel.sender.has_unwritten_message(); }))
+    backlog = channels.has_channel(has_credited_message) ? Backlog::writable : Backlog::without_credit;
+  active_.pacer->update_backlog(backlog);
+  if (active_.pacer->is_finished()) active_.pacer.reset();
+}
+
+bool Peer::has_output() const {
+  if (!is_streaming()) return false;
+  if (active_.is_keepalive_urgent || active_.is_ping_pending || active_.unanswered_ping) return true;
+  if (active_.pacer && active_.pacer->needs_ping()) return true;
+  const bool may_write = !active_.pacer || active_.pacer->may_write();
+  return current_->channels.has_channel([may_write](const ChannelState& channel) {
+    return (may_write && channel.sender.has_credited_message()) || channel.sender.has_request() ||
+           channel.receiver.is_ack_urgent();
+  });
+}
+
+void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
+  ChannelList& channels = current_->channels;
+  active_.has_written_since_tick = true;
+  write_control_frames(writer, now);
+  while (writer.get_free_size() >= SendChannel::kMinWriteBytes &&
+         (!active_.pacer || active_.pacer->may_write())) {
+    ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
+    if (channel == nullptr) break;
+    const auto [cost, is_replay] = channel->sender.write_fragment(writer, now);
+    channels.charge_channel(Resource::connection, *channel, cost, settings_.channel_weights[channel->index]);
+    ++current_->written_fragment_count;
+    if (is_replay) ++counters_.messages_replayed;
+    if (active_.pacer) active_.pacer->add_written_bytes(cost);
+  }
+  if (active_.pacer) update_pacer();
+  // The frames that these messages have caused share their record if they fit.
+  if (writer.get_free_size() >= SendChannel::kMinWriteBytes) {
+    for (ChannelState& channel : channels) {
+      if (channel.sender.has_request()) channel.sender.write_requests(writer);
+    }
+    if (active_.pacer && active_.pacer->needs_ping()) write_ping(writer, now);
+  }
+  if (current_->connection.state == ConnectionState::replaying && !channels.has_channel(is_replaying))
+    set_connection_state(ConnectionState::connected, now);
+}
+
+void Peer::write_control_frames(wire::FrameWriter& writer, TimePoint now) {
+  for (ChannelState& channel : current_->channels) {
+    channel.receiver.write_ack(writer);
+    channel.sender.write_requests(writer);
+  }
+  if (active_.is_keepalive_pending) {
+    const wire::Keepalive keepalive{
+        static_cast<std::uint32_t>(dispatch_stall_ / std::chrono::milliseconds(1)),
+        settings_.inbox_budget->get_share_bytes(0), current_->received_fragment_count};
+    if (std::exchange(active_.sent_keepalive, keepalive) == keepalive) {
+      writer.write_frame(wire::Idle{});
+    } else {
+      writer.write_frame(keepalive);
+    }
+    active_.is_keepalive_pending = active_.is_keepalive_urgent = false;
+  }
+  if (active_.is_ping_pending) write_ping(writer, now);
+  if (active_.unanswered_ping) {
+    // A handler that has run this long may never return.
+    constexpr Duration kBlockedHandlerTime = std::chrono::seconds(1);
+    wire::Pong pong{std::exchange(active_.unanswered_ping, std::nullopt)->identifier, 0,
+                    wire::to_clock_ns(now)};
+    for (Channel index = 0; index < kChannelCount && dispatch_stall_ < kBlockedHandlerTime; ++index) {
+      if (!current_->is_paused(index)) pong.ready_channels |= 1U << index;
+    }
+    writer.write_frame(pong);
+  }
+}
+
+void Peer::write_ping(wire::FrameWriter& writer, TimePoint now) {
+  const wire::Ping ping = liveness_.make_ping(now);
+  writer.write_frame(ping);
+  active_.is_ping_pending = false;
+  if (active_.pacer) active_.pacer->handle_ping_written(ping.identifier);
+  start_pong_timer(now);
+}
+
+}  // namespace seqlink::session

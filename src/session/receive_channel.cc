@@ -1,0 +1,203 @@
+#include "session/receive_channel.h"
+
+namespace seqlink::session {
+namespace {
+
+std::size_t get_data_cost(const wire::Data& data) {
+  return get_message_cost(std::size_t{data.metadata_size} + data.payload_size);
+}
+
+}  // namespace
+
+wire::ChannelPosition ReceiveChannel::take_position() {
+  account_.grow_partially(0);
+  acked_ = delivered_;
+  return {get_received(), delivered_, partial_ ? partial_->offset : 0, take_grant()};
+}
+
+void ReceiveChannel::revoke_credit() {
+  granted_bytes_ = needed_bytes_ = 0;
+  prompt_ack_end_ = {};
+  account_.cancel_wait();
+  return_surplus();
+}
+
+bool ReceiveChannel::try_grant_early_credit(const wire::Data& data) {
+  account_.grow_partially(0);
+  if (partial_ || data.sequence != get_received().get_next() || get_data_cost(data) > get_grantable_bytes()) {
+    return false;
+  }
+  granted_bytes_ += get_data_cost(data);
+  return true;
+}
+
+Result<void> ReceiveChannel::handle_data(const wire::Data& data, std::size_t alignment_bytes) {
+  const SequenceNumber expected = get_received().get_next();
+  if (partial_ || data.sequence != expected) {
+    return wire::make_protocol_error("sequence {} on channel {}, expected {}{}", data.sequence.value,
+                                     data.channel, partial_ ? "the rest of " : "", expected.value);
+  }
+  const std::size_t cost = get_data_cost(data);
+  if (cost > granted_bytes_) {
+    return wire::make_protocol_error("a message of cost {} on channel {} exceeds the credit {}", cost,
+                                     data.channel, granted_bytes_);
+  }
+  const std::size_t part_size = data.metadata_size > 0 ? data.metadata_size : data.payload_size;
+  if (data.fragment.size() > part_size || data.fragment.empty() != (part_size == 0)) {
+    return wire::make_protocol_error("a first fragment of {} bytes on channel {} starts a part of {} bytes",
+                                     data.fragment.size(), data.channel, part_size);
+  }
+  Entry entry{.cost = static_cast<std::uint32_t>(cost)};
+  entry.message.header = MessageHeader(data.header);
+  entry.message.channel = data.channel;
+  entry.message.call_tag.value = data.call_tag;
+  PayloadBuffer payload(data.payload_size, data.payload_size >= alignment_bytes ? alignment_bytes : 1);
+  if (data.metadata_size > 0 || data.fragment.size() < data.payload_size) {
+    partial_ = std::make_unique<PartialMessage>(
+        PartialMessage{PayloadBuffer(data.metadata_size), std::move(payload), std::move(entry)});
+  } else {
+    std::copy(data.fragment.begin(), data.fragment.end(), payload.get_bytes().begin());
+    entry.message.payload = std::move(payload).to_payload();
+    entries_.push_back(std::move(entry));
+  }
+  // After the allocations, so that std::bad_alloc leaves nothing behind.
+  granted_bytes_ -= cost;
+  account_.add_used_bytes(cost);
+  return partial_ ? handle_continuation(data.fragment) : Result<void>();
+}
+
+Result<void> ReceiveChannel::handle_continuation(wire::Bytes fragment) {
+  if (!partial_)
+    return wire::make_protocol_error("CONTINUATION on channel {} without DATA", account_.get_channel());
+  auto& [metadata, payload, entry, offset] = *partial_;
+  const std::size_t metadata_size = metadata.get_bytes().size();
+  const wire::MutableBytes rest = offset < metadata_size
+                                      ? metadata.get_bytes().subspan(offset)
+                                      : payload.get_bytes().subspan(offset - metadata_size);
+  if (fragment.size() > rest.size()) {
+    return wire::make_protocol_error("a fragment of {} bytes on channel {} exceeds the remaining {}",
+                                     fragment.size(), account_.get_channel(), rest.size());
+  }
+  std::copy(fragment.begin(), fragment.end(), rest.begin());
+  offset += fragment.size();
+  account_.record_progress();
+  if (get_message_cost(offset) < entry.cost) return {};
+  entry.message.metadata = std::move(metadata).to_payload();
+  entry.message.payload = std::move(payload).to_payload();
+  // If push_back throws, the message is neither partial nor counted, and the next connection replays it.
+  const std::unique_ptr<PartialMessage> completed = std::move(partial_);
+  const std::size_t cost = entry.cost;
+  account_.remove_used_bytes(cost);
+  entries_.push_back(std::move(entry));
+  account_.add_used_bytes(cost);
+  return {};
+}
+
+void ReceiveChannel::handle_credit_request(const wire::CreditRequest& request, const PeerLiveness& peer) {
+  // Frames are ordered, so granted_bytes_ is the sender's credit plus the grants still on their way to it.
+  needed_bytes_ =
+      request.needed_bytes > granted_bytes_ ? static_cast<std::uint32_t>(request.needed_bytes) : 0;
+  serve_credit_request(peer);
+  // Credit that is too small for the message would only keep memory from other senders.
+  if (account_.get_capacity() < account_.get_used_bytes() + needed_bytes_) return;
+  // Twice the backlog lets the next burst of this size start without a round trip.
+  constexpr std::size_t kMaxBacklogBytes = std::size_t{8} << 20;
+  account_.grow_partially(account_.get_used_bytes() + 2 * std::min(request.backlog_bytes, kMaxBacklogBytes));
+}
+
+Result<void> ReceiveChannel::handle_credit_return(std::size_t returned_bytes) {
+  if (returned_bytes > granted_bytes_) {
+    return wire::make_protocol_error("returned_bytes {} exceeds the credit {}", returned_bytes,
+                                     granted_bytes_);
+  }
+  granted_bytes_ -= returned_bytes;
+  return_surplus();
+  return {};
+}
+
+void ReceiveChannel::serve_credit_request(const PeerLiveness& peer) {
+  if (needed_bytes_ == 0) return account_.cancel_wait();
+  const auto try_grow = [this] {
+    AllocationPriority priority = AllocationPriority::window;
+    if (entries_.size() == 1 && !is_paused_) priority = AllocationPriority::second_message;
+    if (entries_.empty()) priority = AllocationPriority::first_message;
+    return account_.try_grow(account_.get_used_bytes() + needed_bytes_, priority);
+  };
+  // A channel that holds messages waits for their release first.
+  if (!account_.is_waiting() && (try_grow() || !entries_.empty())) return;
+  const auto result = account_.wait_for_capacity(needed_bytes_, needed_bytes_,
+                                                 is_paused_ ? std::nullopt : peer.get_alive_time(),
+                                                 peer.get_wakeup_handler());
+  SEQLINK_ASSERT(result != MemoryAccount::WaitResult::dismissed);
+}
+
+std::size_t ReceiveChannel::take_grant() {
+  const std::size_t grant_bytes = get_grantable_bytes();
+  granted_bytes_ += grant_bytes;
+  if (needed_bytes_ > 0 && granted_bytes_ >= needed_bytes_) {
+    needed_bytes_ = 0;
+    account_.cancel_wait();
+  }
+  return grant_bytes;
+}
+
+void ReceiveChannel::write_ack(wire::FrameWriter& writer) {
+  const std::size_t grant_bytes = take_grant();
+  if (std::exchange(acked_, delivered_) != delivered_ || grant_bytes > 0) {
+    writer.write_frame(wire::Ack{account_.get_channel(), delivered_, grant_bytes});
+  }
+}
+
+void ReceiveChannel::handle_tick(const PeerLiveness& peer, bool is_connected, Duration elapsed,
+                                 TimePoint now) {
+  if (delivered_ == dispatched_ || is_paused_) {
+    delivery_stall_.reset();
+  } else {
+    delivery_stall_ = delivery_stall_ ? *delivery_stall_ + elapsed : Duration::zero();
+  }
+  // The share follows the number of sessions.
+  if (!is_connected ||
+      account_.get_share_bytes() > account_.get_budget().get_share_bytes(account_.get_channel())) {
+    if (needed_bytes_ == 0) return_surplus();
+  } else {
+    account_.grow_partially(0);
+  }
+  if (partial_ && !is_connected && peer.is_silent()) discard_partial_message();
+  account_.handle_tick(now, peer.is_responsive());
+}
+
+SequenceNumber ReceiveChannel::take_message(Message& message) {
+  message = std::move(entries_[dispatched_.value - delivered_.value].message);
+  return dispatched_ = dispatched_.get_next();
+}
+
+void ReceiveChannel::release_message(SequenceNumber sequence) {
+  SEQLINK_ASSERT(sequence > delivered_, "sequence {} delivered {}", sequence.value, delivered_.value);
+  SEQLINK_ASSERT(sequence <= dispatched_, "sequence {} dispatched {}", sequence.value, dispatched_.value);
+  entries_[sequence.value - delivered_.value - 1].is_released = true;
+  while (!entries_.empty() && entries_[0].is_released) {
+    account_.remove_used_bytes(entries_.pop_front().cost);
+    delivered_ = delivered_.get_next();
+    delivery_stall_.reset();
+  }
+  if (account_.is_closed() || account_.is_over_allowance()) return_surplus();
+}
+
+void ReceiveChannel::discard_undispatched() {
+  while (dispatched_ < get_received()) {
+    Message message;
+    release_message(take_message(message));
+  }
+}
+
+void ReceiveChannel::discard_partial_message() {
+  account_.remove_used_bytes(std::exchange(partial_, nullptr)->entry.cost);
+  return_surplus();
+}
+
+void ReceiveChannel::close_channel(TimePoint now) {
+  if (partial_) discard_partial_message();
+  account_.close_account(now);
+}
+
+}  // namespace seqlink::session

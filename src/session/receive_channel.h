@@ -1,0 +1,100 @@
+// The receiving half of one channel of one session: credit, reassembly and the inbox. Guarded like its Peer.
+//
+// Credit belongs to a connection. A partly received message outlives it, so that a large message makes
+// progress however often connections fail.
+//
+// Invariants: delivered <= dispatched <= received; granted credit + used bytes <= the account's capacity.
+#pragma once
+
+#include "common/ring_queue.h"
+#include "session/memory_budget.h"
+#include "session/peer_liveness.h"
+
+namespace seqlink::session {
+
+class ReceiveChannel {
+ public:
+  ReceiveChannel(MemoryBudget& budget, Channel channel) : account_(budget, channel) {}
+
+  // The active connection. A function that fails changes nothing. Callers check the message limits first.
+
+  // Returns the position for a Resume, and counts its credit as granted.
+  [[nodiscard]] wire::ChannelPosition take_position();
+  void revoke_credit();
+  // Grants the credit for a message of the dialer's first flight, if it is the next one and fits in the
+  // share.
+  [[nodiscard]] bool try_grant_early_credit(const wire::Data& data);
+  [[nodiscard]] Result<void> handle_data(const wire::Data& data, std::size_t alignment_bytes);
+  [[nodiscard]] Result<void> handle_continuation(wire::Bytes fragment);
+  void handle_ack_request(SequenceNumber sequence) { prompt_ack_end_ = sequence; }
+  void handle_credit_request(const wire::CreditRequest& request, const PeerLiveness& peer);
+  [[nodiscard]] Result<void> handle_credit_return(std::size_t returned_bytes);
+  // Looks for the memory for which the sender waits, if any.
+  void serve_credit_request(const PeerLiveness& peer);
+  [[nodiscard]] bool has_credit_request() const { return needed_bytes_ > 0; }
+  // Whether write_ack has a frame that deserves a packet of its own.
+  [[nodiscard]] bool is_ack_urgent() const {
+    if (acked_ < std::min(delivered_, prompt_ack_end_)) return true;
+    if (needed_bytes_ > 0) return granted_bytes_ + get_grantable_bytes() >= needed_bytes_;
+    return get_grantable_bytes() > account_.get_capacity() / 4;
+  }
+  void write_ack(wire::FrameWriter& writer);
+  void handle_tick(const PeerLiveness& peer, bool is_connected, Duration elapsed, TimePoint now);
+
+  // The application.
+
+  [[nodiscard]] bool can_dispatch() const { return dispatched_ < get_received() && !is_paused_; }
+  // Precondition: can_dispatch(). Returns the sequence number of `message`.
+  SequenceNumber take_message(Message& message);
+  void release_message(SequenceNumber sequence);
+  // The messages were never acked, so the sender's notice lists them. Precondition: the channel is closed.
+  void discard_undispatched();
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  void close_channel(TimePoint now);
+
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // The oldest message that is received and not released, or 0.
+  [[nodiscard]] SequenceNumber get_oldest_held() const {
+    return entries_.empty() ? SequenceNumber{} : delivered_.get_next();
+  }
+  // How long the oldest dispatched message has been the oldest, in whole ticks. 0 while the channel is
+  // paused.
+  [[nodiscard]] Duration get_delivery_stall() const { return delivery_stall_.value_or(Duration::zero()); }
+  [[nodiscard]] const MemoryAccount& get_account() const { return account_; }
+
+ private:
+  struct Entry {
+    Message message;  // Moved out at dispatch.
+    std::uint32_t cost = 0;
+    bool is_released = false;
+  };
+
+  struct PartialMessage {
+    PayloadBuffer metadata;
+    PayloadBuffer payload;
+    Entry entry;
+    std::size_t offset = 0;
+  };
+
+  [[nodiscard]] SequenceNumber get_received() const { return {delivered_.value + entries_.size()}; }
+  [[nodiscard]] std::size_t get_grantable_bytes() const {
+    return account_.get_capacity() - granted_bytes_ - account_.get_used_bytes();
+  }
+  [[nodiscard]] std::size_t take_grant();
+  void return_surplus() { account_.shrink_to(granted_bytes_ + account_.get_used_bytes()); }
+  void discard_partial_message();
+
+  RingQueue<Entry> entries_;  // Sequence numbers from delivered_ + 1.
+  SequenceNumber delivered_;
+  SequenceNumber dispatched_;
+  SequenceNumber acked_;            // The last delivered_ that was sent to the peer.
+  SequenceNumber prompt_ack_end_;   // The peer's last AckRequest.
+  std::size_t granted_bytes_ = 0;   // Granted and not yet used or returned.
+  std::uint32_t needed_bytes_ = 0;  // What the sender waits for, or 0.
+  bool is_paused_ = false;
+  std::unique_ptr<PartialMessage> partial_;
+  MemoryAccount account_;
+  std::optional<Duration> delivery_stall_;  // Empty until a tick has seen the oldest dispatched message.
+};
+
+}  // namespace seqlink::session

@@ -1,0 +1,156 @@
+#include "session/send_channel.h"
+
+namespace seqlink::session {
+
+bool SendChannel::try_accept_message(const Message& message, const PeerLiveness& peer) {
+  const std::size_t cost = get_message_cost(message);
+  const bool is_accepted = quota_.try_admit_message(cost, peer);
+  if (is_accepted) messages_.push_back(message);
+  // A delayed ack would hold memory that this sender or another one needs.
+  constexpr std::size_t kLargeMessageBytes = 256 << 10;
+  if (!is_accepted || cost > kLargeMessageBytes || get_account().needs_ping()) request_confirmation();
+  return is_accepted;
+}
+
+bool SendChannel::try_end_refusal(const PeerLiveness& peer, TimePoint now) {
+  const bool has_ended = quota_.try_end_refusal(peer, now);
+  if (has_refusal()) request_confirmation();
+  return has_ended;
+}
+
+ResetNotice::ChannelNotice SendChannel::take_unconfirmed() {
+  ResetNotice::ChannelNotice notice{.last_confirmed = confirmed_};
+  notice.unconfirmed.reserve(messages_.size());
+  for (SequenceNumber sequence = confirmed_.get_next(); !messages_.empty(); sequence = sequence.get_next()) {
+    const auto state = sequence <= started_ ? DeliveryState::maybe_delivered : DeliveryState::never_sent;
+    notice.unconfirmed.push_back({sequence, state, messages_.pop_front()});
+  }
+  quota_.release_messages(notice.unconfirmed.size(), get_account().get_used_bytes());
+  return notice;
+}
+
+Result<void> SendChannel::resume_at(const wire::ChannelPosition& position) {
+  const auto [received, delivered, partial_bytes, credit_bytes] = position;
+  if (confirmed_ > delivered || delivered > received || received > started_) {
+    return wire::make_protocol_error(
+        "RESUME on channel {} has delivered {} and received {}, outside {} to {}", get_channel(),
+        delivered.value, received.value, confirmed_.value, started_.value);
+  }
+  if (partial_bytes > 0 && (received == started_ ||
+                            partial_bytes >= get_message_cost(messages_[received.value - confirmed_.value]) -
+                                                 kMessageOverheadBytes)) {
+    return wire::make_protocol_error("RESUME on channel {} has partial_bytes {}, which exceeds message {}",
+                                     get_channel(), partial_bytes, received.value + 1);
+  }
+  cursor_ = {.written = received,
+             .credit_bytes = credit_bytes,
+             .offset = static_cast<std::uint32_t>(partial_bytes),
+             .is_continuing = partial_bytes > 0,
+             .replay_end = get_last_accepted()};
+  trim_confirmed_messages(delivered);
+  return {};
+}
+
+Result<void> SendChannel::handle_ack(const wire::Ack& ack) {
+  if (ack.delivered < confirmed_ || ack.delivered > cursor_.written) {
+    return wire::make_protocol_error("ack {} on channel {} is outside {} to {}", ack.delivered.value,
+                                     ack.channel, confirmed_.value, cursor_.written.value);
+  }
+  cursor_.credit_bytes += ack.added_credit_bytes;
+  trim_confirmed_messages(ack.delivered);
+  return {};
+}
+
+void SendChannel::trim_confirmed_messages(SequenceNumber delivered) {
+  const std::size_t count = delivered.value - confirmed_.value;
+  if (count == 0) return;
+  std::size_t cost = 0;
+  for (std::size_t index = 0; index < count; ++index) cost += get_message_cost(messages_.pop_front());
+  confirmed_ = delivered;
+  quota_.release_messages(count, cost);
+}
+
+void SendChannel::write_requests(wire::FrameWriter& writer) {
+  if (needs_ack_request()) {
+    cursor_.sent_ack_request = ack_requested_;
+    writer.write_frame(wire::AckRequest{get_channel(), ack_requested_});
+  }
+  if (cursor_.credit_return_bytes > 0) {
+    writer.write_frame(wire::CreditReturn{get_channel(), std::exchange(cursor_.credit_return_bytes, 0)});
+  }
+  if (needs_credit_request()) {
+    cursor_.has_requested_credit = true;
+    writer.write_frame(wire::CreditRequest{get_channel(), get_message_cost(get_next_message()),
+                                           get_account().get_used_bytes()});
+  }
+}
+
+SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writer, TimePoint now) {
+  const SequenceNumber sequence = cursor_.written.get_next();
+  const Message& message = get_next_message();
+  const wire::Bytes metadata = message.metadata.get_bytes();
+  const wire::Bytes payload = message.payload.get_bytes();
+  const wire::Bytes rest = cursor_.offset < metadata.size()
+                               ? metadata.subspan(cursor_.offset)
+                               : payload.subspan(cursor_.offset - metadata.size());
+  const wire::Bytes fragment =
+      rest.first(std::min(rest.size(), writer.get_free_size() - wire::kMaxDataOverheadBytes));
+  const bool is_replay =
+      cursor_.offset == 0 ? sequence <= started_ : std::exchange(cursor_.is_continuing, false);
+  if (cursor_.offset > 0) {
+    writer.write_frame(wire::Continuation{get_channel(), fragment});
+  } else {
+    cursor_.credit_bytes -= get_message_cost(message);
+    cursor_.min_credit_bytes = std::min(cursor_.min_credit_bytes, cursor_.credit_bytes);
+    cursor_.has_requested_credit = false;
+    started_ = std::max(started_, sequence);
+    constexpr std::uint64_t kSampleInterval = 16;
+    if (sequence.value % kSampleInterval == 1 && sampled_.value == 0 && !is_replay) {
+      sampled_ = sequence;
+      sampled_at_ = now;
+    }
+    writer.write_frame(wire::Data{
+        get_channel(), sequence, message.call_tag.value, static_cast<std::uint32_t>(metadata.size()),
+        static_cast<std::uint32_t>(payload.size()), message.header.get_bytes(), fragment});
+  }
+  cursor_.offset += fragment.size();
+  if (cursor_.offset == metadata.size() + payload.size()) {
+    cursor_.offset = 0;
+    cursor_.written = sequence;
+  }
+  quota_.get_account().record_progress();
+  return {get_message_cost(fragment.size()), is_replay};
+}
+
+std::size_t SendChannel::write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes,
+                                              TimePoint now) {
+  // A message's cost covers the frames of its metadata and of its payload.
+  static_assert(kMessageOverheadBytes >= 2 * wire::kMaxDataOverheadBytes);
+  cursor_ = {.written = confirmed_, .credit_bytes = std::min(credit_bytes, writer.get_free_size())};
+  std::size_t replay_count = 0;
+  while (has_credited_message()) replay_count += write_fragment(writer, now).is_replay ? 1 : 0;
+  return replay_count;
+}
+
+void SendChannel::return_unused_credit(std::size_t standing_bytes) {
+  if (cursor_.min_credit_bytes > standing_bytes) {
+    const std::size_t unused_bytes = cursor_.min_credit_bytes - standing_bytes;
+    cursor_.credit_bytes -= unused_bytes;
+    cursor_.credit_return_bytes += unused_bytes;
+    cursor_.has_requested_credit = false;  // A request that counted on that credit is repeated.
+  }
+  cursor_.min_credit_bytes = cursor_.credit_bytes;
+}
+
+void SendChannel::handle_tick(const PeerLiveness& peer, TimePoint now) {
+  quota_.handle_tick(peer, now);
+  if (get_account().is_borrowing() && get_account().get_budget().is_contended()) request_confirmation();
+}
+
+std::optional<Duration> SendChannel::take_latency_sample(TimePoint now) {
+  if (sampled_.value == 0 || confirmed_ < sampled_) return std::nullopt;
+  sampled_ = {};
+  return std::max(Duration::zero(), now - sampled_at_);
+}
+
+}  // namespace seqlink::session

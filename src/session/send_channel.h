@@ -1,0 +1,103 @@
+// The sending half of one channel of one session: the unconfirmed messages, and their position and credit on
+// the active connection. Guarded like its Peer.
+//
+// Invariant: confirmed <= written <= started <= last accepted.
+#pragma once
+
+#include "common/ring_queue.h"
+#include "seqlink/status.h"
+#include "session/send_quota.h"
+
+namespace seqlink::session {
+
+class SendChannel {
+ public:
+  struct WrittenFragment {
+    std::size_t cost = 0;
+    bool is_replay =
+        false;  // The first fragment, on this connection, of a message that another one has carried.
+  };
+
+  // A record with less free space is full.
+  static constexpr std::size_t kMinWriteBytes = wire::kMaxDataOverheadBytes + 256;
+
+  SendChannel(MemoryBudget& budget, Channel channel) : quota_(budget, channel) {}
+
+  // The application.
+
+  [[nodiscard]] bool try_accept_message(const Message& message, const PeerLiveness& peer);
+  // Returns true if refused senders should retry.
+  [[nodiscard]] bool try_end_refusal(const PeerLiveness& peer, TimePoint now);
+  void request_confirmation() { ack_requested_ = get_last_accepted(); }
+  void close_channel(TimePoint now) { quota_.get_account().close_account(now); }
+  [[nodiscard]] ResetNotice::ChannelNotice take_unconfirmed();
+
+  // The active connection. A function that fails changes nothing.
+
+  [[nodiscard]] Result<void> resume_at(const wire::ChannelPosition& position);
+  [[nodiscard]] Result<void> handle_ack(const wire::Ack& ack);
+  [[nodiscard]] bool has_unwritten_message() const { return cursor_.written < get_last_accepted(); }
+  [[nodiscard]] bool has_credited_message() const {
+    return has_unwritten_message() &&
+           (cursor_.offset > 0 || get_message_cost(get_next_message()) <= cursor_.credit_bytes);
+  }
+  // Whether write_requests has a frame that deserves a packet of its own.
+  [[nodiscard]] bool has_request() const { return needs_ack_request() || needs_credit_request(); }
+  void write_requests(wire::FrameWriter& writer);
+  // Precondition: has_credited_message(), and kMinWriteBytes of space.
+  WrittenFragment write_fragment(wire::FrameWriter& writer, TimePoint now);
+  // Writes as many whole unconfirmed messages as fit, before the peer's Resume says which of them it needs.
+  // Returns how many of them another connection has carried.
+  std::size_t write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes, TimePoint now);
+  // Returns the credit above `standing_bytes` that has stayed unused since the last call.
+  void return_unused_credit(std::size_t standing_bytes);
+  void handle_tick(const PeerLiveness& peer, TimePoint now);
+  // Returns the time from the first write of the sampled message to `now`, once that message is confirmed.
+  [[nodiscard]] std::optional<Duration> take_latency_sample(TimePoint now);
+
+  [[nodiscard]] SequenceNumber get_confirmed() const { return confirmed_; }
+  [[nodiscard]] SequenceNumber get_last_accepted() const { return {confirmed_.value + messages_.size()}; }
+  [[nodiscard]] bool has_unstarted_message() const { return started_ < get_last_accepted(); }
+  [[nodiscard]] bool has_message_in_flight() const { return confirmed_ < started_; }
+  // Whether a message that was queued before this connection is still unwritten.
+  [[nodiscard]] bool is_replaying() const { return cursor_.written < cursor_.replay_end; }
+  [[nodiscard]] std::size_t get_credit_bytes() const { return cursor_.credit_bytes; }
+  [[nodiscard]] bool has_refusal() const { return quota_.has_refusal(); }
+  [[nodiscard]] const MemoryAccount& get_account() const { return quota_.get_account(); }
+
+ private:
+  struct Cursor {
+    SequenceNumber written;  // Messages up to this one are written whole, or were received before.
+    std::size_t credit_bytes = 0;
+    std::uint32_t offset = 0;  // Metadata and payload bytes written of message `written + 1`.
+    bool has_requested_credit = false;
+    bool is_continuing = false;  // `offset` is that of the peer's Resume.
+    SequenceNumber sent_ack_request;
+    std::size_t min_credit_bytes = 0;  // Since the last return_unused_credit.
+    std::size_t credit_return_bytes = 0;
+    SequenceNumber replay_end;
+  };
+
+  [[nodiscard]] const Message& get_next_message() const {
+    return messages_[cursor_.written.value - confirmed_.value];
+  }
+  [[nodiscard]] bool needs_ack_request() const {
+    return ack_requested_ > std::max(cursor_.sent_ack_request, confirmed_);
+  }
+  [[nodiscard]] bool needs_credit_request() const {
+    return has_unwritten_message() && !cursor_.has_requested_credit && !has_credited_message();
+  }
+  [[nodiscard]] Channel get_channel() const { return get_account().get_channel(); }
+  void trim_confirmed_messages(SequenceNumber delivered);
+
+  RingQueue<Message> messages_;  // Sequence numbers from confirmed_ + 1.
+  SequenceNumber confirmed_;
+  SequenceNumber started_;        // The highest one of which any connection has carried a byte.
+  SequenceNumber ack_requested_;  // The highest one whose ack must not be delayed.
+  Cursor cursor_;
+  SendQuota quota_;
+  SequenceNumber sampled_;  // The message whose confirmation is being timed, or 0.
+  TimePoint sampled_at_;
+};
+
+}  // namespace seqlink::session

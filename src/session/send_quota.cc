@@ -1,0 +1,114 @@
+#include "session/send_quota.h"
+
+namespace seqlink::session {
+
+using WaitResult = MemoryAccount::WaitResult;
+
+bool SendQuota::try_admit_message(std::size_t cost, const PeerLiveness& peer) {
+  const bool fits = account_.get_used_bytes() + held_bytes_ + cost <= account_.get_capacity();
+  if (!fits && !try_find_capacity(cost, peer)) return false;
+  account_.add_used_bytes(cost);
+  ++message_count_;
+  if (has_refusal() && cost >= max_refused_cost_) clear_refusal();
+  if (cost >= held_bytes_) held_bytes_ = 0;
+  if (!fits) return_surplus();
+  return true;
+}
+
+bool SendQuota::try_find_capacity(std::size_t cost, const PeerLiveness& peer) {
+  // A smaller message leaves the held memory alone, unless it has nothing else to wait for.
+  if (cost < held_bytes_ && (try_grow_by(held_bytes_ + cost, peer) ||
+                             account_.get_used_bytes() + cost <= account_.get_share_bytes())) {
+    return true;
+  }
+  if (cost >= held_bytes_ || message_count_ == 0) {
+    held_bytes_ = 0;
+    if (try_grow_by(cost, peer)) return true;
+    return_surplus();
+  }
+  const auto refused_cost = static_cast<std::uint32_t>(cost);
+  if (!has_refusal()) bytes_ahead_ = account_.get_used_bytes();
+  min_refused_cost_ = has_refusal() ? std::min(min_refused_cost_, refused_cost) : refused_cost;
+  max_refused_cost_ = std::max(max_refused_cost_, refused_cost);
+  // A grant can date from before this message raised the request. The second call then queues again.
+  while (wait_in_queue(peer) != WaitResult::queued) {
+    if (account_.get_used_bytes() + cost <= account_.get_capacity()) {
+      clear_refusal();
+      return true;
+    }
+    return_surplus();
+  }
+  return false;
+}
+
+bool SendQuota::try_grow_by(std::size_t bytes, const PeerLiveness& peer) {
+  AllocationPriority priority = AllocationPriority::window;
+  if (message_count_ == 1) priority = AllocationPriority::second_message;
+  if (message_count_ == 0) priority = AllocationPriority::first_message;
+  if (peer.is_silent())
+    priority = message_count_ == 0 ? AllocationPriority::window : AllocationPriority::silent_peer;
+  return account_.try_grow(account_.get_used_bytes() + bytes, priority);
+}
+
+WaitResult SendQuota::wait_in_queue(const PeerLiveness& peer) {
+  if (bytes_ahead_ > 0) return WaitResult::queued;
+  return account_.wait_for_capacity(max_refused_cost_, min_refused_cost_,
+                                    peer.get_ready_time(account_.get_channel()), peer.get_wakeup_handler());
+}
+
+void SendQuota::release_messages(std::size_t count, std::size_t cost) {
+  message_count_ -= count;
+  bytes_ahead_ -= std::min(bytes_ahead_, cost);
+  account_.remove_used_bytes(cost);
+  if (account_.is_closed()) {
+    account_.shrink_to(account_.get_used_bytes());
+  } else if (account_.is_borrowing()) {
+    return_surplus();
+  }
+}
+
+bool SendQuota::try_end_refusal(const PeerLiveness& peer, TimePoint now) {
+  if (!has_refusal()) return false;
+  const bool has_grown = !account_.is_waiting() && try_grow_by(max_refused_cost_, peer);
+  const WaitResult result = has_grown ? WaitResult::granted : wait_in_queue(peer);
+  if (result != WaitResult::queued || try_grow_by(max_refused_cost_, peer)) {
+    if (result != WaitResult::dismissed) hold_for_retry(max_refused_cost_, now);
+    clear_refusal();
+    return true;
+  }
+  // The largest message keeps its position, so that a stream of smaller ones cannot starve it.
+  if (min_refused_cost_ == max_refused_cost_ || !try_grow_by(min_refused_cost_, peer)) return false;
+  hold_for_retry(std::exchange(min_refused_cost_, max_refused_cost_), now);
+  return true;
+}
+
+void SendQuota::clear_refusal() {
+  min_refused_cost_ = max_refused_cost_ = 0;
+  account_.cancel_wait();
+}
+
+void SendQuota::hold_for_retry(std::size_t cost, TimePoint now) {
+  cost = std::min(cost, account_.get_capacity() - account_.get_used_bytes());
+  if (cost < held_bytes_) return;
+  held_bytes_ = static_cast<std::uint32_t>(cost);
+  held_until_ = now + kRetryTimeout;
+}
+
+void SendQuota::handle_tick(const PeerLiveness& peer, TimePoint now) {
+  if (held_bytes_ > 0 && now >= held_until_) {
+    held_bytes_ = 0;
+    // Other waiters may have given up too, and each would hold the memory for another kRetryTimeout.
+    if (account_.is_borrowing()) account_.dismiss_waiters();
+  }
+  return_surplus();
+  account_.handle_tick(now, peer.is_responsive());
+}
+
+// Held memory comes on top of the share, where small messages do not take it.
+void SendQuota::return_surplus() {
+  const std::size_t used_bytes = account_.get_used_bytes();
+  account_.shrink_to(held_bytes_ == 0 ? used_bytes
+                                      : std::max(used_bytes, account_.get_share_bytes()) + held_bytes_);
+}
+
+}  // namespace seqlink::session

@@ -1,0 +1,197 @@
+// What a reconnect and a reset cost, and what a session reports about its progress.
+#include <gmock/gmock.h>
+
+#include "seqlink/version.h"
+#include "simulation/session/simulation.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+// Two daemons without a workload. The parameter is the sender's index, and 0 is the controller.
+class SessionReconnectTest : public testing::TestWithParam<std::size_t> {
+ protected:
+  void connect_daemons(Options options = {}) {
+    options.send_interval = 1'000'000h;
+    simulation = std::make_unique<Simulation>(1, options);
+    sender = &simulation->get_process(GetParam());
+    receiver = &simulation->get_process(1 - GetParam());
+    send_message(*sender, *receiver);
+    simulation->run_for(3s);
+    ASSERT_EQ(get_delivery_count(), 1U);
+  }
+  static void send_message(Process& source, const Process& target, std::size_t payload_bytes = 100) {
+    source.application.send_message(source.get_link(target.name), 0, payload_bytes);
+  }
+  [[nodiscard]] static SessionStatus get_status(Process& process, const Process& peer) {
+    const Link& link = process.get_link(peer.name);
+    return link.peer.get_status(*link.current_session);
+  }
+  // Only the sender notices, and only the sender can dial.
+  void break_connection() const {
+    receiver->get_link(sender->name).peer.set_dial_enabled(false, sender->world.scheduler.get_time());
+    sender->get_link(receiver->name).update_peer([&](Peer& peer) {
+      get_network().get_socket(peer.get_active_connection()).remote->is_severed = true;
+      peer.handle_connection_error(peer.get_active_connection(), {ErrorCode::io_error, "reset"},
+                                   sender->world.scheduler.get_time());
+    });
+  }
+  // Returns the number of records that are written until `process` holds a message.
+  [[nodiscard]] std::size_t count_records_until_receipt(Process& process, const Process& peer) const {
+    process.application.pause_delivery(process.get_link(peer.name), 1s);
+    const std::size_t first_count = get_network().get_record_count();
+    std::size_t count = first_count;
+    for (Duration time{}; time < 1s && process.inbox_budget.get_used_bytes() == 0; time += 10us) {
+      count = get_network().get_record_count();
+      simulation->run_for(10us);
+    }
+    return count - first_count;
+  }
+  [[nodiscard]] std::uint64_t get_delivery_count() const { return simulation->get_statistics().deliveries; }
+  [[nodiscard]] Network& get_network() const { return sender->world.network; }
+
+  std::unique_ptr<Simulation> simulation;
+  Process* sender = nullptr;
+  Process* receiver = nullptr;
+};
+
+TEST_P(SessionReconnectTest, DialersFirstRecordCarriesItsMessage) {
+  connect_daemons();
+  break_connection();
+  send_message(*sender, *receiver);
+  EXPECT_EQ(count_records_until_receipt(*receiver, *sender), 1U);
+  EXPECT_THAT(simulation->finish_run().notices, IsEmpty());
+}
+
+TEST_P(SessionReconnectTest, AcceptorsFirstRecordCarriesItsMessage) {
+  connect_daemons();
+  break_connection();
+  send_message(*receiver, *sender);
+  EXPECT_LE(count_records_until_receipt(*sender, *receiver), 2U);
+  EXPECT_THAT(simulation->finish_run().notices, IsEmpty());
+}
+
+TEST_P(SessionReconnectTest, ResetsAndNewIncarnationsKeepTheConnection) {
+  connect_daemons({.max_join_delay = 1s});
+  const std::size_t connection_count = get_network().get_connection_count();
+  for (std::size_t round = 0; round < 12; ++round) {
+    Process& process = round % 2 == 0 ? *sender : *receiver;
+    Link& link = *process.list_links()[0];
+    if (round % 3 == 0) process.advance_incarnation({});
+    if (round % 3 == 1) process.application.close_session(link);
+    if (round % 3 == 2) process.application.close_session(link, ResetReason::delivery_abandoned);
+    simulation->run_for(10ms);
+    send_message(*sender, *receiver);
+    simulation->run_for(2s);
+    ASSERT_EQ(get_delivery_count(), round + 2);
+  }
+  EXPECT_EQ(get_network().get_connection_count(), connection_count);
+  EXPECT_EQ(simulation->finish_run().notices[ResetReason::delivery_abandoned], 8U);
+}
+
+TEST_P(SessionReconnectTest, LargeMessageArrivesAlthoughEveryConnectionIsResetWithinASecond) {
+  connect_daemons({.limit_bytes = 16 << 20,
+                   .max_message_bytes = 1 << 20,
+                   .socket_buffer_bytes = 8 << 10,
+                   .uplink_bytes_per_second = 200'000,
+                   .downlink_bytes_per_second = 200'000});
+  send_message(*sender, *receiver, 1 << 20);
+  for (int second = 0; second < 8; ++second) {
+    simulation->run_for(1s);
+    simulation->cut_all_connections();
+  }
+  EXPECT_EQ(get_delivery_count(), 2U);
+  EXPECT_THAT(simulation->finish_run().notices, IsEmpty());
+}
+
+TEST_P(SessionReconnectTest, DifferentConnectionTimeoutsKeepAnIdleConnection) {
+  for (const Duration timeout : {Duration(30s), Duration(120ms)}) {
+    connect_daemons({.first_connection_timeout = timeout});
+    const std::size_t connection_count = get_network().get_connection_count();
+    simulation->run_for(2min);
+    EXPECT_EQ(get_network().get_connection_count(), connection_count) << timeout / 1ms << " ms";
+    EXPECT_EQ(get_status(*sender, *receiver).peer_software_version, kVersion);
+  }
+}
+
+TEST_P(SessionReconnectTest, SilentConnectionIsReplacedBeforeItTimesOut) {
+  connect_daemons();
+  get_network().get_socket(receiver->get_link(sender->name).peer.get_active_connection()).is_severed = true;
+  send_message(*sender, *receiver);
+  simulation->run_for(4s);
+  EXPECT_EQ(get_delivery_count(), 2U);
+  EXPECT_THAT(simulation->finish_run().notices, IsEmpty());
+}
+
+TEST_P(SessionReconnectTest, TransmitStallGrowsAcrossReconnectsThatCarryNoData) {
+  connect_daemons();
+  get_network().set_max_record_bytes(1500);
+  send_message(*sender, *receiver, 3000);
+  simulation->run_for(30s);
+  EXPECT_GT(get_status(*sender, *receiver).connection.connection_count, 4U);
+  EXPECT_GT(get_status(*sender, *receiver).transmit_stall, 28s);
+  EXPECT_EQ(get_status(*receiver, *sender).transmit_stall, 0s);
+  EXPECT_THAT(simulation->finish_run().notices, IsEmpty());
+  EXPECT_EQ(get_status(*sender, *receiver).transmit_stall, 0s);
+}
+
+TEST_P(SessionReconnectTest, SlowLinkAndPausedConsumerAreNoTransmitStall) {
+  connect_daemons({.socket_buffer_bytes = 4 << 10,
+                   .uplink_bytes_per_second = 10'000,
+                   .downlink_bytes_per_second = 10'000});
+  receiver->application.pause_delivery(receiver->get_link(sender->name), 1h);
+  send_message(*sender, *receiver, 1 << 17);
+  for (int tick = 0; tick < 120; ++tick) {
+    simulation->run_for(250ms);
+    ASSERT_LT(get_status(*sender, *receiver).transmit_stall, 3s) << "tick " << tick;
+  }
+  EXPECT_GT(receiver->inbox_budget.get_used_bytes(), 1U << 17);
+}
+
+TEST_P(SessionReconnectTest, RefusedDialIsReportedUntilAnotherResult) {
+  connect_daemons();
+  break_connection();
+  Peer& peer = sender->get_link(receiver->name).peer;
+  sender->application.dispatch_remaining_events();
+  peer.handle_dial_failure({ErrorCode::connection_refused, "refused"});
+  ASSERT_TRUE(peer.has_event());
+  EXPECT_TRUE(peer.take_event().connection.is_dial_refused);
+  peer.handle_dial_failure({ErrorCode::connection_refused, "refused"});
+  EXPECT_FALSE(peer.has_event());
+  peer.handle_dial_failure({ErrorCode::timed_out, "no answer"});
+  EXPECT_FALSE(get_status(*sender, *receiver).connection.is_dial_refused);
+}
+
+TEST_P(SessionReconnectTest, MessageQueuedAfterAFailedDialIsReportedAsNeverSent) {
+  connect_daemons();
+  receiver->crash_process(false);
+  simulation->run_for(6s);
+  send_message(*sender, *receiver);
+  const Statistics statistics = simulation->finish_run();
+  EXPECT_THAT(statistics.notices, ElementsAre(Pair(ResetReason::peer_restarted, 1)));
+  EXPECT_EQ(statistics.never_sent_messages, 1U);
+}
+
+TEST_P(SessionReconnectTest, RequestsAndRepliesNeedNoOtherRecord) {
+  connect_daemons({.limit_bytes = MessengerConfig().inbox_limit_bytes});
+  const std::size_t first_count = get_network().get_record_count();
+  for (int round = 0; round < 320; ++round) {
+    send_message(*sender, *receiver, 2048);
+    simulation->run_for(50ms);
+    send_message(*receiver, *sender);
+    simulation->run_for(50ms);
+  }
+  EXPECT_EQ(get_network().get_record_count() - first_count, 640U);
+  MessengerMetrics metrics;
+  sender->get_link(receiver->name).peer.add_metrics(metrics);
+  EXPECT_EQ(metrics.confirmation_latency.counts[8], 20U);  // From 32 to 64 ms.
+}
+
+INSTANTIATE_TEST_SUITE_P(Sender, SessionReconnectTest, testing::Values(0, 1),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace seqlink::session::simulation

@@ -1,0 +1,186 @@
+// A SendChannel and a ReceiveChannel, connected by their frames.
+#include <gmock/gmock.h>
+
+#include "session/receive_channel.h"
+#include "session/send_channel.h"
+#include "unit/session/fake_peer.h"
+
+namespace seqlink::session {
+namespace {
+
+constexpr std::size_t kAlignmentBytes = 4096;
+
+class ChannelTest : public testing::Test {
+ protected:
+  ChannelTest() { replace_connection(); }
+
+  void replace_connection() {
+    receiver.revoke_credit();
+    EXPECT_TRUE(sender.resume_at(receiver.take_position()));
+  }
+  void queue_message(const std::string& payload, const std::string& metadata = "") {
+    ASSERT_TRUE(sender.try_accept_message(
+        {Payload::copy_from(payload), {}, 0, Payload::copy_from(metadata), {42}}, peer.liveness));
+  }
+  // The frame points into `buffer`.
+  wire::Frame write_frame(const std::function<void(wire::FrameWriter&)>& write) {
+    wire::FrameWriter writer(buffer);
+    write(writer);
+    wire::Bytes bytes = writer.get_written_bytes();
+    wire::Frame last_frame = wire::Idle{};
+    while (!bytes.empty()) last_frame = wire::decode_frame(bytes).value();
+    return last_frame;
+  }
+  wire::Frame write_fragment() {
+    return write_frame([&](wire::FrameWriter& writer) { sender.write_fragment(writer, kStartTime); });
+  }
+  std::size_t transfer_fragments(std::size_t max_count = 1000) {
+    std::size_t count = 0;
+    for (; count < max_count && sender.has_credited_message(); ++count) {
+      const wire::Frame frame = write_fragment();
+      const auto* data = std::get_if<wire::Data>(&frame);
+      EXPECT_TRUE(data != nullptr
+                      ? receiver.handle_data(*data, kAlignmentBytes)
+                      : receiver.handle_continuation(std::get<wire::Continuation>(frame).fragment));
+    }
+    return count;
+  }
+  void transfer_ack() {
+    const wire::Frame frame = write_frame([&](wire::FrameWriter& writer) { receiver.write_ack(writer); });
+    if (const auto* ack = std::get_if<wire::Ack>(&frame)) {
+      EXPECT_TRUE(sender.handle_ack(*ack));
+    }
+  }
+
+  FakePeer peer;
+  MemoryBudget send_budget{64 * kMiB, kMiB};
+  MemoryBudget inbox_budget{64 * kMiB, kMiB};
+  SendChannel sender{send_budget, 0};
+  ReceiveChannel receiver{inbox_budget, 0};
+  std::array<std::byte, 1000 + wire::kMaxDataOverheadBytes> buffer{};
+  Message message;
+};
+
+using SendChannelTest = ChannelTest;
+using ReceiveChannelTest = ChannelTest;
+
+TEST_F(SendChannelTest, MessageAboveTheCreditIsRequestedOnceAndUnusedCreditIsReturned) {
+  queue_message(std::string(100'000, 'p'));
+  EXPECT_FALSE(sender.has_credited_message());
+  const auto write_requests = [&](wire::FrameWriter& writer) { sender.write_requests(writer); };
+  receiver.handle_credit_request(std::get<wire::CreditRequest>(write_frame(write_requests)), peer.liveness);
+  EXPECT_FALSE(sender.has_request());
+  EXPECT_TRUE(receiver.is_ack_urgent());
+  transfer_ack();
+  EXPECT_EQ(transfer_fragments(), 100U);
+
+  const std::size_t credit_bytes = sender.get_credit_bytes();
+  for (int count = 0; count < 2; ++count) sender.return_unused_credit(1000);
+  EXPECT_EQ(std::get<wire::CreditReturn>(write_frame(write_requests)).returned_bytes, credit_bytes - 1000);
+}
+
+TEST_F(SendChannelTest, PositionsAndAcksBeyondWhatWasWrittenAreRefused) {
+  queue_message("first");
+  queue_message("second");
+  write_fragment();
+  EXPECT_FALSE(sender.handle_ack({0, {2}}));
+  EXPECT_FALSE(sender.resume_at({.received = {2}}));
+  EXPECT_FALSE(sender.resume_at({.delivered = {1}}));
+  EXPECT_FALSE(sender.resume_at({.partial_bytes = 5}));
+  EXPECT_FALSE(sender.resume_at({.received = {1}, .partial_bytes = 1}));
+  EXPECT_TRUE(sender.resume_at({.partial_bytes = 4}));
+}
+
+TEST_F(SendChannelTest, NoticeSeparatesWrittenFromUnwrittenMessages) {
+  for (const char* payload : {"confirmed", "written", "queued"}) queue_message(payload);
+  transfer_fragments(2);
+  receiver.release_message(receiver.take_message(message));
+  transfer_ack();
+  EXPECT_EQ(sender.take_latency_sample(kStartTime + 3ms), 3ms);
+  sender.close_channel(kStartTime);
+  const auto [last_confirmed, unconfirmed] = sender.take_unconfirmed();
+  EXPECT_EQ(last_confirmed.value, 1U);
+  EXPECT_THAT(unconfirmed,
+              testing::ElementsAre(testing::Field(&UnconfirmedMessage::state, DeliveryState::maybe_delivered),
+                                   testing::Field(&UnconfirmedMessage::state, DeliveryState::never_sent)));
+  EXPECT_EQ(sender.get_account().get_capacity(), 0U);
+}
+
+TEST_F(ReceiveChannelTest, MessageContinuesOnEachNewConnectionAndArrivesAligned) {
+  const std::string payload(5000, 'p');
+  const std::string metadata(2000, 'm');
+  queue_message(payload, metadata);
+  for (int count = 0; count < 7; ++count) {
+    EXPECT_FALSE(receiver.can_dispatch());
+    EXPECT_EQ(transfer_fragments(1), 1U);
+    replace_connection();
+  }
+  ASSERT_TRUE(receiver.can_dispatch());
+  receiver.take_message(message);
+  EXPECT_EQ(message.payload.get_text(), payload);
+  EXPECT_EQ(message.metadata.get_text(), metadata);
+  EXPECT_EQ(message.call_tag.value, 42U);
+  EXPECT_EQ(reinterpret_cast<std::uintptr_t>(message.payload.data()) % kAlignmentBytes, 0U);
+}
+
+TEST_F(ReceiveChannelTest, PartialMessageOfASilentPeerIsDiscardedAndReplayed) {
+  queue_message(std::string(5000, 'p'));
+  transfer_fragments(2);
+  peer.liveness.set_silent(true);
+  receiver.handle_tick(peer.liveness, false, 250ms, kStartTime);
+  EXPECT_EQ(inbox_budget.get_used_bytes(), 0U);
+  replace_connection();
+  EXPECT_EQ(transfer_fragments(), 5U);
+}
+
+TEST_F(ReceiveChannelTest, InvalidDataIsRefusedAndHoldsNoMemory) {
+  const wire::Bytes fragment = wire::Bytes(buffer).first(10);
+  EXPECT_FALSE(receiver.handle_data({.sequence = {2}}, 1));
+  EXPECT_FALSE(receiver.handle_data({.sequence = {1}, .payload_size = kMiB, .fragment = fragment}, 1));
+  EXPECT_FALSE(receiver.handle_data(
+      {.sequence = {1}, .metadata_size = 9, .payload_size = 9, .fragment = fragment}, 1));
+  EXPECT_FALSE(receiver.handle_continuation(fragment));
+  EXPECT_FALSE(receiver.handle_credit_return(kMiB));
+  EXPECT_EQ(inbox_budget.get_used_bytes(), 0U);
+}
+
+TEST_F(ReceiveChannelTest, EarlyCreditIsOnlyForTheNextMessageWithinTheShare) {
+  receiver.revoke_credit();
+  EXPECT_FALSE(receiver.try_grant_early_credit({.sequence = {2}}));
+  EXPECT_FALSE(receiver.try_grant_early_credit({.sequence = {1}, .payload_size = kMiB}));
+  EXPECT_TRUE(receiver.try_grant_early_credit({.sequence = {1}}));
+}
+
+TEST_F(ReceiveChannelTest, AckWaitsForEarlierReleasesAndIsUrgentOnlyOnRequest) {
+  for (const char* payload : {"first", "second"}) queue_message(payload);
+  transfer_fragments();
+  const SequenceNumber first = receiver.take_message(message);
+  receiver.release_message(receiver.take_message(message));
+  transfer_ack();
+  EXPECT_EQ(sender.get_confirmed().value, 0U);
+  receiver.release_message(first);
+  EXPECT_FALSE(receiver.is_ack_urgent());
+  receiver.handle_ack_request({2});
+  EXPECT_TRUE(receiver.is_ack_urgent());
+  transfer_ack();
+  EXPECT_EQ(sender.get_confirmed().value, 2U);
+}
+
+TEST_F(ReceiveChannelTest, DeliveryStallRestartsWithEachOldestMessageAndExcludesAPause) {
+  const auto run_ticks = [&] {
+    for (int count = 0; count < 5; ++count) receiver.handle_tick(peer.liveness, true, 250ms, kStartTime);
+    return receiver.get_delivery_stall();
+  };
+  for (const char* payload : {"first", "second"}) queue_message(payload);
+  transfer_fragments();
+  EXPECT_EQ(run_ticks(), 0s);
+  for (int count = 0; count < 2; ++count) receiver.take_message(message);
+  EXPECT_EQ(run_ticks(), 1s);
+  receiver.release_message({1});
+  EXPECT_EQ(run_ticks(), 1s);
+  receiver.set_paused(true);
+  EXPECT_EQ(run_ticks(), 0s);
+}
+
+}  // namespace
+}  // namespace seqlink::session

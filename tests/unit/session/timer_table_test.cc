@@ -1,0 +1,33 @@
+#include "session/timer_table.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/session/fake_peer.h"
+
+namespace seqlink::session {
+namespace {
+
+TEST(TimerTableTest, TimerExpiresOnceAtItsDeadlineUnlessItIsStopped) {
+  TimerTable timers;
+  timers.start_timer(Timer::idle, kStartTime);
+  timers.start_timer(Timer::pong, kStartTime);
+  timers.stop_timer(Timer::pong);
+  EXPECT_FALSE(timers.take_expired(Timer::idle, kStartTime - 1ns));
+  EXPECT_TRUE(timers.take_expired(Timer::idle, kStartTime));
+  EXPECT_FALSE(timers.take_expired(Timer::idle, kStartTime));
+  EXPECT_FALSE(timers.take_expired(Timer::pong, kStartTime));
+}
+
+TEST(TimerTableTest, LocalPausePostponesTimeoutsButNotKeepalives) {
+  TimerTable timers;
+  timers.start_timer(Timer::session, kStartTime);
+  timers.start_timer(Timer::idle, kStartTime);
+  timers.postpone_timeouts(30s);
+  EXPECT_TRUE(timers.take_expired(Timer::idle, kStartTime));
+  EXPECT_FALSE(timers.take_expired(Timer::session, kStartTime + 29s));
+  EXPECT_TRUE(timers.take_expired(Timer::session, kStartTime + 30s));
+  EXPECT_FALSE(timers.is_running(Timer::resume));
+}
+
+}  // namespace
+}  // namespace seqlink::session
