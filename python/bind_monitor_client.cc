@@ -52,6 +52,30 @@ WriteResult compare_and_set(Self self, std::string key, std::optional<std::strin
   });
 }
 
+// Returns None after `timeout_seconds`.
+std::optional<KeyChange> wait_for_change(const Watch& watch, std::optional<double> timeout_seconds) {
+  Result<std::optional<KeyChange>> change;
+  retry_until_timeout(timeout_seconds, [&](Duration timeout) {
+    change = watch.wait_for_change(timeout);
+    return !change || change->has_value();
+  });
+  return get_value_or_raise(std::move(change));
+}
+
+void bind_watch(py::module_& module) {
+  py::class_<KeyChange>(module, "KeyChange")
+      .def_property_readonly("key", [](const KeyChange& self) { return py::bytes(self.key); })
+      .def_property_readonly("value",
+                             [](const KeyChange& self) { return std::optional<py::bytes>(self.value); })
+      .def_readonly("version", &KeyChange::version);
+
+  py::class_<Watch>(module, "Watch")
+      .def("wait_for_change", &wait_for_change, "timeout"_a = py::none())
+      .def_property_readonly("version", &Watch::get_version)
+      .def("__iter__", [](py::object self) { return self; })
+      .def("__next__", [](const Watch& self) { return wait_for_change(self, std::nullopt); });
+}
+
 void bind_results(py::module_& module) {
   py::class_<KeyValue>(module, "KeyValue")
       .def_property_readonly("key", [](const KeyValue& self) { return py::bytes(self.key); })
@@ -118,7 +142,14 @@ void bind_key_value_calls(py::class_<ClosableClient>& python_class) {
             });
           },
           "prefix"_a = "", py::kw_only(), "start_after"_a = "", "limit"_a = ListOptions{}.limit,
-          "keys_only"_a = false);
+          "keys_only"_a = false)
+      .def(
+          "watch_prefix",
+          [](Self self, std::string prefix, std::optional<std::uint64_t> after_version) {
+            return self.call_client(
+                [&](MonitorClient& client) { return client.watch_prefix(std::move(prefix), after_version); });
+          },
+          "prefix"_a = "", py::kw_only(), "after_version"_a = py::none(), py::keep_alive<0, 1>());
 }
 
 void bind_administration_calls(py::class_<ClosableClient>& python_class) {
@@ -152,6 +183,7 @@ void bind_administration_calls(py::class_<ClosableClient>& python_class) {
 
 void bind_monitor_client(py::module_& module) {
   bind_results(module);
+  bind_watch(module);
 
   py::class_<ClosableClient> client(module, "MonitorClient");
   client

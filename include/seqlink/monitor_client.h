@@ -5,7 +5,9 @@
 //
 // Errors of every call:
 //   invalid_argument   A limit below is exceeded.
-//   permission_denied  The certificate's role does not allow the call, or it is of another cluster.
+//   permission_denied  The certificate lacks the role or the grant, is revoked, or is of another cluster.
+//   would_block        The monitors are overloaded, or pending_limit_bytes is reached. No effect.
+//   corrupt_data       The cluster has lost a write that this client has seen. No effect.
 //   unavailable        No leader answered within the timeout. The request had no effect.
 //   outcome_unknown    A write reached a leader, and no result arrived within the timeout.
 //   shutting_down      The client was destroyed. The request had no effect.
@@ -68,6 +70,52 @@ struct ListPage {
   std::vector<KeyValue> entries;
   bool has_more = false;
   std::uint64_t index = 0;
+};
+
+struct KeyChange {
+  std::string key;
+  std::optional<std::string> value;  // Empty if the key was deleted.
+  std::uint64_t version = 0;         // The log index of the write.
+};
+
+// Every change of the keys under one prefix, once and in order, across failovers and outages. It reads at
+// most 1 MiB and one response ahead of its caller. Destroying it ends the watch. It may outlive its client.
+class Watch {
+ public:
+  Watch(Watch&&) noexcept = default;
+  Watch& operator=(Watch&&) noexcept = default;
+
+  // Returns the next change, or nothing after `timeout`. An error is final, and follows all earlier changes.
+  // Adds the error not_found: the watch fell behind the leader's retained log, and was cancelled.
+  [[nodiscard]] Result<std::optional<KeyChange>> wait_for_change(Duration timeout) const;
+  // Every change up to this version has been returned, so another watch can continue from it.
+  [[nodiscard]] std::uint64_t get_version() const;
+
+ private:
+  friend class MonitorClient;
+  class State;
+  explicit Watch(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+// Without a grant, admin.* may access every key, and any other certificate NAME the keys under "NAME/".
+struct Grant {
+  std::string name;  // A certificate name, or the start of one followed by "*".
+  std::string prefix;
+  bool can_write = false;  // Every grant allows reads.
+
+  friend bool operator==(const Grant&, const Grant&) = default;
+};
+
+struct RevokedCertificate {
+  std::string key_fingerprint;  // From describe_certificates. Every certificate with that key is refused.
+  std::string name;             // For display only. May be empty.
+};
+
+struct AccessPolicy {
+  std::vector<Grant> grants;
+  std::vector<RevokedCertificate> revoked_certificates;
 };
 
 struct MonitorStatus {
@@ -138,6 +186,18 @@ class MonitorClient {
                              Callback<WriteResult> callback);
   void list_keys_async(ListOptions options, Callback<ListPage> callback);
 
+  // Watches the keys under `prefix` for changes with versions above `after_version`, such as a
+  // ListPage::index. By default it starts at the time of the call.
+  [[nodiscard]] Result<Watch> watch_prefix(std::string prefix,
+                                           std::optional<std::uint64_t> after_version = std::nullopt);
+
+  // These need an admin.* certificate. add_grant replaces a grant with the same name and prefix, and
+  // remove_grant fails with not_found if there is none. A revocation is permanent.
+  [[nodiscard]] Result<void> add_grant(const Grant& grant);
+  [[nodiscard]] Result<void> remove_grant(const std::string& name, const std::string& prefix);
+  [[nodiscard]] Result<void> revoke_certificate(const RevokedCertificate& certificate);
+  [[nodiscard]] Result<AccessPolicy> get_access_policy();
+
   // Asks every monitor about itself, so it needs no quorum. One entry for each monitor, sorted by name.
   [[nodiscard]] Result<std::vector<MonitorStatus>> get_monitor_statuses(
       Duration timeout = std::chrono::seconds(1));
@@ -150,8 +210,15 @@ class MonitorClient {
   [[nodiscard]] Result<MapEpoch> retire_daemons(const std::vector<std::string>& names);
 
  private:
+  friend class DaemonAdmin;
+  friend class MonitorAdmin;
   struct State;
   explicit MonitorClient(std::unique_ptr<State> state);
+  // Sends an encoded AdminRequest to the leader, and returns the encoded AdminReply.
+  [[nodiscard]] Result<std::string> call_map_service(const std::string& encoded_admin_request);
+  // Sends `request` to the leader, or to `monitor_name` if that is set.
+  [[nodiscard]] Result<std::string> call_membership_service(std::string request,
+                                                            const std::string& monitor_name = "");
 
   std::unique_ptr<State> state_;
 };

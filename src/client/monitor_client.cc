@@ -4,14 +4,17 @@
 
 #include <future>
 
-#include "client/request_router.h"
+#include "client/monitor_client_state.h"
 #include "common/result.h"
 #include "map/map_message.h"
 
 namespace seqlink {
 namespace {
 
+using client::check_may_block;
 using client::RequestRouter;
+using client::start_call;
+using client::wait_for_call;
 using client::proto::Request;
 using client::proto::Response;
 using map::proto::AdminRequest;
@@ -76,33 +79,12 @@ Request make_write_request(std::string key, std::optional<std::string> value) {
   return request;
 }
 
-Result<void> check_may_block() {
-  if (!RequestRouter::is_in_completion()) return {};
-  return make_error(ErrorCode::called_in_handler, "a blocking MonitorClient call was made in a callback");
-}
-
-// Calls `start` with a callback, and returns the future of that callback's argument.
-template <typename T, typename Starter>
-std::future<Result<T>> start_call(Starter start) {
-  const auto promise = std::make_shared<std::promise<Result<T>>>();
-  auto future = promise->get_future();
-  start([promise](Result<T> result) { promise->set_value(std::move(result)); });
-  return future;
-}
-
-template <typename T, typename Starter>
-Result<T> wait_for_call(Starter start) {
-  SEQLINK_RETURN_IF_ERROR(check_may_block());
-  return start_call<T>(std::move(start)).get();
-}
-
 Result<DaemonList> call_admin_operation(RequestRouter& router, AdminRequest::Operation operation,
                                         const std::vector<std::string>& names) {
   Request request;
   request.mutable_admin()->set_operation(operation);
   request.mutable_admin()->mutable_names()->Add(names.begin(), names.end());
-  const auto response =
-      wait_for_call<Response>([&](auto done) { router.send_to_leader(std::move(request), std::move(done)); });
+  const auto response = client::call_leader(router, std::move(request));
   SEQLINK_RETURN_IF_ERROR(response);
   return map::decode_admin_reply(response->admin());
 }
@@ -111,20 +93,24 @@ MapEpoch get_epoch(const DaemonList& list) { return list.epoch; }
 
 }  // namespace
 
-struct MonitorClient::State {
-  std::unique_ptr<RequestRouter> router;
-};
-
 MonitorClient::MonitorClient(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 // The router is closed while state_ is intact, because the last callbacks may start more calls.
-MonitorClient::~MonitorClient() { state_->router->close_router(); }
+MonitorClient::~MonitorClient() {
+  if (state_->router->get_fork_detector().is_in_child()) {
+    leak_object(std::move(state_));
+  } else {
+    state_->router->close_router();
+  }
+}
 
 Result<std::unique_ptr<MonitorClient>> MonitorClient::create(const ProcessConfig& config,
                                                              MonitorClientOptions options) {
   if (config.messenger.peer_addresses.empty()) {
     return make_error(ErrorCode::invalid_argument, "messenger.peer_addresses lists no monitor");
   }
+  for (const auto& monitor : config.messenger.peer_addresses)
+    SEQLINK_RETURN_IF_ERROR(validate_name(monitor.first));
   if (options.request_timeout <= Duration::zero() || options.request_timeout > kMaxRequestTimeout) {
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("request_timeout {} s must be above 0 and at most {} s",
@@ -200,6 +186,7 @@ Result<ListPage> MonitorClient::list_keys(ListOptions options) {
 Result<std::vector<MonitorStatus>> MonitorClient::get_monitor_statuses(Duration timeout) {
   SEQLINK_RETURN_IF_ERROR(check_may_block());
   RequestRouter& router = *state_->router;
+  SEQLINK_RETURN_IF_ERROR(router.get_fork_detector().check_process("get_monitor_statuses"));
   Request request;
   request.mutable_get_status();
   std::map<std::string, std::future<Result<Response>>> responses;
@@ -222,8 +209,38 @@ Result<std::vector<MonitorStatus>> MonitorClient::get_monitor_statuses(Duration 
     statuses.back().name = name;
   }
   const auto addresses = router.get_monitor_addresses();
+  // The answers came with another member list.
+  if (!std::ranges::equal(addresses, responses,
+                          [](const auto& left, const auto& right) { return left.first == right.first; })) {
+    return get_monitor_statuses(timeout);
+  }
   for (MonitorStatus& status : statuses) status.address = addresses.at(status.name);
   return statuses;
+}
+
+Result<std::string> MonitorClient::call_map_service(const std::string& encoded_admin_request) {
+  Request request;
+  if (!request.mutable_admin()->ParseFromString(encoded_admin_request)) {
+    return make_error(ErrorCode::invalid_argument, "encoded_admin_request is not a valid AdminRequest");
+  }
+  return client::call_leader(*state_->router, std::move(request)).map([](const Response& response) {
+    return response.admin().SerializeAsString();
+  });
+}
+
+Result<std::string> MonitorClient::call_membership_service(std::string request,
+                                                           const std::string& monitor_name) {
+  RequestRouter& router = *state_->router;
+  Request envelope;
+  envelope.set_membership(std::move(request));
+  const auto send_request = [&](auto done) {
+    if (monitor_name.empty()) return router.send_to_leader(std::move(envelope), std::move(done));
+    router.send_to_monitor(monitor_name, std::move(envelope), router.get_options().request_timeout,
+                           std::move(done));
+  };
+  return wait_for_call<Response>(send_request).map([](const Response& response) {
+    return response.membership();
+  });
 }
 
 Result<DaemonList> MonitorClient::list_daemons(const std::vector<std::string>& names) {

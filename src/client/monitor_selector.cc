@@ -15,6 +15,19 @@ MonitorSelector::MonitorSelector(const std::vector<std::string>& names, std::siz
   target_index_ = first_index % names.size();
 }
 
+void MonitorSelector::set_monitors(const std::vector<std::string>& names) {
+  SEQLINK_ASSERT(!names.empty());
+  const std::string target = get_target();
+  std::erase_if(monitors_,
+                [&](const Monitor& monitor) { return std::ranges::count(names, monitor.name) == 0; });
+  for (const std::string& name : names) {
+    if (!find_monitor(name)) monitors_.push_back({.name = name});
+  }
+  leader_index_.reset();
+  target_index_ = find_monitor(target).value_or(target_index_ % monitors_.size());
+  if (get_target() != target) change_time_ = TimePoint{};
+}
+
 void MonitorSelector::select_target(std::string_view name) {
   target_index_ = find_monitor(name).value_or(target_index_);
   silence_deadline_.reset();

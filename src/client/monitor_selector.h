@@ -27,6 +27,10 @@ class MonitorSelector {
 
   [[nodiscard]] const std::string& get_target() const { return monitors_[target_index_].name; }
 
+  // Replaces the list, and keeps what is known of the monitors that remain. If the target is not among them,
+  // poll_target_change returns true next. Precondition: `names` is not empty.
+  void set_monitors(const std::vector<std::string>& names);
+
   // Makes `name` the target, for example because it has said that it leads.
   void select_target(std::string_view name);
 

@@ -5,12 +5,14 @@
 #include <array>
 
 #include "common/result.h"
-#include "config/config_loader.h"
 
 namespace seqlink::client {
 namespace {
 
 using EnvelopeHeader = std::array<std::uint8_t, 2>;
+
+constexpr std::size_t kFingerprintDigitCount = 64;
+constexpr std::size_t kMaxAdminRequestBytes = std::size_t{1} << 20;
 
 Result<void> validate_size(std::string_view field, std::size_t size, std::size_t limit) {
   if (size <= limit) return {};
@@ -23,7 +25,7 @@ Result<void> validate_key(const std::string& key) {
   return validate_size("key", key.size(), kMaxKeyBytes);
 }
 
-Result<void> validate_write(const proto::Request& request) {
+Result<void> validate_identity(const proto::Request& request) {
   if (request.client_id().size() != kClientIdBytes || request.request_number() == 0 ||
       request.first_pending_number() > request.request_number()) {
     return make_error(ErrorCode::invalid_argument,
@@ -32,6 +34,41 @@ Result<void> validate_write(const proto::Request& request) {
                                   request.client_id().size(), request.request_number(),
                                   request.first_pending_number(), kClientIdBytes));
   }
+  if (!request.has_proposal()) return {};
+  return make_error(ErrorCode::invalid_argument, "only the leader may set the field proposal");
+}
+
+Result<void> validate_grant(const proto::Grant& grant) {
+  std::string_view name = grant.name();
+  if (name.ends_with('*')) name.remove_suffix(1);
+  if (grant.name() != "*") SEQLINK_RETURN_IF_ERROR(validate_name(name));
+  return validate_size("prefix", grant.prefix().size(), kMaxKeyBytes);
+}
+
+Result<void> validate_access_change(const proto::ChangeAccess& change) {
+  if (change.has_add_grant()) return validate_grant(change.add_grant());
+  if (change.has_remove_grant()) return validate_grant(change.remove_grant());
+  const proto::Revocation& revocation = change.revoke_certificate();
+  const std::string& digits = revocation.key_fingerprint();
+  if (digits.size() != kFingerprintDigitCount ||
+      digits.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("key_fingerprint must be {} lowercase hexadecimal digits", kFingerprintDigitCount));
+  }
+  return revocation.name().empty() ? Result<void>() : validate_name(revocation.name());
+}
+
+// Unknown and repeated fields can make an encoding arbitrarily longer than this.
+std::size_t get_max_encoded_bytes(const proto::Request& request) {
+  if (request.has_admin()) return kMaxAdminRequestBytes;
+  const proto::Write& write = request.write();
+  return kMaxRequestOverheadBytes +
+         (request.has_write() ? write.key().size() + write.value().size() + write.expected_value().size()
+                              : 2 * kMaxKeyBytes);
+}
+
+Result<void> validate_write(const proto::Request& request) {
   SEQLINK_RETURN_IF_ERROR(validate_key(request.write().key()));
   SEQLINK_RETURN_IF_ERROR(validate_size("value", request.write().value().size(), kMaxValueBytes));
   return validate_size("expected value", request.write().expected_value().size(), kMaxValueBytes);
@@ -44,6 +81,8 @@ proto::Code to_response_code(ErrorCode code) {
       return proto::NOT_LEADER;
     case ErrorCode::outcome_unknown:
       return proto::OUTCOME_UNKNOWN;
+    case ErrorCode::timed_out:
+      return proto::RECORD_EXPIRED;
     case ErrorCode::would_block:
       return proto::OVERLOADED;
     case ErrorCode::invalid_argument:
@@ -61,14 +100,15 @@ proto::Code to_response_code(ErrorCode code) {
 
 }  // namespace
 
-Message encode_message(MessageType type, const google::protobuf::MessageLite& body) {
+Message encode_message(MessageType type, const google::protobuf::MessageLite& body, Channel channel) {
   PayloadBuffer buffer(body.ByteSizeLong());
   if (!buffer.get_bytes().empty()) {
     body.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(buffer.get_bytes().data()));
   }
   return {
       .payload = std::move(buffer).to_payload(),
-      .header = MessageHeader::copy_from(EnvelopeHeader{kProtocolVersion, static_cast<std::uint8_t>(type)})};
+      .header = MessageHeader::copy_from(EnvelopeHeader{kProtocolVersion, static_cast<std::uint8_t>(type)}),
+      .channel = channel};
 }
 
 Result<MessageType> get_message_type(const Message& message) {
@@ -83,7 +123,7 @@ Result<MessageType> get_message_type(const Message& message) {
     return make_error(ErrorCode::protocol_error,
                       fmt::format("client protocol version is {}, expected {}", version, kProtocolVersion));
   }
-  if (type == 0 || type > static_cast<std::uint8_t>(MessageType::monitor_addresses)) {
+  if (type == 0 || type > static_cast<std::uint8_t>(MessageType::directory)) {
     return make_error(ErrorCode::protocol_error, fmt::format("message type {} is unknown", type));
   }
   return static_cast<MessageType>(type);
@@ -103,7 +143,12 @@ Result<void> decode_message(const Message& message, MessageType expected_type,
 }
 
 Result<void> validate_request(const proto::Request& request) {
+  if (is_store_write(request)) SEQLINK_RETURN_IF_ERROR(validate_identity(request));
   switch (request.operation_case()) {
+    case proto::Request::kWatch:
+      return validate_size("prefix", request.watch().prefix().size(), kMaxKeyBytes);
+    case proto::Request::kChangeAccess:
+      return validate_access_change(request.change_access());
     case proto::Request::kGet:
       return validate_key(request.get().key());
     case proto::Request::kList:
@@ -118,17 +163,38 @@ Result<void> validate_request(const proto::Request& request) {
   }
 }
 
+Result<void> decode_request(const Message& message, proto::Request& request) {
+  SEQLINK_RETURN_IF_ERROR(decode_message(message, MessageType::request, request));
+  SEQLINK_RETURN_IF_ERROR(validate_request(request));
+  return validate_size("encoded request", message.payload.size(), get_max_encoded_bytes(request));
+}
+
 bool has_side_effect(const proto::Request& request) {
-  const auto operation = request.admin().operation();
-  return request.has_write() || operation == map::proto::AdminRequest::MARK_DOWN ||
-         operation == map::proto::AdminRequest::RETIRE;
+  switch (request.operation_case()) {
+    case proto::Request::kFindLeader:
+    case proto::Request::kGet:
+    case proto::Request::kList:
+    case proto::Request::kWatch:
+    case proto::Request::kGetStatus:
+    case proto::Request::kGetAccess:
+      return false;
+    case proto::Request::kAdmin:
+      return request.admin().operation() != map::proto::AdminRequest::LIST &&
+             request.admin().operation() != map::proto::AdminRequest::READ_EPOCH;
+    default:
+      return true;
+  }
 }
 
 Result<void> authorize_request(const proto::Request& request, std::string_view peer_name) {
-  if (!request.has_admin() || !has_side_effect(request) || config::get_role(peer_name) == "admin") return {};
-  return make_error(ErrorCode::permission_denied,
-                    fmt::format("changing a daemon's state needs an admin.* certificate, not {}",
-                                get_certificate_name(peer_name)));
+  const bool needs_admin = request.has_get_access() ||
+                           (has_side_effect(request) && !request.has_write() && !request.has_membership());
+  if (!needs_admin || get_peer_role(peer_name) == PeerRole::admin) return {};
+  return make_error(
+      ErrorCode::permission_denied,
+      fmt::format("{} needs an admin.* certificate, not {}",
+                  request.has_admin() ? "changing a daemon's state" : "administering the cluster",
+                  get_certificate_name(peer_name)));
 }
 
 proto::Response make_response(const proto::Request& request) {
@@ -143,25 +209,6 @@ proto::Response make_error_response(const proto::Request& request, const Error& 
   response.set_code(to_response_code(error.code));
   response.set_error_message(error.message);
   return response;
-}
-
-Message encode_monitor_addresses(const std::map<std::string, Address>& addresses) {
-  proto::MonitorAddresses body;
-  for (const auto& [name, address] : addresses) (*body.mutable_addresses())[name] = to_string(address);
-  return encode_message(MessageType::monitor_addresses, body);
-}
-
-Result<std::map<std::string, Address>> apply_monitor_addresses(Messenger& messenger, const Message& message) {
-  proto::MonitorAddresses body;
-  SEQLINK_RETURN_IF_ERROR(decode_message(message, MessageType::monitor_addresses, body));
-  std::map<std::string, Address> addresses;
-  for (const auto& [name, text] : body.addresses()) {
-    const auto address = parse_address(text);
-    SEQLINK_RETURN_IF_ERROR(address);
-    if (config::get_role(name) == "monitor") addresses[name] = *address;
-  }
-  for (const auto& [name, address] : addresses) messenger.update_peer(name, {.address = address});
-  return addresses;
 }
 
 }  // namespace seqlink::client

@@ -6,7 +6,6 @@
 
 #include <chrono>
 #include <cstdint>
-#include <map>
 #include <string>
 #include <string_view>
 
@@ -23,13 +22,23 @@ inline constexpr std::size_t kMaxListPageBytes = std::size_t{4} << 20;
 // Monitors keep a client's retry records for at least this long after its last write.
 inline constexpr auto kRetryRecordLifetime = 2 * kMaxRequestTimeout;
 
+// The encoding of a request may exceed its keys and values by this much.
+inline constexpr std::size_t kMaxRequestOverheadBytes = 1024;
+inline constexpr std::size_t kMaxRequestBytes = kMaxKeyBytes + 2 * kMaxValueBytes + kMaxRequestOverheadBytes;
+
+// Channel 0 carries the map's messages.
+inline constexpr Channel kControlChannel = 1;  // Probes, statuses, directories and responses without values.
+inline constexpr Channel kRequestChannel = 2;  // All other requests.
+inline constexpr Channel kReadChannel = 3;     // Responses to reads.
+
 enum class MessageType : std::uint8_t {
-  request = 1,            // proto::Request
-  response = 2,           // proto::Response
-  monitor_addresses = 3,  // proto::MonitorAddresses
+  request = 1,    // proto::Request
+  response = 2,   // proto::Response
+  directory = 3,  // proto::Directory
 };
 
-[[nodiscard]] Message encode_message(MessageType type, const google::protobuf::MessageLite& body);
+[[nodiscard]] Message encode_message(MessageType type, const google::protobuf::MessageLite& body,
+                                     Channel channel = kControlChannel);
 // Fails with protocol_error on another version or an unknown type.
 [[nodiscard]] Result<MessageType> get_message_type(const Message& message);
 // Fails with protocol_error unless `message` has `expected_type` and a payload that parses.
@@ -38,17 +47,19 @@ enum class MessageType : std::uint8_t {
 
 // Checks the key and value limits and the request's identity. Clients and monitors both call it.
 [[nodiscard]] Result<void> validate_request(const proto::Request& request);
+// Decodes and validates a request, and refuses one whose encoding is longer than its fields need.
+[[nodiscard]] Result<void> decode_request(const Message& message, proto::Request& request);
+// Whether the request becomes a log entry that is applied once.
+[[nodiscard]] inline bool is_store_write(const proto::Request& request) {
+  return request.has_write() || request.has_change_access();
+}
 // Whether the request changes the store or the map.
 [[nodiscard]] bool has_side_effect(const proto::Request& request);
-// Marking daemons down and retiring them needs an admin.* name.
+// Checks the role: all but key-value operations, statuses and reads of the map need an admin.* name.
 [[nodiscard]] Result<void> authorize_request(const proto::Request& request, std::string_view peer_name);
 
 // An OK response with the request's number and attempt.
 [[nodiscard]] proto::Response make_response(const proto::Request& request);
 [[nodiscard]] proto::Response make_error_response(const proto::Request& request, const Error& error);
-
-[[nodiscard]] Message encode_monitor_addresses(const std::map<std::string, Address>& addresses);
-// Passes the addresses in a monitor_addresses message to Messenger::update_peer, and returns them.
-Result<std::map<std::string, Address>> apply_monitor_addresses(Messenger& messenger, const Message& message);
 
 }  // namespace seqlink::client

@@ -18,8 +18,12 @@ constexpr std::uint64_t kProbeNumber = 0;
 constexpr auto kTickInterval = milliseconds(10);
 // Probes tell a slow leader, which answers them, from a paused one.
 constexpr auto kProbeInterval = milliseconds(100);
+// Replaces kProbeInterval while only watches are pending, which is permanent for an idle watcher.
+constexpr auto kWatchProbeInterval = milliseconds(1500);
 constexpr MonitorSelector::Timeouts kSelectorTimeouts{.silence = milliseconds(300),
                                                       .retry_delay = milliseconds(10)};
+
+constexpr std::string_view kRemovedMonitorCause = "it is no longer a member of the cluster";
 
 thread_local bool is_running_completion = false;
 
@@ -28,39 +32,6 @@ std::string generate_client_id() {
   std::string id(kClientIdBytes, '\0');
   std::ranges::generate(id, [&] { return static_cast<char>(device()); });
   return id;
-}
-
-std::vector<std::string> list_monitor_names(const ProcessConfig& config) {
-  std::vector<std::string> names;
-  names.reserve(config.messenger.peer_addresses.size());
-  for (const auto& [name, address] : config.messenger.peer_addresses) names.push_back(name);
-  return names;
-}
-
-bool has_certificate_error(const RequestRouter::MonitorLink& link) {
-  const SessionStatus status = link.session.get_status();
-  return status.connection.connection_count == 0 &&
-         status.last_connection_error.find("certificate") != std::string::npos;
-}
-
-std::string describe_link(const RequestRouter::MonitorLink& link) {
-  const SessionStatus status = link.session.get_status();
-  if (status.connection.state == ConnectionState::disconnected) {
-    // A failed dial's description starts with the address.
-    const std::string address = to_string(link.address);
-    const std::string& error = status.last_connection_error;
-    return "no connection to " + (error.starts_with(address) ? error
-                                  : error.empty()            ? address
-                                                             : address + ": " + error);
-  }
-  return link.is_probe_outstanding || link.wait_reason.empty() ? "no answer" : link.wait_reason;
-}
-
-std::string describe_links(const std::map<std::string, RequestRouter::MonitorLink>& monitors) {
-  std::vector<std::string> descriptions;
-  descriptions.reserve(monitors.size());
-  for (const auto& [name, link] : monitors) descriptions.push_back(name + ": " + describe_link(link));
-  return fmt::format("{}", fmt::join(descriptions, "; "));
 }
 
 }  // namespace
@@ -82,7 +53,10 @@ void RequestRouter::run_locked(Action action) {
 RequestRouter::RequestRouter(const ProcessConfig& config, MonitorClientOptions options)
     : options_(options),
       client_id_(generate_client_id()),
-      selector_(list_monitor_names(config), static_cast<unsigned char>(client_id_[0]), kSelectorTimeouts) {}
+      directory_(config),
+      selector_(directory_.list_monitor_names(), static_cast<unsigned char>(client_id_[0]),
+                kSelectorTimeouts),
+      window_(options.request_timeout) {}
 
 Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig& config,
                                                              MonitorClientOptions options) {
@@ -109,16 +83,14 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
   auto messenger = Messenger::create(std::move(messenger_config), std::move(handlers));
   SEQLINK_RETURN_IF_ERROR(messenger);
   router->messenger_ = std::move(*messenger);
-  for (const auto& [name, address] : config.messenger.peer_addresses) {
-    const auto session = router->messenger_->open_session(name);
-    router->is_closed_ = !session;
-    SEQLINK_RETURN_IF_ERROR(session);
-    router->monitors_[name] = {.address = address, .session = *session};
-  }
-  config::start_config_reload(*router->messenger_, config,
-                              {.on_monitor_address_change = [=](const auto& addresses) {
-                                router->run_locked([&] { router->set_monitor_addresses(addresses); });
-                              }});
+  router->apply_directory();
+  const auto handle_edit = [=](const std::map<std::string, Address>& addresses) {
+    router->run_locked([&] {
+      router->directory_.apply_configured_monitors(addresses);
+      router->apply_directory();
+    });
+  };
+  config::start_config_reload(*router->messenger_, config, {.on_monitor_address_change = handle_edit});
   return owner;
 }
 
@@ -135,6 +107,9 @@ void RequestRouter::close_router() {
 }
 
 void RequestRouter::send_to_leader(proto::Request request, Completion completion) {
+  if (const Result<void> checked = fork_detector_.check_process("MonitorClient"); !checked) {
+    return completion(tl::make_unexpected(checked.error()));
+  }
   run_locked([&] {
     add_request({.request = std::move(request),
                  .deadline = Clock::now() + options_.request_timeout,
@@ -144,6 +119,9 @@ void RequestRouter::send_to_leader(proto::Request request, Completion completion
 
 void RequestRouter::send_to_monitor(const std::string& name, proto::Request request, Duration timeout,
                                     Completion completion) {
+  if (const Result<void> checked = fork_detector_.check_process("MonitorClient"); !checked) {
+    return completion(tl::make_unexpected(checked.error()));
+  }
   run_locked([&] {
     add_request({.request = std::move(request),
                  .deadline = Clock::now() + timeout,
@@ -154,9 +132,7 @@ void RequestRouter::send_to_monitor(const std::string& name, proto::Request requ
 
 std::map<std::string, Address> RequestRouter::get_monitor_addresses() const {
   const std::lock_guard lock(mutex_);
-  std::map<std::string, Address> addresses;
-  for (const auto& [name, link] : monitors_) addresses[name] = link.address;
-  return addresses;
+  return directory_.get_monitors();
 }
 
 bool RequestRouter::is_in_completion() { return is_running_completion; }
@@ -164,7 +140,7 @@ bool RequestRouter::is_in_completion() { return is_running_completion; }
 void RequestRouter::add_request(PendingRequest pending) {
   const std::uint64_t number = next_request_number_++;
   pending.request.set_request_number(number);
-  if (pending.request.has_write()) pending.request.set_client_id(client_id_);
+  if (is_store_write(pending.request)) pending.request.set_client_id(client_id_);
   pending.size_bytes = pending.request.ByteSizeLong() + kMessageOverheadBytes;
   Result<void> admission = validate_request(pending.request);
   if (admission && pending.size_bytes > messenger_->get_max_message_bytes()) {
@@ -173,10 +149,24 @@ void RequestRouter::add_request(PendingRequest pending) {
                                        pending.size_bytes, messenger_->get_max_message_bytes()));
   }
   if (admission && is_closed_) admission = make_error(ErrorCode::shutting_down, "the client was destroyed");
-  if (admission && pending_bytes_ > 0 && pending_bytes_ + pending.size_bytes > options_.pending_limit_bytes) {
+  // A watch has one small request at a time, and no caller that could retry it.
+  const bool is_refusable = admission && !pending.request.has_watch();
+  if (is_refusable && pending_bytes_ > 0 &&
+      pending_bytes_ + pending.size_bytes > options_.pending_limit_bytes) {
     admission = make_error(ErrorCode::would_block,
                            fmt::format("{} bytes are pending, and {} more exceed pending_limit_bytes {}",
                                        pending_bytes_, pending.size_bytes, options_.pending_limit_bytes));
+  }
+  const TimePoint now = Clock::now();
+  if (is_refusable && pending.monitor_name.empty() &&
+      !window_.can_queue_request(unsent_numbers_.size(), now)) {
+    admission =
+        make_error(ErrorCode::would_block,
+                   fmt::format("the monitors are overloaded: {} requests of this client wait to be sent",
+                               unsent_numbers_.size()));
+  }
+  if (!pending.monitor_name.empty() && !monitors_.contains(pending.monitor_name)) {
+    admission = make_error(ErrorCode::unavailable, std::string(kRemovedMonitorCause));
   }
   if (!admission) {
     finished_requests_.emplace_back(std::move(pending.completion), tl::make_unexpected(admission.error()));
@@ -188,9 +178,15 @@ void RequestRouter::add_request(PendingRequest pending) {
     return;
   }
   // After an idle period the target may have lost its leadership, or its quorum.
-  if (leader_requests_.empty() && Clock::now() > next_probe_time_) {
+  if (leader_requests_.empty() && now > next_probe_time_) {
     is_target_leader_ = false;
     selector_.select_target(selector_.get_target());  // Clears the deadlines of earlier requests.
+  }
+  if (is_store_write(pending.request)) write_numbers_.insert(write_numbers_.end(), number);
+  if (pending.request.has_watch()) {
+    ++watch_count_;
+  } else {
+    next_probe_time_ = std::min(next_probe_time_, now + kProbeInterval);
   }
   leader_requests_.emplace_hint(leader_requests_.end(), number, std::move(pending));
   unsent_numbers_.insert(unsent_numbers_.end(), number);
@@ -198,10 +194,11 @@ void RequestRouter::add_request(PendingRequest pending) {
 
 void RequestRouter::handle_message(const Delivery& delivery) {
   const std::string& name = delivery.session.get_peer_name();
-  if (get_message_type(delivery.message) == MessageType::monitor_addresses) {
-    if (const auto addresses = apply_monitor_addresses(*messenger_, delivery.message)) {
-      set_monitor_addresses(*addresses);
-    }
+  if (!monitors_.contains(name)) return;
+  if (get_message_type(delivery.message) == MessageType::directory) {
+    const Result<bool> has_changed = directory_.apply_message(delivery.message);
+    if (!has_changed) SEQLINK_LOG(warning, "message from {} ignored: {}", name, has_changed.error().message);
+    if (has_changed.value_or(false)) apply_directory();
     return;
   }
   proto::Response response;
@@ -215,39 +212,79 @@ void RequestRouter::handle_message(const Delivery& delivery) {
   }
 }
 
-void RequestRouter::set_monitor_addresses(const std::map<std::string, Address>& addresses) {
-  for (auto& [name, link] : monitors_) {
-    if (const auto entry = addresses.find(name); entry != addresses.end()) link.address = entry->second;
+void RequestRouter::apply_directory() {
+  directory_.configure_messenger(*messenger_);
+  const std::map<std::string, Address>& addresses = directory_.get_monitors();
+  for (const auto& [name, address] : addresses) {
+    if (!monitors_.contains(name)) {
+      const Result<Session> session = messenger_->open_session(name);
+      if (!session) return;  // The names are valid, so the messenger is shutting down.
+      monitors_[name].session = *session;
+    }
+    monitors_.at(name).address = address;
   }
+  for (auto entry = direct_requests_.begin(); entry != direct_requests_.end();) {
+    const auto& [number, pending] = *entry++;
+    if (!addresses.contains(pending.monitor_name)) {
+      fail_request(number, ErrorCode::unavailable, std::string(kRemovedMonitorCause));
+    }
+  }
+  std::erase_if(monitors_, [&](const auto& monitor) {
+    if (addresses.contains(monitor.first)) return false;
+    monitor.second.session.close();
+    return true;
+  });
+  if (!addresses.contains(selector_.get_target())) is_target_leader_ = false;
+  selector_.set_monitors(directory_.list_monitor_names());
+}
+
+void RequestRouter::record_position(const proto::Response& response) {
+  if (!response.has_position()) return;
+  seen_index_ = std::max(seen_index_, response.index());
+  if (response.position().index() > seen_position_.index()) seen_position_ = response.position();
 }
 
 void RequestRouter::handle_probe_response(const std::string& name, const proto::Response& response) {
   MonitorLink& link = monitors_.at(name);
   link.is_probe_outstanding = false;
+  link.is_of_another_cluster = response.code() == proto::WRONG_CLUSTER;
+  link.has_verified_position = response.code() == proto::OK;
+  while (response.code() == proto::CLUSTER_BEHIND && !leader_requests_.empty()) {
+    fail_request(leader_requests_.begin()->first, ErrorCode::corrupt_data, response.error_message());
+  }
   if (response.code() != proto::OK) return handle_refusal(name, response);
+  record_position(response);
   link.wait_reason = "it leads, and has not completed the request";
   const TimePoint now = Clock::now();
-  next_probe_time_ = now + kProbeInterval;
-  if (is_target_leader_ && name != selector_.get_target()) return selector_.handle_reply(name, false, now);
+  selector_.handle_reply(name, /*is_still_waiting=*/false, now);
+  if (is_target_leader_ && name != selector_.get_target()) return;
+  next_probe_time_ = now + get_probe_interval();
   selector_.select_target(name);
-  selector_.handle_reply(name, !leader_requests_.empty(), now);
   if (std::exchange(is_target_leader_, true)) return;
-  send_allowance_.reset();
   unsent_numbers_.clear();
-  for (const auto& [number, pending] : leader_requests_) {
-    if (pending.session != link.session) unsent_numbers_.insert(unsent_numbers_.end(), number);
+  for (auto& [number, pending] : leader_requests_) {
+    if (pending.session == link.session) continue;
+    release_window_slot(pending);
+    unsent_numbers_.insert(unsent_numbers_.end(), number);
   }
 }
 
 void RequestRouter::handle_refusal(const std::string& name, const proto::Response& response) {
-  std::string& wait_reason = monitors_.at(name).wait_reason;
-  wait_reason = response.error_message();
-  if (wait_reason.empty()) {
-    wait_reason =
+  MonitorLink& link = monitors_.at(name);
+  link.has_verified_position = false;
+  link.wait_reason = response.error_message();
+  if (link.wait_reason.empty()) {
+    link.wait_reason =
         response.leader_name().empty() ? "it knows no leader" : "it follows " + response.leader_name();
   }
   if (name == selector_.get_target()) is_target_leader_ = false;
-  selector_.handle_redirect(name, response.leader_name(), Clock::now());
+  const TimePoint now = Clock::now();
+  selector_.handle_redirect(name, response.leader_name(), now);
+  // The selector avoids a suspected leader until that replies, which needs a request.
+  const auto leader = monitors_.find(response.leader_name());
+  if (leader != monitors_.end() && now - leader->second.last_probe_time >= kProbeInterval) {
+    send_probe(leader->first, now);
+  }
 }
 
 void RequestRouter::handle_response(const std::string& name, proto::Response response) {
@@ -256,104 +293,157 @@ void RequestRouter::handle_response(const std::string& name, proto::Response res
   const auto entry = leader_requests_.find(number);
   const bool is_leader_request = entry != leader_requests_.end();
   if (!direct_requests_.contains(number)) {
-    selector_.handle_reply(name, leader_requests_.size() > (is_leader_request ? 1U : 0U), now);
+    selector_.handle_reply(name, monitors_.at(name).is_probe_outstanding, now);
     if (!is_leader_request) return;
-    if (is_target_leader_ && name == selector_.get_target()) next_probe_time_ = now + kProbeInterval;
+    if (is_target_leader_ && name == selector_.get_target()) next_probe_time_ = now + get_probe_interval();
   }
   const auto fail_with = [&](ErrorCode code) {
-    complete_request(number, make_error(code, response.error_message()));
+    // This attempt had no effect, but an earlier one may have preceded the removal of a grant.
+    if (is_leader_request && entry->second.unrefused_attempt_count > 0)
+      --entry->second.unrefused_attempt_count;
+    fail_request(number, code, response.error_message());
   };
   const proto::Code code = response.code();
-  if (code == proto::OK && send_allowance_) ++*send_allowance_;
-  if (code == proto::OK) return complete_request(number, std::move(response));
+  if (code == proto::OK) {
+    if (is_leader_request && entry->second.is_in_window) window_.handle_success(now);
+    record_position(response);
+    return complete_request(number, std::move(response));
+  }
   if (code == proto::INVALID_ARGUMENT) return fail_with(ErrorCode::invalid_argument);
-  if (code == proto::PERMISSION_DENIED) return fail_with(ErrorCode::permission_denied);
+  if (code == proto::PERMISSION_DENIED || code == proto::WRONG_CLUSTER)
+    return fail_with(ErrorCode::permission_denied);
   if (code == proto::NOT_FOUND) return fail_with(ErrorCode::not_found);
   if (!is_leader_request) return fail_with(ErrorCode::unavailable);
+  handle_failed_attempt(name, entry->second, response);
+}
 
-  PendingRequest& pending = entry->second;
-  const bool had_no_effect = code == proto::NOT_LEADER || code == proto::OVERLOADED;
+void RequestRouter::handle_failed_attempt(const std::string& name, PendingRequest& pending,
+                                          const proto::Response& response) {
+  const proto::Code code = response.code();
+  const bool had_no_effect =
+      code == proto::NOT_LEADER || code == proto::OVERLOADED || code == proto::RECORD_EXPIRED;
   if (had_no_effect && pending.unrefused_attempt_count > 0) --pending.unrefused_attempt_count;
+  if (code == proto::RECORD_EXPIRED && pending.unrefused_attempt_count > 0) {
+    return fail_request(response.request_number(), ErrorCode::outcome_unknown, response.error_message());
+  }
   if (response.attempt() != pending.request.attempt()) return;
   pending.session = {};
-  unsent_numbers_.insert(number);
+  release_window_slot(pending);
+  unsent_numbers_.insert(response.request_number());
+  // After RECORD_EXPIRED, the probe that follows supplies a current first_seen_index.
   if (code != proto::OVERLOADED) return handle_refusal(name, response);
-  monitors_.at(name).wait_reason = "it is overloaded";
-  send_allowance_ = send_allowance_.value_or(0);
+  monitors_.at(name).wait_reason = "it is overloaded: " + response.error_message();
+  window_.handle_overload(Clock::now());
 }
 
 void RequestRouter::handle_reset(const Session& session) {
-  if (is_closed_) return;
   const std::string& name = session.get_peer_name();
-  MonitorLink& link = monitors_.at(name);
-  link.session = messenger_->open_session(name).value_or(session);
-  link.is_probe_outstanding = false;
+  const auto monitor = monitors_.find(name);
+  if (is_closed_ || monitor == monitors_.end()) return;
+  MonitorLink& link = monitor->second;
+  link = {.address = link.address, .session = messenger_->open_session(name).value_or(session)};
   if (name == selector_.get_target()) is_target_leader_ = false;
   selector_.handle_connection_change(name, false, Clock::now());
 }
 
-void RequestRouter::handle_tick() {
-  is_tick_scheduled_ = false;
-  if (send_allowance_) ++*send_allowance_;
+void RequestRouter::handle_tick(TimePoint tick_time) {
+  if (tick_time == next_tick_time_) next_tick_time_ = TimePoint::max();
   expire_requests(Clock::now());
+}
+
+bool RequestRouter::has_only_sent_watches() const {
+  return is_target_leader_ && watch_count_ == leader_requests_.size() && watch_count_ > 0 &&
+         unsent_numbers_.empty() && direct_requests_.empty();
+}
+
+Duration RequestRouter::get_probe_interval() const {
+  return has_only_sent_watches() ? kWatchProbeInterval : kProbeInterval;
 }
 
 void RequestRouter::advance_requests() {
   if (leader_requests_.empty() && direct_requests_.empty()) return;
   const TimePoint now = Clock::now();
-  if (!std::exchange(is_tick_scheduled_, true)) {
-    messenger_->schedule_task(now + kTickInterval, [this] { run_locked([this] { handle_tick(); }); });
-  }
   for (auto& [number, pending] : direct_requests_) {
     const Session& session = monitors_.at(pending.monitor_name).session;
-    if (pending.session != session) (void)send_attempt(pending, session);
+    pending.request.set_cluster_id(directory_.get_cluster_id());
+    // After a refusal, the next tick tries again.
+    if (pending.session != session) std::ignore = send_attempt(pending, session);
   }
-  if (leader_requests_.empty()) return;
-
-  if (selector_.poll_target_change(now)) {
-    is_target_leader_ = false;
-    next_probe_time_ = now;
+  if (!leader_requests_.empty()) {
+    if (selector_.poll_target_change(now)) {
+      is_target_leader_ = false;
+      next_probe_time_ = now;
+    }
+    if (now >= next_probe_time_) {
+      next_probe_time_ = now + kProbeInterval;
+      selector_.handle_request_sent(now);
+      send_probe(selector_.get_target(), now);
+    }
+    send_unsent_requests(now);
   }
-  if (now >= next_probe_time_) {
-    next_probe_time_ = now + kProbeInterval;
-    send_probe();
-  }
-  const Session& session = monitors_.at(selector_.get_target()).session;
-  while (is_target_leader_ && send_allowance_ != 0 && !unsent_numbers_.empty()) {
-    PendingRequest& pending = leader_requests_.at(*unsent_numbers_.begin());
-    pending.request.set_first_pending_number(leader_requests_.begin()->first);
-    selector_.handle_request_sent(now);
-    if (!send_attempt(pending, session)) break;
-    unsent_numbers_.erase(unsent_numbers_.begin());
-    if (send_allowance_) --*send_allowance_;
-  }
-  if (unsent_numbers_.empty()) send_allowance_.reset();
+  const TimePoint tick_time = now + (has_only_sent_watches() ? kProbeInterval : kTickInterval);
+  if (tick_time >= next_tick_time_) return;
+  next_tick_time_ = tick_time;
+  messenger_->schedule_task(tick_time, [this, tick_time] { run_locked([&] { handle_tick(tick_time); }); });
 }
 
-void RequestRouter::send_probe() {
-  selector_.handle_request_sent(Clock::now());
-  MonitorLink& link = monitors_.at(selector_.get_target());
+void RequestRouter::send_unsent_requests(TimePoint now) {
+  const Session& session = monitors_.at(selector_.get_target()).session;
+  while (is_target_leader_ && !unsent_numbers_.empty() && window_.can_send_request(now)) {
+    const std::uint64_t number = *unsent_numbers_.begin();
+    PendingRequest& pending = leader_requests_.at(number);
+    if (window_.is_deadline_too_near(pending.deadline, now)) {
+      fail_request(number, ErrorCode::unavailable,
+                   "the monitors are overloaded, and request_timeout is about to expire");
+      continue;
+    }
+    if (is_store_write(pending.request)) {
+      pending.request.set_first_pending_number(*write_numbers_.begin());
+      if (pending.unrefused_attempt_count == 0) pending.request.set_first_seen_index(seen_index_);
+    }
+    if (!send_attempt(pending, session)) break;
+    unsent_numbers_.erase(unsent_numbers_.begin());
+    if (!pending.request.has_watch() && !std::exchange(pending.is_in_window, true))
+      window_.add_request(pending.size_bytes);
+  }
+  window_.set_has_backlog(!unsent_numbers_.empty(), now);
+}
+
+void RequestRouter::send_probe(const std::string& name, TimePoint now) {
+  MonitorLink& link = monitors_.at(name);
   if (link.is_probe_outstanding) return;
   proto::Request probe;
   probe.set_request_number(kProbeNumber);
-  probe.mutable_find_leader();
+  probe.set_cluster_id(directory_.get_cluster_id());
+  proto::FindLeader& find_leader = *probe.mutable_find_leader();
+  if (!link.has_verified_position) *find_leader.mutable_seen_position() = seen_position_;
+  link.last_probe_time = now;
   link.is_probe_outstanding = link.session.send(encode_message(MessageType::request, probe)).has_value();
 }
 
 bool RequestRouter::send_attempt(PendingRequest& pending, const Session& session) {
   pending.request.set_attempt(pending.request.attempt() + 1);
   pending.session = {};
-  if (!session.send(encode_message(MessageType::request, pending.request))) return false;
+  const Channel channel = pending.monitor_name.empty() ? kRequestChannel : kControlChannel;
+  if (!session.send(encode_message(MessageType::request, pending.request, channel))) return false;
   pending.session = session;
   ++pending.unrefused_attempt_count;
   return true;
 }
 
+void RequestRouter::release_window_slot(PendingRequest& pending) {
+  if (std::exchange(pending.is_in_window, false)) window_.remove_request(pending.size_bytes);
+}
+
 void RequestRouter::complete_request(std::uint64_t number, Result<proto::Response> result) {
   auto node = (direct_requests_.contains(number) ? direct_requests_ : leader_requests_).extract(number);
+  PendingRequest& pending = node.mapped();
   unsent_numbers_.erase(number);
-  pending_bytes_ -= node.mapped().size_bytes;
-  finished_requests_.emplace_back(std::move(node.mapped().completion), std::move(result));
+  write_numbers_.erase(number);
+  if (pending.request.has_watch()) --watch_count_;
+  release_window_slot(pending);
+  pending_bytes_ -= pending.size_bytes;
+  finished_requests_.emplace_back(std::move(pending.completion), std::move(result));
 }
 
 void RequestRouter::fail_request(std::uint64_t number, ErrorCode code, const std::string& cause) {
@@ -370,14 +460,14 @@ void RequestRouter::expire_requests(TimePoint now) {
   for (auto entry = direct_requests_.begin(); entry != direct_requests_.end();) {
     const auto& [number, pending] = *entry++;
     const MonitorLink& link = monitors_.at(pending.monitor_name);
-    if (has_certificate_error(link)) {
+    if (is_client_refused(link)) {
       fail_request(number, ErrorCode::permission_denied, describe_link(link));
     } else if (now >= pending.deadline) {
       fail_request(number, ErrorCode::unavailable, describe_link(link));
     }
   }
   if (leader_requests_.empty()) return;
-  const auto is_refusing = [](const auto& monitor) { return has_certificate_error(monitor.second); };
+  const auto is_refusing = [](const auto& monitor) { return is_client_refused(monitor.second); };
   const bool is_refused =
       !is_target_leader_ && std::ranges::count_if(monitors_, is_refusing) * 2 > std::ssize(monitors_);
   std::string cause;

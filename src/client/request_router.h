@@ -15,24 +15,21 @@
 #include <string>
 #include <vector>
 
+#include "client/cluster_directory.h"
+#include "client/monitor_link.h"
 #include "client/monitor_selector.h"
 #include "client/protocol.h"
+#include "client/send_window.h"
+#include "common/fork.h"
 
 namespace seqlink::client {
 
 inline constexpr std::string_view kCertificateRefusal =
-    "the certificate belongs to another cluster, or is not valid now";
+    "the certificate or the cluster_id belongs to another cluster, or the certificate is not valid now";
 
 class RequestRouter {
  public:
   using Completion = std::function<void(Result<proto::Response>)>;
-
-  struct MonitorLink {
-    Address address;
-    Session session;
-    bool is_probe_outstanding = false;
-    std::string wait_reason;  // From its latest refusal.
-  };
 
   [[nodiscard]] static Result<std::unique_ptr<RequestRouter>> create(const ProcessConfig& config,
                                                                      MonitorClientOptions options);
@@ -48,6 +45,8 @@ class RequestRouter {
                        Completion completion);
 
   [[nodiscard]] std::map<std::string, Address> get_monitor_addresses() const;
+  [[nodiscard]] const MonitorClientOptions& get_options() const { return options_; }
+  [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
   // Whether the calling thread is running a completion.
   [[nodiscard]] static bool is_in_completion();
 
@@ -60,6 +59,7 @@ class RequestRouter {
     std::string monitor_name;  // Empty: the leader.
     Session session;           // Where its latest attempt is outstanding, if anywhere.
     std::uint64_t unrefused_attempt_count = 0;
+    bool is_in_window = false;
   };
   using RequestMap = std::map<std::uint64_t, PendingRequest>;
 
@@ -74,12 +74,20 @@ class RequestRouter {
   void handle_response(const std::string& name, proto::Response response);
   void handle_refusal(const std::string& name, const proto::Response& response);
   void handle_reset(const Session& session);
-  void handle_tick();
-  void set_monitor_addresses(const std::map<std::string, Address>& addresses);
+  void handle_tick(TimePoint tick_time);
+  void handle_failed_attempt(const std::string& name, PendingRequest& pending,
+                             const proto::Response& response);
+  void record_position(const proto::Response& response);
+  // Makes the messenger, the links and the selector match directory_.
+  void apply_directory();
 
+  [[nodiscard]] bool has_only_sent_watches() const;
+  [[nodiscard]] Duration get_probe_interval() const;
   void add_request(PendingRequest pending);
   void advance_requests();
-  void send_probe();
+  void send_probe(const std::string& name, TimePoint now);
+  void send_unsent_requests(TimePoint now);
+  void release_window_slot(PendingRequest& pending);
   [[nodiscard]] bool send_attempt(PendingRequest& pending, const Session& session);
   void complete_request(std::uint64_t number, Result<proto::Response> result);
   void fail_request(std::uint64_t number, ErrorCode code, const std::string& cause);
@@ -87,22 +95,25 @@ class RequestRouter {
 
   const MonitorClientOptions options_;
   const std::string client_id_;
+  const ForkDetector fork_detector_;
 
   mutable std::mutex mutex_;  // Guards everything below.
-  std::map<std::string, MonitorLink> monitors_;
+  ClusterDirectory directory_;
+  MonitorLinks monitors_;
   MonitorSelector selector_;
   bool is_target_leader_ = false;
-  bool is_tick_scheduled_ = false;
   bool is_closed_ = false;
+  TimePoint next_tick_time_ = TimePoint::max();
   TimePoint next_probe_time_;
-  // Set from an overloaded leader's refusal until no request is unsent: how many more may be sent. Each
-  // success and each tick adds one, so a client does not resend all its values while the leader can least
-  // afford it.
-  std::optional<std::size_t> send_allowance_;
+  SendWindow window_;
+  proto::WritePosition seen_position_;
+  std::uint64_t seen_index_ = 0;  // The highest log index in a response.
   std::uint64_t next_request_number_ = 1;
   RequestMap leader_requests_;  // Deadlines grow with the request number.
   RequestMap direct_requests_;
   std::set<std::uint64_t> unsent_numbers_;  // The leader requests that are not outstanding on the target.
+  std::set<std::uint64_t> write_numbers_;   // The leader requests that have retry records.
+  std::size_t watch_count_ = 0;
   std::size_t pending_bytes_ = 0;
   std::vector<std::pair<Completion, Result<proto::Response>>> finished_requests_;
   std::unique_ptr<Messenger> messenger_;

@@ -64,6 +64,7 @@ Result<void> MapRuntime::start_monitor_messenger() {
            }});
   SEQLINK_RETURN_IF_ERROR(messenger);
   monitor_messenger_ = std::move(*messenger);
+  apply_directory();
   post_protocol_task([this] { start_protocol(shuffle_monitor_names(), process_config_.cluster_id); });
   config::start_config_reload(
       *monitor_messenger_, process_config_, {.on_credentials_change = [this](const Credentials& credentials) {
@@ -72,6 +73,11 @@ Result<void> MapRuntime::start_monitor_messenger() {
         }
       }});
   return {};
+}
+
+void MapRuntime::apply_directory() {
+  directory_.configure_messenger(*monitor_messenger_);
+  messenger_->set_revoked_keys(directory_.get_revoked_keys());
 }
 
 void MapRuntime::stop_messengers() {
@@ -120,10 +126,11 @@ void MapRuntime::post_protocol_task(std::function<void()> task) {
 void MapRuntime::handle_monitor_message(const Delivery& delivery) {
   if (map::is_map_message(delivery.message)) {
     handle_map_message(delivery.session.get_peer_name(), delivery.message);
-  } else if (const auto result = client::apply_monitor_addresses(*monitor_messenger_, delivery.message);
-             !result) {
+  } else if (const auto result = directory_.apply_message(delivery.message); !result) {
     SEQLINK_LOG(warning, "ignoring a message from {}: {}", delivery.session.get_peer_name(),
                 result.error().message);
+  } else if (*result) {
+    apply_directory();
   }
   run_protocol();
 }

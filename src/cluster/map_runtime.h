@@ -13,6 +13,7 @@
 #include <optional>
 #include <string>
 
+#include "client/cluster_directory.h"
 #include "cluster/map_subscriber.h"
 #include "common/fork.h"
 #include "seqlink/messenger.h"
@@ -66,6 +67,7 @@ class MapRuntime : public virtual SubscriberHost {
  private:
   void handle_monitor_message(const Delivery& delivery);
   void handle_monitor_connection(const Session& session, bool is_connected);
+  void apply_directory();
   void run_protocol();
   void dispatch_map_changes();
   [[nodiscard]] std::vector<std::string> shuffle_monitor_names() const;
@@ -87,6 +89,7 @@ class MapRuntime : public virtual SubscriberHost {
   bool is_dispatch_posted_ = false;
 
   // Owned by the protocol's thread.
+  client::ClusterDirectory directory_{process_config_};
   std::map<std::string, Session> monitor_sessions_;
   TaskHandle timer_;
   TimePoint timer_time_ = TimePoint::max();

@@ -38,6 +38,8 @@ struct MemberAddresses {
   friend bool operator==(const MemberAddresses&, const MemberAddresses&) = default;
 };
 
+enum class ChannelState { open, full, closed };
+
 class Environment {
  public:
   virtual ~Environment() = default;
@@ -61,8 +63,15 @@ class Environment {
   virtual void send_to_monitor(const std::string& monitor_name, Message message) = 0;
   // Messages arrive in order, or the host calls Node::handle_client_reset.
   virtual void send_to_client(const std::string& client_name, Message message) = 0;
-  // Whether earlier messages to the client are still waiting for space in its send queue.
-  [[nodiscard]] virtual bool is_client_congested(const std::string& /*client_name*/) { return false; }
+  // Returns false, and keeps nothing, if the client is gone or its send queue has no space.
+  [[nodiscard]] virtual bool try_send_to_client(const std::string& client_name, Message message) {
+    send_to_client(client_name, std::move(message));
+    return true;
+  }
+  // The state of client::kReadChannel.
+  [[nodiscard]] virtual ChannelState get_read_channel_state(const std::string& /*client_name*/) {
+    return ChannelState::open;
+  }
 
   // Runs and destroys `work` on `lane`, and then runs `done` on the node's thread, followed by Node::flush.
   // The `done` calls of one lane keep their order. After the node is destroyed, neither may run.

@@ -75,6 +75,7 @@ Result<void> Node::load_state() {
   replica_->handle_store_durable(state->applied.index);
   client_service_.emplace(*replica_, map_service_, *volume_, environment_,
                           static_cast<ClientServiceHost&>(*this));
+  SEQLINK_RETURN_IF_ERROR(client_service_->load_state());
   durable_metadata_ = *metadata;
   reviewed_status_ = replica_->get_status();
   store_state_ = *state;
@@ -292,9 +293,7 @@ bool Node::send_map_message(const std::string& peer_name, const Message& message
     environment_.send_to_monitor(peer_name, message);
     return true;
   }
-  if (environment_.is_client_congested(peer_name)) return false;
-  environment_.send_to_client(peer_name, message);
-  return true;
+  return environment_.try_send_to_client(peer_name, message);
 }
 
 void Node::propose_map_command(std::string command) {

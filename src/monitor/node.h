@@ -68,6 +68,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] std::shared_ptr<Database> get_store() const { return volume_->get_store(); }
   [[nodiscard]] const NodeCounters& get_counters() const { return counters_; }
   [[nodiscard]] map::MapSummary get_map_summary() const { return map_service_.get_summary(); }
+  [[nodiscard]] const ClientService& get_client_service() const { return *client_service_; }
   [[nodiscard]] const CrossCheck& get_cross_check() const { return cross_check_; }
   [[nodiscard]] const SyncProvider& get_sync_provider() const { return provider_; }
 
@@ -83,6 +84,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
                                                                 Environment& environment);
   [[nodiscard]] Result<void> load_state();
   [[nodiscard]] Result<void> load_map();
+  [[nodiscard]] bool is_member_name(std::string_view name) const override {
+    return name == config_.name || find_monitor(name);
+  }
   [[nodiscard]] std::optional<consensus::MonitorId> find_monitor(std::string_view name) const;
   [[nodiscard]] Result<void> dispatch_monitor_message(consensus::MonitorId sender, const Message& message);
 

@@ -49,6 +49,14 @@ std::vector<metrics::Metric> collect_metrics(const Node& node) {
               node.get_sync_provider().get_sent_bytes());
   add_counter("seqlink_monitor_cross_checks_total", "Comparisons with the leader's digest.",
               node.get_cross_check().get_comparison_count());
+  const ClientCounters& requests = node.get_client_service().get_counters();
+  add_counter("seqlink_monitor_overloaded_requests_total", "Requests refused at a limit on pending work.",
+              requests.overloaded_count);
+  add_counter("seqlink_monitor_denied_requests_total",
+              "Requests refused for their role, grant or cluster_id.", requests.permission_denied_count);
+  add_counter("seqlink_monitor_lost_write_reports_total",
+              "Probes from clients that saw a write which the cluster has lost.",
+              requests.cluster_behind_count);
   add_gauge("seqlink_monitor_map_epoch", "Epoch of the cluster map.", map.epoch.value);
   add_gauge("seqlink_monitor_map_subscribers",
             "Daemons and clients that follow the map through this monitor.", map.subscriber_count);

@@ -91,6 +91,8 @@ void Node::adopt_synced_store(const StoreState& state) {
   cross_check_.record_local_state(state);
   review_cross_check();
   if (const Result<void> loaded = load_map(); !loaded) handle_storage_error(loaded.error());
+  if (const Result<void> loaded = client_service_->load_state(); !loaded)
+    handle_storage_error(loaded.error());
 }
 
 void Node::send_announcements() {

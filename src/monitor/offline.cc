@@ -25,6 +25,8 @@ std::string format_entry(std::string_view key, std::string_view stored, DumpDeta
       family == Family::key_value ? decode_versioned_value(stored) : VersionedValue{0, stored};
   std::string line = family == Family::key_value ? "entry kv "
                      : family == Family::map     ? "entry map "
+                     : family == Family::access  ? "entry access "
+                     : family == Family::history ? "entry history "
                                                  : "entry retry ";
   append_hex(line, key.substr(1));
   line += fmt::format(" {} ", entry.version);

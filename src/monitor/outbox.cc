@@ -6,41 +6,48 @@
 
 namespace seqlink::monitor {
 
-bool Outbox::try_send(const Message& message) const {
+bool Outbox::submit_message(const Message& message) {
   const SendResult result = session_.send(message);
-  if (!result && result.error() == ErrorCode::message_too_large) {
-    SEQLINK_LOG(error, "dropped a message of {} bytes to {}: it exceeds max_message_mib",
-                message.payload.size(), session_.get_peer_name());
+  if (result) return true;
+  if (result.error() == ErrorCode::would_block) {
+    full_channels_.set(message.channel);
+    return false;
   }
-  return result || result.error() != ErrorCode::would_block;
+  // on_reset reports these two.
+  if (result.error() != ErrorCode::session_reset && result.error() != ErrorCode::shutting_down) {
+    SEQLINK_LOG(error, "closing the session with {}: it refused a message of {} bytes on channel {}: {}",
+                session_.get_peer_name(), message.payload.size(), message.channel, to_string(result.error()));
+    session_.close();
+  }
+  return true;
+}
+
+bool Outbox::try_send_message(const Message& message) {
+  return backlogs_[message.channel].empty() && submit_message(message);
 }
 
 void Outbox::send_message(Message message) {
-  if (backlog_.empty() && try_send(message)) return;
+  if (try_send_message(message)) return;
   backlog_bytes_ += message.payload.size() + kMessageOverheadBytes;
-  backlog_.push_back(std::move(message));
-  if (backlog_bytes_ <= kMaxBacklogBytes) return;
-  SEQLINK_LOG(warning, "closing the session with {}: {} bytes wait for it", session_.get_peer_name(),
-              backlog_bytes_);
-  session_.close();
-  backlog_.clear();
-  backlog_bytes_ = 0;
+  std::list<Message>& backlog = backlogs_[message.channel];
+  backlog.push_back(std::move(message));
 }
 
 void Outbox::handle_writable() {
-  if (backlog_.empty()) return;
-  for (; !backlog_.empty() && try_send(backlog_.front()); backlog_.pop_front()) {
-    backlog_bytes_ -= backlog_.front().payload.size() + kMessageOverheadBytes;
-  }
-  if (backlog_.empty() && std::exchange(is_delivery_paused_, false)) {
-    for (Channel channel = 0; channel < kChannelCount; ++channel) session_.resume_delivery(channel);
+  full_channels_.reset();
+  for (std::list<Message>& backlog : backlogs_) {
+    for (; !backlog.empty() && submit_message(backlog.front()); backlog.pop_front()) {
+      backlog_bytes_ -= backlog.front().payload.size() + kMessageOverheadBytes;
+    }
   }
 }
 
-void Outbox::pause_delivery_during_backlog() {
-  if (has_backlog() && !std::exchange(is_delivery_paused_, true)) {
-    for (Channel channel = 0; channel < kChannelCount; ++channel) session_.pause_delivery(channel);
-  }
+void Outbox::close_session() {
+  SEQLINK_LOG(warning, "closing the session with {}: {} bytes wait for it", session_.get_peer_name(),
+              backlog_bytes_);
+  session_.close();
+  backlogs_ = {};
+  backlog_bytes_ = 0;
 }
 
 }  // namespace seqlink::monitor

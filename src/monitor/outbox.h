@@ -1,8 +1,10 @@
-// Sends on one session, and keeps in order the messages that its send queue has no space for.
-// The owner serializes all calls.
+// Sends on one session, and keeps in order, for each channel, the messages that its send queue has no space
+// for. The owner serializes all calls, and limits get_backlog_bytes.
 #pragma once
 
-#include <deque>
+#include <array>
+#include <bitset>
+#include <list>
 
 #include "seqlink/messenger.h"
 
@@ -10,26 +12,26 @@ namespace seqlink::monitor {
 
 class Outbox {
  public:
-  // Past this, the session is closed, so that its peer learns of the loss.
-  static constexpr std::size_t kMaxBacklogBytes = std::size_t{64} << 20;
-
   explicit Outbox(Session session) : session_(std::move(session)) {}
 
   void send_message(Message message);
+  // Returns false, and keeps nothing, if the message would have to wait. Logs any other refusal.
+  [[nodiscard]] bool try_send_message(const Message& message);
   void handle_writable();
-  // If there is a backlog, pauses delivery from the peer until it is sent.
-  void pause_delivery_during_backlog();
+  // Discards the backlog, and closes the session so that the peer learns of the loss.
+  void close_session();
 
   [[nodiscard]] const Session& get_session() const { return session_; }
-  [[nodiscard]] bool has_backlog() const { return !backlog_.empty(); }
+  // Whether the channel has refused a message since the last handle_writable.
+  [[nodiscard]] bool is_channel_full(Channel channel) const { return full_channels_[channel]; }
+  [[nodiscard]] std::size_t get_backlog_bytes() const { return backlog_bytes_; }
 
  private:
-  // Returns false if the message has to wait for on_writable.
-  [[nodiscard]] bool try_send(const Message& message) const;
+  [[nodiscard]] bool submit_message(const Message& message);
 
   Session session_;
-  bool is_delivery_paused_ = false;
-  std::deque<Message> backlog_;
+  std::array<std::list<Message>, kChannelCount> backlogs_;  // An empty deque would allocate.
+  std::bitset<kChannelCount> full_channels_;
   std::size_t backlog_bytes_ = 0;
 };
 

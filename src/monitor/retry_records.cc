@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::string_view kClientPrefix = "c";
 constexpr std::string_view kPagePrefix = "p";
+constexpr std::string_view kExpiryFloorKey = "e";
 
 struct ClientRecord {
   std::uint64_t last_write_index = 0;
@@ -49,6 +50,12 @@ Result<std::string_view> read_record(StoreTransaction& transaction, std::string_
   const auto value = transaction.read_value(Family::retry, key);
   SEQLINK_RETURN_IF_ERROR(value);
   return **value ? std::string_view(***value) : std::string_view();
+}
+
+Result<std::uint64_t> read_expiry_floor(StoreTransaction& transaction) {
+  return read_record(transaction, kExpiryFloorKey).map([](std::string_view encoded) {
+    return consume_integer<std::uint64_t>(encoded).value_or(0);
+  });
 }
 
 // A result is one byte with the slot in its low bits and is_applied in its top bit, and two integers.
@@ -107,6 +114,14 @@ Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdent
   const Result<std::string_view> page = read_record(transaction, page_key);
   SEQLINK_RETURN_IF_ERROR(page);
   if (const std::optional<WriteResult> stored = find_result(*page, slot)) return *stored;
+  const Result<std::uint64_t> expiry_floor = read_expiry_floor(transaction);
+  SEQLINK_RETURN_IF_ERROR(expiry_floor);
+  if (identity.first_seen_index.value < *expiry_floor) {
+    return make_error(
+        ErrorCode::timed_out,
+        fmt::format("it was first sent at index {}, and the retry records through index {} have expired",
+                    identity.first_seen_index.value, *expiry_floor));
+  }
 
   std::vector<std::uint64_t>& pages = record->pages;
   const auto first_live = std::ranges::lower_bound(pages, record->first_pending_number / kResultsPerPage);
@@ -151,6 +166,13 @@ Result<void> expire_clients(StoreTransaction& transaction, std::string_view clie
     SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, make_client_key(client_id), std::nullopt));
   }
   return {};
+}
+
+Result<void> raise_expiry_floor(StoreTransaction& transaction, consensus::LogIndex index) {
+  const Result<std::uint64_t> expiry_floor = read_expiry_floor(transaction);
+  SEQLINK_RETURN_IF_ERROR(expiry_floor);
+  return transaction.write_value(Family::retry, kExpiryFloorKey,
+                                 encode_integer(std::max(*expiry_floor, index.value)));
 }
 
 }  // namespace seqlink::monitor

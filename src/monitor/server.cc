@@ -3,13 +3,17 @@
 #include <random>
 #include <unordered_map>
 
+#include "client/cluster_directory.h"
+#include "common/address.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "config/config_loader.h"
+#include "monitor/client_sessions.h"
 #include "monitor/lane_thread.h"
 #include "monitor/node_metrics.h"
-#include "monitor/outbox.h"
+#include "monitor/peer_groups.h"
 #include "monitor/rocksdb_disk.h"
+#include "transport/socket_limits.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -19,6 +23,9 @@ constexpr std::array<const char*, kLaneCount> kLaneNames = {
     "monitor-log", "monitor-apply", "monitor-read", "monitor-provide", "monitor-stage", "monitor-maint"};
 // Log lines that share this many leading characters share a rate limit.
 constexpr std::size_t kLogTopicLength = 8;
+constexpr std::size_t kMaxSyncBacklogBytes = std::size_t{64} << 20;
+// The largest log entry, after a full batch of smaller ones, and their framing.
+constexpr std::size_t kMaxConsensusMessageBytes = client::kMaxRequestBytes + (std::size_t{3} << 19);
 
 class MessengerServer final : public Server, Environment {
  public:
@@ -30,7 +37,10 @@ class MessengerServer final : public Server, Environment {
     auto disk = open_rocksdb_disk(config_.process.messenger.data_directory, OpenMode::create);
     SEQLINK_RETURN_IF_ERROR(disk);
     disk_ = std::move(*disk);
-    auto node = Node::create(config_.node, *disk_, *this);
+    // The map's commands still fit when the clients' writes are at their limit.
+    NodeConfig node_config = config_.node;
+    node_config.consensus.max_pending_bytes += 2 * ClientService::kMaxPendingWriteBytes;
+    auto node = Node::create(std::move(node_config), *disk_, *this);
     SEQLINK_RETURN_IF_ERROR(node);
     node_ = std::move(*node);
     for (std::size_t index = 0; index < kLaneCount; ++index) lanes_[index].emplace(kLaneNames[index]);
@@ -58,18 +68,25 @@ class MessengerServer final : public Server, Environment {
     messenger_config.join_policy = JoinPolicy::manual;
     // A commit takes several hops through this loop, and each would wait for a poll.
     messenger_config.limit_wakeups = false;
-    addresses_message_ = client::encode_monitor_addresses(messenger_config.peer_addresses);
+    messenger_config.peer_groups = make_peer_groups(transport::read_socket_limits().descriptor_count);
     messenger_config.peer_addresses.erase(messenger_config.name);
     // Handlers may start before create returns. They wait here until messenger_ is set.
     const std::lock_guard lock(mutex_);
     auto messenger = Messenger::create(std::move(messenger_config), make_handlers());
     SEQLINK_RETURN_IF_ERROR(messenger);
     messenger_ = std::move(*messenger);
+    if (messenger_->get_max_message_bytes() < kMaxConsensusMessageBytes) {
+      is_stopping_ = true;
+      return make_error(
+          ErrorCode::invalid_argument,
+          fmt::format("the [messenger] limits allow messages of {} bytes, and a monitor needs {} to "
+                      "replicate the largest write; raise max_message_mib and the queue limits",
+                      messenger_->get_max_message_bytes(), kMaxConsensusMessageBytes));
+    }
+    messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
+    announce_configured_members(config_.process.messenger.peer_addresses);
     const auto announce_addresses = [this](const std::map<std::string, Address>& addresses) {
-      run_node_input([&] {
-        addresses_message_ = client::encode_monitor_addresses(addresses);
-        for (auto& [name, outbox] : clients_) outbox.send_message(addresses_message_);
-      });
+      run_node_input([&] { announce_configured_members(addresses); });
     };
     config::start_config_reload(*messenger_, config_.process,
                                 {.on_monitor_address_change = announce_addresses});
@@ -97,12 +114,12 @@ class MessengerServer final : public Server, Environment {
             [this](const Session& session) {
               run_node_input([&] {
                 if (Outbox* outbox = find_outbox(session)) outbox->handle_writable();
+                clients_.handle_writable(session.get_peer_name());
               });
             },
         .on_connection_change =
             [this](const Session& session, const ConnectionChange& change) {
-              if (change.state != ConnectionState::disconnected) return;
-              run_node_input([&] { node_->handle_monitor_disconnect(session.get_peer_name()); });
+              run_node_input([&] { handle_connection_change(session, change.state); });
             },
         .on_superseded =
             [this](Incarnation incarnation) {
@@ -131,6 +148,7 @@ class MessengerServer final : public Server, Environment {
 
   void flush_node() {
     node_->flush();
+    if (node_->get_client_service().get_access_policy() != enforced_policy_) enforce_revocations();
     if (!has_joined_ && node_->get_replica().get_status().role != consensus::Role::recovering) {
       has_joined_ = true;
       messenger_->mark_joined();
@@ -153,34 +171,73 @@ class MessengerServer final : public Server, Environment {
     });
   }
 
-  [[nodiscard]] bool is_monitor(const std::string& name) const {
-    return config_.process.messenger.peer_addresses.contains(name);
+  void enforce_revocations() {
+    enforced_policy_ = node_->get_client_service().get_access_policy();
+    client::proto::Directory update;
+    update.set_cluster_id(config_.node.cluster_id);
+    for (const auto& revocation : enforced_policy_->revocations())
+      update.add_revoked_keys(revocation.key_fingerprint());
+    if (!saved_directory_.apply_update(update).value()) return;
+    messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
+    publish_directory();
+  }
+
+  // The configuration file is the member list only until the node has announced the replicated one.
+  void announce_configured_members(const std::map<std::string, Address>& addresses) {
+    if (has_replicated_members_) return;
+    members_.addresses.clear();
+    for (const auto& [name, address] : addresses) members_.addresses[name] = to_string(address);
+    publish_directory();
+  }
+
+  void announce_members(const MemberAddresses& members) override {
+    has_replicated_members_ = true;
+    members_ = members;
+    publish_directory();
+  }
+
+  void set_monitor_address(const std::string& monitor_name, const std::string& address) override {
+    if (const Result<Address> parsed = parse_host_port(address)) {
+      messenger_->update_peer(monitor_name, {.address = *parsed});
+    } else {
+      SEQLINK_LOG(error, "the address of {} is not valid: {}", monitor_name, parsed.error().message);
+    }
+  }
+
+  void publish_directory() {
+    client::proto::Directory directory = saved_directory_.encode_directory();
+    directory.set_member_list_version(members_.version);
+    *directory.mutable_addresses() = {members_.addresses.begin(), members_.addresses.end()};
+    clients_.publish_directory(client::encode_message(client::MessageType::directory, directory));
   }
 
   Outbox* find_outbox(const Session& session) {
-    auto& outboxes = is_monitor(session.get_peer_name()) ? monitors_ : clients_;
-    const auto found = outboxes.find(session.get_peer_name());
-    return found != outboxes.end() && found->second.get_session() == session ? &found->second : nullptr;
+    const auto found = monitors_.find(session.get_peer_name());
+    return found != monitors_.end() && found->second.get_session() == session ? &found->second : nullptr;
   }
 
   void handle_delivery(const Delivery& delivery) {
     const std::string& name = delivery.session.get_peer_name();
-    if (is_monitor(name)) return node_->handle_monitor_message(name, delivery.message);
-    const auto [client, is_new] = clients_.try_emplace(name, delivery.session);
-    if (is_new) client->second.send_message(addresses_message_);
+    // The node refuses a monitor that is not a member.
+    if (is_monitor_peer(name)) return node_->handle_monitor_message(name, delivery.message);
+    clients_.add_session(delivery.session);
     node_->handle_client_message(name, delivery.message);
-    // Each request adds a response to the backlog. A status adds nothing, and one that waited behind the
-    // daemon's map update would get that daemon marked down.
-    if (!map::is_map_message(delivery.message)) client->second.pause_delivery_during_backlog();
+  }
+
+  void handle_connection_change(const Session& session, ConnectionState state) {
+    if (state == ConnectionState::disconnected)
+      return node_->handle_monitor_disconnect(session.get_peer_name());
+    // An idle client needs the directory too: all the monitors that it knows may be replaced.
+    if (!is_monitor_peer(session.get_peer_name()) && !session.is_reset()) clients_.add_session(session);
   }
 
   void handle_reset(const Session& session) {
     const std::string& name = session.get_peer_name();
-    if (is_monitor(name)) {
+    if (is_monitor_peer(name)) {
       if (find_outbox(session) != nullptr) monitors_.erase(name);
       node_->handle_monitor_reset(name);
     } else {
-      clients_.erase(name);
+      clients_.remove_session(name);
       node_->handle_client_reset(name);
     }
   }
@@ -199,18 +256,25 @@ class MessengerServer final : public Server, Environment {
       outbox = monitors_.try_emplace(monitor_name, std::move(*session)).first;
     }
     // Consensus and the map repeat what is lost, so only a sync needs the backlog.
-    if (message.channel == kSyncChannel) return outbox->second.send_message(std::move(message));
-    std::ignore = outbox->second.get_session().send(message);
+    if (message.channel == kSyncChannel) {
+      outbox->second.send_message(std::move(message));
+      if (outbox->second.get_backlog_bytes() > kMaxSyncBacklogBytes) outbox->second.close_session();
+    } else if (!outbox->second.try_send_message(message)) {
+      SEQLINK_LOG(info, "the send queue of {} is full; a message of {} bytes will be repeated", monitor_name,
+                  message.payload.size());
+    }
   }
 
   void send_to_client(const std::string& client_name, Message message) override {
-    const auto client = clients_.find(client_name);
-    if (client != clients_.end()) client->second.send_message(std::move(message));
+    clients_.send_message(client_name, std::move(message));
   }
 
-  bool is_client_congested(const std::string& client_name) override {
-    const auto client = clients_.find(client_name);
-    return client == clients_.end() || client->second.has_backlog();
+  bool try_send_to_client(const std::string& client_name, Message message) override {
+    return clients_.try_send_message(client_name, message);
+  }
+
+  ChannelState get_read_channel_state(const std::string& client_name) override {
+    return clients_.get_channel_state(client_name, client::kReadChannel);
   }
 
   void run_in_background(Lane lane, std::function<void()> work, std::function<void()> done) override {
@@ -236,8 +300,12 @@ class MessengerServer final : public Server, Environment {
   std::random_device random_device_{"getentropy"};
   std::unique_ptr<Node> node_;
   std::unordered_map<std::string, Outbox> monitors_;
-  std::unordered_map<std::string, Outbox> clients_;
-  Message addresses_message_;
+  ClientSessions clients_;
+  // Its revocations apply from the start, although a crash can leave the store behind the log.
+  client::ClusterDirectory saved_directory_{config_.process};
+  std::shared_ptr<const client::proto::AccessPolicy> enforced_policy_;
+  MemberAddresses members_;
+  bool has_replicated_members_ = false;
   std::map<std::string, LogRateLimiter> log_rate_limiters_;
   std::optional<Error> failure_;
   bool is_flush_scheduled_ = false;

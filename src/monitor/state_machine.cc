@@ -4,7 +4,9 @@
 
 #include "client/protocol.h"
 #include "common/result.h"
+#include "monitor/access_policy.h"
 #include "monitor/encoding.h"
+#include "monitor/write_history.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -31,9 +33,63 @@ Result<WriteResult> apply_write(StoreTransaction& transaction, const Write& writ
   return result;
 }
 
+// Whether `error` concerns only one request, and is the same on every monitor.
+bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::outcome_unknown || error.code == ErrorCode::would_block ||
+         error.code == ErrorCode::timed_out || error.code == ErrorCode::invalid_argument;
+}
+
+Result<void> replace_policy(StoreTransaction& transaction, client::proto::AccessPolicy policy,
+                            AppliedEntry& applied) {
+  applied.access_policy = std::make_shared<const client::proto::AccessPolicy>(std::move(policy));
+  return write_access_policy(transaction, *applied.access_policy);
+}
+
+Result<WriteResult> change_access(StoreTransaction& transaction, const client::proto::ChangeAccess& change,
+                                  consensus::LogIndex index, AppliedEntry& applied) {
+  Result<client::proto::AccessPolicy> policy = read_access_policy(transaction);
+  SEQLINK_RETURN_IF_ERROR(policy);
+  const Result<bool> has_changed = apply_access_change(*policy, change);
+  SEQLINK_RETURN_IF_ERROR(has_changed);
+  if (*has_changed) SEQLINK_RETURN_IF_ERROR(replace_policy(transaction, std::move(*policy), applied));
+  return WriteResult{.index = index, .is_applied = *has_changed};
+}
+
+Result<WriteResult> apply_request(StoreTransaction& transaction, const Request& request,
+                                  consensus::LogIndex index, AppliedEntry& applied) {
+  if (request.has_proposal()) {
+    applied.leadership_id = request.proposal().leadership_id();
+    const Result<WritePosition> previous = record_write(transaction, {*applied.leadership_id, index});
+    SEQLINK_RETURN_IF_ERROR(previous);
+    if (previous->index.value == 0) {
+      SEQLINK_RETURN_IF_ERROR(replace_policy(
+          transaction, make_initial_policy(request.proposal().needs_upgrade_grant()), applied));
+    }
+  } else {
+    // Peers may have applied this entry with release 0.1.0, so the policy changes only in memory.
+    applied.access_policy = std::make_shared<const client::proto::AccessPolicy>(
+        make_initial_policy(/*needs_upgrade_grant=*/true));
+  }
+  const auto execute_request = [&] {
+    if (request.has_change_access())
+      return change_access(transaction, request.change_access(), index, applied);
+    Result<WriteResult> result = apply_write(transaction, request.write(), index);
+    if (result && result->is_applied) applied.changed_key = request.write().key();
+    return result;
+  };
+  const RequestIdentity identity{request.client_id(),
+                                 request.request_number(),
+                                 request.first_pending_number(),
+                                 {request.first_seen_index()}};
+  Result<WriteResult> result = apply_once(transaction, identity, index, std::cref(execute_request));
+  if (request.has_proposal() && applied.changed_key.empty())
+    SEQLINK_RETURN_IF_ERROR(record_write_without_change(transaction, index));
+  return result;
+}
+
 // `request` is only a buffer, which keeps its allocations from one entry to the next.
 Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEntry& committed,
-                                Request& request) {
+                                Request& request, AppliedEntry& applied) {
   const consensus::Entry& entry = committed.entry;
   if (entry.data.empty()) return {};
   if (match_command(entry, CommandKind::map)) {
@@ -42,21 +98,22 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
     }
     return {};
   }
-  if (auto body = match_command(entry, CommandKind::expire)) {
+  for (const CommandKind kind : {CommandKind::expire, CommandKind::expire_without_floor}) {
+    auto body = match_command(entry, kind);
+    if (!body) continue;
     const consensus::LogIndex idle_index{consume_integer<std::uint64_t>(*body).value_or(0)};
     SEQLINK_RETURN_IF_ERROR(expire_clients(transaction, *body, idle_index));
+    if (kind == CommandKind::expire) SEQLINK_RETURN_IF_ERROR(raise_expiry_floor(transaction, idle_index));
     return {};
   }
   const auto body = match_command(entry, CommandKind::write);
   if (!body || !request.ParseFromArray(body->data(), static_cast<int>(body->size())) ||
-      !request.has_write()) {
+      !client::is_store_write(request)) {
     // Skipping it would make this store diverge from those that understand it.
     return make_error(ErrorCode::protocol_error,
                       fmt::format("log entry {} is not a command of this version", entry.index.value));
   }
-  return apply_once(transaction,
-                    {request.client_id(), request.request_number(), request.first_pending_number()},
-                    entry.index, [&] { return apply_write(transaction, request.write(), entry.index); });
+  return apply_request(transaction, request, entry.index, applied);
 }
 
 void add_entry(Response& response, std::string_view key, std::string_view stored, bool is_key_only) {
@@ -94,6 +151,13 @@ Payload encode_command(CommandKind kind, std::string_view body) {
   return std::move(buffer).to_payload();
 }
 
+Payload encode_command(CommandKind kind, const google::protobuf::MessageLite& body) {
+  PayloadBuffer buffer(1 + body.ByteSizeLong());
+  buffer.get_bytes().front() = static_cast<std::byte>(kind);
+  body.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(buffer.get_bytes().data() + 1));
+  return std::move(buffer).to_payload();
+}
+
 std::optional<std::string_view> match_command(const consensus::Entry& entry, CommandKind kind) {
   const std::string_view data = entry.data.get_text();
   if (!data.starts_with(static_cast<char>(kind))) return std::nullopt;
@@ -113,13 +177,12 @@ Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vect
       return make_error(ErrorCode::io_error, fmt::format("log entry {} does not follow applied_index {}",
                                                          committed.entry.index.value, index.value));
     }
-    Result<WriteResult> result = apply_entry(*transaction, committed, request);
-    if (!result && result.error().code != ErrorCode::outcome_unknown &&
-        result.error().code != ErrorCode::would_block) {
-      return tl::make_unexpected(result.error());
-    }
+    AppliedEntry& outcome = applied.emplace_back();
+    outcome.result = apply_entry(*transaction, committed, request, outcome);
+    if (!outcome.result && !is_refusal(outcome.result.error())) SEQLINK_RETURN_IF_ERROR(outcome.result);
     transaction->set_applied(committed.entry.get_position());
-    applied.push_back({transaction->get_state(), std::move(result)});
+    outcome.state = transaction->get_state();
+    outcome.log_bytes = get_charged_bytes(committed.entry);
   }
   SEQLINK_RETURN_IF_ERROR(std::move(*transaction).commit());
   return applied;

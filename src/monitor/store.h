@@ -12,7 +12,7 @@
 
 namespace seqlink::monitor {
 
-enum class Family : char { key_value = 'k', map = 'm', retry = 'r' };
+enum class Family : char { access = 'a', history = 'h', key_value = 'k', map = 'm', retry = 'r' };
 
 [[nodiscard]] std::string make_store_key(Family family, std::string_view key);
 

@@ -72,7 +72,7 @@ def add_monitors(deployment: Deployment, count: int, settings: dict[str, Any], i
     for index, (thread_count, request_timeout_ms) in enumerate(
         [(0, 1000), (40, 20_000), (3, 2000), (2, 150)]
     ):
-        node = Node(f"client.store{index}", "audit_store_client", f"127.3.0.{index + 1}")
+        node = Node(f"admin.store{index}", "audit_store_client", f"127.3.0.{index + 1}")
         node.options = {
             "is_observer": index == 0,
             "has_write_bursts": index == 2,

@@ -6,12 +6,12 @@ set_target_properties(seqlink_cli PROPERTIES OUTPUT_NAME seqlink)
 
 seqlink_add_library(deploy
   SOURCES deploy/child_process.cc deploy/layout.cc deploy/local_processes.cc deploy/monitor_address.cc
-          deploy/parallel_steps.cc
+          deploy/authority_replacement.cc deploy/parallel_steps.cc
   PUBLIC seqlink::client)
 
 find_package(absl REQUIRED)
 find_package(nlohmann_json REQUIRED)
-target_sources(seqlink_cli PRIVATE client_command.cc cluster_command.cc cluster_files_command.cc cluster_status.cc
+target_sources(seqlink_cli PRIVATE auth_command.cc client_command.cc cluster_command.cc cluster_files_command.cc cluster_status.cc
                                    daemon_command.cc daemon_report.cc
                                    kv_command.cc output.cc sessions_command.cc status_command.cc stop_signal.cc)
 target_link_libraries(seqlink_cli PRIVATE seqlink::deploy absl::strings nlohmann_json::nlohmann_json)

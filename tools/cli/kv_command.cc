@@ -1,4 +1,4 @@
-// seqlink kv get|put|delete|cas|list
+// seqlink kv get|put|delete|cas|list|watch
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -18,6 +18,7 @@ struct KeyValueArguments {
   std::uint64_t expected_version = 0;
   std::string expected_value;
   ListOptions list;
+  std::optional<std::uint64_t> after_version;
   std::uint64_t max_entries = std::numeric_limits<std::uint64_t>::max();
 };
 
@@ -94,18 +95,45 @@ Result<Report> finish_list_json(const Report& report) {
 Result<Report> run_list(const ClientContext& context, ListOptions options, std::uint64_t max_entries) {
   const auto format_page = context.is_json ? format_page_json : format_page_text;
   bool has_more = true;
+  std::uint64_t first_page_index = 0;
   for (std::uint64_t entry_count = 0; has_more && entry_count < max_entries;) {
     options.limit = std::min<std::uint64_t>(max_entries - entry_count, kMaxListEntries);
     auto page = context.client.list_keys(options);
     if (!page && context.is_json && entry_count > 0) return finish_list_json(report_error(page.error()));
     SEQLINK_RETURN_IF_ERROR(page);
+    if (entry_count == 0) first_page_index = page->index;
     if (!page->entries.empty()) options.start_after = page->entries.back().key;
     SEQLINK_RETURN_IF_ERROR(write_standard_output(format_page(*page, !options.keys_only, entry_count == 0)));
     entry_count += page->entries.size();
     has_more = page->has_more;
   }
-  if (context.is_json) return finish_list_json({.json = {{"has_more", has_more}}});
+  if (context.is_json)
+    return finish_list_json({.json = {{"has_more", has_more}, {"index", first_page_index}}});
   return Report{.text = has_more ? "(more keys follow)\n" : ""};
+}
+
+std::string format_change(KeyChange change, bool is_json) {
+  const bool is_put = change.value.has_value();
+  if (!is_json) {
+    return fmt::format("{}\t{}\t{}{}\n", change.version, is_put ? "put" : "delete", escape_text(change.key),
+                       is_put ? "\t" + escape_text(*change.value) : "");
+  }
+  Json json = to_json({std::move(change.key), std::move(change.value).value_or(""), change.version}, is_put);
+  json["is_deleted"] = !is_put;
+  return format_json(json) + "\n";
+}
+
+Result<Report> run_watch(const ClientContext& context, const KeyValueArguments& arguments) {
+  const Result<Watch> watch = context.client.watch_prefix(arguments.list.prefix, arguments.after_version);
+  SEQLINK_RETURN_IF_ERROR(watch);
+  for (std::uint64_t change_count = 0; change_count < arguments.max_entries;) {
+    auto change = watch->wait_for_change(context.timeout);
+    SEQLINK_RETURN_IF_ERROR(change);
+    if (!*change) continue;
+    SEQLINK_RETURN_IF_ERROR(write_standard_output(format_change(std::move(**change), context.is_json)));
+    ++change_count;
+  }
+  return Report{};
 }
 
 CLI::App& add_key_command(CLI::App& parent, const char* name, const char* description, std::string& key) {
@@ -185,6 +213,16 @@ void add_key_value_commands(CLI::App& app, int& exit_status) {
   set_client_action(list, exit_status, [=](const ClientContext& context) {
     return run_list(context, arguments->list, arguments->max_entries);
   });
+
+  CLI::App& watch = *parent.add_subcommand("watch", "Print each change of a key, one per line");
+  watch.add_option("PREFIX", arguments->list.prefix, "Only keys that start with this");
+  watch.add_option("--after-version", arguments->after_version, "Start after this version (default: now)")
+      ->transform(make_decimal_validator());
+  watch.add_option("--limit", arguments->max_entries, "Exit after this many changes")
+      ->transform(make_decimal_validator())
+      ->check(make_range_validator(1, 1e18));
+  set_client_action(watch, exit_status,
+                    [=](const ClientContext& context) { return run_watch(context, *arguments); });
 }
 
 const CommandRegistration kRegistration(add_key_value_commands);

@@ -171,7 +171,7 @@ TEST_F(ClusterCommandTest, MarksDownAndRetiresDaemons) {
 TEST_F(ClusterCommandTest, AdministrationNeedsTheAdminRole) {
   start_cluster({.monitor_count = 1});
   const std::string config_path = run_json({"cluster", "issue", "client.0"}).at("configs").at("client.0");
-  run_json({"kv", "put", "key", "value", "--config", config_path});
+  run_json({"kv", "put", "client.0/key", "value", "--config", config_path});
   expect_error({"daemon", "down", "daemon.0", "--config", config_path}, 1, "permission_denied", "admin.*");
   expect_error({"sessions", "daemon.0", "--config", config_path}, 1, "permission_denied", "admin.*");
 }

@@ -71,7 +71,7 @@ TEST_F(MonitorClientTest, CompletesEachWriteOnceWhenTheLeaderIsOverloaded) {
   start_cluster({.monitor_count = 1});
   constexpr int kWriteCount = 96;  // Of 1 MiB each, which is three times what a leader keeps pending.
   std::array<std::promise<Result<WriteResult>>, kWriteCount> results;
-  const auto client = create_client("client.0");
+  const auto client = create_client("admin.0");
   for (int index = 0; index < kWriteCount; ++index) {
     client->compare_and_set_async(
         std::to_string(index), ExpectedVersion{}, std::string(1 << 20, 'v'),
@@ -83,7 +83,7 @@ TEST_F(MonitorClientTest, CompletesEachWriteOnceWhenTheLeaderIsOverloaded) {
 TEST_F(MonitorClientTest, WriteWithoutQuorumIsUnavailableAndNeverApplied) {
   create_cluster();
   start_process("monitor.0");
-  const auto client = create_client("client.0", {.request_timeout = 1s});
+  const auto client = create_client("admin.0", {.request_timeout = 1s});
   const auto result = client->put_value("key", "value");
   ASSERT_EQ(get_error_code(result), ErrorCode::unavailable);
   EXPECT_THAT(result.error().message, ::testing::HasSubstr("monitor.1: no connection"));
@@ -96,7 +96,7 @@ TEST_F(MonitorClientTest, WriteWithoutQuorumIsUnavailableAndNeverApplied) {
 TEST_F(MonitorClientTest, WriteThatReachedTheLeaderHasUnknownOutcome) {
   // The leader keeps its role for an election timeout after it loses its followers.
   start_cluster({.monitor_toml = "[monitor]\nelection_timeout_ms = 4000"});
-  const auto client = create_client("client.0", {.request_timeout = 2s});
+  const auto client = create_client("admin.0", {.request_timeout = 2s});
   wait_until("the client reaches a leader", [&] { return client->put_value("key", "first").has_value(); });
   for (const std::string& name : list_followers()) pause_process(name);
   EXPECT_EQ(get_error_code(client->put_value("key", "second")), ErrorCode::outcome_unknown);
@@ -105,7 +105,7 @@ TEST_F(MonitorClientTest, WriteThatReachedTheLeaderHasUnknownOutcome) {
 
 TEST_F(MonitorClientTest, RefusesRequestsPastThePendingLimitAndFailsTheRestOnDestruction) {
   create_cluster();
-  auto client = create_client("client.0", {.request_timeout = kTimeout, .pending_limit_bytes = 3000});
+  auto client = create_client("admin.0", {.request_timeout = kTimeout, .pending_limit_bytes = 3000});
   std::vector<std::optional<ErrorCode>> codes;
   for (int index = 0; index < 3; ++index) {
     client->put_value_async("key", std::string(1000, 'v'),

@@ -44,7 +44,7 @@ TEST_F(MonitorDiskTest, SoleMonitorConfirmsNothingThatItCannotSave) {
   start_monitors(1);
   write_keys(4);
   limit_file_size("monitor.0", 1 << 20);
-  const auto client = create_client("client.0", {.request_timeout = std::chrono::seconds(2)});
+  const auto client = create_client("admin.0", {.request_timeout = std::chrono::seconds(2)});
   EXPECT_FALSE(client->put_value("unsaved", std::string(2 << 20, 'v')));
   EXPECT_EQ(get_process("monitor.0").wait_for_exit(kTimeout), 1);
   start_process("monitor.0");
@@ -92,7 +92,7 @@ TEST_F(MonitorDiskTest, FlippedBitInStoreIsNeverServed) {
   EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("checksum mismatch"));
   start_process("monitor.0");
   // A compaction can find the damage before any read does.
-  const auto client = create_client("client.0", {.request_timeout = std::chrono::seconds(2)});
+  const auto client = create_client("admin.0", {.request_timeout = std::chrono::seconds(2)});
   wait_until("the monitor has exited", [&] {
     for (const auto& [key, value] : confirmed_values) {
       const Result<GetResult> result = client->get_value(key);

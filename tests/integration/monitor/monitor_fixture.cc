@@ -59,7 +59,7 @@ void MonitorTest::write_past_retained_log() {
 }
 
 void MonitorTest::start_background_writes() {
-  writer_ = std::jthread([this, client = create_client("client.writer")](const std::stop_token& stop_token) {
+  writer_ = std::jthread([this, client = create_client("admin.writer")](const std::stop_token& stop_token) {
     std::uint64_t version = 0;
     while (!stop_token.stop_requested()) {
       const auto result = client->compare_and_set("counter", ExpectedVersion{version},

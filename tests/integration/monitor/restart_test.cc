@@ -47,7 +47,7 @@ TEST_F(MonitorRestartTest, WriteOnBareMajoritySurvivesWipeOfOneHolder) {
   pause_process(followers[3]);
   wipe_disk(followers[2]);
   for (int index = 0; index < 3; ++index) start_process(followers[index]);
-  const auto short_timeout_client = create_client("client.0", {.request_timeout = std::chrono::seconds(4)});
+  const auto short_timeout_client = create_client("admin.0", {.request_timeout = std::chrono::seconds(4)});
   EXPECT_FALSE(short_timeout_client->get_value(confirmed_values.begin()->first));
   wait_until("status names the paused monitors", [&] {
     return testing::Matches(testing::IsSupersetOf({leader, followers[3]}))(

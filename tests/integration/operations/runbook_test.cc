@@ -82,10 +82,10 @@ TEST_F(RunbookTest, RollingRestartFailsNoWriteAndMarksNoDaemonDown) {
 TEST_F(RunbookTest, DaemonsAndClientsFollowMonitorsToNewMachines) {
   start_loaded_cluster(3);
   // The daemons and this client keep their old files, so only the monitors can tell them the new addresses.
-  const auto client = create_client("client.0");
+  const auto client = create_client("admin.1");
   const auto hidden_directory = get_temporary_directory() / "not_updated";
   std::filesystem::create_directory(hidden_directory);
-  for (const char* name : {"client.0", "daemon.0", "daemon.1", "daemon.2"}) {
+  for (const char* name : {"admin.1", "daemon.0", "daemon.1", "daemon.2"}) {
     std::filesystem::rename(get_layout().get_config_path(name), hidden_directory / name);
   }
   CounterLoad load(*client);

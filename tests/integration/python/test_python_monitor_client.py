@@ -2,6 +2,7 @@
 
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -85,3 +86,22 @@ def test_waiting_call_releases_the_gil(process_group: ProcessGroup, tmp_path: Pa
 def test_missing_config_file_is_named(tmp_path: Path) -> None:
     with pytest.raises(seqlink.Error, match=r"seqlink\.toml"):
         create_client(tmp_path)
+
+
+def test_watch_continues_from_a_list(process_group: ProcessGroup, tmp_path: Path) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    with create_client(tmp_path) as client:
+        client.put_value("pool/listed", "0")
+        list_index = client.list_keys("pool/").index
+        put_version = client.put_value("pool/a", b"\xff").index
+        watch = client.watch_prefix("pool/", after_version=list_index)
+        client.put_value("other", "1")
+        delete_version = client.delete_key("pool/a").index
+        assert [(change.key, change.value, change.version) for change in islice(watch, 2)] == [
+            (b"pool/a", b"\xff", put_version),
+            (b"pool/a", None, delete_version),
+        ]
+        assert watch.wait_for_change(timeout=0.01) is None
+        assert watch.version >= delete_version
+    with pytest.raises(seqlink.ClosedError):
+        next(watch)

@@ -29,6 +29,26 @@ bool replay_read(const KeyValues& model, const Operation& operation) {
   return actual == expected;
 }
 
+// A watch must return exactly the applied writes under its prefix, between its version and its index.
+bool is_watch_complete(const Operation& watch, const std::vector<const Operation*>& ordered) {
+  const auto& entries = watch.response->entries();
+  auto entry = entries.begin();
+  for (const Operation* operation : ordered) {
+    const client::proto::Write& write = operation->request.write();
+    const std::uint64_t index = operation->response->index();
+    if (!operation->response->is_applied() || index <= watch.request.watch().after_version() ||
+        index > watch.response->index() || !write.key().starts_with(watch.request.watch().prefix())) {
+      continue;
+    }
+    if (entry == entries.end() || entry->version() != index || entry->key() != write.key() ||
+        entry->value() != write.value() || entry->is_deleted() == write.has_value()) {
+      return false;
+    }
+    ++entry;
+  }
+  return entry == entries.end();
+}
+
 std::string replay_operation(KeyValues& model, const Operation& operation) {
   const bool is_write = operation.request.has_write();
   const std::uint64_t index = operation.response->index();
@@ -54,6 +74,12 @@ std::string find_violation(const History& history) {
   std::ranges::sort(ordered, {}, [](const Operation* operation) {
     return std::pair(operation->response->index(), !operation->request.has_write());
   });
+  for (const Operation* operation : ordered) {
+    if (!operation->request.has_watch() || is_watch_complete(*operation, ordered)) continue;
+    return fmt::format("wrong_changes: the watch from version {} to {} differs from the applied writes",
+                       operation->request.watch().after_version(), operation->response->index());
+  }
+  std::erase_if(ordered, [](const Operation* operation) { return operation->request.has_watch(); });
   KeyValues model;
   auto sample = history.store_samples.begin();
   for (auto next = ordered.begin(); next != ordered.end() || sample != history.store_samples.end();) {

@@ -48,7 +48,14 @@ class NodeProcess final : public Process, monitor::Environment {
   void send_to_client(const std::string& client_name, Message message) override {
     receive_as_client_(client_name, message);
   }
-  bool is_client_congested(const std::string& /*client_name*/) override { return false; }
+  bool try_send_to_client(const std::string& client_name, Message message) override {
+    if (message.channel == client::kReadChannel && cluster_.scheduler.draw_chance(100)) return false;
+    send_to_client(client_name, std::move(message));
+    return true;
+  }
+  monitor::ChannelState get_read_channel_state(const std::string& /*client_name*/) override {
+    return cluster_.scheduler.draw_chance(100) ? monitor::ChannelState::full : monitor::ChannelState::open;
+  }
   void run_in_background(monitor::Lane lane, std::function<void()> work,
                          std::function<void()> done) override {
     cluster_.run_in_background(id_, static_cast<std::size_t>(lane), std::move(work), std::move(done));

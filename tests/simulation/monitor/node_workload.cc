@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/assert.h"
+#include "monitor/encoding.h"
 
 namespace seqlink::monitor_simulation {
 namespace {
@@ -15,13 +16,22 @@ constexpr Duration kRetryInterval = 80ms;
 constexpr std::size_t kMaxUnansweredCount = 12;
 constexpr std::size_t kKeyCount = 6;
 constexpr std::size_t kDaemonCount = 3;
+constexpr std::string_view kClientPrefix = "admin.client";
+
+// Such an operation has a client of its own. After its first response, which counts as lost, the client is
+// suspended until its retry record has expired, and then it retries.
+bool has_suspended_client(std::size_t index) { return index % 16 == 15; }
+
+std::string make_suspended_client_id(std::size_t index) {
+  return fmt::format("{:0{}}", index, client::kClientIdBytes);
+}
 
 }  // namespace
 
 std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorId id) {
   auto process = std::make_unique<NodeProcess>(
       cluster, id, history_, [this, &cluster](const std::string& client_name, const Message& message) {
-        if (client_name.starts_with("client.")) handle_response(cluster, message);
+        if (client_name.starts_with(kClientPrefix)) handle_response(cluster, message);
       });
   processes_.push_back(process.get());
   return process;
@@ -49,30 +59,68 @@ void NodeWorkload::send_request(Cluster& cluster, std::size_t index) {
   request.set_client_id(std::string(client::kClientIdBytes, static_cast<char>('a' + client)));
   request.set_request_number(index + 1);
   request.set_first_pending_number(first_pending->first + 1);
-  send_to_any_leader(cluster, fmt::format("client.{}", client),
+  if (has_suspended_client(index)) request.set_client_id(make_suspended_client_id(index));
+  request.set_attempt(request.has_watch() ? request.watch().after_version() : request.first_seen_index());
+  send_to_any_leader(cluster, fmt::format("{}{}", kClientPrefix, client),
                      client::encode_message(client::MessageType::request, request));
 }
 
 void NodeWorkload::submit_request(Cluster& cluster, Request request) {
+  request.set_first_seen_index(cluster.checker.get_commit_index().value);
   history_.operations.push_back({std::move(request), cluster.checker.get_commit_index().value});
   send_request(cluster, history_.operations.size() - 1);
 }
 
 void NodeWorkload::retry_requests(Cluster& cluster) {
+  for (const std::size_t index : std::exchange(suspended_indexes_, {})) expire_retry_record(cluster, index);
   for (const auto& [index, send_time] : std::map(send_times_)) {
     const bool is_due = cluster.scheduler.get_time() - send_time >= kRetryInterval;
     if (is_due && send_times_.contains(index)) send_request(cluster, index);
   }
 }
 
+// The leader does the same after retry_record_lifetime, which is longer than a run.
+void NodeWorkload::expire_retry_record(Cluster& cluster, std::size_t index) {
+  const Payload command = monitor::encode_command(
+      monitor::CommandKind::expire, monitor::encode_integer(history_.operations[index].response->index()) +
+                                        make_suspended_client_id(index));
+  for (MonitorId id = 0; id < cluster.get_monitor_count(); ++id) {
+    if (!cluster.is_running(id)) continue;
+    cluster.deliver_input(id, [this, id, command] {
+      std::ignore =
+          const_cast<consensus::Replica&>(processes_[id]->get_node().get_replica()).propose_entry(command);
+    });
+  }
+}
+
+// Neither refusal had an effect, so the operation starts again from the present.
+void NodeWorkload::handle_outdated_request(Cluster& cluster, const Response& response) {
+  const std::size_t index = response.request_number() - 1;
+  Operation& operation = history_.operations.at(index);
+  const std::uint64_t commit_index = cluster.checker.get_commit_index().value;
+  if (operation.response) {
+    send_times_.erase(index);
+  } else if (operation.request.has_watch()) {
+    operation.request.mutable_watch()->set_after_version(commit_index);
+  } else if (response.attempt() == operation.request.first_seen_index()) {
+    operation.request.set_first_seen_index(commit_index);
+  }
+}
+
 void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
   Response response;
   SEQLINK_ASSERT(client::decode_message(message, client::MessageType::response, response).has_value());
+  response.clear_position();  // It differs between the responses to one write.
+  if (response.code() == client::proto::RECORD_EXPIRED || response.code() == client::proto::NOT_FOUND)
+    return handle_outdated_request(cluster, response);
   if (response.code() != client::proto::OK || cluster.scheduler.draw_chance(response_loss_per_mille)) return;
   const std::size_t index = response.request_number() - 1;
   Operation& operation = history_.operations.at(index);
   const bool is_write = operation.request.has_write();
+  if (operation.request.has_watch() && response.attempt() != operation.request.watch().after_version())
+    return;
   if (operation.response) {
+    send_times_.erase(index);
     if (!is_write || operation.response->SerializeAsString() == response.SerializeAsString()) return;
     return cluster.scheduler.report_violation(fmt::format("applied_twice: request {} got indexes {} and {}",
                                                           index + 1, operation.response->index(),
@@ -82,7 +130,12 @@ void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
   if (!is_write) ++cluster.checker.coverage.read_count;
   operation.response = std::move(response);
   operation.commit_index_at_end = cluster.checker.get_commit_index().value;
-  send_times_.erase(index);
+  if (is_write && has_suspended_client(index)) {
+    send_times_[index] = cluster.scheduler.get_time();
+    suspended_indexes_.push_back(index);
+  } else {
+    send_times_.erase(index);
+  }
 }
 
 void NodeWorkload::submit_put(Cluster& cluster, const std::string& key, const std::string& value) {
@@ -122,6 +175,13 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
   Request request;
   if (choice < 15) {
     request.mutable_list();
+  } else if (choice < 23) {
+    const std::uint64_t commit_index = cluster.checker.get_commit_index().value;
+    client::proto::Watch& watch = *request.mutable_watch();
+    watch.set_prefix(random.draw_chance(500) ? key : "key");
+    watch.set_after_version(commit_index -
+                            std::min<std::uint64_t>(commit_index, random.draw_choice({0, 0, 20})));
+    watch.set_max_wait_ms(random.draw_choice({0, 50}));
   } else if (choice < 40) {
     request.mutable_get()->set_key(key);
   } else {

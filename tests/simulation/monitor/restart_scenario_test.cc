@@ -87,7 +87,8 @@ TEST_F(RestartScenarioTest, WriteOnABareMajoritySurvivesTheLossOfOneHoldersDisk)
   for (const Damage damage : {Damage::empty, Damage::stale}) {
     start_cluster();
     cluster->network.partition_monitors(make_group({ids[0], ids[1], ids[2]}));
-    put_keys(1, "confirmed");
+    workload->submit_put(*cluster, "written_once", "confirmed");
+    ASSERT_TRUE(workload->wait_for_responses(*cluster));
     cluster->network.drop_held_packets();
     cluster->network.partition_monitors(make_group({ids[0], ids[1]}));
     cluster->restart_monitor(ids[2], damage);
@@ -96,8 +97,9 @@ TEST_F(RestartScenarioTest, WriteOnABareMajoritySurvivesTheLossOfOneHoldersDisk)
     EXPECT_EQ(cluster->find_leader(), std::nullopt);
     cluster->network.heal_partitions();
     verify_cluster();
-    EXPECT_TRUE(
-        dump_records(ids[2]).at(make_store_key(monitor::Family::key_value, "key0")).ends_with("confirmed"));
+    EXPECT_TRUE(dump_records(ids[2])
+                    .at(make_store_key(monitor::Family::key_value, "written_once"))
+                    .ends_with("confirmed"));
   }
 }
 

@@ -1,3 +1,3 @@
 seqlink_add_test(client_test LABEL unit
-  SOURCES monitor_selector_test.cc protocol_test.cc
+  SOURCES cluster_directory_test.cc monitor_selector_test.cc protocol_test.cc send_window_test.cc
   LIBRARIES seqlink::test_cluster)

@@ -49,7 +49,7 @@ class NodeCluster {
   void wait_for_convergence();
 
   void submit_request(std::size_t id, const client::proto::Request& request,
-                      const std::string& client_name = "client.0#1");
+                      const std::string& client_name = "admin.0#1");
   client::proto::Response wait_for_response();
   client::proto::Response execute_request(std::size_t id, const client::proto::Request& request);
   // Commits `count` new keys.

@@ -25,7 +25,8 @@ TEST(NodeTest, RefusesOversizedKeyAndAdministrationFromClientRole) {
   EXPECT_THAT(oversized.error_message(), HasSubstr("4097"));
   client::proto::Request retire;
   retire.mutable_admin()->set_operation(map::proto::AdminRequest::RETIRE);
-  EXPECT_EQ(cluster.execute_request(leader, retire).code(), client::proto::PERMISSION_DENIED);
+  cluster.submit_request(leader, retire, "client.0#1");
+  EXPECT_EQ(cluster.wait_for_response().code(), client::proto::PERMISSION_DENIED);
 }
 
 TEST(NodeTest, IgnoresPeerMessagesOfAnotherClusterOrFromUnknownName) {
@@ -111,11 +112,20 @@ TEST(NodeTest, DivergedFollowerStopsServingAlsoAfterRestart) {
 TEST(NodeTest, RetryRecordsExpireOnlyAfterTheirLifetime) {
   NodeCluster cluster(3, [](NodeConfig& config) { config.retry_record_lifetime = 20s; });
   cluster.write_keys(1);
+  const auto list_record_kinds = [&] {
+    std::string kinds;
+    require_value(scan_family(*cluster.get_node(0).get_store()->create_snapshot(), Family::retry, "",
+                              [&](std::string_view key, std::string_view) {
+                                kinds += key.front();
+                                return true;
+                              }));
+    return kinds;
+  };
   cluster.run_for(19s);
-  EXPECT_EQ(cluster.get_node(0).get_store_state().digest.key_count, 3);
+  EXPECT_EQ(list_record_kinds(), "cp") << "expected a client and its page";
   cluster.run_for(6s);
   cluster.wait_for_convergence();
-  EXPECT_EQ(cluster.get_node(0).get_store_state().digest.key_count, 1);
+  EXPECT_EQ(list_record_kinds(), "e") << "expected only the expiry floor";
 }
 
 TEST(NodeTest, StatusNamesAwaitedMonitorsAndTrustedDiskEndsTheWait) {

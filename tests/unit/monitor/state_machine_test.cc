@@ -95,7 +95,7 @@ TEST_F(StateMachineTest, ExpirySparesClientThatWroteMeanwhile) {
   EXPECT_EQ(idle_ids.size(), 2 * client::kClientIdBytes);
   const WriteResult result = write(make_write(2, "key", "value", 'b'));
   apply_command(*store, encode_command(CommandKind::expire, encode_integer(2) + idle_ids));
-  EXPECT_EQ(get_digest().key_count, 3);
+  EXPECT_EQ(get_digest().key_count, 4) << "expected the key, one client, its page and the expiry floor";
   EXPECT_EQ(write(make_write(2, "key", "value", 'b')), result);
 }
 

@@ -1,0 +1,182 @@
+#include "client/cluster_directory.h"
+
+#include "common/address.h"
+#include "common/file.h"
+#include "common/log.h"
+#include "common/mutex.h"
+#include "common/result.h"
+#include "common/thread.h"
+
+namespace seqlink::client {
+namespace {
+
+using EncodedAddresses = google::protobuf::Map<std::string, std::string>;
+
+constexpr std::uint32_t kFileFormatVersion = 1;
+
+void encode_addresses(const std::map<std::string, Address>& addresses, EncodedAddresses& encoded) {
+  for (const auto& [name, address] : addresses) encoded[name] = to_string(address);
+}
+
+Result<std::map<std::string, Address>> decode_addresses(const EncodedAddresses& encoded) {
+  std::map<std::string, Address> addresses;
+  for (const auto& [name, text] : encoded) {
+    SEQLINK_RETURN_IF_ERROR(validate_name(name));
+    const Result<Address> address = parse_host_port(text);
+    SEQLINK_RETURN_IF_ERROR(address);
+    if (get_peer_role(name) == PeerRole::monitor) addresses[name] = *address;
+  }
+  return addresses;
+}
+
+}  // namespace
+
+// Writes the latest contents on a thread that exists only while there is something to write.
+class ClusterDirectory::FileWriter {
+ public:
+  explicit FileWriter(std::filesystem::path path) : path_(std::move(path)) {}
+  ~FileWriter() {
+    if (thread_.joinable()) thread_.join();
+  }
+
+  void start_write(std::string contents) {
+    {
+      const MutexLock lock(mutex_);
+      unwritten_contents_ = std::move(contents);
+      if (std::exchange(is_thread_running_, true)) return;
+    }
+    if (thread_.joinable()) thread_.join();
+    Result<std::thread> thread = create_library_thread("seqlink-save", [this] {
+      while (const std::optional<std::string> latest = take_unwritten_contents()) {
+        if (const Result<void> written = write_file_atomically(path_, *latest); !written)
+          log_failure(written.error());
+      }
+    });
+    if (thread) {
+      thread_ = std::move(*thread);
+      return;
+    }
+    log_failure(thread.error());
+    const MutexLock lock(mutex_);
+    is_thread_running_ = false;
+  }
+
+ private:
+  std::optional<std::string> take_unwritten_contents() {
+    const MutexLock lock(mutex_);
+    is_thread_running_ = unwritten_contents_.has_value();
+    return std::exchange(unwritten_contents_, std::nullopt);
+  }
+
+  static void log_failure(const Error& error) {
+    SEQLINK_LOG(warning,
+                "the member list and the revoked certificates were not saved for the next start; "
+                "data_directory must be writable: {}",
+                error.message);
+  }
+
+  const std::filesystem::path path_;
+  std::thread thread_;
+  Mutex mutex_;
+  std::optional<std::string> unwritten_contents_ ABSL_GUARDED_BY(mutex_);
+  bool is_thread_running_ ABSL_GUARDED_BY(mutex_) = false;
+};
+
+ClusterDirectory::ClusterDirectory(const ProcessConfig& config)
+    : cluster_id_(config.cluster_id), monitors_(config.messenger.peer_addresses) {
+  const std::filesystem::path& data_directory = config.messenger.data_directory;
+  const std::filesystem::path directory = data_directory.empty() ? config.path.parent_path() : data_directory;
+  if (!directory.empty() && !cluster_id_.empty()) {
+    const std::filesystem::path path = directory / kFileName;
+    if (const Result<void> loaded = load_file(path); !loaded && loaded.error().code != ErrorCode::not_found) {
+      SEQLINK_LOG(warning, "ignoring {}: {}", path.string(), loaded.error().message);
+    }
+    file_writer_ = std::make_unique<FileWriter>(path);
+  }
+  apply_configured_monitors(config.messenger.peer_addresses);
+}
+
+ClusterDirectory::~ClusterDirectory() = default;
+
+Result<void> ClusterDirectory::load_file(const std::filesystem::path& path) {
+  const Result<std::string> contents = read_file(path);
+  SEQLINK_RETURN_IF_ERROR(contents);
+  proto::SavedDirectory saved;
+  if (!saved.ParseFromString(*contents) || saved.format_version() != kFileFormatVersion) {
+    return make_error(ErrorCode::corrupt_data,
+                      fmt::format("it is not a cluster directory of format {}", kFileFormatVersion));
+  }
+  auto configured = decode_addresses(saved.configured_addresses());
+  SEQLINK_RETURN_IF_ERROR(configured);
+  SEQLINK_RETURN_IF_ERROR(merge_update(saved.directory()));
+  configured_monitors_ = std::move(*configured);
+  return {};
+}
+
+Result<bool> ClusterDirectory::apply_message(const Message& message) {
+  proto::Directory update;
+  SEQLINK_RETURN_IF_ERROR(decode_message(message, MessageType::directory, update));
+  return apply_update(update);
+}
+
+Result<bool> ClusterDirectory::apply_update(const proto::Directory& update) {
+  Result<bool> has_changed = merge_update(update);
+  if (file_writer_ && has_changed.value_or(false)) {
+    proto::SavedDirectory saved;
+    saved.set_format_version(kFileFormatVersion);
+    *saved.mutable_directory() = encode_directory();
+    encode_addresses(configured_monitors_, *saved.mutable_configured_addresses());
+    file_writer_->start_write(saved.SerializeAsString());
+  }
+  return has_changed;
+}
+
+Result<bool> ClusterDirectory::merge_update(const proto::Directory& update) {
+  if (cluster_id_.empty()) cluster_id_ = update.cluster_id();
+  if (update.cluster_id() != cluster_id_) {
+    return make_error(ErrorCode::permission_denied,
+                      fmt::format("its cluster_id is {:.80}, expected {}", update.cluster_id(), cluster_id_));
+  }
+  auto addresses = decode_addresses(update.addresses());
+  SEQLINK_RETURN_IF_ERROR(addresses);
+  const std::size_t old_revocation_count = revoked_keys_.size();
+  revoked_keys_.insert(update.revoked_keys().begin(), update.revoked_keys().end());
+  bool has_changed = revoked_keys_.size() != old_revocation_count;
+  if (!addresses->empty() && update.member_list_version() >= member_list_version_) {
+    member_list_version_ = update.member_list_version();
+    has_changed = has_changed || monitors_ != *addresses;
+    monitors_ = std::move(*addresses);
+  }
+  return has_changed;
+}
+
+void ClusterDirectory::apply_configured_monitors(const std::map<std::string, Address>& addresses) {
+  for (const auto& [name, address] : addresses) {
+    const auto previous = configured_monitors_.find(name);
+    if (previous == configured_monitors_.end() || previous->second != address) monitors_[name] = address;
+  }
+  configured_monitors_ = addresses;
+}
+
+void ClusterDirectory::configure_messenger(Messenger& messenger) const {
+  for (const auto& [name, address] : monitors_) messenger.update_peer(name, {.address = address});
+  messenger.set_revoked_keys(revoked_keys_);
+}
+
+std::vector<std::string> ClusterDirectory::list_monitor_names() const {
+  std::vector<std::string> names;
+  names.reserve(monitors_.size());
+  for (const auto& [name, address] : monitors_) names.push_back(name);
+  return names;
+}
+
+proto::Directory ClusterDirectory::encode_directory() const {
+  proto::Directory directory;
+  directory.set_cluster_id(cluster_id_);
+  directory.set_member_list_version(member_list_version_);
+  encode_addresses(monitors_, *directory.mutable_addresses());
+  directory.mutable_revoked_keys()->Add(revoked_keys_.begin(), revoked_keys_.end());
+  return directory;
+}
+
+}  // namespace seqlink::client

@@ -1,0 +1,58 @@
+// What a process has learned from the monitors: the member list and the revoked certificates. It keeps them
+// across restarts in the file kFileName, in its data_directory or else beside its configuration file.
+//
+// A member list replaces one of a lower or equal version. Revocations only accumulate, so a monitor that lags
+// cannot undo one. The owner serializes all calls. Only the constructor and the destructor wait for the disk.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/protocol.h"
+
+namespace seqlink::client {
+
+class ClusterDirectory {
+ public:
+  static constexpr std::string_view kFileName = "cluster-directory";
+
+  // Starts from config.messenger.peer_addresses and the saved file. A damaged file is logged and ignored. If
+  // config.cluster_id is empty, the first monitor that answers determines it, and nothing is saved.
+  explicit ClusterDirectory(const ProcessConfig& config);
+  ~ClusterDirectory();
+
+  // Both return whether the monitors or the revocations changed.
+  // Errors: permission_denied (another cluster_id), protocol_error, invalid_argument (a name or an address).
+  [[nodiscard]] Result<bool> apply_message(const Message& message);
+  [[nodiscard]] Result<bool> apply_update(const proto::Directory& update);
+  // Applies an edit of the [[monitors]] tables: each added or changed entry overrides what was learned.
+  void apply_configured_monitors(const std::map<std::string, Address>& addresses);
+
+  // Installs the addresses and the revocations.
+  void configure_messenger(Messenger& messenger) const;
+
+  [[nodiscard]] const std::string& get_cluster_id() const { return cluster_id_; }
+  [[nodiscard]] const std::map<std::string, Address>& get_monitors() const { return monitors_; }
+  [[nodiscard]] std::vector<std::string> list_monitor_names() const;
+  [[nodiscard]] const std::set<std::string>& get_revoked_keys() const { return revoked_keys_; }
+  [[nodiscard]] proto::Directory encode_directory() const;
+
+ private:
+  class FileWriter;
+
+  [[nodiscard]] Result<bool> merge_update(const proto::Directory& update);
+  [[nodiscard]] Result<void> load_file(const std::filesystem::path& path);
+
+  std::string cluster_id_;
+  std::map<std::string, Address> configured_monitors_;
+  std::map<std::string, Address> monitors_;
+  std::uint64_t member_list_version_ = 0;
+  std::set<std::string> revoked_keys_;
+  std::unique_ptr<FileWriter> file_writer_;  // Null if nothing is saved.
+};
+
+}  // namespace seqlink::client

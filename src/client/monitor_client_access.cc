@@ -1,0 +1,56 @@
+// MonitorClient's calls for grants and revoked certificates.
+#include <fmt/core.h>
+
+#include "client/monitor_client_state.h"
+
+namespace seqlink {
+
+using client::proto::Request;
+using client::proto::Response;
+
+Result<void> MonitorClient::add_grant(const Grant& grant) {
+  Request request;
+  client::proto::Grant& body = *request.mutable_change_access()->mutable_add_grant();
+  body.set_name(grant.name);
+  body.set_prefix(grant.prefix);
+  body.set_can_write(grant.can_write);
+  SEQLINK_RETURN_IF_ERROR(client::call_leader(*state_->router, std::move(request)));
+  return {};
+}
+
+Result<void> MonitorClient::remove_grant(const std::string& name, const std::string& prefix) {
+  Request request;
+  client::proto::Grant& body = *request.mutable_change_access()->mutable_remove_grant();
+  body.set_name(name);
+  body.set_prefix(prefix);
+  const Result<Response> response = client::call_leader(*state_->router, std::move(request));
+  SEQLINK_RETURN_IF_ERROR(response);
+  if (response->is_applied()) return {};
+  return make_error(ErrorCode::not_found, fmt::format("{} has no grant for the prefix \"{}\"", name, prefix));
+}
+
+Result<void> MonitorClient::revoke_certificate(const RevokedCertificate& certificate) {
+  Request request;
+  client::proto::Revocation& body = *request.mutable_change_access()->mutable_revoke_certificate();
+  body.set_key_fingerprint(certificate.key_fingerprint);
+  body.set_name(certificate.name);
+  SEQLINK_RETURN_IF_ERROR(client::call_leader(*state_->router, std::move(request)));
+  return {};
+}
+
+Result<AccessPolicy> MonitorClient::get_access_policy() {
+  Request request;
+  request.mutable_get_access();
+  const Result<Response> response = client::call_leader(*state_->router, std::move(request));
+  SEQLINK_RETURN_IF_ERROR(response);
+  AccessPolicy policy;
+  for (const auto& grant : response->access_policy().grants()) {
+    policy.grants.push_back({grant.name(), grant.prefix(), grant.can_write()});
+  }
+  for (const auto& revocation : response->access_policy().revocations()) {
+    policy.revoked_certificates.push_back({revocation.key_fingerprint(), revocation.name()});
+  }
+  return policy;
+}
+
+}  // namespace seqlink

@@ -1,0 +1,40 @@
+// What the source files of MonitorClient share: its state, and blocking calls on top of the router.
+#pragma once
+
+#include <future>
+
+#include "client/request_router.h"
+#include "common/result.h"
+
+struct seqlink::MonitorClient::State {
+  std::shared_ptr<client::RequestRouter> router;  // Shared with each Watch.
+};
+
+namespace seqlink::client {
+
+[[nodiscard]] inline Result<void> check_may_block() {
+  if (!RequestRouter::is_in_completion()) return {};
+  return make_error(ErrorCode::called_in_handler, "a blocking MonitorClient call was made in a callback");
+}
+
+// Calls `start` with a callback, and returns the future of that callback's argument.
+template <typename T, typename Starter>
+[[nodiscard]] std::future<Result<T>> start_call(Starter start) {
+  const auto promise = std::make_shared<std::promise<Result<T>>>();
+  auto future = promise->get_future();
+  start([promise](Result<T> result) { promise->set_value(std::move(result)); });
+  return future;
+}
+
+template <typename T, typename Starter>
+[[nodiscard]] Result<T> wait_for_call(Starter start) {
+  SEQLINK_RETURN_IF_ERROR(check_may_block());
+  return start_call<T>(std::move(start)).get();
+}
+
+[[nodiscard]] inline Result<proto::Response> call_leader(RequestRouter& router, proto::Request request) {
+  return wait_for_call<proto::Response>(
+      [&](auto done) { router.send_to_leader(std::move(request), std::move(done)); });
+}
+
+}  // namespace seqlink::client

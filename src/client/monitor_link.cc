@@ -1,0 +1,41 @@
+#include "client/monitor_link.h"
+
+#include <fmt/format.h>
+
+#include <vector>
+
+namespace seqlink::client {
+
+bool is_client_refused(const MonitorLink& link) {
+  const SessionStatus status = link.session.get_status();
+  if (status.connection.state != ConnectionState::disconnected) return link.is_of_another_cluster;
+  // After a renewal, the old certificate's connection is closed with such an error, and the next one
+  // succeeds.
+  constexpr Duration kReconnectTimeout = std::chrono::seconds(3);
+  if (status.connection.connection_count > 0 &&
+      Clock::now() - status.connection.changed_at < kReconnectTimeout)
+    return false;
+  return status.last_connection_error.find("certificate") != std::string::npos;
+}
+
+std::string describe_link(const MonitorLink& link) {
+  const SessionStatus status = link.session.get_status();
+  if (status.connection.state == ConnectionState::disconnected) {
+    // A failed dial's description starts with the address.
+    const std::string address = to_string(link.address);
+    const std::string& error = status.last_connection_error;
+    return "no connection to " + (error.starts_with(address) ? error
+                                  : error.empty()            ? address
+                                                             : address + ": " + error);
+  }
+  return link.is_probe_outstanding || link.wait_reason.empty() ? "no answer" : link.wait_reason;
+}
+
+std::string describe_links(const MonitorLinks& links) {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(links.size());
+  for (const auto& [name, link] : links) descriptions.push_back(name + ": " + describe_link(link));
+  return fmt::format("{}", fmt::join(descriptions, "; "));
+}
+
+}  // namespace seqlink::client

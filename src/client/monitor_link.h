@@ -1,0 +1,29 @@
+// What a client knows about one monitor, and its description in error messages.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "seqlink/messenger.h"
+
+namespace seqlink::client {
+
+struct MonitorLink {
+  Address address;
+  Session session;
+  bool is_probe_outstanding = false;
+  TimePoint last_probe_time;
+  bool has_verified_position = false;  // It leads, and its history includes all that the client has seen.
+  bool is_of_another_cluster = false;
+  std::string wait_reason;  // From its latest refusal.
+};
+
+using MonitorLinks = std::map<std::string, MonitorLink>;  // By monitor name.
+
+// Whether the monitor refuses the client's certificate or cluster_id.
+[[nodiscard]] bool is_client_refused(const MonitorLink& link);
+// Why the monitor has not completed a request.
+[[nodiscard]] std::string describe_link(const MonitorLink& link);
+[[nodiscard]] std::string describe_links(const MonitorLinks& links);
+
+}  // namespace seqlink::client

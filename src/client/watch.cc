@@ -1,0 +1,110 @@
+// A watch is a sequence of reads, each of which starts at the version where the previous one ended. Monitors
+// keep nothing between them, so a failover needs no special case.
+#include <condition_variable>
+#include <deque>
+
+#include "client/monitor_client_state.h"
+#include "common/deadline.h"
+
+namespace seqlink {
+namespace {
+
+using client::proto::Request;
+using client::proto::Response;
+
+constexpr std::size_t kMaxBufferedBytes = std::size_t{1} << 20;
+constexpr Duration kMaxPollDuration = std::chrono::seconds(1);
+
+std::size_t get_charged_bytes(const KeyChange& change) {
+  return sizeof(change) + change.key.size() + (change.value ? change.value->size() : 0);
+}
+
+}  // namespace
+
+class Watch::State : public std::enable_shared_from_this<State> {
+ public:
+  State(std::shared_ptr<client::RequestRouter> router, std::string prefix)
+      : router_(std::move(router)), prefix_(std::move(prefix)) {}
+
+  void handle_response(Result<Response> response) {
+    std::unique_lock lock(mutex_);
+    is_polling_ = false;
+    if (response) {
+      for (client::proto::Entry& entry : *response->mutable_entries()) {
+        changes_.push_back({.key = std::move(*entry.mutable_key()), .version = entry.version()});
+        if (!entry.is_deleted()) changes_.back().value = std::move(*entry.mutable_value());
+        buffered_bytes_ += get_charged_bytes(changes_.back());
+      }
+      received_version_ = response->index();
+    } else if (response.error().code != ErrorCode::unavailable) {
+      error_ = response.error();
+    }
+    has_result_.notify_all();
+    poll_if_buffer_has_space(std::move(lock));
+  }
+
+  Result<std::optional<KeyChange>> wait_for_change(Duration timeout) {
+    SEQLINK_RETURN_IF_ERROR(router_->get_fork_detector().check_process("wait_for_change"));
+    SEQLINK_RETURN_IF_ERROR(client::check_may_block());
+    std::unique_lock lock(mutex_);
+    has_result_.wait_for(lock, clamp_timeout(timeout), [this] { return !changes_.empty() || error_; });
+    if (changes_.empty() && error_) return make_error(error_->code, error_->message);
+    std::optional<KeyChange> change;
+    if (changes_.empty()) return change;
+    change = std::move(changes_.front());
+    changes_.pop_front();
+    buffered_bytes_ -= get_charged_bytes(*change);
+    poll_if_buffer_has_space(std::move(lock));
+    return change;
+  }
+
+  [[nodiscard]] std::uint64_t get_version() {
+    const std::lock_guard lock(mutex_);
+    return changes_.empty() ? received_version_ : changes_.front().version - 1;
+  }
+
+ private:
+  void poll_if_buffer_has_space(std::unique_lock<std::mutex> lock) {
+    if (error_ || buffered_bytes_ >= kMaxBufferedBytes || std::exchange(is_polling_, true)) return;
+    Request request;
+    request.mutable_watch()->set_prefix(prefix_);
+    request.mutable_watch()->set_after_version(received_version_);
+    const Duration max_wait = std::min(kMaxPollDuration, router_->get_options().request_timeout / 2);
+    request.mutable_watch()->set_max_wait_ms(
+        static_cast<std::uint32_t>(max_wait / std::chrono::milliseconds(1)));
+    lock.unlock();  // A closed router runs the completion in the call.
+    router_->send_to_leader(std::move(request), [weak_state = weak_from_this()](Result<Response> response) {
+      if (const auto state = weak_state.lock()) state->handle_response(std::move(response));
+    });
+  }
+
+  const std::shared_ptr<client::RequestRouter> router_;
+  const std::string prefix_;
+
+  std::mutex mutex_;  // Guards everything below.
+  std::condition_variable has_result_;
+  std::deque<KeyChange> changes_;
+  std::size_t buffered_bytes_ = 0;
+  std::uint64_t received_version_ = 0;
+  bool is_polling_ = false;
+  std::optional<Error> error_;
+};
+
+Result<std::optional<KeyChange>> Watch::wait_for_change(Duration timeout) const {
+  return state_->wait_for_change(timeout);
+}
+
+std::uint64_t Watch::get_version() const { return state_->get_version(); }
+
+Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std::uint64_t> after_version) {
+  Request request;
+  request.mutable_watch()->set_prefix(prefix);
+  if (after_version) request.mutable_watch()->set_after_version(*after_version);
+  Result<Response> response = client::call_leader(*state_->router, std::move(request));
+  SEQLINK_RETURN_IF_ERROR(response);
+  auto state = std::make_shared<Watch::State>(state_->router, std::move(prefix));
+  state->handle_response(std::move(response));
+  return Watch(std::move(state));
+}
+
+}  // namespace seqlink

@@ -1,0 +1,73 @@
+// Clients that are stuck, large or too many must not stop the monitors or each other.
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "client/protocol.h"
+#include "support/cluster/test_cluster.h"
+
+namespace seqlink::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+using IsolationTest = ClusterTest;
+
+TEST_F(IsolationTest, StuckReadersOfLargeValuesDoNotStopOthers) {
+  start_cluster();
+  const std::string value(kMaxValueBytes, 'v');
+  unwrap_result(get_client().put_value("large", value));
+  const std::string leader = wait_for_leader();
+  MessengerConfig config =
+      unwrap_result(load_process_config(get_layout().get_config_path("admin.0"))).messenger;
+  client::proto::Request request;
+  request.mutable_get()->set_key("large");
+  // Each reader holds its responses unconfirmed. Together they ask for 384 MiB, more than a send queue holds.
+  std::vector<std::unique_ptr<Messenger>> readers;
+  for (int index = 0; index < 6; ++index) {
+    readers.push_back(unwrap_result(Messenger::create(config, {.on_message = [](Delivery&) {}})));
+    const Session session = unwrap_result(readers.back()->open_session(leader));
+    session.pause_delivery(client::kReadChannel);
+    for (int count = 0; count < 4; ++count)
+      ASSERT_TRUE(session.send(client::encode_message(client::MessageType::request, request)));
+    ASSERT_TRUE(session.flush(kTimeout));
+  }
+  EXPECT_TRUE(unwrap_result(get_client().put_value("large", value)).is_applied);
+  EXPECT_TRUE(unwrap_result(get_client().get_value("large")).entry->value == value);
+}
+
+TEST_F(IsolationTest, ClientStillReachesTheLeaderAfterConcurrentLargeWrites) {
+  start_cluster();
+  {
+    std::array<std::jthread, 8> writers;
+    for (std::jthread& writer : writers) {
+      writer = std::jthread(
+          [&] { EXPECT_TRUE(get_client().put_value("large", std::string(kMaxValueBytes, 'v'))); });
+    }
+  }
+  EXPECT_TRUE(unwrap_result(get_client().put_value("small", "1")).is_applied);
+}
+
+TEST_F(IsolationTest, ClientsPastTheDescriptorLimitAreRefusedAndAdministratorsAreNot) {
+  create_cluster({.monitor_count = 1});
+  constexpr int kDescriptorLimit = 160;
+  get_process("monitor.0") = unwrap_result(
+      deploy::ChildProcess::start_program({"prlimit", "--nofile=" + std::to_string(kDescriptorLimit),
+                                           deploy::get_sibling_program_path("seqlink-monitor"), "run",
+                                           "--config", get_layout().get_config_path("monitor.0")},
+                                          get_layout().get_log_path("monitor.0")));
+  const auto first_client = create_client("client.0");
+  unwrap_result(first_client->put_value("client.0/key", "before"));
+  std::array<std::unique_ptr<MonitorClient>, kDescriptorLimit> idle_clients;
+  for (auto& client : idle_clients) client = create_client("client.0");
+  wait_until("a further client is refused",
+             [&] { return !create_client("client.0", {1s})->get_value("client.0/key"); });
+  EXPECT_TRUE(unwrap_result(first_client->put_value("client.0/key", "after")).is_applied);
+  EXPECT_TRUE(unwrap_result(create_client("admin.0")->put_value("key", "value")).is_applied);
+  idle_clients = {};
+  EXPECT_TRUE(unwrap_result(create_client("client.0")->get_value("client.0/key")).entry);
+  stop_process("monitor.0");
+}
+
+}  // namespace
+}  // namespace seqlink::test

@@ -1,0 +1,83 @@
+#include <thread>
+
+#include "support/cluster/command_test.h"
+
+namespace seqlink::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+using WatchTest = CommandTest;
+
+TEST_F(WatchTest, DeliversEveryChangeOnceAndInOrderAcrossFailovers) {
+  start_cluster();
+  const auto watcher = create_client("admin.0");
+  const Watch watch = unwrap_result(watcher->watch_prefix("watched/"));
+  std::vector<std::uint64_t> versions;
+  std::atomic<std::size_t> write_count = 0;
+  std::jthread writer([&](const std::stop_token& stop_token) {
+    for (; !stop_token.stop_requested(); ++write_count) {
+      versions.push_back(get_client().put_value("watched/key", std::to_string(write_count)).value().index);
+      EXPECT_FALSE(
+          get_client().compare_and_set("watched/key", ExpectedVersion{0}, "never").value().is_applied);
+      EXPECT_TRUE(get_client().put_value("other", ""));
+    }
+  });
+  for (int round = 0; round < 3; ++round) {
+    const std::string leader = wait_for_leader();
+    kill_process(leader);
+    wait_until("writes continue",
+               [&, start_count = write_count.load()] { return write_count > start_count + 20; });
+    start_process(leader);
+    wait_for_voters();
+  }
+  writer = {};
+  const std::uint64_t delete_version = unwrap_result(get_client().delete_key("watched/key")).index;
+  for (std::size_t index = 0; index < versions.size(); ++index) {
+    const KeyChange change = unwrap_result(watch.wait_for_change(kTimeout)).value();
+    ASSERT_EQ(change.version, versions[index]);
+    ASSERT_EQ(change.value, std::to_string(index));
+  }
+  EXPECT_EQ(unwrap_result(watch.wait_for_change(kTimeout)).value().value, std::nullopt);
+  EXPECT_FALSE(unwrap_result(watch.wait_for_change(10ms)));
+  EXPECT_GE(watch.get_version(), delete_version);
+}
+
+TEST_F(WatchTest, SlowWatcherIsCancelledWithoutAGap) {
+  start_cluster({.monitor_count = 1, .monitor_toml = "[monitor]\nretained_log_mib = 1"});
+  const Watch watch = unwrap_result(get_client().watch_prefix(""));
+  std::vector<std::uint64_t> versions;
+  wait_until("the log is trimmed past all that the watch can have read ahead", [&] {
+    versions.push_back(unwrap_result(get_client().put_value("key", std::string(1 << 20, 'v'))).index);
+    return versions.size() > 10 && !get_client().watch_prefix("", versions[8]);
+  });
+  Result<std::optional<KeyChange>> change = watch.wait_for_change(kTimeout);
+  for (std::size_t index = 0; change; change = watch.wait_for_change(kTimeout)) {
+    ASSERT_EQ(change->value().version, versions.at(index++));
+  }
+  EXPECT_EQ(change.error().code, ErrorCode::not_found);
+  EXPECT_THAT(change.error().message, testing::HasSubstr("the watch is cancelled"));
+}
+
+TEST_F(WatchTest, EndsWithItsClient) {
+  start_cluster({.monitor_count = 1});
+  const Watch watch = unwrap_result(create_client("admin.0")->watch_prefix(""));
+  const auto change = watch.wait_for_change(Duration::max());
+  ASSERT_FALSE(change);
+  EXPECT_EQ(change.error().code, ErrorCode::shutting_down);
+}
+
+TEST_F(WatchTest, CommandPrintsTheChangesAfterAList) {
+  start_cluster({.monitor_count = 1});
+  const std::string start = run_json({"kv", "list"}).at("index").dump();
+  const std::string put = run_json({"kv", "put", "a/1", "x"}).at("index").dump();
+  const std::string deletion = run_json({"kv", "delete", "a/1"}).at("index").dump();
+  EXPECT_EQ(run_seqlink({"kv", "watch", "a/", "--after-version", start, "--limit", "2"}).standard_output,
+            put + "\tput\ta/1\tx\n" + deletion + "\tdelete\ta/1\n");
+  EXPECT_EQ(run_json({"kv", "watch", "--after-version", put, "--limit", "1"}).at("is_deleted"), true);
+  expect_error({"kv", "watch", "--after-version", "1000"}, 2, "invalid_argument",
+               "above the store's version");
+}
+
+}  // namespace
+}  // namespace seqlink::test

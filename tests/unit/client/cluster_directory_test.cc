@@ -1,0 +1,56 @@
+#include "client/cluster_directory.h"
+
+#include <gmock/gmock.h>
+
+#include "common/file.h"
+#include "support/temporary_directory.h"
+
+namespace seqlink::client {
+namespace {
+
+using testing::ElementsAre;
+
+proto::Directory make_update(std::uint64_t version, const std::string& monitor_name,
+                             const std::string& revoked_key) {
+  proto::Directory update;
+  update.set_cluster_id("cluster");
+  update.set_member_list_version(version);
+  (*update.mutable_addresses())[monitor_name] = "192.0.2.1:7000";
+  update.add_revoked_keys(revoked_key);
+  return update;
+}
+
+class ClusterDirectoryTest : public testing::Test {
+ protected:
+  test::TemporaryDirectory temporary_directory;
+  ProcessConfig config{.path = temporary_directory.get_path() / "seqlink.toml",
+                       .cluster_id = "cluster",
+                       .messenger = {.peer_addresses = {{"monitor.0", {"192.0.2.9", 7000}}}}};
+};
+
+TEST_F(ClusterDirectoryTest, KeepsTheLatestMembersAndAllRevocationsAcrossRestarts) {
+  EXPECT_EQ(ClusterDirectory(config).apply_update(make_update(5, "monitor.5", "a")), true);
+  EXPECT_EQ(ClusterDirectory(config).apply_update(make_update(4, "monitor.4", "b")), true);
+  const ClusterDirectory directory(config);
+  EXPECT_THAT(directory.list_monitor_names(), ElementsAre("monitor.5"));
+  EXPECT_THAT(directory.get_revoked_keys(), ElementsAre("a", "b"));
+}
+
+TEST_F(ClusterDirectoryTest, EditedConfigurationOverridesTheSavedAddress) {
+  ASSERT_TRUE(ClusterDirectory(config).apply_update(make_update(5, "monitor.0", "a")));
+  EXPECT_EQ(ClusterDirectory(config).get_monitors().at("monitor.0").ip, "192.0.2.1");
+  config.messenger.peer_addresses["monitor.0"].ip = "192.0.2.2";
+  EXPECT_EQ(ClusterDirectory(config).get_monitors().at("monitor.0").ip, "192.0.2.2");
+}
+
+TEST_F(ClusterDirectoryTest, IgnoresAnotherClusterAndADamagedFile) {
+  ASSERT_TRUE(ClusterDirectory(config).apply_update(make_update(5, "monitor.5", "a")));
+  config.cluster_id = "restored";
+  EXPECT_FALSE(ClusterDirectory(config).apply_update(make_update(6, "monitor.6", "a")));
+  EXPECT_THAT(ClusterDirectory(config).list_monitor_names(), ElementsAre("monitor.0"));
+  ASSERT_TRUE(write_file_atomically(temporary_directory.get_path() / ClusterDirectory::kFileName, "\xff"));
+  EXPECT_THAT(ClusterDirectory(config).list_monitor_names(), ElementsAre("monitor.0"));
+}
+
+}  // namespace
+}  // namespace seqlink::client
