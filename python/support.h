@@ -20,6 +20,7 @@ namespace py = pybind11;
 
 void bind_errors(py::module_& module);
 void bind_credentials(py::module_& module);
+void bind_session(py::module_& module);
 void bind_messenger(py::module_& module);
 void bind_monitor_client(py::module_& module);
 
@@ -48,6 +49,9 @@ auto call_without_gil(const auto& operation) {
   const GilRelease release;
   return operation();
 }
+
+// Raises ValueError unless `channel` is from 0 to kChannelCount - 1.
+[[nodiscard]] Channel convert_channel(int channel);
 
 // Raises ValueError unless `seconds` is a number from 0 up. Longer than 30 years counts as 30 years.
 [[nodiscard]] Duration convert_seconds(const char* parameter_name, double seconds);

@@ -1,7 +1,8 @@
 """Lossless sessions and the monitor client of a seqlink cluster.
 
 Every object is safe to use from any thread, and every call that waits releases the GIL. Timeouts are in
-seconds, and None means no limit. An address is "HOST:PORT".
+seconds, and None means no limit. An address is "HOST:PORT". After fork, an object of the parent raises Error
+with the code "used_after_fork" in the child.
 """
 
 from collections.abc import Mapping, Sequence
@@ -34,7 +35,7 @@ class OutcomeUnknownError(Error):
     """A write may or may not have been applied."""
 
 class TimedOutError(Error, TimeoutError):
-    """The timeout expired, and the call had no effect."""
+    """The timeout expired. Only the request of Session.call may still take effect."""
 
 class InvalidArgumentError(Error, ValueError):
     """An argument is malformed or exceeds a limit."""
@@ -70,21 +71,41 @@ class Session:
     """A handle to one session. Handles of one session are equal, and hashable."""
 
     peer_name: str
+    peer_role: Literal["daemon", "monitor", "admin", "client"]  # From the peer's certificate.
     is_reset: bool
     def send(
         self,
         payload: ReadableBuffer,
         *,
-        header: bytes = b"",
+        header: ReadableBuffer = b"",
+        metadata: ReadableBuffer = b"",
         channel: int = 0,
         timeout: float | None = None,
-        is_dependent: bool = False,
     ) -> int:
-        """Queues a copy of the message and returns its sequence number on `channel` (0 to 3).
+        """Queues a copy of the message and returns its sequence number on `channel` (0 to 7).
 
-        Waits up to `timeout` for queue space. `header` has at most 64 bytes. Set `is_dependent` on a reply
-        or a forward, which may use queue space that is reserved for finishing delivered messages.
+        Waits up to `timeout` for queue space. `header` has at most 64 bytes, and `metadata` 64 KiB.
         """
+    def call(
+        self,
+        payload: ReadableBuffer,
+        *,
+        header: ReadableBuffer = b"",
+        metadata: ReadableBuffer = b"",
+        channel: int = 0,
+        timeout: float,
+    ) -> Delivery:
+        """Sends a request and returns its confirmed reply. Raises TimedOutError or SessionResetError."""
+    def start_call(
+        self,
+        payload: ReadableBuffer,
+        *,
+        header: ReadableBuffer = b"",
+        metadata: ReadableBuffer = b"",
+        channel: int = 0,
+        timeout: float,
+    ) -> int:
+        """Like call, but waits only for queue space. Returns the call_id of exactly one later CallResult."""
     def flush(self, timeout: float | None = None) -> None:
         """Waits until every accepted message is confirmed."""
     def close(self) -> None:
@@ -98,13 +119,60 @@ class _Message:
     sequence: int
     channel: int
     header: bytes
+    metadata: bytes
     payload: bytes  # Each access copies the bytes.
 
 class Delivery(_Message):
     session: Session  # The session that carried the message, so a reply cannot cross a reset.
     peer_incarnation: int
+    is_call: bool  # The peer waits for a reply.
     def confirm(self) -> None:
-        """With confirm_on_receive=False, confirms the message. Destroying the Delivery does so too."""
+        """Required with confirm_on_receive=False: destroying an unconfirmed Delivery resets its session."""
+    def send_or_defer(
+        self,
+        target: Session,
+        payload: ReadableBuffer,
+        *,
+        header: ReadableBuffer = b"",
+        metadata: ReadableBuffer = b"",
+        channel: int | None = None,
+    ) -> None:
+        """Sends now, or pauses this delivery's channel until `target` has space. Never waits.
+
+        `channel` must be above this delivery's. The default is the next one.
+        """
+    def call_or_defer(
+        self,
+        target: Session,
+        payload: ReadableBuffer,
+        *,
+        header: ReadableBuffer = b"",
+        metadata: ReadableBuffer = b"",
+        channel: int | None = None,
+        timeout: float,
+    ) -> int:
+        """Session.start_call, sent as by send_or_defer."""
+    def reply(
+        self,
+        payload: ReadableBuffer,
+        *,
+        header: ReadableBuffer = b"",
+        metadata: ReadableBuffer = b"",
+        channel: int | None = None,
+    ) -> None:
+        """send_or_defer to `session`. If is_call, it completes the peer's call."""
+    def __buffer__(self, flags: int, /) -> memoryview:
+        """memoryview(delivery) is the payload without a copy, aligned to payload_alignment_bytes."""
+
+class CallResult:
+    call_id: int
+    session: Session
+    reply: Delivery | None
+    error: Literal["timed_out", "session_reset"] | None  # The peer may still execute the request.
+
+class Timer:
+    def cancel(self) -> bool:
+        """Returns True if the timer had not expired. receive then never returns it."""
 
 class UnconfirmedMessage(_Message):
     is_maybe_delivered: bool  # False if it was never sent.
@@ -133,17 +201,22 @@ class Messenger:
         max_message_bytes: int = ...,
         session_timeout: float = 300.0,
         limit_wakeups: bool = True,
+        channel_weights: Mapping[int, int] | None = None,
+        payload_alignment_bytes: int = 1,
     ) -> None:
         """Without a `data_directory` the messenger is a client: it only dials, and may share its name."""
     def open_session(self, peer_name: str) -> Session:
         """After a reset, returns the reset handle until its ResetNotice has been received."""
     def set_peer_address(self, peer_name: str, address: str) -> None: ...
-    def receive(self, timeout: float | None = None) -> Delivery | ResetNotice | None:
+    def receive(self, timeout: float | None = None) -> Delivery | ResetNotice | CallResult | Timer | None:
         """Returns the next event, or None after `timeout`. Raises ClosedError once closed and drained."""
     def receive_batch(
         self, max_count: int = 256, timeout: float | None = None
-    ) -> list[Delivery | ResetNotice]:
+    ) -> list[Delivery | ResetNotice | CallResult | Timer]:
         """Like receive, but returns up to `max_count` events. Waits only for the first."""
+    def start_timer(self, delay: float) -> Timer:
+        """Returns a Timer, which receive returns after `delay`."""
+    def get_max_message_bytes(self, channel: int = 0) -> int: ...
     def list_sessions(self) -> list[SessionStatus]: ...
     def replace_credentials(self, credentials: Credentials) -> None: ...
     def close(self) -> None:

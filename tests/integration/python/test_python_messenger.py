@@ -70,11 +70,11 @@ def test_delivers_fields_and_reply(server: seqlink.Messenger, client: seqlink.Me
         2,
         1,
     )
-    request.session.send(memoryview(b"a reply")[2:], is_dependent=True)
+    request.session.send(memoryview(b"a reply")[2:])
     reply = receive_delivery(client)
     assert (reply.payload, reply.peer_incarnation) == (b"reply", server.incarnation)
     assert {reply.session} == {session}
-    assert repr(reply).startswith("Delivery(sequence=1, payload=b'reply', header=b'', channel=0, session=")
+    assert repr(reply).startswith("Delivery(sequence=1, payload=b'reply', header=b'', channel=0, metadata=")
 
 
 def test_keeps_order_across_backpressure_and_cuts(
@@ -138,6 +138,95 @@ def test_restart_returns_unconfirmed_messages_before_a_new_session(tmp_path: Pat
             assert receive_delivery(restarted_server).payload == b"repair"
 
 
+def test_dropped_deliveries_return_to_the_sender(tmp_path: Path) -> None:
+    with create_server(tmp_path, confirm=False) as server, create_client(server) as client:
+        session = client.open_session("server")
+        for index in range(100):
+            session.send(b"%d" % index)
+        deliveries = [receive_delivery(server) for _ in range(100)]
+        deliveries[0].confirm()
+        deliveries.clear()
+        notice = receive_reset(client)
+        assert notice.reason == receive_reset(server).reason == "delivery_abandoned"
+        assert [item.payload for item in notice.unconfirmed] == [b"%d" % index for index in range(1, 100)]
+
+
+def test_call_returns_the_reply_or_raises(server: seqlink.Messenger, client: seqlink.Messenger) -> None:
+    session = client.open_session("server")
+    with pytest.raises(seqlink.TimedOutError):
+        session.call(b"slow", timeout=0.05)
+    receive_delivery(server).reply(b"late")
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(session.call, b"ping", metadata=b"key", timeout=TIMEOUT_SECONDS)
+        request = receive_delivery(server)
+        assert (bytes(memoryview(request)), request.metadata, request.is_call) == (b"ping", b"key", True)
+        with pytest.raises(ValueError, match="channel 0 is not above"):
+            request.reply(b"pong", channel=0)
+        request.reply(b"pong")
+        assert (future.result().payload, future.result().channel) == (b"pong", 1)
+
+        future = executor.submit(session.call, b"unanswered", timeout=TIMEOUT_SECONDS)
+        receive_delivery(server).session.close()
+        assert isinstance(future.exception(), seqlink.SessionResetError)
+    assert receive_reset(client).reason == "peer_closed"  # The late reply was dropped.
+
+
+def test_proxy_forwards_calls_under_backpressure(tmp_path: Path, server: seqlink.Messenger) -> None:
+    payloads = [b"%20000d" % index for index in range(300)]
+    proxy = seqlink.Messenger(
+        "proxy",
+        AUTHORITY.issue_credentials("proxy"),
+        data_directory=tmp_path / "proxy",
+        listen_address="127.0.0.1:0",
+        peer_addresses={"server": server.listen_address},
+        send_queue_limit_bytes=QUEUE_LIMIT_BYTES // 2,
+        confirm_on_receive=False,
+    )
+    client = seqlink.Messenger(
+        "client.a",
+        AUTHORITY.issue_credentials("client.a"),
+        peer_addresses={"proxy": proxy.listen_address},
+        send_queue_limit_bytes=QUEUE_LIMIT_BYTES,
+    )
+
+    def run_server() -> None:
+        for _ in payloads:
+            request = receive_delivery(server)
+            request.reply(request.payload[::-1])
+
+    def run_proxy() -> None:
+        requests = {}
+        for _ in range(2 * len(payloads)):
+            event = proxy.receive(TIMEOUT_SECONDS)
+            if isinstance(event, seqlink.Delivery):
+                assert event.session.peer_role == "client"
+                target = proxy.open_session("server")
+                requests[event.call_or_defer(target, event, timeout=TIMEOUT_SECONDS)] = event
+            else:
+                request = requests.pop(event.call_id)
+                request.reply(event.reply)
+                request.confirm()
+                event.reply.confirm()
+
+    with proxy, client, ThreadPoolExecutor() as executor:
+        futures = [executor.submit(run_server), executor.submit(run_proxy)]
+        session = client.open_session("proxy")
+        results = executor.submit(lambda: [client.receive(TIMEOUT_SECONDS) for _ in payloads])
+        expected = [(session.start_call(item, timeout=TIMEOUT_SECONDS), item[::-1]) for item in payloads]
+        assert [(result.call_id, result.reply.payload) for result in results.result()] == expected
+        for future in futures:
+            future.result()
+
+
+def test_timer_is_received_unless_cancelled(server: seqlink.Messenger) -> None:
+    cancelled_timer = server.start_timer(TIMEOUT_SECONDS)
+    timer = server.start_timer(0.01)
+    assert cancelled_timer.cancel()
+    assert server.receive(TIMEOUT_SECONDS) is timer
+    assert not timer.cancel()
+    assert not cancelled_timer.cancel()
+
+
 def test_open_session_never_passes_an_unreceived_notice(client: seqlink.Messenger) -> None:
     for _ in range(200):
         session = client.open_session("server")
@@ -155,10 +244,12 @@ def test_close_wakes_a_receiving_thread(server: seqlink.Messenger) -> None:
 
 def test_invalid_arguments_are_named(client: seqlink.Messenger) -> None:
     session = client.open_session("server")
-    with pytest.raises(ValueError, match="channel 4"):
-        session.send(b"", channel=4)
+    with pytest.raises(ValueError, match="channel 8"):
+        session.send(b"", channel=8)
     with pytest.raises(ValueError, match="header of 65 bytes"):
         session.send(b"", header=bytes(65))
+    with pytest.raises(ValueError, match="metadata of 65537 bytes"):
+        session.send(b"", metadata=bytes(65537))
     with pytest.raises(ValueError, match="message_too_large"):
         session.send(bytes(QUEUE_LIMIT_BYTES))
     with pytest.raises(ValueError, match="timeout nan"):
@@ -199,6 +290,66 @@ messenger.receive()
 """
     process = process_group.start_program(sys.executable, "-c", CHILD_PROGRAM + program)
     process.assert_exit_status(-signal.SIGINT)
+
+
+PAIR_PROGRAM = """
+import os, seqlink, sys, threading
+authority = seqlink.CertificateAuthority("test")
+credentials = authority.issue_credentials("client")
+server = seqlink.Messenger(
+    "server", authority.issue_credentials("server"), data_directory=sys.argv[1], listen_address="127.0.0.1:0")
+addresses = {"server": server.listen_address}
+"""
+
+
+def test_forked_child_cannot_use_or_disturb_the_parent(process_group: ProcessGroup, tmp_path: Path) -> None:
+    program = """
+client = seqlink.Messenger("client", credentials, peer_addresses=addresses)
+session = client.open_session("server")
+session.send(b"before")
+delivery = server.receive()
+threading.Thread(target=client.receive, daemon=True).start()
+if os.fork() == 0:
+    for operation in (lambda: session.send(b"x"), lambda: session.call(b"x", timeout=1), session.flush,
+                      lambda: delivery.reply(b"x"), client.receive, lambda: client.open_session("server")):
+        try:
+            operation()
+            sys.exit("the operation succeeded")
+        except seqlink.Error as error:
+            assert error.code == "used_after_fork"
+    own_client = seqlink.Messenger("client", credentials, peer_addresses=addresses)
+    session.close(), client.close(), server.close()
+    del session, delivery, client, server
+    own_client.open_session("server").send(b"own")
+    own_client.open_session("server").flush()
+    sys.exit()
+assert server.receive().payload == b"own"
+assert os.wait()[1] == 0
+assert server.receive().reason == "peer_closed"
+session.send(b"after")
+assert server.receive().payload == b"after"
+assert session.get_status().connection_count == 1
+"""
+    process_group.start_program(
+        sys.executable, "-c", PAIR_PROGRAM + program, str(tmp_path)
+    ).assert_exit_status(0)
+
+
+def test_interpreter_exits_during_handshakes(process_group: ProcessGroup, tmp_path: Path) -> None:
+    program = """
+def connect_repeatedly(server=server):
+    client = seqlink.Messenger("client", credentials, peer_addresses=addresses)
+    while True:
+        client.open_session("server").abort_connection()
+        client.receive(0.001)
+for _ in range(16):
+    threading.Thread(target=connect_repeatedly, daemon=True).start()
+while not server.list_sessions():
+    server.receive(0.001)
+"""
+    for _ in range(10):
+        process = process_group.start_program(sys.executable, "-c", PAIR_PROGRAM + program, str(tmp_path))
+        process.assert_exit_status(0)
 
 
 def test_type_stubs_list_exactly_the_public_names() -> None:
