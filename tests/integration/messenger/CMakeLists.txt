@@ -1,11 +1,13 @@
 seqlink_add_test(messenger_test LABEL integration
-                 SOURCES api_test.cc cycle_test.cc delivery_test.cc
+                 SOURCES api_test.cc cycle_test.cc delivery_test.cc process_test.cc progress_test.cc
                          handler_test.cc incarnation_test.cc memory_test.cc reconnect_test.cc
                          security_test.cc
                  LIBRARIES seqlink::messenger_test_support)
 
 seqlink_add_executable(messenger_idle_daemon SOURCES idle_daemon.cc LIBRARIES seqlink::messenger)
-add_dependencies(messenger_test messenger_idle_daemon)
+seqlink_add_executable(messenger_process_scenarios SOURCES process_scenarios.cc LIBRARIES seqlink::messenger)
+target_include_directories(messenger_process_scenarios PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+add_dependencies(messenger_test messenger_process_scenarios messenger_idle_daemon)
 target_compile_definitions(messenger_test PRIVATE SEQLINK_IDLE_DAEMON_PATH="$<TARGET_FILE:messenger_idle_daemon>"
                                                   SEQLINK_SANITIZERS="${SEQLINK_SANITIZERS}")
 

@@ -63,6 +63,11 @@ TEST_F(ApiTest, RefusesInvalidArguments) {
   EXPECT_EQ(get_error_code(node->open_session("admin.ops#1234")), ErrorCode::not_found);
 }
 
+TEST_F(ApiTest, ValueOfAResultWithoutAValueThrowsOnlyForAnError) {
+  EXPECT_NO_THROW(validate_name("valid").value());
+  EXPECT_THROW(validate_name("not valid").value(), tl::bad_expected_access<Error>);
+}
+
 TEST_F(ApiTest, RefusesInvalidConfigurations) {
   const std::map<std::string, std::function<void(MessengerConfig&)>> changes = {
       {"name", [](auto& config) { config.name = "daemon.2"; }},
@@ -71,6 +76,8 @@ TEST_F(ApiTest, RefusesInvalidConfigurations) {
       {"send_queue_limit_bytes", [](auto& config) { config.send_queue_limit_bytes = 0; }},
       {"inbox_limit_bytes", [](auto& config) { config.inbox_limit_bytes = 0; }},
       {"connection_timeout", [](auto& config) { config.connection_timeout = 0s; }},
+      {"channel_weights[3] 0", [](auto& config) { config.channel_weights[3] = 0; }},
+      {"payload_alignment_bytes 48", [](auto& config) { config.payload_alignment_bytes = 48; }},
       {"key", [](auto& config) { config.credentials.private_key_pem = "not PEM"; }},
       {"no.such.address", [](auto& config) { config.listen_address.ip = "no.such.address"; }},
   };

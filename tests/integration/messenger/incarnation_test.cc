@@ -187,7 +187,73 @@ TEST_P(IncarnationTest, ProcessConnectsOnlyToThePrefixUntilItJoins) {
 INSTANTIATE_TEST_SUITE_P(Roles, IncarnationTest, testing::Bool(),
                          [](const auto& test) { return test.param ? "Controller" : "Follower"; });
 
+struct UntrustedReport {
+  const char* test_name;
+  const char* node_name;
+  SupersedePolicy policy;
+  const char* reporter_name;
+  bool is_reporter_client;
+  std::uint64_t incarnation = INT64_MAX;
+};
+
+class SupersedeTest : public MessengerTest, public testing::WithParamInterface<UntrustedReport> {};
+
+TEST_P(SupersedeTest, UntrustedReportHasNoEffect) {
+  const UntrustedReport& report = GetParam();
+  MessengerConfig config = environment.make_config(report.node_name);
+  config.supersede_policy = report.policy;
+  std::optional<TestNode> node(std::in_place, config, Handlers{.on_superseded = [](Incarnation) {
+                                 ADD_FAILURE() << "on_superseded ran";
+                               }});
+  const TestNode peer(make_config(2));
+  const Session session = establish_session(*node, peer);
+  {
+    const TestNode reporter(report.is_reporter_client ? environment.make_client_config(report.reporter_name)
+                                                      : environment.make_config(report.reporter_name));
+    reporter->update_peer(report.node_name, {.incarnation = {report.incarnation}});
+    const Session reporter_session = reporter.connect_to(*node);
+    ASSERT_TRUE(wait_until(
+        [&] { return reporter->get_metrics().failed_handshakes >= 2 || is_connected(reporter_session); }));
+    EXPECT_TRUE(holds_for([&] { return !session.is_reset(); }));
+  }
+  establish_session(session);
+  node.emplace(config);
+  EXPECT_LT((*node)->get_incarnation().value, std::uint64_t{1} << 60);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Reporters, SupersedeTest,
+    testing::Values(
+        UntrustedReport{"ClientToMonitor", "monitor.1", SupersedePolicy::servers, "client.a", true},
+        UntrustedReport{"DaemonToMonitor", "monitor.1", SupersedePolicy::servers, "store.1", false},
+        UntrustedReport{"DaemonToClusterDaemon", "daemon.1", SupersedePolicy::monitors, "daemon.0", false},
+        UntrustedReport{"ClientInstanceToServer", "daemon.1", SupersedePolicy::servers, "daemon.3", true},
+        UntrustedReport{"ClientCertificateToServer", "daemon.1", SupersedePolicy::servers, "client.a", false},
+        UntrustedReport{"ValueWithoutSuccessor", "monitor.1", SupersedePolicy::monitors, "monitor.2", false,
+                        UINT64_MAX}),
+    [](const auto& test) { return test.param.test_name; });
+
 using RestartTest = MessengerTest;
+
+TEST_F(RestartTest, UpdateWithAnOutdatedIncarnationKeepsTheAddress) {
+  const TestNode node(make_config(1));
+  const TestNode peer(make_config(2));
+  const TestNode dialing_peer(make_config(3));
+  const TcpSocket unused_socket = TcpSocket::bind_free_port();
+  const auto apply_outdated_update = [&](const TestNode& subject) {
+    node->update_peer(subject->get_name(), {.address = unused_socket.get_local_address(),
+                                            .incarnation = {subject->get_incarnation().value - 1}});
+    EXPECT_EQ(node.open_session(subject->get_name()).get_status().peer_address,
+              subject->get_listen_address());
+  };
+  node->update_peer("daemon.2",
+                    {.address = peer->get_listen_address(), .incarnation = peer->get_incarnation()});
+  apply_outdated_update(peer);  // Before the first session.
+  establish_session(node.open_session("daemon.2"));
+  apply_outdated_update(peer);
+  establish_session(dialing_peer, node);  // The incarnation is known only from the handshake.
+  apply_outdated_update(dialing_peer);
+}
 
 TEST_F(RestartTest, DataDirectoryIsLockedWhileItsMessengerExists) {
   std::optional<TestNode> node(make_config(1));

@@ -1,0 +1,183 @@
+// Scenarios that need a process of their own: its exit, its resource limits and its resident memory. The
+// process exits with 0 if the library behaves as documented.
+//
+// Usage: messenger_process_scenarios DIRECTORY SCENARIO
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <fstream>
+#include <random>
+
+#include "common/assert.h"
+#include "seqlink/messenger.h"
+#include "support/messenger/wait_until.h"
+
+namespace seqlink::test {
+namespace {
+
+constexpr std::size_t kMiB = std::size_t{1} << 20;
+constexpr std::size_t kLimitBytes = 256 * kMiB;
+
+std::filesystem::path directory;
+
+// Reads a field of /proc/self/status, such as "VmRSS:".
+std::size_t read_memory_bytes(std::string_view field_name) {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != field_name;) {
+  }
+  std::size_t size_kib = 0;
+  status >> size_kib;
+  SEQLINK_ASSERT(size_kib > 0, "field {}", field_name);
+  return size_kib * 1024;
+}
+
+void limit_address_space(rlim_t limit_bytes) {
+  const rlimit limit{limit_bytes, RLIM_INFINITY};
+  const int status = ::setrlimit(RLIMIT_AS, &limit);
+  SEQLINK_ASSERT(status == 0, "errno {}", errno);
+}
+
+MessengerConfig make_config(const CertificateAuthority& authority, const std::string& name) {
+  return {.name = name,
+          .credentials = issue_credentials(authority, name).value(),
+          .data_directory = directory / name,
+          .listen_address = {"127.0.0.1", 0},
+          .send_queue_limit_bytes = kLimitBytes,
+          .inbox_limit_bytes = kLimitBytes};
+}
+
+struct ConnectedPair {
+  ConnectedPair() {
+    sender->update_peer("receiver", {.address = receiver->get_listen_address()});
+    send_and_flush(Payload::copy_from("first"));
+  }
+
+  void send_and_flush(const Payload& payload) const {
+    session.send_wait({payload}, kTestTimeout).value();
+    session.flush(kTestTimeout).value();
+  }
+
+  CertificateAuthority authority = create_certificate_authority("test").value();
+  std::unique_ptr<Messenger> sender = Messenger::create(make_config(authority, "sender"), {}).value();
+  std::unique_ptr<Messenger> receiver =
+      Messenger::create(make_config(authority, "receiver"), {.on_message = [](Delivery&) {}}).value();
+  Session session = sender->open_session("receiver").value();
+};
+
+// Constructed before the library's own statics, and therefore destroyed after them.
+struct GlobalSender {
+  ~GlobalSender() {
+    if (!pair || !sends_in_destructor) return;
+    pair->send_and_flush(Payload::copy_from(std::string(60'000, 'x')));
+    pair->session.abort_connection();
+    pair->send_and_flush(Payload::copy_from(std::string(kMiB, 'x')));
+  }
+
+  std::unique_ptr<ConnectedPair> pair;
+  bool sends_in_destructor = false;
+} global_sender;
+
+void send_from_global_destructor() {
+  global_sender.pair = std::make_unique<ConnectedPair>();
+  global_sender.sends_in_destructor = true;
+}
+
+// The global's destructor then destroys the messenger on that messenger's dispatch thread.
+void exit_from_task() {
+  global_sender.pair = std::make_unique<ConnectedPair>();
+  ConnectedPair& pair = *global_sender.pair;
+  pair.sender = Messenger::create(make_config(pair.authority, "without_peers"), {}).value();
+  static std::atomic<bool> is_posted = false;
+  pair.sender->post_task([] { std::exit(wait_until([] { return is_posted.load(); }) ? 0 : 1); });
+  is_posted = true;
+  ::pause();
+}
+
+void exit_during_reconnects() {
+  static const ConnectedPair* const pair = new ConnectedPair;
+  std::thread([] {
+    while (true) {
+      pair->session.abort_connection();
+      pair->send_and_flush(Payload::copy_from(std::string(kMiB, 'x')));
+    }
+  }).detach();
+  SEQLINK_ASSERT(wait_until([] { return pair->session.get_status().connection.connection_count > 2; }));
+}
+
+// Each limit leaves space for more thread stacks, so each of the messenger's threads fails to start in turn.
+void create_at_thread_limit() {
+  MessengerConfig config = make_config(create_certificate_authority("test").value(), "node");
+  config.dispatch_threads = 2;
+  const std::size_t initial_bytes = read_memory_bytes("VmSize:");
+  std::size_t failure_count = 0;
+  for (;; ++failure_count) {
+    limit_address_space(initial_bytes + (failure_count + 1) * 4 * kMiB);
+    const auto messenger = Messenger::create(config, {});
+    limit_address_space(RLIM_INFINITY);
+    if (messenger) break;
+    SEQLINK_ASSERT(failure_count < 1000, "{}", messenger.error().message);
+  }
+  SEQLINK_ASSERT(failure_count > 0);
+}
+
+void receive_at_memory_limit() {
+  const ConnectedPair pair;
+  const Payload payload = Payload::adopt_string(std::string(16 * kMiB, 'x'));
+  limit_address_space(read_memory_bytes("VmSize:") + 4 * kMiB);
+  pair.session.send_wait({payload}, kTestTimeout).value();
+  SEQLINK_ASSERT(!pair.session.flush(std::chrono::milliseconds(500)));
+  limit_address_space(RLIM_INFINITY);
+  pair.session.flush(kTestTimeout).value();
+}
+
+// 8 threads fill the queues three times. Some other allocations outlive the payloads, as an application's do.
+void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payload_bytes) {
+  const ConnectedPair pair;
+  const Session inbound = pair.receiver->open_session("sender").value();
+  const std::string text(max_payload_bytes, 'x');
+  const std::size_t idle_bytes = read_memory_bytes("VmRSS:");
+  std::array<std::vector<std::string>, 8> retained_strings;
+  for (std::size_t round = 0; round < 3; ++round) {
+    inbound.pause_delivery(0);
+    std::vector<std::jthread> threads(retained_strings.size());
+    for (std::size_t index = 0; index < threads.size(); ++index) {
+      threads[index] = std::jthread([&, index] {
+        std::minstd_rand random(1 + index + round * retained_strings.size());
+        std::uniform_int_distribution<std::size_t> sizes(min_payload_bytes, max_payload_bytes);
+        while (
+            pair.session.send({Payload::copy_from(std::string_view(text).substr(0, sizes(random))), {}, 0})) {
+        }
+        retained_strings[index].emplace_back(2000, 'x');
+      });
+    }
+    threads.clear();
+    SEQLINK_ASSERT(!pair.session.flush(std::chrono::milliseconds(200)));
+    inbound.resume_delivery(0);
+    pair.session.flush(kTestTimeout).value();
+  }
+  const std::size_t peak_bytes = read_memory_bytes("VmHWM:") - idle_bytes;
+  SEQLINK_ASSERT(peak_bytes > 64 * kMiB, "peak_bytes {}", peak_bytes);
+  SEQLINK_ASSERT(peak_bytes <= 2 * kLimitBytes + 64 * kMiB, "peak_bytes {}", peak_bytes);
+  SEQLINK_ASSERT(wait_until([&] { return read_memory_bytes("VmRSS:") <= idle_bytes + 32 * kMiB; }),
+                 "resident bytes {}, idle_bytes {}", read_memory_bytes("VmRSS:"), idle_bytes);
+}
+
+void run_scenario(const std::vector<std::string>& arguments) {
+  directory = arguments.at(1);
+  const std::map<std::string, void (*)()> scenarios = {
+      {"GlobalDestructorCanSend", &send_from_global_destructor},
+      {"TaskCanCallExit", &exit_from_task},
+      {"ExitsDuringReconnects", &exit_during_reconnects},
+      {"CreateFailsAtTheThreadLimit", &create_at_thread_limit},
+      {"MessageSurvivesTheReceiversMemoryLimit", &receive_at_memory_limit},
+      {"LargePayloadsStayWithinTheLimitsAndAreReturned", [] { check_resident_memory(kMiB, 16 * kMiB); }},
+      {"SmallPayloadsStayWithinTheLimitsAndAreReturned", [] { check_resident_memory(1, kMiB / 16); }},
+  };
+  scenarios.at(arguments.at(2))();
+}
+
+}  // namespace
+}  // namespace seqlink::test
+
+int main(int argc, char** argv) { seqlink::test::run_scenario({argv, argv + argc}); }
