@@ -1,9 +1,10 @@
 #include "seqlink/message.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/assert.h"
-#include "common/recycling_allocator.h"
+#include "common/payload_memory.h"
 
 namespace seqlink {
 
@@ -30,14 +31,7 @@ Payload Payload::make_slice(std::size_t offset, std::size_t size) const {
 PayloadBuffer::PayloadBuffer(std::size_t size, std::size_t alignment_bytes) : size_(size) {
   SEQLINK_ASSERT(std::has_single_bit(alignment_bytes), "alignment_bytes {}", alignment_bytes);
   SEQLINK_ASSERT(alignment_bytes <= kMaxPayloadAlignmentBytes, "alignment_bytes {}", alignment_bytes);
-  if (size == 0) return;
-  if (alignment_bytes == 1) {
-    data_ = std::allocate_shared_for_overwrite<std::byte[]>(RecyclingAllocator<std::byte>(), size);
-  } else {
-    const std::align_val_t alignment{alignment_bytes};
-    data_ = {static_cast<std::byte*>(::operator new(size, alignment)),
-             [alignment](std::byte* block) { ::operator delete(block, alignment); }};
-  }
+  if (size > 0) data_ = allocate_payload_memory(size, alignment_bytes);
 }
 
 Payload PayloadBuffer::to_payload() && {

@@ -6,6 +6,7 @@
 
 #include "common/incarnation.h"
 #include "common/log.h"
+#include "common/payload_memory.h"
 #include "messenger/visit_links.h"
 
 namespace seqlink::detail {
@@ -86,16 +87,22 @@ Result<void> Runtime::start_threads(Messenger& messenger) {
     SEQLINK_RETURN_IF_ERROR(address);
     listen_address_ = std::move(*address);
   }
-  schedule_maintenance();
+  schedule_stall_check();
+  release_idle_memory();
   if (handlers_.on_start) handlers_.on_start(messenger);
   for (const auto& loop : loops_) SEQLINK_RETURN_IF_ERROR(loop->start_threads());
   return connector_->start_thread();
 }
 
-void Runtime::schedule_maintenance() {
+void Runtime::release_idle_memory() {
+  get_first_loop().schedule_task(release_idle_payload_memory(Clock::now()),
+                                 [this] { release_idle_memory(); });
+}
+
+void Runtime::schedule_stall_check() {
   get_first_loop().schedule_task(Clock::now() + ChannelStallDetector::kCheckInterval, [this] {
     channel_stall_detector_.check_links(config_.name, get_links());
-    schedule_maintenance();
+    schedule_stall_check();
   });
 }
 
@@ -125,6 +132,7 @@ void Runtime::shutdown() {
   if (connector_) connector_->stop_thread();
   for (const auto& loop : loops_) loop->join_threads();
   handlers_ = {};
+  release_free_payload_memory();
   const std::lock_guard identity_lock(identity_mutex_);
   incarnation_file_.unlock_directory();
   const std::lock_guard lock(table_mutex_);

@@ -68,7 +68,9 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] PeerGroupState& get_group(std::string_view peer_name) const;
   [[nodiscard]] bool may_supersede(std::string_view reporter_name) const;
   [[nodiscard]] Incarnation get_known_incarnation(std::string_view peer_name) const;
-  void schedule_maintenance();
+  // These two reschedule themselves until shutdown.
+  void schedule_stall_check();
+  void release_idle_memory();
   // Precondition: info.address, if set, is no host name.
   void update_resolved_peer(std::string_view peer_name, const PeerInfo& info);
   void handle_dialed(transport::EstablishedConnection established);

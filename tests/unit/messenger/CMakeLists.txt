@@ -1,1 +1,2 @@
-seqlink_add_test(messenger_unit_test LABEL unit SOURCES payload_test.cc wakeup_limiter_test.cc LIBRARIES seqlink::messenger)
+seqlink_add_test(messenger_unit_test LABEL unit
+                 SOURCES extent_pool_test.cc payload_test.cc wakeup_limiter_test.cc LIBRARIES seqlink::messenger)

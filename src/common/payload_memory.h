@@ -1,0 +1,23 @@
+// The memory of payloads, and its return to the operating system. Payloads of 128 KiB or more come from one
+// ExtentPool, and smaller ones from the heap. Thread-safe. See journal/payload-memory.md.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "seqlink/types.h"
+
+namespace seqlink {
+
+// Throws std::bad_alloc.
+[[nodiscard]] std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size,
+                                                                   std::size_t alignment_bytes);
+
+// Returns a bounded amount of idle memory to the operating system. The caller calls it again at the returned
+// time. Freed extents are kept for reuse only while such calls continue.
+[[nodiscard]] TimePoint release_idle_payload_memory(TimePoint now);
+
+// Unmaps every free extent. For a caller that stops calling release_idle_payload_memory.
+void release_free_payload_memory();
+
+}  // namespace seqlink
