@@ -67,7 +67,7 @@ class Session {
   [[nodiscard]] Expected<void, ErrorCode> call(const Message& request, Duration timeout,
                                                CallCallback callback) const;
 
-  // Waits until every message accepted before the call is confirmed.
+  // Waits until every message accepted or deferred before the call is confirmed.
   // Errors: timed_out, session_reset, shutting_down, called_in_handler.
   [[nodiscard]] Expected<void, ErrorCode> flush(Duration timeout) const;
 
@@ -230,7 +230,7 @@ class Messenger {
 
   Messenger(const Messenger&) = delete;
   Messenger& operator=(const Messenger&) = delete;
-  // Calls shutdown. Must not run in one of this messenger's handlers.
+  // Calls shutdown. In one of this messenger's handlers, it may run only as part of exit().
   ~Messenger();
 
   // Returns the session with `peer_name`, and creates and dials it if there is none. Messages queue until

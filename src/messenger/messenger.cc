@@ -74,7 +74,8 @@ Messenger::Messenger(std::shared_ptr<detail::Runtime> runtime) : runtime_(std::m
 
 Messenger::~Messenger() {
   shutdown();
-  if (is_in_child(*runtime_)) leak_object(std::move(runtime_));
+  // The threads cannot be joined in a child process, or by a handler that calls exit().
+  if (is_in_child(*runtime_) || runtime_->is_on_dispatch_thread()) leak_object(std::move(runtime_));
 }
 
 Result<Session> Messenger::open_session(std::string_view peer_name) {

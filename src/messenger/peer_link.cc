@@ -68,7 +68,7 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, Ti
   const MutexLock lock(mutex_);
   std::array<SequenceNumber, kChannelCount> targets;
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
-    targets[channel] = session.get_last_accepted(channel);
+    targets[channel] = {session.get_last_accepted(channel).value + session.get_deferred_count(channel)};
   }
   const auto is_confirmed = [&] {
     for (Channel channel = 0; channel < kChannelCount; ++channel) {

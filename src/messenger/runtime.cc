@@ -116,6 +116,10 @@ TaskHandle Runtime::schedule_task(EventLoop& loop, TimePoint time, Task task) {
   return handle;
 }
 
+bool Runtime::is_on_dispatch_thread() const {
+  return std::ranges::any_of(loops_, [](const auto& loop) { return loop.get() == EventLoop::get_current(); });
+}
+
 void Runtime::shutdown() {
   resolver_.stop_resolving();
   {
@@ -125,8 +129,7 @@ void Runtime::shutdown() {
     }
   }
   for (const auto& loop : loops_) loop->request_stop();
-  if (std::ranges::any_of(loops_, [](const auto& loop) { return loop.get() == EventLoop::get_current(); }))
-    return;
+  if (is_on_dispatch_thread()) return;
 
   const std::lock_guard shutdown_lock(shutdown_mutex_);
   if (connector_) connector_->stop_thread();

@@ -29,6 +29,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   // After an error, the caller calls shutdown.
   [[nodiscard]] Result<void> start_threads(Messenger& messenger);
   void shutdown();
+  [[nodiscard]] bool is_on_dispatch_thread() const;
 
   // runtime.cc
   [[nodiscard]] Result<Session> open_session(std::string_view peer_name);

@@ -11,8 +11,7 @@ SessionHandle::~SessionHandle() {
 }
 
 SendResult SessionHandle::try_send(session::Peer& peer, const Message& message) {
-  if (deferred_queues_ && !reset_reason && message.channel < kChannelCount &&
-      !(*deferred_queues_)[message.channel].empty()) {
+  if (message.channel < kChannelCount && get_deferred_count(message.channel) > 0 && !reset_reason) {
     // The first deferred message was refused, so a writable event follows for this message too.
     const bool is_too_large =
         message.payload.size() > link->get_runtime().get_max_message_bytes(message.channel) ||
@@ -103,12 +102,17 @@ void SessionHandle::send_deferred_messages() {
         sources.push_back(queue->pop_front().source);
       }
     }
+    if (!sources.empty()) session::Peer::request_confirmation(*this);  // A flush may wait for them.
   });
   for (const auto& source : sources) source->end_deferral();
 }
 
 void SessionHandle::return_deferred_messages(ResetNotice& notice) {
-  const auto queues = link->inspect_peer([&](const session::Peer&) { return std::move(deferred_queues_); });
+  const auto queues = link->inspect_peer([&](const session::Peer&) {
+    for (Channel channel = 0; channel < kChannelCount; ++channel)
+      has_lost_messages |= get_deferred_count(channel) > 0;
+    return std::move(deferred_queues_);
+  });
   if (!queues) return;
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     auto& [last_confirmed, unconfirmed] = notice.channels[channel];

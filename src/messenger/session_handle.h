@@ -32,6 +32,10 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
   // A channel is paused while the application has paused it or its deferral count is not 0.
   void set_application_pause(session::Peer& peer, Channel channel, bool is_paused);
   void add_deferrals(session::Peer& peer, Channel channel, int count_change);
+  // Deferred messages take the next sequence numbers of their channel.
+  [[nodiscard]] std::size_t get_deferred_count(Channel channel) const {
+    return deferred_queues_ ? (*deferred_queues_)[channel].size() : 0;
+  }
   // Says what the oldest received message of `channel` waits for.
   [[nodiscard]] std::string_view describe_stall_cause(Channel channel) const;
 

@@ -176,6 +176,20 @@ TEST_F(BlockedForwardTest, ResetOfTheSourceDoesNotCancelTheDeferredMessage) {
   EXPECT_TRUE(wait_until([&] { return forwarder->get_metrics().inbox_bytes == 0; }));
 }
 
+TEST_F(DeliveryTest, FlushWaitsForDeferredMessages) {
+  const TestNode client(make_config(1));
+  const TestNode server(make_limited_config(2, kMiB), make_deferring_handlers());
+  const Session session = client.connect_to(server);
+  session.pause_delivery(1);
+  send_messages(session, 0, 1);
+  const DeferredConfirmation request = confirmations.take_values(1).at(0);
+  for (std::uint64_t index = 0; index < 300; ++index)
+    ASSERT_TRUE(request.reply(make_message(index, 16 * kKiB, 1)));
+  request.confirm();
+  session.resume_delivery(1);
+  expect_clean_delivery(server, server.open_session("daemon.1"), client, 300);
+}
+
 TEST_F(DeliveryTest, CallbackRunsOnceWithTheReplyATimeoutOrAReset) {
   const TestNode client(make_config(1));
   const TestNode server(make_config(2), make_deferring_handlers());

@@ -196,6 +196,10 @@ struct UntrustedReport {
   std::uint64_t incarnation = INT64_MAX;
 };
 
+std::ostream& operator<<(std::ostream& stream, const UntrustedReport& report) {
+  return stream << report.test_name;
+}
+
 class SupersedeTest : public MessengerTest, public testing::WithParamInterface<UntrustedReport> {};
 
 TEST_P(SupersedeTest, UntrustedReportHasNoEffect) {
@@ -231,7 +235,7 @@ INSTANTIATE_TEST_SUITE_P(
         UntrustedReport{"ClientCertificateToServer", "daemon.1", SupersedePolicy::servers, "client.a", false},
         UntrustedReport{"ValueWithoutSuccessor", "monitor.1", SupersedePolicy::monitors, "monitor.2", false,
                         UINT64_MAX}),
-    [](const auto& test) { return test.param.test_name; });
+    testing::PrintToStringParamName());
 
 using RestartTest = MessengerTest;
 

@@ -139,21 +139,21 @@ void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payloa
   const std::size_t idle_bytes = read_memory_bytes("VmRSS:");
   std::array<std::vector<std::string>, 8> retained_strings;
   for (std::size_t round = 0; round < 3; ++round) {
-    inbound.pause_delivery(0);
+    for (Channel channel = 0; channel < kChannelCount; ++channel) inbound.pause_delivery(channel);
     std::vector<std::jthread> threads(retained_strings.size());
     for (std::size_t index = 0; index < threads.size(); ++index) {
       threads[index] = std::jthread([&, index] {
         std::minstd_rand random(1 + index + round * retained_strings.size());
         std::uniform_int_distribution<std::size_t> sizes(min_payload_bytes, max_payload_bytes);
-        while (
-            pair.session.send({Payload::copy_from(std::string_view(text).substr(0, sizes(random))), {}, 0})) {
-        }
+        Message message{.channel = static_cast<Channel>(index % 4)};
+        do {
+          message.payload = Payload::copy_from(std::string_view(text).substr(0, sizes(random)));
+        } while (pair.session.send_wait(message, std::chrono::milliseconds(200)));
         retained_strings[index].emplace_back(2000, 'x');
       });
     }
     threads.clear();
-    SEQLINK_ASSERT(!pair.session.flush(std::chrono::milliseconds(200)));
-    inbound.resume_delivery(0);
+    for (Channel channel = 0; channel < kChannelCount; ++channel) inbound.resume_delivery(channel);
     pair.session.flush(kTestTimeout).value();
   }
   const std::size_t peak_bytes = read_memory_bytes("VmHWM:") - idle_bytes;
