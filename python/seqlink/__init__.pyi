@@ -241,6 +241,19 @@ class ListPage:
     has_more: bool
     index: int
 
+class KeyChange:
+    key: bytes
+    value: bytes | None  # None if the key was deleted.
+    version: int
+
+class Watch:
+    """Yields each change once, in order. Raises Error (not_found) if it falls behind the leader's log."""
+
+    version: int  # Every change up to this one has been returned.
+    def wait_for_change(self, timeout: float | None = None) -> KeyChange | None: ...
+    def __iter__(self) -> Self: ...
+    def __next__(self) -> KeyChange: ...
+
 class MonitorStatus:
     name: str
     address: str
@@ -276,6 +289,7 @@ class MonitorClient:
     def list_keys(
         self, prefix: _Text = "", *, start_after: _Text = "", limit: int = 1000, keys_only: bool = False
     ) -> ListPage: ...
+    def watch_prefix(self, prefix: _Text = "", *, after_version: int | None = None) -> Watch: ...
     def get_monitor_statuses(self) -> list[MonitorStatus]: ...
     def list_daemons(self) -> list[DaemonInfo]: ...
     def mark_daemons_down(self, names: Sequence[str]) -> int:

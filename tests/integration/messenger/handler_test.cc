@@ -241,9 +241,8 @@ TEST_F(WakeupLimitTest, HubWithLateTimersDeliversCleanlyFrom40Peers) {
   }
   std::promise<int> policy;
   hub->post_task([&] { policy.set_value(sched_getscheduler(0)); });
-  // A process that runs under another policy keeps it.
-  const int own_policy = sched_getscheduler(0);
-  EXPECT_EQ(policy.get_future().get(), own_policy == SCHED_OTHER ? SCHED_BATCH : own_policy);
+  // A thread that a handler starts would inherit another policy.
+  EXPECT_EQ(policy.get_future().get(), sched_getscheduler(0));
 }
 
 }  // namespace

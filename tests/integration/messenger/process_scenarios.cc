@@ -140,24 +140,34 @@ void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payloa
   std::array<std::vector<std::string>, 8> retained_strings;
   for (std::size_t round = 0; round < 3; ++round) {
     for (Channel channel = 0; channel < kChannelCount; ++channel) inbound.pause_delivery(channel);
+    // One session may use only a part of the limit.
+    std::array<Session, 16> unreachable_sessions;
+    for (std::size_t index = 0; index < unreachable_sessions.size(); ++index)
+      unreachable_sessions[index] =
+          pair.sender->open_session(fmt::format("unreachable.{}.{}", round, index)).value();
     std::vector<std::jthread> threads(retained_strings.size());
     for (std::size_t index = 0; index < threads.size(); ++index) {
       threads[index] = std::jthread([&, index] {
         std::minstd_rand random(1 + index + round * retained_strings.size());
         std::uniform_int_distribution<std::size_t> sizes(min_payload_bytes, max_payload_bytes);
         Message message{.channel = static_cast<Channel>(index % 4)};
-        do {
-          message.payload = Payload::copy_from(std::string_view(text).substr(0, sizes(random)));
-        } while (pair.session.send_wait(message, std::chrono::milliseconds(200)));
+        const auto fill_queue = [&](const Session& session, Duration timeout) {
+          do {
+            message.payload = Payload::copy_from(std::string_view(text).substr(0, sizes(random)));
+          } while (session.send_wait(message, timeout));
+        };
+        fill_queue(pair.session, std::chrono::milliseconds(200));
+        for (const Session& session : unreachable_sessions) fill_queue(session, Duration::zero());
         retained_strings[index].emplace_back(2000, 'x');
       });
     }
     threads.clear();
+    for (const Session& session : unreachable_sessions) session.close();
     for (Channel channel = 0; channel < kChannelCount; ++channel) inbound.resume_delivery(channel);
     pair.session.flush(kTestTimeout).value();
   }
   const std::size_t peak_bytes = read_memory_bytes("VmHWM:") - idle_bytes;
-  SEQLINK_ASSERT(peak_bytes > 64 * kMiB, "peak_bytes {}", peak_bytes);
+  SEQLINK_ASSERT(peak_bytes > kLimitBytes / 2, "peak_bytes {}", peak_bytes);
   SEQLINK_ASSERT(peak_bytes <= 2 * kLimitBytes + 64 * kMiB, "peak_bytes {}", peak_bytes);
   SEQLINK_ASSERT(wait_until([&] { return read_memory_bytes("VmRSS:") <= idle_bytes + 32 * kMiB; }),
                  "resident bytes {}, idle_bytes {}", read_memory_bytes("VmRSS:"), idle_bytes);
