@@ -54,7 +54,7 @@ seqlink_install_component(messenger LIBRARIES seqlink::messenger
                           REQUIRES "libssl libcrypto libisal nettle spdlog fmt" LINK_FLAGS "${messenger_link_flags}")
 if(SEQLINK_BUILD_MONITOR)
   seqlink_install_component(cluster LIBRARIES seqlink::client seqlink::cluster seqlink::metrics
-                            REQUIRES "seqlink-messenger protobuf-lite prometheus-cpp-pull tomlplusplus")
+                            REQUIRES "seqlink-messenger protobuf-lite prometheus-cpp-core tomlplusplus")
 endif()
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/seqlink TYPE INCLUDE)

@@ -1,6 +1,6 @@
 // A Prometheus endpoint: GET /metrics returns a messenger's counters and the application's own values.
 //
-// The server has no authentication or encryption. It owns three threads, and does work only during a scrape.
+// The server has no authentication or encryption. It owns one thread, and does work only during a scrape.
 #pragma once
 
 #include <functional>
@@ -24,13 +24,14 @@ struct Metric {
   std::map<std::string, std::string> labels = {};  // Keep the values few: no label for each peer.
 };
 
-// Runs on the server's threads for each scrape, possibly on two at once. It must not throw.
+// Runs on the server's thread for each scrape. It must not throw.
 using MetricsCollector = std::function<std::vector<Metric>()>;
 
 class MetricsServer {
  public:
   // Listens on `listen_address` (port 0 picks a free port). `messenger`, and whatever `collector` uses, must
-  // outlive the server. Errors: io_error (the address cannot be bound).
+  // outlive the server. Errors: io_error (the address cannot be bound), unavailable (no thread can be
+  // created).
   [[nodiscard]] static Result<std::unique_ptr<MetricsServer>> create(const Address& listen_address,
                                                                      const Messenger& messenger,
                                                                      MetricsCollector collector = {});

@@ -4,8 +4,8 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
 #include <cstdint>
-#include <mutex>
 #include <optional>
 #include <string_view>
 
@@ -15,8 +15,11 @@
 namespace seqlink {
 
 [[nodiscard]] bool is_log_level_enabled(LogLevel level);
+// Queues the line, and never waits for the log's destination until the process exits.
 void write_log_line(LogLevel level, std::string_view text, std::uint64_t suppressed_count);
+[[nodiscard]] std::uint64_t get_dropped_log_line_count();
 
+// Lock-free, so that it stays usable in a forked child.
 class LogRateLimiter {
  public:
   static constexpr int kLinesPerSecond = 10;
@@ -25,10 +28,9 @@ class LogRateLimiter {
   [[nodiscard]] std::optional<std::uint64_t> admit_line(TimePoint now);
 
  private:
-  std::mutex mutex_;
-  TimePoint window_end_;
-  int line_count_ = 0;
-  std::uint64_t suppressed_count_ = 0;
+  std::atomic<TimePoint> window_end_{};
+  std::atomic<std::int64_t> line_count_ = 0;
+  std::atomic<std::uint64_t> suppressed_count_ = 0;
 };
 
 }  // namespace seqlink

@@ -32,9 +32,7 @@ EventLoop::EventLoop(transport::Poller poller, FileDescriptor stall_timer, const
       config_(config),
       tick_interval_(tick_interval),
       stall_timer_(std::move(stall_timer)),
-      transmit_queue_(std::min(std::size_t{4}, count_spare_cpus())),
-      last_poll_at_(Clock::now()),
-      next_tick_at_(last_poll_at_ + tick_interval),
+      transmit_queue_(std::min(config.max_io_threads, count_spare_cpus())),
       poller_(std::move(poller)) {}
 
 EventLoop::~EventLoop() = default;
@@ -47,14 +45,21 @@ bool EventLoop::can_defer_transmit(const EventLoop& link_loop) const {
 }
 
 Result<void> EventLoop::start_threads() {
-  auto thread = create_library_thread("seqlink-loop", [this] { run_dispatch_loop(); });
-  SEQLINK_RETURN_IF_ERROR(thread);
-  dispatch_thread_ = std::move(*thread);
-  thread = create_library_thread("seqlink-standby", [this] {
-    config_.separate_handler_thread ? run_polling_loop() : run_standby_loop();
-  });
-  SEQLINK_RETURN_IF_ERROR(thread);
-  standby_thread_ = std::move(*thread);
+  if (!dispatch_thread_.joinable()) {
+    const MutexLock io_lock(io_mutex_);
+    last_poll_at_ = Clock::now();
+    next_tick_at_ = last_poll_at_ + tick_interval_;
+    auto thread = create_library_thread("seqlink-loop", [this] { run_dispatch_loop(); });
+    SEQLINK_RETURN_IF_ERROR(thread);
+    dispatch_thread_ = std::move(*thread);
+  }
+  if (!standby_thread_.joinable()) {
+    auto thread = create_library_thread("seqlink-standby", [this] {
+      config_.separate_handler_thread ? run_polling_loop() : run_standby_loop();
+    });
+    SEQLINK_RETURN_IF_ERROR(thread);
+    standby_thread_ = std::move(*thread);
+  }
   return {};
 }
 

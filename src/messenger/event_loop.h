@@ -40,7 +40,8 @@ class EventLoop {
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
 
-  // After an error, request_stop and join_threads end the thread that did start.
+  // Starts those that have not started. After an error, request_stop and join_threads end the thread that did
+  // start.
   [[nodiscard]] Result<void> start_threads();
   // After the running handler, the loop resets its sessions, dispatches the notices and ends.
   void request_stop();

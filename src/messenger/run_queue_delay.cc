@@ -10,7 +10,8 @@
 namespace seqlink::detail {
 
 RunQueueDelayReader::RunQueueDelayReader()
-    : file_(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+    : file_(FileDescriptor::create_close_on_fork(
+          [] { return ::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC); })) {}
 
 RunQueueDelay RunQueueDelayReader::read_delay() const {
   std::array<char, 64> text{};

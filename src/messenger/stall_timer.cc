@@ -9,7 +9,8 @@
 namespace seqlink::detail {
 
 Result<FileDescriptor> StallTimer::create_descriptor() {
-  FileDescriptor descriptor(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  auto descriptor =
+      FileDescriptor::create_close_on_fork([] { return ::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC); });
   if (!descriptor) return make_system_error("timerfd_create");
   return descriptor;
 }

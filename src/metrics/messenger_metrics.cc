@@ -2,6 +2,9 @@
 
 #include <chrono>
 
+#include "common/log.h"
+#include "seqlink/version.h"
+
 namespace seqlink::metrics {
 namespace {
 
@@ -58,6 +61,24 @@ std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
     metrics.push_back(make_duration_gauge("channel_stall", "How long a stalled channel has made no progress.",
                                           stalled.duration));
     metrics.back().labels = {{"peer", stalled.peer_name}, {"channel", std::to_string(stalled.channel)}};
+  }
+  return metrics;
+}
+
+std::vector<Metric> collect_process_metrics(const Messenger& messenger) {
+  std::vector<Metric> metrics = {
+      make_counter("dropped_log_lines", "Log lines dropped because the log was blocked.",
+                   get_dropped_log_line_count()),
+      make_gauge("build_info", "Always 1. The label is the library's version.", 1),
+  };
+  metrics.back().labels = {{"version", std::string(kVersion)}};
+  // Two certificates can share both their name and their key, so the index distinguishes the series.
+  for (std::size_t index = 0; const CertificateInfo& certificate : messenger.list_certificates()) {
+    metrics.push_back({"seqlink_certificate_expiry_timestamp_seconds",
+                       "Unix time at which a certificate expires. Index 0 is the process's own.",
+                       MetricType::gauge,
+                       static_cast<double>(certificate.expires_at.time_since_epoch().count()),
+                       {{"index", std::to_string(index++)}, {"name", certificate.name}}});
   }
   return metrics;
 }

@@ -8,5 +8,7 @@
 namespace seqlink::metrics {
 
 [[nodiscard]] std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values);
+// The version, the dropped log lines and the expiry time of each certificate.
+[[nodiscard]] std::vector<Metric> collect_process_metrics(const Messenger& messenger);
 
 }  // namespace seqlink::metrics

@@ -1,15 +1,15 @@
 #include <prometheus/check_names.h>
-#include <prometheus/collectable.h>
-#include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
 
 #include <algorithm>
-#include <exception>
-#include <optional>
-#include <thread>
+#include <cmath>
 
+#include "common/fork.h"
 #include "common/log.h"
+#include "common/result.h"
 #include "metrics/messenger_metrics.h"
+#include "metrics/scrape_server.h"
 #include "seqlink/metrics.h"
 #include "transport/socket.h"
 
@@ -36,57 +36,48 @@ void add_metric(std::vector<prometheus::MetricFamily>& families, const Metric& m
   for (const auto& [name, value] : metric.labels) series.label.push_back({name, value});
 }
 
-class MessengerCollectable : public prometheus::Collectable {
- public:
-  MessengerCollectable(const Messenger& messenger, MetricsCollector collector)
-      : messenger_(messenger), collector_(std::move(collector)) {}
-
-  std::vector<prometheus::MetricFamily> Collect() const override {
-    std::vector<prometheus::MetricFamily> families;
-    for (const Metric& metric : convert_messenger_metrics(messenger_.get_metrics()))
-      add_metric(families, metric);
-    if (collector_) {
-      for (const Metric& metric : collector_()) add_metric(families, metric);
-    }
-    return families;
+prometheus::MetricFamily convert_confirmation_latency(const LatencyHistogram& latency) {
+  using Seconds = std::chrono::duration<double>;
+  prometheus::ClientMetric series;
+  auto& histogram = series.histogram;
+  histogram.sample_sum = Seconds(latency.sum).count();
+  for (Duration bound = LatencyHistogram::kFirstBound; const std::uint64_t count : latency.counts) {
+    histogram.sample_count += count;
+    histogram.bucket.push_back({histogram.sample_count, Seconds(bound).count()});
+    bound *= 2;
   }
+  histogram.bucket.back().upper_bound = HUGE_VAL;
+  return {"seqlink_confirmation_latency_seconds",
+          "Time from the first write of a message to its confirmation, for a sample of the messages.",
+          prometheus::MetricType::Histogram,
+          {std::move(series)}};
+}
 
- private:
-  const Messenger& messenger_;
-  MetricsCollector collector_;
-};
+std::string format_metrics(const Messenger& messenger, const MetricsCollector& collector) {
+  const MessengerMetrics values = messenger.get_metrics();
+  std::vector families{convert_confirmation_latency(values.confirmation_latency)};
+  for (const auto& metrics : {convert_messenger_metrics(values), collect_process_metrics(messenger),
+                              collector ? collector() : std::vector<Metric>()}) {
+    for (const Metric& metric : metrics) add_metric(families, metric);
+  }
+  return prometheus::TextSerializer().Serialize(families);
+}
 
 class PrometheusServer final : public MetricsServer {
  public:
-  PrometheusServer(const Address& listen_address, const Messenger& messenger, MetricsCollector collector)
-      : listen_ip_(listen_address.ip),
-        collectable_(std::make_shared<MessengerCollectable>(messenger, std::move(collector))),
-        // request_timeout_ms bounds how long an idle client occupies one of the two worker threads.
-        exposer_(std::in_place, std::vector<std::string>{"listening_ports", to_string(listen_address),
-                                                         "num_threads", "2", "request_timeout_ms", "3000"}) {
-    exposer_->RegisterCollectable(collectable_);
-  }
+  PrometheusServer(Address listen_address, std::unique_ptr<ScrapeServer> server)
+      : listen_address_(std::move(listen_address)), server_(std::move(server)) {}
 
-  // The listening thread checks its stop flag only after a connection or a 2 s poll, so this makes
-  // connections.
   ~PrometheusServer() override {
-    const std::jthread waker([address = get_listen_address()](const std::stop_token& stop_token) {
-      while (!stop_token.stop_requested()) {
-        std::ignore = transport::start_connect(address.ip, address);
-        std::this_thread::sleep_for(std::chrono::milliseconds(5));
-      }
-    });
-    exposer_.reset();
+    if (fork_detector_.is_in_child()) leak_object(std::move(server_));
   }
 
-  Address get_listen_address() const override {
-    return {listen_ip_, static_cast<std::uint16_t>(exposer_->GetListeningPorts().front())};
-  }
+  Address get_listen_address() const override { return listen_address_; }
 
  private:
-  std::string listen_ip_;
-  std::shared_ptr<MessengerCollectable> collectable_;
-  std::optional<prometheus::Exposer> exposer_;
+  ForkDetector fork_detector_;
+  Address listen_address_;
+  std::unique_ptr<ScrapeServer> server_;
 };
 
 }  // namespace
@@ -94,12 +85,15 @@ class PrometheusServer final : public MetricsServer {
 Result<std::unique_ptr<MetricsServer>> MetricsServer::create(const Address& listen_address,
                                                              const Messenger& messenger,
                                                              MetricsCollector collector) {
-  try {
-    return std::make_unique<PrometheusServer>(listen_address, messenger, std::move(collector));
-  } catch (const std::exception& error) {
-    return make_error(ErrorCode::io_error,
-                      fmt::format("listen for metrics on {}: {}", to_string(listen_address), error.what()));
-  }
+  auto listener = transport::open_listener(listen_address);
+  if (!listener) return make_error(ErrorCode::io_error, "serve metrics: " + listener.error().message);
+  auto address = transport::get_local_address(listener->get());
+  SEQLINK_RETURN_IF_ERROR(address);
+  auto server = ScrapeServer::create(std::move(*listener), [&messenger, collector = std::move(collector)] {
+    return format_metrics(messenger, collector);
+  });
+  SEQLINK_RETURN_IF_ERROR(server);
+  return std::make_unique<PrometheusServer>(std::move(*address), std::move(*server));
 }
 
 }  // namespace seqlink::metrics

@@ -12,9 +12,11 @@ namespace seqlink::transport {
 
 Result<Poller> Poller::create() {
   Poller poller;
-  poller.epoll_ = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));
-  poller.wake_event_ = FileDescriptor(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
-  poller.timer_ = FileDescriptor(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  poller.epoll_ = FileDescriptor::create_close_on_fork([] { return ::epoll_create1(EPOLL_CLOEXEC); });
+  poller.wake_event_ =
+      FileDescriptor::create_close_on_fork([] { return ::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC); });
+  poller.timer_ =
+      FileDescriptor::create_close_on_fork([] { return ::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC); });
   if (!poller.epoll_ || !poller.wake_event_ || !poller.timer_) return make_system_error("create epoll");
   // Edge-triggered: each write or expiry reports one event, so the counters never have to be read.
   SEQLINK_RETURN_IF_ERROR(poller.add_descriptor(poller.wake_event_.get(), EPOLLIN | EPOLLET, nullptr));

@@ -1,12 +1,17 @@
 #include <curl/curl.h>
 #include <gmock/gmock.h>
 
+#include <sys/socket.h>
+#include <csignal>
 #include <regex>
 #include <set>
 
 #include "common/file.h"
 #include "seqlink/metrics.h"
+#include "seqlink/version.h"
 #include "support/cluster/test_cluster.h"
+#include "support/messenger/tcp_socket.h"
+#include "transport/socket.h"
 
 namespace seqlink::metrics {
 namespace {
@@ -30,10 +35,18 @@ std::string scrape_metrics(const Address& address) {
   return body;
 }
 
+std::string send_request(const MetricsServer& server, std::string_view request) {
+  const auto socket = test::TcpSocket::connect_to(server.get_listen_address());
+  EXPECT_TRUE(socket.write_all(request));
+  std::string response(std::size_t{1} << 20, 0);
+  const ssize_t size = ::recv(socket.get_descriptor(), response.data(), response.size(), MSG_WAITALL);
+  return response.substr(0, std::max(size, ssize_t{0}));
+}
+
 class MetricsServerTest : public testing::Test {
  protected:
   std::unique_ptr<MetricsServer> start_server(MetricsCollector collector = {}) {
-    return MetricsServer::create({"127.0.0.1", 0}, *messenger, std::move(collector)).value();
+    return MetricsServer::create({test::get_loopback_ip(), 0}, *messenger, std::move(collector)).value();
   }
 
   std::unique_ptr<Messenger> messenger =
@@ -78,6 +91,50 @@ TEST_F(MetricsServerTest, ReportsAnAddressInUse) {
   EXPECT_THAT(second_server.error().message, HasSubstr(to_string(server->get_listen_address())));
 }
 
+TEST_F(MetricsServerTest, ExportsVersionCertificateExpiryAndConfirmationLatency) {
+  const std::string text = scrape_metrics(start_server()->get_listen_address());
+  EXPECT_THAT(text, HasSubstr("\nseqlink_build_info{version=\"" + std::string(kVersion) + "\"} 1\n"));
+  const auto expiry = messenger->list_certificates().front().expires_at.time_since_epoch().count();
+  EXPECT_THAT(text, HasSubstr("\nseqlink_certificate_expiry_timestamp_seconds{index=\"0\",name=\"client\"} " +
+                              std::to_string(expiry) + "\n"));
+  EXPECT_THAT(text, HasSubstr("# TYPE seqlink_confirmation_latency_seconds histogram\n"));
+  EXPECT_THAT(text, HasSubstr("_bucket{le=\"0.00025\"} 0\n"));
+  EXPECT_THAT(text, HasSubstr("_bucket{le=\"+Inf\"} 0\n"));
+}
+
+TEST_F(MetricsServerTest, KeepsTheDispositionOfSigpipe) {
+  const auto previous_handler = std::signal(SIGPIPE, SIG_DFL);
+  const auto server = start_server();
+  EXPECT_THAT(send_request(*server, "GET /metrics HTTP/1.1\r\n\r\n"), HasSubstr("200 OK"));
+  EXPECT_EQ(std::signal(SIGPIPE, previous_handler), SIG_DFL);
+}
+
+TEST_F(MetricsServerTest, ListensOnAnIpv6Address) {
+  if (!transport::open_listener({"::1", 0})) GTEST_SKIP() << "the machine has no IPv6 loopback address";
+  const auto server = MetricsServer::create({"::1", 0}, *messenger).value();
+  EXPECT_THAT(scrape_metrics(server->get_listen_address()), HasSubstr("\nseqlink_sessions 0\n"));
+}
+
+TEST_F(MetricsServerTest, AnswersEachKindOfRequest) {
+  const auto server = start_server();
+  EXPECT_THAT(send_request(*server, "GET /metrics?a=b HTTP/1.0\n\n"), HasSubstr("\nseqlink_sessions 0\n"));
+  EXPECT_THAT(send_request(*server, "HEAD /metrics HTTP/1.1\r\n\r\n"),
+              testing::AllOf(HasSubstr("200 OK"), testing::EndsWith("\r\n\r\n")));
+  EXPECT_THAT(send_request(*server, "GET / HTTP/1.1\r\n\r\n"), HasSubstr("404 Not Found"));
+  EXPECT_THAT(send_request(*server, "\xff\n\n"), HasSubstr("405 Method Not Allowed"));
+  EXPECT_THAT(send_request(*server, std::string((16 << 10) + 1, 'a')), HasSubstr("431 Request"));
+}
+
+TEST_F(MetricsServerTest, SendsALargeResponseBesideSilentConnections) {
+  const std::string value(std::size_t{4} << 20, 'v');
+  const auto server =
+      start_server([&] { return std::vector<Metric>{{.name = "large", .labels = {{"label", value}}}}; });
+  std::vector<test::TcpSocket> sockets(100);
+  for (auto& socket : sockets) socket = test::TcpSocket::connect_to(server->get_listen_address());
+  EXPECT_TRUE(scrape_metrics(server->get_listen_address()).ends_with(value + "\"} 0\n"));
+  EXPECT_TRUE(sockets.front().is_closed_by_peer());
+}
+
 // The first group of each match.
 std::set<std::string> find_matches(const std::string& text, const char* pattern) {
   const std::regex expression(pattern);
@@ -101,7 +158,8 @@ TEST_F(ClusterMetricsTest, ProcessesExportTheDocumentedMetricsWithNoPeerLabel) {
   });
   text += scrape_process("monitor.0");
   EXPECT_THAT(text, HasSubstr("\nseqlink_monitor_daemons{state=\"up\"} 2\n"));
-  EXPECT_THAT(find_matches(text, R"((\w+)=")"), testing::ElementsAre("quantile", "state"));
+  EXPECT_THAT(find_matches(text, R"((\w+)=")"),
+              testing::ElementsAre("index", "le", "name", "state", "version"));
   const std::string manual = read_file(SEQLINK_SOURCE_DIRECTORY "/docs/operating/metrics.md").value();
   EXPECT_EQ(find_matches(text, R"(# TYPE (seqlink_\w+))"), find_matches(manual, R"(`(seqlink_\w+))"));
 }

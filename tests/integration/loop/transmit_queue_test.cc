@@ -1,0 +1,83 @@
+#include "messenger/transmit_queue.h"
+
+#include "integration/loop/thread_list.h"
+#include "support/messenger/test_node.h"
+
+namespace seqlink::test {
+namespace {
+
+using detail::TransmitQueue;
+
+constexpr std::size_t kMaxWork = TransmitQueue::kMaxWorkPerThread;
+
+// Each send on an I/O thread waits for the gate.
+struct FakeLink final : detail::Transmitter {
+  Outcome transmit_queued(bool is_io_thread) override {
+    ++(is_io_thread ? io_thread_send_count : inline_send_count);
+    if (is_io_thread) gate.wait_for_open();
+    return {sent_bytes, is_io_thread && requeue_count-- > 0};
+  }
+
+  Gate gate;
+  std::size_t sent_bytes = 100;
+  std::atomic<int> requeue_count = 0;
+  std::atomic<std::size_t> inline_send_count = 0;
+  std::atomic<std::size_t> io_thread_send_count = 0;
+};
+
+class TransmitQueueTest : public testing::Test {
+ protected:
+  void run_iteration(TransmitQueue& queue, std::size_t link_count) {
+    for (std::size_t index = 0; index < link_count; ++index) queue.add_link(link);
+    std::size_t iteration_work = 0;
+    queue.flush_links(iteration_work);
+  }
+
+  const std::shared_ptr<FakeLink> link = std::make_shared<FakeLink>();
+};
+
+TEST_F(TransmitQueueTest, LoopThatKeepsUpStartsNoThread) {
+  TransmitQueue queue(4);
+  for (int iteration = 0; iteration < 100; ++iteration) run_iteration(queue, kMaxWork);
+  EXPECT_EQ(link->inline_send_count, 100 * kMaxWork);
+  EXPECT_THAT(list_thread_statuses("seqlink-io"), testing::IsEmpty());
+}
+
+TEST_F(TransmitQueueTest, BacklogGoesToThreadsThatExitWhenIdleAndRestart) {
+  TransmitQueue queue(3);
+  link->gate.open();
+  for (std::size_t round = 1; round <= 2; ++round) {
+    run_iteration(queue, 1000);
+    ASSERT_TRUE(wait_until([&] { return link->io_thread_send_count == round * 1000; }));
+    EXPECT_LE(list_thread_statuses("seqlink-io").size(), 3);
+    ASSERT_TRUE(wait_until([] { return list_thread_statuses("seqlink-io").empty(); }));
+  }
+}
+
+TEST_F(TransmitQueueTest, BytesCountAsWorkAndARequeuedLinkContinues) {
+  TransmitQueue queue(1);
+  link->gate.open();
+  link->sent_bytes = kMaxWork * TransmitQueue::kBytesPerWork;
+  link->requeue_count = 5;
+  run_iteration(queue, 2);
+  EXPECT_EQ(link->inline_send_count, 1);
+  EXPECT_TRUE(wait_until([&] { return link->io_thread_send_count == 6; }));
+}
+
+TEST_F(TransmitQueueTest, IdleLoopSendsWhileAThreadIsDelayed) {
+  TransmitQueue queue(1);
+  run_iteration(queue, 100);
+  ASSERT_TRUE(link->gate.wait_for_arrival());
+  while (queue.has_links()) queue.transmit_next_link();
+  EXPECT_EQ(link->inline_send_count, 99);
+  link->gate.open();
+}
+
+TEST_F(TransmitQueueTest, LoopSendsEverythingIfThreadsAreDisabled) {
+  TransmitQueue queue(0);
+  run_iteration(queue, 1000);
+  EXPECT_EQ(link->inline_send_count, 1000);
+}
+
+}  // namespace
+}  // namespace seqlink::test
