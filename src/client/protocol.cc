@@ -1,6 +1,7 @@
 #include "client/protocol.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/io/coded_stream.h>
 
 #include <array>
 
@@ -12,6 +13,7 @@ namespace {
 using EnvelopeHeader = std::array<std::uint8_t, 2>;
 
 constexpr std::size_t kFingerprintDigitCount = 64;
+constexpr int kMaxAdminNameCount = 10'000;
 constexpr std::size_t kMaxAdminRequestBytes = std::size_t{1} << 20;
 
 Result<void> validate_size(std::string_view field, std::size_t size, std::size_t limit) {
@@ -57,6 +59,45 @@ Result<void> validate_access_change(const proto::ChangeAccess& change) {
         fmt::format("key_fingerprint must be {} lowercase hexadecimal digits", kFingerprintDigitCount));
   }
   return revocation.name().empty() ? Result<void>() : validate_name(revocation.name());
+}
+
+// Calls is_accepted(field_number, bytes) for each field of a protobuf encoding, without parsing it. `bytes`
+// is empty for a number. Returns false if that does, or if there is a group or more than max_field_count
+// fields.
+bool check_fields(std::string_view encoded, int max_field_count,
+                  const std::function<bool(std::uint32_t, std::string_view)>& is_accepted = {}) {
+  enum WireType : std::uint8_t { varint = 0, fixed64 = 1, length_delimited = 2, fixed32 = 5 };
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const std::uint8_t*>(encoded.data()),
+                                               static_cast<int>(encoded.size()));
+  for (int field_count = 0; field_count < max_field_count && !input.ExpectAtEnd(); ++field_count) {
+    const std::uint32_t tag = input.ReadTag();
+    const std::uint32_t type = tag & 7;
+    std::uint64_t number = 0;
+    int length = 0;
+    const bool is_valid =
+        (type == varint && input.ReadVarint64(&number)) || (type == fixed64 && input.Skip(8)) ||
+        (type == fixed32 && input.Skip(4)) ||
+        (type == length_delimited && input.ReadVarintSizeAsInt(&length) && input.Skip(length));
+    if (!is_valid ||
+        (is_accepted && !is_accepted(tag >> 3, encoded.substr(input.CurrentPosition() - length, length))))
+      return false;
+  }
+  return input.ExpectAtEnd();
+}
+
+// Millions of tiny fields would take seconds and gigabytes to parse, so only a write's values may be large.
+bool is_cheap_to_parse(std::string_view encoded) {
+  constexpr int kMaxFieldCount = 32;
+  constexpr int kMaxAdminFieldCount = 2 * kMaxAdminNameCount;
+  if (encoded.size() <= 4 * kMaxKeyBytes) return true;
+  int admin_count = 0;
+  const auto is_cheap_field = [&](std::uint32_t field_number, std::string_view bytes) {
+    if (field_number == proto::Request::kWriteFieldNumber) return check_fields(bytes, kMaxFieldCount);
+    if (field_number != proto::Request::kAdminFieldNumber) return bytes.size() <= 4 * kMaxKeyBytes;
+    return ++admin_count == 1 && bytes.size() <= kMaxAdminRequestBytes &&
+           check_fields(bytes, kMaxAdminFieldCount);
+  };
+  return encoded.size() <= kMaxRequestBytes && check_fields(encoded, kMaxFieldCount, is_cheap_field);
 }
 
 // Unknown and repeated fields can make an encoding arbitrarily longer than this.
@@ -147,6 +188,13 @@ Result<void> validate_request(const proto::Request& request) {
   switch (request.operation_case()) {
     case proto::Request::kWatch:
       return validate_size("prefix", request.watch().prefix().size(), kMaxKeyBytes);
+    case proto::Request::kAdmin:
+      if (request.admin().names_size() > kMaxAdminNameCount) {
+        return make_error(ErrorCode::invalid_argument,
+                          fmt::format("the request names {} daemons, expected at most {}",
+                                      request.admin().names_size(), kMaxAdminNameCount));
+      }
+      return validate_size("map request", request.admin().ByteSizeLong(), kMaxAdminRequestBytes);
     case proto::Request::kChangeAccess:
       return validate_access_change(request.change_access());
     case proto::Request::kGet:
@@ -164,6 +212,11 @@ Result<void> validate_request(const proto::Request& request) {
 }
 
 Result<void> decode_request(const Message& message, proto::Request& request) {
+  if (!is_cheap_to_parse(message.payload.get_text())) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("the request of {} bytes has too many fields, or one that is too large",
+                                  message.payload.size()));
+  }
   SEQLINK_RETURN_IF_ERROR(decode_message(message, MessageType::request, request));
   SEQLINK_RETURN_IF_ERROR(validate_request(request));
   return validate_size("encoded request", message.payload.size(), get_max_encoded_bytes(request));

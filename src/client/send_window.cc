@@ -23,7 +23,7 @@ bool SendWindow::can_send_request(TimePoint now) const {
 }
 
 bool SendWindow::can_queue_request(std::size_t queue_length, TimePoint now) const {
-  return queue_length < std::max({kMinQueueLength, success_count_, previous_success_count_}) ||
+  return queue_length < std::max({kMinQueueLength, success_count_ / 2, previous_success_count_ / 2}) ||
          !is_overloaded(now);
 }
 
@@ -47,6 +47,11 @@ void SendWindow::handle_success(TimePoint now) {
   backoff_ = {};
   const double increment = now - last_overload_time_ >= kRecoveryDelay ? 1 : 1 / request_limit_;
   request_limit_ = std::min(request_limit_ + increment, kMaxRequestCount);
+  // A leader that is short of CPU time refuses nothing, because the requests wait in its socket.
+  if (is_overloaded(now)) {
+    const std::size_t useful_count = std::max({kMinQueueLength, success_count_, previous_success_count_}) / 4;
+    request_limit_ = std::min(request_limit_, static_cast<double>(useful_count));
+  }
 }
 
 void SendWindow::handle_overload(TimePoint now) {

@@ -3,7 +3,8 @@
 // The window limits the requests that are outstanding at the leader: it grows with each success and halves
 // when the leader is overloaded. Other requests wait in the client, where dropping one costs the leader
 // nothing. A burst may queue freely. Once a backlog has lasted for the maximum queue delay, a tenth of the
-// request timeout, it is limited to what the leader completes in that time.
+// request timeout, it is limited to half of what the leader completes in that time, and the window to a
+// quarter.
 #pragma once
 
 #include <cstddef>

@@ -149,12 +149,17 @@ void ReadQueue::start_batch(std::vector<PendingRead> reads, consensus::LogIndex 
   running_batch_ = RunningBatch{.start_index = applied_index};
   const auto finish_batch = [this, batch](Result<std::vector<ExecutedRead>> results) {
     const std::size_t served_count = results ? results->size() : 0;
+    // If the batch reached its byte limit, the clients that it served go to the end of the queue.
+    std::set<std::string> served_clients;
     for (std::size_t index = 0; index < served_count; ++index) {
+      if (served_count < batch->size()) served_clients.insert((*batch)[index].client_name);
       finish_read(std::move((*batch)[index]), std::move((*results)[index]));
     }
     for (; batch->size() > served_count; batch->pop_back()) {
       if (running_batch_->has_lost_leadership) {
         fail_read(batch->back());
+      } else if (served_clients.contains(batch->back().client_name)) {
+        confirmed_reads_.push_back(std::move(batch->back()));
       } else {
         confirmed_reads_.push_front(std::move(batch->back()));
       }

@@ -37,6 +37,19 @@ TEST(ProtocolTest, EnforcesLimitsAtTheirBoundaries) {
   EXPECT_FALSE(validate_request(finished_request));
 }
 
+TEST(ProtocolTest, RefusesManyFieldsWithoutParsingThem) {
+  proto::Request request;
+  for (int index = 0; index < 100'000; ++index) request.mutable_admin()->add_names();
+  proto::Request decoded;
+  EXPECT_FALSE(decode_request(encode_message(MessageType::request, request), decoded));
+  EXPECT_EQ(decoded.admin().names_size(), 0);
+  request.mutable_admin()->mutable_names()->DeleteSubrange(0, 90'000);
+  EXPECT_TRUE(decode_request(encode_message(MessageType::request, request), decoded));
+  request = make_put_request(kMaxKeyBytes, kMaxValueBytes);
+  request.mutable_write()->set_expected_value(request.write().value());
+  EXPECT_TRUE(decode_request(encode_message(MessageType::request, request), decoded));
+}
+
 TEST(ProtocolTest, OnlyAdministratorsChangeDaemons) {
   proto::Request request;
   request.mutable_admin()->set_operation(map::proto::AdminRequest::RETIRE);

@@ -43,6 +43,12 @@ TEST_F(SendWindowTest, ShedsASustainedOverloadAndDrainsWithinTwoSeconds) {
   EXPECT_EQ(run_load(5s, 5, 10), 0U);
 }
 
+TEST_F(SendWindowTest, SlowLeaderAlsoDrainsWithinTwoSeconds) {
+  run_load(25s, 8, 2);
+  run_load(2s, 1, 2);
+  EXPECT_EQ(queue_length + outstanding_count, 0U);
+}
+
 TEST_F(SendWindowTest, QueuesABurstAndEverythingDuringAFailover) {
   EXPECT_EQ(run_load(500ms, 100, 10), 0U);
   run_load(10s, 0, 10);
