@@ -121,8 +121,8 @@ struct AccessPolicy {
 struct MonitorStatus {
   std::string name;
   Address address;
-  // unreachable, recovering, syncing, follower, candidate, leader or failed. If unreachable, only
-  // wait_reason is set below.
+  // unreachable, recovering, syncing, follower, candidate, leader, learner, nonmember or failed. If
+  // unreachable, only wait_reason is set below.
   std::string state;
   std::string wait_reason;  // Why it is not serving. Empty if it is.
   std::vector<std::string> waiting_for;
@@ -149,6 +149,15 @@ struct MonitorStatus {
   std::uint64_t completed_sync_bytes = 0;
   std::uint64_t completed_sync_us = 0;
   std::uint64_t max_sync_us = 0;
+
+  std::string version;
+  std::vector<std::string> member_names;
+  std::string member_list_mismatch;  // Empty, or names two member lists that differ.
+  bool is_disk_initialized = false;  // False from a start on an empty disk until the end of its recovery.
+  std::uint64_t last_log_term = 0;
+  std::uint64_t last_log_index = 0;
+  bool is_rollback_reported =
+      false;  // In the last 5 minutes, a client had seen writes that the cluster lacks.
 };
 
 struct MonitorClientOptions {

@@ -62,7 +62,14 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .completed_sync_count = status.completed_sync_count(),
           .completed_sync_bytes = status.completed_sync_bytes(),
           .completed_sync_us = status.completed_sync_us(),
-          .max_sync_us = status.max_sync_us()};
+          .max_sync_us = status.max_sync_us(),
+          .version = status.version(),
+          .member_names = {status.member_names().begin(), status.member_names().end()},
+          .member_list_mismatch = status.member_list_mismatch(),
+          .is_disk_initialized = status.is_disk_initialized(),
+          .last_log_term = status.last_log_term(),
+          .last_log_index = status.last_log_index(),
+          .is_rollback_reported = status.is_rollback_reported()};
 }
 
 template <typename T, typename Converter>

@@ -10,29 +10,30 @@ constexpr std::size_t kMaxRounds = 64;
 
 }  // namespace
 
-MonitorId count_replies(const Replies& replies) {
-  return static_cast<MonitorId>(
-      std::ranges::count_if(replies, [](const auto& reply) { return reply.has_value(); }));
-}
-
-Round& Confirmation::start_round(const Replies& replies, MonitorSet recipients) {
+Round& Confirmation::start_round(const Replies& replies, const std::vector<MonitorId>& recipients) {
   if (rounds_.size() == kMaxRounds) rounds_.pop_front();
   Round& round = rounds_.emplace_back(Round{.number = state_.allocate_round(), .saved = replies});
   const MonitorId id = state_.config.id;
-  round.counted[id] = replies[id];
-  round.voters.set(id);
-  state_.for_each_peer([&](MonitorId peer) {
-    if (recipients[peer]) state_.send_now(peer, {.type = MessageType::confirm, .round = round.number});
-  });
+  round.counted[id] = replies.at(id);
+  round.voters[id] = state_.get_metadata().generation;
+  for (const MonitorId peer : recipients)
+    state_.send_now(peer, {.type = MessageType::confirm, .round = round.number});
   return round;
 }
 
 Round* Confirmation::record_answer(MonitorId sender, const PeerMessage& answer) {
   const auto round = std::ranges::find(rounds_, answer.round, &Round::number);
   if (round == rounds_.end()) return nullptr;
-  if (!answer.is_recovering && answer.term <= state_.get_term()) round->voters.set(sender);
-  const std::optional<Reply>& saved = round->saved[sender];
-  if (saved && saved->run_id == answer.run_id) round->counted[sender] = saved;
+  if (!answer.is_recovering && answer.term <= state_.get_term()) round->voters[sender] = answer.generation;
+  const auto saved = round->saved.find(sender);
+  if (saved != round->saved.end() && saved->second.run_id == answer.run_id) round->counted.insert(*saved);
+  // Every quorum that includes a replaced process also includes a monitor whose answer reports its successor.
+  // A reply without a generation makes no claim that a successor could falsify.
+  std::erase_if(round->counted, [this](const auto& item) {
+    return item.second.generation != Generation{} && state_.is_superseded(item.first, item.second.generation);
+  });
+  std::erase_if(round->voters,
+                [this](const auto& item) { return state_.is_superseded(item.first, item.second); });
   return &*round;
 }
 

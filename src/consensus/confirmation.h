@@ -5,10 +5,9 @@
 // Each role owns its own rounds, so a change of role or term discards them. Owned by the replica's thread.
 #pragma once
 
-#include <array>
-#include <bitset>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "consensus/state.h"
@@ -18,22 +17,24 @@ namespace seqlink::consensus {
 // The latest vote, acknowledgement or probe reply of one monitor.
 struct Reply {
   RunId run_id{};
+  Generation generation;
   Term term;
   Position position;  // An acknowledgement sets only the index.
+  // Only a probe reply sets the rest.
   bool is_initialized = false;
-  bool is_recovering = false;
-  bool is_trusted = false;
+  bool is_disk_current = false;
+  Generation recorded_generation;  // The collector's generation, as the sender's disk holds it.
+  std::uint64_t origin = 0;
+  std::shared_ptr<const MemberLists> lists;
 };
-using Replies = std::array<std::optional<Reply>, kMaxMonitors>;
-using MonitorSet = std::bitset<kMaxMonitors>;
-
-[[nodiscard]] MonitorId count_replies(const Replies& replies);
+using Replies = std::map<MonitorId, Reply>;
 
 struct Round {
   std::uint64_t number = 0;
   Replies saved;
   Replies counted;
-  MonitorSet voters;  // Those that answered as voters, with a term not above the collector's.
+  // Those that answered after their recovery, with a term not above the collector's.
+  std::map<MonitorId, Generation> voters;
   std::optional<ConfirmedReads> reads;
 };
 
@@ -42,7 +43,7 @@ class Confirmation {
   explicit Confirmation(State& state) : state_(state) {}
 
   // Sends Confirm to the peers in `recipients` and counts this monitor.
-  Round& start_round(const Replies& replies, MonitorSet recipients = MonitorSet().set());
+  Round& start_round(const Replies& replies, const std::vector<MonitorId>& recipients);
   // Returns the round that `answer` belongs to, or nullptr if it has been discarded.
   [[nodiscard]] Round* record_answer(MonitorId sender, const PeerMessage& answer);
   void discard_rounds_through(std::uint64_t number);

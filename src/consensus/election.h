@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 
 #include "consensus/confirmation.h"
 
@@ -29,7 +30,7 @@ class Election {
 
   State& state_;
   std::uint64_t attempt_;  // Pairs pre-vote replies with this attempt.
-  MonitorSet pre_votes_;
+  std::set<MonitorId> pre_votes_;
   std::optional<std::uint64_t> vote_write_;  // The write that holds the new term and the own vote.
   Replies votes_;
   Confirmation confirmation_;

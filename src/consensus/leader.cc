@@ -24,11 +24,48 @@ Leader::Leader(State& state)
       first_index_(state.log.get_last_index().get_next()),
       confirmation_(state),
       heartbeat_time_(state.now) {
-  for (Follower& follower : followers_) {
-    follower.next_index = first_index_;
-    follower.contact_time = state_.now;
-  }
+  update_followers();
   append_entry({});
+}
+
+void Leader::update_followers() {
+  const auto is_removed = [this](const auto& item) {
+    return !state_.get_membership().members.contains(item.first);
+  };
+  std::erase_if(followers_, is_removed);
+  std::erase_if(acknowledgements_, is_removed);
+  const LogIndex next_index = state_.log.get_last_index().get_next();
+  state_.for_each_peer([&](MonitorId peer) {
+    followers_.try_emplace(peer, Follower{.next_index = next_index,
+                                          .contact_time = state_.now,
+                                          .sampled_commit_index = next_index,
+                                          .sample_time = state_.now});
+  });
+}
+
+bool Leader::can_change_membership() const {
+  return state_.get_commit_index() >= std::max(first_index_, state_.get_membership().index);
+}
+
+Position Leader::append_membership(Membership membership) {
+  membership.index = state_.log.get_last_index().get_next();
+  const Position position = append_entry(Payload::adopt_string(encode_membership(membership)));
+  update_followers();
+  // The new list may commit what the old one could not.
+  round_index_ = {};
+  return position;
+}
+
+void Leader::promote_learner() {
+  if (!can_change_membership()) return;
+  for (const auto& [id, member] : state_.get_membership().members) {
+    // A new voter can be needed for the next commit, so its lag would be a pause.
+    if (member.is_voter || !has_lag_below(id, 3 * state_.config.heartbeat_interval)) continue;
+    Membership promoted = state_.get_membership();
+    promoted.members.at(id).is_voter = true;
+    append_membership(std::move(promoted));
+    return;
+  }
 }
 
 Position Leader::append_entry(Payload data) {
@@ -38,25 +75,32 @@ Position Leader::append_entry(Payload data) {
 }
 
 bool Leader::is_active(MonitorId peer) const {
-  return state_.now - followers_[peer].contact_time < state_.config.election_timeout;
+  return state_.now - followers_.at(peer).contact_time < state_.config.get_silence_timeout();
+}
+
+bool Leader::has_lag_below(MonitorId peer, Duration max_lag) const {
+  const std::optional<TimePoint>& caught_up_time = followers_.at(peer).caught_up_time;
+  return caught_up_time && state_.now - *caught_up_time < max_lag;
 }
 
 LogIndex Leader::get_match_index(MonitorId peer) const {
-  return acknowledgements_[peer] ? acknowledgements_[peer]->position.index : LogIndex{};
+  const auto found = acknowledgements_.find(peer);
+  return found != acknowledgements_.end() ? found->second.position.index : LogIndex{};
 }
 
 bool Leader::has_quorum_contact() const {
-  MonitorId contact_count = 1;
-  state_.for_each_peer([&](MonitorId peer) {
-    if (state_.now - followers_[peer].contact_time < 2 * state_.config.election_timeout) ++contact_count;
+  return state_.get_membership().has_majority([this](MonitorId id) {
+    return id == state_.config.id ||
+           state_.now - followers_.at(id).contact_time < 2 * state_.config.get_silence_timeout();
   });
-  return contact_count >= state_.config.get_majority();
 }
 
 std::vector<FollowerStatus> Leader::get_followers() const {
   std::vector<FollowerStatus> statuses;
-  state_.for_each_peer(
-      [&](MonitorId peer) { statuses.push_back({peer, get_match_index(peer), is_active(peer)}); });
+  state_.for_each_peer([&](MonitorId peer) {
+    statuses.push_back({peer, get_match_index(peer), is_active(peer),
+                        has_lag_below(peer, state_.config.get_silence_timeout())});
+  });
   return statuses;
 }
 
@@ -70,22 +114,25 @@ LogIndex Leader::get_lowest_active_match() const {
 
 LogIndex Leader::get_quorum_index(const Replies& replies) const {
   std::array<LogIndex, kMaxMonitors> indexes{};
-  for (MonitorId id = 0; id < state_.config.monitor_count; ++id) {
-    if (replies[id]) indexes[id] = replies[id]->position.index;
+  const Membership& membership = state_.get_membership();
+  std::size_t voter_count = 0;
+  for (const auto& [id, reply] : replies) {
+    if (membership.has_voter(id)) indexes.at(voter_count++) = reply.position.index;
   }
   std::ranges::sort(indexes, std::greater());
-  const LogIndex index = indexes[state_.config.get_majority() - 1];
+  const LogIndex index = indexes[membership.get_majority() - 1];
   // An entry of an earlier term can be replaced even after it reaches a majority.
   return index >= first_index_ ? index : LogIndex{};
 }
 
 void Leader::handle_append_reply(MonitorId sender, const PeerMessage& reply) {
-  if (reply.index > state_.log.get_last_index()) return;
-  followers_[sender].contact_time = state_.now;
-  std::optional<Reply>& acknowledgement = acknowledgements_[sender];
+  if (!followers_.contains(sender) || reply.index > state_.log.get_last_index()) return;
+  followers_.at(sender).contact_time = state_.now;
+  Reply& acknowledgement = acknowledgements_[sender];
   // The follower may have lost what it acknowledged in an earlier run.
-  if (!acknowledgement || acknowledgement->run_id != reply.run_id) acknowledgement = Reply{};
-  acknowledgement->run_id = reply.run_id;
+  if (acknowledgement.run_id != reply.run_id) acknowledgement.position = {};
+  acknowledgement.run_id = reply.run_id;
+  acknowledgement.generation = reply.generation;
   if (reply.is_accepted) {
     handle_acknowledgement(sender, reply.index);
   } else {
@@ -94,9 +141,15 @@ void Leader::handle_append_reply(MonitorId sender, const PeerMessage& reply) {
 }
 
 void Leader::handle_acknowledgement(MonitorId sender, LogIndex index) {
-  LogIndex& match_index = acknowledgements_[sender]->position.index;
+  LogIndex& match_index = acknowledgements_[sender].position.index;
   match_index = std::max(match_index, index);
-  Follower& follower = followers_[sender];
+  Follower& follower = followers_.at(sender);
+  const LogIndex commit_index = std::max(state_.get_commit_index(), first_index_);
+  if (match_index >= std::min(follower.sampled_commit_index, commit_index)) {
+    follower.caught_up_time = match_index >= commit_index ? state_.now : follower.sample_time;
+    follower.sampled_commit_index = commit_index;
+    follower.sample_time = state_.now;
+  }
   if (match_index.get_next() >= follower.next_index)
     return follower.restart_at(match_index.get_next(), false);
   while (!follower.inflight.empty() && follower.inflight.front().last_index <= match_index) {
@@ -106,7 +159,7 @@ void Leader::handle_acknowledgement(MonitorId sender, LogIndex index) {
 }
 
 void Leader::handle_rejection(MonitorId sender, const PeerMessage& reply) {
-  Follower& follower = followers_[sender];
+  Follower& follower = followers_.at(sender);
   const LogIndex match_index = get_match_index(sender);
   const bool is_outdated =
       reply.index <= match_index || (follower.is_probing && reply.index.get_next() != follower.next_index);
@@ -118,7 +171,7 @@ void Leader::handle_rejection(MonitorId sender, const PeerMessage& reply) {
 }
 
 void Leader::send_append(MonitorId peer, std::vector<Entry> entries, bool is_reply_requested) {
-  Follower& follower = followers_[peer];
+  Follower& follower = followers_.at(peer);
   const Position previous = state_.log.get_position({follower.next_index.value - 1});
   if (!entries.empty()) {
     std::size_t byte_count = 0;
@@ -138,7 +191,7 @@ void Leader::send_append(MonitorId peer, std::vector<Entry> entries, bool is_rep
 }
 
 void Leader::replicate_to(MonitorId peer, bool is_heartbeat) {
-  Follower& follower = followers_[peer];
+  Follower& follower = followers_.at(peer);
   const LogIndex base_index = state_.log.get_base().index;
   if (follower.next_index <= base_index) follower.restart_at(base_index.get_next(), true);
   if (follower.is_probing) {
@@ -165,8 +218,10 @@ void Leader::start_round(bool is_heartbeat) {
   const bool has_work = quorum_index > round_index_ || (can_serve_reads && last_read_id_ > round_read_id_);
   if (!is_heartbeat && (!has_work || confirmation_.get_round_count() >= kMaxPipelinedRounds)) return;
 
-  MonitorSet recipients;
-  state_.for_each_peer([&](MonitorId peer) { recipients[peer] = is_heartbeat || is_active(peer); });
+  std::vector<MonitorId> recipients;
+  state_.for_each_peer([&](MonitorId peer) {
+    if (is_heartbeat || is_active(peer)) recipients.push_back(peer);
+  });
   Round& round = confirmation_.start_round(acknowledgements_, recipients);
   round_index_ = quorum_index;
   if (can_serve_reads) {
@@ -177,14 +232,15 @@ void Leader::start_round(bool is_heartbeat) {
 }
 
 void Leader::handle_confirm_reply(MonitorId sender, const PeerMessage& answer) {
-  if (!answer.is_recovering && answer.term <= state_.get_term()) followers_[sender].contact_time = state_.now;
+  if (!followers_.contains(sender)) return;
+  if (!answer.is_recovering && answer.term <= state_.get_term())
+    followers_.at(sender).contact_time = state_.now;
   if (const Round* round = confirmation_.record_answer(sender, answer)) evaluate_round(*round);
 }
 
 void Leader::evaluate_round(const Round& round) {
   state_.raise_commit_index(get_quorum_index(round.counted));
-  if (state_.get_commit_index() >= first_index_) state_.clear_trusted();
-  if (round.voters.count() < state_.config.get_majority()) return;
+  if (!state_.get_membership().has_majority([&](MonitorId id) { return round.voters.contains(id); })) return;
   if (round.reads && round.reads->last_id > confirmed_read_id_) {
     confirmed_read_id_ = round.reads->last_id;
     state_.ready.confirmed_reads = round.reads;
@@ -197,6 +253,7 @@ void Leader::evaluate_round(const Round& round) {
 void Leader::advance_replication() {
   const bool is_heartbeat = state_.now >= heartbeat_time_;
   if (is_heartbeat) heartbeat_time_ = state_.now + state_.config.heartbeat_interval;
+  if (is_heartbeat) promote_learner();
   start_round(is_heartbeat);
   state_.for_each_peer([&](MonitorId peer) { replicate_to(peer, is_heartbeat); });
 }

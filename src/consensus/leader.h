@@ -1,11 +1,12 @@
-// The leader of one term: pipelined replication, confirmed commits, read index and check-quorum.
+// The leader of one term: pipelined replication, confirmed commits, read index, check-quorum and changes
+// of the member list.
 //
 // Appends leave before the leader's own write completes; the leader counts only its durable entries toward a
 // quorum. Owned by the replica's thread.
 #pragma once
 
-#include <array>
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "consensus/confirmation.h"
@@ -18,13 +19,18 @@ class Leader {
   explicit Leader(State& state);
 
   Position append_entry(Payload data);
+  // Whether the member list and an entry of this term are committed. Only then do the majorities of every two
+  // lists that can be in use intersect.
+  [[nodiscard]] bool can_change_membership() const;
+  // Preconditions: can_change_membership, and `membership` keeps this monitor and changes at most one voter.
+  Position append_membership(Membership membership);
   void add_read(ReadId id) { last_read_id_ = id; }
   void handle_append_reply(MonitorId sender, const PeerMessage& reply);
   void handle_confirm_reply(MonitorId sender, const PeerMessage& answer);
   // Sends appends and heartbeats, and starts at most one round. Call once after each batch of inputs.
   void advance_replication();
 
-  // Whether a majority has answered as voters within 2 * election_timeout.
+  // Whether a majority has answered as voters within twice the silence timeout.
   [[nodiscard]] bool has_quorum_contact() const;
   [[nodiscard]] std::vector<FollowerStatus> get_followers() const;
   // The lowest match index of an active follower, or else the last index.
@@ -46,11 +52,20 @@ class Leader {
     std::size_t inflight_bytes = 0;
     LogIndex sent_commit_index;
     TimePoint contact_time;
+    // The follower has acknowledged everything that was committed at caught_up_time. Acknowledging
+    // sampled_commit_index advances that to sample_time.
+    std::optional<TimePoint> caught_up_time;
+    LogIndex sampled_commit_index;
+    TimePoint sample_time;
 
     void restart_at(LogIndex index, bool should_probe);
   };
 
   [[nodiscard]] bool is_active(MonitorId peer) const;
+  [[nodiscard]] bool has_lag_below(MonitorId peer, Duration max_lag) const;
+  // Makes followers_ and acknowledgements_ agree with the member list.
+  void update_followers();
+  void promote_learner();
   [[nodiscard]] LogIndex get_match_index(MonitorId peer) const;
   // The highest index of this term that a majority in `replies` holds, or else 0.
   [[nodiscard]] LogIndex get_quorum_index(const Replies& replies) const;
@@ -62,8 +77,8 @@ class Leader {
   void evaluate_round(const Round& round);
 
   State& state_;
-  LogIndex first_index_;  // Of this term.
-  std::array<Follower, kMaxMonitors> followers_;
+  LogIndex first_index_;                     // Of this term.
+  std::map<MonitorId, Follower> followers_;  // Every other member.
   Replies acknowledgements_;
   Confirmation confirmation_;
   TimePoint heartbeat_time_;

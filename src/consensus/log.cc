@@ -35,6 +35,10 @@ Result<Log> Log::load_entries(const LogMetadata& metadata, LogReader& reader, co
             fmt::format("log entry {} has term {}, outside {} to {}", entry.index.value, entry.term.value,
                         log.get_last_position().term.value, metadata.term.value));
       }
+      if (!is_valid_entry(entry)) {
+        return make_error(ErrorCode::corrupt_data,
+                          fmt::format("log entry {} holds a malformed member list", entry.index.value));
+      }
       log.put_entry(entry);
     }
     log.written_index_ = log.disk_last_index_ = log.get_last_index();
@@ -61,6 +65,11 @@ Position Log::find_position_within(Position limit) const {
   if (later_term == term_starts_.begin()) return base_;
   if (later_term != term_starts_.end()) index = std::min(index, {later_term->index.value - 1});
   return get_position(std::max(index, base_.index));
+}
+
+const Membership* Log::find_membership(LogIndex index) const {
+  const auto later = std::ranges::upper_bound(memberships_, index, {}, &Membership::index);
+  return later == memberships_.begin() ? nullptr : &*std::prev(later);
 }
 
 std::uint64_t Log::get_end_offset(LogIndex index) const {
@@ -111,6 +120,7 @@ Result<std::vector<Entry>> Log::read_entries(IndexRange range, std::size_t max_b
 void Log::truncate_after(LogIndex index) {
   while (!cache_.empty() && cache_.back().index > index) cache_.pop_back();
   while (term_starts_.back().index > index) term_starts_.pop_back();
+  while (!memberships_.empty() && memberships_.back().index > index) memberships_.pop_back();
   end_offsets_.resize(index.value - base_.index.value);
   written_index_ = std::min(written_index_, index);
   durable_index_ = std::min(durable_index_, index);
@@ -124,6 +134,7 @@ void Log::put_entry(const Entry& entry) {
   if (entry.term != term_starts_.back().term) term_starts_.push_back(entry.get_position());
   end_offsets_.push_back(get_end_offset(get_last_index()) + get_charged_bytes(entry));
   cache_.push_back(entry);
+  if (is_membership_entry(entry)) memberships_.push_back(decode_membership(entry.data.get_text()).value());
 }
 
 void Log::trim_through(LogIndex index) {
@@ -133,6 +144,7 @@ void Log::trim_through(LogIndex index) {
   end_offsets_.erase(end_offsets_.begin(),
                      end_offsets_.begin() + static_cast<std::ptrdiff_t>(index.value - base_.index.value));
   base_ = base;
+  while (memberships_.size() > 1 && memberships_[1].index <= index) memberships_.pop_front();
   while (term_starts_.size() > 1 && term_starts_[1].index <= index) term_starts_.pop_front();
   while (!cache_.empty() && cache_.front().index <= index) cache_.pop_front();
 }
@@ -143,6 +155,7 @@ void Log::restart_at(Position position) {
   term_starts_ = {position};
   end_offsets_.clear();
   cache_.clear();
+  memberships_.clear();
   written_index_ = durable_index_ = position.index;
 }
 

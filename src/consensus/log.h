@@ -31,6 +31,9 @@ class Log {
   // The last position with neither its term nor its index above `limit`'s, or else the base.
   [[nodiscard]] Position find_position_within(Position limit) const;
 
+  // The last member list at or below `index` among the entries loaded or put since restart_at, or nullptr.
+  [[nodiscard]] const Membership* find_membership(LogIndex index) const;
+
   // Charged bytes of the entries above `index`.
   [[nodiscard]] std::uint64_t get_bytes_after(LogIndex index) const;
   // The highest index with at least `byte_count` bytes after it, or else the base.
@@ -67,6 +70,7 @@ class Log {
   std::uint64_t base_offset_ = 0;          // Offsets are running sums of charged bytes.
   std::deque<std::uint64_t> end_offsets_;  // One for each entry.
   std::deque<Entry> cache_;                // A suffix of the log.
+  std::deque<Membership> memberships_;     // Ascending. Only the first can be at or before the base.
   LogIndex written_index_;                 // Entries up to it are unchanged since a LogWrite carried them.
   LogIndex durable_index_;
   LogIndex disk_base_index_;  // What the disk holds once the latest LogWrite has completed.

@@ -10,7 +10,7 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
 
-constexpr std::uint8_t kWireVersion = 1;
+constexpr std::uint8_t kWireVersion = 2;
 // Leaves room for arithmetic on a peer's terms and indexes.
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
 
@@ -25,8 +25,20 @@ struct WireHeader {
   std::uint64_t round;
   Position position;
   LogIndex index;
+  Generation generation;
+  std::uint64_t origin;
+  std::uint32_t registration_count;
+  std::uint16_t initial_list_bytes;
+  std::uint16_t latest_list_bytes;
 };
-static_assert(sizeof(WireHeader) == 80);
+static_assert(sizeof(WireHeader) == 104);
+
+struct WireRegistration {
+  MonitorId id;
+  std::uint32_t is_confirmed;
+  Generation generation;
+};
+static_assert(sizeof(WireRegistration) == 16);
 
 struct WireEntryHeader {
   Term term;
@@ -36,13 +48,13 @@ static_assert(sizeof(WireEntryHeader) == 16);
 
 // In the order of their bits.
 constexpr std::array kFlags = {&PeerMessage::is_accepted,        &PeerMessage::is_initialized,
-                               &PeerMessage::is_recovering,      &PeerMessage::is_trusted,
+                               &PeerMessage::is_recovering,      &PeerMessage::is_disk_current,
                                &PeerMessage::is_reply_requested, &PeerMessage::is_trimmed};
 
 constexpr std::array kTypeNames = {
-    "probe",    "probe_reply",    "copy", "copy_reply", "retain_log", "confirm",     "confirm_reply",
-    "pre_vote", "pre_vote_reply", "vote", "vote_reply", "append",     "append_reply"};
-static_assert(kTypeNames.size() == static_cast<std::size_t>(MessageType::append_reply) + 1);
+    "probe",    "probe_reply",    "copy", "copy_reply", "retain_log", "confirm",      "confirm_reply",
+    "pre_vote", "pre_vote_reply", "vote", "vote_reply", "append",     "append_reply", "resign"};
+static_assert(kTypeNames.size() == static_cast<std::size_t>(MessageType::resign) + 1);
 
 std::uint16_t encode_flags(const PeerMessage& message) {
   std::uint16_t flags = 0;
@@ -56,8 +68,35 @@ tl::unexpected<Error> make_decode_error(const std::string& reason) {
   return make_error(ErrorCode::protocol_error, "consensus message: " + reason);
 }
 
-Result<void> decode_entries(const Payload& payload, std::uint32_t entry_count, PeerMessage& message) {
-  std::size_t offset = sizeof(WireHeader);
+// Decodes the registrations and the member lists, and returns the offset of the first entry.
+Result<std::size_t> decode_member_state(const Payload& payload, const WireHeader& header,
+                                        PeerMessage& message) {
+  const std::size_t lists_offset = sizeof(header) + header.registration_count * sizeof(WireRegistration);
+  const std::size_t end_offset = lists_offset + header.initial_list_bytes + header.latest_list_bytes;
+  if (payload.size() < end_offset) {
+    return make_decode_error(
+        fmt::format("size {} is below the {} bytes that precede the entries", payload.size(), end_offset));
+  }
+  for (std::size_t offset = sizeof(header); offset < lists_offset; offset += sizeof(WireRegistration)) {
+    WireRegistration item{};
+    std::memcpy(&item, payload.data() + offset, sizeof(item));
+    if (item.generation.value > kMaxCounter) {
+      return make_decode_error(fmt::format("generation {} exceeds {}", item.generation.value, kMaxCounter));
+    }
+    message.registrations[item.id] = {item.generation, item.is_confirmed != 0};
+  }
+  if (message.type != MessageType::probe_reply) return end_offset;
+  const std::string_view lists = payload.get_text().substr(lists_offset);
+  auto initial = decode_membership(lists.substr(0, header.initial_list_bytes));
+  auto latest = decode_membership(lists.substr(header.initial_list_bytes, header.latest_list_bytes));
+  if (!initial || !latest || initial->count_voters() == 0)
+    return make_decode_error("a member list is malformed");
+  message.lists = std::make_shared<MemberLists>(MemberLists{std::move(*initial), std::move(*latest)});
+  return end_offset;
+}
+
+Result<void> decode_entries(const Payload& payload, std::size_t offset, std::uint32_t entry_count,
+                            PeerMessage& message) {
   Position previous = message.position;
   for (std::uint32_t number = 0; number < entry_count; ++number) {
     WireEntryHeader header{};
@@ -76,6 +115,9 @@ Result<void> decode_entries(const Payload& payload, std::uint32_t entry_count, P
     }
     previous = {header.term, previous.index.get_next()};
     message.entries.push_back({previous.term, previous.index, payload.make_slice(offset, header.size)});
+    if (!is_valid_entry(message.entries.back())) {
+      return make_decode_error(fmt::format("entry {} holds a malformed member list", previous.index.value));
+    }
     offset += header.size;
   }
   if (offset != payload.size()) {
@@ -87,7 +129,10 @@ Result<void> decode_entries(const Payload& payload, std::uint32_t entry_count, P
 }  // namespace
 
 Payload encode_message(const PeerMessage& message) {
-  std::size_t size = sizeof(WireHeader);
+  const std::string initial_list = message.lists ? encode_membership(message.lists->initial) : "";
+  const std::string latest_list = message.lists ? encode_membership(message.lists->latest) : "";
+  std::size_t size = sizeof(WireHeader) + message.registrations.size() * sizeof(WireRegistration) +
+                     initial_list.size() + latest_list.size();
   for (const Entry& entry : message.entries) size += sizeof(WireEntryHeader) + entry.data.size();
   PayloadBuffer buffer(size);
   std::byte* output = buffer.get_bytes().data();
@@ -95,12 +140,28 @@ Payload encode_message(const PeerMessage& message) {
     std::memcpy(output, bytes, byte_count);
     output += byte_count;
   };
-  const WireHeader header{kWireVersion,          static_cast<std::uint8_t>(message.type),
-                          encode_flags(message), static_cast<std::uint32_t>(message.entries.size()),
-                          message.term,          message.run_id,
-                          message.echoed_run_id, message.round,
-                          message.position,      message.index};
+  const WireHeader header{kWireVersion,
+                          static_cast<std::uint8_t>(message.type),
+                          encode_flags(message),
+                          static_cast<std::uint32_t>(message.entries.size()),
+                          message.term,
+                          message.run_id,
+                          message.echoed_run_id,
+                          message.round,
+                          message.position,
+                          message.index,
+                          message.generation,
+                          message.origin,
+                          static_cast<std::uint32_t>(message.registrations.size()),
+                          static_cast<std::uint16_t>(initial_list.size()),
+                          static_cast<std::uint16_t>(latest_list.size())};
   append_bytes(&header, sizeof(header));
+  for (const auto& [id, registration] : message.registrations) {
+    const WireRegistration item{id, registration.is_confirmed, registration.generation};
+    append_bytes(&item, sizeof(item));
+  }
+  append_bytes(initial_list.data(), initial_list.size());
+  append_bytes(latest_list.data(), latest_list.size());
   for (const Entry& entry : message.entries) {
     const WireEntryHeader entry_header{entry.term, entry.data.size()};
     append_bytes(&entry_header, sizeof(entry_header));
@@ -125,9 +186,10 @@ Result<PeerMessage> decode_message(const Payload& payload) {
   }
   if (header.run_id == RunId{}) return make_decode_error("run_id is zero");
   for (const std::uint64_t counter :
-       {header.term.value, header.position.term.value, header.position.index.value, header.index.value}) {
+       {header.term.value, header.position.term.value, header.position.index.value, header.index.value,
+        header.generation.value}) {
     if (counter > kMaxCounter) {
-      return make_decode_error(fmt::format("term or index {} exceeds {}", counter, kMaxCounter));
+      return make_decode_error(fmt::format("generation, term or index {} exceeds {}", counter, kMaxCounter));
     }
   }
   PeerMessage message{.type = static_cast<MessageType>(header.type),
@@ -136,18 +198,24 @@ Result<PeerMessage> decode_message(const Payload& payload) {
                       .echoed_run_id = header.echoed_run_id,
                       .round = header.round,
                       .position = header.position,
-                      .index = header.index};
+                      .index = header.index,
+                      .generation = header.generation,
+                      .origin = header.origin};
   for (std::size_t bit = 0; bit < kFlags.size(); ++bit) message.*kFlags[bit] = (header.flags >> bit & 1) != 0;
-  return decode_entries(payload, header.entry_count, message).map([&message] { return std::move(message); });
+  return decode_member_state(payload, header, message)
+      .and_then(
+          [&](std::size_t offset) { return decode_entries(payload, offset, header.entry_count, message); })
+      .map([&message] { return std::move(message); });
 }
 
 std::string to_string(const PeerMessage& message) {
   return fmt::format(
       "{} term={} run_id={:04x} echoed={:04x} round={} position=({},{}) index={} entries={} "
-      "flags={:06b}",
+      "flags={:06b} generation={}",
       kTypeNames[static_cast<std::size_t>(message.type)], message.term.value, message.run_id[0] >> 48,
       message.echoed_run_id[0] >> 48, message.round, message.position.term.value,
-      message.position.index.value, message.index.value, message.entries.size(), encode_flags(message));
+      message.position.index.value, message.index.value, message.entries.size(), encode_flags(message),
+      message.generation.value >> 32);
 }
 
 }  // namespace seqlink::consensus

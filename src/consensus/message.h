@@ -3,10 +3,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
-#include "consensus/types.h"
+#include "consensus/membership.h"
 #include "seqlink/error.h"
 
 namespace seqlink::consensus {
@@ -27,6 +28,13 @@ enum class MessageType : std::uint8_t {
   vote_reply,
   append,
   append_reply,
+  resign,
+};
+
+// Both are the configured list while the sender's disk stores none.
+struct MemberLists {
+  Membership initial;
+  Membership latest;
 };
 
 struct PeerMessage {
@@ -34,16 +42,20 @@ struct PeerMessage {
   bool is_accepted = false;
   bool is_initialized = false;
   bool is_recovering = false;
-  bool is_trusted = false;
+  bool is_disk_current = false;     // The sender has recovered, or its write marker matched.
   bool is_reply_requested = false;  // An append without entries is acknowledged only if this is set.
   bool is_trimmed = false;          // The sender's log starts at `position`, after what the receiver needs.
   Term term;
   RunId run_id{};
   RunId echoed_run_id{};    // Zero in a request.
-  std::uint64_t round = 0;  // Of a confirmation or of a copy request.
+  std::uint64_t round = 0;  // Of a confirmation or of a copy request. In `resign`, the successor's ID.
   Position position;
   LogIndex index;
-  std::vector<Entry> entries;  // They follow `position`.
+  Generation generation;        // The sender's.
+  std::uint64_t origin = 0;     // The fingerprint of the sender's stored initial member list, or 0.
+  Registrations registrations;  // In every message that is not Raft's.
+  std::shared_ptr<const MemberLists> lists;  // Set in exactly the probe replies.
+  std::vector<Entry> entries;                // They follow `position`.
 };
 
 [[nodiscard]] Payload encode_message(const PeerMessage& message);

@@ -2,32 +2,42 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 #include <utility>
 
 namespace seqlink::consensus {
 namespace {
 
-Reply describe_monitor(const State& state, bool is_recovering) {
+// A missing monitor may have led a few later terms. A forced recovery skips them, so that two different
+// entries never share a position.
+constexpr std::uint64_t kForcedTermIncrement = 1000;
+constexpr int kMaxCopyTimeoutFactor = 64;
+
+Reply describe_monitor(const State& state) {
   const LogMetadata& metadata = state.get_metadata();
   // An uninitialized disk may hold part of a copy, but it provides none, so it must not become a target.
   return {.run_id = state.get_run_id(),
+          .generation = metadata.generation,
           .term = metadata.term,
           .position = metadata.is_initialized ? state.log.get_last_position() : Position{},
           .is_initialized = metadata.is_initialized,
-          .is_recovering = is_recovering,
-          .is_trusted = metadata.is_trusted};
+          .is_disk_current = state.is_disk_current(),
+          .recorded_generation = metadata.generation,
+          .origin = state.get_origin(),
+          .lists = std::make_shared<MemberLists>(
+              MemberLists{state.get_initial_membership(), state.get_membership()})};
 }
 
 }  // namespace
 
-void answer_probe(State& state, MonitorId sender, const PeerMessage& request, bool is_recovering) {
-  const Reply reply = describe_monitor(state, is_recovering);
+void answer_probe(State& state, MonitorId sender, const PeerMessage& request) {
+  const Reply reply = describe_monitor(state);
   state.send_when_durable(sender, {.type = MessageType::probe_reply,
                                    .is_initialized = reply.is_initialized,
-                                   .is_recovering = reply.is_recovering,
-                                   .is_trusted = reply.is_trusted,
+                                   .is_disk_current = reply.is_disk_current,
                                    .echoed_run_id = request.run_id,
-                                   .position = reply.position});
+                                   .position = reply.position,
+                                   .lists = reply.lists});
 }
 
 void answer_copy(State& state, MonitorId sender, const PeerMessage& request, bool can_provide_copy) {
@@ -44,10 +54,10 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
   state.send_when_durable(sender, std::move(reply));
 }
 
-Recovery::Recovery(State& state)
+Recovery::Recovery(State& state, Duration delay)
     : state_(state),
-      strict_end_time_(state.now + state.config.strict_recovery_timeout),
-      broadcast_time_(state.now),
+      copy_timeout_(state.config.copy_timeout),
+      broadcast_time_(state.now + delay),
       confirmation_(state) {}
 
 std::optional<MonitorId> Recovery::get_copy_provider() const {
@@ -57,37 +67,44 @@ std::optional<MonitorId> Recovery::get_copy_provider() const {
 std::vector<MonitorId> Recovery::get_awaited_monitors() const {
   std::vector<MonitorId> awaited;
   if (!is_probing()) return awaited;
-  state_.for_each_peer([&](MonitorId peer) {
-    const bool is_silent =
-        !replies_[peer] || state_.now - reply_times_[peer] > state_.config.election_timeout;
-    if (is_silent || !replies_[peer]->is_initialized) awaited.push_back(peer);
-  });
+  const MonitorId id = state_.config.id;
+  const MemberLists* lists = replies_.contains(id) ? select_member_lists(replies_, id) : nullptr;
+  for (const auto& [peer, member] : (lists != nullptr ? lists->latest : state_.get_membership()).members) {
+    if (peer == id || !member.is_voter) continue;
+    if (!replies_.contains(peer) || !replies_.at(peer).is_initialized) awaited.push_back(peer);
+  }
   return awaited;
 }
 
-bool Recovery::has_recovery_quorum(const Replies& replies) const {
-  const Config& config = state_.config;
-  MonitorId initialized_count = 0;
-  MonitorId recovering_count = 0;
-  for (const std::optional<Reply>& reply : replies) {
-    if (!reply || !reply->is_initialized) continue;
-    if (reply->is_trusted) return true;
-    ++initialized_count;
-    if (reply->is_recovering) ++recovering_count;
-  }
-  const MonitorId majority = config.get_majority();
-  MonitorId stale_limit = config.monitor_count - majority;
-  if (state_.now >= strict_end_time_) stale_limit = std::min(stale_limit, config.max_stale_disks);
-  if (initialized_count - std::min(recovering_count, stale_limit) >= majority) return true;
-  return count_replies(replies) == config.monitor_count && initialized_count >= majority;
+std::vector<MonitorId> Recovery::list_peers() const {
+  std::set<MonitorId> ids(forced_monitors_.begin(), forced_monitors_.end());
+  const auto add_members = [&ids](const Membership& membership) {
+    for (const auto& [id, member] : membership.members) ids.insert(id);
+  };
+  add_members(state_.config.configured_membership);
+  add_members(state_.get_membership());
+  for (const auto& [id, reply] : replies_) add_members(reply.lists->latest);
+  ids.erase(state_.config.id);
+  return {ids.begin(), ids.end()};
 }
 
 void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
   if (!is_probing()) return;
-  std::optional<Reply>& saved = replies_[sender];
-  if (!saved || saved->run_id != reply.run_id) has_new_reply_ = true;
-  saved = Reply{reply.run_id,         reply.term,          reply.position,
-                reply.is_initialized, reply.is_recovering, reply.is_trusted};
+  const auto recorded = reply.registrations.find(state_.config.id);
+  const Reply previous =
+      std::exchange(replies_[sender],
+                    {.run_id = reply.run_id,
+                     .generation = reply.generation,
+                     .term = reply.term,
+                     .position = reply.position,
+                     .is_initialized = reply.is_initialized,
+                     .is_disk_current = reply.is_disk_current,
+                     .recorded_generation =
+                         recorded != reply.registrations.end() ? recorded->second.generation : Generation{},
+                     .origin = reply.origin,
+                     .lists = reply.lists});
+  has_new_reply_ |=
+      previous.run_id != reply.run_id || previous.recorded_generation != replies_[sender].recorded_generation;
   reply_times_[sender] = state_.now;
 }
 
@@ -96,17 +113,24 @@ void Recovery::handle_confirm_reply(MonitorId sender, const PeerMessage& answer)
 }
 
 void Recovery::evaluate_round(const Round& round) {
-  if (!has_recovery_quorum(round.counted)) return;
+  const RecoveryQuorum quorum = evaluate_recovery_quorum(round.counted, state_.config, forced_monitors_);
+  if (quorum == RecoveryQuorum::none) return;
   Copy copy{.provider = state_.config.id, .target = state_.log.get_last_position()};
-  for (MonitorId id = 0; id < state_.config.monitor_count; ++id) {
-    const std::optional<Reply>& reply = round.counted[id];
-    if (!reply) continue;
-    copy.term = std::max(copy.term, reply->term);
-    if (reply->position > copy.target) {
+  for (const auto& [id, reply] : round.counted) {
+    copy.term = std::max(copy.term, reply.term);
+    if (reply.position > copy.target) {
       copy.provider = id;
-      copy.target = reply->position;
+      copy.target = reply.position;
     }
   }
+  if (quorum == RecoveryQuorum::forced) {
+    // The most recent reachable log wins, even if the operator could not reach it.
+    const auto is_more_recent = [&](const auto& item) { return item.second.position > copy.target; };
+    if (std::ranges::any_of(replies_, is_more_recent)) return;
+    copy.term.value += kForcedTermIncrement;
+  }
+  state_.set_initial_membership(select_member_lists(round.counted, state_.config.id)->initial);
+  state_.confirm_generation();
   confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
   if (copy.provider == state_.config.id) return install_copy(copy.term);
   copy_ = std::move(copy);
@@ -114,7 +138,7 @@ void Recovery::evaluate_round(const Round& round) {
 
 void Recovery::restart_probing() {
   copy_.reset();
-  replies_ = {};
+  replies_.clear();
   broadcast_time_ = state_.now + state_.config.heartbeat_interval;
 }
 
@@ -163,33 +187,62 @@ void Recovery::install_copy(Term term) {
 }
 
 void Recovery::advance_copy() {
-  if (state_.is_syncing()) return;
   if (copy_->request) {
-    if (state_.now >= copy_->deadline) restart_probing();
-    return;
+    if (state_.now < copy_->deadline) return;
+    copy_timeout_ = std::min(2 * copy_timeout_, kMaxCopyTimeoutFactor * state_.config.copy_timeout);
+    return restart_probing();
   }
   if (state_.log.get_bytes_after(state_.log.get_durable_index()) >= state_.config.max_inflight_bytes) return;
   if (get_copy_end() >= copy_->target) return restart_probing();
   copy_->request = state_.allocate_round();
-  copy_->deadline = state_.now + state_.config.copy_timeout;
+  copy_->deadline = state_.now + copy_timeout_;
   state_.send_now(copy_->provider,
                   {.type = MessageType::copy, .round = *copy_->request, .position = get_copy_end()});
+}
+
+void Recovery::broadcast_request() {
+  broadcast_time_ = state_.now + state_.config.heartbeat_interval;
+  // Either message asks the peers to retain their logs after the commit index.
+  for (const MonitorId peer : list_peers()) {
+    if (copy_) {
+      state_.send_now(peer, {.type = MessageType::retain_log, .index = state_.get_commit_index()});
+    } else {
+      // The generation is durable first, so that the next start on this disk claims a higher one.
+      state_.send_when_durable(peer, {.type = MessageType::probe, .index = state_.get_commit_index()});
+    }
+  }
+}
+
+void Recovery::evaluate_replies() {
+  const Config& config = state_.config;
+  std::erase_if(replies_, [&](const auto& item) {
+    return state_.now - reply_times_[item.first] > config.get_silence_timeout();
+  });
+  replies_[config.id] = describe_monitor(state_);
+  const auto is_sufficient = [&](const Replies& replies) {
+    return evaluate_recovery_quorum(replies, config, forced_monitors_) != RecoveryQuorum::none;
+  };
+  if (state_.get_metadata().generation == Generation{}) {
+    // A claim displaces any other process of this name, so it waits until this one can take its place.
+    if (!is_sufficient(replies_)) return;
+    state_.claim_generation();
+    replies_[config.id] = describe_monitor(state_);
+    broadcast_request();
+  }
+  Replies registered = replies_;
+  std::erase_if(registered, [&](const auto& item) {
+    return item.second.recorded_generation != state_.get_metadata().generation;
+  });
+  if (is_sufficient(registered)) evaluate_round(confirmation_.start_round(registered, list_peers()));
 }
 
 void Recovery::advance_recovery() {
   if (install_write_) return;
   const bool is_broadcast_due = state_.now >= broadcast_time_;
-  if (is_broadcast_due) {
-    broadcast_time_ = state_.now + state_.config.heartbeat_interval;
-    // Either message asks the peers to retain their logs after the commit index.
-    const PeerMessage request{.type = copy_ ? MessageType::retain_log : MessageType::probe,
-                              .index = state_.get_commit_index()};
-    state_.for_each_peer([&](MonitorId peer) { state_.send_now(peer, request); });
-  }
-  if (!copy_ && (std::exchange(has_new_reply_, false) || is_broadcast_due)) {
-    replies_[state_.config.id] = describe_monitor(state_, true);
-    if (has_recovery_quorum(replies_)) evaluate_round(confirmation_.start_round(replies_));
-  }
+  if (is_broadcast_due) broadcast_request();
+  // A sync can outlast the role that requested it, and its end restarts the probing.
+  if (state_.is_syncing()) return;
+  if (!copy_ && (std::exchange(has_new_reply_, false) || is_broadcast_due)) evaluate_replies();
   if (copy_) advance_copy();
 }
 

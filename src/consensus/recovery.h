@@ -1,4 +1,4 @@
-// Restart rules 3 to 6: how a monitor whose disk may be empty or stale becomes a voter again.
+// Restart rules 3 to 8: how a monitor whose disk may be empty or stale becomes a voter again.
 //
 // The confirmed probe replies include a majority of undamaged monitors, which intersects every majority that
 // committed an entry or elected a leader. So a log at their highest position holds every committed entry, and
@@ -8,27 +8,30 @@
 // staged in memory until the install. Owned by the replica's thread.
 #pragma once
 
-#include <array>
+#include <map>
 #include <optional>
 #include <vector>
 
-#include "consensus/confirmation.h"
+#include "consensus/recovery_quorum.h"
 
 namespace seqlink::consensus {
 
 // Every role answers these two requests.
-void answer_probe(State& state, MonitorId sender, const PeerMessage& request, bool is_recovering);
+void answer_probe(State& state, MonitorId sender, const PeerMessage& request);
 void answer_copy(State& state, MonitorId sender, const PeerMessage& request, bool can_provide_copy);
 
 class Recovery {
  public:
-  explicit Recovery(State& state);
+  // Sends the first probe after `delay`.
+  Recovery(State& state, Duration delay);
 
   void handle_probe_reply(MonitorId sender, const PeerMessage& reply);
   void handle_confirm_reply(MonitorId sender, const PeerMessage& answer);
   void handle_copy_reply(MonitorId sender, const PeerMessage& reply);
   // Abandons any copy and probes again after heartbeat_interval.
   void restart_probing();
+  // See Replica::force_recovery.
+  void force_recovery(std::vector<MonitorId> monitors) { forced_monitors_ = std::move(monitors); }
   // Sends what is due. Call once after each batch of inputs.
   void advance_recovery();
 
@@ -50,7 +53,10 @@ class Recovery {
   };
 
   [[nodiscard]] bool is_probing() const { return !copy_ && !install_write_; }
-  [[nodiscard]] bool has_recovery_quorum(const Replies& replies) const;
+  // The other monitors of the configured list, of the stored list, and of the lists in the replies.
+  [[nodiscard]] std::vector<MonitorId> list_peers() const;
+  void broadcast_request();
+  void evaluate_replies();
   [[nodiscard]] Position get_copy_end() const;
   void evaluate_round(const Round& round);
   void advance_copy();
@@ -59,10 +65,11 @@ class Recovery {
   void install_copy(Term term);
 
   State& state_;
-  TimePoint strict_end_time_;
+  std::vector<MonitorId> forced_monitors_;
+  Duration copy_timeout_;
   TimePoint broadcast_time_;
   Replies replies_;
-  std::array<TimePoint, kMaxMonitors> reply_times_{};
+  std::map<MonitorId, TimePoint> reply_times_;
   bool has_new_reply_ = false;
   Confirmation confirmation_;
   std::optional<Copy> copy_;

@@ -27,20 +27,41 @@ struct Retention {
 // Routes inputs to the current role, and implements the follower, the changes of role and log trimming.
 class RaftReplica final : public Replica {
  public:
-  RaftReplica(const Config& config, const LogMetadata& metadata, Log log, Position applied,
-              std::function<std::uint64_t()> draw_random, TimePoint now)
+  RaftReplica(const Config& config, const LogMetadata& metadata, Log log, const AppliedState& store,
+              std::uint64_t write_marker, std::function<std::uint64_t()> draw_random, TimePoint now)
       : state_(config, metadata, std::move(log), std::move(draw_random)),
         host_time_(now),
-        returned_index_(applied.index),
-        applied_index_(applied.index) {
-    state_.adopt_store_position(applied);
-    role_.emplace<Recovery>(state_);
+        returned_index_(store.position.index),
+        applied_index_(store.position.index) {
+    state_.adopt_store(store);
+    // The process may have stopped between a write and its marker.
+    state_.set_disk_current(
+        write_marker != 0 && metadata.generation != Generation{} &&
+        (write_marker == metadata.write_id || write_marker == metadata.previous_write_id));
+    if (!state_.is_disk_current()) state_.release_generation();
+    role_.emplace<Recovery>(state_, Duration::zero());
   }
 
   void handle_message(MonitorId sender, const PeerMessage& message, TimePoint now) override {
     advance_time(now);
-    if (sender >= state_.config.monitor_count || sender == state_.config.id) return;
+    if (sender == state_.config.id || is_fenced_) return;
+    if (message.origin != 0 && state_.get_origin() != 0 && message.origin != state_.get_origin()) return;
     if (message.echoed_run_id != RunId{} && message.echoed_run_id != state_.get_run_id()) return;
+    // Without a leader, this monitor's list may be outdated, so the sender may be a member that it needs.
+    if (leader_ && sender != leader_ && !state_.get_membership().members.contains(sender)) {
+      if (message.type == MessageType::probe) answer_probe(state_, sender, message);
+      return;
+    }
+    state_.merge_registrations(sender, message);
+    if (const Generation own = state_.get_metadata().generation;
+        state_.is_fenced() || (own != Generation{} && state_.is_superseded(state_.config.id, own))) {
+      return handle_supersession();
+    }
+    if (message.generation != Generation{} && state_.is_superseded(sender, message.generation)) {
+      // The answer only carries the registrations, from which the sender learns of its successor.
+      if (message.echoed_run_id == RunId{}) answer_confirm(sender, {.run_id = message.run_id});
+      return;
+    }
     if (message.type < MessageType::pre_vote) return handle_restart_message(sender, message);
     if (get_role() == Role::recovering) return;
     if (message.term > state_.get_term()) {
@@ -52,23 +73,27 @@ class RaftReplica final : public Replica {
 
   void handle_tick(TimePoint now) override {
     advance_time(now);
+    if (leader_) state_.probe_disk_if_idle();
     if (const auto* leader = std::get_if<Leader>(&role_)) {
       const bool is_disk_stalled = state_.get_write_age() >= state_.config.disk_stall_timeout;
-      if (is_disk_stalled || !leader->has_quorum_contact()) become_follower();
+      if (is_disk_stalled || !leader->has_quorum_contact()) resign_leadership(state_.config.id);
+    } else if (leader_) {
+      if (state_.now - leader_contact_time_ >= state_.config.election_timeout)
+        suspect_leader(*leader_, *leader_);
     } else if (get_role() != Role::recovering && state_.now >= election_deadline_) {
       // The write may hold this monitor's vote, so the election has not had its chance yet.
-      if (!leader_ && state_.get_write_age()) return;
-      leader_.reset();
+      if (state_.get_write_age()) return;
       election_timeout_ = std::min(2 * election_timeout_, state_.config.election_timeout);
       reset_election_timer();
       // A monitor that lacks committed entries cannot win.
-      if (!state_.is_syncing()) role_.emplace<Election>(state_);
+      if (!state_.is_syncing() && state_.get_membership().has_voter(state_.config.id))
+        role_.emplace<Election>(state_);
     }
   }
 
   void handle_disconnect(MonitorId peer, TimePoint now) override {
     advance_time(now);
-    suspect_leader(peer);
+    suspect_leader(peer, peer);
   }
 
   void handle_write_completed(TimePoint now) override {
@@ -88,16 +113,55 @@ class RaftReplica final : public Replica {
     store_durable_index_ = std::max(store_durable_index_, index);
   }
 
-  void finish_sync(Position applied, TimePoint now) override {
+  void finish_sync(const AppliedState& store, TimePoint now) override {
+    const Position applied = store.position;
     SEQLINK_ASSERT(state_.is_syncing());
     advance_time(now);
     state_.end_sync();
     if (applied.index > returned_index_) {
       if (applied.term > state_.get_term()) leader_.reset();
-      state_.adopt_store_position(applied);
+      state_.adopt_store(store);
       returned_index_ = applied_index_ = store_durable_index_ = applied.index;
     }
     if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->restart_probing();
+  }
+
+  void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) override {
+    host_retained_index_ = index;
+    extra_retained_bytes_ = extra_bytes;
+  }
+
+  void force_recovery(std::vector<MonitorId> monitors) override {
+    if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->force_recovery(std::move(monitors));
+  }
+
+  void resign_leadership(MonitorId successor) override {
+    if (get_role() != Role::leader) return;
+    become_follower();
+    state_.for_each_peer([&](MonitorId peer) {
+      state_.send_now(peer, {.type = MessageType::resign, .term = state_.get_term(), .round = successor});
+    });
+  }
+
+  Result<Position> propose_membership(const Membership& membership) override {
+    auto* leader = std::get_if<Leader>(&role_);
+    if (leader == nullptr) return make_role_error();
+    if (!leader->can_change_membership()) {
+      return make_error(ErrorCode::would_block, "the current member list or term has no committed entry yet");
+    }
+    const Membership& current = state_.get_membership();
+    const auto is_new_voter = [&](const auto& item) {
+      return item.second.is_voter && !current.has_voter(item.first);
+    };
+    if (membership.members.size() > kMaxMonitors || !membership.has_voter(state_.config.id) ||
+        membership.count_voters() + 1 < current.count_voters() ||
+        std::ranges::any_of(membership.members, is_new_voter)) {
+      return make_error(ErrorCode::invalid_argument,
+                        fmt::format("a member list has at most {} monitors, keeps the leader, adds no voter "
+                                    "and removes at most one",
+                                    kMaxMonitors));
+    }
+    return leader->append_membership(membership);
   }
 
   Result<Position> propose_entry(Payload data) override {
@@ -122,7 +186,7 @@ class RaftReplica final : public Replica {
 
   Result<Ready> take_ready(TimePoint now) override {
     advance_time(now);
-    advance_role();
+    if (!is_fenced_) advance_role();
     if (const auto& error = state_.get_read_error()) return tl::make_unexpected(*error);
     SEQLINK_RETURN_IF_ERROR(collect_committed_entries());
     trim_log();
@@ -140,12 +204,20 @@ class RaftReplica final : public Replica {
             .voted_for = state_.get_metadata().voted_for,
             .leader = leader_,
             .is_initialized = state_.get_metadata().is_initialized,
+            .is_disk_current = state_.is_disk_current(),
+            .is_fenced = is_fenced_,
             .is_syncing = state_.is_syncing(),
             .copy_provider = get_copy_provider(),
             .base = state_.log.get_base(),
             .last_position = state_.log.get_last_position(),
             .commit_index = state_.get_commit_index(),
             .log_bytes = state_.log.get_bytes_after({})};
+  }
+
+  [[nodiscard]] const LogMetadata& get_metadata() const override { return state_.get_metadata(); }
+  [[nodiscard]] const Membership& get_membership() const override { return state_.get_membership(); }
+  [[nodiscard]] const Membership& get_committed_membership() const override {
+    return state_.get_membership_at(state_.get_commit_index());
   }
 
   [[nodiscard]] std::vector<FollowerStatus> get_followers(TimePoint /*now*/) const override {
@@ -198,20 +270,45 @@ class RaftReplica final : public Replica {
     leader_.reset();
   }
 
-  // The followers learn of a dead leader together, so they take turns, starting after the leader's ID.
-  void suspect_leader(MonitorId peer) {
+  // The voters learn of a dead leader together, so they start in the cyclic order of their IDs, from
+  // `first_id`.
+  void suspect_leader(MonitorId peer, MonitorId first_id) {
     const Config& config = state_.config;
     if (leader_ != peer || peer == config.id) return;
     leader_.reset();
     election_timeout_ = config.failover_timeout;
-    const MonitorId rank = (config.id + config.monitor_count - peer) % config.monitor_count;
+    const auto rank = std::ranges::count_if(state_.get_membership().members, [&](const auto& item) {
+      return item.second.is_voter && item.first != peer && item.first - first_id <= config.id - first_id;
+    });
     election_deadline_ = state_.now + rank * config.failover_timeout;
+  }
+
+  // Another process has claimed this monitor's name. An unconfirmed claim may come from one that has since
+  // stopped, so this process recovers again, after a delay in which a living one confirms its claim.
+  void handle_supersession() {
+    is_fenced_ = state_.is_fenced();
+    const Duration delay = get_role() == Role::recovering
+                               ? state_.draw_duration(state_.config.heartbeat_interval)
+                               : state_.config.election_timeout;
+    state_.release_generation();
+    role_.emplace<Recovery>(state_, delay);
+    leader_.reset();
+  }
+
+  void answer_confirm(MonitorId sender, const PeerMessage& request) {
+    // The term need not be durable: it can only exclude this answer from a read.
+    state_.send_now(sender, {.type = MessageType::confirm_reply,
+                             .is_recovering = get_role() == Role::recovering,
+                             .term = state_.get_term(),
+                             .echoed_run_id = request.run_id,
+                             .round = request.round});
   }
 
   void advance_role() {
     if (auto* recovery = std::get_if<Recovery>(&role_)) {
       recovery->advance_recovery();
       if (!recovery->is_complete()) return;
+      state_.set_disk_current(true);
       become_follower();
       // A leader, if there is one, is heard within heartbeat_interval.
       election_timeout_ = state_.config.heartbeat_interval;
@@ -230,22 +327,18 @@ class RaftReplica final : public Replica {
 
   void handle_restart_message(MonitorId sender, const PeerMessage& message) {
     auto* recovery = std::get_if<Recovery>(&role_);
-    if (message.type == MessageType::probe || message.type == MessageType::retain_log) {
+    if ((message.type == MessageType::probe || message.type == MessageType::retain_log) &&
+        state_.get_membership().members.contains(sender)) {
       retentions_[sender] = {message.index, state_.now + state_.config.copy_timeout};
     }
     switch (message.type) {
       case MessageType::probe:
-        if (message.run_id != leader_run_id_) suspect_leader(sender);
-        return answer_probe(state_, sender, message, recovery != nullptr);
+        if (message.run_id != leader_run_id_) suspect_leader(sender, sender);
+        return answer_probe(state_, sender, message);
       case MessageType::copy:
         return answer_copy(state_, sender, message, can_provide_copy());
       case MessageType::confirm:
-        // The term need not be durable: it can only exclude this answer from a read.
-        return state_.send_now(sender, {.type = MessageType::confirm_reply,
-                                        .is_recovering = recovery != nullptr,
-                                        .term = state_.get_term(),
-                                        .echoed_run_id = message.run_id,
-                                        .round = message.round});
+        return answer_confirm(sender, message);
       case MessageType::confirm_reply:
         return std::visit(
             [&](auto& role) {
@@ -269,6 +362,8 @@ class RaftReplica final : public Replica {
     if (message.type == MessageType::vote) return handle_vote(sender, message);
     if (message.type == MessageType::append) return handle_append(sender, message);
     if (message.term != state_.get_term()) return;
+    if (message.type == MessageType::resign)
+      return suspect_leader(sender, static_cast<MonitorId>(message.round));
     if (auto* election = std::get_if<Election>(&role_)) {
       if (message.type == MessageType::pre_vote_reply) election->handle_pre_vote_reply(sender, message);
       if (message.type == MessageType::vote_reply) election->handle_vote_reply(sender, message);
@@ -326,7 +421,6 @@ class RaftReplica final : public Replica {
     // Entries beyond this index have not passed the log matching check.
     const LogIndex match_index{previous.index.value + request.entries.size()};
     state_.raise_commit_index(std::min(request.index, match_index));
-    if (state_.log.get_position(state_.get_commit_index()).term == request.term) state_.clear_trusted();
     if (!request.is_reply_requested) return;
     send_reply(sender, request,
                {.type = MessageType::append_reply,
@@ -363,7 +457,8 @@ class RaftReplica final : public Replica {
   [[nodiscard]] LogIndex get_needed_index() const {
     const auto* leader = std::get_if<Leader>(&role_);
     LogIndex index = leader != nullptr ? leader->get_lowest_active_match() : state_.log.get_last_index();
-    for (const Retention& retention : retentions_) {
+    if (host_retained_index_) index = std::min(index, *host_retained_index_);
+    for (const auto& [peer, retention] : retentions_) {
       if (state_.now < retention.expiry_time) index = std::min(index, retention.index);
     }
     return index;
@@ -375,7 +470,8 @@ class RaftReplica final : public Replica {
     const std::uint64_t log_bytes = log.get_bytes_after({});
     const std::uint64_t step_bytes = config.retained_log_bytes / 4;
     if (log_bytes <= config.retained_log_bytes + step_bytes) return;
-    const LogIndex forced_index = log.find_index_retaining(config.max_retained_log_bytes);
+    const LogIndex forced_index =
+        log.find_index_retaining(config.max_retained_log_bytes + extra_retained_bytes_);
     const LogIndex index = std::min({log.find_index_retaining(config.retained_log_bytes),
                                      std::max(get_needed_index(), forced_index), store_durable_index_,
                                      applied_index_, log.get_durable_index()});
@@ -385,6 +481,7 @@ class RaftReplica final : public Replica {
   State state_;
   std::variant<Follower, Recovery, Election, Leader> role_;
   TimePoint host_time_;
+  bool is_fenced_ = false;
 
   std::optional<MonitorId> leader_;
   RunId leader_run_id_{};
@@ -396,14 +493,16 @@ class RaftReplica final : public Replica {
   LogIndex returned_index_;  // The last entry that a Ready has returned as committed.
   LogIndex applied_index_;
   LogIndex store_durable_index_;
-  std::array<Retention, kMaxMonitors> retentions_{};
+  std::map<MonitorId, Retention> retentions_;
+  std::optional<LogIndex> host_retained_index_;
+  std::uint64_t extra_retained_bytes_ = 0;
 };
 
 Result<void> validate_config(const Config& config) {
-  if (config.id >= config.monitor_count || config.monitor_count > kMaxMonitors) {
+  if (const std::size_t count = config.configured_membership.members.size();
+      count == 0 || count > kMaxMonitors) {
     return make_error(ErrorCode::invalid_argument,
-                      fmt::format("id {} and monitor_count {} must satisfy id < monitor_count <= {}",
-                                  config.id, config.monitor_count, kMaxMonitors));
+                      fmt::format("{} monitors are configured, expected 1 to {}", count, kMaxMonitors));
   }
   if (config.failover_timeout <= Duration::zero() || config.heartbeat_interval <= Duration::zero() ||
       config.election_timeout <= config.heartbeat_interval) {
@@ -426,9 +525,11 @@ std::string_view to_string(Role role) {
 }
 
 Result<std::unique_ptr<Replica>> Replica::create(const Config& config, const LogMetadata& metadata,
-                                                 Position applied, LogReader& reader,
+                                                 const AppliedState& store, std::uint64_t write_marker,
+                                                 LogReader& reader,
                                                  std::function<std::uint64_t()> draw_random, TimePoint now) {
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
+  const Position applied = store.position;
   if (applied.index <= metadata.base.index && applied != metadata.base) {
     return make_error(
         ErrorCode::corrupt_data,
@@ -438,8 +539,8 @@ Result<std::unique_ptr<Replica>> Replica::create(const Config& config, const Log
   }
   auto log = Log::load_entries(metadata, reader, config);
   SEQLINK_RETURN_IF_ERROR(log);
-  return std::make_unique<RaftReplica>(config, metadata, std::move(*log), applied, std::move(draw_random),
-                                       now);
+  return std::make_unique<RaftReplica>(config, metadata, std::move(*log), store, write_marker,
+                                       std::move(draw_random), now);
 }
 
 }  // namespace seqlink::consensus

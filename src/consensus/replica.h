@@ -38,9 +38,19 @@ struct SyncRequest {
   LogIndex minimum_index;  // A store below this index leads to another request.
 };
 
-// A batch of work. Its parts need no order among themselves, because the replica holds back each message that
+// What the host's store has applied.
+struct AppliedState {
+  Position position;
+  std::optional<Membership> membership;  // That of the last membership entry, if there was one.
+};
+
+// A batch of work. Only write_marker has an order, because the replica holds back each message that
 // reports a term, a vote or an entry until the write that covers it has completed.
 struct Ready {
+  // Before the other parts, keep it in memory that outlives the process but not the boot, and pass it to the
+  // next Replica::create. It is the ID of the last durable write, so a disk that matches it holds everything
+  // that this monitor has acknowledged.
+  std::optional<std::uint64_t> write_marker;
   // Make it durable, then call handle_write_completed. No other write is returned before that call, so all
   // changes meanwhile form the next write. If the write fails, stop the process.
   std::optional<LogWrite> write;
@@ -59,6 +69,8 @@ struct ReplicaStatus {
   MonitorId voted_for = kNoVote;
   std::optional<MonitorId> leader;
   bool is_initialized = false;
+  bool is_disk_current = false;  // It has recovered, or its write marker matched.
+  bool is_fenced = false;        // Another process has replaced it. It stays recovering and sends nothing.
   bool is_syncing = false;
   std::optional<MonitorId> copy_provider;  // The peer whose log a recovering monitor is copying.
   Position base;
@@ -70,18 +82,20 @@ struct ReplicaStatus {
 struct FollowerStatus {
   MonitorId id = 0;
   LogIndex match_index;
-  bool is_active = false;  // Answered as a voter within election_timeout.
+  bool is_active = false;     // Answered after its recovery, within the silence timeout.
+  bool is_caught_up = false;  // Has acknowledged all that was committed one silence timeout ago.
 };
 
 class Replica {
  public:
-  // Starts in Role::recovering. `applied` is the position of the host's store. Reads the whole log once.
-  // `reader` must outlive the replica. `draw_random` must not repeat across starts of the process.
+  // Starts in Role::recovering. `write_marker` is the last Ready::write_marker, or 0. Reads the whole log
+  // once. `reader` must outlive the replica. `draw_random` must not repeat across starts of the process.
   // Returns invalid_argument for a bad `config`, and corrupt_data if the log has a gap or starts after
-  // `applied`; the host then sets the disk aside and starts on an empty one.
+  // `store`; the host then sets the disk aside and starts on an empty one.
   [[nodiscard]] static Result<std::unique_ptr<Replica>> create(const Config& config,
-                                                               const LogMetadata& metadata, Position applied,
-                                                               LogReader& reader,
+                                                               const LogMetadata& metadata,
+                                                               const AppliedState& store,
+                                                               std::uint64_t write_marker, LogReader& reader,
                                                                std::function<std::uint64_t()> draw_random,
                                                                TimePoint now);
   virtual ~Replica() = default;
@@ -96,13 +110,24 @@ class Replica {
   virtual void handle_applied(LogIndex index) = 0;
   // No crash can take the store below `index` once a later LogWrite is durable. Permits trimming up to it.
   virtual void handle_store_durable(LogIndex index) = 0;
-  // Ends the SyncRequest. `applied` is the position of the live store, which must be durable if it was
-  // replaced. If no peer provides a store, pass the old position: the replica then reconsiders.
-  virtual void finish_sync(Position applied, TimePoint now) = 0;
+  // Ends the SyncRequest. `store` describes the live store, which must be durable if it was
+  // replaced. If no peer provides a store, pass the old one: the replica then reconsiders.
+  virtual void finish_sync(const AppliedState& store, TimePoint now) = 0;
+  // Until the next call, keeps the log after `index`, up to max_retained_log_bytes + `extra_bytes`.
+  virtual void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) = 0;
+  // The operator's command: lets the current recovery finish from the most recent log among the replies, once
+  // all of `monitors` and a majority have answered. A write that only other monitors hold is lost.
+  virtual void force_recovery(std::vector<MonitorId> monitors) = 0;
+  // If this is the leader, it steps down and the voters start an election at once, `successor` first.
+  virtual void resign_leadership(MonitorId successor) = 0;
 
   // Returns the new entry's position. The entry is committed if and only if that position appears in
   // committed_entries. Returns unavailable if this is not the leader, and would_block at max_pending_bytes.
   [[nodiscard]] virtual Result<Position> propose_entry(Payload data) = 0;
+  // Like propose_entry. `membership` takes effect at once. It may add and remove learners, which the leader
+  // promotes when they have caught up, and remove one voter other than the leader. Returns invalid_argument
+  // for any other change, and would_block until the previous list and an entry of this term are committed.
+  [[nodiscard]] virtual Result<Position> propose_membership(const Membership& membership) = 0;
   // Returns unavailable if this is not the leader. A read that is unconfirmed when the role or the term
   // changes is void: the host must fail it before it looks at a later ConfirmedReads.
   [[nodiscard]] virtual Result<ReadId> request_read() = 0;
@@ -113,6 +138,11 @@ class Replica {
   // Whether the disk is initialized and this monitor is neither copying a log nor syncing.
   [[nodiscard]] virtual bool can_provide_copy() const = 0;
   [[nodiscard]] virtual ReplicaStatus get_status() const = 0;
+  // The results of these three are valid until the next input. A list is the configured one while the
+  // metadata has no initial_membership.
+  [[nodiscard]] virtual const LogMetadata& get_metadata() const = 0;
+  [[nodiscard]] virtual const Membership& get_membership() const = 0;
+  [[nodiscard]] virtual const Membership& get_committed_membership() const = 0;
   // Empty unless this is the leader.
   [[nodiscard]] virtual std::vector<FollowerStatus> get_followers(TimePoint now) const = 0;
   // While recovery lacks a quorum of probe replies: the peers that are silent, or that have an empty disk.

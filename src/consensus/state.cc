@@ -24,6 +24,8 @@ State::State(const Config& initial_config, const LogMetadata& metadata, Log init
       draw_random_(std::move(draw_random)),
       metadata_(metadata),
       written_metadata_(metadata),
+      origin_(metadata.initial_membership.compute_fingerprint()),
+      next_write_id_(draw_random_() / 2 + 1),
       commit_index_(metadata.base.index) {
   draw_run_id();
 }
@@ -37,6 +39,64 @@ void State::raise_term(Term term) {
                 [](const HeldMessage& held) { return held.outgoing.message.type >= MessageType::pre_vote; });
 }
 
+const Membership& State::get_membership_at(LogIndex index) const {
+  const Membership* logged = log.find_membership(index);
+  if (logged != nullptr) return *logged;
+  return store_membership_ ? *store_membership_ : get_initial_membership();
+}
+
+const Membership& State::get_initial_membership() const {
+  return origin_ != 0 ? metadata_.initial_membership : config.configured_membership;
+}
+
+void State::set_initial_membership(const Membership& membership) {
+  metadata_.initial_membership = membership;
+  origin_ = membership.compute_fingerprint();
+}
+
+void State::merge_registration(MonitorId id, Registration registration) {
+  if (registration > get_registration(id)) metadata_.registrations[id] = registration;
+}
+
+void State::merge_registrations(MonitorId sender, const PeerMessage& message) {
+  merge_registration(sender, {message.generation});
+  for (const auto& [id, registration] : message.registrations) merge_registration(id, registration);
+}
+
+Registration State::get_registration(MonitorId id) const {
+  const auto found = metadata_.registrations.find(id);
+  return found != metadata_.registrations.end() ? found->second : Registration{};
+}
+
+void State::claim_generation() {
+  const std::uint64_t number = (get_registration(config.id).generation.value >> 32) + 1;
+  metadata_.generation = {number << 32 | draw_random_() >> 32};
+  merge_registration(config.id, {metadata_.generation});
+}
+
+void State::confirm_generation() {
+  confirmed_generation_ = metadata_.generation;
+  merge_registration(config.id, {confirmed_generation_, true});
+}
+
+void State::release_generation() {
+  metadata_.generation = {};
+  set_disk_current(false);
+  draw_run_id();
+}
+
+bool State::is_fenced() const {
+  const Registration latest = get_registration(config.id);
+  return confirmed_generation_ != Generation{} && latest.is_confirmed &&
+         latest.generation > confirmed_generation_;
+}
+
+void State::set_disk_current(bool is_current) {
+  is_disk_current_ = is_current;
+  const std::uint64_t durable_id = get_write_age() ? metadata_.previous_write_id : metadata_.write_id;
+  ready.write_marker = is_current ? durable_id : 0;
+}
+
 void State::draw_run_id() { run_id_ = {draw_random_(), draw_random_() | 1}; }
 
 Duration State::draw_duration(Duration limit) {
@@ -48,7 +108,9 @@ void State::raise_commit_index(LogIndex index) {
   commit_index_ = std::max(commit_index_, index);
 }
 
-void State::adopt_store_position(Position position) {
+void State::adopt_store(const AppliedState& store) {
+  const Position position = store.position;
+  store_membership_ = store.membership;
   // Entries after a contained position stay, because this monitor may have acknowledged them.
   if (!log.contains_position(position)) log.restart_at(position);
   raise_term(position.term);
@@ -78,8 +140,15 @@ void State::request_sync(const SyncRequest& request) {
   ready.sync_request = request;
 }
 
-void State::send_now(MonitorId recipient, PeerMessage message) {
+void State::describe_sender(PeerMessage& message) const {
   message.run_id = run_id_;
+  message.generation = metadata_.generation;
+  message.origin = origin_;
+  if (message.type < MessageType::pre_vote) message.registrations = metadata_.registrations;
+}
+
+void State::send_now(MonitorId recipient, PeerMessage message) {
+  describe_sender(message);
   ready.messages.push_back({recipient, std::move(message)});
 }
 
@@ -87,7 +156,7 @@ void State::send_when_durable(MonitorId recipient, PeerMessage message) {
   message.term = metadata_.term;
   const std::uint64_t write_number = get_covering_write();
   if (is_write_completed(write_number)) return send_now(recipient, std::move(message));
-  message.run_id = run_id_;
+  describe_sender(message);
   if (!held_messages_.empty() && held_messages_.back().write_number == write_number) {
     // One acknowledgement for each write is enough. Held Raft messages all belong to the current term.
     PeerMessage& previous = held_messages_.back().outgoing.message;
@@ -102,7 +171,7 @@ void State::send_when_durable(MonitorId recipient, PeerMessage message) {
 }
 
 bool State::has_unwritten_changes() const {
-  return log.has_unwritten_changes() || metadata_ != written_metadata_;
+  return log.has_unwritten_changes() || is_disk_probe_due_ || metadata_ != written_metadata_;
 }
 
 std::uint64_t State::get_covering_write() const {
@@ -114,8 +183,14 @@ std::optional<Duration> State::get_write_age() const {
   return now - write_start_time_;
 }
 
+void State::probe_disk_if_idle() {
+  if (!get_write_age() && now - write_start_time_ >= config.disk_probe_interval) is_disk_probe_due_ = true;
+}
+
 void State::start_write() {
   if (!is_write_completed(started_write_count_) || !has_unwritten_changes()) return;
+  is_disk_probe_due_ = false;
+  metadata_.previous_write_id = std::exchange(metadata_.write_id, next_write_id_++);
   LogWrite& write = ready.write.emplace(LogWrite{.metadata = metadata_});
   log.start_write(write);
   written_metadata_ = metadata_ = write.metadata;
@@ -127,6 +202,7 @@ void State::complete_write() {
   SEQLINK_ASSERT(!is_write_completed(started_write_count_), "write {} completed twice", started_write_count_);
   ++completed_write_count_;
   log.complete_write();
+  if (is_disk_current_) ready.write_marker = metadata_.write_id;
   while (!held_messages_.empty() && is_write_completed(held_messages_.front().write_number)) {
     ready.messages.push_back(std::move(held_messages_.front().outgoing));
     held_messages_.pop_front();

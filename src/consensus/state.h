@@ -1,5 +1,5 @@
-// What all roles of a replica share: the term and vote, the log, the commit index, the run ID and the output.
-// It implements restart rule 1 of docs/internals/consensus.md. Owned by the replica's thread.
+// What all roles of a replica share: the term and vote, the log, the commit index, the member list, the run
+// ID, the generations and the output. Owned by the replica's thread.
 //
 // Invariants: log base <= commit index <= last log index; no entry has a term above the current term; a
 // message sent with send_when_durable leaves only after every earlier change is durable.
@@ -33,7 +33,33 @@ class State {
   void raise_term(Term term);
   void set_vote(MonitorId candidate) { metadata_.voted_for = candidate; }
   void set_initialized() { metadata_.is_initialized = true; }
-  void clear_trusted() { metadata_.is_trusted = false; }
+
+  // The last list in the log, committed or not. While the disk stores none, the configured list.
+  [[nodiscard]] const Membership& get_membership() const { return get_membership_at(log.get_last_index()); }
+  // Precondition: `index` is not below the commit index.
+  [[nodiscard]] const Membership& get_membership_at(LogIndex index) const;
+  [[nodiscard]] const Membership& get_initial_membership() const;
+  void set_initial_membership(const Membership& membership);
+  [[nodiscard]] std::uint64_t get_origin() const { return origin_; }
+
+  // Records the generations that a message from `sender` reports.
+  void merge_registrations(MonitorId sender, const PeerMessage& message);
+  [[nodiscard]] Registration get_registration(MonitorId id) const;
+  [[nodiscard]] bool is_superseded(MonitorId id, Generation generation) const {
+    return generation < get_registration(id).generation;
+  }
+  // Takes a generation above every known one of this monitor.
+  void claim_generation();
+  void confirm_generation();
+  // Gives up the generation and the proof that the disk is current, and voids the replies that relied on
+  // them.
+  void release_generation();
+  // Whether another process has replaced this one after this one's generation was confirmed.
+  [[nodiscard]] bool is_fenced() const;
+
+  // Whether the disk holds everything that this generation has acknowledged.
+  [[nodiscard]] bool is_disk_current() const { return is_disk_current_; }
+  void set_disk_current(bool is_current);
 
   [[nodiscard]] const RunId& get_run_id() const { return run_id_; }
   void draw_run_id();
@@ -44,8 +70,8 @@ class State {
 
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
   void raise_commit_index(LogIndex index);
-  // Makes the log and the commit index agree with a store that has applied `position`.
-  void adopt_store_position(Position position);
+  // Makes the log and the commit index agree with `store`.
+  void adopt_store(const AppliedState& store);
   // Puts each entry that the log lacks. Returns false, and changes nothing, if one of them contradicts a
   // committed entry. Precondition: the entry before the first one is in the log or is trimmed.
   [[nodiscard]] bool merge_entries(std::span<const Entry> entries);
@@ -57,13 +83,13 @@ class State {
   void request_sync(const SyncRequest& request);
   void end_sync() { is_syncing_ = false; }
 
-  // For messages that make no promise about the disk. Sets run_id.
+  // For messages that make no promise about the disk. Sets the fields that describe the sender.
   void send_now(MonitorId recipient, PeerMessage message);
-  // Sets run_id and term.
+  // Also sets the term.
   void send_when_durable(MonitorId recipient, PeerMessage message);
   template <typename Function>
   void for_each_peer(Function function) const {
-    for (MonitorId peer = 0; peer < config.monitor_count; ++peer) {
+    for (const auto& [peer, member] : get_membership().members) {
       if (peer != config.id) function(peer);
     }
   }
@@ -75,6 +101,8 @@ class State {
   }
   // How long the outstanding write has taken so far, if there is one.
   [[nodiscard]] std::optional<Duration> get_write_age() const;
+  // Causes a write without a change, if none has started for disk_probe_interval.
+  void probe_disk_if_idle();
   // Sets ready.write, if something has changed and no write is outstanding.
   void start_write();
   void complete_write();
@@ -86,12 +114,20 @@ class State {
   };
 
   [[nodiscard]] bool has_unwritten_changes() const;
+  void describe_sender(PeerMessage& message) const;
+  void merge_registration(MonitorId id, Registration registration);
 
   std::function<std::uint64_t()> draw_random_;
   RunId run_id_{};
   std::uint64_t last_round_ = 0;
   LogMetadata metadata_;  // Its base and last_index are those of the latest write.
   LogMetadata written_metadata_;
+  std::uint64_t origin_;                        // The fingerprint of metadata_.initial_membership.
+  std::optional<Membership> store_membership_;  // At the last adopt_store.
+  Generation confirmed_generation_;             // The last one that this process has confirmed.
+  bool is_disk_current_ = false;
+  bool is_disk_probe_due_ = false;
+  std::uint64_t next_write_id_;
   LogIndex commit_index_;
   bool is_syncing_ = false;
   std::optional<Error> read_error_;

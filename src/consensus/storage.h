@@ -7,7 +7,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "consensus/types.h"
+#include "consensus/config.h"
 #include "seqlink/error.h"
 
 namespace seqlink::consensus {
@@ -15,13 +15,16 @@ namespace seqlink::consensus {
 // An empty disk has the default values. A disk from `cluster init` differs only in is_initialized.
 struct LogMetadata {
   bool is_initialized = false;
-  // Set only by the operator's offline command: this disk alone satisfies the probe rule, for every monitor.
-  // The replica clears it once a leader has committed an entry.
-  bool is_trusted = false;
   Term term;
   MonitorId voted_for = kNoVote;
   Position base;        // The last trimmed entry. The log holds the indexes in (base.index, last_index].
   LogIndex last_index;  // base.index if the log holds no entry.
+  Membership initial_membership;  // Empty until the first recovery. Entries of the log supersede it.
+  Generation generation;          // This monitor's own.
+  Registrations registrations;
+  // Each write has a new ID. See Ready::write_marker.
+  std::uint64_t write_id = 0;
+  std::uint64_t previous_write_id = 0;
 
   friend bool operator==(const LogMetadata&, const LogMetadata&) = default;
 };

@@ -14,6 +14,7 @@
 #include <string_view>
 #include <type_traits>
 
+#include "seqlink/error.h"
 #include "seqlink/log.h"
 #include "seqlink/message.h"
 
@@ -57,7 +58,7 @@ class Environment {
   // One integer in memory that outlives the process but not the boot, and that no running process shares.
   // 0 if none is stored. Neither call may block. See consensus::Ready::write_marker.
   [[nodiscard]] virtual std::uint64_t load_write_marker() { return 0; }
-  virtual void store_write_marker(std::uint64_t /*marker*/) {}
+  [[nodiscard]] virtual Result<void> store_write_marker(std::uint64_t /*marker*/) { return {}; }
 
   // The message may be lost, delayed or duplicated.
   virtual void send_to_monitor(const std::string& monitor_name, Message message) = 0;

@@ -31,13 +31,15 @@ Node::Node(const NodeConfig& config, std::unique_ptr<Volume> volume, Environment
                  [this](std::optional<SyncedStore> synced) { complete_sync(std::move(synced)); }) {}
 
 Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Environment& environment) {
-  const auto own_name = std::ranges::find(config.monitor_names, config.name);
-  if (own_name == config.monitor_names.end()) {
+  if (!config.monitor_addresses.contains(config.name)) {
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("name {} is not one of the monitors", config.name));
   }
-  config.consensus.id = static_cast<consensus::MonitorId>(own_name - config.monitor_names.begin());
-  config.consensus.monitor_count = static_cast<consensus::MonitorId>(config.monitor_names.size());
+  config.consensus.id = consensus::get_monitor_id(config.name);
+  config.consensus.configured_membership = consensus::make_initial_membership(config.monitor_addresses);
+  if (config.consensus.configured_membership.members.size() != config.monitor_addresses.size()) {
+    return make_error(ErrorCode::invalid_argument, "two monitor names have the same hash; rename one");
+  }
 
   const DiskOwner owner{config.cluster_id, config.name};
   auto node = start_node(config, Volume::open(disk, owner, OpenMode::read_write), environment);
@@ -67,17 +69,21 @@ Result<void> Node::load_state() {
   const Result<StoreState> state = read_store_state(*get_store()->create_snapshot());
   SEQLINK_RETURN_IF_ERROR(state);
   SEQLINK_RETURN_IF_ERROR(load_map());
+  const Result<consensus::AppliedState> applied = read_applied_state(*get_store()->create_snapshot());
+  SEQLINK_RETURN_IF_ERROR(applied);
   auto replica = consensus::Replica::create(
-      config_.consensus, *metadata, state->applied, volume_->get_log(),
+      config_.consensus, *metadata, *applied, environment_.load_write_marker(), volume_->get_log(),
       [this] { return environment_.draw_random(); }, environment_.get_time());
   SEQLINK_RETURN_IF_ERROR(replica);
   replica_ = std::move(*replica);
   replica_->handle_store_durable(state->applied.index);
+  directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);
+  membership_service_.emplace(config_.consensus.id, *replica_, *directory_, environment_);
   client_service_.emplace(*replica_, map_service_, *volume_, environment_,
                           static_cast<ClientServiceHost&>(*this));
   SEQLINK_RETURN_IF_ERROR(client_service_->load_state());
-  durable_metadata_ = *metadata;
-  reviewed_status_ = replica_->get_status();
+  durable_metadata_ = {metadata->is_initialized, metadata->base};
+  handled_status_ = replica_->get_status();
   store_state_ = *state;
   submitted_index_ = flushed_index_ = state->applied.index;
   cross_check_.record_local_state(*state);
@@ -85,9 +91,11 @@ Result<void> Node::load_state() {
   if (metadata->is_initialized) SEQLINK_RETURN_IF_ERROR(volume_->remove_set_aside_databases());
   next_wait_log_time_ = environment_.get_time() + std::chrono::seconds(1);
   environment_.write_log(
-      LogLevel::info, fmt::format("recovering: is_initialized {}, term {}, last_index {}, applied_index {}",
-                                  metadata->is_initialized, metadata->term.value, metadata->last_index.value,
-                                  state->applied.index.value));
+      LogLevel::info,
+      fmt::format(
+          "recovering: is_initialized {}, is_disk_current {}, term {}, last_index {}, applied_index {}",
+          metadata->is_initialized, handled_status_.is_disk_current, metadata->term.value,
+          metadata->last_index.value, state->applied.index.value));
   return {};
 }
 
@@ -102,14 +110,8 @@ Result<void> Node::load_map() {
   return map_service_.load_map(scan_map, environment_.get_time());
 }
 
-std::optional<consensus::MonitorId> Node::find_monitor(std::string_view name) const {
-  const auto found = std::ranges::find(config_.monitor_names, name);
-  if (found == config_.monitor_names.end() || name == config_.name) return std::nullopt;
-  return static_cast<consensus::MonitorId>(found - config_.monitor_names.begin());
-}
-
 void Node::handle_monitor_message(const std::string& monitor_name, const Message& message) {
-  const std::optional<consensus::MonitorId> sender = find_monitor(monitor_name);
+  const std::optional<consensus::MonitorId> sender = directory_->register_peer(monitor_name);
   const Result<void> result = sender ? dispatch_monitor_message(*sender, message)
                                      : make_error(ErrorCode::permission_denied, "it is not another monitor");
   if (result) return;
@@ -118,8 +120,9 @@ void Node::handle_monitor_message(const std::string& monitor_name, const Message
 }
 
 Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const Message& message) {
-  const std::string& name = config_.monitor_names[sender];
+  const std::string& name = directory_->get_name(sender);
   if (map::is_map_message(message)) {
+    if (!directory_->is_member(name)) return make_error(ErrorCode::permission_denied, "it is not a member");
     map_service_.handle_message(name, message, environment_.get_time());
     return {};
   }
@@ -129,13 +132,22 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
   switch (*kind) {
     case PeerMessageKind::consensus:
       return consensus::decode_message(message.payload).map([&](const consensus::PeerMessage& decoded) {
+        if (decoded.lists) directory_->add_contacts(decoded.lists->latest);
         replica_->handle_message(sender, decoded, environment_.get_time());
-        review_role();
+        handle_role_change();
       });
     case PeerMessageKind::announcement:
       return dispatch_proto<proto::Announcement>(
           message, [&](const auto& body) { handle_announcement(sender, body); });
+    case PeerMessageKind::peer_probe:
+      return dispatch_proto<proto::PeerProbe>(message,
+                                              [&](const auto& body) { handle_peer_probe(sender, body); });
+    case PeerMessageKind::peer_echo:
+      return dispatch_proto<proto::PeerEcho>(message, [&](const auto& body) {
+        latency_.record_echo(sender, std::chrono::nanoseconds(body.send_clock_ns()));
+      });
     case PeerMessageKind::sync_request:
+      if (!directory_->is_member(name)) return make_error(ErrorCode::permission_denied, "it is not a member");
       return dispatch_proto<proto::SyncRequest>(
           message, [&](const auto& body) { provider_.handle_request(name, body); });
     case PeerMessageKind::sync_release:
@@ -160,11 +172,11 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
 
 void Node::handle_monitor_disconnect(const std::string& monitor_name) {
   map_service_.handle_disconnect(monitor_name, environment_.get_time());
-  const std::optional<consensus::MonitorId> peer = find_monitor(monitor_name);
+  const std::optional<consensus::MonitorId> peer = directory_->register_peer(monitor_name);
   if (!peer || is_stopped()) return;
-  if (peer == reviewed_status_.leader) disconnected_leader_ = peer;
+  if (peer == handled_status_.leader) disconnected_leader_ = peer;
   replica_->handle_disconnect(*peer, environment_.get_time());
-  review_role();
+  handle_role_change();
 }
 
 void Node::handle_monitor_reset(const std::string& monitor_name) {
@@ -185,10 +197,13 @@ void Node::handle_client_reset(const std::string& client_name) {
 
 void Node::handle_tick() {
   log_wait_reason();
+  record_rollback_reports();
   provider_.review_transfers();
   if (is_stopped()) return;
   replica_->handle_tick(environment_.get_time());
-  review_role();
+  membership_service_->advance_requests(store_state_.applied.index);
+  handle_role_change();
+  probe_peers_if_due();
   start_transfer_if_ready();
   requester_.handle_tick();
   map_service_.handle_tick(environment_.get_time());
@@ -203,10 +218,15 @@ void Node::flush() {
     has_new_proposal_ = false;
     Result<consensus::Ready> ready = replica_->take_ready(environment_.get_time());
     if (!ready) return handle_storage_error(ready.error());
-    review_role();
+    if (ready->write_marker) {
+      const Result<void> stored = environment_.store_write_marker(*ready->write_marker);
+      if (!stored) return handle_storage_error(stored.error());
+    }
+    directory_->publish_changes();
+    handle_role_change();
     if (ready->write) write_log(std::move(*ready->write));
     for (const consensus::OutgoingMessage& outgoing : ready->messages) {
-      environment_.send_to_monitor(config_.monitor_names[outgoing.recipient],
+      environment_.send_to_monitor(directory_->get_name(outgoing.recipient),
                                    make_peer_message(config_.cluster_id, PeerMessageKind::consensus,
                                                      consensus::encode_message(outgoing.message)));
     }
@@ -218,15 +238,17 @@ void Node::flush() {
 }
 
 void Node::write_log(consensus::LogWrite write) {
-  const consensus::LogMetadata metadata = write.metadata;
+  const DurableLog metadata{write.metadata.is_initialized, write.metadata.base};
+  latency_.start_operation(Lane::log);
   environment_.run_task(
       Lane::log, [&log = volume_->get_log(), write = std::move(write)] { return log.write_log(write); },
       [this, metadata, start_time = environment_.get_time()](const Result<void>& result) {
         if (!result) return handle_storage_error(result.error());
         if (is_stopped()) return;
+        latency_.finish_operation(Lane::log);
         ++counters_.log_write_count;
         counters_.log_write_time += environment_.get_time() - start_time;
-        const consensus::LogMetadata previous = std::exchange(durable_metadata_, metadata);
+        const DurableLog previous = std::exchange(durable_metadata_, metadata);
         if (metadata.base.index > previous.base.index) {
           environment_.write_log(LogLevel::info,
                                  fmt::format("trimmed the log through index {}", metadata.base.index.value));
@@ -238,7 +260,7 @@ void Node::write_log(consensus::LogWrite write) {
           run_maintenance([&volume = *volume_] { return volume.remove_set_aside_databases(); });
         }
         replica_->handle_write_completed(environment_.get_time());
-        review_role();
+        handle_role_change();
       });
 }
 
@@ -261,6 +283,7 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
         if (!applied) return handle_storage_error(applied.error());
         store_state_ = applied->back().state;
         counters_.applied_entry_count += applied->size();
+        counters_.applied_bytes += batch_bytes;
         unflushed_bytes_ += batch_bytes;
         for (const AppliedEntry& entry : *applied) cross_check_.record_local_state(entry.state);
         review_cross_check();
@@ -270,9 +293,16 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
       });
 }
 
+void Node::handle_membership_request(const std::string& client_name, std::string_view request,
+                                     MembershipService::Responder respond) {
+  if (is_stopped()) return respond(make_error(ErrorCode::unavailable, "the monitor has failed"));
+  membership_service_->handle_request(client_name, request, respond);
+}
+
 void Node::stop_serving() {
+  membership_service_->fail_pending_requests();
   client_service_->fail_pending_requests();
-  map_service_.set_leader("", reviewed_status_.term.value, environment_.get_time());
+  map_service_.set_leader("", handled_status_.term.value, environment_.get_time());
   provider_.review_transfers();
 }
 
@@ -289,7 +319,7 @@ void Node::handle_storage_error(const Error& error) {
 }
 
 bool Node::send_map_message(const std::string& peer_name, const Message& message) {
-  if (find_monitor(peer_name)) {
+  if (peer_name.starts_with("monitor.")) {
     environment_.send_to_monitor(peer_name, message);
     return true;
   }

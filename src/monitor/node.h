@@ -2,7 +2,8 @@
 // service and sync.
 //
 // Sans-I/O: time, randomness, messages and threads come from an Environment, and storage from a Disk. One
-// thread at a time calls it. After a storage error or a failed cross-check it neither votes nor serves.
+// thread at a time calls it. After a storage error, a failed cross-check or its replacement by another
+// process, it neither votes nor serves.
 #pragma once
 
 #include <map>
@@ -10,6 +11,8 @@
 #include "client/protocol.h"
 #include "monitor/client_service.h"
 #include "monitor/cross_check.h"
+#include "monitor/latency_tracker.h"
+#include "monitor/membership_service.h"
 #include "monitor/sync_provider.h"
 #include "monitor/sync_requester.h"
 
@@ -18,8 +21,8 @@ namespace seqlink::monitor {
 struct NodeConfig {
   std::string cluster_id;
   std::string name;
-  std::vector<std::string> monitor_names;  // In the same order on every monitor. Includes `name`.
-  consensus::Config consensus;             // The node sets id and monitor_count.
+  MemberDirectory::Addresses monitor_addresses;  // From the configuration file. Includes `name`.
+  consensus::Config consensus;                   // The node sets id and configured_membership.
   SyncConfig sync;
   Duration announcement_interval = std::chrono::milliseconds(200);
   // The store is flushed after each consensus.retained_log_bytes / 2 of entries, so the log can be trimmed,
@@ -31,6 +34,7 @@ struct NodeConfig {
 // Counters since the node started.
 struct NodeCounters {
   std::uint64_t applied_entry_count = 0;
+  std::uint64_t applied_bytes = 0;
   std::uint64_t won_election_count = 0;
   std::uint64_t log_write_count = 0;
   Duration log_write_time{};
@@ -53,6 +57,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void handle_monitor_reset(const std::string& monitor_name);
   void handle_client_message(const std::string& client_name, const Message& message);
   void handle_client_reset(const std::string& client_name);
+  void set_configured_addresses(const MemberDirectory::Addresses& addresses) {
+    directory_->set_configured_addresses(addresses);
+  }
   void handle_tick();  // About every 10 ms.
 
   // Starts the writes and sends the messages that the inputs have caused.
@@ -60,9 +67,13 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
 
   // The storage error that stopped the node. The host should then exit.
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
-  [[nodiscard]] bool is_stopped() const { return failure_ || !divergence_.empty(); }
+  [[nodiscard]] bool is_stopped() const {
+    return failure_ || !divergence_.empty() || handled_status_.is_fenced;
+  }
   [[nodiscard]] bool is_leader() const override;
   [[nodiscard]] client::proto::MonitorStatus get_status() const override;
+  // The voters that store what this leader commits, itself included. 0 unless it leads and its disk works.
+  [[nodiscard]] std::size_t count_following_voters() const;
   [[nodiscard]] const consensus::Replica& get_replica() const { return *replica_; }
   [[nodiscard]] const StoreState& get_store_state() const { return store_state_; }
   [[nodiscard]] std::shared_ptr<Database> get_store() const { return volume_->get_store(); }
@@ -73,6 +84,11 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] const SyncProvider& get_sync_provider() const { return provider_; }
 
  private:
+  struct DurableLog {
+    bool is_initialized = false;
+    consensus::Position base;
+  };
+
   struct PeerState {
     proto::Announcement announcement;
     TimePoint announcement_time;
@@ -85,9 +101,10 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] Result<void> load_state();
   [[nodiscard]] Result<void> load_map();
   [[nodiscard]] bool is_member_name(std::string_view name) const override {
-    return name == config_.name || find_monitor(name);
+    return directory_->is_member(std::string(name));
   }
-  [[nodiscard]] std::optional<consensus::MonitorId> find_monitor(std::string_view name) const;
+  void handle_membership_request(const std::string& client_name, std::string_view request,
+                                 MembershipService::Responder respond) override;
   [[nodiscard]] Result<void> dispatch_monitor_message(consensus::MonitorId sender, const Message& message);
 
   // The work of a Ready (node.cc).
@@ -115,11 +132,18 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void propose_expiry(consensus::LogIndex idle_index, const std::string& after_client_id);
   void run_maintenance(std::function<Result<void>()> task);
 
+  // Probes of the peers and of the disk (node_peers.cc).
+  void probe_peers_if_due();
+  void handle_peer_probe(consensus::MonitorId sender, const proto::PeerProbe& probe);
+  void resign_if_slow();
+
   // Role changes, status and their log lines (node_status.cc).
-  void review_role();
+  void handle_role_change();
   void log_role_change(const consensus::ReplicaStatus& status);
   void log_wait_reason();
+  void record_rollback_reports();
   [[nodiscard]] std::vector<std::string> list_awaited_monitors(const consensus::ReplicaStatus& status) const;
+  [[nodiscard]] std::string_view describe_state(const consensus::ReplicaStatus& status) const;
   [[nodiscard]] std::string describe_wait(const consensus::ReplicaStatus& status) const;
   [[nodiscard]] bool has_recent_announcement(const std::string& monitor_name) const;
 
@@ -127,6 +151,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   Environment& environment_;
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<consensus::Replica> replica_;
+  std::optional<MemberDirectory> directory_;
+  std::optional<MembershipService> membership_service_;
+  LatencyTracker latency_;
   map::MapService map_service_;
   std::optional<ClientService> client_service_;
   SyncProvider provider_;
@@ -137,8 +164,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::string divergence_;  // Empty unless a cross-check has failed on this disk.
   StoreState store_state_;
   consensus::LogIndex submitted_index_;  // The last entry given to Lane::apply.
-  consensus::LogMetadata durable_metadata_;
-  consensus::ReplicaStatus reviewed_status_;  // At the last review_role.
+  DurableLog durable_metadata_;
+  consensus::ReplicaStatus handled_status_;  // At the last handle_role_change.
   std::map<std::string, PeerState> peers_;
   std::optional<TimePoint> sync_start_time_;
   std::optional<consensus::SyncRequest> waiting_sync_request_;  // Until the providers are chosen.
@@ -149,10 +176,15 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   bool is_flushing_store_ = false;
   TimePoint next_store_flush_time_;
   TimePoint next_announcement_time_;
+  TimePoint next_probe_time_;
+  std::uint64_t probe_count_ = 0;
   std::deque<std::pair<TimePoint, consensus::LogIndex>> applied_index_samples_;
 
   std::optional<consensus::MonitorId> disconnected_leader_;
   std::string logged_wait_reason_;
+  std::string logged_peer_conflict_;
+  std::uint64_t rollback_report_count_ = 0;
+  TimePoint rollback_expiry_time_;
   TimePoint next_wait_log_time_;
   NodeCounters counters_;
 };

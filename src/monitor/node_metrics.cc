@@ -19,11 +19,21 @@ std::vector<metrics::Metric> collect_metrics(const Node& node) {
     return std::chrono::duration<double>(duration).count();
   };
 
-  for (const char* state : {"recovering", "syncing", "follower", "candidate", "leader", "failed"}) {
+  for (const char* state :
+       {"recovering", "syncing", "follower", "candidate", "leader", "learner", "nonmember", "failed"}) {
     add_gauge("seqlink_monitor_state", "1 for the monitor's current state.", status.state() == state,
               {{"state", state}});
   }
   add_gauge("seqlink_monitor_has_leader", "1 if the monitor knows a leader.", !status.leader_name().empty());
+  const consensus::Membership& membership = node.get_replica().get_membership();
+  add_gauge("seqlink_monitor_can_commit",
+            "1 on a leader whose disk works and whose entries a majority stores.",
+            node.count_following_voters() >= membership.get_majority());
+  add_gauge("seqlink_monitor_members", "Monitors in the member list, learners included.",
+            membership.members.size());
+  add_gauge("seqlink_monitor_following_voters",
+            "On the leader: the voters that store its entries, itself included.",
+            node.count_following_voters());
   add_gauge("seqlink_monitor_term", "The current term.", status.term());
   add_gauge("seqlink_monitor_commit_index", "The last log index known to be committed.",
             status.commit_index());

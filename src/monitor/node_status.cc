@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "monitor/node.h"
+#include "seqlink/version.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 using consensus::Role;
 
 constexpr auto kWaitLogInterval = std::chrono::seconds(2);
+constexpr auto kRollbackReportLifetime = std::chrono::minutes(5);
 
 std::uint64_t count_microseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::microseconds>(duration).count();
@@ -16,28 +18,30 @@ std::uint64_t count_microseconds(Duration duration) {
 
 }  // namespace
 
-bool Node::is_leader() const { return reviewed_status_.role == Role::leader && !is_stopped(); }
+bool Node::is_leader() const { return handled_status_.role == Role::leader && !is_stopped(); }
 
 // Runs after every input to the replica, so that no request outlives the term in which it was accepted.
-void Node::review_role() {
+void Node::handle_role_change() {
   const consensus::ReplicaStatus status = replica_->get_status();
-  const bool has_changed = status.role != reviewed_status_.role || status.term != reviewed_status_.term ||
-                           status.leader != reviewed_status_.leader;
+  const bool has_changed = status.role != handled_status_.role || status.term != handled_status_.term ||
+                           status.leader != handled_status_.leader;
   if (has_changed) log_role_change(status);
-  reviewed_status_ = status;
+  const bool was_fenced = std::exchange(handled_status_, status).is_fenced;
+  if (status.is_fenced && !was_fenced) environment_.write_log(LogLevel::error, describe_wait(status));
   if (has_changed) {
+    membership_service_->fail_pending_requests();
     client_service_->fail_pending_requests();
     if (status.role == Role::leader) ++counters_.won_election_count;
   }
   // A new leader's map is current only once an entry of its own term is applied.
   const bool has_current_map = status.role != Role::leader || store_state_.applied.term == status.term;
   const bool is_serving = status.leader && has_current_map && !status.is_syncing && !is_stopped();
-  map_service_.set_leader(is_serving ? std::string_view(config_.monitor_names[*status.leader]) : "",
+  map_service_.set_leader(is_serving ? std::string_view(directory_->get_name(*status.leader)) : "",
                           status.term.value, environment_.get_time());
 }
 
 void Node::log_role_change(const consensus::ReplicaStatus& status) {
-  const consensus::ReplicaStatus& previous = reviewed_status_;
+  const consensus::ReplicaStatus& previous = handled_status_;
   const auto write_line = [&](const std::string& text) {
     environment_.write_log(LogLevel::info, fmt::format("term {}: {}", status.term.value, text));
   };
@@ -45,20 +49,21 @@ void Node::log_role_change(const consensus::ReplicaStatus& status) {
     write_line(fmt::format("recovery is complete at last_index {}", status.last_position.index.value));
   }
   if (previous.role == Role::leader) {
-    write_line(status.term == previous.term ? "stepping down, because no majority has answered"
-                                            : "stepping down, because another monitor has a later term");
+    write_line(status.term == previous.term
+                   ? "stepping down, because it has resigned or no majority has answered"
+                   : "stepping down, because another monitor has a later term");
   }
   if (status.role == Role::leader) {
     write_line("elected as leader");
   } else if (status.leader) {
-    write_line("following " + config_.monitor_names[*status.leader]);
+    write_line("following " + directory_->get_name(*status.leader));
   } else if (disconnected_leader_ && status.role != previous.role && status.role != Role::follower) {
     write_line(fmt::format("election: {}, because the connection to leader {} closed", to_string(status.role),
-                           config_.monitor_names[*disconnected_leader_]));
+                           directory_->get_name(*disconnected_leader_)));
   } else if (status.role != previous.role && status.role != Role::follower) {
     write_line(fmt::format("election: {}, because {} within election_timeout", to_string(status.role),
                            previous.leader
-                               ? "leader " + config_.monitor_names[*previous.leader] + " sent nothing"
+                               ? "leader " + directory_->get_name(*previous.leader) + " sent nothing"
                                : "no leader was heard"));
   }
   if (status.leader) disconnected_leader_.reset();
@@ -69,11 +74,11 @@ std::vector<std::string> Node::list_awaited_monitors(const consensus::ReplicaSta
   if (is_stopped() || status.is_syncing || status.leader) return names;
   if (status.role == Role::recovering) {
     for (const consensus::MonitorId id : replica_->get_awaited_monitors(environment_.get_time())) {
-      names.push_back(config_.monitor_names[id]);
+      names.push_back(directory_->get_name(id));
     }
     return names;
   }
-  for (const std::string& name : config_.monitor_names) {
+  for (const std::string& name : replica_->get_membership().list_names()) {
     if (name == config_.name) continue;
     if (!has_recent_announcement(name) || !peers_.at(name).announcement.can_provide()) names.push_back(name);
   }
@@ -86,6 +91,9 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
     return fmt::format("the cross-check failed: {}; delete the data directory of the monitor that is wrong",
                        divergence_);
   }
+  if (status.is_fenced)
+    return fmt::format("another process has replaced this one as {}; stop this one", config_.name);
+  if (describe_state(status) == "nonmember") return directory_->describe_exclusion();
   const SyncProgress progress = requester_.get_progress();
   const std::string last_error = progress.last_error.empty() ? "" : "; " + progress.last_error;
   if (status.is_syncing) {
@@ -94,13 +102,28 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
     return fmt::format("copying the store from {}: {} of {} bytes", progress.provider,
                        progress.copied.byte_count, digest.byte_count);
   }
-  if (status.copy_provider) return "copying the log from " + config_.monitor_names[*status.copy_provider];
+  if (status.copy_provider) return "copying the log from " + directory_->get_name(*status.copy_provider);
   if (status.leader) return "";
   const std::vector<std::string> awaited = list_awaited_monitors(status);
   const std::string names = awaited.empty() ? "" : fmt::format("; waiting for {}", fmt::join(awaited, ", "));
   if (status.role != Role::recovering) return "no leader is elected" + names;
   return fmt::format("recovery needs replies from enough monitors with initialized disks{}{}",
                      status.is_initialized ? "" : " (this monitor's disk is empty)", names);
+}
+
+std::string_view Node::describe_state(const consensus::ReplicaStatus& status) const {
+  if (is_stopped()) return "failed";
+  if (status.is_syncing) return "syncing";
+  if (!status.copy_provider && !directory_->describe_exclusion().empty()) return "nonmember";
+  if (status.role == Role::follower && !replica_->get_membership().has_voter(config_.consensus.id))
+    return "learner";
+  return to_string(status.role == Role::pre_candidate ? Role::candidate : status.role);
+}
+
+void Node::record_rollback_reports() {
+  const std::uint64_t count = client_service_->get_counters().cluster_behind_count;
+  if (std::exchange(rollback_report_count_, count) == count) return;
+  rollback_expiry_time_ = environment_.get_time() + kRollbackReportLifetime;
 }
 
 void Node::log_wait_reason() {
@@ -116,9 +139,18 @@ client::proto::MonitorStatus Node::get_status() const {
   client::proto::MonitorStatus status;
   status.set_name(config_.name);
   status.set_cluster_id(config_.cluster_id);
-  const Role role = replica.role == Role::pre_candidate ? Role::candidate : replica.role;
-  status.set_state(std::string(is_stopped() ? "failed" : replica.is_syncing ? "syncing" : to_string(role)));
-  if (replica.leader && !is_stopped()) status.set_leader_name(config_.monitor_names[*replica.leader]);
+  status.set_version(std::string(kVersion));
+  status.set_state(std::string(describe_state(replica)));
+  for (std::string& name : replica_->get_committed_membership().list_names())
+    status.add_member_names(std::move(name));
+  const std::string conflict = directory_->describe_peer_conflict();
+  status.set_member_list_mismatch(conflict.empty() ? directory_->describe_configuration_mismatch()
+                                                   : conflict);
+  status.set_is_disk_initialized(replica.is_initialized);
+  status.set_is_rollback_reported(environment_.get_time() < rollback_expiry_time_);
+  status.set_last_log_term(replica.last_position.term.value);
+  status.set_last_log_index(replica.last_position.index.value);
+  if (replica.leader && !is_stopped()) status.set_leader_name(directory_->get_name(*replica.leader));
   status.set_term(replica.term.value);
   status.set_commit_index(replica.commit_index.value);
   status.set_applied_index(store_state_.applied.index.value);
@@ -130,7 +162,7 @@ client::proto::MonitorStatus Node::get_status() const {
 
   const SyncProgress progress = requester_.get_progress();
   status.set_sync_provider(replica.copy_provider && !replica.is_syncing
-                               ? config_.monitor_names[*replica.copy_provider]
+                               ? directory_->get_name(*replica.copy_provider)
                                : progress.provider);
   status.set_sync_received_bytes(progress.copied.byte_count);
   status.set_sync_received_keys(progress.copied.key_count);

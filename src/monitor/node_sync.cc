@@ -15,7 +15,7 @@ std::optional<std::string> Node::get_refusal_reason() const {
 }
 
 std::deque<std::string> Node::choose_providers(const consensus::SyncRequest& request) const {
-  const std::string& suggested_name = config_.monitor_names[request.provider];
+  const std::string& suggested_name = directory_->get_name(request.provider);
   std::deque<std::string> providers;
   for (const auto& [name, peer] : peers_) {
     if (has_recent_announcement(name) && peer.announcement.can_provide() &&
@@ -38,7 +38,7 @@ void Node::start_sync(const consensus::SyncRequest& request) {
       LogLevel::info,
       fmt::format("sync: starting, because the log of {} no longer reaches back to applied_index "
                   "{}; a store at index {} or later is needed",
-                  config_.monitor_names[request.provider], submitted_index_.value,
+                  directory_->get_name(request.provider), submitted_index_.value,
                   request.minimum_index.value));
   provider_.review_transfers();
   waiting_sync_request_ = request;
@@ -64,16 +64,17 @@ void Node::complete_sync(std::optional<SyncedStore> synced) {
   environment_.run_task(
       Lane::apply,
       [&volume = *volume_, synced = std::move(synced)] {
-        return synced ? volume.switch_store(synced->staging) : Result<void>{};
+        const Result<void> switched = synced ? volume.switch_store(synced->staging) : Result<void>{};
+        return switched.and_then([&] { return read_applied_state(*volume.get_store()->create_snapshot()); });
       },
-      [this, state](const Result<void>& result) {
+      [this, state](const Result<consensus::AppliedState>& result) {
         if (!result) return handle_storage_error(result.error());
         if (state) adopt_synced_store(*state);
         if (is_stopped()) return;
         sync_start_time_.reset();
-        replica_->finish_sync(store_state_.applied, environment_.get_time());
+        replica_->finish_sync(*result, environment_.get_time());
         if (state) replica_->handle_store_durable(state->applied.index);
-        review_role();
+        handle_role_change();
       });
 }
 
@@ -101,17 +102,21 @@ void Node::send_announcements() {
   proto::Announcement announcement;
   *announcement.mutable_state() = encode_store_state(store_state_);
   announcement.set_can_provide(!get_refusal_reason());
+  announcement.set_origin(replica_->get_metadata().initial_membership.compute_fingerprint());
   announcement.set_is_leader(is_leader());
   const Message message = make_peer_message(config_.cluster_id, PeerMessageKind::announcement, announcement);
-  for (const std::string& name : config_.monitor_names) {
-    if (name != config_.name) environment_.send_to_monitor(name, message);
-  }
+  for (const std::string& name : directory_->list_contacts()) environment_.send_to_monitor(name, message);
 }
 
 void Node::handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement) {
-  peers_[config_.monitor_names[sender]] = {announcement, environment_.get_time()};
-  if (announcement.can_provide()) requester_.handle_provider_announcement(config_.monitor_names[sender]);
-  if (sender != reviewed_status_.leader) return;
+  // A separately formed cluster must not provide a store.
+  if (announcement.origin() != 0 &&
+      announcement.origin() != replica_->get_metadata().initial_membership.compute_fingerprint()) {
+    return;
+  }
+  peers_[directory_->get_name(sender)] = {announcement, environment_.get_time()};
+  if (announcement.can_provide()) requester_.handle_provider_announcement(directory_->get_name(sender));
+  if (sender != handled_status_.leader) return;
   disconnected_leader_.reset();
   cross_check_.record_leader_state(decode_store_state(announcement.state()));
   review_cross_check();

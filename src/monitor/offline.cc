@@ -40,9 +40,10 @@ std::string format_entry(std::string_view key, std::string_view stored, DumpDeta
 
 }  // namespace
 
-Result<void> initialize_disk(Disk& disk, const DiskOwner& owner) {
-  return create_first_volume(disk, owner,
-                             [](const auto&) { return consensus::LogMetadata{.is_initialized = true}; });
+Result<void> initialize_disk(Disk& disk, const DiskOwner& owner, const consensus::Membership& membership) {
+  return create_first_volume(disk, owner, [&](const auto&) {
+    return consensus::LogMetadata{.is_initialized = true, .initial_membership = membership};
+  });
 }
 
 Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output) {
@@ -107,8 +108,6 @@ Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner) {
 Result<void> trust_disk(Disk& disk, const DiskOwner& owner) {
   Result<CompleteVolume> source = open_complete_volume(disk, owner, OpenMode::read_write);
   SEQLINK_RETURN_IF_ERROR(source);
-  source->metadata.is_trusted = true;
-  SEQLINK_RETURN_IF_ERROR(source->volume->get_log().write_log({.metadata = source->metadata}));
   return source->volume->mark_diverged("");
 }
 

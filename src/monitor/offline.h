@@ -7,8 +7,10 @@
 
 namespace seqlink::monitor {
 
-// Writes the initialized disk of a new cluster's monitor. Errors: already_exists.
-[[nodiscard]] Result<void> initialize_disk(Disk& disk, const DiskOwner& owner);
+// Writes the initialized disk of a new cluster's monitor. Without `membership`, the monitors store their
+// configured list once they agree on it. Errors: already_exists.
+[[nodiscard]] Result<void> initialize_disk(Disk& disk, const DiskOwner& owner,
+                                           const consensus::Membership& membership = {});
 
 enum class DumpDetail { summary, hashed_values, values };
 

@@ -8,7 +8,7 @@
 namespace seqlink::monitor {
 namespace {
 
-constexpr std::uint8_t kPeerProtocolVersion = 1;
+constexpr std::uint8_t kPeerProtocolVersion = 2;
 
 }  // namespace
 
@@ -19,7 +19,9 @@ Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind, Pay
   append_integer(header, compute_checksum(cluster_id));
   return {.payload = std::move(payload),
           .header = MessageHeader(std::as_bytes(std::span(header))),
-          .channel = kind >= PeerMessageKind::sync_request ? kSyncChannel : Channel{0}};
+          .channel = kind >= PeerMessageKind::sync_request && kind <= PeerMessageKind::sync_release
+                         ? kSyncChannel
+                         : Channel{0}};
 }
 
 Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind,

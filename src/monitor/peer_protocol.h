@@ -19,6 +19,8 @@ enum class PeerMessageKind : std::uint8_t {
   sync_chunk = 5,
   sync_refusal = 6,  // A SyncEnd from the provider.
   sync_release = 7,  // A SyncEnd from the requester.
+  peer_probe = 8,
+  peer_echo = 9,
 };
 
 // Sync messages have their own channel, so that a consensus message waits for one fragment at most.

@@ -13,6 +13,7 @@
 #include "monitor/node_metrics.h"
 #include "monitor/peer_groups.h"
 #include "monitor/rocksdb_disk.h"
+#include "monitor/write_marker_file.h"
 #include "transport/socket_limits.h"
 
 namespace seqlink::monitor {
@@ -37,6 +38,12 @@ class MessengerServer final : public Server, Environment {
     auto disk = open_rocksdb_disk(config_.process.messenger.data_directory, OpenMode::create);
     SEQLINK_RETURN_IF_ERROR(disk);
     disk_ = std::move(*disk);
+    if (auto file = WriteMarkerFile::open(config_.process.messenger.data_directory)) {
+      write_marker_file_.emplace(std::move(*file));
+    } else {
+      SEQLINK_LOG(warning, "every start counts as a reboot, because the write marker is unavailable: {}",
+                  file.error().message);
+    }
     // The map's commands still fit when the clients' writes are at their limit.
     NodeConfig node_config = config_.node;
     node_config.consensus.max_pending_bytes += 2 * ClientService::kMaxPendingWriteBytes;
@@ -86,7 +93,10 @@ class MessengerServer final : public Server, Environment {
     messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
     announce_configured_members(config_.process.messenger.peer_addresses);
     const auto announce_addresses = [this](const std::map<std::string, Address>& addresses) {
-      run_node_input([&] { announce_configured_members(addresses); });
+      run_node_input([&] {
+        announce_configured_members(addresses);
+        node_->set_configured_addresses(format_addresses(addresses));
+      });
     };
     config::start_config_reload(*messenger_, config_.process,
                                 {.on_monitor_address_change = announce_addresses});
@@ -185,8 +195,7 @@ class MessengerServer final : public Server, Environment {
   // The configuration file is the member list only until the node has announced the replicated one.
   void announce_configured_members(const std::map<std::string, Address>& addresses) {
     if (has_replicated_members_) return;
-    members_.addresses.clear();
-    for (const auto& [name, address] : addresses) members_.addresses[name] = to_string(address);
+    members_.addresses = format_addresses(addresses);
     publish_directory();
   }
 
@@ -248,6 +257,13 @@ class MessengerServer final : public Server, Environment {
   }
   Incarnation get_incarnation() override { return messenger_->get_incarnation(); }
 
+  std::uint64_t load_write_marker() override {
+    return write_marker_file_ ? write_marker_file_->load_marker() : 0;
+  }
+  Result<void> store_write_marker(std::uint64_t marker) override {
+    return write_marker_file_ ? write_marker_file_->store_marker(marker) : Result<void>{};
+  }
+
   void send_to_monitor(const std::string& monitor_name, Message message) override {
     auto outbox = monitors_.find(monitor_name);
     if (outbox == monitors_.end()) {
@@ -298,6 +314,7 @@ class MessengerServer final : public Server, Environment {
 
   std::mutex mutex_;  // Guards the members from here to messenger_.
   std::random_device random_device_{"getentropy"};
+  std::optional<WriteMarkerFile> write_marker_file_;
   std::unique_ptr<Node> node_;
   std::unordered_map<std::string, Outbox> monitors_;
   ClientSessions clients_;

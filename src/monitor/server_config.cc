@@ -24,8 +24,10 @@ void read_monitor_table(const config::TomlTable& table, NodeConfig& config) {
     consensus.max_stale_disks = static_cast<std::uint32_t>(*value);
   }
   read_milliseconds("heartbeat_interval_ms", 10, consensus.heartbeat_interval);
+  consensus.election_timeout = std::max(consensus.election_timeout, 3 * consensus.heartbeat_interval);
   read_milliseconds("election_timeout_ms", 50, consensus.election_timeout);
-  read_milliseconds("strict_recovery_timeout_ms", 0, consensus.strict_recovery_timeout);
+  // Files of release 0.1.0 may set it. Recovery has no timing condition.
+  std::ignore = table.get_integer("strict_recovery_timeout_ms", 0, 600'000);
   read_mebibytes("retained_log_mib", consensus.retained_log_bytes);
   read_mebibytes("max_retained_log_mib", consensus.max_retained_log_bytes);
   read_mebibytes("sync_rate_limit_mib_per_s", config.sync.max_bytes_per_second);
@@ -40,6 +42,12 @@ void read_monitor_table(const config::TomlTable& table, NodeConfig& config) {
 
 }  // namespace
 
+MemberDirectory::Addresses format_addresses(const std::map<std::string, Address>& addresses) {
+  MemberDirectory::Addresses formatted;
+  for (const auto& [name, address] : addresses) formatted[name] = to_string(address);
+  return formatted;
+}
+
 Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   NodeConfig node;
   Result<ProcessConfig> process = config::load_process_config(
@@ -51,7 +59,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   }
   node.cluster_id = process->cluster_id;
   node.name = process->messenger.name;
-  for (const auto& [name, address] : process->messenger.peer_addresses) node.monitor_names.push_back(name);
+  node.monitor_addresses = format_addresses(process->messenger.peer_addresses);
   return ServerConfig{std::move(*process), std::move(node)};
 }
 

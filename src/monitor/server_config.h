@@ -11,6 +11,8 @@ struct ServerConfig {
   NodeConfig node;
 };
 
+[[nodiscard]] MemberDirectory::Addresses format_addresses(const std::map<std::string, Address>& addresses);
+
 // An error names the file, line and key.
 [[nodiscard]] Result<ServerConfig> load_server_config(const std::filesystem::path& path);
 

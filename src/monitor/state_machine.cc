@@ -92,6 +92,11 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
                                 Request& request, AppliedEntry& applied) {
   const consensus::Entry& entry = committed.entry;
   if (entry.data.empty()) return {};
+  if (is_membership_entry(entry)) {
+    SEQLINK_RETURN_IF_ERROR(
+        transaction.write_value(Family::membership, "", std::string(entry.data.get_text())));
+    return {};
+  }
   if (match_command(entry, CommandKind::map)) {
     for (const map::StoreWrite& write : committed.map_writes) {
       SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::map, write.key, write.value));

@@ -51,6 +51,17 @@ Result<StoreState> read_store_state(const Snapshot& snapshot) {
   return decode_store_state(*record);
 }
 
+Result<consensus::AppliedState> read_applied_state(const Snapshot& snapshot) {
+  const Result<StoreState> state = read_store_state(snapshot);
+  SEQLINK_RETURN_IF_ERROR(state);
+  const auto record = snapshot.read_value(make_store_key(Family::membership, ""));
+  SEQLINK_RETURN_IF_ERROR(record);
+  consensus::AppliedState applied{state->applied, consensus::decode_membership(record->value_or(""))};
+  if (*record && !applied.membership)
+    return make_error(ErrorCode::corrupt_data, "the store's member list is malformed");
+  return applied;
+}
+
 Result<StoreTransaction> StoreTransaction::begin(Database& database) {
   std::shared_ptr<const Snapshot> snapshot = database.create_snapshot();
   const Result<StoreState> state = read_store_state(*snapshot);

@@ -6,13 +6,20 @@
 
 #include <map>
 
-#include "consensus/types.h"
+#include "consensus/replica.h"
 #include "monitor/monitor.pb.h"
 #include "monitor/storage.h"
 
 namespace seqlink::monitor {
 
-enum class Family : char { access = 'a', history = 'h', key_value = 'k', map = 'm', retry = 'r' };
+enum class Family : char {
+  access = 'a',
+  history = 'h',
+  key_value = 'k',
+  map = 'm',
+  membership = 'c',
+  retry = 'r'
+};
 
 [[nodiscard]] std::string make_store_key(Family family, std::string_view key);
 
@@ -34,6 +41,8 @@ struct StoreState {
 [[nodiscard]] proto::StoreState encode_store_state(const StoreState& state);
 [[nodiscard]] StoreState decode_store_state(const proto::StoreState& record);
 [[nodiscard]] Result<StoreState> read_store_state(const Snapshot& snapshot);
+// The only record of Family::membership has the empty key, and holds the last applied membership entry.
+[[nodiscard]] Result<consensus::AppliedState> read_applied_state(const Snapshot& snapshot);
 
 // Changes that become one batch. Reads see earlier changes. At most one transaction may exist for a database.
 class StoreTransaction {

@@ -6,7 +6,7 @@ import time
 import faults
 import network
 from deployment import VOTER_STATES, Deployment, Node
-from processes import run_program, wait_until
+from processes import wait_until
 
 DISK_FAULT_KINDS = ["wipe", "rollback", "clock_step", "interrupted_sync", "restart_storm", "bare_majority"]
 
@@ -98,9 +98,9 @@ def damage_bare_majority(deployment: Deployment, monitors: list[Node]) -> None:
 
 
 def wipe_majority(deployment: Deployment, monitors: list[Node]) -> None:
-    """The cluster must wait for `trust-disk`. The clients pause first, so that disk has every write."""
+    """The cluster must wait for `monitor recover`. The clients pause first, so no write is lost."""
     survivor_count = get_tolerated_count(deployment)
-    wiped, trusted = monitors[:-survivor_count], monitors[-1]
+    wiped = monitors[:-survivor_count]
     with deployment.record_fault("majority_wipe", monitors) as fault:
         with deployment.record_fault("pause", deployment.store_clients) as pause:
             pause.is_verified = all([client.process.pause() for client in deployment.store_clients])
@@ -113,12 +113,7 @@ def wipe_majority(deployment: Deployment, monitors: list[Node]) -> None:
         time.sleep(6)
         if any(deployment.get_monitor_status(monitor).get("state") in VOTER_STATES for monitor in wiped):
             deployment.history.failures.append("a monitor of a wiped majority votes with no operator")
-        faults.stop_nodes(deployment, "shutdown", [trusted])
-        config_path = deployment.write_config(trusted)
-        run_program(
-            deployment.binary_directory / trusted.program, "trust-disk", "--config", config_path, "--yes"
-        )
-        faults.start_nodes(deployment, [trusted])
+        deployment.run_seqlink("monitor", "recover", "--yes")
         for monitor in monitors:
             deployment.wait_until_ready(monitor)
 

@@ -88,10 +88,9 @@ Result<void> check_processes_running(const ClusterLayout& layout, const std::vec
 bool is_process_ready(const ClusterStatus& status, const std::string& name,
                       const std::map<std::string, Incarnation>& old_incarnations) {
   if (!status.daemons) return false;
-  if (const auto monitor = std::ranges::find(status.monitors, name, &MonitorStatus::name);
-      monitor != status.monitors.end()) {
-    return is_serving(*monitor);
-  }
+  if (status.members->find_member(name) != nullptr) return status.is_following(name);
+  // A monitor outside the member list has nothing to wait for.
+  if (name.starts_with("monitor.")) return true;
   const auto daemon = std::ranges::find(status.daemons->daemons, name, &DaemonInfo::name);
   const auto old_entry = old_incarnations.find(name);
   return daemon != status.daemons->daemons.end() && daemon->state == DaemonState::up &&

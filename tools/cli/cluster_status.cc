@@ -14,13 +14,8 @@ bool is_voter(const MonitorStatus& monitor) {
   return monitor.state == "leader" || monitor.state == "follower" || monitor.state == "candidate";
 }
 
-// A deposed leader can claim the role until it notices, so the highest term wins.
-const MonitorStatus* find_leader(const std::vector<MonitorStatus>& monitors) {
-  const MonitorStatus* leader = nullptr;
-  for (const MonitorStatus& monitor : monitors) {
-    if (monitor.state == "leader" && (leader == nullptr || monitor.term > leader->term)) leader = &monitor;
-  }
-  return leader;
+bool has_leader(const std::vector<MonitorStatus>& monitors) {
+  return std::ranges::count(monitors, "leader", &MonitorStatus::state) > 0;
 }
 
 Json to_json(const MonitorStatus& monitor) {
@@ -30,6 +25,10 @@ Json to_json(const MonitorStatus& monitor) {
             {"wait_reason", monitor.wait_reason}};
   if (monitor.state == "unreachable") return json;
   json.update({{"waiting_for", monitor.waiting_for},
+               {"version", monitor.version},
+               {"is_rollback_reported", monitor.is_rollback_reported},
+               {"member_names", monitor.member_names},
+               {"member_list_mismatch", monitor.member_list_mismatch},
                {"cluster_id", monitor.cluster_id},
                {"leader", monitor.leader_name},
                {"incarnation", monitor.incarnation},
@@ -53,8 +52,9 @@ Json to_json(const MonitorStatus& monitor) {
   return json;
 }
 
-std::string describe_monitor(const MonitorStatus& monitor) {
+std::string describe_monitor(const MonitorStatus& monitor, bool is_following) {
   std::vector<std::string> parts;
+  if (is_serving(monitor) && !is_following) parts.emplace_back("did not store the test write");
   if (!monitor.wait_reason.empty()) parts.push_back(monitor.wait_reason);
   const auto is_named = [&](const std::string& name) {
     return monitor.wait_reason.find(name) != std::string::npos;
@@ -70,53 +70,136 @@ std::string describe_monitor(const MonitorStatus& monitor) {
   if (!monitor.sync_requesters.empty()) {
     parts.push_back(fmt::format("providing a sync to {}", fmt::join(monitor.sync_requesters, ", ")));
   }
+  if (monitor.is_rollback_reported) parts.emplace_back("a client has seen writes that the cluster has lost");
+  if (!monitor.member_list_mismatch.empty()) parts.push_back(monitor.member_list_mismatch);
   return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+bool is_waiting_for_disks(const MonitorStatus& monitor) {
+  return monitor.state == "recovering" && !monitor.waiting_for.empty();
+}
+
+void append_recovery_advice(Report& report, const ClusterStatus& status) {
+  if (status.members || std::ranges::none_of(status.monitors, is_waiting_for_disks)) return;
+  constexpr std::string_view kCommand = "seqlink monitor recover --yes";
+  const Result<RecoveryPlan> plan = plan_recovery(status);
+  if (plan) report.json["recovery_command"] = kCommand;
+  report.text += plan ? fmt::format("If the missing monitors or disks cannot return, run: {}\n{}\n", kCommand,
+                                    plan->description)
+                      : plan.error().message + '\n';
 }
 
 }  // namespace
 
 bool is_serving(const MonitorStatus& monitor) { return is_voter(monitor) && !monitor.leader_name.empty(); }
 
-std::size_t ClusterStatus::count_voters() const { return std::ranges::count_if(monitors, is_voter); }
+bool ClusterStatus::is_following(const std::string& monitor_name) const {
+  const MonitorMember* member = members ? members->find_member(monitor_name) : nullptr;
+  const auto monitor = std::ranges::find(monitors, monitor_name, &MonitorStatus::name);
+  return member != nullptr && member->is_voter && member->is_following && monitor != monitors.end() &&
+         is_serving(*monitor);
+}
 
-bool ClusterStatus::is_healthy() const {
-  return daemons && std::ranges::all_of(monitors, is_serving) &&
+bool ClusterStatus::is_healthy(const std::vector<std::string>& allowed_down_names) const {
+  const auto is_acceptable = [&](const MonitorMember& member) {
+    return is_following(member.name) || std::ranges::count(allowed_down_names, member.name) > 0;
+  };
+  return daemons && std::ranges::none_of(monitors, &MonitorStatus::is_rollback_reported) &&
+         std::ranges::all_of(members->members, is_acceptable) &&
          std::ranges::all_of(daemons->daemons, is_daemon_healthy);
+}
+
+Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
+  if (status.members)
+    return make_error(ErrorCode::invalid_argument, "the cluster commits writes, so it needs no recovery");
+  RecoveryPlan plan;
+  const MonitorStatus* source = nullptr;
+  std::vector<std::string> missing_names;
+  for (const MonitorStatus& monitor : status.monitors) {
+    const bool is_reachable = monitor.state != "unreachable" && monitor.state != "failed";
+    if (is_reachable) plan.reachable_names.push_back(monitor.name);
+    if (!is_reachable || !monitor.is_disk_initialized) {
+      missing_names.push_back(monitor.name);
+    } else if (source == nullptr || std::tie(monitor.last_log_term, monitor.last_log_index) >
+                                        std::tie(source->last_log_term, source->last_log_index)) {
+      source = &monitor;
+    }
+  }
+  if (2 * plan.reachable_names.size() <= status.monitors.size()) {
+    return make_error(
+        ErrorCode::unavailable,
+        fmt::format("only {} of {} monitors answer; start a majority, on empty disks where theirs are lost",
+                    plan.reachable_names.size(), status.monitors.size()));
+  }
+  if (source == nullptr)
+    return make_error(ErrorCode::unavailable,
+                      "every monitor that answers has an empty disk; restore a backup");
+  if (std::ranges::none_of(status.monitors, is_waiting_for_disks)) {
+    return make_error(ErrorCode::unavailable, "no monitor waits for a missing disk");
+  }
+  plan.source_name = source->name;
+  plan.description = fmt::format(
+      "The most recent log is that of {}, at term {} and index {}. A confirmed write is lost if only {}, or "
+      "a disk that was rolled back, held it.",
+      source->name, source->last_log_term, source->last_log_index, fmt::join(missing_names, ", "));
+  if (missing_names.empty())
+    return make_error(ErrorCode::unavailable,
+                      "every monitor answers and has a disk, so they recover once they reach each other");
+  return plan;
 }
 
 Result<ClusterStatus> collect_cluster_status(MonitorClient& client, Duration timeout) {
   auto monitors = client.get_monitor_statuses(timeout);
   SEQLINK_RETURN_IF_ERROR(monitors);
+  // The answers may have taught the client a member list that differs from its configuration file's.
+  const auto is_unasked = [&](const std::string& name) {
+    return std::ranges::count(*monitors, name, &MonitorStatus::name) == 0;
+  };
+  const auto has_other_list = [&](const MonitorStatus& monitor) {
+    return !monitor.member_names.empty() && (monitor.member_names.size() != monitors->size() ||
+                                             std::ranges::any_of(monitor.member_names, is_unasked));
+  };
+  if (std::ranges::any_of(*monitors, has_other_list)) monitors = client.get_monitor_statuses(timeout);
+  SEQLINK_RETURN_IF_ERROR(monitors);
   ClusterStatus status{.monitors = std::move(*monitors),
-                       .daemons = make_error(ErrorCode::unavailable, "no monitor leads")};
-  if (find_leader(status.monitors) != nullptr) status.daemons = client.list_daemons();
+                       .members = make_error(ErrorCode::unavailable, "no monitor leads")};
+  if (has_leader(status.monitors)) status.members = MonitorAdmin(client).list_members();
+  status.daemons = status.members.and_then([&](const MonitorMemberList&) { return client.list_daemons(); });
   return status;
 }
 
 Report make_status_report(const ClusterStatus& status) {
-  const MonitorStatus* leader = status.daemons ? find_leader(status.monitors) : nullptr;
-  const std::size_t majority_count = status.monitors.size() / 2 + 1;
-  Report report{.json = {{"has_quorum", leader != nullptr},
+  const std::size_t voter_count =
+      status.members ? std::ranges::count(status.members->members, true, &MonitorMember::is_voter)
+                     : status.monitors.size();
+  const std::size_t following_count = std::ranges::count_if(
+      status.monitors, [&](const MonitorStatus& monitor) { return status.is_following(monitor.name); });
+  Report report{.json = {{"has_quorum", status.members.has_value()},
                          {"is_healthy", status.is_healthy()},
-                         {"leader", leader ? Json(leader->name) : Json()},
-                         {"voter_count", status.count_voters()},
+                         {"leader", status.members ? Json(status.members->leader_name) : Json()},
+                         {"voter_count", following_count},
                          {"monitors", Json::array()}},
-                .exit_status = leader ? 0 : kExitUnavailable};
+                .exit_status = status.is_healthy() ? 0
+                               : status.daemons    ? kExitDegraded
+                                                   : kExitUnavailable};
   report.text = fmt::format("quorum: {}, {} of {} monitors vote, {} needed\n",
-                            leader ? "led by " + leader->name : "none", status.count_voters(),
-                            status.monitors.size(), majority_count);
+                            status.members ? "led by " + status.members->leader_name : "none",
+                            following_count, voter_count, voter_count / 2 + 1);
   std::vector<std::vector<std::string>> rows{
-      {"MONITOR", "ADDRESS", "STATE", "TERM", "APPLIED", "KEYS", "DETAIL"}};
+      {"MONITOR", "ADDRESS", "STATE", "TERM", "APPLIED", "KEYS", "VERSION", "DETAIL"}};
   for (const MonitorStatus& monitor : status.monitors) {
     const auto format_count = [&](std::uint64_t count) {
       return monitor.state == "unreachable" ? "-" : std::to_string(count);
     };
-    report.json["monitors"].push_back(to_json(monitor));
+    const bool is_following = status.is_following(monitor.name);
+    report.json["monitors"].emplace_back(to_json(monitor))["is_following"] = is_following;
     rows.push_back({monitor.name, to_string(monitor.address), monitor.state, format_count(monitor.term),
                     format_count(monitor.applied_index), format_count(monitor.key_count),
-                    describe_monitor(monitor)});
+                    monitor.version.empty() ? "-" : monitor.version,
+                    describe_monitor(monitor, is_following)});
   }
   report.text += format_table(std::move(rows));
+  append_recovery_advice(report, status);
   append_daemon_summary(report, status.daemons);
   return report;
 }

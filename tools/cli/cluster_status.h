@@ -1,24 +1,40 @@
-// What `seqlink status` and `seqlink daemon list` collect and print.
+// What `seqlink status` collects and prints.
 #pragma once
 
 #include <vector>
 
 #include "cli/output.h"
-#include "seqlink/monitor_client.h"
+#include "client/monitor_admin.h"
 
 namespace seqlink::cli {
 
-// It is a voter that knows the leader.
+// Writes commit, but a monitor or a daemon is unhealthy.
+inline constexpr int kExitDegraded = 5;
+inline constexpr Duration kStatusTimeout = std::chrono::seconds(2);
+
+// It reports itself as a voter that knows the leader.
 [[nodiscard]] bool is_serving(const MonitorStatus& monitor);
 
 struct ClusterStatus {
   std::vector<MonitorStatus> monitors;
-  Result<DaemonList> daemons;  // Read through the leader, so it has a value only with a quorum.
+  Result<MonitorMemberList> members;  // Has a value only if the leader committed a write for it.
+  Result<DaemonList> daemons;         // Has a value only if `members` has.
 
-  [[nodiscard]] std::size_t count_voters() const;
-  // Every monitor is serving, and every daemon is healthy.
-  [[nodiscard]] bool is_healthy() const;
+  // It votes, it answered, and it stored that write.
+  [[nodiscard]] bool is_following(const std::string& monitor_name) const;
+  // A write commits, every member outside `allowed_down_names` is following, and every daemon is healthy.
+  [[nodiscard]] bool is_healthy(const std::vector<std::string>& allowed_down_names = {}) const;
 };
+
+// What `seqlink monitor recover` would do.
+struct RecoveryPlan {
+  std::vector<std::string> reachable_names;
+  std::string source_name;  // Has the most recent log among them.
+  std::string description;  // States what could be lost.
+};
+
+// The error says why the command cannot help.
+[[nodiscard]] Result<RecoveryPlan> plan_recovery(const ClusterStatus& status);
 
 // Waits up to `timeout` for monitors that do not answer.
 [[nodiscard]] Result<ClusterStatus> collect_cluster_status(MonitorClient& client, Duration timeout);

@@ -11,17 +11,23 @@
 namespace seqlink::cli {
 namespace {
 
-Result<Report> run_status(const ClientContext& context, double wait_s, std::int64_t min_up_count) {
+Result<Report> run_status(const ClientContext& context, double wait_s, std::int64_t min_up_count,
+                          const std::vector<std::string>& allowed_down_names) {
   const TimePoint deadline = Clock::now() + to_duration(wait_s);
   while (true) {
-    const auto status =
-        collect_cluster_status(context.client, std::min<Duration>(context.timeout, std::chrono::seconds(2)));
+    const auto status = collect_cluster_status(context.client, std::min(context.timeout, kStatusTimeout));
     SEQLINK_RETURN_IF_ERROR(status);
+    for (const std::string& name : allowed_down_names) {
+      if (!status->members || status->members->find_member(name) != nullptr) continue;
+      return make_error(ErrorCode::invalid_argument,
+                        fmt::format("--allow-down: {} is not in the member list", name));
+    }
     const bool is_ready =
-        status->is_healthy() &&
+        status->is_healthy(allowed_down_names) &&
         std::ranges::count(status->daemons->daemons, DaemonState::up, &DaemonInfo::state) >= min_up_count;
     if (is_ready || Clock::now() >= deadline) {
       Report report = make_status_report(*status);
+      if (is_ready) report.exit_status = 0;
       if (wait_s > 0 && !is_ready) report.exit_status = kExitUnavailable;
       return report;
     }
@@ -38,8 +44,11 @@ void add_status_command(CLI::App& app, int& exit_status) {
   command.add_option("--daemons", *min_up_count, "Also wait until this many daemons are up")
       ->check(make_range_validator(0, 1e6))
       ->needs("--wait");
+  const auto allowed_down_names = std::make_shared<std::vector<std::string>>();
+  command.add_option("--allow-down", *allowed_down_names,
+                     "Monitors that are known to be down, and need not vote");
   set_client_action(command, exit_status, [=](const ClientContext& context) {
-    return run_status(context, *wait_s, *min_up_count);
+    return run_status(context, *wait_s, *min_up_count, *allowed_down_names);
   });
 }
 

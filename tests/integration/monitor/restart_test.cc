@@ -58,19 +58,20 @@ TEST_F(MonitorRestartTest, WriteOnBareMajoritySurvivesWipeOfOneHolder) {
   verify_cluster();
 }
 
-TEST_F(MonitorRestartTest, TrustedDiskRebuildsClusterAfterMajorityIsLost) {
+TEST_F(MonitorRestartTest, RecoverCommandRebuildsClusterAfterMajorityIsLost) {
   start_monitors(3);
   write_past_retained_log();
   wait_for_convergence();
   kill_process("monitor.0");
   wipe_disk("monitor.1");
   wipe_disk("monitor.2");
-  const std::string config_path = get_layout().get_config_path("monitor.0");
-  const deploy::ProgramResult unconfirmed = run_monitor_program({"trust-disk", "--config", config_path});
-  EXPECT_EQ(unconfirmed.exit_status, 1);
-  EXPECT_THAT(unconfirmed.standard_output, HasSubstr("What could be lost"));
-  EXPECT_EQ(run_monitor_program({"trust-disk", "--config", config_path, "--yes"}).exit_status, 0);
   for (const std::string& name : get_layout().list_names("monitor")) start_process(name);
+  wait_until("the command states its risk", [&] {
+    const deploy::ProgramResult unconfirmed = run_seqlink({"monitor", "recover"});
+    return unconfirmed.exit_status == 1 &&
+           testing::Matches(HasSubstr("A confirmed write is lost"))(unconfirmed.standard_error);
+  });
+  EXPECT_EQ(run_seqlink({"monitor", "recover", "--yes"}).exit_status, 0);
   write_keys(1);
   verify_cluster();
 }

@@ -34,11 +34,24 @@ bool Checker::contains_position(Position last, Position position) const {
 
 void Checker::observe_start(MonitorId id, Damage damage) {
   MonitorView& monitor = monitors_[id];
-  monitor = {.damage = damage == Damage::none ? monitor.damage : damage, .committed_at_start = committed_};
+  monitor = {.damage = damage == Damage::none ? monitor.damage : damage,
+             .committed_at_start = committed_,
+             .is_in_use = true};
 }
 
-void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSummary store) {
+Damage Checker::get_budget_damage(MonitorId monitor_id) const {
+  Damage damage = Damage::none;
+  int machine_count = 0;
+  for (MonitorId id = monitor_id; id < monitors_.size() && joined_[monitor_id]; id += name_count_) {
+    if (monitors_[id].is_in_use) damage = ++machine_count > 1 ? Damage::stale : monitors_[id].damage;
+  }
+  return damage;
+}
+
+void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSummary store,
+                           const MemberSets& members, consensus::Generation generation) {
   MonitorView& monitor = monitors_[id];
+  const MemberSets previous_members = std::exchange(monitor.members, members);
   const std::optional<ReplicaStatus> previous = std::exchange(monitor.status, status);
   if (!previous) {
     check_store(id, store);
@@ -50,9 +63,11 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
                                  status.term.value, format_position(status.last_position)));
   }
   if (has_new_role && status.role == Role::leader) check_election(id, status.term, previous->last_position);
-  if (status.commit_index != previous->commit_index) check_commit(id, status);
+  if (status.commit_index != previous->commit_index) check_commit(id, status, previous_members.voters);
+  if (status.role == Role::leader) check_promotion(id, previous_members);
+  if (status.is_fenced && !previous->is_fenced) ++coverage.fenced_count;
   check_store(id, store);
-  if (previous->role == Role::recovering && status.role != Role::recovering) check_recovery(id);
+  if (previous->role == Role::recovering && status.role != Role::recovering) check_recovery(id, generation);
   if (previous->is_syncing && !status.is_syncing && status.base > previous->base) ++coverage.sync_count;
   if (has_new_role || status.commit_index != previous->commit_index ||
       status.last_position.term != previous->last_position.term ||
@@ -63,7 +78,8 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
 
 void Checker::check_election(MonitorId id, Term term, Position parent) {
   ++coverage.election_count;
-  const auto [record, is_new] = terms_.try_emplace(term, TermRecord{id, parent});
+  const auto [record, is_new] = terms_.try_emplace(
+      term, TermRecord{.leader = id % name_count_, .parent = parent, .voters = monitors_[id].members.voters});
   if (!is_new) {
     return scheduler_.report_violation(
         fmt::format("two_leaders: monitors {} and {} led term {}", record->second.leader, id, term.value));
@@ -75,13 +91,31 @@ void Checker::check_election(MonitorId id, Term term, Position parent) {
   }
 }
 
-void Checker::check_commit(MonitorId id, const ReplicaStatus& status) {
+void Checker::check_promotion(MonitorId id, const MemberSets& previous) {
+  const MonitorSet promoted = monitors_[id].members.voters & ~previous.voters;
+  for (MonitorId machine = 0; promoted.any() && machine < monitors_.size(); ++machine) {
+    // It may have lost its disk since it caught up, but it cannot have caught up without a recovery.
+    if (promoted[machine] && !joined_[machine]) {
+      scheduler_.report_violation(
+          fmt::format("early_promotion: monitor {} votes before it has a log", machine));
+    }
+  }
+}
+
+void Checker::check_commit(MonitorId id, const ReplicaStatus& status, MonitorSet previous_voters) {
   const Position position = find_ancestor(status.last_position, status.commit_index);
   if (contains_position(committed_, position)) return;
   if (status.role != Role::leader || !contains_position(position, committed_)) {
     return scheduler_.report_violation(fmt::format("lost_entry: {} {} commits {}, but the history ends at {}",
                                                    to_string(status.role), id, format_position(position),
                                                    format_position(committed_)));
+  }
+  const MemberSets& members = monitors_[id].members;
+  commit_voters_ = members.voters;
+  previous_commit_voters_ = previous_voters;
+  if (members.index > members_.index && members.index <= position.index) {
+    members_ = members;
+    ++coverage.membership_change_count;
   }
   coverage.commit_count = position.index.value;
   terms_[status.term].committed = committed_ = position;
@@ -107,9 +141,17 @@ void Checker::check_store(MonitorId id, StoreSummary store) {
   }
 }
 
-void Checker::check_recovery(MonitorId id) {
+void Checker::check_recovery(MonitorId id, consensus::Generation generation) {
   MonitorView& monitor = monitors_[id];
   if (std::exchange(monitor.damage, Damage::none) != Damage::none) ++coverage.damaged_recovery_count;
+  const MonitorId monitor_id = id % name_count_;
+  joined_.set(monitor_id);
+  // Of the machines of one monitor, only the one with the highest generation has a current disk.
+  const bool is_highest = generation >= generations_[monitor_id];
+  if (is_highest) generations_[monitor_id] = generation;
+  for (MonitorId machine = monitor_id; machine < monitors_.size(); machine += name_count_) {
+    if ((machine == id) != is_highest) monitors_[machine].damage = Damage::stale;
+  }
   if (contains_position(monitor.status->last_position, monitor.committed_at_start)) return;
   scheduler_.report_violation(fmt::format("voter_behind: monitor {} lacks {}, committed before it started",
                                           id, format_position(monitor.committed_at_start)));
@@ -120,31 +162,36 @@ void Checker::check_recovery(MonitorId id) {
 void Checker::check_majorities() {
   if (terms_.empty()) return;
   const auto& [term, record] = *terms_.rbegin();
-  MonitorId entry_count = 0;
-  MonitorId vote_count = 0;
-  for (MonitorId id = 0; id < monitor_count_; ++id) {
+  MonitorSet lacking_entry;
+  MonitorSet lacking_vote;
+  for (MonitorId id = 0; id < monitors_.size(); ++id) {
+    if (!monitors_[id].is_in_use) continue;
     const std::optional<ReplicaStatus>& status = monitors_[id].status;
-    const bool is_exempt = monitors_[id].damage != Damage::none || !status;
+    const bool is_exempt = get_budget_damage(id % name_count_) != Damage::none || !status;
     const bool has_entry = status && contains_position(status->last_position, committed_);
-    if (is_exempt || has_entry) ++entry_count;
+    if (!is_exempt && !has_entry) lacking_entry.set(id % name_count_);
     if (status && !has_entry && status->last_position >= committed_) {
       scheduler_.report_violation(
           fmt::format("replaceable_entry: monitor {} lacks committed entry {}, but its log ends at {}", id,
                       format_position(committed_), format_position(status->last_position)));
     }
-    if (is_exempt || status->term > term ||
-        (status->term == term &&
-         (status->voted_for == record.leader || status->voted_for == consensus::kAbstained))) {
-      ++vote_count;
+    if (is_exempt || status->term > term) continue;
+    if (status->term < term ||
+        (status->voted_for != record.leader && status->voted_for != consensus::kAbstained)) {
+      lacking_vote.set(id % name_count_);
     }
   }
-  if (2 * entry_count <= monitor_count_) {
-    scheduler_.report_violation(fmt::format("entry_on_minority: {} monitors hold committed entry {}",
-                                            entry_count, format_position(committed_)));
+  const auto has_majority = [](MonitorSet voters, MonitorSet lacking) {
+    return 2 * (voters & ~lacking).count() > voters.count();
+  };
+  if (!has_majority(commit_voters_, lacking_entry) && !has_majority(previous_commit_voters_, lacking_entry)) {
+    scheduler_.report_violation(fmt::format("entry_on_minority: monitors {} lack committed entry {}",
+                                            lacking_entry.to_string(), format_position(committed_)));
   }
-  if (2 * vote_count <= monitor_count_) {
-    scheduler_.report_violation(fmt::format("vote_on_minority: {} monitors remember the election of term {}",
-                                            vote_count, term.value));
+  if (!has_majority(record.voters, lacking_vote)) {
+    scheduler_.report_violation(
+        fmt::format("vote_on_minority: monitors {} do not remember the election of term {}",
+                    lacking_vote.to_string(), term.value));
   }
 }
 

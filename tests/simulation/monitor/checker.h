@@ -21,6 +21,8 @@ struct Coverage {
   std::uint64_t sync_count = 0;
   std::uint64_t read_count = 0;
   std::uint64_t failed_write_count = 0;
+  std::uint64_t membership_change_count = 0;
+  std::uint64_t fenced_count = 0;
 
   Coverage& operator+=(const Coverage& other) {
     commit_count += other.commit_count;
@@ -29,20 +31,38 @@ struct Coverage {
     sync_count += other.sync_count;
     read_count += other.read_count;
     failed_write_count += other.failed_write_count;
+    membership_change_count += other.membership_change_count;
+    fenced_count += other.fenced_count;
     return *this;
   }
 };
 
+// A member list, by monitor ID.
+struct MemberSets {
+  consensus::LogIndex index;
+  MonitorSet all;
+  MonitorSet voters;
+};
+
 class Checker {
  public:
-  Checker(Scheduler& scheduler, MonitorId monitor_count)
-      : scheduler_(scheduler), monitor_count_(monitor_count) {}
+  // Machine `id` runs monitor id % name_count. The first monitor_count monitors form the cluster.
+  Checker(Scheduler& scheduler, MonitorId monitor_count, MonitorId name_count)
+      : scheduler_(scheduler), name_count_(name_count) {
+    members_.all = members_.voters = commit_voters_ = joined_ = (1U << monitor_count) - 1;
+  }
 
   // `damage` is none for a restart on the same disk, which keeps any earlier damage.
   void observe_start(MonitorId id, Damage damage);
-  void observe_step(MonitorId id, const consensus::ReplicaStatus& status, StoreSummary store);
+  void observe_step(MonitorId id, const consensus::ReplicaStatus& status, StoreSummary store,
+                    const MemberSets& members, consensus::Generation generation = {});
+  void observe_retirement(MonitorId id) { monitors_[id].is_in_use = false; }
 
   [[nodiscard]] Damage get_damage(MonitorId id) const { return monitors_[id].damage; }
+  // The damage that monitor `monitor_id` counts against the fault budget. A spare counts once it has
+  // recovered.
+  [[nodiscard]] Damage get_budget_damage(MonitorId monitor_id) const;
+  [[nodiscard]] const MemberSets& get_members() const { return members_; }  // The last committed list.
   [[nodiscard]] consensus::LogIndex get_commit_index() const { return committed_.index; }
 
   Coverage coverage;
@@ -53,25 +73,35 @@ class Checker {
     std::optional<consensus::ReplicaStatus> status;  // The latest of the current or the last run.
     consensus::Position committed_at_start;
     std::optional<consensus::Position> applied;
+    MemberSets members;
+    bool is_in_use = false;
   };
 
   struct TermRecord {
     MonitorId leader = 0;
     consensus::Position parent;     // The leader's last position when it was elected.
     consensus::Position committed;  // The last entry that this leader committed.
+    MonitorSet voters;              // Of its election.
   };
 
   // The position at `index` in the log that ends at `last`. Precondition: index <= last.index.
   [[nodiscard]] consensus::Position find_ancestor(consensus::Position last, consensus::LogIndex index) const;
   [[nodiscard]] bool contains_position(consensus::Position last, consensus::Position position) const;
   void check_election(MonitorId id, consensus::Term term, consensus::Position parent);
-  void check_commit(MonitorId id, const consensus::ReplicaStatus& status);
+  void check_commit(MonitorId id, const consensus::ReplicaStatus& status, MonitorSet previous_voters);
+  void check_promotion(MonitorId id, const MemberSets& previous);
   void check_store(MonitorId id, StoreSummary store);
-  void check_recovery(MonitorId id);
+  void check_recovery(MonitorId id, consensus::Generation generation);
   void check_majorities();
 
   Scheduler& scheduler_;
-  MonitorId monitor_count_;
+  MonitorId name_count_;
+  MemberSets members_;
+  MonitorSet joined_;
+  // A step can both commit and change the list, so either of these may have decided the last commit.
+  MonitorSet commit_voters_;
+  MonitorSet previous_commit_voters_;
+  std::array<consensus::Generation, consensus::kMaxMonitors> generations_{};  // The highest that recovered.
   std::array<MonitorView, consensus::kMaxMonitors> monitors_;
   std::map<consensus::Term, TermRecord> terms_;
   consensus::Position committed_;

@@ -18,58 +18,65 @@ class MonitorCheckerTest : public testing::Test {
   static constexpr Position kCommitted{{1}, {1}};
 
   MonitorCheckerTest() {
-    for (const MonitorId id : {0, 1, 2}) checker.observe_step(id, {.role = Role::follower}, {});
-    checker.observe_step(0, {.role = Role::candidate, .term = {1}, .voted_for = 0}, {});
-    checker.observe_step(1, follower, {});
+    for (const MonitorId id : {0, 1, 2}) {
+      checker.observe_start(id, Damage::none);
+      observe_step(id, {.role = Role::follower}, {});
+    }
+    observe_step(0, {.role = Role::candidate, .term = {1}, .voted_for = 0}, {});
+    observe_step(1, follower, {});
     consensus::ReplicaStatus leader = follower;
     leader.role = Role::leader;
     leader.commit_index = {1};
-    checker.observe_step(0, leader, {kCommitted, 7});
+    observe_step(0, leader, {kCommitted, 7});
     EXPECT_EQ(scheduler.get_violation(), "");
   }
 
+  void observe_step(MonitorId id, const consensus::ReplicaStatus& status, StoreSummary store) {
+    checker.observe_step(id, status, store, checker.get_members());
+  }
+
   Scheduler scheduler{1};
-  Checker checker{scheduler, 3};
+  Checker checker{scheduler, 3, 3};
   consensus::ReplicaStatus follower{
       .role = Role::follower, .term = {1}, .voted_for = 0, .last_position = kCommitted};
 };
 
 TEST_F(MonitorCheckerTest, DetectsTwoLeaders) {
-  checker.observe_step(2, {.role = Role::leader, .term = {1}}, {});
+  observe_step(2, {.role = Role::leader, .term = {1}}, {});
   EXPECT_THAT(scheduler.get_violation(), StartsWith("two_leaders"));
 }
 
 TEST_F(MonitorCheckerTest, DetectsALeaderWithoutACommittedEntry) {
-  checker.observe_step(2, {.role = Role::leader, .term = {2}}, {});
+  observe_step(2, {.role = Role::leader, .term = {2}}, {});
   EXPECT_THAT(scheduler.get_violation(), StartsWith("lost_entry"));
 }
 
 TEST_F(MonitorCheckerTest, DetectsADifferentDigest) {
-  checker.observe_step(1, follower, {kCommitted, 8});
+  observe_step(1, follower, {kCommitted, 8});
   EXPECT_THAT(scheduler.get_violation(), StartsWith("diverged_store"));
 }
 
 TEST_F(MonitorCheckerTest, DetectsAVoterThatDidNotCatchUp) {
   checker.observe_start(1, Damage::empty);
-  checker.observe_step(1, {}, {});
-  checker.observe_step(1, {.role = Role::follower}, {});
+  observe_step(1, {}, {});
+  observe_step(1, {.role = Role::follower}, {});
   EXPECT_THAT(scheduler.get_violation(), StartsWith("voter_behind"));
 }
 
 TEST_F(MonitorCheckerTest, DetectsAForgottenEntryOnAGoodDisk) {
   checker.observe_start(1, Damage::none);
-  checker.observe_step(1, {.term = {1}, .voted_for = 0}, {});
+  observe_step(1, {.term = {1}, .voted_for = 0}, {});
   EXPECT_THAT(scheduler.get_violation(), StartsWith("entry_on_minority"));
 }
 
 TEST_F(MonitorCheckerTest, DetectsAForgottenVoteOnAGoodDisk) {
   checker.observe_start(1, Damage::none);
-  checker.observe_step(1, {.term = {1}, .last_position = kCommitted}, {});
+  observe_step(1, {.term = {1}, .last_position = kCommitted}, {});
   EXPECT_THAT(scheduler.get_violation(), StartsWith("vote_on_minority"));
 }
 
 TEST_F(MonitorCheckerTest, DetectsALaterLogWithoutTheCommittedEntry) {
-  checker.observe_step(2, {.role = Role::follower, .term = {2}, .last_position = {{2}, {1}}}, {});
+  observe_step(2, {.role = Role::follower, .term = {2}, .last_position = {{2}, {1}}}, {});
   EXPECT_THAT(scheduler.get_violation(), StartsWith("replaceable_entry"));
 }
 

@@ -9,6 +9,8 @@ namespace {
 
 using consensus::Role;
 
+MonitorSet select_first(MonitorId count) { return (1U << count) - 1; }
+
 void run_first_task(std::deque<std::function<void()>>& tasks) {
   const std::function<void()> task = std::move(tasks.front());
   tasks.pop_front();
@@ -28,38 +30,82 @@ Cluster::Cluster(std::uint64_t seed, const ClusterSettings& initial_settings, Wo
     : settings(initial_settings),
       scheduler(seed),
       network(scheduler, [this](const Packet& packet) { deliver_packet(packet); }),
-      checker(scheduler, get_monitor_count()),
-      machines_(get_monitor_count()) {
-  for (MonitorId id = 0; id < get_monitor_count(); ++id) {
+      checker(scheduler, settings.monitor_count, get_name_count()),
+      machines_(get_machine_count()) {
+  for (MonitorId id = 0; id < get_machine_count(); ++id) {
     machines_[id].process = workload.create_process(*this, id);
+    if (get_monitor_id(id) < settings.monitor_count) {
+      get_process(id).initialize_disk(
+          make_membership(select_first(settings.is_list_initialized ? settings.monitor_count : 0)));
+    }
     save_disk_image(id);
-    restart_monitor(id);
+    machines_[id].is_in_use = id < get_name_count();
   }
+  for (MonitorId id = 0; id < get_name_count(); ++id)
+    restart_monitor(id, id < settings.monitor_count ? Damage::none : Damage::empty);
 }
 
 Cluster::~Cluster() {
   scheduler.trace = nullptr;
-  for (MonitorId id = 0; id < get_monitor_count(); ++id) kill_monitor(id);
+  for (MonitorId id = 0; id < get_machine_count(); ++id) kill_monitor(id);
 }
 
 consensus::ReplicaStatus Cluster::get_status(MonitorId id) const {
   return machines_[id].process->get_replica().get_status();
 }
 
+consensus::Member Cluster::make_member(MonitorId id, bool is_voter) {
+  return {fmt::format("monitor.{}", id), fmt::format("192.0.2.{}:7100", id + 1), is_voter};
+}
+
+consensus::Membership Cluster::make_membership(MonitorSet ids) {
+  consensus::Membership membership;
+  for (MonitorId id = 0; id < ids.size(); ++id) {
+    if (ids[id]) membership.members[id] = make_member(id);
+  }
+  return membership;
+}
+
+bool Cluster::is_leading(MonitorId id) const {
+  return is_running(id) && !is_foreign(id) && get_status(id).role == Role::leader;
+}
+
 std::optional<MonitorId> Cluster::find_leader() const {
   std::optional<MonitorId> leader;
-  for (MonitorId id = 0; id < get_monitor_count(); ++id) {
-    if (!is_running(id) || get_status(id).role != Role::leader) continue;
+  for (MonitorId id = 0; id < get_machine_count(); ++id) {
+    if (!is_leading(id)) continue;
     if (!leader || get_status(id).term > get_status(*leader).term) leader = id;
   }
   return leader;
 }
 
 bool Cluster::has_converged(consensus::LogIndex index) const {
-  return std::ranges::all_of(machines_, [index](const Machine& machine) {
-    return !machine.is_running || (machine.process->get_store_summary().applied.index >= index &&
-                                   machine.process->get_replica().get_status().role != Role::recovering);
-  });
+  for (MonitorId id = 0; id < get_machine_count(); ++id) {
+    if (!is_running(id) || !checker.get_members().all[get_monitor_id(id)]) continue;
+    if (machines_[id].process->get_store_summary().applied.index < index ||
+        get_status(id).role == Role::recovering || !checker.get_members().voters[get_monitor_id(id)]) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Cluster::send_to_monitor(Packet packet) {
+  for (; packet.recipient < get_machine_count(); packet.recipient += get_name_count()) {
+    if (is_in_use(packet.recipient)) network.send_packet(packet);
+  }
+}
+
+void Cluster::observe_step(MonitorId id) {
+  if (is_foreign(id)) return;
+  const consensus::Replica& replica = get_process(id).get_replica();
+  MemberSets members{.index = replica.get_membership().index};
+  for (const auto& [member_id, member] : replica.get_membership().members) {
+    members.all.set(member_id);
+    members.voters.set(member_id, member.is_voter);
+  }
+  checker.observe_step(id, replica.get_status(), get_process(id).get_store_summary(), members,
+                       replica.get_metadata().generation);
 }
 
 void Cluster::deliver_input(MonitorId id, const std::function<void()>& input) {
@@ -73,9 +119,7 @@ void Cluster::deliver_input(MonitorId id, const std::function<void()>& input) {
 void Cluster::finish_step(MonitorId id) {
   Process& process = get_process(id);
   if (!process.has_failed()) process.flush_output();
-  if (!process.has_failed()) {
-    return checker.observe_step(id, process.get_replica().get_status(), process.get_store_summary());
-  }
+  if (!process.has_failed()) return observe_step(id);
   if (!machines_[id].was_disk_full) {
     scheduler.report_violation(fmt::format("unexpected_stop: monitor {} stopped on a working disk", id));
   }
@@ -104,7 +148,7 @@ void Cluster::run_in_background(MonitorId id, std::size_t lane_number, std::func
     return scheduler.draw_duration(factor * settings.max_disk_latency / 2);
   };
   // A crash can fall before the write, or between the write and the report of it.
-  lane.work_time = std::max(lane.work_time, scheduler.get_time()) + draw_latency();
+  lane.work_time = std::max(lane.work_time, scheduler.get_time()) + lane.delay + draw_latency();
   lane.done_time = std::max(lane.done_time, lane.work_time + draw_latency());
   lane.work.push_back(std::move(work));
   lane.done.push_back(std::move(done));
@@ -145,25 +189,58 @@ void Cluster::restart_monitor(MonitorId id, Damage damage, std::size_t image) {
   Machine& machine = machines_[id];
   if (damage == Damage::empty) machine.process->erase_disk();
   if (damage == Damage::stale) machine.process->restore_disk_image(image);
+  machine.is_foreign &= damage == Damage::none;
+  start_monitor(id, damage);
+}
+
+void Cluster::reboot_machine(MonitorId id) {
+  kill_monitor(id);
+  if (scheduler.trace) scheduler.trace(fmt::format("machine {} reboots", id));
+  get_process(id).write_marker = 0;
+}
+
+void Cluster::start_on_copied_disk(MonitorId id, MonitorId source) {
+  kill_monitor(id);
+  get_process(id).copy_disk_from(get_process(source));
+  machines_[id].is_foreign = false;
+  start_monitor(id, Damage::stale);
+}
+
+void Cluster::start_foreign_monitor(MonitorId id) {
+  kill_monitor(id);
+  if (scheduler.trace) scheduler.trace(fmt::format("machine {} forms a separate cluster", id));
+  get_process(id).initialize_disk(make_membership(MonitorSet().set(get_monitor_id(id))));
+  machines_[id].is_foreign = true;
+  start_monitor(id, Damage::none);
+}
+
+void Cluster::retire_machine(MonitorId id) {
+  kill_monitor(id);
+  if (scheduler.trace) scheduler.trace(fmt::format("machine {} is retired", id));
+  machines_[id].is_in_use = false;
+  checker.observe_retirement(id);
+}
+
+void Cluster::start_monitor(MonitorId id, Damage damage) {
+  Machine& machine = machines_[id];
   if (scheduler.trace) {
     constexpr std::array kDiskNames = {"its own", "an empty", "a stale"};
     scheduler.trace(
         fmt::format("monitor {} starts on {} disk", id, kDiskNames[static_cast<std::size_t>(damage)]));
   }
-  checker.observe_start(id, damage);
-  machine.is_running = true;
+  if (!machine.is_foreign) checker.observe_start(id, damage);
+  machine.is_in_use = machine.is_running = true;
   machine.was_disk_full = machine.is_disk_full;
   machine.process->set_disk_full(machine.is_disk_full);
-  machine.process->start_process();
+  machine.process->start_process(
+      make_membership(has_edited_list(id) ? machine.edited_list : select_first(get_name_count())));
   schedule_tick(id);
-  if (!machine.process->has_failed()) {
-    checker.observe_step(id, get_status(id), machine.process->get_store_summary());
-  }
+  if (!machine.process->has_failed()) observe_step(id);
   finish_step(id);
 }
 
 void Cluster::report_disconnect(MonitorId observer, MonitorId peer) {
-  if (observer == peer) return;
+  if (get_monitor_id(observer) == peer) return;
   deliver_input(observer, [this, observer, peer] { get_process(observer).handle_disconnect(peer); });
 }
 
@@ -183,6 +260,7 @@ void Cluster::set_disk_full(MonitorId id, bool is_full) {
 }
 
 std::size_t Cluster::save_disk_image(MonitorId id) {
+  if (is_foreign(id)) return machines_[id].image_count - 1;
   get_process(id).save_disk_image();
   return machines_[id].image_count++;
 }

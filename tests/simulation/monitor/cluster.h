@@ -1,5 +1,8 @@
 // The simulated machines of one run. Each has a monitor process, background lanes and a disk. Random and
 // scripted runs inject faults through this class, which passes every step to the checker.
+//
+// The first machines run the initial monitors, and the next ones the spares; the index of each is its
+// monitor's ID. The last ones are second machines of the first monitors, and start out of use.
 #pragma once
 
 #include <deque>
@@ -10,7 +13,12 @@
 namespace seqlink::monitor_simulation {
 
 struct ClusterSettings {
-  consensus::Config consensus{.monitor_count = 5};  // The cluster sets `id`.
+  MonitorId monitor_count = 5;
+  MonitorId spare_count = 0;  // They start on empty disks, outside the member list.
+  MonitorId second_machine_count = 0;
+  MonitorId min_voter_count = 0;    // Random runs change the member list if this is set.
+  bool is_list_initialized = true;  // Otherwise the configured lists form the cluster.
+  consensus::Config consensus;      // The processes set `id` and `configured_membership`.
   Duration tick_interval = std::chrono::milliseconds(10);
   Duration max_disk_latency = std::chrono::milliseconds(2);
   int disk_stall_per_mille = 0;  // A stalled task takes up to 50 times longer.
@@ -33,18 +41,30 @@ class Cluster {
   // Called after each packet that a running monitor has handled, if set.
   std::function<void(const Packet&)> observe_delivery;
 
-  [[nodiscard]] MonitorId get_monitor_count() const { return settings.consensus.monitor_count; }
+  [[nodiscard]] MonitorId get_name_count() const { return settings.monitor_count + settings.spare_count; }
+  [[nodiscard]] MonitorId get_machine_count() const {
+    return get_name_count() + settings.second_machine_count;
+  }
+  [[nodiscard]] MonitorId get_monitor_id(MonitorId machine) const { return machine % get_name_count(); }
+  [[nodiscard]] static consensus::Member make_member(MonitorId id, bool is_voter = true);
+  [[nodiscard]] static consensus::Membership make_membership(MonitorSet ids);
+  [[nodiscard]] bool is_in_use(MonitorId id) const { return machines_[id].is_in_use; }
+  [[nodiscard]] bool has_started(MonitorId id) const { return machines_[id].run_number > 0; }
+  [[nodiscard]] bool is_foreign(MonitorId id) const { return machines_[id].is_foreign; }
+  [[nodiscard]] bool is_leading(MonitorId id) const;
   [[nodiscard]] Process& get_process(MonitorId id) { return *machines_[id].process; }
   [[nodiscard]] bool is_running(MonitorId id) const { return machines_[id].is_running; }
   // Precondition: is_running(id).
   [[nodiscard]] consensus::ReplicaStatus get_status(MonitorId id) const;
   // The running leader of the highest term.
   [[nodiscard]] std::optional<MonitorId> find_leader() const;
-  // Whether every running monitor is a voter that has applied `index`.
+  // Whether every running member is a voter that has applied `index`.
   [[nodiscard]] bool has_converged(consensus::LogIndex index) const;
 
   // For processes and workloads. An input is dropped if the monitor is down, and waits while it is paused.
   void deliver_input(MonitorId id, const std::function<void()>& input);
+  // Sends `packet` to each machine in use whose monitor is packet.recipient.
+  void send_to_monitor(Packet packet);
   void run_in_background(MonitorId id, std::size_t lane, std::function<void()> work,
                          std::function<void()> done);
 
@@ -52,9 +72,22 @@ class Cluster {
   void kill_monitor(MonitorId id);
   // Kills the monitor first. `image` selects the disk for Damage::stale.
   void restart_monitor(MonitorId id, Damage damage = Damage::none, std::size_t image = 0);
+  // Kills the monitor, and clears its write marker.
+  void reboot_machine(MonitorId id);
+  // The monitors that the configuration file lists at later starts. None means the correct list.
+  void edit_configured_list(MonitorId id, MonitorSet ids) { machines_[id].edited_list = ids; }
+  [[nodiscard]] bool has_edited_list(MonitorId id) const { return machines_[id].edited_list.any(); }
+  void start_on_copied_disk(MonitorId id, MonitorId source);
+  // Starts a separate cluster of one under the same cluster ID and name. The checker ignores it.
+  void start_foreign_monitor(MonitorId id);
+  // Kills the monitor, and takes the machine out of use until its next start.
+  void retire_machine(MonitorId id);
   void report_disconnect(MonitorId observer, MonitorId peer);
   void pause_monitor(MonitorId id) { machines_[id].is_paused = true; }
   void resume_monitor(MonitorId id);
+  void set_lane_delay(MonitorId id, std::size_t lane, Duration delay) {
+    machines_[id].lanes.at(lane).delay = delay;
+  }
   void set_disk_full(MonitorId id, bool is_full);
   // Returns the image's number. Image 0 is the disk from `cluster init`.
   std::size_t save_disk_image(MonitorId id);
@@ -66,10 +99,14 @@ class Cluster {
     std::deque<std::function<void()>> done;
     TimePoint work_time;  // Of the last task.
     TimePoint done_time;
+    Duration delay{};  // Added to each task.
   };
 
   struct Machine {
     std::unique_ptr<Process> process;
+    bool is_in_use = false;
+    bool is_foreign = false;
+    MonitorSet edited_list;
     bool is_running = false;
     bool is_paused = false;
     bool was_disk_full = false;  // In the current run.
@@ -80,6 +117,8 @@ class Cluster {
     std::deque<std::function<void()>> paused_inputs;
   };
 
+  void start_monitor(MonitorId id, Damage damage);
+  void observe_step(MonitorId id);
   void deliver_packet(const Packet& packet);
   void schedule_tick(MonitorId id);
   void finish_step(MonitorId id);

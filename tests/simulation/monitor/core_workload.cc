@@ -15,23 +15,31 @@ using consensus::LogIndex;
 
 enum Lane : std::uint8_t { log_lane, store_lane };
 
+struct CoreStore {
+  StoreSummary summary;
+  std::string membership;  // The last applied membership entry.
+
+  [[nodiscard]] consensus::AppliedState get_applied_state() const {
+    return {summary.applied, consensus::decode_membership(membership)};
+  }
+};
+
 struct CoreDisk {
   consensus::MemoryLog log;
-  StoreSummary store;
+  CoreStore store;
 };
 
 class CoreProcess final : public Process {
  public:
-  CoreProcess(Cluster& cluster, MonitorId id) : cluster_(cluster), id_(id) {
-    disk_.log.metadata.is_initialized = true;
-  }
+  CoreProcess(Cluster& cluster, MonitorId id) : cluster_(cluster), id_(id) {}
 
-  void start_process() override {
+  void start_process(const consensus::Membership& configured) override {
     consensus::Config config = cluster_.settings.consensus;
-    config.id = id_;
+    config.id = cluster_.get_monitor_id(id_);
+    config.configured_membership = configured;
     store_ = disk_.store;
     auto replica = consensus::Replica::create(
-        config, disk_.log.metadata, store_.applied, disk_.log,
+        config, disk_.log.metadata, store_.get_applied_state(), write_marker, disk_.log,
         [this] { return cluster_.scheduler.draw_random(); }, get_time());
     if (!replica) return cluster_.scheduler.report_violation("failed_start: " + replica.error().message);
     replica_ = std::move(*replica);
@@ -48,18 +56,26 @@ class CoreProcess final : public Process {
   void save_disk_image() override { images_.push_back(disk_); }
   void restore_disk_image(std::size_t number) override { disk_ = images_.at(number); }
   void erase_disk() override { disk_ = {}; }
+  void initialize_disk(const consensus::Membership& membership) override {
+    disk_ = {};
+    disk_.log.metadata = {.is_initialized = true, .initial_membership = membership};
+  }
+  void copy_disk_from(Process& source) override { disk_ = static_cast<CoreProcess&>(source).disk_; }
   void set_disk_full(bool is_full) override { is_disk_full_ = is_full; }
 
   void handle_packet(const Packet& packet) override {
     if (packet.kind == kSyncRequestKind) {
-      if (!replica_->can_provide_copy()) return;
-      return cluster_.network.send_packet(
-          {id_, packet.sender, kSyncChunkKind, {.header = MessageHeader::copy_from(store_)}});
+      if (!replica_->can_provide_copy() || cluster_.is_foreign(id_)) return;
+      return cluster_.network.send_packet({id_,
+                                           packet.sender,
+                                           kSyncChunkKind,
+                                           {.payload = Payload::copy_from(store_.membership),
+                                            .header = MessageHeader::copy_from(store_.summary)}});
     }
-    if (packet.kind == kSyncChunkKind) return install_store(packet.message.header);
+    if (packet.kind == kSyncChunkKind) return install_store(packet.message);
     const auto message = consensus::decode_message(packet.message.payload);
     if (!message) return cluster_.scheduler.report_violation("malformed_message: " + message.error().message);
-    replica_->handle_message(packet.sender, *message, get_time());
+    replica_->handle_message(cluster_.get_monitor_id(packet.sender), *message, get_time());
   }
 
   void handle_tick() override {
@@ -69,23 +85,33 @@ class CoreProcess final : public Process {
 
   void handle_disconnect(MonitorId peer) override { replica_->handle_disconnect(peer, get_time()); }
 
+  void change_membership(MonitorId id, bool is_added) override {
+    if (id == cluster_.get_monitor_id(id_))
+      return replica_->resign_leadership(cluster_.scheduler.draw_below(cluster_.get_name_count()));
+    consensus::Membership membership = replica_->get_membership();
+    membership.members.erase(id);
+    if (is_added) membership.members[id] = Cluster::make_member(id, false);
+    std::ignore = replica_->propose_membership(membership);
+  }
+
   void flush_output() override {
     auto ready = replica_->take_ready(get_time());
     if (!ready) return cluster_.scheduler.report_violation("failed_read: " + ready.error().message);
+    write_marker = ready->write_marker.value_or(write_marker);
     for (const auto& [recipient, message] : ready->messages) {
-      cluster_.network.send_packet({id_, recipient, get_kind(message.type), {encode_message(message)}});
+      cluster_.send_to_monitor({id_, recipient, get_kind(message.type), {encode_message(message)}});
     }
     if (ready->write) write_log(std::move(*ready->write));
     if (!ready->committed_entries.empty()) apply_entries(std::move(ready->committed_entries));
     if (ready->confirmed_reads) check_reads(*ready->confirmed_reads);
     if (ready->sync_request) {
       sync_ = {ready->sync_request->minimum_index, get_time() + cluster_.settings.consensus.copy_timeout};
-      cluster_.network.send_packet({id_, ready->sync_request->provider, kSyncRequestKind, {}});
+      cluster_.send_to_monitor({id_, ready->sync_request->provider, kSyncRequestKind, {}});
     }
   }
 
   [[nodiscard]] const consensus::Replica& get_replica() const override { return *replica_; }
-  [[nodiscard]] StoreSummary get_store_summary() const override { return store_; }
+  [[nodiscard]] StoreSummary get_store_summary() const override { return store_.summary; }
 
   void propose_value(std::uint64_t value) {
     // A refusal, by a follower or under backpressure, has no effect to check.
@@ -131,8 +157,9 @@ class CoreProcess final : public Process {
         id_, store_lane,
         [this, should_flush, entries = std::move(entries)] {
           for (const consensus::Entry& entry : entries) {
-            store_ = {entry.get_position(),
-                      std::rotl(store_.digest, 1) + std::hash<std::string_view>()(entry.data.get_text())};
+            if (is_membership_entry(entry)) store_.membership = entry.data.get_text();
+            store_.summary = {entry.get_position(), std::rotl(store_.summary.digest, 1) +
+                                                        std::hash<std::string_view>()(entry.data.get_text())};
           }
           if (should_flush) disk_.store = store_;
         },
@@ -153,20 +180,23 @@ class CoreProcess final : public Process {
     }
   }
 
-  void install_store(const MessageHeader& header) {
-    StoreSummary store;
-    if (sync_ && header.copy_to(store) && store.applied.index >= sync_->minimum_index) end_sync(true, store);
+  void install_store(const Message& message) {
+    CoreStore store{.membership = std::string(message.payload.get_text())};
+    if (sync_ && message.header.copy_to(store.summary) &&
+        store.summary.applied.index >= sync_->minimum_index) {
+      end_sync(true, store);
+    }
   }
 
   // Runs on the store's lane, so that it follows every entry that is being applied.
-  void end_sync(bool has_store, StoreSummary store) {
+  void end_sync(bool has_store, const CoreStore& store) {
     sync_.reset();
     cluster_.run_in_background(
         id_, store_lane,
         [this, has_store, store] {
           if (has_store) disk_.store = store_ = store;
         },
-        [this] { replica_->finish_sync(store_.applied, get_time()); });
+        [this] { replica_->finish_sync(store_.get_applied_state(), get_time()); });
   }
 
   Cluster& cluster_;
@@ -177,7 +207,7 @@ class CoreProcess final : public Process {
 
   std::unique_ptr<consensus::Replica> replica_;
   bool has_write_failed_ = false;
-  StoreSummary store_;
+  CoreStore store_;
   std::deque<Read> reads_;
   std::optional<Sync> sync_;
 };
@@ -193,8 +223,8 @@ class CoreWorkload final : public Workload {
   // Every leader gets the operation, so that deposed leaders have work too.
   void submit_operation(Cluster& cluster) override {
     const bool is_read = cluster.scheduler.draw_chance(300);
-    for (MonitorId id = 0; id < cluster.get_monitor_count(); ++id) {
-      if (!cluster.is_running(id) || cluster.get_status(id).role != consensus::Role::leader) continue;
+    for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
+      if (!cluster.is_leading(id)) continue;
       cluster.deliver_input(id, [this, id, is_read] {
         is_read ? processes_[id]->request_read() : processes_[id]->propose_value(++last_value_);
       });

@@ -17,10 +17,19 @@ class FaultInjector {
   void run_lost_reply_sequence();
   // Returns whether the availability rule promises progress. Some monitors stay down if it allows that.
   bool end_faults();
+  // A monitor that learns of a later claim to its name counts as restarted, which can end that promise.
+  [[nodiscard]] bool is_progress_expected() const { return is_progress_expected(down_); }
 
  private:
   [[nodiscard]] bool is_voter(MonitorId id) const;
   [[nodiscard]] bool is_progress_expected(MonitorSet down) const;
+  // The machines in use whose monitors vote in the last committed list.
+  [[nodiscard]] MonitorSet get_voting_machines() const;
+  [[nodiscard]] bool is_within_budget(MonitorId id, Damage damage) const;
+  // Undoes the operator's errors, and starts the monitors that are down or fenced.
+  void repair_machines();
+  void restart_fenced_monitors();
+  [[nodiscard]] MonitorId find_next_voter(MonitorId id) const;
   // Uses the monitor's own disk if `damage` would exceed the fault budget.
   void restart_within_budget(MonitorId id, Damage damage);
   void restart_within_budget(MonitorId id);
@@ -43,11 +52,23 @@ class FaultInjector {
   void lose_vote(MonitorId leader, MonitorId replier);
   void collect_stale_probe_replies(MonitorId leader);
 
+  // The operator's actions (operator_faults.cc).
+  void inject_operator_action();
+  void change_membership();
+  void start_duplicate(MonitorId source, MonitorId target);
+  void resolve_duplicate(MonitorId second);
+  void replace_running_monitor();
+  void propose_competing_lists(MonitorId leader);
+
   Cluster& cluster_;
   Scheduler& random_;
   Workload& workload_;
-  MonitorId monitor_count_ = cluster_.get_monitor_count();
-  MonitorId tolerated_count_ = (monitor_count_ - 1) / 2;
+  MonitorId machine_count_ = cluster_.get_machine_count();
+  MonitorId name_count_ = cluster_.get_name_count();
+  bool has_fixed_members_ = cluster_.settings.min_voter_count == 0;
+  // The budget must hold for the smallest list of the run.
+  MonitorId tolerated_count_ =
+      ((has_fixed_members_ ? name_count_ : cluster_.settings.min_voter_count) - 1) / 2;
   MonitorId damaged_limit_ = tolerated_count_;
   MonitorId stale_limit_ = std::min(tolerated_count_, cluster_.settings.consensus.max_stale_disks);
   // Each run draws its own rates, per mille of phases, so that seeds stress different interleavings.
@@ -57,9 +78,14 @@ class FaultInjector {
   int drop_rate_ = random_.draw_choice({30, 150, 600});
   int heal_rate_ = random_.draw_choice({30, 150, 400});
   int disconnect_rate_ = random_.draw_choice({100, 500, 900});
+  int reboot_rate_ = random_.draw_choice({0, 300, 800});
+  int edit_rate_ = random_.draw_choice({0, 100, 400});
+  int membership_rate_ = has_fixed_members_ ? 0 : random_.draw_choice({300, 600, 1000});
+  int duplicate_rate_ = random_.draw_choice({50, 150, 300});
   int operation_count_ = random_.draw_choice({2, 6, 20});
   std::optional<Packet> trigger_;  // The packet that ended the last phase.
   MonitorSet full_disks_;
+  MonitorSet down_;  // Since end_faults.
   bool has_ended_ = false;
 };
 

@@ -28,8 +28,10 @@ int main(int argc, char** argv) {
     total += result.coverage;
     return result.violation;
   });
-  fmt::print("commits={} elections={} damaged_recoveries={} syncs={} reads={} failed_writes={}\n",
-             total.commit_count, total.election_count, total.damaged_recovery_count, total.sync_count,
-             total.read_count, total.failed_write_count);
+  fmt::print(
+      "commits={} elections={} damaged_recoveries={} syncs={} reads={} failed_writes={} "
+      "membership_changes={} fenced_processes={}\n",
+      total.commit_count, total.election_count, total.damaged_recovery_count, total.sync_count,
+      total.read_count, total.failed_write_count, total.membership_change_count, total.fenced_count);
   return exit_status;
 }

@@ -35,6 +35,11 @@ void Network::send_packet(Packet packet) {
 
 void Network::schedule_arrival(Packet packet) {
   TimePoint time = scheduler_.get_time() + scheduler_.draw_duration(conditions.max_latency);
+  for (const MonitorId id : {packet.sender, packet.recipient}) {
+    time += ports[id].delay;
+    if (packet.message.payload.size() > ports[id].max_packet_bytes)
+      set_link(packet.sender, packet.recipient, false);
+  }
   if (scheduler_.draw_chance(conditions.reorder_per_mille)) {
     time += scheduler_.draw_duration(20 * conditions.max_latency);
   } else {

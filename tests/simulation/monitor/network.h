@@ -17,14 +17,14 @@ using MonitorSet = std::bitset<consensus::kMaxMonitors>;
 // A consensus::MessageType, or one of the constants below.
 using PacketKind = std::uint8_t;
 constexpr PacketKind get_kind(consensus::MessageType type) { return static_cast<PacketKind>(type); }
-inline constexpr PacketKind kSyncRequestKind = get_kind(consensus::MessageType::append_reply) + 1;
+inline constexpr PacketKind kSyncRequestKind = get_kind(consensus::MessageType::resign) + 1;
 inline constexpr PacketKind kSyncManifestKind = kSyncRequestKind + 1;
 inline constexpr PacketKind kSyncChunkKind = kSyncRequestKind + 2;
 inline constexpr PacketKind kOtherKind = kSyncRequestKind + 3;
 using KindSet = std::bitset<kOtherKind + 1>;
 
 struct Packet {
-  MonitorId sender = 0;
+  MonitorId sender = 0;  // Both are indexes of machines.
   MonitorId recipient = 0;
   PacketKind kind = kOtherKind;
   Message message;
@@ -35,6 +35,13 @@ struct NetworkConditions {
   int loss_per_mille = 0;
   int reorder_per_mille = 0;
   int duplicate_per_mille = 0;  // The duplicate is held.
+};
+
+// Applies to everything that one machine sends and receives.
+struct PortConditions {
+  Duration delay{};
+  // A larger packet closes its link, as it would stall a TCP connection.
+  std::size_t max_packet_bytes = SIZE_MAX;
 };
 
 class Network {
@@ -58,6 +65,7 @@ class Network {
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
 
   NetworkConditions conditions;
+  std::array<PortConditions, consensus::kMaxMonitors> ports;
   KindSet held_kinds;
 
  private:

@@ -39,17 +39,42 @@ std::uint64_t get_transfer_id(const Message& message) {
 
 NodeProcess::NodeProcess(Cluster& cluster, MonitorId id, History& history, ClientReceiver receive_as_client)
     : cluster_(cluster), id_(id), history_(history), receive_as_client_(std::move(receive_as_client)) {
-  for (MonitorId member = 0; member < cluster.get_monitor_count(); ++member) {
-    names_.push_back(fmt::format("monitor.{}", member));
+  for (MonitorId member = 0; member < cluster.get_machine_count(); ++member) {
+    names_.push_back(Cluster::make_member(cluster.get_monitor_id(member)).name);
   }
-  SEQLINK_ASSERT(monitor::initialize_disk(disk_, {kClusterId, names_[id]}).has_value());
 }
 
-void NodeProcess::start_process() {
+void NodeProcess::initialize_disk(const consensus::Membership& membership) {
+  erase_disk();
+  SEQLINK_ASSERT(monitor::initialize_disk(disk_, {kClusterId, names_[id_]}, membership).has_value());
+}
+
+void NodeProcess::submit_membership_request(const client::proto::MembershipRequest& request) {
+  client::proto::Request envelope;
+  envelope.set_client_id(std::string(client::kClientIdBytes, 'm'));
+  envelope.set_request_number(1);
+  envelope.set_first_pending_number(1);
+  envelope.set_membership(request.SerializeAsString());
+  node_->handle_client_message("admin.membership",
+                               client::encode_message(client::MessageType::request, envelope));
+}
+
+void NodeProcess::change_membership(MonitorId id, bool is_added) {
+  client::proto::MembershipRequest request;
+  request.set_operation(is_added ? client::proto::MembershipRequest::ADD
+                                 : client::proto::MembershipRequest::REMOVE);
+  request.set_name(names_[id]);
+  request.set_address(Cluster::make_member(id).address);
+  submit_membership_request(request);
+}
+
+void NodeProcess::start_process(const consensus::Membership& configured) {
+  std::map<std::string, std::string> addresses;
+  for (const auto& [id, member] : configured.members) addresses[member.name] = member.address;
   const ClusterSettings& settings = cluster_.settings;
   const monitor::NodeConfig config{.cluster_id = kClusterId,
                                    .name = names_[id_],
-                                   .monitor_names = names_,
+                                   .monitor_addresses = addresses,
                                    .consensus = settings.consensus,
                                    .sync = {.chunk_bytes = settings.sync_chunk_bytes,
                                             .window_chunks = settings.sync_window_chunks,
@@ -96,7 +121,7 @@ void NodeProcess::send_to_monitor(const std::string& monitor_name, Message messa
         fmt::format("incomplete_provider: monitor {} started a transfer to {}", id_, monitor_name));
   }
   const auto recipient = static_cast<MonitorId>(std::ranges::find(names_, monitor_name) - names_.begin());
-  cluster_.network.send_packet({id_, recipient, kind, std::move(message)});
+  cluster_.send_to_monitor({id_, recipient, kind, std::move(message)});
 }
 
 void NodeProcess::flush_output() {
@@ -111,6 +136,7 @@ StoreSummary NodeProcess::get_store_summary() const {
 }
 
 void NodeProcess::sample_store() {
+  if (cluster_.is_foreign(id_)) return;
   const auto snapshot = node_->get_store()->create_snapshot();
   const monitor::StoreState state = monitor::read_store_state(*snapshot).value();
   if (monitor::compute_digest(*snapshot).value() != state.digest) {

@@ -17,16 +17,23 @@ class NodeProcess final : public Process, monitor::Environment {
 
   NodeProcess(Cluster& cluster, MonitorId id, History& history, ClientReceiver receive_as_client);
 
-  void start_process() override;
+  void start_process(const consensus::Membership& configured) override;
   void kill_process() override;
-  [[nodiscard]] bool has_failed() const override { return !node_ || node_->is_stopped(); }
+  [[nodiscard]] bool has_failed() const override {
+    return !node_ || (node_->is_stopped() && !get_replica().get_status().is_fenced);
+  }
   void save_disk_image() override { images_.push_back(disk_.get_durable_image()); }
   void restore_disk_image(std::size_t number) override { disk_ = monitor::MemoryDisk(images_.at(number)); }
   void erase_disk() override { disk_ = monitor::MemoryDisk(); }
+  void initialize_disk(const consensus::Membership& membership) override;
+  void copy_disk_from(Process& source) override {
+    disk_ = monitor::MemoryDisk(static_cast<NodeProcess&>(source).disk_.get_durable_image());
+  }
   void set_disk_full(bool is_full) override { disk_.set_full(is_full); }
   void handle_packet(const Packet& packet) override;
   void handle_tick() override { node_->handle_tick(); }
   void handle_disconnect(MonitorId peer) override { node_->handle_monitor_disconnect(names_[peer]); }
+  void change_membership(MonitorId id, bool is_added) override;
   void flush_output() override;
   [[nodiscard]] const consensus::Replica& get_replica() const override { return node_->get_replica(); }
   [[nodiscard]] StoreSummary get_store_summary() const override;
@@ -37,6 +44,8 @@ class NodeProcess final : public Process, monitor::Environment {
   [[nodiscard]] bool is_complete() const;
   // Acts as if `requester` had asked for any store.
   void request_transfer(MonitorId requester);
+  // Sends `request` as an administrator. The response goes to the ClientReceiver.
+  void submit_membership_request(const client::proto::MembershipRequest& request);
   // Adds the live store to the history. Also done after each start and each sync.
   void sample_store();
 
@@ -44,6 +53,11 @@ class NodeProcess final : public Process, monitor::Environment {
   TimePoint get_time() override { return cluster_.scheduler.get_time(); }
   std::uint64_t draw_random() override { return cluster_.scheduler.draw_random(); }
   Incarnation get_incarnation() override { return incarnation_; }
+  std::uint64_t load_write_marker() override { return write_marker; }
+  Result<void> store_write_marker(std::uint64_t marker) override {
+    write_marker = marker;
+    return {};
+  }
   void send_to_monitor(const std::string& monitor_name, Message message) override;
   void send_to_client(const std::string& client_name, Message message) override {
     receive_as_client_(client_name, message);
@@ -66,7 +80,7 @@ class NodeProcess final : public Process, monitor::Environment {
   MonitorId id_;
   History& history_;
   ClientReceiver receive_as_client_;
-  std::vector<std::string> names_;
+  std::vector<std::string> names_;  // Of each machine's monitor.
   monitor::MemoryDisk disk_;
   std::vector<monitor::MemoryDiskImage> images_;
   Incarnation incarnation_;

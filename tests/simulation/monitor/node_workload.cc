@@ -40,10 +40,10 @@ std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorI
 // A deposed leader is as likely a recipient as the current one.
 void NodeWorkload::send_to_any_leader(Cluster& cluster, const std::string& client_name,
                                       const Message& message) {
-  const MonitorId first = cluster.scheduler.draw_below(cluster.get_monitor_count());
-  for (MonitorId offset = 0; offset < cluster.get_monitor_count(); ++offset) {
-    const MonitorId id = (first + offset) % cluster.get_monitor_count();
-    if (!cluster.is_running(id) || cluster.get_status(id).role != consensus::Role::leader) continue;
+  const MonitorId first = cluster.scheduler.draw_below(cluster.get_machine_count());
+  for (MonitorId offset = 0; offset < cluster.get_machine_count(); ++offset) {
+    const MonitorId id = (first + offset) % cluster.get_machine_count();
+    if (!cluster.is_leading(id)) continue;
     return cluster.deliver_input(id, [this, id, client_name, message] {
       processes_[id]->get_node().handle_client_message(client_name, message);
     });
@@ -84,7 +84,7 @@ void NodeWorkload::expire_retry_record(Cluster& cluster, std::size_t index) {
   const Payload command = monitor::encode_command(
       monitor::CommandKind::expire, monitor::encode_integer(history_.operations[index].response->index()) +
                                         make_suspended_client_id(index));
-  for (MonitorId id = 0; id < cluster.get_monitor_count(); ++id) {
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
     if (!cluster.is_running(id)) continue;
     cluster.deliver_input(id, [this, id, command] {
       std::ignore =
@@ -162,9 +162,9 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
   Scheduler& random = cluster.scheduler;
   retry_requests(cluster);
   // F3: a sync request that goes straight to a monitor that is catching up.
-  const MonitorId id = random.draw_below(cluster.get_monitor_count());
+  const MonitorId id = random.draw_below(cluster.get_machine_count());
   if (cluster.is_running(id) && !processes_[id]->is_complete()) {
-    const MonitorId requester = (id + 1) % cluster.get_monitor_count();
+    const MonitorId requester = (id + 1) % cluster.get_name_count();
     cluster.deliver_input(id, [this, id, requester] { processes_[id]->request_transfer(requester); });
   }
   if (send_times_.size() >= kMaxUnansweredCount) return;
@@ -211,8 +211,8 @@ void NodeWorkload::verify_history(Cluster& cluster) {
     return scheduler.report_violation("no_progress: the stores did not converge");
   }
   std::set<MapEpoch> epochs;
-  for (MonitorId id = 0; id < cluster.get_monitor_count(); ++id) {
-    if (!cluster.is_running(id)) continue;
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
+    if (!cluster.is_running(id) || !cluster.checker.get_members().all[cluster.get_monitor_id(id)]) continue;
     processes_[id]->sample_store();
     epochs.insert(processes_[id]->get_node().get_map_summary().epoch);
   }

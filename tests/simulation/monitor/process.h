@@ -15,32 +15,39 @@ struct StoreSummary {
   std::uint64_t digest = 0;
 };
 
-// One monitor's disk and, while it runs, its process. The disk starts as `cluster init` leaves it.
+// One monitor's disk and, while it runs, its process. The disk starts empty.
 class Process {
  public:
   virtual ~Process() = default;
 
-  virtual void start_process() = 0;
+  virtual void start_process(const consensus::Membership& configured) = 0;
   // Drops unsynced writes.
   virtual void kill_process() = 0;
   // Whether the process has stopped itself, as it must after a failed write.
   [[nodiscard]] virtual bool has_failed() const = 0;
 
-  // Images are numbered from 0. The two functions that replace the disk need a killed process.
+  // Images are numbered from 0. The functions that replace the disk need a killed process.
   virtual void save_disk_image() = 0;
   virtual void restore_disk_image(std::size_t number) = 0;
   virtual void erase_disk() = 0;
+  // `membership` may be empty, as on a disk of release 0.1.0.
+  virtual void initialize_disk(const consensus::Membership& membership) = 0;
+  virtual void copy_disk_from(Process& source) = 0;
   virtual void set_disk_full(bool is_full) = 0;
 
   virtual void handle_packet(const Packet& packet) = 0;
   virtual void handle_tick() = 0;
   virtual void handle_disconnect(MonitorId peer) = 0;
+  // The operator adds or removes monitor `id`. A refusal has no effect.
+  virtual void change_membership(MonitorId id, bool is_added) = 0;
   // Ends a batch of inputs.
   virtual void flush_output() = 0;
 
   // Precondition for both: the process runs and has not failed.
   [[nodiscard]] virtual const consensus::Replica& get_replica() const = 0;
   [[nodiscard]] virtual StoreSummary get_store_summary() const = 0;
+
+  std::uint64_t write_marker = 0;  // Outlives the process. A reboot clears it.
 };
 
 class Workload {

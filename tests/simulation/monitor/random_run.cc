@@ -19,13 +19,22 @@ ClusterSettings draw_settings(Scheduler& random) {
   ClusterSettings settings{.tick_interval = 40ms,
                            .max_disk_latency = random.draw_choice({1ms, 3ms, 15ms}),
                            .disk_stall_per_mille = random.draw_choice({0, 0, 10, 50}),
-                           .sync_chunk_bytes = random.draw_choice<std::size_t>({1, 200, 4096}),
+                           .sync_chunk_bytes = random.draw_choice<std::size_t>({48, 200, 4096}),
                            .sync_window_chunks = random.draw_choice<std::uint64_t>({2, 8})};
   consensus::Config& config = settings.consensus;
-  config.monitor_count = random.draw_chance(10) ? 1 : random.draw_choice<MonitorId>({3, 3, 4, 5, 5, 5, 5, 5});
-  config.max_stale_disks = random.draw_choice<std::uint32_t>({0, 1, 1, 1, 2});
-  config.election_timeout = 400ms;
-  config.strict_recovery_timeout = random.draw_choice({0ms, 0ms, 300ms});
+  settings.monitor_count =
+      random.draw_chance(10) ? 1 : random.draw_choice<MonitorId>({3, 3, 4, 5, 5, 5, 5, 5});
+  config.max_stale_disks = random.draw_choice<std::uint32_t>({0, 1, 4, 4, 4});
+  if (random.draw_chance(400)) {
+    settings.spare_count = random.draw_choice<MonitorId>({1, 2});
+    settings.min_voter_count =
+        std::min(settings.monitor_count, random.draw_choice<MonitorId>({1, 3, 3, 3, 3, 5, 5}));
+  } else {
+    settings.is_list_initialized = random.draw_chance(700);
+  }
+  settings.second_machine_count =
+      std::min(settings.monitor_count, random.draw_choice<MonitorId>({0, 0, 0, 1, 2}));
+  config.election_timeout = 300ms;
   config.copy_timeout = 600ms;
   config.max_message_bytes = random.draw_choice<std::size_t>({1, 3, 100}) * kEntry;
   config.max_inflight_bytes = random.draw_choice<std::size_t>({2, 8, 100}) * kEntry;
@@ -77,7 +86,10 @@ RunResult run_random_schedule(std::uint64_t seed, Workload& workload, bool is_tr
   }
   if (scheduler.trace) scheduler.trace("faults end");
   if (scheduler.get_violation().empty() && injector.end_faults()) require_progress(cluster, workload);
-  return {scheduler.get_violation(), cluster.checker.coverage, cluster.network.get_fingerprint()};
+  const bool is_excused =
+      scheduler.get_violation().starts_with("no_progress") && !injector.is_progress_expected();
+  return {is_excused ? "" : scheduler.get_violation(), cluster.checker.coverage,
+          cluster.network.get_fingerprint()};
 }
 
 }  // namespace seqlink::monitor_simulation

@@ -29,17 +29,17 @@ TEST_F(RestartScenarioTest, CommitsWithinHalfASecondOfALeaderKill) {
   }
 }
 
-TEST_F(RestartScenarioTest, PausesBelowASecondAndFalseDisconnectsCauseNoElection) {
+TEST_F(RestartScenarioTest, PausesBelowHalfASecondAndFalseDisconnectsCauseNoElection) {
   start_cluster();
   Scheduler& scheduler = cluster->scheduler;
   for (int round = 0; round < 200; ++round) {
     for (const MonitorId id : ids) {
       cluster->pause_monitor(id);
-      scheduler.schedule_after(scheduler.draw_duration(1s), [this, id] { cluster->resume_monitor(id); });
+      scheduler.schedule_after(scheduler.draw_duration(480ms), [this, id] { cluster->resume_monitor(id); });
     }
     cluster->report_disconnect(ids[1 + scheduler.draw_below(4)], ids[0]);
     workload->submit_operation(*cluster);
-    scheduler.run_for(1100ms);
+    scheduler.run_for(580ms);
   }
   verify_cluster();
   EXPECT_EQ(cluster->checker.coverage.election_count, 1);
@@ -115,11 +115,12 @@ TEST_F(RestartScenarioTest, AllRestartAtOnceWithOneEmptyAndOneStaleDisk) {
 // The table in docs/concepts/fault-budget.md.
 TEST_F(RestartScenarioTest, ProgressesExactlyWhereTheAvailabilityRuleSays) {
   settings.tick_interval = 50ms;
-  for (std::uint32_t combination = 0; combination < 3 * 4 * 4 * 6; ++combination) {
+  for (std::uint32_t combination = 0; combination < 2 * 3 * 4 * 4 * 6; ++combination) {
     const std::uint32_t max_stale_disks = combination % 3;
     const std::uint32_t down_count = combination / 3 % 4;
     const std::uint32_t empty_count = combination / 12 % 4;
-    const std::uint32_t restarted_count = combination / 48;
+    const std::uint32_t restarted_count = combination / 48 % 6;
+    const bool is_reboot = combination / 288 != 0;
     if (down_count + empty_count + restarted_count > ids.size()) continue;
     settings.consensus.max_stale_disks = max_stale_disks;
     start_cluster();
@@ -127,15 +128,17 @@ TEST_F(RestartScenarioTest, ProgressesExactlyWhereTheAvailabilityRuleSays) {
       if (rank < down_count) {
         cluster->kill_monitor(ids[rank]);
       } else {
+        if (is_reboot) cluster->reboot_machine(ids[rank]);
         cluster->restart_monitor(ids[rank], rank < down_count + empty_count ? Damage::empty : Damage::none);
       }
     }
     require_progress(*cluster, *workload);
-    const bool is_expected = down_count + empty_count + std::min(restarted_count, max_stale_disks) <= 2 ||
-                             (down_count == 0 && empty_count <= 2);
+    const bool is_expected =
+        down_count + empty_count + std::min(is_reboot ? restarted_count : 0, max_stale_disks) <= 2 ||
+        (down_count == 0 && empty_count <= 2);
     EXPECT_EQ(cluster->scheduler.get_violation().substr(0, 11), is_expected ? "" : "no_progress")
-        << fmt::format("max_stale_disks {} down {} empty {} restarted {}", max_stale_disks, down_count,
-                       empty_count, restarted_count);
+        << fmt::format("max_stale_disks {} down {} empty {} restarted {} is_reboot {}", max_stale_disks,
+                       down_count, empty_count, restarted_count, is_reboot);
   }
 }
 

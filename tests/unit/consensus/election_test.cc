@@ -60,9 +60,10 @@ TEST_F(ElectionTest, AdvertisesOnlyADurableLog) {
   is_disk_stalled = true;
   receive_append(1, 1, {}, {1, 1});
   advance_time(2 * config.election_timeout);
-  ASSERT_EQ(get_status().role, Role::pre_candidate);
+  ASSERT_EQ(get_status().leader, std::nullopt);
   EXPECT_THAT(sent, IsEmpty());
   resume_disk();
+  while (get_status().role != Role::pre_candidate) advance_time(10ms);
   EXPECT_EQ(get_last_sent(2, MessageType::pre_vote).position, make_position(1, 2));
 }
 
@@ -86,7 +87,7 @@ TEST_F(ElectionTest, Rule2DiscardsRoundsWhenTheTermChanges) {
 }
 
 TEST_F(ElectionTest, SingleMonitorLeadsOnceItsVoteIsDurable) {
-  config.monitor_count = 1;
+  config.configured_membership = make_membership(1);
   start_replica();
   is_disk_stalled = true;
   advance_time(2 * config.heartbeat_interval);

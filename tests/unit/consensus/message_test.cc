@@ -47,12 +47,12 @@ TEST(ConsensusMessageTest, NamesTheBadField) {
     bytes.at(offset) = value;
     return get_decode_error(bytes);
   };
-  EXPECT_THAT(decode_with_byte(0, 2), HasSubstr("version 2"));
-  EXPECT_THAT(decode_with_byte(1, 13), HasSubstr("unknown type 13"));
+  EXPECT_THAT(decode_with_byte(0, 1), HasSubstr("version 1"));
+  EXPECT_THAT(decode_with_byte(1, 14), HasSubstr("unknown type 14"));
   EXPECT_THAT(decode_with_byte(3, 1), HasSubstr("unknown flags"));
   EXPECT_THAT(decode_with_byte(15, 127), HasSubstr("term or index"));
-  EXPECT_THAT(decode_with_byte(80, 5), HasSubstr("entry term 5"));
-  EXPECT_THAT(decode_with_byte(80, 1), HasSubstr("entry term 1"));
+  EXPECT_THAT(decode_with_byte(104, 5), HasSubstr("entry term 5"));
+  EXPECT_THAT(decode_with_byte(104, 1), HasSubstr("entry term 1"));
 }
 
 }  // namespace

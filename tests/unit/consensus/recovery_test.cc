@@ -11,8 +11,7 @@ using testing::IsEmpty;
 class RecoveryTest : public ReplicaFixture {
  protected:
   void answer_probe_as_restarted(Peers senders, bool is_initialized = true) {
-    answer_request(
-        senders, {.type = MessageType::probe_reply, .is_initialized = is_initialized, .is_recovering = true});
+    answer_probe_with(senders, {.is_initialized = is_initialized});
   }
 
   // Monitor 2 has the highest position, and monitor 3 the highest term.
@@ -44,10 +43,13 @@ TEST_F(RecoveryTest, Rule1DropsRepliesToAnEarlierRun) {
   const RunId old_run_id = get_last_sent(1, MessageType::probe).run_id;
   start_replica();
   for (const MonitorId peer : {1, 2, 3, 4}) {
-    receive_message(peer,
-                    {.type = MessageType::probe_reply, .is_initialized = true, .echoed_run_id = old_run_id});
+    receive_message(
+        peer, {.type = MessageType::probe_reply,
+               .is_initialized = true,
+               .echoed_run_id = old_run_id,
+               .lists = std::make_shared<MemberLists>(MemberLists{make_membership(5), make_membership(5)})});
   }
-  EXPECT_FALSE(has_started_round());
+  EXPECT_EQ(disk.metadata.generation, Generation{});
   answer_probe({1, 2, 3, 4});
   EXPECT_TRUE(has_started_round());
 }
@@ -90,7 +92,7 @@ TEST_F(RecoveryTest, Rule3AnswersProbeConfirmAndCopyWhileRecovering) {
   start_replica();
   receive_message(1, {.type = MessageType::probe});
   const PeerMessage reply = get_last_sent(1, MessageType::probe_reply);
-  EXPECT_TRUE(reply.is_initialized && reply.is_recovering);
+  EXPECT_TRUE(reply.is_initialized && !reply.is_disk_current);
   EXPECT_EQ(reply.position, make_position(2, 2));
   receive_message(1, {.type = MessageType::confirm, .round = 9});
   EXPECT_EQ(get_last_sent(1, MessageType::confirm_reply).round, 9);
@@ -121,14 +123,68 @@ TEST_F(RecoveryTest, Rule4DiscountsItsOwnDiskAndNamesTheAwaitedMonitors) {
   EXPECT_THAT(replica->get_awaited_monitors(now), ElementsAre(3, 4));
 }
 
-TEST_F(RecoveryTest, Rule4DiscountsTwoDisksUntilTheStrictTimeout) {
+TEST_F(RecoveryTest, Rule4DiscountsTwoUnprovenDisksWithNoTimeLimit) {
   start_replica();
-  answer_probe_as_restarted({1, 2, 3});
-  advance_time(config.strict_recovery_timeout - 10ms);
+  for (int second = 0; second < 60; ++second) {
+    answer_probe_as_restarted({1, 2, 3});
+    advance_time(1s);
+  }
   EXPECT_FALSE(has_started_round());
-  advance_time(config.heartbeat_interval);
-  answer_confirm({1, 2, 3});
+}
+
+TEST_F(RecoveryTest, Rule4CountsADiskThatMatchesItsWriteMarker) {
+  start_follower();
+  receive_append(1, 1, {}, {1});
+  restart_process();
+  answer_probe({1, 2});
+  answer_confirm({1, 2});
   EXPECT_EQ(get_status().role, Role::follower);
+}
+
+TEST_F(RecoveryTest, WriteMarkerDetectsARollbackOfOneWrite) {
+  start_follower();
+  const MemoryLog image = disk;
+  receive_append(1, 1, {}, {1});
+  disk = image;
+  restart_process();
+  EXPECT_FALSE(get_status().is_disk_current);
+}
+
+TEST_F(RecoveryTest, LaterGenerationVoidsAMatchingWriteMarker) {
+  start_follower();
+  restart_process();
+  ASSERT_TRUE(get_status().is_disk_current);
+  receive_message(
+      1, {.type = MessageType::confirm, .registrations = {{0, {disk.metadata.generation.get_next(), true}}}});
+  EXPECT_FALSE(get_status().is_disk_current);
+  EXPECT_FALSE(get_status().is_fenced);
+}
+
+TEST_F(RecoveryTest, CountsOnlyPeersThatRecordedItsGeneration) {
+  is_generation_recorded = false;
+  start_replica();
+  answer_probe({1, 2, 3, 4});
+  EXPECT_NE(disk.metadata.generation, Generation{});
+  EXPECT_FALSE(has_started_round());
+}
+
+TEST_F(RecoveryTest, ReplacedVoterStopsPermanently) {
+  start_follower();
+  receive_message(
+      1, {.type = MessageType::confirm, .registrations = {{0, {disk.metadata.generation.get_next(), true}}}});
+  receive_append(1, 1, {}, {1});
+  advance_time(10s);
+  EXPECT_TRUE(get_status().is_fenced);
+  EXPECT_THAT(sent, IsEmpty());
+}
+
+TEST_F(RecoveryTest, RefusesAReplacedPeerAlsoAfterARestart) {
+  start_follower();
+  receive_message(1, {.type = MessageType::probe, .generation = {9}});
+  start_follower();
+  receive_message(1, {.type = MessageType::vote, .term = {5}, .generation = {8}});
+  EXPECT_THAT(list_sent(1, MessageType::vote_reply), IsEmpty());
+  EXPECT_EQ(get_last_sent(1, MessageType::confirm_reply).registrations.at(1).generation, Generation{9});
 }
 
 TEST_F(RecoveryTest, Rule4AcceptsAnInitializedMajorityIfAllReply) {
@@ -176,7 +232,7 @@ TEST_F(RecoveryTest, Rule5RequestsTheStoreIfTheProvidersLogIsTrimmed) {
                        .position = make_position(3, 30)});
   ASSERT_TRUE(sync_request);
   EXPECT_EQ(sync_request->minimum_index, LogIndex{30});
-  replica->finish_sync(make_position(3, 35), now);
+  replica->finish_sync({make_position(3, 35)}, now);
   process_output();
   EXPECT_EQ(disk.metadata.base, make_position(3, 35));
   EXPECT_EQ(get_status().role, Role::recovering);
@@ -186,13 +242,16 @@ TEST_F(RecoveryTest, Rule6InstallsInOneWriteAndThenVotesOnlyInALaterTerm) {
   disk = {};
   start_copy(make_position(3, 2));
   const RunId recovering_run_id = get_last_sent(2, MessageType::copy).run_id;
+  write_count = 0;
   is_disk_stalled = true;
   answer_copy({1, 3}, 0);
   EXPECT_EQ(get_status().role, Role::recovering);
   resume_disk();
   EXPECT_EQ(write_count, 1);
-  EXPECT_EQ(disk.metadata,
-            (LogMetadata{.is_initialized = true, .term = {7}, .voted_for = kAbstained, .last_index = {2}}));
+  EXPECT_TRUE(disk.metadata.is_initialized);
+  EXPECT_EQ(disk.metadata.term, Term{7});
+  EXPECT_EQ(disk.metadata.voted_for, kAbstained);
+  EXPECT_EQ(disk.metadata.last_index, LogIndex{2});
   EXPECT_FALSE(request_vote(1, 7, make_position(3, 2)));
   EXPECT_TRUE(request_vote(1, 8, make_position(3, 2)));
   EXPECT_NE(get_last_sent(1, MessageType::vote_reply).run_id, recovering_run_id);
@@ -215,22 +274,22 @@ TEST_F(RecoveryTest, Rule7NeverInitializesWithoutAnInitializedMajority) {
   EXPECT_EQ(write_count, 0);
 }
 
-TEST_F(RecoveryTest, TrustedDiskRecoversAloneAndLosesTheMarkAtTheNextCommit) {
-  disk.metadata.is_trusted = true;
+TEST_F(RecoveryTest, ForcedRecoveryWaitsForEveryNamedMonitorAndCopiesTheMostRecentLog) {
+  write_log({1});
   start_replica();
-  EXPECT_EQ(get_status().role, Role::follower);
-  receive_append(1, 1, {}, {1});
-  EXPECT_TRUE(disk.metadata.is_trusted);
-  receive_append(1, 1, make_position(1, 1), {}, 1);
-  EXPECT_FALSE(disk.metadata.is_trusted);
+  replica->force_recovery({0, 1, 2, 3});
+  answer_probe_as_restarted({1, 2}, false);
+  EXPECT_FALSE(has_started_round());
+  answer_probe({3}, {1}, make_position(1, 2));
+  answer_confirm({1, 2, 3});
+  EXPECT_EQ(get_status().copy_provider, 3);
 }
 
-TEST_F(RecoveryTest, EmptyDiskRecoversFromOneTrustedPeer) {
-  disk = {};
+TEST_F(RecoveryTest, ForcedRecoveryNeedsAMajority) {
   start_replica();
-  answer_request({1}, {.type = MessageType::probe_reply, .is_initialized = true, .is_trusted = true});
-  answer_confirm({1});
-  EXPECT_EQ(get_status().role, Role::follower);
+  replica->force_recovery({0, 1});
+  answer_probe({1});
+  EXPECT_FALSE(has_started_round());
 }
 
 TEST_F(RecoveryTest, RestartsTheLogAtAStoreThatIsAheadOfIt) {
@@ -255,8 +314,8 @@ TEST_F(RecoveryTest, RefusesAStoreBehindTheLog) {
 }
 
 TEST_F(RecoveryTest, RefusesTooManyMonitors) {
-  config.monitor_count = kMaxMonitors + 1;
-  EXPECT_THAT(create_replica().error().message, HasSubstr("monitor_count 10"));
+  config.configured_membership = make_membership(kMaxMonitors + 1);
+  EXPECT_THAT(create_replica().error().message, HasSubstr("10 monitors"));
 }
 
 }  // namespace

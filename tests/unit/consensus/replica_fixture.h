@@ -25,6 +25,13 @@ inline std::vector<Entry> make_entries(std::uint64_t previous, const std::vector
   return entries;
 }
 
+inline Membership make_membership(MonitorId voter_count) {
+  Membership membership;
+  for (MonitorId id = 0; id < voter_count; ++id)
+    membership.members[id] = {"monitor." + std::to_string(id), "192.0.2.1:7100"};
+  return membership;
+}
+
 class ReplicaFixture : public testing::Test {
  protected:
   static constexpr std::size_t kEntryBytes = kEntryOverheadBytes + 4;
@@ -41,12 +48,20 @@ class ReplicaFixture : public testing::Test {
   }
 
   Result<std::unique_ptr<Replica>> create_replica(Position applied = {}) {
-    return Replica::create(config, disk.metadata, applied, disk, [this] { return generator(); }, now);
+    return Replica::create(
+        config, disk.metadata, {applied}, write_marker, disk, [this] { return generator(); }, now);
   }
 
+  // A start after a reboot.
   void start_replica(Position applied = {}) {
+    write_marker = 0;
+    restart_process(applied);
+  }
+
+  void restart_process(Position applied = {}) {
     replica = create_replica(applied).value();
     held_write.reset();
+    probe_replies.clear();
     sent.clear();
     process_output();
   }
@@ -59,6 +74,7 @@ class ReplicaFixture : public testing::Test {
         replica->handle_write_completed(now);
       }
       Ready ready = replica->take_ready(now).value();
+      write_marker = ready.write_marker.value_or(write_marker);
       sent.insert(sent.end(), ready.messages.begin(), ready.messages.end());
       committed.insert(committed.end(), ready.committed_entries.begin(), ready.committed_entries.end());
       if (!ready.committed_entries.empty() && !is_apply_stalled)
@@ -114,10 +130,24 @@ class ReplicaFixture : public testing::Test {
     }
   }
 
+  // If the replies make the replica claim a generation, every peer that has answered records it and answers
+  // again.
+  void answer_probe_with(Peers senders, PeerMessage reply) {
+    reply.type = MessageType::probe_reply;
+    if (!reply.lists)
+      reply.lists = std::make_shared<MemberLists>(MemberLists{make_membership(5), make_membership(5)});
+    for (const MonitorId sender : senders) probe_replies[sender] = reply;
+    for (int pass = 0; pass < 2; ++pass) {
+      for (auto& [sender, saved] : probe_replies) {
+        if (is_generation_recorded)
+          saved.registrations[0] = {get_last_sent(sender, MessageType::probe).generation};
+        answer_request({sender}, saved);
+      }
+    }
+  }
   void answer_probe(Peers senders, Term term = {}, Position position = {}) {
-    answer_request(
-        senders,
-        {.type = MessageType::probe_reply, .is_initialized = true, .term = term, .position = position});
+    answer_probe_with(senders,
+                      {.is_initialized = true, .is_disk_current = true, .term = term, .position = position});
   }
   void answer_confirm(Peers senders) {
     answer_request(senders, {.type = MessageType::confirm_reply, .term = get_status().term});
@@ -182,7 +212,10 @@ class ReplicaFixture : public testing::Test {
   [[nodiscard]] ReplicaStatus get_status() const { return replica->get_status(); }
   [[nodiscard]] std::uint64_t get_commit_index() const { return get_status().commit_index.value; }
 
-  Config config{.monitor_count = 5};
+  Config config{.configured_membership = make_membership(5)};
+  std::uint64_t write_marker = 0;
+  std::map<MonitorId, PeerMessage> probe_replies;
+  bool is_generation_recorded = true;
   MemoryLog disk;
   TimePoint now;
   std::mt19937_64 generator{1};

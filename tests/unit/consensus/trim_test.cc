@@ -52,7 +52,7 @@ TEST_F(TrimTest, LeaderRetainsTheLogOnlyForActiveFollowers) {
   commit_log();
   report_store_durable(30);
   EXPECT_EQ(disk.entries.size(), 30);
-  advance_time(config.election_timeout);
+  advance_time(config.get_silence_timeout());
   EXPECT_EQ(disk.entries.size(), 10);
   answer_request({3}, {.type = MessageType::append_reply, .term = {1}, .index = {30}});
   EXPECT_TRUE(get_last_sent(3, MessageType::append).is_trimmed);
@@ -65,7 +65,7 @@ TEST_F(TrimTest, SyncingFollowerProvidesNothingAndStartsNoElection) {
   EXPECT_FALSE(replica->can_provide_copy());
   advance_time(10s);
   EXPECT_THAT(list_sent(1, MessageType::pre_vote), IsEmpty());
-  replica->finish_sync(make_position(1, 25), now);
+  replica->finish_sync({make_position(1, 25)}, now);
   EXPECT_TRUE(replica->can_provide_copy());
   receive_append(1, 1, make_position(1, 20));
   EXPECT_EQ(get_last_sent(1, MessageType::append_reply).index, LogIndex{25});
@@ -84,9 +84,12 @@ TEST_F(TrimTest, KeepsATermAndVoteFromDuringASync) {
   start_follower();
   start_sync(make_position(1, 20));
   EXPECT_TRUE(request_vote(2, 5, make_position(1, 30)));
-  replica->finish_sync(make_position(1, 25), now);
+  replica->finish_sync({make_position(1, 25)}, now);
   process_output();
-  EXPECT_EQ(disk.metadata, (LogMetadata{true, false, {5}, 2, make_position(1, 25), {25}}));
+  EXPECT_EQ(disk.metadata.term, Term{5});
+  EXPECT_EQ(disk.metadata.voted_for, 2);
+  EXPECT_EQ(disk.metadata.base, make_position(1, 25));
+  EXPECT_EQ(disk.metadata.last_index, LogIndex{25});
 }
 
 TEST_F(TrimTest, AcceptsAnAppendThatStartsBeforeItsBase) {

@@ -46,7 +46,7 @@ NodeCluster::NodeCluster(std::size_t monitor_count, const std::function<void(Nod
   config_.sync.window_chunks = 2;
   if (configure) configure(config_);
   for (std::size_t id = 0; id < monitor_count; ++id) {
-    config_.monitor_names.push_back(get_name(id));
+    config_.monitor_addresses[get_name(id)] = "192.0.2.1:710" + std::to_string(id);
     machines_.push_back(std::make_unique<Machine>(*this, id));
     require_value(initialize_disk(get_disk(id), {kClusterId, get_name(id)}));
   }

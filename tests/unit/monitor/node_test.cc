@@ -39,7 +39,7 @@ TEST(NodeTest, IgnoresPeerMessagesOfAnotherClusterOrFromUnknownName) {
       "monitor.7", make_peer_message(kClusterId, PeerMessageKind::sync_request, request));
   EXPECT_TRUE(cluster.get_node(0).get_status().sync_requesters().empty());
   EXPECT_THAT(cluster.get_log(0), HasSubstr("monitor.1: its cluster_id is not test-cluster"));
-  EXPECT_THAT(cluster.get_log(0), HasSubstr("monitor.7: it is not another monitor"));
+  EXPECT_THAT(cluster.get_log(0), HasSubstr("monitor.7: it is not a member"));
 }
 
 TEST(NodeTest, RetryAfterFailoverGetsFirstResult) {
@@ -128,7 +128,7 @@ TEST(NodeTest, RetryRecordsExpireOnlyAfterTheirLifetime) {
   EXPECT_EQ(list_record_kinds(), "e") << "expected only the expiry floor";
 }
 
-TEST(NodeTest, StatusNamesAwaitedMonitorsAndTrustedDiskEndsTheWait) {
+TEST(NodeTest, StatusNamesAwaitedMonitorsAndForcedRecoveryEndsTheWait) {
   NodeCluster cluster;
   cluster.write_keys(20);
   cluster.wait_for_convergence();
@@ -138,9 +138,15 @@ TEST(NodeTest, StatusNamesAwaitedMonitorsAndTrustedDiskEndsTheWait) {
   cluster.run_for(10s);
   EXPECT_THAT(cluster.get_node(0).get_status().waiting_for(), testing::ElementsAre("monitor.1", "monitor.2"));
   EXPECT_THAT(cluster.get_log(0), HasSubstr("waiting for monitor.1, monitor.2"));
-  cluster.stop_monitor(0);
-  require_value(trust_disk(cluster.get_disk(0), {kClusterId, "monitor.0"}));
-  cluster.start_monitor(0);
+  client::proto::MembershipRequest recover;
+  recover.set_operation(client::proto::MembershipRequest::RECOVER);
+  for (const std::size_t id : {0, 1}) recover.add_reachable_names(NodeCluster::get_name(id));
+  client::proto::Request request = make_get(1, "key");
+  request.set_membership(recover.SerializeAsString());
+  for (const std::size_t id : {0, 1}) {
+    cluster.submit_request(id, request, "admin.0#1");
+    ASSERT_EQ(cluster.wait_for_response().code(), client::proto::OK);
+  }
   cluster.wait_for_convergence();
   EXPECT_EQ(cluster.execute_request(cluster.wait_for_leader(), make_get(1, "key20")).entries_size(), 1);
 }

@@ -1,0 +1,57 @@
+#include "client/monitor_admin.h"
+
+#include <algorithm>
+
+#include "common/result.h"
+#include "consensus/membership_request.pb.h"
+
+namespace seqlink {
+
+using client::proto::MembershipRequest;
+
+const MonitorMember* MonitorMemberList::find_member(const std::string& name) const {
+  const auto found = std::ranges::find(members, name, &MonitorMember::name);
+  return found != members.end() ? &*found : nullptr;
+}
+
+Result<MonitorMemberList> MonitorAdmin::call_leader(const MembershipRequest& request) {
+  const Result<std::string> encoded = client_.call_membership_service(request.SerializeAsString());
+  SEQLINK_RETURN_IF_ERROR(encoded);
+  client::proto::MembershipReply reply;
+  if (!reply.ParseFromString(*encoded))
+    return make_error(ErrorCode::protocol_error, "the membership reply is malformed");
+  MonitorMemberList list{reply.leader_name(), reply.version()};
+  for (const auto& member : reply.members()) {
+    list.members.push_back({member.name(), member.address(), member.is_voter(), member.is_following()});
+  }
+  return list;
+}
+
+Result<MonitorMemberList> MonitorAdmin::list_members() { return call_leader({}); }
+
+Result<MonitorMemberList> MonitorAdmin::add_member(const std::string& name, const Address& address) {
+  MembershipRequest request;
+  request.set_operation(MembershipRequest::ADD);
+  request.set_name(name);
+  request.set_address(to_string(address));
+  return call_leader(request);
+}
+
+Result<MonitorMemberList> MonitorAdmin::remove_member(const std::string& name) {
+  MembershipRequest request;
+  request.set_operation(MembershipRequest::REMOVE);
+  request.set_name(name);
+  return call_leader(request);
+}
+
+Result<void> MonitorAdmin::force_recovery(const std::vector<std::string>& reachable_names) {
+  MembershipRequest request;
+  request.set_operation(MembershipRequest::RECOVER);
+  for (const std::string& name : reachable_names) request.add_reachable_names(name);
+  for (const std::string& name : reachable_names) {
+    SEQLINK_RETURN_IF_ERROR(client_.call_membership_service(request.SerializeAsString(), name));
+  }
+  return {};
+}
+
+}  // namespace seqlink

@@ -1,0 +1,47 @@
+// The settings of a replica.
+#pragma once
+
+#include <chrono>
+
+#include "consensus/membership.h"
+
+namespace seqlink::consensus {
+
+struct Config {
+  MonitorId id = 0;
+  // The monitors of the configuration file. Recovery probes them, and they form the cluster if no disk stores
+  // a member list.
+  Membership configured_membership;
+  // At most a minority of the voters takes effect.
+  std::uint32_t max_stale_disks = kMaxMonitors / 2;
+
+  // Also the interval of probes and of other retries.
+  Duration heartbeat_interval = std::chrono::milliseconds(100);
+  // A follower suspects a leader that sends nothing for this long.
+  Duration election_timeout = std::chrono::milliseconds(600);
+  // Once the leader is suspected, the voters start pre-votes this far apart. Doubles after each attempt.
+  Duration failover_timeout = std::chrono::milliseconds(30);
+  // A leader whose log write takes this long steps down, so that a monitor with a working disk takes over.
+  Duration disk_stall_timeout = std::chrono::seconds(10);
+  // An idle monitor rewrites its log metadata this often, so that a hung disk is noticed without client
+  // writes.
+  Duration disk_probe_interval = std::chrono::seconds(2);
+  // How long a recovering monitor waits for one part of a log copy before it probes again. Doubles
+  // after each expiry, so that a slow link completes a part.
+  Duration copy_timeout = std::chrono::seconds(5);
+
+  // A message or a batch holds at least one entry, so each limit can be exceeded by one entry.
+  std::size_t max_message_bytes = std::size_t{1} << 20;
+  std::size_t max_inflight_bytes = std::size_t{8} << 20;  // Sent to one follower and not acknowledged.
+  std::size_t max_pending_bytes = std::size_t{32} << 20;  // Proposed, and not yet durable and applied.
+  std::size_t max_apply_bytes = std::size_t{8} << 20;     // Returned as committed and not yet applied.
+  std::size_t cache_bytes = std::size_t{32} << 20;        // Durable entries that stay in memory.
+  // The log is trimmed to retained_log_bytes, or to max_retained_log_bytes while a peer catches up.
+  std::uint64_t retained_log_bytes = std::uint64_t{128} << 20;
+  std::uint64_t max_retained_log_bytes = std::uint64_t{4} << 30;
+
+  // A peer that has not answered for this long counts as silent.
+  [[nodiscard]] Duration get_silence_timeout() const { return 5 * election_timeout / 2; }
+};
+
+}  // namespace seqlink::consensus

@@ -1,0 +1,53 @@
+#include "consensus/recovery_quorum.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace seqlink::consensus {
+
+const MemberLists* select_member_lists(const Replies& replies, MonitorId own_id) {
+  const Reply* selected = nullptr;
+  for (const auto& [id, reply] : replies) {
+    if (reply.origin == 0) continue;
+    if (selected != nullptr && selected->origin != reply.origin) return nullptr;
+    if (selected == nullptr || std::tie(reply.is_initialized, reply.position) >
+                                   std::tie(selected->is_initialized, selected->position)) {
+      selected = &reply;
+    }
+  }
+  // If no disk stores a list, the configuration files form the cluster.
+  return (selected != nullptr ? *selected : replies.at(own_id)).lists.get();
+}
+
+RecoveryQuorum evaluate_recovery_quorum(const Replies& replies, const Config& config,
+                                        const std::vector<MonitorId>& forced_monitors) {
+  const MemberLists* lists = select_member_lists(replies, config.id);
+  if (lists == nullptr || !lists->latest.members.contains(config.id)) return RecoveryQuorum::none;
+  const Membership& membership = lists->latest;
+  const bool is_stored =
+      std::ranges::any_of(replies, [](const auto& item) { return item.second.origin != 0; });
+  std::size_t reply_count = 0;
+  std::size_t initialized_count = 0;
+  std::size_t unproven_count = 0;
+  for (const auto& [id, reply] : replies) {
+    if (!membership.has_voter(id)) continue;
+    if (!is_stored && reply.lists->latest.list_names() != membership.list_names()) continue;
+    ++reply_count;
+    if (!reply.is_initialized) continue;
+    ++initialized_count;
+    if (!reply.is_disk_current) ++unproven_count;
+  }
+  const std::size_t voter_count = membership.count_voters();
+  const std::size_t majority = membership.get_majority();
+  const std::size_t stale_limit = std::min<std::size_t>(voter_count - majority, config.max_stale_disks);
+  if (initialized_count - std::min(unproven_count, stale_limit) >= majority) return RecoveryQuorum::safe;
+  if (reply_count == voter_count && initialized_count >= majority) return RecoveryQuorum::safe;
+
+  const bool is_forced = !forced_monitors.empty() && std::ranges::all_of(forced_monitors, [&](MonitorId id) {
+    return replies.contains(id);
+  });
+  return is_forced && reply_count >= majority && initialized_count > 0 ? RecoveryQuorum::forced
+                                                                       : RecoveryQuorum::none;
+}
+
+}  // namespace seqlink::consensus

@@ -1,0 +1,91 @@
+#include "monitor/latency_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace seqlink::monitor {
+namespace {
+
+using consensus::MonitorId;
+
+constexpr Duration kMaxTickGap = std::chrono::milliseconds(20);
+constexpr std::size_t kSampleCount = 5;
+
+}  // namespace
+
+void LatencyTracker::Samples::add_sample(Duration sample) {
+  if (samples_.size() == kSampleCount) samples_.pop_front();
+  samples_.push_back(sample);
+}
+
+Duration LatencyTracker::Samples::get_median() const {
+  std::vector<Duration> sorted(samples_.begin(), samples_.end());
+  std::ranges::sort(sorted);
+  return sorted.empty() ? Duration::zero() : sorted[(sorted.size() - 1) / 2];
+}
+
+void LatencyTracker::advance_clock(TimePoint now) {
+  clock_ += std::min(now - std::exchange(tick_time_, now).value_or(now), kMaxTickGap);
+}
+
+void LatencyTracker::record_echo(MonitorId peer, Duration send_clock) {
+  // An echo from the future answers an earlier run of this monitor.
+  if (send_clock > clock_ || send_clock < Duration::zero()) return;
+  peers_[peer].round_trips.add_sample(clock_ - send_clock);
+  peers_[peer].echo_clock = clock_;
+}
+
+bool LatencyTracker::start_operation(Lane lane) {
+  return operation_start_clocks_.emplace(lane, clock_).second;
+}
+
+void LatencyTracker::finish_operation(Lane lane) {
+  if (lane == Lane::log) log_writes_.add_sample(clock_ - operation_start_clocks_.at(lane));
+  operation_start_clocks_.erase(lane);
+}
+
+Duration LatencyTracker::get_stall_age() const {
+  Duration age{};
+  for (const auto& [lane, start_clock] : operation_start_clocks_) age = std::max(age, clock_ - start_clock);
+  return age >= kLaneStallTimeout ? age : Duration::zero();
+}
+
+Duration LatencyTracker::compute_majority_round_trip(MonitorId own_id,
+                                                     const consensus::Membership& membership) {
+  std::vector<Duration> round_trips{Duration::zero()};
+  for (const auto& [id, member] : membership.members) {
+    if (id == own_id || !member.is_voter) continue;
+    const Peer& peer = peers_[id];
+    round_trips.push_back(
+        std::max(peer.round_trips.get_median(), clock_ - peer.echo_clock - 2 * kProbeInterval));
+  }
+  std::ranges::sort(round_trips);
+  return round_trips.at(membership.get_majority() - 1);
+}
+
+std::optional<Duration> LatencyTracker::get_offer() const {
+  return clock_ >= cooldown_end_clock_ ? std::optional(estimate_) : std::nullopt;
+}
+
+std::optional<MonitorId> LatencyTracker::finish_interval(
+    MonitorId own_id, const consensus::Membership& membership,
+    const std::vector<consensus::FollowerStatus>& followers, std::uint64_t total_bytes) {
+  const bool is_busy = total_bytes - std::exchange(total_bytes_, total_bytes) > kBusyLinkBytes;
+  const Duration disk_latency = std::max(log_writes_.get_median(), get_stall_age());
+  estimate_ = disk_latency + compute_majority_round_trip(own_id, membership);
+
+  std::optional<std::pair<Duration, MonitorId>> best;
+  for (const consensus::FollowerStatus& follower : followers) {
+    const std::optional<Duration>& offer = peers_[follower.id].offer;
+    if (!offer || !follower.is_caught_up || !membership.has_voter(follower.id)) continue;
+    if (!best || *offer < best->first) best = {*offer, follower.id};
+  }
+  const bool is_slow = best && (is_busy ? disk_latency : estimate_) > kSlowFactor * best->first + kSlowMargin;
+  slow_interval_count_ = is_slow ? slow_interval_count_ + 1 : 0;
+  if (slow_interval_count_ < kSlowIntervalCount) return std::nullopt;
+  slow_interval_count_ = 0;
+  cooldown_end_clock_ = clock_ + kCooldown;
+  return best->second;
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,81 @@
+// The node's probes of its peers and of its disk: they compare member lists, and replace a slow leader.
+#include <fmt/core.h>
+
+#include "monitor/node.h"
+
+namespace seqlink::monitor {
+namespace {
+
+// Above a jumbo frame. On a path that drops large packets, the connection then stalls even in an idle
+// cluster, so the monitor behind it neither leads nor counts as following.
+constexpr std::size_t kProbePaddingBytes = 9216;
+constexpr std::uint64_t kProbesPerPaddedProbe = 2;
+
+}  // namespace
+
+void Node::probe_peers_if_due() {
+  const TimePoint now = environment_.get_time();
+  latency_.advance_clock(now);
+  if (now < next_probe_time_) return;
+  next_probe_time_ = now + LatencyTracker::kProbeInterval;
+  resign_if_slow();
+  for (const Lane lane : {Lane::apply, Lane::read}) {
+    if (!latency_.start_operation(lane)) continue;
+    environment_.run_in_background(lane, [] {}, [this, lane] { latency_.finish_operation(lane); });
+  }
+
+  proto::PeerProbe probe;
+  directory_->describe_lists(probe);
+  probe.set_send_clock_ns(std::chrono::nanoseconds(latency_.get_clock()).count());
+  if (const std::optional<Duration> offer = latency_.get_offer()) {
+    probe.set_latency_estimate_ms(
+        static_cast<std::uint32_t>(std::chrono::floor<std::chrono::milliseconds>(*offer).count()));
+  }
+  const bool is_padded = ++probe_count_ % kProbesPerPaddedProbe == 0;
+  for (const std::string& name : directory_->list_contacts()) {
+    // Padding for a peer that is down would only fill its send queue.
+    probe.mutable_padding()->resize(is_padded && has_recent_announcement(name) ? kProbePaddingBytes : 0);
+    environment_.send_to_monitor(name,
+                                 make_peer_message(config_.cluster_id, PeerMessageKind::peer_probe, probe));
+  }
+}
+
+void Node::handle_peer_probe(consensus::MonitorId sender, const proto::PeerProbe& probe) {
+  const std::string& name = directory_->get_name(sender);
+  directory_->record_peer_lists(name, probe);
+  latency_.record_offer(sender,
+                        probe.has_latency_estimate_ms()
+                            ? std::optional<Duration>(std::chrono::milliseconds(probe.latency_estimate_ms()))
+                            : std::nullopt);
+  proto::PeerEcho echo;
+  echo.set_send_clock_ns(probe.send_clock_ns());
+  environment_.send_to_monitor(name, make_peer_message(config_.cluster_id, PeerMessageKind::peer_echo, echo));
+  const std::string conflict = directory_->describe_peer_conflict();
+  if (conflict != std::exchange(logged_peer_conflict_, conflict) && !conflict.empty()) {
+    environment_.write_log(LogLevel::error, conflict);
+  }
+}
+
+void Node::resign_if_slow() {
+  const std::optional<consensus::MonitorId> successor = latency_.finish_interval(
+      config_.consensus.id, replica_->get_membership(), replica_->get_followers(environment_.get_time()),
+      counters_.applied_bytes + provider_.get_sent_bytes());
+  if (!successor) return;
+  environment_.write_log(
+      LogLevel::warning,
+      fmt::format(
+          "resigning in favor of {}: the disk and the links of this monitor need {:.3f} s for a commit",
+          directory_->get_name(*successor), std::chrono::duration<double>(latency_.get_estimate()).count()));
+  replica_->resign_leadership(*successor);
+  handle_role_change();
+}
+
+std::size_t Node::count_following_voters() const {
+  if (!is_leader() || latency_.is_disk_stalled()) return 0;
+  const auto is_following_voter = [this](const consensus::FollowerStatus& follower) {
+    return follower.is_caught_up && replica_->get_membership().has_voter(follower.id);
+  };
+  return 1 + std::ranges::count_if(replica_->get_followers(environment_.get_time()), is_following_voter);
+}
+
+}  // namespace seqlink::monitor

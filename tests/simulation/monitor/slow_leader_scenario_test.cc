@@ -1,0 +1,80 @@
+// Leaders that are alive and slow, in a cluster without client writes and with the default settings.
+#include "simulation/monitor/scenario.h"
+
+namespace seqlink::monitor_simulation {
+namespace {
+
+class SlowLeaderScenarioTest : public ScenarioTest {
+ protected:
+  void delay_lane(MonitorId id, monitor::Lane lane, Duration delay) {
+    cluster->set_lane_delay(id, static_cast<std::size_t>(lane), delay);
+  }
+
+  // Also requires that the successor stays.
+  void expect_replacement_within(Duration timeout) {
+    wait_until([this] { return cluster->find_leader().value_or(ids[0]) != ids[0]; }, timeout);
+    expect_no_further_election(2);
+  }
+
+  void expect_no_further_election(std::uint64_t election_count) {
+    cluster->scheduler.run_for(30s);
+    EXPECT_EQ(cluster->checker.coverage.election_count, election_count);
+    EXPECT_EQ(cluster->scheduler.get_violation(), "");
+  }
+};
+
+TEST_F(SlowLeaderScenarioTest, PausedLeaderIsReplacedWithinASecond) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    start_cluster(seed);
+    cluster->scheduler.run_for(cluster->scheduler.draw_duration(200ms));
+    const consensus::LogIndex index = cluster->checker.get_commit_index();
+    cluster->pause_monitor(ids[0]);
+    wait_until([&] { return cluster->checker.get_commit_index() > index; }, 1s);
+  }
+}
+
+TEST_F(SlowLeaderScenarioTest, LeaderWithAHungLogOrStoreIsReplaced) {
+  for (const monitor::Lane lane : {monitor::Lane::log, monitor::Lane::apply, monitor::Lane::read}) {
+    start_cluster();
+    delay_lane(ids[0], lane, 1h);
+    expect_replacement_within(10s);
+  }
+}
+
+TEST_F(SlowLeaderScenarioTest, LeaderWithASlowDiskIsReplaced) {
+  start_cluster();
+  delay_lane(ids[0], monitor::Lane::log, 400ms);
+  expect_replacement_within(15s);
+}
+
+TEST_F(SlowLeaderScenarioTest, LeaderWithAFarWorseLinkIsReplaced) {
+  start_cluster();
+  cluster->network.ports[ids[0]].delay = 60ms;
+  expect_replacement_within(10s);
+}
+
+TEST_F(SlowLeaderScenarioTest, LeaderBehindAPortThatDropsLargePacketsIsReplaced) {
+  start_cluster();
+  cluster->network.ports[ids[0]].max_packet_bytes = 1500;
+  expect_replacement_within(5s);
+}
+
+TEST_F(SlowLeaderScenarioTest, EquallySlowMonitorsKeepTheirLeader) {
+  start_cluster();
+  for (const MonitorId id : ids) {
+    cluster->network.ports[id].delay = 60ms;
+    delay_lane(id, monitor::Lane::log, 400ms);
+  }
+  expect_no_further_election(1);
+}
+
+TEST_F(SlowLeaderScenarioTest, FollowerWithAHungDiskDoesNotCountAsFollowing) {
+  start_cluster();
+  delay_lane(ids[1], monitor::Lane::log, 1h);
+  cluster->network.ports[ids[2]].delay = 200ms;
+  expect_no_further_election(1);
+  EXPECT_EQ(get_node(ids[0]).count_following_voters(), 4);
+}
+
+}  // namespace
+}  // namespace seqlink::monitor_simulation

@@ -1,0 +1,140 @@
+// seqlink monitor list|add|remove|recover
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/client_command.h"
+#include "cli/cluster_status.h"
+#include "cli/deploy/layout.h"
+#include "common/address.h"
+#include "common/result.h"
+
+namespace seqlink::cli {
+namespace {
+
+struct MonitorArguments {
+  std::string name;
+  std::string address;
+  double wait_s = 0;
+  bool is_confirmed = false;
+};
+
+Report make_member_report(const MonitorMemberList& list) {
+  Json members = Json::array();
+  std::vector<std::vector<std::string>> rows{{"MONITOR", "ADDRESS", "ROLE", "FOLLOWING"}};
+  for (const MonitorMember& member : list.members) {
+    members.push_back({{"name", member.name},
+                       {"address", member.address},
+                       {"is_voter", member.is_voter},
+                       {"is_following", member.is_following}});
+    const char* role = member.name == list.leader_name ? "leader" : member.is_voter ? "voter" : "learner";
+    rows.push_back({member.name, member.address, role, member.is_following ? "yes" : "no"});
+  }
+  return {.json = {{"version", list.version}, {"leader", list.leader_name}, {"monitors", std::move(members)}},
+          .text = format_table(std::move(rows))};
+}
+
+// The cluster directory that holds the client's configuration file, if it is in one.
+std::optional<deploy::ClusterLayout> find_layout(const ClientContext& context) {
+  std::error_code error;
+  const deploy::ClusterLayout layout{absolute(context.config.path, error).parent_path().parent_path()};
+  return is_directory(layout.get_authority_directory(), error) ? std::optional(layout) : std::nullopt;
+}
+
+Result<void> explain_file_error(Result<void> result) {
+  if (!result)
+    result.error().message =
+        "the member list has changed, but the configuration files have not: " + result.error().message;
+  return result;
+}
+
+Result<Report> run_add(const ClientContext& context, const MonitorArguments& arguments) {
+  const Result<Address> address = parse_host_port(arguments.address);
+  SEQLINK_RETURN_IF_ERROR(address);
+  MonitorAdmin admin(context.client);
+  Result<MonitorMemberList> list = admin.add_member(arguments.name, *address);
+  SEQLINK_RETURN_IF_ERROR(list);
+  if (const auto layout = find_layout(context)) {
+    SEQLINK_RETURN_IF_ERROR(explain_file_error(set_monitor_address(*layout, arguments.name, *address)));
+  }
+  const auto is_voter = [&] {
+    const MonitorMember* member = list->find_member(arguments.name);
+    return member != nullptr && member->is_voter;
+  };
+  for (const TimePoint deadline = Clock::now() + to_duration(arguments.wait_s);
+       !is_voter() && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    list = admin.list_members();
+    SEQLINK_RETURN_IF_ERROR(list);
+  }
+  Report report = make_member_report(*list);
+  if (is_voter()) return report;
+  report.text += fmt::format("{} votes once it runs and has caught up\n", arguments.name);
+  if (arguments.wait_s > 0) report.exit_status = kExitUnavailable;
+  return report;
+}
+
+Result<Report> run_remove(const ClientContext& context, const MonitorArguments& arguments) {
+  MonitorAdmin admin(context.client);
+  Result<MonitorMemberList> list = admin.list_members();
+  SEQLINK_RETURN_IF_ERROR(list);
+  if (list->find_member(arguments.name) == nullptr &&
+      !context.config.messenger.peer_addresses.contains(arguments.name)) {
+    return make_error(ErrorCode::not_found, arguments.name + " is not in the member list");
+  }
+  list = admin.remove_member(arguments.name);
+  SEQLINK_RETURN_IF_ERROR(list);
+  if (const auto layout = find_layout(context)) {
+    SEQLINK_RETURN_IF_ERROR(explain_file_error(remove_monitor_address(*layout, arguments.name)));
+  }
+  Report report = make_member_report(*list);
+  report.text += fmt::format("{} is removed. Stop it, and delete its data directory\n", arguments.name);
+  return report;
+}
+
+Result<Report> run_recover(const ClientContext& context, const MonitorArguments& arguments) {
+  const Result<ClusterStatus> status =
+      collect_cluster_status(context.client, std::min(context.timeout, kStatusTimeout));
+  SEQLINK_RETURN_IF_ERROR(status);
+  const Result<RecoveryPlan> plan = plan_recovery(*status);
+  SEQLINK_RETURN_IF_ERROR(plan);
+  if (!arguments.is_confirmed) {
+    return make_error(ErrorCode::permission_denied,
+                      plan->description + " Nothing was changed; repeat with --yes to accept this");
+  }
+  SEQLINK_RETURN_IF_ERROR(MonitorAdmin(context.client).force_recovery(plan->reachable_names));
+  return Report{
+      .json = {{"source", plan->source_name}, {"monitors", plan->reachable_names}},
+      .text = plan->description + "\nThe monitors are recovering. Follow them with `seqlink status`.\n"};
+}
+
+void add_monitor_commands(CLI::App& app, int& exit_status) {
+  CLI::App& parent =
+      *app.add_subcommand("monitor", "List, add, remove and recover monitors")->require_subcommand(1);
+  const auto arguments = std::make_shared<MonitorArguments>();
+  const auto add_command = [&](const char* name, const char* description, auto run) {
+    CLI::App* command = parent.add_subcommand(name, description);
+    set_client_action(*command, exit_status,
+                      [=](const ClientContext& context) { return run(context, *arguments); });
+    return command;
+  };
+  add_command("list", "Print the member list", [](const ClientContext& context, const MonitorArguments&) {
+    return MonitorAdmin(context.client).list_members().map(make_member_report);
+  });
+  CLI::App* add = add_command("add", "Add a monitor, which votes once it has caught up", run_add);
+  CLI::App* remove =
+      add_command("remove", "Remove a monitor, unless the rest would have no quorum", run_remove);
+  for (CLI::App* command : {add, remove})
+    command->add_option("NAME", arguments->name, "The monitor")->required();
+  add->add_option("ADDRESS", arguments->address, "Its HOST:PORT")->required();
+  add->add_option("--wait", arguments->wait_s, "Seconds to wait until it votes")
+      ->check(make_range_validator(0, 1e6));
+  add_command("recover", "Let monitors that wait for missing disks continue from the most recent log",
+              run_recover)
+      ->add_flag("--yes", arguments->is_confirmed, "Accept the stated risk");
+}
+
+const CommandRegistration kMonitorRegistration(add_monitor_commands);
+
+}  // namespace
+}  // namespace seqlink::cli
