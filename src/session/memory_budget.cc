@@ -92,9 +92,11 @@ void MemoryBudget::serve_waiters(const Waiter* caller) {
 }
 
 bool MemoryBudget::serve_from_reserve(Waiter& waiter) {
-  Reserve& reserve = reserves_[waiter.channel];
+  Reserve& reserve = get_reserve(waiter.channel);
   const std::size_t usable_bytes = reserve.size_bytes - reserve.stalled_bytes;
   const std::size_t moving_bytes = reserve.lent_bytes - reserve.stalled_bytes;
+  // Otherwise smaller messages to slow handlers could keep the reserve too full for this one indefinitely.
+  if (waiter.bytes > usable_bytes && waiter.ready_at < reserve.drain_deadline) return false;
   const std::size_t bytes = waiter.bytes <= usable_bytes ? waiter.bytes : waiter.min_bytes;
   if (bytes > usable_bytes) return true;
   if (moving_bytes > 0 && moving_bytes + bytes > usable_bytes / 2) return false;
@@ -172,7 +174,7 @@ void MemoryAccount::shrink_to(std::size_t capacity) {
     return bytes;
   };
   const MutexLock lock(budget_.mutex_);
-  MemoryBudget::Reserve& reserve = budget_.reserves_[channel_];
+  MemoryBudget::Reserve& reserve = budget_.get_reserve(channel_);
   const std::size_t reserve_bytes = take_surplus(reserve_bytes_);
   reserve.lent_bytes -= reserve_bytes;
   if (is_stalled_) reserve.stalled_bytes -= reserve_bytes;
@@ -207,7 +209,7 @@ MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, st
   if (is_waiting_) return WaitResult::queued;
   const MemoryBudget::Waiter result = budget_.waiters_.extract(entry).mapped();
   if (result.state == State::dismissed) return WaitResult::dismissed;
-  if (std::exchange(is_stalled_, false)) budget_.reserves_[channel_].stalled_bytes -= reserve_bytes_;
+  if (std::exchange(is_stalled_, false)) budget_.get_reserve(channel_).stalled_bytes -= reserve_bytes_;
   (result.state == State::granted_from_pool ? pool_bytes_ : reserve_bytes_) += result.bytes;
   ticket_ = 0;
   idle_tick_count_ = 1;  // A grant is no evidence that the peer runs.
@@ -220,7 +222,7 @@ void MemoryAccount::cancel_wait() {
   const MutexLock lock(budget_.mutex_);
   const MemoryBudget::Waiter waiter = budget_.waiters_.extract(std::exchange(ticket_, 0)).mapped();
   if (waiter.state == State::granted_from_pool) budget_.pool_free_ += waiter.bytes;
-  if (waiter.state == State::granted_from_reserve) budget_.reserves_[channel_].lent_bytes -= waiter.bytes;
+  if (waiter.state == State::granted_from_reserve) budget_.get_reserve(channel_).lent_bytes -= waiter.bytes;
   budget_.serve_waiters();
 }
 
@@ -239,23 +241,25 @@ void MemoryAccount::handle_tick(TimePoint now, bool is_peer_responsive) {
   constexpr int kResponsiveStallTickCount = 4;
   if (idle_tick_count_ <= kResponsiveStallTickCount) ++idle_tick_count_;
   set_stalled(reserve_bytes_ > 0 && idle_tick_count_ > (is_peer_responsive ? kResponsiveStallTickCount : 1),
-              now);
+              is_peer_responsive, now);
 }
 
 void MemoryAccount::close_account(TimePoint now) {
   is_closed_ = true;
   cancel_wait();
   shrink_to(used_bytes_);
-  set_stalled(reserve_bytes_ > 0, now);
+  set_stalled(reserve_bytes_ > 0, false, now);
 }
 
-void MemoryAccount::set_stalled(bool is_stalled, TimePoint now) {
+void MemoryAccount::set_stalled(bool is_stalled, bool is_peer_responsive, TimePoint now) {
   if (std::exchange(is_stalled_, is_stalled) == is_stalled) return;
   const MutexLock lock(budget_.mutex_);
-  MemoryBudget::Reserve& reserve = budget_.reserves_[channel_];
+  MemoryBudget::Reserve& reserve = budget_.get_reserve(channel_);
   if (is_stalled) {
     reserve.stalled_bytes += reserve_bytes_;
     reserve.stalled_at = std::max(reserve.stalled_at, now);
+    constexpr Duration kSlowHandlerTimeout = std::chrono::seconds(10);
+    if (is_peer_responsive) reserve.drain_deadline = reserve.stalled_at + kSlowHandlerTimeout;
   } else {
     reserve.stalled_bytes -= reserve_bytes_;
   }

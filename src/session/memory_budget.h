@@ -69,6 +69,7 @@ class MemoryBudget {
     std::size_t lent_bytes = 0;
     std::size_t stalled_bytes = 0;  // The part of lent_bytes that stalled accounts hold.
     TimePoint stalled_at;           // When the latest of those stalls was detected.
+    TimePoint drain_deadline;  // Until then, stalled accounts whose peers answer pings may be merely slow.
   };
 
   struct Waiter {
@@ -82,6 +83,9 @@ class MemoryBudget {
     std::optional<TimePoint> ready_at;
   };
 
+  [[nodiscard]] Reserve& get_reserve(Channel channel) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return reserves_[channel];
+  }
   // What an account may hold of the pool in total.
   [[nodiscard]] std::size_t get_pool_allowance(AllocationPriority priority) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -159,7 +163,7 @@ class MemoryAccount {
   void take_share() ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   [[nodiscard]] std::size_t get_pool_offer(AllocationPriority priority) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
-  void set_stalled(bool is_stalled, TimePoint now);
+  void set_stalled(bool is_stalled, bool is_peer_responsive, TimePoint now);
 
   MemoryBudget& budget_;
   std::size_t used_bytes_ = 0;

@@ -50,8 +50,9 @@ Options draw_options(std::uint64_t seed) {
   options.daemon_count = random.draw_from({2, 2, 2, 3, 3, 5});
   options.client_count = random.draw_from({0, 0, 0, 1, 2});
   options.session_timeout = random.draw_from<Duration>({2s, 8s, 300s, 300s});
-  options.limit_bytes = random.draw_from({64 << 10, 256 << 10, 1 << 20, 8 << 20});
-  options.max_message_bytes = options.limit_bytes / random.draw_from({16, 32, 128});
+  options.limit_bytes = random.draw_from({64 << 10, 256 << 10, 1 << 20, 8 << 20, 32 << 20});
+  options.max_message_bytes =
+      std::min<std::size_t>(512 << 10, options.limit_bytes / random.draw_from({16, 32, 128}));
   options.absent_peer_count = random.draw_from({0, 0, 0, 0, 0, 0, 1, 4});
   options.has_smaller_receiver = random.draw_percent(5);
 

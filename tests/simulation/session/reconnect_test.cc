@@ -117,6 +117,26 @@ TEST_P(SessionReconnectTest, DifferentConnectionTimeoutsKeepAnIdleConnection) {
   }
 }
 
+TEST_P(SessionReconnectTest, MessageAboveEitherSidesLimitIsRefusedWithoutAReset) {
+  connect_daemons({.max_message_bytes = 2000, .has_smaller_receiver = true});
+  Link& link = sender->get_link(receiver->name);
+  const SendResult result =
+      link.peer.send_message(*link.current_session, {Payload::copy_from(std::string(1001, 'p'))});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error(), ErrorCode::message_too_large);
+  EXPECT_THAT(simulation->finish_run().notices, IsEmpty());
+}
+
+TEST_P(SessionReconnectTest, IncarnationWithoutASuccessorIsNotRecorded) {
+  connect_daemons();
+  const Incarnation incarnation = sender->identity.incarnation;
+  const Link& link = receiver->get_link(sender->name);
+  sender->advance_incarnation(link.get_max_incarnation());
+  simulation->run_for(3s);
+  EXPECT_EQ(link.peer.get_known_incarnation(), incarnation);
+  EXPECT_THAT(get_status(*receiver, *sender).last_connection_error, testing::HasSubstr("incarnation"));
+}
+
 TEST_P(SessionReconnectTest, SilentConnectionIsReplacedBeforeItTimesOut) {
   connect_daemons();
   get_network().get_socket(receiver->get_link(sender->name).peer.get_active_connection()).is_severed = true;

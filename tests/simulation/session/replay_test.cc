@@ -74,13 +74,14 @@ INSTANTIATE_TEST_SUITE_P(Link, ReplayTest,
                                           testing::Values(Outage::partition, Outage::pause),
                                           testing::Values<std::uint64_t>(1, 2)));
 
-TEST(ReplayProgressTest, PeersThatStopDuringTheirTurnsDoNotHoldTheWindow) {
+TEST(ReplayProgressTest, PeersThatStopDuringTheirBatchesDoNotHoldTheWindow) {
   Options options = make_options(Direction::none);
   options.latency = 10ms;
   Simulation simulation(1, options);
   Process& sender = simulation.get_process(0);
   simulation.set_isolated(0, true);
-  simulation.run_for(kOutageDuration);
+  // Each backlog exceeds the first credit, so no replay to a stopped peer can finish.
+  simulation.run_for(3 * kOutageDuration);
   simulation.set_isolated(0, false);
   // Every second peer stops as soon as the sender has begun to replay to it.
   for (Duration time = 0s; time < 5s; time += 1ms) {
@@ -123,8 +124,8 @@ TEST(ReplayProgressTest, LongPathDoesNotCountAsCongested) {
   EXPECT_LT(measure_replay_duration(options), 15s);
 }
 
-TEST(ReplayProgressTest, LinkOnWhichTheSmallestTurnIsLateStillCatchesUp) {
-  // The load is about 15 kB/s, and a turn takes at least 500 ms.
+TEST(ReplayProgressTest, LinkOnWhichTheSmallestBatchIsLateStillCatchesUp) {
+  // The load is about 15 kB/s, and a batch takes at least 500 ms.
   Options options = make_options(Direction::none);
   options.uplink_bytes_per_second = 32'000;
   options.send_interval = 600ms;

@@ -239,6 +239,8 @@ bool Simulation::has_live_peer(const Link& link) {
 
 bool Simulation::is_connected(const Link& link) {
   if (link.current_session->connection.state == ConnectionState::disconnected) return false;
+  check_that(link.peer.get_active_connection().value != 0,
+             "P3: session {} is reported as connected without a connection", link.current_session->id);
   const Socket& socket = world_.network.get_socket(link.peer.get_active_connection());
   return !socket.is_severed && !socket.remote->is_severed && !socket.remote->is_closed;
 }

@@ -85,6 +85,17 @@ TEST_F(MemoryBudgetTest, WaiterThatCannotFitBlocksNoOther) {
   EXPECT_TRUE(try_wait(accounts[3], kMiB));
 }
 
+TEST_F(MemoryBudgetTest, SlowHandlersOfSmallMessagesDoNotStarveALargeOne) {
+  for (const int index : {0, 1}) {
+    ASSERT_TRUE(try_wait(accounts[index], 40 * kMiB));
+    for (int tick = 0; tick < 4; ++tick) accounts[index].handle_tick(kStartTime, true);
+  }
+  EXPECT_FALSE(try_wait(accounts[2]));
+  EXPECT_FALSE(try_wait(accounts[3], kMiB));
+  EXPECT_FALSE(try_wait(accounts[2], kMaxCost, kStartTime + 10s));
+  EXPECT_TRUE(try_wait(accounts[3], kMiB));
+}
+
 TEST_F(MemoryBudgetTest, CancelledWaitReturnsItsGrant) {
   ASSERT_TRUE(try_wait(accounts[0]));
   EXPECT_FALSE(try_wait(accounts[1]));

@@ -57,6 +57,14 @@ TEST_F(ReplayWindowTest, LateBatchesShrinkTheWindowToOneBatchUnlessAllAreLate) {
   EXPECT_THAT(grants, ElementsAre(0, 1, 2, 3, 4, 5, 6));
 }
 
+TEST_F(ReplayWindowTest, LateAnswerToABatchThatArrivedInTimeKeepsSlowStart) {
+  add_waiting_members(1);
+  ASSERT_EQ(members[0]->start_batch(now + kTimeout), kBatchBytes);
+  members[0]->finish_batch(now += 2 * kTimeout, 2 * kTimeout, true);
+  members[0]->request_batch();
+  EXPECT_EQ(members[0]->start_batch(now + kTimeout), kBatchBytes * 5 / 4);
+}
+
 TEST_F(ReplayWindowTest, CountsTheWrittenBytesOfABatch) {
   add_waiting_members(8);
   ASSERT_EQ(members[0]->start_batch(now + kTimeout), kBatchBytes);
