@@ -2,6 +2,7 @@
 
 #include "common/thread.h"
 #include "messenger/event_dispatch.h"
+#include "messenger/scoped_batch_policy.h"
 #include "messenger/visit_links.h"
 
 namespace seqlink::detail {
@@ -183,13 +184,12 @@ void EventLoop::poll_for_dispatch() {
   if (deadline != TimePoint::min() && sleep_until_next_poll()) deadline = TimePoint::min();
   const std::size_t event_count = poll_sockets(deadline, true);
   transmit_queue_.flush_links(iteration_work_);
-  bool may_limit_wakeups = false;
   {
     const MutexLock lock(mutex_);
     collect_work(last_poll_at_);
-    may_limit_wakeups = config_.limit_wakeups && links_.size() >= WakeupLimiter::kMinPeerCount;
+    may_limit_wakeups_ = config_.limit_wakeups && links_.size() >= WakeupLimiter::kMinPeerCount;
   }
-  update_poll_interval(may_limit_wakeups ? event_count + due_tasks_.size() : 0, last_poll_at_);
+  update_poll_interval(may_limit_wakeups_ ? event_count + due_tasks_.size() : 0, last_poll_at_);
 }
 
 void EventLoop::update_poll_interval(std::size_t event_count, TimePoint now) {
@@ -209,6 +209,7 @@ bool EventLoop::sleep_until_next_poll() {
     const MutexLock lock(mutex_);
     if (std::exchange(sleep_deadline_, TimePoint::min()) == TimePoint::min()) return true;
   }
+  const ScopedBatchPolicy batch_policy(may_limit_wakeups_);
   std::this_thread::sleep_until(poll_time);
   return true;
 }
@@ -237,7 +238,11 @@ void EventLoop::collect_work(TimePoint now) {
 }
 
 std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
-  const auto events = poller_.wait_for_events_until(deadline);
+  std::span<const epoll_event> events;
+  {
+    const ScopedBatchPolicy batch_policy(is_dispatch_thread && may_limit_wakeups_ && deadline > Clock::now());
+    events = poller_.wait_for_events_until(deadline);
+  }
   std::vector<std::unique_ptr<LinkConnection>> retired;  // Destroyed after this batch of events.
   {
     const MutexLock lock(mutex_);

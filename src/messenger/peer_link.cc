@@ -10,6 +10,11 @@
 namespace seqlink::detail {
 namespace {
 
+// A loop's own thread serves no other link during a send, so its sends are shorter than an I/O thread's.
+constexpr std::size_t kLoopRecordsPerSend = 2;
+constexpr std::size_t kMaxRecordsPerSend = transport::Connection::kMaxRecordsPerSend;
+static_assert(kLoopRecordsPerSend <= kMaxRecordsPerSend);
+
 // Spans one send, and detects an application thread that does nothing but send small messages. Such a thread
 // leaves the writing to the loop, which puts many messages in a record. See journal/burst-coalescing.md.
 class BurstScope {
@@ -255,7 +260,8 @@ Transmitter::Outcome PeerLink::transmit_queued(bool is_io_thread) {
   const MutexLock lock(mutex_);
   Outcome outcome;
   if (active_ != nullptr && !active_->connection->has_unsent_bytes() && peer_.has_output())
-    outcome.sent_bytes = send_without_lock(*active_->connection);
+    outcome.sent_bytes =
+        send_without_lock(*active_->connection, is_io_thread ? kMaxRecordsPerSend : kLoopRecordsPerSend);
   // Another thread may have replaced the connection or added output during the send.
   if (active_ != nullptr) {
     const bool is_socket_full = active_->connection->has_unsent_bytes();
@@ -270,14 +276,17 @@ Transmitter::Outcome PeerLink::transmit_queued(bool is_io_thread) {
 }
 
 // The analysis cannot follow a mutex that a callback releases.
-std::size_t PeerLink::send_without_lock(transport::Connection& connection) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+std::size_t PeerLink::send_without_lock(transport::Connection& connection,
+                                        std::size_t max_record_count) ABSL_NO_THREAD_SAFETY_ANALYSIS {
   is_sending_ = true;
   send_mutex_.lock();
   ++socket_write_count_;
   const std::size_t sent_bytes =
-      connection.send_record([&](wire::FrameWriter& writer) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+      connection.send_records([&](wire::FrameWriter& writer) ABSL_NO_THREAD_SAFETY_ANALYSIS {
         peer_.write_frames(writer, Clock::now());
+        if (--max_record_count > 0 && peer_.has_output()) return true;
         mutex_.unlock();
+        return false;
       });
   send_mutex_.unlock();
   mutex_.lock();
@@ -333,9 +342,10 @@ bool PeerLink::write_records(LinkConnection& connection) {
     if (!peer_.has_output()) return true;
     if (sent_bytes >= kMaxBytesPerCall) break;
     ++socket_write_count_;
-    sent_bytes += connection.connection->send_record([&](wire::FrameWriter& writer) {
+    sent_bytes += connection.connection->send_records([&](wire::FrameWriter& writer) {
       mutex_.assume_locked();
       peer_.write_frames(writer, Clock::now());
+      return peer_.has_output();
     });
   }
   return false;

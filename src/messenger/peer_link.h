@@ -119,7 +119,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] LinkConnection* find_connection(session::ConnectionId id) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  [[nodiscard]] std::size_t send_without_lock(transport::Connection& connection)
+  [[nodiscard]] std::size_t send_without_lock(transport::Connection& connection, std::size_t max_record_count)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::shared_ptr<Runtime> runtime_;
