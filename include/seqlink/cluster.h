@@ -36,8 +36,9 @@ struct PortRange {
 };
 
 struct ClusterConfig {
-  // Set name, credentials, data_directory and listen_address. The member sets join_policy and
-  // peer_prefix_before_join. The name must not start with "monitor.", "admin." or "client.".
+  // Set name, credentials, data_directory and listen_address. The member sets join_policy, supersede_policy
+  // and peer_prefix_before_join, and adds a peer group for "admin.*". The name must not start with
+  // "monitor.", "admin." or "client.".
   MessengerConfig messenger;
   std::map<std::string, Address> monitors;
   // The failure domain: 1 to 255 printable ASCII characters. The default is the machine's host name.
@@ -45,6 +46,9 @@ struct ClusterConfig {
   // The IP address that peers dial. The default is that of messenger.listen_address or, if that is a
   // wildcard, the source address of the route to the monitors, which the member follows when it changes.
   std::string advertised_ip;
+  // A second listener, which the map publishes for clients, so that they and peers can use separate networks.
+  // Port 0 picks a free port. A rebind keeps it.
+  std::optional<Address> client_address;
   DaemonLabels labels;     // Published in the map.
   PortRange rebind_ports;  // The ports that ClusterMember::rebind chooses from.
   // Boots a new incarnation after a retirement with StateCause::down_timeout. After any other end of an

@@ -246,6 +246,10 @@ class Messenger {
   // more.
   [[nodiscard]] Result<Address> rebind(std::uint16_t port = 0);
 
+  // Also accepts connections at `address`, until shutdown. Port 0 picks a free port. Returns the bound
+  // address.
+  [[nodiscard]] Result<Address> add_listener(const Address& address);
+
   // Aborts every connection, as Session::abort_connection does.
   void abort_connections();
 
@@ -267,6 +271,8 @@ class Messenger {
   // Stores and takes an incarnation above both the current one and `floor`, and resets every session. The
   // process then counts as not joined and not superseded.
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor = {});
+  // Resets every session, and neither dials nor answers until advance_incarnation succeeds. Needs no disk.
+  void end_incarnation();
 
   // Runs `task` on the first dispatch thread, under the rules for a handler, at or after `time`. Tasks
   // with equal times run in call order. Tasks that have not started at shutdown are discarded.

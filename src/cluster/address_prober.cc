@@ -1,7 +1,5 @@
 #include "cluster/address_prober.h"
 
-#include <poll.h>
-
 #include "transport/socket.h"
 
 namespace seqlink::cluster {
@@ -14,8 +12,7 @@ constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
 
 void AddressProber::run_probes(AddressChecker& checker, TimePoint now) {
   std::erase_if(probes_, [&](const RunningProbe& running) {
-    pollfd descriptor{.fd = running.socket.get(), .events = POLLOUT};
-    const bool has_ended = ::poll(&descriptor, 1, 0) == 1;
+    const bool has_ended = transport::has_connect_ended(running.socket.get());
     if (!has_ended && now < running.deadline) return false;
     checker.handle_probe_result(running.probe,
                                 has_ended && transport::get_connect_result(running.socket.get()));

@@ -43,7 +43,7 @@ bool is_on_other_machine(const Address& address) {
 
 Result<std::string> choose_advertised_ip(const std::string& configured_ip, const std::string& current_ip,
                                          const std::vector<Address>& monitors) {
-  if (configured_ip != "0.0.0.0" && configured_ip != "::") {
+  if (!transport::is_wildcard_ip(configured_ip)) {
     if (!is_loopback_ip(configured_ip) || configured_ip == current_ip ||
         !std::ranges::all_of(monitors, is_on_other_machine))
       return configured_ip;

@@ -17,9 +17,7 @@ class ClientRuntime final : public MapRuntime {
 
   Result<void> start(MessengerConfig config, Handlers handlers) {
     config.peer_addresses.clear();
-    auto messenger = Messenger::create(std::move(config), std::move(handlers));
-    SEQLINK_RETURN_IF_ERROR(messenger);
-    messenger_ = std::move(*messenger);
+    SEQLINK_RETURN_IF_ERROR(start_application_messenger(std::move(config), std::move(handlers)));
     return start_monitor_messenger();
   }
 

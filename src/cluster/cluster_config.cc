@@ -13,6 +13,7 @@
 #include "config/config_loader.h"
 #include "map/map_message.h"
 #include "map/timing.h"
+#include "transport/socket.h"
 
 namespace seqlink {
 namespace {
@@ -42,6 +43,11 @@ Result<void> validate_config(const ClusterConfig& config) {
     return make_config_error(fmt::format("rebind_ports [{}, {}] must have 1 <= first <= last", first, last));
   }
   SEQLINK_RETURN_IF_ERROR(map::validate_metadata(map::encode_metadata({.labels = config.labels})));
+  if (const auto& address = config.client_address;
+      address && (transport::is_wildcard_ip(address->ip) || !map::validate_daemon_address(address->ip, 1))) {
+    return make_config_error(fmt::format(
+        "client_address \"{:.80}\" needs an IP literal that is not a wildcard", to_string(*address)));
+  }
   if (config.stall_threshold <= Duration::zero())
     return make_config_error("stall_threshold must be positive");
   if (config.messenger.connection_timeout > kMaxConnectionTimeout) {
@@ -73,6 +79,13 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
     config.advertised_ip = table.get_string("advertised_ip").value_or("");
     if (!config.advertised_ip.empty() && !map::validate_daemon_address(config.advertised_ip, 1)) {
       table.report_error("advertised_ip", "expected an IPv4 or IPv6 literal");
+    }
+    if (const auto text = table.get_string("client_address")) {
+      if (auto address = parse_host_port(*text)) {
+        config.client_address = std::move(*address);
+      } else {
+        table.report_error("client_address", address.error().message);
+      }
     }
     const config::TomlTable labels = table.get_table("labels");
     for (const std::string& key : labels.list_keys())
@@ -119,6 +132,11 @@ Result<ClusterConfig> cluster::complete_config(ClusterConfig config) {
   const auto advertised_ip = choose_advertised_ip(config.advertised_ip, {}, monitor_addresses);
   if (!advertised_ip && advertised_ip.error().code == ErrorCode::invalid_argument)
     return make_config_error(advertised_ip.error().message);
+  // Session queries get their own thread and memory, so they are answered while the application is stalled.
+  config.messenger.peer_groups.insert(
+      config.messenger.peer_groups.begin(),
+      {.contains_peer = [](std::string_view name) { return get_peer_role(name) == PeerRole::admin; }});
+  config.messenger.supersede_policy = SupersedePolicy::monitors;
   config.messenger.join_policy = JoinPolicy::manual;
   config.messenger.peer_prefix_before_join = map::kAdminPrefix;
   return config;

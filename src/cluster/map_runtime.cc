@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <random>
 
-#include "client/protocol.h"
 #include "common/address.h"
 #include "common/log.h"
 #include "common/result.h"
@@ -46,13 +45,24 @@ Result<void> MapRuntime::replace_credentials(const Credentials& credentials) {
   return monitor_messenger_->replace_credentials(credentials);
 }
 
+Result<void> MapRuntime::start_application_messenger(MessengerConfig config, Handlers handlers) {
+  // The saved revocations must precede the first handshake.
+  handlers.on_start = [this, on_start = std::move(handlers.on_start)](Messenger& messenger) {
+    messenger.set_revoked_keys(directory_.get_revoked_keys());
+    if (on_start) on_start(messenger);
+  };
+  auto messenger = Messenger::create(std::move(config), std::move(handlers));
+  SEQLINK_RETURN_IF_ERROR(messenger);
+  messenger_ = std::move(*messenger);
+  return {};
+}
+
 Result<void> MapRuntime::start_monitor_messenger() {
   const MessengerConfig& base = process_config_.messenger;
   auto messenger = Messenger::create(
       {.name = base.name,
        .credentials = base.credentials,
        .listen_address = {base.listen_address.ip, 0},
-       .peer_addresses = base.peer_addresses,
        .is_client = true,
        .security = base.security},
       {.on_message = [this](Delivery& delivery) { handle_monitor_message(delivery); },
@@ -64,20 +74,29 @@ Result<void> MapRuntime::start_monitor_messenger() {
            }});
   SEQLINK_RETURN_IF_ERROR(messenger);
   monitor_messenger_ = std::move(*messenger);
-  apply_directory();
+  directory_.configure_messenger(*monitor_messenger_);
   post_protocol_task([this] { start_protocol(shuffle_monitor_names(), process_config_.cluster_id); });
   config::start_config_reload(
-      *monitor_messenger_, process_config_, {.on_credentials_change = [this](const Credentials& credentials) {
-        if (const auto result = messenger_->replace_credentials(credentials); !result) {
-          SEQLINK_LOG(error, "keeping the old credentials: {}", result.error().message);
-        }
-      }});
+      *monitor_messenger_, process_config_,
+      {.on_credentials_change =
+           [this](const Credentials& credentials) {
+             if (const auto result = messenger_->replace_credentials(credentials); !result) {
+               SEQLINK_LOG(error, "keeping the old credentials: {}", result.error().message);
+             }
+           },
+       .on_monitor_address_change =
+           [this](const std::map<std::string, Address>& addresses) {
+             directory_.apply_configured_monitors(addresses);
+             apply_directory();
+             run_protocol();
+           }});
   return {};
 }
 
 void MapRuntime::apply_directory() {
   directory_.configure_messenger(*monitor_messenger_);
   messenger_->set_revoked_keys(directory_.get_revoked_keys());
+  get_subscriber().set_monitors(shuffle_monitor_names());
 }
 
 void MapRuntime::stop_messengers() {
@@ -87,15 +106,14 @@ void MapRuntime::stop_messengers() {
 
 // With one order for all, every subscriber of a failed monitor would move to the same next one.
 std::vector<std::string> MapRuntime::shuffle_monitor_names() const {
-  std::vector<std::string> names;
-  for (const auto& [name, address] : process_config_.messenger.peer_addresses) names.push_back(name);
+  std::vector<std::string> names = directory_.list_monitor_names();
   std::ranges::shuffle(names, std::random_device());
   return names;
 }
 
 std::vector<Address> MapRuntime::list_monitor_addresses() const {
   std::vector<Address> addresses;
-  for (auto [name, address] : process_config_.messenger.peer_addresses) {
+  for (auto [name, address] : directory_.get_monitors()) {
     const auto session = monitor_sessions_.find(name);
     if (is_host_name(address.ip) && session != monitor_sessions_.end())
       address = session->second.get_status().peer_address.value_or(address);

@@ -35,7 +35,8 @@ class MapRuntime : public virtual SubscriberHost {
   // config.messenger.peer_addresses holds the monitors.
   MapRuntime(ProcessConfig config, std::function<void(const DaemonList&)> on_map_change);
 
-  // Calls start_protocol on the protocol's thread.
+  [[nodiscard]] Result<void> start_application_messenger(MessengerConfig config, Handlers handlers);
+  // Call it second. Calls start_protocol on the protocol's thread.
   [[nodiscard]] Result<void> start_monitor_messenger();
   // The derived class's destructor must call it.
   void stop_messengers();

@@ -51,6 +51,8 @@ class MapSubscriber {
   // Also call it with is_connected = false when the session resets.
   void handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now);
 
+  // Precondition: `names` is not empty.
+  void set_monitors(const std::vector<std::string>& names) { selector_.set_monitors(names); }
   // Returns true if it has changed its monitor. The owner then sends its message at once.
   [[nodiscard]] bool poll_monitor_change(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const {

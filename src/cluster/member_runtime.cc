@@ -51,12 +51,13 @@ MemberRuntime::~MemberRuntime() { shutdown(); }
 
 Result<void> MemberRuntime::start(Handlers handlers) {
   transport::warn_about_low_limits(kExpectedConnectionCount);
-  MessengerConfig messenger_config = config_.messenger;
-  messenger_config.supersede_policy = SupersedePolicy::monitors;
-  auto messenger =
-      Messenger::create(std::move(messenger_config), wrap_application_handlers(std::move(handlers)));
-  SEQLINK_RETURN_IF_ERROR(messenger);
-  messenger_ = std::move(*messenger);
+  SEQLINK_RETURN_IF_ERROR(
+      start_application_messenger(config_.messenger, wrap_application_handlers(std::move(handlers))));
+  if (config_.client_address) {
+    auto address = messenger_->add_listener(*config_.client_address);
+    SEQLINK_RETURN_IF_ERROR(address);
+    client_address_ = std::move(*address);
+  }
   if (config_.metrics_address) {
     auto server = metrics::MetricsServer::create(*config_.metrics_address, *messenger_,
                                                  [this] { return collect_metrics(); });
@@ -236,7 +237,9 @@ void MemberRuntime::update_address(TimePoint now) {
 }
 
 Result<Incarnation> MemberRuntime::advance_incarnation(Incarnation floor) {
-  return messenger_->advance_incarnation(floor);
+  auto incarnation = messenger_->advance_incarnation(floor);
+  if (!incarnation) messenger_->end_incarnation();
+  return incarnation;
 }
 
 Result<std::uint16_t> MemberRuntime::rebind_listener() {

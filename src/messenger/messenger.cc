@@ -93,6 +93,13 @@ Result<Address> Messenger::rebind(std::uint16_t port) {
   return runtime_->rebind(port);
 }
 
+Result<Address> Messenger::add_listener(const Address& address) {
+  SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("add_listener"));
+  if (runtime_->get_config().is_client)
+    return make_error(ErrorCode::invalid_argument, "add_listener: a client does not listen");
+  return runtime_->get_connector().add_listener(address);
+}
+
 void Messenger::abort_connections() {
   if (is_in_child(*runtime_)) return;
   for (const auto& link : runtime_->get_links()) link->abort_connection(nullptr);
@@ -121,6 +128,11 @@ std::optional<CertificateInfo> Messenger::get_peer_certificate(std::string_view 
 void Messenger::mark_joined() {
   if (is_in_child(*runtime_)) return;
   runtime_->mark_joined();
+}
+
+void Messenger::end_incarnation() {
+  if (is_in_child(*runtime_)) return;
+  runtime_->end_incarnation();
 }
 
 Result<Incarnation> Messenger::advance_incarnation(Incarnation floor) {

@@ -90,7 +90,9 @@ Result<void> Runtime::start_threads(Messenger& messenger) {
   schedule_stall_check();
   release_idle_memory();
   if (handlers_.on_start) handlers_.on_start(messenger);
-  for (const auto& loop : loops_) SEQLINK_RETURN_IF_ERROR(loop->start_threads());
+  // The loops of a peer group start with their first link.
+  for (std::size_t index = 0; index < config_.dispatch_threads; ++index)
+    SEQLINK_RETURN_IF_ERROR(loops_[index]->start_threads());
   return connector_->start_thread();
 }
 
@@ -159,10 +161,11 @@ const session::PeerSettings& Runtime::get_peer_settings(const EventLoop& loop) c
   return groups_[static_cast<std::size_t>(found - loops_.begin()) / config_.dispatch_threads]->peer_settings;
 }
 
-std::shared_ptr<PeerLink> Runtime::create_link(std::string_view peer_name) {
+Result<std::shared_ptr<PeerLink>> Runtime::create_link(std::string_view peer_name) {
   PeerGroupState& group = get_group(peer_name);
-  ++group.link_count;
   EventLoop& loop = *loops_[group.first_loop_index + group.created_link_count++ % config_.dispatch_threads];
+  if (group.first_loop_index != 0) SEQLINK_RETURN_IF_ERROR(loop.start_threads());
+  ++group.link_count;
   auto link = std::make_shared<PeerLink>(shared_from_this(), loop, std::string(peer_name), identity_);
   if (const auto entry = address_book_.find(peer_name); entry != address_book_.end()) {
     apply_peer_info(*link, entry->second);
@@ -203,7 +206,11 @@ Result<Session> Runtime::open_session(std::string_view peer_name) {
     if (peer_name == config_.name && !config_.is_client) {
       return make_open_error(ErrorCode::invalid_argument, "that is the name of this process");
     }
-    if (!is_superseded_ && get_certificate_name(peer_name) == peer_name) link = create_link(peer_name);
+    if (!is_superseded_ && get_certificate_name(peer_name) == peer_name) {
+      auto created_link = create_link(peer_name);
+      SEQLINK_RETURN_IF_ERROR(created_link);
+      link = std::move(*created_link);
+    }
   }
   std::shared_ptr<session::SessionState> session;
   if (link) link->update_peer([&](session::Peer& peer) { session = peer.open_session(Clock::now()); });
@@ -302,7 +309,9 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
                   identify->name, state.group.max_peer_count);
       return {};
     }
-    link = create_link(identify->name);
+    auto created_link = create_link(identify->name);
+    SEQLINK_RETURN_IF_ERROR(created_link);
+    link = std::move(*created_link);
   }
   link->add_accepted_connection(std::move(established), *identify, frames);
   return {};

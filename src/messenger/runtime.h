@@ -45,6 +45,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   // runtime_identity.cc
   [[nodiscard]] Incarnation get_incarnation() const;
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor);
+  void end_incarnation();
   void mark_joined();
   void handle_session_opened();  // Takes no lock.
   void handle_superseded(std::string_view reporter_name, Incarnation own, Incarnation reported);
@@ -62,7 +63,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
  private:
   // These need table_mutex_.
   [[nodiscard]] std::shared_ptr<PeerLink> find_link(std::string_view peer_name) const;
-  [[nodiscard]] std::shared_ptr<PeerLink> create_link(std::string_view peer_name);
+  [[nodiscard]] Result<std::shared_ptr<PeerLink>> create_link(std::string_view peer_name);
   [[nodiscard]] bool may_connect_to(std::string_view peer_name) const;
   [[nodiscard]] bool may_connect_to_any_peer() const { return may_connect_to({}); }
 

@@ -31,6 +31,11 @@ Result<Incarnation> Runtime::advance_incarnation(Incarnation floor) {
   return take_incarnation(floor);
 }
 
+void Runtime::end_incarnation() {
+  const std::lock_guard identity_lock(identity_mutex_);
+  apply_identity(std::nullopt, ResetReason::incarnation_changed);
+}
+
 Result<Incarnation> Runtime::take_incarnation(Incarnation floor) {
   if (const std::lock_guard lock(table_mutex_); is_shutting_down_) {
     return make_error(ErrorCode::shutting_down, "the messenger has shut down");

@@ -1,16 +1,20 @@
-// seqlink daemon list|down|retire
+// seqlink daemon list|down|retire|hold|release
 #include <fmt/format.h>
 
 #include "cli/client_command.h"
 #include "cli/daemon_report.h"
+#include "seqlink/daemon_admin.h"
 
 namespace seqlink::cli {
 namespace {
 
+using Names = std::vector<std::string>;
+using ChangeFunction = Result<MapEpoch> (*)(MonitorClient&, const Names&);
+
 void add_daemon_commands(CLI::App& app, int& exit_status) {
   CLI::App& parent =
       *app.add_subcommand("daemon", "List daemons and change their states")->require_subcommand(1);
-  const auto names = std::make_shared<std::vector<std::string>>();
+  const auto names = std::make_shared<Names>();
 
   CLI::App& list = *parent.add_subcommand("list", "Print the cluster map");
   list.add_option("NAME", *names, "Only these daemons");
@@ -19,21 +23,30 @@ void add_daemon_commands(CLI::App& app, int& exit_status) {
   });
 
   const auto add_change_command = [&](const char* name, const char* description, const char* state,
-                                      auto change) {
+                                      ChangeFunction change) {
     CLI::App& command = *parent.add_subcommand(name, description);
     command.add_option("NAME", *names, "The daemons")->required();
     set_client_action(command, exit_status, [=](const ClientContext& context) {
-      return (context.client.*change)(*names).map([&](MapEpoch epoch) {
+      return change(context.client, *names).map([&](MapEpoch epoch) {
         return Report{
             .json = {{"epoch", epoch.value}, {"state", state}, {"names", *names}},
             .text = fmt::format("{}: {} in map epoch {}\n", fmt::join(*names, ", "), state, epoch.value)};
       });
     });
   };
-  add_change_command("down", "Mark daemons down. A live one is marked up again", "down",
-                     &MonitorClient::mark_daemons_down);
-  add_change_command("retire", "End daemons' incarnations, which resets their sessions", "retired",
-                     &MonitorClient::retire_daemons);
+  add_change_command(
+      "down", "Mark daemons down. A live one is marked up again", "down",
+      [](MonitorClient& client, const Names& targets) { return client.mark_daemons_down(targets); });
+  add_change_command(
+      "retire", "End daemons' incarnations and sessions, and stop expecting them to run", "retired",
+      [](MonitorClient& client, const Names& targets) { return client.retire_daemons(targets); });
+  add_change_command(
+      "hold", "Keep daemons down, also across their restarts, until they are released", "held",
+      [](MonitorClient& client, const Names& targets) { return DaemonAdmin(client).hold_daemons(targets); });
+  add_change_command("release", "Let held daemons be marked up again", "released",
+                     [](MonitorClient& client, const Names& targets) {
+                       return DaemonAdmin(client).release_daemons(targets);
+                     });
 }
 
 const CommandRegistration kRegistration(add_daemon_commands);

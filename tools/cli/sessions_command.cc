@@ -1,57 +1,20 @@
-// seqlink sessions NAME
+// seqlink sessions [NAME]
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <future>
-#include <mutex>
 #include <tuple>
 
 #include "cli/client_command.h"
+#include "cli/peer_ranking.h"
+#include "cli/session_queries.h"
 #include "common/result.h"
 #include "config/config_loader.h"
-#include "map/session_query.h"
 
 namespace seqlink::cli {
 namespace {
 
 using map::proto::SessionReport;
 using map::proto::SessionRow;
-
-constexpr std::uint32_t kReportVersion = 1;
-
-Result<SessionReport> query_daemon(const ClientContext& context, const DaemonInfo& daemon) {
-  std::promise<Payload> reply;
-  std::once_flag first_reply;
-  MessengerConfig config = context.config.messenger;
-  config.peer_addresses = {{daemon.name, daemon.address}};
-  const auto messenger =
-      Messenger::create(config, {.on_message = [&](Delivery& delivery) {
-                          if (!map::is_session_query_message(delivery.message)) return;
-                          std::call_once(first_reply, [&] { reply.set_value(delivery.message.payload); });
-                        }});
-  SEQLINK_RETURN_IF_ERROR(messenger);
-  const auto session = (*messenger)->open_session(daemon.name);
-  SEQLINK_RETURN_IF_ERROR(session);
-  auto future = reply.get_future();
-  if (!session->send(map::make_session_query_message()) ||
-      future.wait_for(context.timeout) != std::future_status::ready) {
-    const SessionStatus status = session->get_status();
-    const std::string cause = status.connection.state == ConnectionState::disconnected
-                                  ? "no connection: " + status.last_connection_error
-                                  : "it is connected, so one of its handlers may be blocked";
-    return make_error(ErrorCode::unavailable, fmt::format("{} at {} did not answer ({})", daemon.name,
-                                                          to_string(daemon.address), cause));
-  }
-  const Payload payload = future.get();
-  SessionReport report;
-  if (report.ParseFromArray(payload.data(), static_cast<int>(payload.size())) &&
-      report.version() == kReportVersion) {
-    return report;
-  }
-  return make_error(
-      ErrorCode::protocol_error,
-      fmt::format("the reply of {} is not a session report of version {}", daemon.name, kReportVersion));
-}
 
 double to_milliseconds(std::uint64_t microseconds) { return static_cast<double>(microseconds) / 1000; }
 
@@ -68,6 +31,8 @@ Json to_json(const SessionRow& row) {
           {"round_trip_ms", to_milliseconds(row.round_trip_us())},
           {"silence_ms", to_milliseconds(row.silence_us())},
           {"peer_stall_ms", to_milliseconds(row.peer_dispatch_stall_us())},
+          {"transmit_stall_ms", to_milliseconds(row.transmit_stall_us())},
+          {"delivery_stall_ms", to_milliseconds(row.delivery_stall_us())},
           {"reconnects", std::max<std::uint64_t>(row.connection_count(), 1) - 1},
           {"last_reset_reason", row.last_reset_reason()},
           {"last_connection_error", row.last_connection_error()}};
@@ -77,7 +42,8 @@ Report make_sessions_report(SessionReport& source) {
   auto& sessions = *source.mutable_sessions();
   // The peer to investigate comes first.
   std::ranges::stable_sort(sessions, std::greater(), [](const SessionRow& row) {
-    return std::tuple(row.connection_state() != "connected", row.peer_dispatch_stall_us() / 1'000'000,
+    return std::tuple(row.connection_state() != "connected",
+                      std::max(row.peer_dispatch_stall_us(), row.delivery_stall_us()) / 1'000'000,
                       row.queued_bytes());
   });
   Report report{.json = {{"name", source.name()},
@@ -88,8 +54,8 @@ Report make_sessions_report(SessionReport& source) {
                          {"metrics", Json::object()}}};
   for (const auto& metric : source.metrics()) report.json["metrics"][metric.name()] = metric.value();
   std::vector<std::vector<std::string>> rows{{"PEER", "STATE", "QUEUED_BYTES", "INBOX_BYTES", "CREDIT_BYTES",
-                                              "RTT_MS", "SILENCE_MS", "PEER_STALL_MS", "RECONNECTS",
-                                              "LAST_RESET", "LAST_ERROR"}};
+                                              "RTT_MS", "SILENCE_MS", "PEER_STALL_MS", "SEND_STALL_MS",
+                                              "DELIVERY_STALL_MS", "RECONNECTS", "LAST_RESET", "LAST_ERROR"}};
   for (const SessionRow& row : sessions) {
     const Json& json = report.json["sessions"].emplace_back(to_json(row));
     rows.push_back(
@@ -97,6 +63,7 @@ Report make_sessions_report(SessionReport& source) {
          std::to_string(row.queued_bytes()), std::to_string(row.inbox_bytes()),
          std::to_string(row.send_credit_bytes()), fmt::format("{:.2f}", to_milliseconds(row.round_trip_us())),
          std::to_string(row.silence_us() / 1000), std::to_string(row.peer_dispatch_stall_us() / 1000),
+         std::to_string(row.transmit_stall_us() / 1000), std::to_string(row.delivery_stall_us() / 1000),
          json["reconnects"].dump(), row.last_reset_reason().empty() ? "-" : row.last_reset_reason(),
          row.last_connection_error()});
   }
@@ -107,13 +74,26 @@ Report make_sessions_report(SessionReport& source) {
   return report;
 }
 
+Result<Report> rank_peers(const ClientContext& context, std::size_t row_limit) {
+  auto list = context.client.list_daemons();
+  SEQLINK_RETURN_IF_ERROR(list);
+  std::erase_if(list->daemons, [](const DaemonInfo& daemon) { return daemon.state != DaemonState::up; });
+  PeerRanking ranking;
+  SEQLINK_RETURN_IF_ERROR(query_daemons(context, list->daemons,
+                                        [&](const DaemonInfo& daemon, const Result<SessionReport>& report) {
+                                          ranking.add_report(daemon.name, report);
+                                        }));
+  return ranking.make_report(row_limit);
+}
+
 Result<Report> run_sessions(const ClientContext& context, const std::string& name,
-                            const std::string& address_text) {
+                            const std::string& address_text, std::size_t row_limit) {
   const std::string& own_name = context.config.messenger.name;
   if (config::get_role(own_name) != "admin") {
     return make_error(ErrorCode::permission_denied,
                       fmt::format("listing sessions needs an admin.* certificate, not {}", own_name));
   }
+  if (name.empty()) return rank_peers(context, row_limit);
   if (config::get_role(name) != "daemon") {
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("{} is not a daemon. `seqlink status` shows the monitors", name));
@@ -128,24 +108,31 @@ Result<Report> run_sessions(const ClientContext& context, const std::string& nam
     SEQLINK_RETURN_IF_ERROR(address);
     daemon.address = *address;
   }
-  auto report = query_daemon(context, daemon);
-  if (!report && daemon.state != DaemonState::up) {
-    report.error().message +=
-        fmt::format(". The map shows it {}, cause {}", to_string(daemon.state), to_string(daemon.cause));
-  }
+  Result<SessionReport> report;
+  SEQLINK_RETURN_IF_ERROR(
+      query_daemons(context, {daemon},
+                    [&](const DaemonInfo&, Result<SessionReport> answer) { report = std::move(answer); }));
   SEQLINK_RETURN_IF_ERROR(report);
   return make_sessions_report(*report);
 }
 
 void add_sessions_command(CLI::App& app, int& exit_status) {
   CLI::App& command =
-      *app.add_subcommand("sessions", "Show a running daemon's sessions, the slowest peer first");
+      *app.add_subcommand("sessions", "Show the slowest peers of one daemon, or of the whole cluster");
   const auto name = std::make_shared<std::string>();
   const auto address = std::make_shared<std::string>();
-  command.add_option("NAME", *name, "The daemon")->required();
-  command.add_option("--address", *address, "The daemon's HOST:PORT, so that no quorum is needed");
-  set_client_action(command, exit_status,
-                    [=](const ClientContext& context) { return run_sessions(context, *name, *address); });
+  const auto row_limit = std::make_shared<std::int64_t>(20);
+  CLI::Option* name_option =
+      command.add_option("NAME", *name, "The daemon (default: every daemon that is up)")
+          ->check(make_non_empty_validator());
+  command.add_option("--limit", *row_limit, "Peers in the ranking of the cluster (default: 20)")
+      ->check(make_range_validator(1, 1e6))
+      ->excludes(name_option);
+  command.add_option("--address", *address, "The daemon's HOST:PORT, so that no quorum is needed")
+      ->needs(name_option);
+  set_client_action(command, exit_status, [=](const ClientContext& context) {
+    return run_sessions(context, *name, *address, static_cast<std::size_t>(*row_limit));
+  });
 }
 
 const CommandRegistration kRegistration(add_sessions_command);

@@ -158,7 +158,7 @@ TEST_F(ClusterCommandTest, MarksDownAndRetiresDaemons) {
     return daemon.at("state") == "up" && daemon.at("state_epoch") > down_epoch;
   });
   EXPECT_EQ(get_daemon("daemon.0").at("incarnation"), original.at("incarnation"));
-  EXPECT_NE(get_daemon("daemon.0").at("address"), original.at("address"));
+  EXPECT_EQ(get_daemon("daemon.0").at("address"), original.at("address"));
 
   kill_process("daemon.1");
   run_json({"daemon", "retire", "daemon.1"});

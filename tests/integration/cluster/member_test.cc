@@ -8,92 +8,13 @@
 #include <mutex>
 #include <thread>
 
-#include "seqlink/cluster.h"
-#include "support/cluster/test_cluster.h"
+#include "integration/cluster/member_fixture.h"
 
 namespace seqlink::test {
 namespace {
 
 using namespace std::chrono_literals;
 using ::testing::HasSubstr;
-
-std::string make_name(std::size_t index) { return "daemon." + std::to_string(index); }
-
-class ClusterMemberTest : public ClusterTest {
- protected:
-  struct Observer {
-    std::atomic<int> message_count = 0;
-    std::atomic<int> reset_count = 0;
-    std::atomic<int> mark_down_count = 0;
-    std::atomic<int> retirement_count = 0;
-    std::atomic<std::uint64_t> reported_epoch = 0;
-    std::atomic<bool> is_reported_up = false;  // According to the last handler call about this daemon.
-    std::unique_ptr<ClusterMember> member;
-  };
-
-  ~ClusterMemberTest() override {
-    release_handlers.set_value();
-    observers.clear();
-  }
-
-  ClusterConfig load_config(std::size_t index) {
-    return unwrap_result(load_cluster_config(get_layout().get_config_path(make_name(index))));
-  }
-
-  Observer& start_member(ClusterConfig config) {
-    Observer& observer = *observers.emplace_back(std::make_unique<Observer>());
-    config.stall_threshold = 1s;
-    const auto record_map_change = [&observer, name = config.messenger.name](const DaemonList& changes) {
-      const auto own_entry = std::ranges::find(changes.daemons, name, &DaemonInfo::name);
-      if (own_entry != changes.daemons.end()) observer.is_reported_up = own_entry->state == DaemonState::up;
-      observer.reported_epoch = changes.epoch.value;
-    };
-    observer.member = unwrap_result(ClusterMember::create(
-        std::move(config),
-        {.on_message = [&observer](Delivery&) { ++observer.message_count; },
-         .on_reset = [&observer](const Session&, ResetNotice&) { ++observer.reset_count; }},
-        {.on_map_change = record_map_change,
-         .on_marked_down =
-             [&observer](StateCause) {
-               observer.is_reported_up = false;
-               ++observer.mark_down_count;
-             },
-         .on_retired = [&observer](const RetirementNotice&) { ++observer.retirement_count; }}));
-    return observer;
-  }
-
-  // Starts daemons 0 to member_count - 1, each with a connected session to daemons 0 to peer_count - 1.
-  void start_mesh(std::size_t member_count, std::size_t peer_count) {
-    for (std::size_t index = 0; index < member_count; ++index) start_member(load_config(index));
-    for (std::size_t index = 0; index < member_count; ++index) {
-      for (std::size_t peer = 0; peer < peer_count; ++peer) {
-        if (peer == index) continue;
-        const Session session = unwrap_result(get_messenger(index).open_session(make_name(peer)));
-        wait_until("a connection", [&] { return session.get_status().connection.connection_count > 0; });
-      }
-    }
-  }
-
-  Messenger& get_messenger(std::size_t index) { return observers[index]->member->get_messenger(); }
-
-  DaemonInfo get_daemon(std::size_t index) {
-    return unwrap_result(get_client().list_daemons({make_name(index)})).daemons.at(0);
-  }
-
-  void wait_until_state(std::size_t index, std::string_view state) {
-    wait_until(state, [&] { return get_display_state(get_daemon(index)) == state; });
-  }
-
-  void send_and_confirm(std::size_t from, std::size_t to) {
-    const Session session = unwrap_result(get_messenger(from).open_session(make_name(to)));
-    ASSERT_TRUE(session.send({.payload = Payload::copy_from("hello")}));
-    ASSERT_TRUE(session.flush(kTimeout));
-  }
-
-  std::promise<void> release_handlers;
-  std::shared_future<void> handlers_released = release_handlers.get_future();
-  std::vector<std::unique_ptr<Observer>> observers;
-};
 
 TEST_F(ClusterMemberTest, SendsToAPeerByNameAndIsMarkedDownAtShutdown) {
   start_cluster({.daemon_count = 2});
@@ -206,6 +127,59 @@ TEST_F(ClusterMemberTest, RetirementResetsSessionsAndTheDaemonBootsAgainOnReques
   EXPECT_EQ(observers[0]->message_count, 1);
 }
 
+TEST_F(ClusterMemberTest, RetirementTakesEffectAlthoughNoIncarnationCanBeStored) {
+  start_cluster({.monitor_count = 1, .daemon_count = 2});
+  start_mesh(2, 2);
+  const std::filesystem::path directory = load_config(0).messenger.data_directory;
+  std::filesystem::remove_all(directory);
+  unwrap_result(get_client().retire_daemons({"daemon.0"}));
+  wait_until("the notices",
+             [&] { return observers[0]->retirement_count == 1 && observers[0]->reset_count == 1; });
+  EXPECT_EQ(observers[0]->member->get_state(), MemberState::retired);
+  EXPECT_EQ(get_messenger(0).get_incarnation(), get_daemon(0).incarnation);
+}
+
+TEST_F(ClusterMemberTest, UnconfirmedDeliveryShowsAsStalled) {
+  start_cluster({.monitor_count = 1, .daemon_count = 2});
+  start_member(load_config(0));
+  ClusterConfig config = load_config(1);
+  config.stall_threshold = 1s;
+  std::promise<DeferredConfirmation> confirmation;
+  const auto member = unwrap_result(ClusterMember::create(
+      config,
+      {.on_message = [&](Delivery& delivery) { confirmation.set_value(delivery.defer_confirmation()); }}));
+  unwrap_result(member->wait_until_joined(kTimeout));
+  ASSERT_TRUE(unwrap_result(get_messenger(0).open_session("daemon.1")).send({}));
+  wait_until("the stall", [&] { return get_display_cause(get_daemon(1)) == "delivery"; });
+  confirmation.get_future().get().confirm();
+  wait_until_state(1, "up");
+}
+
+TEST_F(ClusterMemberTest, DoesNotJoinAClusterWithAnotherId) {
+  start_cluster({.monitor_count = 1, .daemon_count = 1});
+  ClusterConfig config = load_config(0);
+  config.source.cluster_id = "other";
+  const Observer& observer = start_member(config);
+  wait_until("the refusal",
+             [&] { return read_log("monitor.0").find(R"(cluster_id is "other")") != std::string::npos; });
+  EXPECT_EQ(observer.member->get_state(), MemberState::booting);
+  EXPECT_TRUE(unwrap_result(get_client().list_daemons()).daemons.empty());
+}
+
+TEST_F(ClusterMemberTest, IsRetiredIfTheMonitorsHaveLostAnEpochThatItHasSeen) {
+  start_cluster({.monitor_count = 1, .daemon_count = 1});
+  const Observer& observer = start_member(load_config(0));
+  unwrap_result(observer.member->wait_until_joined(kTimeout));
+  save_disk_image("monitor.0");
+  const MapEpoch epoch = unwrap_result(get_client().mark_daemons_down({"daemon.0"}));
+  wait_until("the recovery", [&] { return observer.member->get_map_epoch() > epoch; });
+  roll_back_disk("monitor.0");
+  start_process("monitor.0");
+  wait_until("on_retired", [&] { return observer.retirement_count == 1; });
+  EXPECT_THAT(run_seqlink({"daemon", "list"}).standard_output, HasSubstr("history_lost"));
+  EXPECT_NE(run_seqlink({"status", "--wait", "0.1"}).exit_status, 0);
+}
+
 TEST_F(ClusterMemberTest, SecondProcessOfOneNameRetiresTheFirst) {
   start_cluster({.daemon_count = 1});
   const Observer& first = start_member(load_config(0));
@@ -290,10 +264,13 @@ TEST_F(ClusterMemberTest, SessionsDeliverWithoutMonitorsAndABootWaitsForThem) {
   EXPECT_EQ(late.message_count, 1);
 }
 
-TEST_F(ClusterMemberTest, AnswersASessionQueryUnseenByTheApplication) {
+TEST_F(ClusterMemberTest, AnswersASessionQueryUnseenByTheApplicationWhileItsHandlerBlocks) {
   start_cluster({.daemon_count = 2});
   start_mesh(2, 2);
+  std::promise<void> unblock_dispatch;
+  get_messenger(0).post_task([unblocked = unblock_dispatch.get_future().share()] { unblocked.wait(); });
   const deploy::ProgramResult result = run_seqlink({"sessions", "daemon.0", "--json"});
+  unblock_dispatch.set_value();
   EXPECT_EQ(result.exit_status, 0) << result.standard_error;
   EXPECT_THAT(result.standard_output, HasSubstr("daemon.1"));
   wait_until("the end of the query's session", [&] { return get_messenger(0).list_sessions().size() == 1; });
@@ -317,6 +294,8 @@ TEST_F(ClusterMemberTest, RefusesAnInvalidConfigAndNamesTheKey) {
   expect_refusal("rebind_ports", [](ClusterConfig& config) { config.rebind_ports = {9, 8}; });
   expect_refusal("connection_timeout",
                  [](ClusterConfig& config) { config.messenger.connection_timeout = 30s; });
+  expect_refusal("labels value", [](ClusterConfig& config) { config.labels["rack"] = std::string(65, 'r'); });
+  expect_refusal("client_address", [](ClusterConfig& config) { config.client_address = {"0.0.0.0", 0}; });
   expect_refusal("daemon name", [](ClusterConfig& config) { config.messenger.name = "monitor.9"; });
 }
 

@@ -2,3 +2,8 @@ seqlink_add_test(cluster_simulation_test LABEL simulation
   SOURCES administration_test.cc daemon_process.cc monitor_group.cc progress_test.cc random_faults_test.cc
           scenario_test.cc world.cc world_faults.cc
   LIBRARIES seqlink::cluster_agent)
+
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+add_test(NAME ClusterMutations.EachAppliesToTheSource
+         COMMAND Python3::Interpreter ${PROJECT_SOURCE_DIR}/tests/support/simulation/mutate.py cluster --check)
+set_tests_properties(ClusterMutations.EachAppliesToTheSource PROPERTIES LABELS simulation)

@@ -20,6 +20,16 @@ TEST_P(ClusterScenarioTest, CrashedDaemonsAreDownWithoutATimeout) {
   EXPECT_LE(world->get_monitors().get_monitor_message_count() - message_count, 4 * 4 * 2 * 10);
 }
 
+TEST_P(ClusterScenarioTest, RepeatedRefusalsOfOnePeerCauseOneUrgentReport) {
+  start_cluster({.host_count = 1, .daemons_per_host = 30});
+  world->kill_daemon(0);
+  world->run_for(1s);
+  const std::size_t message_count = world->get_monitors().get_monitor_message_count();
+  world->run_for(5s);
+  ASSERT_EQ(world->get_entry(0).state, DaemonState::up);
+  EXPECT_LE(world->get_monitors().get_monitor_message_count() - message_count, 4 * 4 * 2 * 5);
+}
+
 TEST_P(ClusterScenarioTest, RefusedDialsOfOneHostMarkNoDaemonDown) {
   for (const std::size_t host_count : {2, 3, 6}) {
     start_cluster({.host_count = host_count, .daemons_per_host = 4});

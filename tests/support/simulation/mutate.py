@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[3]
+CLUSTER_TARGET = "cluster_simulation_test"
 
 
 @dataclass(frozen=True)
@@ -47,6 +48,8 @@ class Simulator:
         build = subprocess.run(build_command, cwd=self.tree, capture_output=True, text=True, check=False)
         if build.returncode != 0:
             sys.exit(build.stdout)
+        if self.target == CLUSTER_TARGET:
+            return self.find_failing_test()
         command = [
             str(self.tree / "build/release/bin" / self.target),
             f"--seed-count={seed_count}",
@@ -59,6 +62,15 @@ class Simulator:
             return None
         matches = re.findall(r"^seed (\d+): (\w+)", result.stdout, re.M)
         return min((int(seed), name) for seed, name in matches)
+
+    def find_failing_test(self) -> tuple[int, str] | None:
+        """Runs a GoogleTest simulator, and returns the seed and the name of its first failing test."""
+        command = [str(self.tree / "build/release/bin" / self.target), "--gtest_fail_fast"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode == 0:
+            return None
+        seeds = re.findall(r"(?:SEQLINK_FIRST_SEED=|GetParam\(\) = |^seed )(\d+)", result.stdout, re.M)
+        return int(seeds[0]), re.findall(r"FAILED +\] \S+\.(\w+)", result.stdout)[0]
 
 
 def run_mutations(simulator: Simulator, mutations: list[Mutation], seed_count: int) -> bool:
@@ -79,7 +91,9 @@ def run_mutations(simulator: Simulator, mutations: list[Mutation], seed_count: i
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("simulator", choices=["monitor", "session"], help="a directory in tests/simulation")
+    parser.add_argument(
+        "simulator", choices=["cluster", "monitor", "session"], help="a directory in tests/simulation"
+    )
     parser.add_argument("names", nargs="*", help="mutations from its mutations.toml (default: all)")
     parser.add_argument("--seed-count", type=int, default=400_000, help="limit for each mutation")
     parser.add_argument("--jobs", type=int, default=8)
@@ -100,7 +114,8 @@ def main() -> int:
         shutil.copytree(SOURCE_DIRECTORY, tree, ignore=shutil.ignore_patterns("build", ".git"))
         configure_command = ["cmake", "--preset=release", "-DCMAKE_COMPILE_WARNING_AS_ERROR=OFF"]
         subprocess.run(configure_command, cwd=tree, stdout=subprocess.DEVNULL, check=True)
-        simulator = Simulator(tree, f"{arguments.simulator}_simulator", arguments.jobs)
+        target = CLUSTER_TARGET if arguments.simulator == "cluster" else f"{arguments.simulator}_simulator"
+        simulator = Simulator(tree, target, arguments.jobs)
         for subject in sorted({mutation.subject for mutation in selected}):
             if violation := simulator.find_violation(subject, 200):
                 sys.exit(f"seed {violation[0]} fails without a mutation")

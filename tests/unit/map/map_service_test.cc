@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "map/map_store.h"
+
 namespace seqlink::map {
 namespace {
 
@@ -16,8 +18,9 @@ class MapServiceTest : public testing::Test, public MapHost {
   MapServiceTest() { service.set_leader("monitor.0", 1, now); }
 
   bool send_map_message(const std::string& peer_name, const Message& message) override {
-    if (decode_map_message(message.payload.get_text())->has_update())
-      updates[peer_name].push_back(message.payload);
+    const proto::MapMessage body = decode_map_message(message.payload.get_text()).value();
+    if (body.has_update()) updates[peer_name].push_back(message.payload);
+    if (body.has_refusal()) ++refusal_count;
     return true;
   }
   void propose_map_command(std::string command) override { proposals.push_back(std::move(command)); }
@@ -75,6 +78,7 @@ class MapServiceTest : public testing::Test, public MapHost {
 
   TimePoint now{1h};
   std::vector<std::string> proposals;
+  int refusal_count = 0;
   std::string last_command;
   std::map<std::string, std::string> store;
   std::map<std::string, std::vector<Payload>> updates;
@@ -94,6 +98,11 @@ TEST_F(MapServiceTest, BatchesBootsIntoOneEpochThatIsEncodedOnce) {
 TEST_F(MapServiceTest, RefusesAStatusForAnotherNameOrWithInvalidFields) {
   send_status(make_boot("daemon.1"), "daemon.2#1");
   send_status(make_boot("admin.0"));
+  send_status(make_boot("client.0"));
+  send_status(make_boot("monitor.9"), "monitor.9");
+  proto::MapMessage batch;
+  *batch.mutable_batch()->add_statuses() = make_boot("daemon.1");
+  service.handle_client_message("monitor.9", encode_map_message(batch), now);
   send_status(make_boot("daemon.1", 0));
   send_status(make_boot("daemon.1", ~std::uint64_t{0}));
   DaemonStatus status = make_boot("daemon.1");
@@ -176,6 +185,44 @@ TEST_F(MapServiceTest, LoadsItsStoreAndRefusesACorruptOne) {
   store["daemon/daemon.1"] = "\xff\xff";
   EXPECT_EQ(load_store(other).error().code, ErrorCode::corrupt_data);
   EXPECT_EQ(other.get_summary().up_count, 2);
+}
+
+TEST_F(MapServiceTest, SubscriberOfAnotherHistoryOrClusterGetsNoUpdate) {
+  boot_daemon("daemon.1");
+  boot_daemon("daemon.2");
+  const std::uint64_t digest = decode_map_message(updates["daemon.1#1"].at(0).get_text())->map_digest();
+  const auto subscribe_client = [&](std::uint64_t map_digest, const std::string& cluster_id) {
+    proto::MapMessage body;
+    body.mutable_subscription()->set_map_epoch(1);
+    body.set_map_digest(map_digest);
+    body.set_cluster_id(cluster_id);
+    service.handle_client_message("client.0#1", encode_map_message(body), now);
+  };
+  subscribe_client(digest + 1, "");
+  subscribe_client(digest, "other");
+  EXPECT_EQ(refusal_count, 2);
+  EXPECT_TRUE(updates["client.0#1"].empty());
+  subscribe_client(digest, "");
+  EXPECT_EQ(updates["client.0#1"].size(), 1);
+}
+
+TEST_F(MapServiceTest, RestoredMapExceedsTheOldEpochsAndIncarnations) {
+  boot_daemon("daemon.1", 10);
+  const auto writes = make_restored_map(
+      [&](const StoreVisitor& visit) -> Result<void> {
+        for (const auto& [key, value] : store) visit(key, value);
+        return {};
+      },
+      5000, {9000});
+  store.clear();
+  for (const StoreWrite& write : writes.value()) store[write.key] = write.value.value();
+  ASSERT_TRUE(load_store(service));
+  EXPECT_EQ(service.get_summary().missing_count, 1);
+  boot_daemon("daemon.1", 9000);
+  boot_daemon("daemon.2", 9000);
+  EXPECT_EQ(service.get_summary().epoch.value, 5001);
+  boot_daemon("daemon.1", std::uint64_t{1} << 50);
+  EXPECT_EQ(service.get_summary().up_count, 1);
 }
 
 }  // namespace
