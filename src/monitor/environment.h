@@ -33,7 +33,7 @@ inline constexpr std::size_t kLaneCount = 6;
 
 // The committed member list, for clients and daemons.
 struct MemberAddresses {
-  std::uint64_t version = 0;                     // The log index of the list. A later list has a higher one.
+  std::uint64_t version = 0;                     // The list's log index plus 1. A configured list has 0.
   std::map<std::string, std::string> addresses;  // Name to HOST:PORT.
 
   friend bool operator==(const MemberAddresses&, const MemberAddresses&) = default;

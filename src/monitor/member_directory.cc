@@ -74,7 +74,8 @@ void MemberDirectory::publish_changes() {
     add_contacts(known_latest_);
   }
   const Membership& committed = replica_.get_committed_membership();
-  if (!is_stored() || published_ == committed) return;
+  // A partial copy of the log can end at a list of monitors that are all gone, which would strand a client.
+  if (!is_stored() || !replica_.get_metadata().is_initialized || published_ == committed) return;
   add_contacts(committed);
   // The lists that a recovery copies may be older than the configuration file.
   if (published_ && replica_.get_status().role != consensus::Role::recovering) {
@@ -84,15 +85,16 @@ void MemberDirectory::publish_changes() {
       environment_.set_monitor_address(member.name, member.address);
     }
   }
-  published_ = committed;
-  MemberAddresses members{.version = committed.index.value};
+  const bool is_configuration_new = !std::exchange(published_, committed);
+  MemberAddresses members{.version = committed.index.value + 1};
   for (const auto& [id, member] : committed.members)
     members.addresses[member.name] = addresses_.at(member.name);
-  environment_.announce_members(members);
+  if (committed.members.contains(own_id_)) environment_.announce_members(members);
   environment_.write_log(LogLevel::info,
                          fmt::format("member list {}: {}, of which {} vote", committed.index.value,
                                      format_names(committed), committed.count_voters()));
-  if (const std::string mismatch = describe_configuration_mismatch(); !mismatch.empty()) {
+  if (const std::string mismatch = describe_configuration_mismatch();
+      is_configuration_new && !mismatch.empty()) {
     environment_.write_log(LogLevel::warning, mismatch);
   }
 }

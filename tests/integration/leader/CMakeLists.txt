@@ -1,0 +1,1 @@
+seqlink_add_pytest(test_slow_leader.py integration)

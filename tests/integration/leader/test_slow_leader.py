@@ -1,0 +1,62 @@
+"""An idle leader whose path drops large packets, on real sockets in private namespaces."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from processes import BINARY_DIRECTORY, SEQLINK, ProcessGroup, run_program, wait_until
+
+UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+def run_scenario():
+    run_program("ip", "link", "set", "lo", "mtu", "9000", "up")
+    ip_addresses = {f"monitor.{index}": f"127.0.0.{index + 10}" for index in range(3)}
+    run_program(SEQLINK, "cluster", "init", "--monitor", *(f"{ip}:7100" for ip in ip_addresses.values()))
+    process_group = ProcessGroup(Path.cwd())
+    monitors = {
+        name: process_group.start_program(
+            BINARY_DIRECTORY / "seqlink-monitor", "run", "--config", f"cluster/{name}/seqlink.toml"
+        )
+        for name in ip_addresses
+    }
+    leader = json.loads(run_program(SEQLINK, "status", "--wait=100", "--json"))["leader"]
+    del monitors[leader]
+
+    def count_elections():
+        return sum(monitor.read_errors().count("elected as leader") for monitor in monitors.values())
+
+    election_count = count_elections()
+    rules = "".join(
+        f"ip {field} {ip_addresses[leader]} meta length > 1500 drop; " for field in ("saddr", "daddr")
+    )
+    run_program("nft", f"table ip fault {{ chain input {{ type filter hook input priority 0; {rules}}}; }}")
+    wait_until(lambda: count_elections() > election_count)
+    run_program(SEQLINK, "kv", "put", "key", "v" * 100_000, "--timeout=100")
+    status = json.loads(run_program(SEQLINK, "status", "--wait=100", "--json", "--allow-down", leader))
+    assert status["leader"] != leader
+    assert not status["is_healthy"]
+
+
+def test_idle_leader_that_drops_large_packets_is_replaced(tmp_path):
+    if subprocess.run([*UNSHARE, "true"]).returncode != 0:
+        pytest.skip("needs user namespaces")
+    environment = {
+        "PYTHONPATH": os.pathsep.join(sys.path),
+        "SEQLINK_DIRECTORY": "cluster",
+        "SEQLINK_LOG": "info",
+        "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin",
+    }
+    result = subprocess.run(
+        [*UNSHARE, sys.executable, "-B", __file__], cwd=tmp_path, env=os.environ | environment
+    )
+    logs = "".join(path.read_text() for path in sorted(tmp_path.glob("*.err")))
+    assert result.returncode == 0, logs
+    assert "Sanitizer" not in logs
+
+
+if __name__ == "__main__":
+    run_scenario()
