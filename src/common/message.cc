@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/assert.h"
+#include "common/freed_byte_counter.h"
 #include "common/payload_memory.h"
 
 namespace seqlink {
@@ -17,8 +18,13 @@ Payload Payload::copy_from(std::span<const std::byte> bytes) {
 Payload Payload::copy_from(std::string_view text) { return copy_from(std::as_bytes(std::span(text))); }
 
 Payload Payload::adopt_string(std::string text) {
-  const auto owner = std::make_shared<const std::string>(std::move(text));
-  return {{owner, reinterpret_cast<const std::byte*>(owner->data())}, owner->size()};
+  struct StringOwner {
+    explicit StringOwner(std::string adopted_text) : text(std::move(adopted_text)) {}
+    ~StringOwner() { FreedByteCounter::add_bytes(text.capacity()); }
+    const std::string text;
+  };
+  const auto owner = std::make_shared<StringOwner>(std::move(text));
+  return {{owner, reinterpret_cast<const std::byte*>(owner->text.data())}, owner->text.size()};
 }
 
 Payload Payload::make_slice(std::size_t offset, std::size_t size) const {

@@ -3,28 +3,14 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <bit>
 #include <cstddef>
 #include <new>
 #include <utility>
 
+#include "common/freed_byte_counter.h"
+
 namespace seqlink {
-
-// Counts the payload bytes that are freed to the heap. Each thread publishes its count in batches.
-class FreedByteCounter {
- public:
-  static void add_bytes(std::size_t size) {
-    thread_bytes += size;
-    if (thread_bytes >= kBatchBytes) total_bytes += std::exchange(thread_bytes, 0);
-  }
-  [[nodiscard]] static std::size_t take_bytes() { return total_bytes.exchange(0); }
-
- private:
-  static constexpr std::size_t kBatchBytes = std::size_t{256} << 10;
-  static inline thread_local std::size_t thread_bytes = 0;
-  static inline std::atomic<std::size_t> total_bytes = 0;
-};
 
 class BlockCache {
  public:

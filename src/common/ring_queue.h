@@ -7,6 +7,8 @@
 #include <memory>
 #include <utility>
 
+#include "common/freed_byte_counter.h"
+
 namespace seqlink {
 
 template <typename T>
@@ -38,6 +40,7 @@ class RingQueue {
     auto slots = std::make_unique<T[]>(capacity);
     for (std::uint32_t index = 0; index < size_; ++index) slots[index] = std::move((*this)[index]);
     slots_ = std::move(slots);
+    FreedByteCounter::add_bytes(capacity_ * sizeof(T));
     capacity_ = capacity;
     head_ = 0;
   }

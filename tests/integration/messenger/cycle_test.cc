@@ -47,7 +47,7 @@ TEST_P(RingTest, SaturatedRingOfHandlersThatMustSendKeepsMoving) {
   std::deque<TestNode> nodes;
   for (std::size_t index = 0; index < node_count; ++index) {
     const std::string next_name = "daemon." + std::to_string((index + 1) % node_count);
-    const auto forward_message = [&, index, next_name](Delivery& delivery) {
+    const auto forward_message = [&, next_name](Delivery& delivery) {
       const auto channel = static_cast<Channel>(delivery.message.channel + 1);
       if (channel == kHopCount) {
         ++finished_count;

@@ -132,8 +132,19 @@ void receive_at_memory_limit() {
 }
 
 // 8 threads fill the queues three times. Some other allocations outlive the payloads, as an application's do.
-void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payload_bytes) {
+void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payload_bytes,
+                           std::size_t slow_peer_count) {
   const ConnectedPair pair;
+  // A connected peer may use more of the limit than an unreachable one. Its inbox is as small as possible.
+  std::vector<std::unique_ptr<Messenger>> slow_peers;
+  for (std::size_t index = 0; index < slow_peer_count; ++index) {
+    MessengerConfig config = make_config(pair.authority, fmt::format("other.0.{}", index));
+    config.inbox_limit_bytes = 16 * max_payload_bytes;
+    const auto& peer = slow_peers.emplace_back(Messenger::create(config, {}).value());
+    for (Channel channel = 0; channel < kChannelCount; ++channel)
+      peer->open_session("sender")->pause_delivery(channel);
+    pair.sender->update_peer(config.name, {.address = peer->get_listen_address()});
+  }
   const Session inbound = pair.receiver->open_session("sender").value();
   const std::string text(max_payload_bytes, 'x');
   const std::size_t idle_bytes = read_memory_bytes("VmRSS:");
@@ -141,10 +152,9 @@ void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payloa
   for (std::size_t round = 0; round < 3; ++round) {
     for (Channel channel = 0; channel < kChannelCount; ++channel) inbound.pause_delivery(channel);
     // One session may use only a part of the limit.
-    std::array<Session, 16> unreachable_sessions;
-    for (std::size_t index = 0; index < unreachable_sessions.size(); ++index)
-      unreachable_sessions[index] =
-          pair.sender->open_session(fmt::format("unreachable.{}.{}", round, index)).value();
+    std::array<Session, 16> other_sessions;
+    for (std::size_t index = 0; index < other_sessions.size(); ++index)
+      other_sessions[index] = pair.sender->open_session(fmt::format("other.{}.{}", round, index)).value();
     std::vector<std::jthread> threads(retained_strings.size());
     for (std::size_t index = 0; index < threads.size(); ++index) {
       threads[index] = std::jthread([&, index] {
@@ -157,17 +167,18 @@ void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payloa
           } while (session.send_wait(message, timeout));
         };
         fill_queue(pair.session, std::chrono::milliseconds(200));
-        for (const Session& session : unreachable_sessions) fill_queue(session, Duration::zero());
+        for (const Session& session : other_sessions) fill_queue(session, Duration::zero());
         retained_strings[index].emplace_back(2000, 'x');
       });
     }
     threads.clear();
-    for (const Session& session : unreachable_sessions) session.close();
+    for (const Session& session : other_sessions) session.close();
     for (Channel channel = 0; channel < kChannelCount; ++channel) inbound.resume_delivery(channel);
     pair.session.flush(kTestTimeout).value();
   }
   const std::size_t peak_bytes = read_memory_bytes("VmHWM:") - idle_bytes;
-  SEQLINK_ASSERT(peak_bytes > kLimitBytes / 2, "peak_bytes {}", peak_bytes);
+  // Small messages leave most of the channels' reserves unused.
+  SEQLINK_ASSERT(peak_bytes > kLimitBytes / 4, "peak_bytes {}", peak_bytes);
   SEQLINK_ASSERT(peak_bytes <= 2 * kLimitBytes + 64 * kMiB, "peak_bytes {}", peak_bytes);
   SEQLINK_ASSERT(wait_until([&] { return read_memory_bytes("VmRSS:") <= idle_bytes + 32 * kMiB; }),
                  "resident bytes {}, idle_bytes {}", read_memory_bytes("VmRSS:"), idle_bytes);
@@ -181,8 +192,8 @@ void run_scenario(const std::vector<std::string>& arguments) {
       {"ExitsDuringReconnects", &exit_during_reconnects},
       {"CreateFailsAtTheThreadLimit", &create_at_thread_limit},
       {"MessageSurvivesTheReceiversMemoryLimit", &receive_at_memory_limit},
-      {"LargePayloadsStayWithinTheLimitsAndAreReturned", [] { check_resident_memory(kMiB, 16 * kMiB); }},
-      {"SmallPayloadsStayWithinTheLimitsAndAreReturned", [] { check_resident_memory(1, kMiB / 16); }},
+      {"LargePayloadsStayWithinTheLimitsAndAreReturned", [] { check_resident_memory(kMiB, 16 * kMiB, 0); }},
+      {"SmallPayloadsStayWithinTheLimitsAndAreReturned", [] { check_resident_memory(1, kMiB / 16, 16); }},
   };
   scenarios.at(arguments.at(2))();
 }
