@@ -25,7 +25,7 @@ std::size_t read_resident_mib() {
   return page_count * ::getpagesize() >> 20U;
 }
 
-void run_benchmark(std::size_t min_bytes, std::size_t max_bytes) {
+void run_benchmark(std::size_t min_bytes, std::size_t max_bytes, bool adopts_strings) {
   const test::TemporaryDirectory directory;
   const CertificateAuthority authority = create_certificate_authority("benchmark").value();
   const std::size_t limit_bytes = std::max(std::size_t{256} << 20, 16 * max_bytes);
@@ -59,7 +59,9 @@ void run_benchmark(std::size_t min_bytes, std::size_t max_bytes) {
       std::minstd_rand random(index + 1);
       std::uniform_int_distribution<std::size_t> sizes(min_bytes, max_bytes);
       while (!stop_token.stop_requested()) {
-        const Message message{Payload::copy_from(std::string_view(text).substr(0, sizes(random)))};
+        const std::string_view bytes = std::string_view(text).substr(0, sizes(random));
+        const Message message{adopts_strings ? Payload::adopt_string(std::string(bytes))
+                                             : Payload::copy_from(bytes)};
         SEQLINK_ASSERT(session.send_wait(message, 60s).has_value());
       }
     });
@@ -87,9 +89,9 @@ void run_benchmark(std::size_t min_bytes, std::size_t max_bytes) {
 }  // namespace seqlink
 
 int main(int argc, char** argv) {
-  if (argc != 3) {
-    fmt::print(stderr, "usage: {} MIN_BYTES MAX_BYTES\n", argv[0]);
+  if (argc != 4) {
+    fmt::print(stderr, "usage: {} MIN_BYTES MAX_BYTES copy|adopt\n", argv[0]);
     return 2;
   }
-  seqlink::run_benchmark(std::stoull(argv[1]), std::stoull(argv[2]));
+  seqlink::run_benchmark(std::stoull(argv[1]), std::stoull(argv[2]), std::string_view(argv[3]) == "adopt");
 }
