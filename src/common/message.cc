@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "common/assert.h"
-#include "common/freed_byte_counter.h"
 #include "common/payload_memory.h"
 
 namespace seqlink {
@@ -20,8 +19,8 @@ Payload Payload::copy_from(std::string_view text) { return copy_from(std::as_byt
 Payload Payload::adopt_string(std::string text) {
   struct StringOwner {
     explicit StringOwner(std::string adopted_text) : text(std::move(adopted_text)) {}
-    ~StringOwner() { FreedByteCounter::add_bytes(text.capacity()); }
-    const std::string text;
+    ~StringOwner() { discard_heap_block(text.data(), text.capacity()); }
+    std::string text;
   };
   const auto owner = std::make_shared<StringOwner>(std::move(text));
   return {{owner, reinterpret_cast<const std::byte*>(owner->text.data())}, owner->text.size()};

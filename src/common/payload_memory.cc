@@ -1,6 +1,8 @@
 #include "common/payload_memory.h"
 
 #include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <atomic>
 
@@ -12,6 +14,7 @@ namespace seqlink {
 namespace {
 
 constexpr std::size_t kMinExtentBytes = std::size_t{128} << 10;
+constexpr std::size_t kMinDiscardBytes = std::size_t{512} << 10;
 constexpr Duration kIdleInterval = std::chrono::seconds(1);
 // The caller is a dispatch thread, so extents are unmapped in batches.
 constexpr std::size_t kUnmapBatchBytes = std::size_t{8} << 20;
@@ -61,6 +64,17 @@ std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size, std::size
     FreedByteCounter::add_bytes(size);
   };
   return {static_cast<std::byte*>(::operator new(size, alignment)), free_block};
+}
+
+// A free block of n bytes makes malloc retain up to 2n bytes at the top of each thread's arena, which
+// malloc_trim does not release.
+void discard_heap_block(void* block, std::size_t size) {
+  FreedByteCounter::add_bytes(size);
+  if (size < kMinDiscardBytes) return;
+  const auto page_bytes = static_cast<std::size_t>(::getpagesize());
+  std::align(page_bytes, page_bytes, block, size);
+  ::madvise(block, size - size % page_bytes,
+            MADV_DONTNEED);  // After a failure, the pages only stay resident.
 }
 
 TimePoint release_idle_payload_memory(TimePoint now) {

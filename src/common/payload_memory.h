@@ -13,6 +13,9 @@ namespace seqlink {
 [[nodiscard]] std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size,
                                                                    std::size_t alignment_bytes);
 
+// Precedes the freeing of a heap block that held queued data. The block's contents become undefined.
+void discard_heap_block(void* block, std::size_t size);
+
 // Returns a bounded amount of idle memory to the operating system. The caller calls it again at the returned
 // time. Freed extents are kept for reuse only while such calls continue.
 [[nodiscard]] TimePoint release_idle_payload_memory(TimePoint now);

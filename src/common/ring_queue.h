@@ -7,7 +7,7 @@
 #include <memory>
 #include <utility>
 
-#include "common/freed_byte_counter.h"
+#include "common/payload_memory.h"
 
 namespace seqlink {
 
@@ -16,8 +16,8 @@ class RingQueue {
  public:
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t size() const { return size_; }
-  T& operator[](std::size_t index) { return slots_[(head_ + index) & (capacity_ - 1)]; }
-  const T& operator[](std::size_t index) const { return slots_[(head_ + index) & (capacity_ - 1)]; }
+  T& operator[](std::size_t index) { return slots_[(head_ + index) & (capacity_ - 1)].value; }
+  const T& operator[](std::size_t index) const { return slots_[(head_ + index) & (capacity_ - 1)].value; }
 
   void push_back(T value) {
     if (size_ == capacity_) reallocate_slots(std::max(capacity_ * 2, std::uint32_t{2}));
@@ -36,16 +36,25 @@ class RingQueue {
  private:
   static constexpr std::uint32_t kRetainedCapacity = 32;
 
+  struct Slot {
+    static void* operator new[](std::size_t size) { return ::operator new(size); }
+    static void operator delete[](void* block, std::size_t size) {
+      discard_heap_block(block, size);
+      ::operator delete(block);
+    }
+
+    T value;
+  };
+
   void reallocate_slots(std::uint32_t capacity) {
-    auto slots = std::make_unique<T[]>(capacity);
-    for (std::uint32_t index = 0; index < size_; ++index) slots[index] = std::move((*this)[index]);
+    auto slots = std::make_unique<Slot[]>(capacity);
+    for (std::uint32_t index = 0; index < size_; ++index) slots[index].value = std::move((*this)[index]);
     slots_ = std::move(slots);
-    FreedByteCounter::add_bytes(capacity_ * sizeof(T));
     capacity_ = capacity;
     head_ = 0;
   }
 
-  std::unique_ptr<T[]> slots_;
+  std::unique_ptr<Slot[]> slots_;
   std::uint32_t capacity_ = 0;  // 0 or a power of two.
   std::uint32_t head_ = 0;
   std::uint32_t size_ = 0;

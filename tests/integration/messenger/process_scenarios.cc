@@ -163,7 +163,9 @@ void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payloa
         Message message{.channel = static_cast<Channel>(index % 4)};
         const auto fill_queue = [&](const Session& session, Duration timeout) {
           do {
-            message.payload = Payload::copy_from(std::string_view(text).substr(0, sizes(random)));
+            const std::string_view bytes = std::string_view(text).substr(0, sizes(random));
+            message.payload =
+                round == 1 ? Payload::adopt_string(std::string(bytes)) : Payload::copy_from(bytes);
           } while (session.send_wait(message, timeout));
         };
         fill_queue(pair.session, std::chrono::milliseconds(200));
