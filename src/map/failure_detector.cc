@@ -169,10 +169,11 @@ std::optional<Verdict> FailureDetector::check_reports(const MapEntry& entry, con
            !cluster.are_most_reported;
   };
   const auto make_verdict = [&](StateCause cause, const Reporters& reporters, std::string_view finding) {
-    return Verdict{entry.name, map_.get_epoch(), DaemonState::down, cause,
-                   fmt::format("{} peers, on hosts including {}, {}; its last status is {:.1f} s old",
-                               reporters.count, fmt::join(reporters.hosts, " and "), finding,
-                               to_seconds(clock_ - observation.status_time))};
+    return Verdict{
+        entry.name, map_.get_epoch(), DaemonState::down, cause,
+        fmt::format("in {} reports, peers on hosts including {} {}; its last status is {:.1f} s old",
+                    reporters.count, fmt::join(reporters.hosts, " and "), finding,
+                    to_seconds(clock_ - observation.status_time))};
   };
 
   if (has_several_hosts(reports.refusing) &&

@@ -44,7 +44,7 @@ void add_settings_commands(CLI::App& app, int& exit_status) {
   const auto seconds = std::make_shared<double>();
   CLI::App& set = *parent.add_subcommand("set", "Change a timer in the whole cluster, without a restart");
   set.add_option("NAME", *name, "The setting")->required();
-  set.add_option("SECONDS", *seconds, "Its new value")->required()->check(make_range_validator(0, 1e9));
+  set.add_option("SECONDS", *seconds, "Its new value")->required()->check(make_range_validator(0.001, 1e9));
   set_client_action(set, exit_status, [=](const ClientContext& context) {
     return DaemonAdmin(context.client).set_timers({{*name, to_duration(*seconds)}}).map(make_settings_report);
   });

@@ -42,8 +42,8 @@ TEST_F(DaemonCommandTest, SettingsSurviveARestartAndInvalidOnesAreRefused) {
   start_cluster({.monitor_count = 1});
   run_json({"settings", "set", "report_timeout_s", "7.5"});
   run_json({"maintenance", "start"});
-  expect_error({"settings", "set", "report_timeout_s", "0"}, 1, "invalid_argument", "expected 3 to 3600");
-  expect_error({"settings", "set", "timeout", "5"}, 1, "invalid_argument", "retirement_timeout_s");
+  expect_error({"settings", "set", "report_timeout_s", "2"}, 2, "invalid_argument", "expected 3 to 3600");
+  expect_error({"settings", "set", "timeout", "5"}, 2, "invalid_argument", "retirement_timeout_s");
   expect_error({"maintenance", "start", "host.9"}, 1, "not_found", "host.9");
   const std::string config_path = run_json({"cluster", "issue", "client.0"}).at("configs").at("client.0");
   expect_error({"maintenance", "end", "--config", config_path}, 1, "permission_denied", "admin.");

@@ -21,7 +21,7 @@ TEST_F(LogTest, GivesTheCauseOfAMarkDownAndAReset) {
   start_load_daemons();
   wait_until("daemon.3 has its sessions", [&] { return list_connected_peers("daemon.3").size() == 3; });
   kill_process("daemon.3");
-  wait_for_log_line({"monitor.0"}, "daemon.3 [^\n]* is down, cause (peer_reports|silence): ");
+  wait_for_log_line({"monitor.0"}, "daemon.3 [^\n]* is down, cause crash: ");
   start_process("daemon.3");
   wait_for_log_line({"daemon.0"}, "session with daemon.3 reset: peer_restarted, [0-9]+ messages unconfirmed");
 }
