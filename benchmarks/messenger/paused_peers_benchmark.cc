@@ -30,6 +30,7 @@ using test::unwrap_result;
 using namespace std::chrono_literals;
 
 constexpr std::size_t kReceiverCount = 200;
+constexpr std::size_t kMaxBatchBytes = std::size_t{1} << 20;
 constexpr Duration kDrainTimeout = 120s;
 
 struct Header {
@@ -109,8 +110,19 @@ void run_sender(MessengerConfig config, std::span<Receiver> receivers, std::size
   std::atomic<bool> is_offering = false;
   std::vector<std::uint64_t> accepted_counts(receivers.size() + 1);  // By session identifier.
   Payload next_payload;  // Each queued message has its own buffer, as a daemon's would.
-  const auto fill_queue = [&](const Session& session) {
-    while (is_offering) {
+  std::vector<bool> has_fill_task(accepted_counts.size());
+  // A queue can drain as fast as it is filled, so the sessions take turns.
+  const std::function<void(const Session&)> fill_queue = [&](const Session& session) {
+    for (std::size_t batch_bytes = 0; is_offering && !has_fill_task[session.get_id()];
+         batch_bytes += payload_bytes) {
+      if (batch_bytes >= kMaxBatchBytes) {
+        has_fill_task[session.get_id()] = true;
+        session.get_messenger().post_task([&, session] {
+          has_fill_task[session.get_id()] = false;
+          fill_queue(session);
+        });
+        return;
+      }
       if (next_payload.empty()) next_payload = Payload::copy_from(payload.get_bytes());
       std::uint64_t& count = accepted_counts[session.get_id()];
       const SendResult result =

@@ -115,7 +115,7 @@ std::vector<DaemonTimeline> build_timelines(const History& history) {
 
 // When one side of a session had replayed its backlog after `fault`, or kNever.
 std::int64_t find_session_recovery_us(std::span<const EventRecord> events, const Fault& fault,
-                                      std::int64_t horizon_us) {
+                                      std::int64_t horizon_us, std::int64_t clock_tolerance_us) {
   const Interval interval = get_interval(fault);
   const bool needs_new_connection = replaces_connections(fault);
   std::size_t first =
@@ -128,7 +128,7 @@ std::int64_t find_session_recovery_us(std::span<const EventRecord> events, const
   }
   for (const EventRecord& event : events.subspan(first)) {
     if (event.kind == EventKind::connected &&
-        (!needs_new_connection || get_established_us(event) >= interval.start_us)) {
+        (!needs_new_connection || get_established_us(event) >= interval.start_us - clock_tolerance_us)) {
       return event.time_us;
     }
   }
@@ -205,8 +205,9 @@ FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, con
       const DaemonTimeline& peer = timelines[peer_index];
       const std::int64_t horizon_us =
           std::min(target.get_horizon_us(interval), peer.get_horizon_us(interval));
-      add_wait(std::max(find_session_recovery_us(events, fault, horizon_us),
-                        find_session_recovery_us(peer.get_events(daemon), fault, horizon_us)),
+      add_wait(std::max(find_session_recovery_us(events, fault, horizon_us, target.clock_tolerance_us),
+                        find_session_recovery_us(peer.get_events(daemon), fault, horizon_us,
+                                                 peer.clock_tolerance_us)),
                target, peer);
     }
   }
@@ -298,6 +299,7 @@ void check_process_events(const History& history, const ProcessHistory& process,
     } else if (event.kind == EventKind::stall && event.peer < timelines.size()) {
       const std::int64_t stall_us = measure_longest_gap({event.time_us, event.time_us + event.value},
                                                         timeline.unhealthy, timelines[event.peer].unhealthy);
+      summary.max_stall_us = std::max(summary.max_stall_us, stall_us);
       if (stall_us < kStallLimitUs || !stalled_peers.insert(event.peer).second) continue;
       findings.add_violation(
           Violation::stalled, 1,

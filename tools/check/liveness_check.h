@@ -28,6 +28,7 @@ struct LivenessSummary {
   std::uint64_t connected_session_count = 0;
   std::int64_t first_connect_us = 0;  // From the start of the last daemon to the last first connection.
   std::int64_t max_reconnect_us = 0;
+  std::int64_t max_stall_us = 0;  // Stalls under 5 s are not recorded.
   std::uint64_t false_mark_down_count = 0;
   std::map<std::string, std::uint64_t> reset_counts;  // By reason. Both ends of a session count.
 };

@@ -41,6 +41,7 @@ void add_process_totals(const History& history, const LivenessSummary& liveness,
   report["connected_sessions"] = liveness.connected_session_count;
   report["first_connect_ms"] = static_cast<double>(liveness.first_connect_us) / 1000;
   report["max_reconnect_ms"] = static_cast<double>(liveness.max_reconnect_us) / 1000;
+  report["max_stall_ms"] = static_cast<double>(liveness.max_stall_us) / 1000;
   report["max_handshake_ms"] = static_cast<double>(total.max_handshake_us) / 1000;
   report["false_mark_downs"] = liveness.false_mark_down_count;
 }

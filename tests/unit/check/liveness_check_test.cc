@@ -138,6 +138,16 @@ TEST_F(LivenessCheckTest, DetectsASlowReopeningOnTheSameConnection) {
   expect_violations({{"slow_reconnect", 1}});
 }
 
+TEST_F(LivenessCheckTest, ConnectionJustBeforeARebindCountsAsNewOnlyOnSeveralMachines) {
+  add_fault("rebind", 5, 0, {0});
+  connect_both(4.99);
+  recorders[0]->record_backlog_end(get_time(5.1));
+  EXPECT_EQ(finish_and_report()["faults"][0]["recovered"], false);
+  manifest.host_index = 1;
+  manifest.local_daemons = {};
+  EXPECT_EQ(finish_and_report()["faults"][0]["recovered"], true);
+}
+
 class DetectionTest : public LivenessCheckTest {
  protected:
   DetectionTest() {

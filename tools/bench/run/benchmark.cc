@@ -246,6 +246,7 @@ Result<int> run_on_this_host(const BenchOptions& options, RunConfig config) {
   // Without a namespace, concurrent runs share the loopback interface, and differ in their network number.
   config.placement = make_local_placement(config.workload.cluster,
                                           static_cast<std::uint8_t>(isolation ? 1 : 2 + ::getpid() % 250));
+  config.placement.drain_time = config.workload.drain_time;
   SEQLINK_RETURN_IF_ERROR(
       check_system_limits(raise_and_read_system_limits(), estimate_resource_needs(config)));
 

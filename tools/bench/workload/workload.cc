@@ -233,6 +233,7 @@ Result<Workload> read_workload(const TomlTable& root) {
   workload.seed = static_cast<std::uint64_t>(root.get_integer("seed", 0, INT64_MAX).value_or(1));
   workload.warmup = read_seconds(root, "warmup_s", 0, kMaxSeconds, 3);
   workload.duration = read_seconds(root, "duration_s", 1e-3, kMaxSeconds, kMaxSeconds);
+  workload.drain_time = read_seconds(root, "drain_s", 4, 3600, 30);
   workload.cluster = read_cluster(root.get_table("cluster"));
   workload.application = read_application(root.get_table("application"));
   for (const TomlTable& table : root.get_table_array("traffic"))

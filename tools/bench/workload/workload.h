@@ -134,6 +134,7 @@ struct Workload {
   std::uint64_t seed = 1;
   Duration warmup{};
   Duration duration{};
+  Duration drain_time{};  // On one machine.
   ClusterSpec cluster;
   ApplicationSpec application;
   std::vector<TrafficSpec> traffic;
