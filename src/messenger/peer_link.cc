@@ -59,8 +59,11 @@ SendResult PeerLink::send_message(SessionHandle& session, const Message& message
     const SendResult result = session.try_send(peer_, message);
     if (BurstScope::is_in_burst() && active_ != nullptr && !is_transmit_queued_ && peer_.has_output())
       set_polling_write(*active_, true);
-    finish_update();
-    if (result || result.error() != ErrorCode::would_block || !deadline) return result;
+    // A refusal frees no space. If it woke the other waiters, two of them would wake each other in a busy
+    // loop.
+    const bool is_refused = !result && result.error() == ErrorCode::would_block;
+    finish_update(/*wakes_waiters=*/!is_refused);
+    if (!is_refused || !deadline) return result;
     ++waiter_count_;
     const std::cv_status status = mutex_.wait_until(waiter_condition_, *deadline);
     --waiter_count_;
@@ -300,14 +303,14 @@ void PeerLink::wait_for_running_send() {
   const MutexLock send_lock(send_mutex_);
 }
 
-void PeerLink::finish_update() {
+void PeerLink::finish_update(bool wakes_waiters) {
   EventLoop* calling_loop = EventLoop::get_current();
   if (calling_loop != nullptr && calling_loop->can_defer_transmit(loop_)) {
     queue_transmit(*calling_loop);
   } else if (active_ != nullptr && !active_->is_polling_write) {
     transmit_frames();  // While the socket is polled for writing, the loop continues the stream.
   }
-  queue_events();
+  queue_events(wakes_waiters);
 }
 
 void PeerLink::queue_transmit(EventLoop& calling_loop) {
@@ -316,12 +319,12 @@ void PeerLink::queue_transmit(EventLoop& calling_loop) {
   calling_loop.queue_transmit(shared_from_this());
 }
 
-void PeerLink::queue_events() {
+void PeerLink::queue_events(bool wakes_waiters) {
   if (!is_dispatch_queued_ && peer_.has_event()) {
     is_dispatch_queued_ = true;
     loop_.queue_dispatch(shared_from_this());
   }
-  if (waiter_count_ > 0) waiter_condition_.notify_all();
+  if (wakes_waiters && waiter_count_ > 0) waiter_condition_.notify_all();
 }
 
 void PeerLink::transmit_frames() {

@@ -105,8 +105,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported) override;
 
-  void finish_update() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void queue_events() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void finish_update(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void queue_events(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_transmit(EventLoop& calling_loop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void receive_frames(LinkConnection& connection, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void transmit_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

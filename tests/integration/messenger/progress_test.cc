@@ -111,6 +111,20 @@ TEST_F(ProgressTest, MessageLargerThanAnyConnectionCarriesIsDelivered) {
   EXPECT_GE(pair.relay_to_second.get_counters().triggered_faults, 4U);
 }
 
+TEST_F(ProgressTest, WaitingSendersDoNotWakeEachOther) {
+  const TestNode node(make_limited_config(1, kMiB));
+  const Session session = node.open_session("daemon.2");
+  fill_send_queue(session, kKiB);
+  std::vector<std::jthread> senders(4);
+  for (std::jthread& sender : senders) {
+    sender = std::jthread([&] {
+      EXPECT_EQ(get_error_code(session.send_wait(make_message(0, kKiB), 300ms)), ErrorCode::timed_out);
+    });
+  }
+  senders.clear();
+  EXPECT_LT(node->get_metrics().would_block_count, 1000U);  // Each tick causes one attempt for each sender.
+}
+
 TEST_F(ProgressTest, IdleSessionKeepsItsConnectionWithDifferentTimeouts) {
   MessengerConfig config = make_config(2);
   config.connection_timeout = 30s;
