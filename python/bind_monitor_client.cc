@@ -100,7 +100,11 @@ void bind_results(py::module_& module) {
       .def_readonly("wait_reason", &MonitorStatus::wait_reason)
       .def_readonly("leader_name", &MonitorStatus::leader_name)
       .def_readonly("term", &MonitorStatus::term)
-      .def_readonly("applied_index", &MonitorStatus::applied_index);
+      .def_readonly("applied_index", &MonitorStatus::applied_index)
+      .def_readonly("version", &MonitorStatus::version)
+      .def_readonly("member_names", &MonitorStatus::member_names)
+      .def_readonly("member_list_mismatch", &MonitorStatus::member_list_mismatch)
+      .def_readonly("is_rollback_reported", &MonitorStatus::is_rollback_reported);
 
   py::class_<DaemonInfo>(module, "DaemonInfo")
       .def_readonly("name", &DaemonInfo::name)

@@ -12,6 +12,7 @@
 #include "monitor/lane_thread.h"
 #include "monitor/node_metrics.h"
 #include "monitor/peer_groups.h"
+#include "monitor/priority_mutex.h"
 #include "monitor/rocksdb_disk.h"
 #include "monitor/write_marker_file.h"
 #include "transport/socket_limits.h"
@@ -117,19 +118,27 @@ class MessengerServer final : public Server, Environment {
 
   Handlers make_handlers() {
     return {
-        .on_message = [this](Delivery& delivery) { run_node_input([&] { handle_delivery(delivery); }); },
+        .on_message =
+            [this](Delivery& delivery) {
+              const auto input = [&] { handle_delivery(delivery); };
+              // Failure detection has the priority of consensus.
+              if (delivery.session.get_peer_role() == PeerRole::daemon &&
+                  map::is_map_message(delivery.message))
+                return run_node_input(input);
+              run_peer_input(delivery.session, input);
+            },
         .on_reset = [this](const Session& session,
-                           ResetNotice&) { run_node_input([&] { handle_reset(session); }); },
+                           ResetNotice&) { run_peer_input(session, [&] { handle_reset(session); }); },
         .on_writable =
             [this](const Session& session) {
-              run_node_input([&] {
+              run_peer_input(session, [&] {
                 if (Outbox* outbox = find_outbox(session)) outbox->handle_writable();
                 clients_.handle_writable(session.get_peer_name());
               });
             },
         .on_connection_change =
             [this](const Session& session, const ConnectionChange& change) {
-              run_node_input([&] { handle_connection_change(session, change.state); });
+              run_peer_input(session, [&] { handle_connection_change(session, change.state); });
             },
         .on_superseded =
             [this](Incarnation incarnation) {
@@ -142,10 +151,24 @@ class MessengerServer final : public Server, Environment {
     };
   }
 
-  // One flush follows all the inputs that are ready, so that their proposals share a write and a message.
   template <typename Input>
   void run_node_input(const Input& input) {
     const std::lock_guard lock(mutex_);
+    run_locked_input(input);
+  }
+
+  // A flood of client messages must not delay ticks, flushes or the messages of other monitors.
+  template <typename Input>
+  void run_peer_input(const Session& session, const Input& input) {
+    if (is_monitor_peer(session.get_peer_name())) return run_node_input(input);
+    mutex_.lock_with_low_priority();
+    const std::lock_guard lock(mutex_, std::adopt_lock);
+    run_locked_input(input);
+  }
+
+  // One flush follows all the inputs that are ready, so that their proposals share a write and a message.
+  template <typename Input>
+  void run_locked_input(const Input& input) {
     if (is_stopping_) return;
     input();
     if (std::exchange(is_flush_scheduled_, true)) return;
@@ -312,7 +335,7 @@ class MessengerServer final : public Server, Environment {
   const std::function<void()> on_failure_;
   std::unique_ptr<Disk> disk_;
 
-  std::mutex mutex_;  // Guards the members from here to messenger_.
+  PriorityMutex mutex_;  // Guards the members from here to messenger_.
   std::random_device random_device_{"getentropy"};
   std::optional<WriteMarkerFile> write_marker_file_;
   std::unique_ptr<Node> node_;

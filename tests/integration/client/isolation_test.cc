@@ -22,13 +22,13 @@ TEST_F(IsolationTest, StuckReadersOfLargeValuesDoNotStopOthers) {
       unwrap_result(load_process_config(get_layout().get_config_path("admin.0"))).messenger;
   client::proto::Request request;
   request.mutable_get()->set_key("large");
-  // Each reader holds its responses unconfirmed. Together they ask for 384 MiB, more than a send queue holds.
+  // The readers confirm no response. Together they ask for 1.5 GiB, more than a send queue holds.
   std::vector<std::unique_ptr<Messenger>> readers;
   for (int index = 0; index < 6; ++index) {
     readers.push_back(unwrap_result(Messenger::create(config, {.on_message = [](Delivery&) {}})));
     const Session session = unwrap_result(readers.back()->open_session(leader));
     session.pause_delivery(client::kReadChannel);
-    for (int count = 0; count < 4; ++count)
+    for (int count = 0; count < 16; ++count)
       ASSERT_TRUE(session.send(client::encode_message(client::MessageType::request, request)));
     ASSERT_TRUE(session.flush(kTimeout));
   }

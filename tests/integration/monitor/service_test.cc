@@ -25,15 +25,22 @@ TEST_F(MonitorServiceTest, AnswersReadsWhoseResponsesExceedTheSendQueue) {
   EXPECT_THAT(read_log("monitor.0"), testing::Not(HasSubstr("closing the session")));
 }
 
-TEST_F(MonitorServiceTest, ReadsStatusesOfADaemonWhoseSendQueueIsFull) {
-  start_cluster(
-      {.monitor_count = 1, .daemon_count = 1, .monitor_toml = "[messenger]\nsend_queue_limit_mib = 1\n"});
+TEST_F(MonitorServiceTest, RefusesLimitsThatCannotReplicateTheLargestWrite) {
+  create_cluster({.monitor_count = 1, .monitor_toml = "[messenger]\nmax_message_mib = 32\n"});
+  const deploy::ProgramResult result =
+      run_monitor_program({"run", "--config", get_layout().get_config_path("monitor.0")});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("raise max_message_mib"));
+}
+
+TEST_F(MonitorServiceTest, ReadsStatusesOfADaemonThatReadsNothing) {
+  start_cluster({.monitor_count = 1, .daemon_count = 1});
   const ClusterConfig config = unwrap_result(load_cluster_config(get_layout().get_config_path("daemon.0")));
   const auto messenger = unwrap_result(Messenger::create({.name = "daemon.0",
                                                           .credentials = config.messenger.credentials,
                                                           .peer_addresses = config.monitors,
                                                           .is_client = true},
-                                                         {}));
+                                                         {.on_message = [](Delivery&) {}}));
   const Session session = unwrap_result(messenger->open_session("monitor.0"));
   session.pause_delivery(0);
 
@@ -41,7 +48,7 @@ TEST_F(MonitorServiceTest, ReadsStatusesOfADaemonWhoseSendQueueIsFull) {
   map::proto::DaemonStatus& status = *body.mutable_status();
   status.set_name("daemon.0");
   status.set_incarnation(1);
-  // Each status is answered with a heartbeat, and these exceed the limit.
+  // Each status is answered with a heartbeat.
   for (std::size_t count = 0; count < (std::size_t{2} << 20) / kMessageOverheadBytes; ++count)
     ASSERT_TRUE(session.send(map::encode_map_message(body)));
   status.set_request(map::proto::DaemonStatus::BOOT);
