@@ -50,6 +50,10 @@ the same terms again. Each leader therefore draws a random ID, and the store kee
 - Old versions in the store would double the bytes written.
 - Chosen: the log, with a bitmap in the store of the writes that changed no key. A successful write sets no bit.
 
+The simulator found one wrong answer in about 18,000 seeds. A leader's log read stalled, the leader was deposed, and it applied
+its successor's entry before it had overwritten its own uncommitted entry on disk. The watch returned the uncommitted one. A
+watch's result is now discarded if the monitor stopped leading during the read.
+
 A monitor that has just synced has no log before that point, and cancels older watchers if it becomes the leader.
 
 ## Revocation

@@ -10,7 +10,7 @@ namespace seqlink::monitor {
 
 class ChangeReader {
  public:
-  // `snapshot` is the store at `applied_index`.
+  // `snapshot` is the store at `applied_index`. The results are valid only if the monitor leads throughout.
   ChangeReader(LogStorage& log, const Snapshot& snapshot, consensus::LogIndex applied_index)
       : log_(log), effects_(snapshot), applied_index_(applied_index) {}
 

@@ -173,6 +173,8 @@ void ReadQueue::start_batch(std::vector<PendingRead> reads, consensus::LogIndex 
 
 void ReadQueue::finish_read(PendingRead read, ExecutedRead result) {
   const bool may_wait = !running_batch_->has_lost_leadership;
+  // A follower can apply an entry before it has overwritten another with that index in its durable log.
+  if (!may_wait && read.request.has_watch()) return fail_read(read);
   const consensus::LogIndex index{result.response.index()};
   if (result.message) {
     if (!environment_.try_send_to_client(read.client_name, std::move(*result.message))) {
