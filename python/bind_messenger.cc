@@ -96,7 +96,8 @@ std::unique_ptr<QueueMessenger> create_messenger(
     const std::optional<std::map<std::string, std::string>>& peer_addresses, std::string_view security,
     bool confirm_on_receive, std::size_t send_queue_limit_bytes, std::size_t inbox_limit_bytes,
     std::size_t max_message_bytes, double session_timeout, bool limit_wakeups,
-    const std::optional<std::map<int, std::uint32_t>>& channel_weights, std::size_t payload_alignment_bytes) {
+    const std::optional<std::map<int, std::uint32_t>>& channel_weights, std::size_t payload_alignment_bytes,
+    std::vector<std::size_t> channel_max_message_bytes) {
   if (security != "encrypted" && security != "crc") {
     raise_error(
         {ErrorCode::invalid_argument, fmt::format("security '{}' is not 'encrypted' or 'crc'", security)});
@@ -113,6 +114,7 @@ std::unique_ptr<QueueMessenger> create_messenger(
                          .session_timeout = convert_seconds("session_timeout", session_timeout)};
   config.limit_wakeups = limit_wakeups;
   config.payload_alignment_bytes = payload_alignment_bytes;
+  config.channel_max_message_bytes = std::move(channel_max_message_bytes);
   if (channel_weights) {
     for (const auto& [channel, weight] : *channel_weights)
       config.channel_weights[convert_channel(channel)] = weight;
@@ -147,7 +149,8 @@ void bind_messenger(py::module_& module) {
            "max_message_bytes"_a = defaults.max_message_bytes,
            "session_timeout"_a = std::chrono::duration<double>(defaults.session_timeout).count(),
            "limit_wakeups"_a = defaults.limit_wakeups, "channel_weights"_a = py::none(),
-           "payload_alignment_bytes"_a = defaults.payload_alignment_bytes)
+           "payload_alignment_bytes"_a = defaults.payload_alignment_bytes,
+           "channel_max_message_bytes"_a = py::tuple())
       .def("start_timer", &QueueMessenger::start_timer, "delay"_a)
       .def(
           "get_max_message_bytes",

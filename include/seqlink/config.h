@@ -84,6 +84,9 @@ struct MessengerConfig {
   std::size_t inbox_limit_bytes = std::size_t{1} << 30;
   // A payload is also at most 1/16 of the smaller queue limit on channels 0 to 3, and 1/256 on the others.
   std::size_t max_message_bytes = std::size_t{64} << 20;
+  // If not empty, the largest payloads of channels 0, 1 and so on, in place of that rule. Later channels get
+  // the 1/256. Each queue limit must be a little over twice the sum; Messenger::create names the exact value.
+  std::vector<std::size_t> channel_max_message_bytes;
   // Busy channels share a connection and a dispatch thread in these proportions, from 1 to kMaxChannelWeight.
   std::array<std::uint32_t, kChannelCount> channel_weights{1, 1, 1, 1, 1, 1, 1, 1};
   // Each received payload of at least this size starts at a multiple of it: 512 or 4096 for O_DIRECT. A power

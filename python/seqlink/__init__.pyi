@@ -203,6 +203,7 @@ class Messenger:
         limit_wakeups: bool = True,
         channel_weights: Mapping[int, int] | None = None,
         payload_alignment_bytes: int = 1,
+        channel_max_message_bytes: Sequence[int] = (),
     ) -> None:
         """Without a `data_directory` the messenger is a client: it only dials, and may share its name."""
     def open_session(self, peer_name: str) -> Session:

@@ -1,5 +1,8 @@
 #include "config/config_loader.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -57,6 +60,22 @@ std::map<std::string, Address> read_monitors(const TomlTable& root) {
   return monitors;
 }
 
+// Reads one number for each of the first channels.
+std::vector<double> read_channel_values(const TomlTable& table, std::string_view key, double minimum,
+                                        double maximum) {
+  std::vector<double> values;
+  const toml::array* array = table.get_array(key);
+  if (array == nullptr) return values;
+  for (const toml::node& element : *array) {
+    const double value = element.value_or(-1.0);
+    if (value >= minimum && value <= maximum) values.push_back(value);
+  }
+  if (values.size() == array->size() && values.size() <= kChannelCount) return values;
+  table.report_error(
+      key, fmt::format("expected at most {} numbers from {} to {}", kChannelCount, minimum, maximum));
+  return {};
+}
+
 void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
   const auto read_size = [&](std::string_view key, std::size_t& bytes) {
     if (const auto mib = table.get_integer(key, 1, 1 << 20)) bytes = static_cast<std::size_t>(*mib) << 20;
@@ -73,6 +92,11 @@ void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
   read_size("send_queue_limit_mib", config.send_queue_limit_bytes);
   read_size("inbox_limit_mib", config.inbox_limit_bytes);
   read_size("max_message_mib", config.max_message_bytes);
+  for (const double mib : read_channel_values(table, "channel_max_message_mib", 0, 2048))
+    config.channel_max_message_bytes.push_back(static_cast<std::size_t>(mib * (1 << 20)));
+  std::ranges::transform(read_channel_values(table, "channel_weights", 1, kMaxChannelWeight),
+                         config.channel_weights.begin(),
+                         [](double weight) { return static_cast<std::uint32_t>(std::lround(weight)); });
   read_duration("handshake_timeout_s", config.handshake_timeout);
   read_duration("connection_timeout_s", config.connection_timeout);
   read_duration("session_timeout_s", config.session_timeout);

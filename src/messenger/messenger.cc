@@ -23,6 +23,21 @@ Result<void> check_timeout(std::string_view parameter, Duration timeout) {
                                                              timeout / std::chrono::microseconds(1)));
 }
 
+Result<void> check_channel_maxima(const MessengerConfig& config) {
+  const std::vector<std::size_t>& maxima = config.channel_max_message_bytes;
+  SEQLINK_RETURN_IF_ERROR(check_range("channel_max_message_bytes.size()", maxima.size(), 0, kChannelCount));
+  for (const std::size_t max_bytes : maxima)
+    SEQLINK_RETURN_IF_ERROR(check_range("channel_max_message_bytes", max_bytes, 0, std::size_t{1} << 31));
+  const std::size_t limit_bytes = std::min(config.send_queue_limit_bytes, config.inbox_limit_bytes);
+  const std::size_t needed_bytes =
+      session::get_sufficient_limit(limit_bytes, config.max_message_bytes, maxima);
+  if (needed_bytes == limit_bytes) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    fmt::format("send_queue_limit_bytes is {} and inbox_limit_bytes is {}, but "
+                                "channel_max_message_bytes needs each to be at least {}",
+                                config.send_queue_limit_bytes, config.inbox_limit_bytes, needed_bytes));
+}
+
 Result<void> validate_config(const MessengerConfig& config) {
   constexpr std::size_t kMinLimitBytes = std::size_t{64} << 10;
   constexpr std::size_t kMaxLimitBytes = std::size_t{1} << 40;
@@ -38,6 +53,7 @@ Result<void> validate_config(const MessengerConfig& config) {
       check_range("inbox_limit_bytes", config.inbox_limit_bytes, kMinLimitBytes, kMaxLimitBytes));
   SEQLINK_RETURN_IF_ERROR(
       check_range("max_message_bytes", config.max_message_bytes, 0, std::size_t{1} << 31));
+  SEQLINK_RETURN_IF_ERROR(check_channel_maxima(config));
   SEQLINK_RETURN_IF_ERROR(check_range("max_io_threads", config.max_io_threads, 0, 64));
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     SEQLINK_RETURN_IF_ERROR(check_range(fmt::format("channel_weights[{}]", channel),

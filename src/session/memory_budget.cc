@@ -17,32 +17,57 @@ std::size_t subtract_saturating(std::size_t left, std::size_t right) {
   return left > right ? left - right : 0;
 }
 
+std::size_t get_reserve_bytes(const wire::MessageLimits& limits, Channel channel) {
+  return 2 * get_message_cost(std::size_t{limits.payload_bytes[channel]} + limits.metadata_bytes);
+}
+
+std::size_t sum_reserve_bytes(const wire::MessageLimits& limits) {
+  std::size_t bytes = 0;
+  for (Channel channel = 0; channel < kChannelCount; ++channel) bytes += get_reserve_bytes(limits, channel);
+  return bytes;
+}
+
 }  // namespace
 
-wire::MessageLimits derive_message_limits(std::size_t limit_bytes, std::size_t max_message_bytes) {
+wire::MessageLimits derive_message_limits(std::size_t limit_bytes, std::size_t max_message_bytes,
+                                          std::span<const std::size_t> channel_max_bytes) {
   wire::MessageLimits limits;
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
-    const std::size_t divisor = channel < kFirstSmallChannel ? kLargePayloadDivisor : kSmallPayloadDivisor;
-    limits.payload_bytes[channel] =
-        static_cast<std::uint32_t>(std::min(max_message_bytes, limit_bytes / divisor));
+    const bool is_large = channel < kFirstSmallChannel && channel_max_bytes.empty();
+    const std::size_t default_bytes =
+        std::min(max_message_bytes, limit_bytes / (is_large ? kLargePayloadDivisor : kSmallPayloadDivisor));
+    limits.payload_bytes[channel] = static_cast<std::uint32_t>(
+        channel < channel_max_bytes.size() ? channel_max_bytes[channel] : default_bytes);
   }
   limits.metadata_bytes =
       static_cast<std::uint32_t>(std::min(kMaxMetadataBytes, limit_bytes / kMetadataDivisor));
   return limits;
 }
 
-MemoryBudget::MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes)
-    : limits_(derive_message_limits(limit_bytes, max_message_bytes)),
-      shares_size_(limit_bytes / kSharesDivisor),
-      shares_free_(shares_size_),
-      pool_size_(limit_bytes - shares_size_) {
-  SEQLINK_ASSERT(limit_bytes >= kMinLimitBytes, "limit_bytes {}", limit_bytes);
-  for (Channel channel = 0; channel < kChannelCount; ++channel) {
-    reserves_[channel].size_bytes =
-        2 * get_message_cost(std::size_t{limits_.payload_bytes[channel]} + limits_.metadata_bytes);
-    pool_size_ -= reserves_[channel].size_bytes;
+std::size_t get_sufficient_limit(std::size_t limit_bytes, std::size_t max_message_bytes,
+                                 std::span<const std::size_t> channel_max_bytes) {
+  // The reserves that are fractions of the limit grow with it.
+  while (true) {
+    const std::size_t reserve_bytes =
+        sum_reserve_bytes(derive_message_limits(limit_bytes, max_message_bytes, channel_max_bytes));
+    const std::size_t needed_bytes = reserve_bytes + reserve_bytes / 16;
+    if (needed_bytes <= limit_bytes) return limit_bytes;
+    limit_bytes = needed_bytes;
   }
-  pool_free_ = pool_size_;
+}
+
+MemoryBudget::MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes,
+                           std::span<const std::size_t> channel_max_bytes)
+    : limits_(derive_message_limits(limit_bytes, max_message_bytes, channel_max_bytes)),
+      // The pool gets at least a third of what the reserves leave.
+      shares_size_(
+          std::min(limit_bytes / kSharesDivisor, (limit_bytes - sum_reserve_bytes(limits_)) / 3 * 2)),
+      shares_free_(shares_size_),
+      pool_size_(limit_bytes - sum_reserve_bytes(limits_) - shares_size_),
+      pool_free_(pool_size_) {
+  SEQLINK_ASSERT(sum_reserve_bytes(limits_) <= limit_bytes, "limit_bytes {}", limit_bytes);
+  for (Channel channel = 0; channel < kChannelCount; ++channel)
+    reserves_[channel].size_bytes = get_reserve_bytes(limits_, channel);
 }
 
 std::size_t MemoryBudget::get_share_bytes(Channel channel) const {

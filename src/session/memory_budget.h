@@ -1,6 +1,6 @@
 // One memory limit, shared by the channels of all sessions. See docs/internals/sessions.md#memory.
 //
-// - The shares, a quarter of the limit, give each account a little memory that no other can take.
+// - The shares, up to a quarter of the limit, give each account a little memory that no other can take.
 // - The pool is lent to any account that asks while it has room.
 // - Each channel has a reserve of two maximum-size messages, lent in FIFO order to accounts that have nothing
 //   else to wait for.
@@ -35,9 +35,15 @@ inline constexpr Channel kFirstSmallChannel = 4;
 [[nodiscard]] inline std::size_t get_channel_share(std::size_t channel_0_share_bytes, Channel channel) {
   return channel < kFirstSmallChannel ? channel_0_share_bytes : channel_0_share_bytes / 4;
 }
-// The largest messages for which `limit_bytes` has room in every channel's reserve.
+// The arguments are those of MessengerConfig. Channels beyond `channel_max_bytes` get a fraction of the
+// limit.
 [[nodiscard]] wire::MessageLimits derive_message_limits(std::size_t limit_bytes,
-                                                        std::size_t max_message_bytes);
+                                                        std::size_t max_message_bytes,
+                                                        std::span<const std::size_t> channel_max_bytes = {});
+// The lowest limit from `limit_bytes` on that holds every channel's reserve, and 1/16 more for the shares and
+// the pool.
+[[nodiscard]] std::size_t get_sufficient_limit(std::size_t limit_bytes, std::size_t max_message_bytes,
+                                               std::span<const std::size_t> channel_max_bytes);
 
 // How much of the free pool an account may take, from least to most.
 enum class AllocationPriority { silent_peer, window, second_message, first_message };
@@ -45,9 +51,9 @@ enum class AllocationPriority { silent_peer, window, second_message, first_messa
 // Thread-safe. Its mutex is held during WakeupHandler::schedule_wakeup.
 class MemoryBudget {
  public:
-  static constexpr std::size_t kMinLimitBytes = 64 << 10;
-
-  MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes);
+  // Precondition: get_sufficient_limit returns `limit_bytes`.
+  MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes,
+               std::span<const std::size_t> channel_max_bytes = {});
 
   void add_session() { session_count_.fetch_add(1, std::memory_order_relaxed); }
   void remove_session() { session_count_.fetch_sub(1, std::memory_order_relaxed); }

@@ -8,13 +8,11 @@
 namespace seqlink::wire {
 namespace {
 
-enum ParameterType : std::uint16_t {
-  kSoftwareVersion,
-  kConnectionTimeout,
-  kLimits,
-  kFrameTypes,
-  kKnownTypeCount,
-};
+constexpr std::uint16_t kSoftwareVersion = 0;
+constexpr std::uint16_t kConnectionTimeout = 1;
+constexpr std::uint16_t kLimits = 2;
+constexpr std::uint16_t kFrameTypes = 3;
+constexpr std::uint16_t kKnownTypeCount = 4;
 
 struct ParameterHeader {
   std::uint16_t type = 0;
@@ -47,7 +45,7 @@ MessageLimits get_common_limits(MessageLimits left, const MessageLimits& right) 
 std::vector<std::byte> encode_parameters(const Parameters& parameters) {
   std::array<std::byte, 256> buffer;
   FrameWriter writer(buffer);
-  const auto write_parameter = [&](ParameterType type, Bytes value) {
+  const auto write_parameter = [&](std::uint16_t type, Bytes value) {
     writer.write_bytes(get_bytes(ParameterHeader{type, static_cast<std::uint16_t>(value.size())}));
     writer.write_bytes(value);
   };

@@ -5,7 +5,7 @@ pkg_check_modules(nftables REQUIRED IMPORTED_TARGET libnftables)
 seqlink_add_library(workload
   SOURCES workload/fault_plan.cc workload/topology.cc workload/traffic_plan.cc workload/workload.cc
   PUBLIC seqlink::common
-  PRIVATE seqlink::toml_reader)
+  PRIVATE seqlink::session seqlink::toml_reader)
 
 # What the orchestrator and the load daemons share.
 seqlink_add_library(bench_control SOURCES daemon/control_block.cc daemon/signals.cc PUBLIC seqlink::workload)

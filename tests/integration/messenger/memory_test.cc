@@ -84,6 +84,38 @@ TEST_F(MemoryTest, PeersWithHeldMessagesLeaveInboxSpaceForAHealthyOne) {
   EXPECT_EQ(node->get_metrics().inbox_bytes, 0U);
 }
 
+TEST_F(MemoryTest, ChannelMaximaCarryLargeMessagesInASmallLimitOrNameTheNeededOne) {
+  const auto make_channel_config = [&](std::size_t index, std::size_t limit_bytes) {
+    MessengerConfig config = make_limited_config(index, limit_bytes);
+    config.channel_max_message_bytes = {kKiB, 0, 0, 0, 0, 0, 0, 3 * kMiB};
+    return config;
+  };
+  const auto refused = Messenger::create(make_channel_config(1, 6 * kMiB), {});
+  ASSERT_FALSE(refused);
+  const std::string& error = refused.error().message;
+  ASSERT_THAT(error, testing::HasSubstr("channel_max_message_bytes"));
+  const std::size_t needed_bytes = std::stoull(error.substr(error.rfind(' ')));
+  EXPECT_LT(needed_bytes, 7 * kMiB);
+  const TestNode sender(make_channel_config(1, needed_bytes));
+  const TestNode receiver(make_channel_config(2, needed_bytes));
+  const Session session = sender.connect_to(receiver);
+  for (std::uint64_t index = 0; index < 4; ++index)
+    ASSERT_TRUE(session.send_wait(make_message(index, 3 * kMiB, 7), kTestTimeout));
+  EXPECT_TRUE(receiver.wait_for_deliveries(4));
+}
+
+TEST_F(MemoryTest, LargestMessagesToStuckPeersDoNotStopThoseToAHealthyOne) {
+  const TestNode node(make_limited_config(0, kLimitBytes));
+  const Message message = make_message(0, node->get_max_message_bytes());
+  for (std::size_t index = 0; index < kStuckPeerCount; ++index)
+    std::ignore = node.open_session("stuck." + std::to_string(index)).send(message);
+  ASSERT_GT(node->get_metrics().would_block_count, 0U);
+  const TestNode healthy(make_config(1));
+  const Session session = node.connect_to(healthy);
+  send_messages(session, 0, 20, message.payload.size());
+  expect_clean_delivery(node, session, healthy, 20);
+}
+
 TEST_F(MemoryTest, CutsInsideMessagesLeakNoBudget) {
   constexpr std::size_t kCutCount = 100;
   RelayedPair pair(make_limited_config(1, kLimitBytes), make_limited_config(2, kLimitBytes));

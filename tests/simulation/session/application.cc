@@ -94,6 +94,8 @@ void Application::fill_absent_peer_queues() {
     SessionRecord* session = open_session(process_.get_link(fmt::format("absent.{}", index)));
     if (session == nullptr || session->reset_reason) return;
     for (Channel channel = 0; channel < kFirstSmallChannel; ++channel) {
+      first_payload_bytes =
+          std::min<std::size_t>(first_payload_bytes, process_.settings.limits.payload_bytes[channel]);
       while (first_payload_bytes > 0 && !try_send({session, channel, first_payload_bytes, 0}))
         first_payload_bytes /= 2;
       while (first_payload_bytes > 0 && try_send({session, channel, first_payload_bytes, 0})) {

@@ -1,6 +1,6 @@
 #include "simulation/session/options.h"
 
-#include "seqlink/message.h"
+#include "session/memory_budget.h"
 
 namespace seqlink::session::simulation {
 
@@ -21,6 +21,16 @@ void draw_overloaded_cycles(Random& random, Options& options, Forwarding forward
   options.forward_percent = 100;
   options.max_hop_count = options.is_ring() ? options.daemon_count - 1 : 4;
   if (options.is_ring()) options.client_count = 0;
+}
+
+// Any channel can be large, and the limit is the lowest that Messenger::create accepts.
+void draw_channel_maxima(Random& random, Options& options) {
+  options.has_smaller_receiver = false;
+  options.channel_max_message_bytes.resize(1 + random.draw_below(kChannelCount));
+  for (std::size_t& max_bytes : options.channel_max_message_bytes)
+    max_bytes = random.draw_from<std::size_t>({0, options.max_message_bytes / 8, options.max_message_bytes});
+  options.limit_bytes =
+      get_sufficient_limit(64 << 10, options.max_message_bytes, options.channel_max_message_bytes);
 }
 
 // Without other faults, so that any gap in delivery is due to the stuck daemons.
@@ -94,6 +104,7 @@ Options draw_options(std::uint64_t seed) {
   } else if (random.draw_percent(5)) {
     draw_stuck_daemons(random, options);
   }
+  if (random.draw_percent(20)) draw_channel_maxima(random, options);
   return options;
 }
 

@@ -52,7 +52,8 @@ struct Options {
   Duration session_timeout = MessengerConfig().session_timeout;
   std::size_t limit_bytes = 8 << 20;  // Of the send queues, and of the inboxes.
   std::size_t max_message_bytes = 1 << 17;
-  bool has_smaller_receiver = false;  // The first daemon has half of max_message_bytes.
+  std::vector<std::size_t> channel_max_message_bytes;  // Each is at most max_message_bytes.
+  bool has_smaller_receiver = false;                   // The first daemon has half of max_message_bytes.
 
   Duration latency = 1ms;
   std::size_t record_bytes = 4096;

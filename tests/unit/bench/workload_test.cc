@@ -23,6 +23,20 @@ rate_per_daemon = 100
 sizes = [[4096, 1]]
 )";
 
+TEST(WorkloadTest, SizesAboveTheDefaultMaximumSetChannelMaxima) {
+  const auto parse_application = [](int limit_mib) {
+    const std::string text =
+        std::regex_replace(std::string(kMinimalWorkload), std::regex("4096"), "16777216");
+    return parse_workload(text + "[application]\ninbox_limit_mib = " + std::to_string(limit_mib), "test.toml")
+        .value()
+        .application;
+  };
+  EXPECT_THAT(parse_application(256).channel_max_message_bytes, testing::IsEmpty());
+  EXPECT_EQ(parse_application(40).channel_max_message_bytes.at(0), 16 << 20);
+  EXPECT_EQ(parse_application(40).inbox_limit_bytes, 40 << 20);
+  EXPECT_EQ(parse_application(32).inbox_limit_bytes >> 20, 36);
+}
+
 TEST(WorkloadTest, AppliesDefaults) {
   const Workload workload = parse_workload(kMinimalWorkload, "test.toml").value();
   EXPECT_EQ(workload.warmup, 3s);

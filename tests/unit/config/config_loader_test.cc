@@ -65,6 +65,16 @@ class ConfigLoaderTest : public test::ClusterTest {
 
 TEST_F(ConfigLoaderTest, ReadsEveryValue) { expect_sample_values(kConfig); }
 
+TEST_F(ConfigLoaderTest, ReadsValuesForTheFirstChannels) {
+  const MessengerConfig config =
+      unwrap_result(load_text(std::regex_replace(
+                        std::string(kConfig), std::regex("= 64"),
+                        "= 64\nchannel_max_message_mib = [16, 0.5]\nchannel_weights = [4, 2]")))
+          .messenger;
+  EXPECT_THAT(config.channel_max_message_bytes, testing::ElementsAre(16 << 20, 512 << 10));
+  EXPECT_THAT(config.channel_weights, testing::ElementsAre(4, 2, 1, 1, 1, 1, 1, 1));
+}
+
 TEST_F(ConfigLoaderTest, ReadsByteOrderMarkCrlfAndBlankLines) {
   expect_sample_values("\xef\xbb\xbf" +
                        std::regex_replace(std::string(kConfig), std::regex("\n"), " \r\n\r\n"));
@@ -78,6 +88,8 @@ TEST_F(ConfigLoaderTest, ErrorNamesFileLineAndKey) {
       {"\"crc\"", "\"none\"", "process.toml:5: security: \"none\" is not one of encrypted, crc"},
       {"= 64", "= 0", "process.toml:8: messenger.inbox_limit_mib: 0 is out of range"},
       {"= 64", "= \"64\"", "process.toml:8: messenger.inbox_limit_mib: expected integer, found string"},
+      {"= 64", "= 64\nchannel_weights = [1, 0]",
+       "process.toml:9: messenger.channel_weights: expected at most 8"},
       {"= 2.5", "= nan", "process.toml:9: messenger.connection_timeout_s: nan is out of range"},
       {"= 2.5", "= 2,5", "process.toml:9: "},
       {"max_stale_disks", "stale", "process.toml:12: monitor.stale: unknown key"},

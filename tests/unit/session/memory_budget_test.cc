@@ -40,6 +40,14 @@ TEST_F(MemoryBudgetTest, DefaultsCarry64MiBOnFourChannelsAnd4MiBOnTheOthers) {
   EXPECT_EQ(budget.get_limits().metadata_bytes, kMaxMetadataBytes);
 }
 
+TEST(MessageLimitsTest, ChannelMaximaNeedALittleOverTwiceTheirSum) {
+  const std::array<std::size_t, 6> maxima{4 * kMiB, 0, 0, 0, 0, 8 * kMiB};
+  EXPECT_THAT(derive_message_limits(32 * kMiB, kMiB, maxima).payload_bytes,
+              testing::ElementsAre(4 * kMiB, 0, 0, 0, 0, 8 * kMiB, kMiB / 8, kMiB / 8));
+  EXPECT_EQ(get_sufficient_limit(32 * kMiB, kMiB, maxima), 32 * kMiB);
+  EXPECT_EQ(get_sufficient_limit(kMiB, kMiB, maxima) / kMiB, 27U);
+}
+
 TEST_F(MemoryBudgetTest, EachChannelHasItsOwnReserveAndEachAccountItsShare) {
   ASSERT_TRUE(try_wait(accounts[0]));
   EXPECT_FALSE(try_wait(accounts[1]));

@@ -40,6 +40,7 @@ class MessengerTransport final : public SessionTransport {
         .separate_handler_thread = context_.workload.application.has_separate_handler_thread,
         .send_queue_limit_bytes = context_.workload.application.send_queue_limit_bytes,
         .inbox_limit_bytes = context_.workload.application.inbox_limit_bytes,
+        .channel_max_message_bytes = context_.workload.application.channel_max_message_bytes,
     };
     return context_.workload.cluster.monitor_count > 0 ? start_member(std::move(config))
                                                        : start_standalone(std::move(config));

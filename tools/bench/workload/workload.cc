@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "config/toml_reader.h"
+#include "session/memory_budget.h"
 
 namespace seqlink::bench {
 namespace {
@@ -126,7 +127,7 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
   const std::uint32_t daemon_count = workload.cluster.daemon_count;
   const std::size_t smaller_limit =
       std::min(workload.application.send_queue_limit_bytes, workload.application.inbox_limit_bytes);
-  const std::int64_t max_bytes = std::min(kMaxPayloadBytes, static_cast<std::int64_t>(smaller_limit / 16));
+  const std::int64_t max_bytes = std::min(kMaxPayloadBytes, static_cast<std::int64_t>(smaller_limit / 2));
   const double warmup_start = -to_seconds(workload.warmup);
 
   TrafficSpec traffic;
@@ -164,6 +165,31 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
     table.report_error("name", "an earlier [[traffic]] has the same name");
   }
   return traffic;
+}
+
+// Gives each channel a maximum that carries its traffic, and raises a queue limit that cannot hold those.
+void fit_channel_maxima(const std::vector<TrafficSpec>& streams, ApplicationSpec& application) {
+  std::vector<std::size_t> maxima(kChannelCount);
+  for (const TrafficSpec& traffic : streams) {
+    const int hop_count = traffic.pattern == TrafficPattern::client_write ? kClientWriteChannelCount : 1;
+    for (int hop = 0; hop < hop_count; ++hop) {
+      std::size_t& max_bytes = maxima[traffic.channel + hop];
+      max_bytes = std::max(max_bytes, traffic.reply_bytes);
+      if (hop >= kClientWriteChannelCount / 2) continue;  // These carry only replies.
+      for (const WeightedSize& size : traffic.sizes) max_bytes = std::max(max_bytes, size.payload_bytes);
+    }
+  }
+  const auto defaults =
+      session::derive_message_limits(
+          std::min(application.send_queue_limit_bytes, application.inbox_limit_bytes), kMaxPayloadBytes)
+          .payload_bytes;
+  if (std::ranges::equal(maxima, defaults, std::less_equal())) return;
+  for (std::size_t& max_bytes : maxima) max_bytes = std::max<std::size_t>(max_bytes, defaults.back());
+  // The cluster map uses channel 0.
+  maxima[0] = std::max(maxima[0], std::min<std::size_t>(defaults[0], 1 << 20));
+  for (std::size_t* limit_bytes : {&application.send_queue_limit_bytes, &application.inbox_limit_bytes})
+    *limit_bytes = session::get_sufficient_limit(*limit_bytes, kMaxPayloadBytes, maxima);
+  application.channel_max_message_bytes = std::move(maxima);
 }
 
 MonitorTrafficSpec read_monitor_traffic(const TomlTable& table) {
@@ -242,6 +268,7 @@ Result<Workload> read_workload(const TomlTable& root) {
     root.report_error("traffic", fmt::format("expected 1 to {} tables, found {}", kMaxStreamCount,
                                              workload.traffic.size()));
   }
+  fit_channel_maxima(workload.traffic, workload.application);
   if (root.has_key("monitor_traffic"))
     workload.monitor_traffic = read_monitor_traffic(root.get_table("monitor_traffic"));
   for (const TomlTable& table : root.get_table_array("fault"))

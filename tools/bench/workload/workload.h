@@ -35,6 +35,7 @@ struct ApplicationSpec {
   std::uint32_t sender_thread_count = 0;
   std::size_t send_queue_limit_bytes = std::size_t{1} << 30;
   std::size_t inbox_limit_bytes = std::size_t{1} << 30;
+  std::vector<std::size_t> channel_max_message_bytes;  // Empty unless the traffic exceeds the default maxima.
   Duration lock_hold_time{};
   Duration lock_period{};
   bool should_limit_wakeups = true;
