@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "client/membership.pb.h"
 #include "common/result.h"
-#include "consensus/membership_request.pb.h"
 
 namespace seqlink {
 

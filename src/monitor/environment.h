@@ -54,6 +54,8 @@ class Environment {
   virtual void announce_members(const MemberAddresses& /*members*/) {}
   // `address` is HOST:PORT. Called for monitors that the configuration file lacks or has outdated.
   virtual void set_monitor_address(const std::string& /*monitor_name*/, const std::string& /*address*/) {}
+  // Discards what is queued for a monitor that is no member, and stops dialing it.
+  virtual void close_monitor_session(const std::string& /*monitor_name*/) {}
 
   // One integer in memory that outlives the process but not the boot, and that no running process shares.
   // 0 if none is stored. Neither call may block. See consensus::Ready::write_marker.

@@ -1,12 +1,14 @@
 #include "monitor/latency_tracker.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace seqlink::monitor {
 namespace {
 
 using consensus::MonitorId;
+using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kMaxTickGap = std::chrono::milliseconds(20);
 constexpr std::size_t kSampleCount = 5;
@@ -25,7 +27,9 @@ Duration LatencyTracker::Samples::get_median() const {
 }
 
 void LatencyTracker::advance_clock(TimePoint now) {
-  clock_ += std::min(now - std::exchange(tick_time_, now).value_or(now), kMaxTickGap);
+  const Duration gap = now - std::exchange(tick_time_, now).value_or(now);
+  clock_ += std::min(gap, kMaxTickGap);
+  if (gap > kMaxTickGap) squared_pause_seconds_ += std::pow(Seconds(gap - kMaxTickGap).count(), 2);
 }
 
 void LatencyTracker::record_echo(MonitorId peer, Duration send_clock) {
@@ -72,7 +76,10 @@ std::optional<MonitorId> LatencyTracker::finish_interval(
     const std::vector<consensus::FollowerStatus>& followers, std::uint64_t total_bytes) {
   const bool is_busy = total_bytes - std::exchange(total_bytes_, total_bytes) > kBusyLinkBytes;
   const Duration disk_latency = std::max(log_writes_.get_median(), get_stall_age());
-  estimate_ = disk_latency + compute_majority_round_trip(own_id, membership);
+  // A pause of length p delays the share p / kProbeInterval of the inputs, by p / 2 on average.
+  const Seconds mean_wait(std::exchange(squared_pause_seconds_, 0) / 2 / Seconds(kProbeInterval).count());
+  estimate_ = disk_latency + std::chrono::round<Duration>(std::min<Seconds>(mean_wait, kProbeInterval)) +
+              compute_majority_round_trip(own_id, membership);
 
   std::optional<std::pair<Duration, MonitorId>> best;
   for (const consensus::FollowerStatus& follower : followers) {

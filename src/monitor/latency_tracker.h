@@ -1,8 +1,8 @@
 // Estimates the commit latency that a monitor would have as the leader, and decides when a leader that is
 // alive but far slower than another voter resigns. Sans-I/O. Owned by the node's thread.
 //
-// The estimate is the round trip to the nearest majority plus the time of a log write. Each part is the
-// median of recent samples, or the age of an unfinished operation if that is greater.
+// The estimate is the sum of the round trip to the nearest majority, the time of a log write, and the mean
+// wait for this process to be scheduled. An unfinished operation counts with its age.
 #pragma once
 
 #include <deque>
@@ -26,7 +26,7 @@ class LatencyTracker {
   static constexpr Duration kCooldown = std::chrono::minutes(10);
   // Load delays the lanes of the store, so only a longer wait counts.
   static constexpr Duration kLaneStallTimeout = std::chrono::seconds(3);
-  // With more traffic in one interval, round trips measure the monitor's own queues instead of its link.
+  // With more traffic in one interval, round trips and waits measure the load instead of the machine.
   static constexpr std::uint64_t kBusyLinkBytes = std::uint64_t{4} << 20;
 
   // Call on each tick. The tracker's clock leaves out the time in which this process was not scheduled.
@@ -74,6 +74,7 @@ class LatencyTracker {
 
   std::optional<TimePoint> tick_time_;
   Duration clock_{};
+  double squared_pause_seconds_ = 0;  // Summed over the current interval.
   std::map<consensus::MonitorId, Peer> peers_;
   std::map<Lane, Duration> operation_start_clocks_;
   Samples log_writes_;

@@ -50,6 +50,14 @@ std::set<std::string> MemberDirectory::list_contacts() const {
   return names;
 }
 
+void MemberDirectory::close_unused_sessions() {
+  const std::set<std::string> contacts = list_contacts();
+  for (const auto& [id, name] : names_) {
+    if (!contacts.contains(name) && id != replica_.get_status().leader)
+      environment_.close_monitor_session(name);
+  }
+}
+
 void MemberDirectory::set_configured_addresses(const Addresses& configured) {
   Membership previous = std::exchange(configured_, consensus::make_initial_membership(configured));
   for (const auto& [id, member] : configured_.members) {

@@ -31,6 +31,8 @@ class MemberDirectory {
   // The other members, and the monitors that may have to learn that they are none.
   [[nodiscard]] std::set<std::string> list_contacts() const;
 
+  // Closes the sessions of the known monitors that are no contacts.
+  void close_unused_sessions();
   void set_configured_addresses(const Addresses& configured);
   // Adds the names and addresses that are not known yet.
   void add_contacts(const consensus::Membership& membership);

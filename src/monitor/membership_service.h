@@ -7,7 +7,7 @@
 
 #include <list>
 
-#include "consensus/membership_request.pb.h"
+#include "client/membership.pb.h"
 #include "monitor/member_directory.h"
 
 namespace seqlink::monitor {

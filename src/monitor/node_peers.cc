@@ -19,6 +19,8 @@ void Node::probe_peers_if_due() {
   if (now < next_probe_time_) return;
   next_probe_time_ = now + LatencyTracker::kProbeInterval;
   resign_if_slow();
+  // Otherwise this monitor's member list may be outdated.
+  if (handled_status_.leader && !handled_status_.is_syncing) directory_->close_unused_sessions();
   for (const Lane lane : {Lane::apply, Lane::read}) {
     if (!latency_.start_operation(lane)) continue;
     environment_.run_in_background(lane, [] {}, [this, lane] { latency_.finish_operation(lane); });
@@ -61,11 +63,10 @@ void Node::resign_if_slow() {
       config_.consensus.id, replica_->get_membership(), replica_->get_followers(environment_.get_time()),
       counters_.applied_bytes + provider_.get_sent_bytes());
   if (!successor) return;
-  environment_.write_log(
-      LogLevel::warning,
-      fmt::format(
-          "resigning in favor of {}: the disk and the links of this monitor need {:.3f} s for a commit",
-          directory_->get_name(*successor), std::chrono::duration<double>(latency_.get_estimate()).count()));
+  environment_.write_log(LogLevel::warning,
+                         fmt::format("resigning in favor of {}: this monitor needs {:.3f} s for a commit",
+                                     directory_->get_name(*successor),
+                                     std::chrono::duration<double>(latency_.get_estimate()).count()));
   replica_->resign_leadership(*successor);
   handle_role_change();
 }

@@ -103,6 +103,7 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
                        progress.copied.byte_count, digest.byte_count);
   }
   if (status.copy_provider) return "copying the log from " + directory_->get_name(*status.copy_provider);
+  if (latency_.is_disk_stalled()) return "its disk does not respond";
   if (status.leader) return "";
   const std::vector<std::string> awaited = list_awaited_monitors(status);
   const std::string names = awaited.empty() ? "" : fmt::format("; waiting for {}", fmt::join(awaited, ", "));

@@ -236,6 +236,10 @@ class MessengerServer final : public Server, Environment {
     }
   }
 
+  void close_monitor_session(const std::string& monitor_name) override {
+    if (auto outbox = monitors_.extract(monitor_name)) outbox.mapped().get_session().close();
+  }
+
   void publish_directory() {
     client::proto::Directory directory = saved_directory_.encode_directory();
     directory.set_member_list_version(members_.version);

@@ -54,7 +54,8 @@ Json to_json(const MonitorStatus& monitor) {
 
 std::string describe_monitor(const MonitorStatus& monitor, bool is_following) {
   std::vector<std::string> parts;
-  if (is_serving(monitor) && !is_following) parts.emplace_back("did not store the test write");
+  if (is_serving(monitor) && monitor.wait_reason.empty() && !is_following)
+    parts.emplace_back("did not store the test write");
   if (!monitor.wait_reason.empty()) parts.push_back(monitor.wait_reason);
   const auto is_named = [&](const std::string& name) {
     return monitor.wait_reason.find(name) != std::string::npos;
@@ -97,7 +98,7 @@ bool ClusterStatus::is_following(const std::string& monitor_name) const {
   const MonitorMember* member = members ? members->find_member(monitor_name) : nullptr;
   const auto monitor = std::ranges::find(monitors, monitor_name, &MonitorStatus::name);
   return member != nullptr && member->is_voter && member->is_following && monitor != monitors.end() &&
-         is_serving(*monitor);
+         is_serving(*monitor) && monitor->wait_reason.empty();
 }
 
 bool ClusterStatus::is_healthy(const std::vector<std::string>& allowed_down_names) const {

@@ -1,4 +1,3 @@
 find_package(CLI11 REQUIRED)
 
 seqlink_add_executable(seqlink-monitor SOURCES directory_owner.cc main.cc LIBRARIES seqlink::monitor seqlink::transport CLI11::CLI11)
-target_sources(seqlink_cli PRIVATE ../cli/monitor_command.cc)

@@ -62,6 +62,9 @@ class Checker {
   // The damage that monitor `monitor_id` counts against the fault budget. A spare counts once it has
   // recovered.
   [[nodiscard]] Damage get_budget_damage(MonitorId monitor_id) const;
+  [[nodiscard]] bool contains_committed_entries(consensus::Position last) const {
+    return contains_position(last, committed_);
+  }
   [[nodiscard]] const MemberSets& get_members() const { return members_; }  // The last committed list.
   [[nodiscard]] consensus::LogIndex get_commit_index() const { return committed_.index; }
 

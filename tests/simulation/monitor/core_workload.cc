@@ -94,6 +94,10 @@ class CoreProcess final : public Process {
     std::ignore = replica_->propose_membership(membership);
   }
 
+  void force_recovery(const std::vector<MonitorId>& reachable_ids) override {
+    replica_->force_recovery(reachable_ids);
+  }
+
   void flush_output() override {
     auto ready = replica_->take_ready(get_time());
     if (!ready) return cluster_.scheduler.report_violation("failed_read: " + ready.error().message);

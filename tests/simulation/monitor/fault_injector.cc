@@ -62,7 +62,7 @@ bool FaultInjector::end_faults() {
     if (down[id]) cluster_.kill_monitor(id);
   }
   down_ = down;
-  return is_progress_expected(down);
+  return is_progress_expected(down) || force_recovery();
 }
 
 void FaultInjector::restart_fenced_monitors() {

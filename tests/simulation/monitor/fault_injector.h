@@ -18,7 +18,7 @@ class FaultInjector {
   // Returns whether the availability rule promises progress. Some monitors stay down if it allows that.
   bool end_faults();
   // A monitor that learns of a later claim to its name counts as restarted, which can end that promise.
-  [[nodiscard]] bool is_progress_expected() const { return is_progress_expected(down_); }
+  [[nodiscard]] bool is_progress_expected() const { return is_forced_ || is_progress_expected(down_); }
 
  private:
   [[nodiscard]] bool is_voter(MonitorId id) const;
@@ -55,6 +55,8 @@ class FaultInjector {
   // The operator's actions (operator_faults.cc).
   void inject_operator_action();
   void change_membership();
+  // Returns false, and does nothing, if the command would lose a committed entry.
+  bool force_recovery();
   void start_duplicate(MonitorId source, MonitorId target);
   void resolve_duplicate(MonitorId second);
   void replace_running_monitor();
@@ -86,6 +88,7 @@ class FaultInjector {
   std::optional<Packet> trigger_;  // The packet that ended the last phase.
   MonitorSet full_disks_;
   MonitorSet down_;  // Since end_faults.
+  bool is_forced_ = false;
   bool has_ended_ = false;
 };
 

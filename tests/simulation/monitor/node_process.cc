@@ -59,6 +59,13 @@ void NodeProcess::submit_membership_request(const client::proto::MembershipReque
                                client::encode_message(client::MessageType::request, envelope));
 }
 
+void NodeProcess::force_recovery(const std::vector<MonitorId>& reachable_ids) {
+  client::proto::MembershipRequest request;
+  request.set_operation(client::proto::MembershipRequest::RECOVER);
+  for (const MonitorId id : reachable_ids) request.add_reachable_names(names_[id]);
+  submit_membership_request(request);
+}
+
 void NodeProcess::change_membership(MonitorId id, bool is_added) {
   client::proto::MembershipRequest request;
   request.set_operation(is_added ? client::proto::MembershipRequest::ADD

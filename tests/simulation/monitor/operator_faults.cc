@@ -28,6 +28,21 @@ void FaultInjector::change_membership() {
   }
 }
 
+bool FaultInjector::force_recovery() {
+  std::vector<MonitorId> ids;
+  for (MonitorId machine = 0; machine < machine_count_; ++machine) {
+    if (!cluster_.is_running(machine)) continue;
+    ids.push_back(cluster_.get_monitor_id(machine));
+    const consensus::ReplicaStatus status = cluster_.get_status(machine);
+    is_forced_ |= status.is_initialized && cluster_.checker.contains_committed_entries(status.last_position);
+  }
+  for (MonitorId machine = 0; is_forced_ && machine < machine_count_; ++machine) {
+    cluster_.deliver_input(machine,
+                           [this, machine, ids] { cluster_.get_process(machine).force_recovery(ids); });
+  }
+  return is_forced_;
+}
+
 void FaultInjector::start_duplicate(MonitorId source, MonitorId target) {
   // Whichever machine recovers last makes the other's disk stale.
   if (!is_within_budget(source, Damage::stale)) return;

@@ -132,14 +132,10 @@ TEST_F(OperatorScenarioTest, ForcedRecoveryUsesALogThatOnlyTheMonitorsReach) {
     cluster->kill_monitor(0);
     put_keys(10);
     wait_until([&] { return cluster->has_converged(cluster->checker.get_commit_index()); });
-    client::proto::MembershipRequest request;
-    request.set_operation(client::proto::MembershipRequest::RECOVER);
-    for (const MonitorId id : {1, 2, 3, 0}) {
+    for (const MonitorId id : {1, 2, 3, 0})
       cluster->restart_monitor(id, id == 0 ? Damage::none : Damage::empty);
-      request.add_reachable_names(Cluster::make_member(id).name);
-    }
     expect_no_commit(MonitorSet().set());
-    for (const MonitorId id : {0, 1, 2, 3}) workload->get_process(id).submit_membership_request(request);
+    for (const MonitorId id : {0, 1, 2, 3}) workload->get_process(id).force_recovery({0, 1, 2, 3});
     verify_cluster();
   }
 }

@@ -59,6 +59,15 @@ TEST_F(SlowLeaderScenarioTest, LeaderBehindAPortThatDropsLargePacketsIsReplaced)
   expect_replacement_within(5s);
 }
 
+TEST_F(SlowLeaderScenarioTest, LeaderThatIsStarvedOfCpuTimeIsReplaced) {
+  start_cluster();
+  for (Duration time{}; time < 60s; time += 450ms) {
+    cluster->scheduler.schedule_after(time, [this] { cluster->pause_monitor(ids[0]); });
+    cluster->scheduler.schedule_after(time + 400ms, [this] { cluster->resume_monitor(ids[0]); });
+  }
+  expect_replacement_within(10s);
+}
+
 TEST_F(SlowLeaderScenarioTest, EquallySlowMonitorsKeepTheirLeader) {
   start_cluster();
   for (const MonitorId id : ids) {
@@ -74,6 +83,7 @@ TEST_F(SlowLeaderScenarioTest, FollowerWithAHungDiskDoesNotCountAsFollowing) {
   cluster->network.ports[ids[2]].delay = 200ms;
   expect_no_further_election(1);
   EXPECT_EQ(get_node(ids[0]).count_following_voters(), 4);
+  EXPECT_EQ(get_node(ids[1]).get_status().wait_reason(), "its disk does not respond");
 }
 
 }  // namespace
