@@ -14,6 +14,7 @@ import subprocess
 import sys
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -72,7 +73,7 @@ class Runner:
     binary_directory: Path
     workload_directory: Path
     output_directory: Path
-    seed: int | None
+    seed: int | None = None
     run_count: int = 0
 
     def read_workload(self, name: str) -> str:
@@ -92,7 +93,8 @@ class Runner:
         log_path = workload_path.with_suffix(".log")
         with report_path.open("w") as report_file, log_path.open("w") as log_file:
             exit_status = subprocess.run(command, stdout=report_file, stderr=log_file, check=False).returncode
-        if exit_status != 0:
+        # Status 1 is a violated promise, such as a stall under overload. Only seqlink makes promises.
+        if exit_status != 0 and (transport == "seqlink" or exit_status != 1):
             raise BenchmarkError(f"seqlink bench exited with {exit_status}; see {log_path} and {report_path}")
         report: Report = json.loads(report_path.read_text())
         for fault in report["faults"]:
@@ -121,19 +123,59 @@ def count_refused(report: Report) -> int:
     return sum(traffic["refused"] for traffic in report["traffic"].values())
 
 
-def measure_storm(runner: Runner) -> list[Figure]:
-    report = runner.run_workload("storm", runner.read_workload("storm"))
+def list_recoveries(report: Report, limit_ms: float, restart_limit_ms: float | None = None) -> list[Figure]:
+    return [
+        Figure(
+            f"recovery from {fault['kind']} at {fault['at_s']:g} s, ms",
+            fault["recovery_ms"],
+            at_most=restart_limit_ms if fault["kind"] == "restart" else limit_ms,
+        )
+        for fault in report["faults"]
+    ]
+
+
+def measure_storm(name: str, runner: Runner) -> list[Figure]:
+    report = runner.run_workload(name, runner.read_workload(name))
     worst_p99_ms = max(traffic["worst_second_p99_ms"] for traffic in report["traffic"].values())
     return [
-        Figure("worst-second p99 of the worst stream, ms", worst_p99_ms, at_most=25),
+        Figure("worst-second p99 of the worst stream, ms", worst_p99_ms, at_most=10),
         Figure("refused", count_refused(report), at_most=0),
-        *(
-            Figure(
-                f"recovery from {fault['kind']} at {fault['at_s']:g} s, ms", fault["recovery_ms"], at_most=500
-            )
-            for fault in report["faults"]
-        ),
+        *list_recoveries(report, 150),
     ]
+
+
+def measure_overlapping_storms(runner: Runner) -> list[Figure]:
+    report = runner.run_workload("storm-overlap", runner.read_workload("storm-overlap"))
+    longest_wait_ms = max(traffic["healthy_max_ms"] for traffic in report["traffic"].values())
+    return [Figure("longest wait between healthy daemons, ms", longest_wait_ms, at_most=2000)]
+
+
+def measure_full_storm(runner: Runner) -> list[Figure]:
+    report = runner.run_workload("storm-full", runner.read_workload("storm-full"))
+    return [
+        *list_recoveries(report, 500, 3000),
+        Figure("cold start, ms", report["cold_start_ms"], at_most=20000),
+    ]
+
+
+def measure_latency_against_load(name: str, runner: Runner) -> list[Figure]:
+    """Compares the p99 of three transports at fractions of the maximum rate of tcp."""
+    text = runner.read_workload(name)
+    maximum = runner.run_workload(f"{name}-max-rate", text, "--find-max-rate", transport="tcp")
+    figures = [Figure("maximum messages/s, tcp", maximum["messages_per_s"])]
+    for percent in (20, 40, 60, 80):
+        rate_scale = str(maximum["rate_scale"] * percent / 100)
+        p99_ms = {}
+        for transport in ("seqlink", "tcp", "zeromq"):
+            report = runner.run_workload(name, text, "--rate-scale", rate_scale, transport=transport)
+            p99_ms[transport] = max(traffic["p99_ms"] for traffic in report["traffic"].values())
+        measure = f"p99 at {percent}%"
+        figures += [
+            *(Figure(f"{measure}, ms, {transport}", value) for transport, value in p99_ms.items()),
+            Figure(f"{measure}, ratio to tcp", divide(p99_ms["seqlink"], p99_ms["tcp"]), at_most=2),
+            Figure(f"{measure}, ratio to ZeroMQ", divide(p99_ms["seqlink"], p99_ms["zeromq"]), at_most=1),
+        ]
+    return figures
 
 
 def measure_max_rate(runner: Runner) -> list[Figure]:
@@ -173,7 +215,17 @@ def measure_peak(runner: Runner) -> list[Figure]:
     report = runner.run_workload("peak", runner.read_workload("peak"))
     return [
         Figure("messages/s delivered to the hottest daemon", report["hottest_daemon_messages_per_s"]),
-        Figure("cores of the hottest daemon", report["hottest_daemon_cores"], at_most=1),
+        Figure("cores of the hottest daemon", report["hottest_daemon_cores"], at_most=1.2),
+        Figure("p99, ms", report["traffic"]["peak"]["p99_ms"], at_most=2),
+        Figure("refused", count_refused(report), at_most=0),
+    ]
+
+
+def measure_peak_reserve(runner: Runner) -> list[Figure]:
+    report = runner.run_workload("peak-reserve", runner.read_workload("peak"), "--rate-scale", "4")
+    return [
+        Figure("messages/s delivered to the hottest daemon", report["hottest_daemon_messages_per_s"]),
+        Figure("cores of the hottest daemon", report["hottest_daemon_cores"]),
         Figure("p99, ms", report["traffic"]["peak"]["p99_ms"], at_most=5),
         Figure("refused", count_refused(report), at_most=0),
     ]
@@ -232,16 +284,31 @@ def measure_wakeup_limit(runner: Runner) -> list[Figure]:
 
 
 ROWS: dict[str, Callable[[Runner], list[Figure]]] = {
-    "storm": measure_storm,
+    "storm": partial(measure_storm, "storm"),
+    "storm-rebind": partial(measure_storm, "storm-rebind"),
+    "storm-overlap": measure_overlapping_storms,
+    "storm-full": measure_full_storm,
     "max-rate": measure_max_rate,
     "mesh": measure_mesh,
+    "load-mesh": partial(measure_latency_against_load, "mesh"),
+    "load-mixed-large": partial(measure_latency_against_load, "mixed-large"),
+    "load-mixed-small": partial(measure_latency_against_load, "mixed-small"),
     "peak": measure_peak,
+    "peak-reserve": measure_peak_reserve,
     "pause-overload": measure_pause_overload,
     "recovery": measure_recovery,
     "one-session": measure_one_session,
     "handler-thread": measure_handler_thread,
     "wakeup-limit": measure_wakeup_limit,
 }
+
+
+def repeat_row(row: str, runner: Runner, repeat_count: int, first_seed: int | None) -> list[list[Figure]]:
+    repetitions = []
+    for index in range(repeat_count):
+        runner.seed = None if first_seed is None else first_seed + index
+        repetitions.append(ROWS[row](runner))
+    return repetitions
 
 
 def format_value(value: float) -> str:
@@ -272,9 +339,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release/bin")
     parser.add_argument("--workload-directory", type=Path, default=REPOSITORY_DIRECTORY / "workloads")
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/benchmarks")
-    parser.add_argument("--rows", nargs="+", choices=ROWS, default=list(ROWS), help="default: all")
+    parser.add_argument(
+        "--rows",
+        nargs="+",
+        choices=ROWS,
+        default=[row for row in ROWS if row != "storm-full"],
+        help="default: all except storm-full, which starts 2,400 daemons",
+    )
     parser.add_argument("--repeats", type=int, default=3, help="repetitions of each row (default: 3)")
-    parser.add_argument("--seed", type=int, help="replaces the seed of every workload")
+    parser.add_argument(
+        "--seed", type=int, help="replaces the seed of every workload, and increases by 1 in each repetition"
+    )
     arguments = parser.parse_args()
     if arguments.repeats < 1:
         parser.error(f"--repeats {arguments.repeats} is below 1")
@@ -284,9 +359,7 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    runner = Runner(
-        arguments.binary_directory, arguments.workload_directory, arguments.output_directory, arguments.seed
-    )
+    runner = Runner(arguments.binary_directory, arguments.workload_directory, arguments.output_directory)
     lines = [
         "| Row | Measure | Median | Range | Target | Result |",
         "| --- | --- | ---: | ---: | --- | --- |",
@@ -294,7 +367,7 @@ def main() -> int:
     exit_status = 0
     for row in arguments.rows:
         try:
-            repetitions = [ROWS[row](runner) for _ in range(arguments.repeats)]
+            repetitions = repeat_row(row, runner, arguments.repeats, arguments.seed)
         except (BenchmarkError, OSError) as error:
             lines.append(f"| {row} | {error} | | | | failed |")
             exit_status = 2

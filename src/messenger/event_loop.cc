@@ -1,8 +1,9 @@
 #include "messenger/event_loop.h"
 
+#include <algorithm>
+
 #include "common/thread.h"
 #include "messenger/event_dispatch.h"
-#include "messenger/scoped_batch_policy.h"
 #include "messenger/visit_links.h"
 
 namespace seqlink::detail {
@@ -15,6 +16,7 @@ constexpr Duration kMinPauseDuration = milliseconds(1000);
 // starve the busiest peer of a loop that has fallen behind.
 constexpr Duration kTimeSlice = std::chrono::microseconds(500);
 constexpr int kEventsPerClockRead = 8;
+constexpr std::uint32_t kMaxConsecutiveSlices = 16;
 
 thread_local EventLoop* current_loop = nullptr;
 
@@ -184,12 +186,13 @@ void EventLoop::poll_for_dispatch() {
   if (deadline != TimePoint::min() && sleep_until_next_poll()) deadline = TimePoint::min();
   const std::size_t event_count = poll_sockets(deadline, true);
   transmit_queue_.flush_links(iteration_work_);
+  bool may_limit_wakeups = false;
   {
     const MutexLock lock(mutex_);
     collect_work(last_poll_at_);
-    may_limit_wakeups_ = config_.limit_wakeups && links_.size() >= WakeupLimiter::kMinPeerCount;
+    may_limit_wakeups = config_.limit_wakeups && links_.size() >= WakeupLimiter::kMinPeerCount;
   }
-  update_poll_interval(may_limit_wakeups_ ? event_count + due_tasks_.size() : 0, last_poll_at_);
+  update_poll_interval(may_limit_wakeups ? event_count + due_tasks_.size() : 0, last_poll_at_);
 }
 
 void EventLoop::update_poll_interval(std::size_t event_count, TimePoint now) {
@@ -209,7 +212,6 @@ bool EventLoop::sleep_until_next_poll() {
     const MutexLock lock(mutex_);
     if (std::exchange(sleep_deadline_, TimePoint::min()) == TimePoint::min()) return true;
   }
-  const ScopedBatchPolicy batch_policy(may_limit_wakeups_);
   std::this_thread::sleep_until(poll_time);
   return true;
 }
@@ -238,11 +240,7 @@ void EventLoop::collect_work(TimePoint now) {
 }
 
 std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
-  std::span<const epoll_event> events;
-  {
-    const ScopedBatchPolicy batch_policy(is_dispatch_thread && may_limit_wakeups_ && deadline > Clock::now());
-    events = poller_.wait_for_events_until(deadline);
-  }
+  const auto events = poller_.wait_for_events_until(deadline);
   std::vector<std::unique_ptr<LinkConnection>> retired;  // Destroyed after this batch of events.
   {
     const MutexLock lock(mutex_);
@@ -293,15 +291,22 @@ void EventLoop::dispatch_work() {
   due_tasks_.clear();
 }
 
+// A link gets one time slice for each multiple of the lowest weight in its channel's weight.
 void EventLoop::dispatch_time_slice(PeerLink& link) {
   TimePoint slice_end = TimePoint::max();
+  std::uint32_t slice_count = 0;
   bool is_slice_over = false;
   for (int count = 1; auto event = link.take_event(is_slice_over || is_stopping_); ++count) {
+    const Channel channel = event->message.channel;
     run_handler([&] { dispatch_event(handlers_, *event); });
     if (count % kEventsPerClockRead != 0) continue;
     const TimePoint now = Clock::now();
     slice_end = std::min(slice_end, now + kTimeSlice);
-    is_slice_over = now >= slice_end;
+    if (now < slice_end) continue;
+    slice_end = TimePoint::max();
+    const std::uint32_t relative_weight =
+        config_.channel_weights[channel] / std::ranges::min(config_.channel_weights);
+    is_slice_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices);
   }
 }
 

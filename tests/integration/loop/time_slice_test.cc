@@ -1,0 +1,35 @@
+#include "support/messenger/test_node.h"
+
+namespace seqlink::test {
+namespace {
+
+TEST(TimeSliceTest, BusySessionsShareALoopByChannelWeight) {
+  constexpr std::uint64_t kMessageCount = 400;
+  const TestEnvironment environment;
+  MessengerConfig config = environment.make_config("daemon.0");
+  config.channel_weights[1] = 4;
+  const TestNode receiver(config, {.on_message = [](Delivery&) { std::this_thread::sleep_for(100us); }});
+  const std::array senders{TestNode(environment.make_config("daemon.1")),
+                           TestNode(environment.make_config("daemon.2"))};
+  std::array<Session, 2> sessions;
+  for (Channel channel = 0; channel < 2; ++channel) {
+    sessions[channel] = receiver.open_session(senders[channel]->get_name());
+    sessions[channel].pause_delivery(channel);
+    const Session sending = senders[channel].connect_to(receiver);
+    send_messages(sending, 0, kMessageCount, 16, channel);
+    ASSERT_TRUE(wait_until(
+        [&] { return sessions[channel].get_status().inbox_bytes == sending.get_status().queued_bytes; }));
+  }
+
+  receiver->schedule_task({}, [&] {
+    sessions[0].resume_delivery(0);
+    sessions[1].resume_delivery(1);
+  });
+  ASSERT_TRUE(receiver.wait_for_deliveries(2 * kMessageCount));
+  const std::vector<DeliveryRecord> deliveries = receiver.get_deliveries();
+  EXPECT_EQ(std::ranges::count(std::span(deliveries).first(kMessageCount), 1, &DeliveryRecord::channel),
+            kMessageCount * 4 / 5);
+}
+
+}  // namespace
+}  // namespace seqlink::test
