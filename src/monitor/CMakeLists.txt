@@ -18,6 +18,6 @@ seqlink_add_library(monitor
   PRIVATE PkgConfig::ROCKSDB)
 
 target_sources(seqlink_monitor_core PRIVATE backup.cc offline_volume.cc overlay_database.cc record_stream.cc)
-target_sources(seqlink_monitor PRIVATE last_batch_file.cc)
+target_sources(seqlink_monitor PRIVATE garbage_collector.cc last_batch_file.cc)
 target_sources(seqlink_monitor_core PRIVATE latency_tracker.cc member_directory.cc membership_service.cc node_peers.cc)
 target_sources(seqlink_monitor PRIVATE write_marker_file.cc)

@@ -95,6 +95,11 @@ rocksdb::ColumnFamilyOptions make_family_options(const std::shared_ptr<rocksdb::
   options.level0_file_num_compaction_trigger = 8;
   options.max_bytes_for_level_base = 512 * kMebibyte;
   options.target_file_size_base = kTableFileBytes;
+  // Compaction then moves only a reference to a large value. See GarbageCollector.
+  options.enable_blob_files = true;
+  options.min_blob_size = 4 << 10;
+  options.blob_file_size = kTableFileBytes;
+  options.blob_cache = block_cache;
   options.table_properties_collector_factories = {rocksdb::NewCompactOnDeletionCollectorFactory(
       2 * kCompactionTombstoneCount, kCompactionTombstoneCount)};
   return options;
@@ -285,11 +290,14 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
           : rocksdb::DB::Open(options, directory, families, &result->families_, &database);
   result->database_.reset(database);
   SEQLINK_RETURN_IF_ERROR(result->check_status(status, "open"));
-  if (mode != OpenMode::read_only) SEQLINK_RETURN_IF_ERROR(result->last_batch_file_.open_file(directory));
+  if (mode == OpenMode::read_only) return result;
+  SEQLINK_RETURN_IF_ERROR(result->last_batch_file_.open_file(directory));
+  SEQLINK_RETURN_IF_ERROR(result->garbage_collector_.emplace(*database).start_thread());
   return result;
 }
 
 RocksDatabase::~RocksDatabase() {
+  garbage_collector_.reset();
   read_pool_->JoinAllThreads();
   for (rocksdb::ColumnFamilyHandle* family : families_) {
     database_->DestroyColumnFamilyHandle(family).PermitUncheckedError();
@@ -328,6 +336,7 @@ Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability dura
   if (!status.ok()) write_cache_.remove_batch(batch);
   SEQLINK_RETURN_IF_ERROR(check_status(status, "write"));
   SEQLINK_RETURN_IF_ERROR(last_batch_file_.record_batch(batch.metadata));
+  if (batch.live_bytes) garbage_collector_->set_live_bytes(*batch.live_bytes);
   return durability == Durability::synced ? sync_writes() : Result<void>{};
 }
 

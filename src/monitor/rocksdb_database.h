@@ -8,6 +8,7 @@
 #include <atomic>
 #include <filesystem>
 
+#include "monitor/garbage_collector.h"
 #include "monitor/last_batch_file.h"
 #include "monitor/storage.h"
 #include "monitor/write_cache.h"
@@ -42,6 +43,7 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   std::vector<rocksdb::ColumnFamilyHandle*> families_;  // Records, then metadata.
   WriteCache write_cache_;
   std::unique_ptr<rocksdb::ThreadPool> read_pool_;  // For Snapshot::read_values.
+  std::optional<GarbageCollector> garbage_collector_;
   LastBatchFile last_batch_file_;
   std::atomic<bool> is_marked_for_removal_ = false;
 };

@@ -31,6 +31,8 @@ struct WriteBatch {
 
   std::vector<Mutation> mutations;
   std::string metadata;  // Replaces the database's one metadata record.
+  std::optional<std::uint64_t>
+      live_bytes;  // The space that all records need after the batch, if it is known.
 };
 
 enum class Durability { buffered, synced };

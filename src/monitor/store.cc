@@ -113,7 +113,10 @@ Result<void> StoreTransaction::insert_value(Family family, std::string_view key,
 }
 
 Result<void> StoreTransaction::commit() && {
-  WriteBatch batch{.metadata = encode_store_state(state_).SerializeAsString()};
+  constexpr std::uint64_t kStoredRecordOverheadBytes = 16;
+  WriteBatch batch{
+      .metadata = encode_store_state(state_).SerializeAsString(),
+      .live_bytes = state_.digest.byte_count + state_.digest.key_count * kStoredRecordOverheadBytes};
   batch.mutations.reserve(cache_.size());
   for (auto& [key, cached] : cache_) {
     if (cached.is_modified) batch.mutations.push_back({key, std::move(cached.value)});

@@ -88,8 +88,8 @@ TEST_F(MonitorDiskTest, FlippedBitInStoreIsNeverServed) {
   start_monitors(1);
   write_keys(64);
   stop_process("monitor.0");
-  corrupt_file("monitor.0", "db-2", ".sst");
-  EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("checksum mismatch"));
+  corrupt_file("monitor.0", "db-2", ".blob");
+  EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("CRC mismatch"));
   start_process("monitor.0");
   // A compaction can find the damage before any read does.
   const auto client = create_client("admin.0", {.request_timeout = std::chrono::seconds(2)});

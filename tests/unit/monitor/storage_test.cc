@@ -2,13 +2,13 @@
 #include <sys/resource.h>
 
 #include <csignal>
-#include <thread>
 
 #include "common/file.h"
 #include "monitor/encoding.h"
 #include "monitor/record_stream.h"
 #include "monitor/rocksdb_disk.h"
 #include "monitor/volume.h"
+#include "support/messenger/wait_until.h"
 #include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
 
@@ -164,10 +164,54 @@ TEST_F(RocksDiskTest, FlippedByteInStoreFailsTheRead) {
   apply_request(*volume->get_store(), make_write(1, "key", std::string(100'000, 'v')));
   require_value(volume->get_store()->sync_writes());
   volume.reset();
-  flip_byte(find_largest_file("db-2", ".sst"), 50'000);
+  flip_byte(find_largest_file("db-2", ".blob"), 50'000);
   require_value(reopen_volume());
   EXPECT_EQ(get_error_code(volume->get_store()->create_snapshot()->read_value("kkey")),
             ErrorCode::corrupt_data);
+}
+
+TEST_F(RocksDiskTest, FlippedByteInASmallValueFailsTheRead) {
+  apply_request(*volume->get_store(), make_write(1, "key", std::string(3000, 'v')));
+  require_value(volume->get_store()->sync_writes());
+  volume.reset();
+  flip_byte(find_largest_file("db-2", ".sst"), 1500);
+  require_value(reopen_volume());
+  EXPECT_EQ(get_error_code(volume->get_store()->create_snapshot()->read_value("kkey")),
+            ErrorCode::corrupt_data);
+}
+
+TEST_F(RocksDiskTest, SpaceOfDeletedLargeValuesIsFreedAndTheOthersAreReadInParallel) {
+  const std::shared_ptr<Database> store = volume->get_store();
+  const auto make_value = [](std::uint64_t index) {
+    return encode_integer(index) + std::string(1 << 20, 'v');
+  };
+  // Every blob file keeps a live value.
+  std::vector<std::string> kept_keys;
+  for (const bool is_deletion : {false, true}) {
+    for (std::uint64_t index = 0; index < 700; ++index) {
+      if (is_deletion && index % 20 == 0) {
+        kept_keys.push_back("k" + encode_integer(index));
+        continue;
+      }
+      StoreTransaction transaction = require_value(StoreTransaction::begin(*store));
+      require_value(transaction.write_value(Family::key_value, encode_integer(index),
+                                            is_deletion ? std::nullopt : std::optional(make_value(index))));
+      require_value(std::move(transaction).commit());
+    }
+    if (!is_deletion) require_value(store->sync_writes());
+  }
+  EXPECT_TRUE(test::wait_until([&] {
+    std::uintmax_t byte_count = 0;
+    for (const auto& entry : fs::directory_iterator(directory / "db-2")) {
+      std::error_code error;
+      if (const std::uintmax_t size = entry.file_size(error); !error) byte_count += size;
+    }
+    return byte_count < (570 << 20);
+  }));
+  const auto values = store->create_snapshot()->read_values(kept_keys);
+  ASSERT_EQ(values.size(), 35);
+  for (std::size_t index = 0; index < values.size(); ++index)
+    EXPECT_TRUE(require_value(values[index]) == make_value(20 * index));
 }
 
 TEST_F(RocksDiskTest, MissingPartsAreCorruption) {
@@ -213,11 +257,7 @@ TEST_F(RocksDiskTest, DeletedKeysCostNothingUnderAnotherPrefixAndAreCompacted) {
   EXPECT_EQ(count_skipped_tombstones("a\xff"), 0);
   EXPECT_EQ(count_skipped_tombstones(""), 50'000);
   require_value(store->sync_writes());
-  const TimePoint deadline = Clock::now() + std::chrono::minutes(1);
-  while (count_skipped_tombstones("") > 0) {
-    ASSERT_LT(Clock::now(), deadline);
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  }
+  EXPECT_TRUE(test::wait_until([&] { return count_skipped_tombstones("") == 0; }));
 }
 
 // Debian's RocksDB has assertions, and aborts if it writes to a file again after a failed write.
