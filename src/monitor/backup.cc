@@ -17,7 +17,6 @@ namespace {
 
 constexpr std::string_view kBackupMagic = "seqlink-backup 2\n";
 constexpr std::string_view kVersion1Magic = "seqlink-backup 1\n";  // The same layout, without grants.
-constexpr char kMemberListFamily = 'c';
 // A clock that shows an earlier day was never set.
 constexpr std::chrono::sys_days kEarliestRestoreDay = std::chrono::year(2025) / 1 / 1;
 constexpr std::size_t kBackupChunkBytes = std::size_t{1} << 20;
@@ -49,7 +48,8 @@ Result<void> write_backup_file(const CompleteVolume& source, const std::filesyst
   proto::SyncManifest manifest;
   manifest.set_cluster_id(source.volume->get_superblock().cluster_id());
   *manifest.mutable_state() = encode_store_state(source.state);
-  write_block(output << kBackupMagic, manifest.SerializeAsString());
+  const bool has_grants = source.volume->get_superblock().version() > 2;
+  write_block(output << (has_grants ? kBackupMagic : kVersion1Magic), manifest.SerializeAsString());
   Digest digest;
   std::string block;
   SEQLINK_RETURN_IF_ERROR(
@@ -95,8 +95,7 @@ class StoreRestorer {
     const auto family = static_cast<Family>(key.front());
     if (family > Family::map) SEQLINK_RETURN_IF_ERROR(write_map_once());
     if (family == Family::map) old_map_.emplace_back(key.substr(1), value);
-    return family == Family::map || key.front() == kMemberListFamily ? Result<void>{}
-                                                                     : write_record(key, value);
+    return family == Family::map || family == Family::membership ? Result<void>{} : write_record(key, value);
   }
 
   Result<void> write_map_once() {
@@ -155,7 +154,8 @@ Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& back
 }
 
 Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
-                                  const std::filesystem::path& backup_path, RestoreTime time) {
+                                  const std::filesystem::path& backup_path, RestoreTime time,
+                                  const consensus::Membership& membership) {
   std::ifstream input(backup_path, std::ios::binary);
   if (!input) return make_system_error("open " + backup_path.string());
   std::string magic(kBackupMagic.size(), '\0');
@@ -187,8 +187,11 @@ Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
         .load_backup(input, backup.digest)
         .map([&](const StoreState& restored) {
           state = restored;
-          return consensus::LogMetadata{
-              .is_initialized = true, .term = position.term, .base = position, .last_index = position.index};
+          return consensus::LogMetadata{.is_initialized = true,
+                                        .term = position.term,
+                                        .base = position,
+                                        .last_index = position.index,
+                                        .initial_membership = membership};
         });
   };
   return create_first_volume(disk, owner, initialize, magic == kVersion1Magic).map([&] { return state; });

@@ -26,6 +26,7 @@ using RestoreTime = std::chrono::sys_time<std::chrono::microseconds>;
 // owner.cluster_id, whose monitors could take the old store for a current one).
 [[nodiscard]] Result<StoreState> restore_backup(
     Disk& disk, const DiskOwner& owner, const std::filesystem::path& backup_path,
-    RestoreTime time = std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now()));
+    RestoreTime time = std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now()),
+    const consensus::Membership& membership = {});
 
 }  // namespace seqlink::monitor

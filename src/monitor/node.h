@@ -12,6 +12,7 @@
 #include "monitor/client_service.h"
 #include "monitor/cross_check.h"
 #include "monitor/latency_tracker.h"
+#include "monitor/log_retention.h"
 #include "monitor/membership_service.h"
 #include "monitor/sync_provider.h"
 #include "monitor/sync_requester.h"
@@ -158,6 +159,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::optional<ClientService> client_service_;
   SyncProvider provider_;
   SyncRequester requester_;
+  LogRetention log_retention_;
+  bool is_catching_up_ = false;  // From the start of a sync until the log has reached the leader's store.
   CrossCheck cross_check_;
 
   std::optional<Error> failure_;

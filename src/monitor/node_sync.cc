@@ -33,7 +33,8 @@ std::deque<std::string> Node::choose_providers(const consensus::SyncRequest& req
 }
 
 void Node::start_sync(const consensus::SyncRequest& request) {
-  sync_start_time_ = environment_.get_time();
+  sync_start_time_ = next_announcement_time_ = environment_.get_time();
+  is_catching_up_ = true;
   environment_.write_log(
       LogLevel::info,
       fmt::format("sync: starting, because the log of {} no longer reaches back to applied_index "
@@ -99,7 +100,10 @@ void Node::adopt_synced_store(const StoreState& state) {
 void Node::send_announcements() {
   if (environment_.get_time() < next_announcement_time_) return;
   next_announcement_time_ = environment_.get_time() + config_.announcement_interval;
+  replica_->retain_log(log_retention_.get_needed_index(environment_.get_time()),
+                       config_.sync.extends_log_limit ? store_state_.digest.byte_count : 0);
   proto::Announcement announcement;
+  announcement.set_is_catching_up(is_catching_up_);
   *announcement.mutable_state() = encode_store_state(store_state_);
   announcement.set_can_provide(!get_refusal_reason());
   announcement.set_origin(replica_->get_metadata().initial_membership.compute_fingerprint());
@@ -115,9 +119,13 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
     return;
   }
   peers_[directory_->get_name(sender)] = {announcement, environment_.get_time()};
+  log_retention_.handle_announcement(directory_->get_name(sender), announcement,
+                                     environment_.get_time() + config_.sync.retention_timeout);
   if (announcement.can_provide()) requester_.handle_provider_announcement(directory_->get_name(sender));
   if (sender != handled_status_.leader) return;
   disconnected_leader_.reset();
+  if (!sync_start_time_ && replica_->get_status().commit_index.value >= announcement.state().applied_index())
+    is_catching_up_ = false;
   cross_check_.record_leader_state(decode_store_state(announcement.state()));
   review_cross_check();
 }

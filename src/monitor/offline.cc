@@ -19,15 +19,29 @@ void append_hex(std::string& line, std::string_view bytes) {
   }
 }
 
+std::string_view get_family_name(Family family) {
+  switch (family) {
+    case Family::access:
+      return "access";
+    case Family::history:
+      return "history";
+    case Family::key_value:
+      return "kv";
+    case Family::map:
+      return "map";
+    case Family::membership:
+      return "membership";
+    case Family::retry:
+      return "retry";
+  }
+  return "unknown";
+}
+
 std::string format_entry(std::string_view key, std::string_view stored, DumpDetail detail) {
   const auto family = static_cast<Family>(key.front());
   const VersionedValue entry =
       family == Family::key_value ? decode_versioned_value(stored) : VersionedValue{0, stored};
-  std::string line = family == Family::key_value ? "entry kv "
-                     : family == Family::map     ? "entry map "
-                     : family == Family::access  ? "entry access "
-                     : family == Family::history ? "entry history "
-                                                 : "entry retry ";
+  std::string line = fmt::format("entry {} ", get_family_name(family));
   append_hex(line, key.substr(1));
   line += fmt::format(" {} ", entry.version);
   if (detail == DumpDetail::values) {
@@ -92,17 +106,18 @@ Result<StoreState> reinstate_disk(Disk& disk) {
 Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner) {
   const Result<CompleteVolume> source = open_complete_volume(disk, owner, OpenMode::read_only);
   SEQLINK_RETURN_IF_ERROR(source);
-  const std::uint64_t last_index = std::max(source->metadata.last_index, source->state.applied.index).value;
+  const std::string divergence = source->volume->get_superblock().divergence();
+  if (divergence.empty()) {
+    return make_error(
+        ErrorCode::not_found,
+        "no cross-check has failed on this disk. To recover from the loss of other monitors, start this one "
+        "and run the `seqlink monitor recover` command that `seqlink status` prints");
+  }
   return fmt::format(
-      "The disk of {0} has term {1}, a log up to index {2}, and a store at index {3}.\n"
-      "Once it is trusted, the monitors recover without waiting for those that are missing or empty.\n"
-      "What could be lost, with no warning to clients:\n"
-      "  - every confirmed write and map change after index {2} that no running monitor holds;\n"
-      "  - confirmed writes at or below that index, if this disk holds entries that a later leader "
-      "replaced.\n"
-      "Trust the disk with the highest term and index. Never start the missing monitors on their old "
-      "disks.\n",
-      owner.monitor_name, source->metadata.term.value, last_index, source->state.applied.index.value);
+      "The cross-check of {} failed: {}\n"
+      "Once its disk is trusted, it votes and serves again. If its store is the wrong one, clients can read "
+      "wrong values.\n",
+      owner.monitor_name, divergence);
 }
 
 Result<void> trust_disk(Disk& disk, const DiskOwner& owner) {

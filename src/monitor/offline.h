@@ -23,9 +23,9 @@ enum class DumpDetail { summary, hashed_values, values };
 // Errors: not_found (nothing is quarantined), corrupt_data.
 [[nodiscard]] Result<StoreState> reinstate_disk(Disk& disk);
 
-// States what the disk holds and what trust_disk could lose.
+// States why the cross-check failed, and the risk of trust_disk. Errors: not_found if none has failed.
 [[nodiscard]] Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner);
-// Lets recovery finish with this disk's word alone, and clears the mark of a failed cross-check.
+// Clears the mark of a failed cross-check.
 [[nodiscard]] Result<void> trust_disk(Disk& disk, const DiskOwner& owner);
 
 }  // namespace seqlink::monitor

@@ -138,18 +138,26 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
     return read_from_family(owner_->families_[0], key);
   }
 
-  std::vector<Result<std::optional<std::string>>> read_values(
-      const std::vector<std::string>& keys) const override {
-    std::vector<Result<std::optional<std::string>>> values(keys.size());
+  PrefetchedValues prefetch_values(const std::vector<std::string>& keys,
+                                   std::size_t max_bytes) const override {
+    PrefetchedValues values(keys.size());
     std::vector<std::size_t> missed_indexes;
     for (std::size_t index = 0; index < keys.size(); ++index) {
-      *values[index] = owner_->write_cache_.find_value(keys[index], options_.snapshot->GetSequenceNumber());
-      if (!*values[index]) missed_indexes.push_back(index);
+      if (auto value = owner_->write_cache_.find_value(keys[index], options_.snapshot->GetSequenceNumber())) {
+        values[index].emplace(std::move(value));
+      } else {
+        missed_indexes.push_back(index);
+      }
     }
     std::atomic<std::size_t> next_miss = 0;
+    std::atomic<std::size_t> read_bytes = 0;
     const auto read_missed_keys = [&] {
-      for (std::size_t miss = next_miss++; miss < missed_indexes.size(); miss = next_miss++) {
-        values[missed_indexes[miss]] = read_from_family(owner_->families_[0], keys[missed_indexes[miss]]);
+      for (std::size_t miss = next_miss++; miss < missed_indexes.size() && read_bytes < max_bytes;
+           miss = next_miss++) {
+        auto value = read_from_family(owner_->families_[0], keys[missed_indexes[miss]]);
+        if (!value) return;
+        if (*value) read_bytes += (*value)->size();
+        values[missed_indexes[miss]].emplace(std::move(*value));
       }
     };
     const int helper_count =

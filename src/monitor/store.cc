@@ -82,9 +82,10 @@ Result<void> StoreTransaction::prefetch_values(Family family, std::vector<std::s
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
   for (std::string& key : keys) key.insert(key.begin(), static_cast<char>(family));
-  auto values = snapshot_->read_values(keys);
+  constexpr std::size_t kMaxPrefetchBytes = std::size_t{8} << 20;
+  auto values = snapshot_->prefetch_values(keys, kMaxPrefetchBytes);
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    SEQLINK_RETURN_IF_ERROR(values[index]);
+    if (!values[index]) continue;
     cache_.try_emplace(cache_.end(), std::move(keys[index]), CachedValue{std::move(*values[index])});
   }
   return {};
@@ -105,11 +106,6 @@ Result<void> StoreTransaction::write_value(Family family, std::string_view key,
   if (value) state_.digest.add_record(store_key, *value);
   cached = {std::move(value), true};
   return {};
-}
-
-Result<void> StoreTransaction::insert_value(Family family, std::string_view key, std::string value) {
-  cache_.try_emplace(make_store_key(family, key));
-  return write_value(family, key, std::move(value));
 }
 
 Result<void> StoreTransaction::commit() && {

@@ -57,9 +57,6 @@ class StoreTransaction {
   [[nodiscard]] Result<void> write_value(Family family, std::string_view key,
                                          std::optional<std::string> value);
 
-  // Like write_value, without reading the database. Precondition: the database does not hold the key.
-  [[nodiscard]] Result<void> insert_value(Family family, std::string_view key, std::string value);
-
   void set_applied(consensus::Position position) { state_.applied = position; }
   [[nodiscard]] const StoreState& get_state() const { return state_; }
   [[nodiscard]] Result<void> commit() &&;

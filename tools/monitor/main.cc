@@ -9,6 +9,7 @@
 
 #include "cli/command.h"
 #include "cli/command_line.h"
+#include "common/address.h"
 #include "common/result.h"
 #include "monitor/backup.h"
 #include "monitor/directory_owner.h"
@@ -30,6 +31,7 @@ struct Arguments {
   std::string uncommitted;
   std::int64_t restore_time_us =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  std::vector<std::string> monitors;
   DiskOwner owner;
   bool should_hash_values = false;
   bool is_summary = false;
@@ -59,10 +61,36 @@ Result<void> run_monitor(const Arguments& arguments) {
   return (*server)->stop_server();
 }
 
+// Empty without --monitor.
+Result<consensus::Membership> parse_membership(const Arguments& arguments) {
+  const std::string& own_name = arguments.owner.monitor_name;
+  SEQLINK_RETURN_IF_ERROR(validate_name(own_name));
+  std::map<std::string, std::string> addresses;
+  for (const std::string& text : arguments.monitors) {
+    const std::string name = text.substr(0, text.find('='));
+    if (name == text || !name.starts_with("monitor.") || !validate_name(name) || addresses.contains(name)) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          fmt::format("--monitor {:.100}: expected monitor.NAME=HOST:PORT, once for each name", text));
+    }
+    const Result<Address> address = parse_host_port(text.substr(name.size() + 1));
+    SEQLINK_RETURN_IF_ERROR(address);
+    addresses[name] = to_string(*address);
+  }
+  if (addresses.empty()) return consensus::Membership{};
+  if (!addresses.contains(own_name) || addresses.size() > consensus::kMaxMonitors) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("--monitor must list {} and at most {} monitors", own_name, consensus::kMaxMonitors));
+  }
+  return consensus::make_initial_membership(addresses);
+}
+
 Result<void> run_init(const Arguments& arguments) {
-  SEQLINK_RETURN_IF_ERROR(validate_name(arguments.owner.monitor_name));
+  const Result<consensus::Membership> membership = parse_membership(arguments);
+  SEQLINK_RETURN_IF_ERROR(membership);
   return open_rocksdb_disk(arguments.data_directory, OpenMode::create).and_then([&](const auto& disk) {
-    return initialize_disk(*disk, arguments.owner);
+    return initialize_disk(*disk, arguments.owner, *membership);
   });
 }
 
@@ -122,10 +150,11 @@ Result<void> run_backup(const Arguments& arguments) {
 }
 
 Result<void> run_restore(const Arguments& arguments) {
-  SEQLINK_RETURN_IF_ERROR(validate_name(arguments.owner.monitor_name));
+  const Result<consensus::Membership> membership = parse_membership(arguments);
+  SEQLINK_RETURN_IF_ERROR(membership);
   return open_rocksdb_disk(arguments.data_directory, OpenMode::create).and_then([&](const auto& disk) {
     return restore_backup(*disk, arguments.owner, arguments.backup_path,
-                          RestoreTime(std::chrono::microseconds(arguments.restore_time_us)))
+                          RestoreTime(std::chrono::microseconds(arguments.restore_time_us)), *membership)
         .map(print_store_state);
   });
 }
@@ -142,9 +171,8 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
   CLI::App* init = add_command(
       "init", "Initialize a disk of a new cluster; never use it to replace a lost disk", run_init);
   CLI::App* dump = add_command("dump", "Print and verify the store of a stopped monitor", run_dump);
-  CLI::App* trust =
-      add_command("trust-disk", "Let a cluster recover from this disk when other monitors are gone for good",
-                  run_trust_disk);
+  CLI::App* trust = add_command("trust-disk", "Clear a failed cross-check, so that the monitor serves again",
+                                run_trust_disk);
   CLI::App* backup = add_command("backup", "Write the store of a stopped monitor to a file", run_backup);
   CLI::App* restore = add_command("restore", "Initialize a disk of a new cluster from a backup", run_restore);
   CLI::App* reinstate =
@@ -161,6 +189,9 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
     command->add_option("--cluster-id", arguments.owner.cluster_id, "The new cluster's ID")
         ->required()
         ->check(cli::make_non_empty_validator());
+    command->add_option(
+        "--monitor", arguments.monitors,
+        "NAME=HOST:PORT of each member (default: the configured list, once all monitors agree on it)");
     command->add_option("--name", arguments.owner.monitor_name, "The monitor's name")->required();
   }
   dump->add_flag("--summary", arguments.is_summary, "Omit the entries")

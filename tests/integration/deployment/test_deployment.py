@@ -85,13 +85,15 @@ def test_keys_and_store_are_private_despite_leftover_files(process_group, tmp_pa
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-def test_commands_of_root_keep_the_owner(tmp_path):
+def test_commands_of_root_keep_the_owner(process_group, tmp_path):
     process_directory = init_cluster(tmp_path / "cluster") / "monitor.0"
     (process_directory / "data/disk.lock").unlink()
     run_program("chown", "-R", "4321:4322", process_directory)
     run_program(SEQLINK_MONITOR, "dump", "--data-directory", process_directory / "data")
     assert (process_directory / "data/disk.lock").stat().st_uid == 4321
-    run_program(SEQLINK_MONITOR, "trust-disk", "--yes", "--config", process_directory / "seqlink.toml")
+    monitor = start_monitors(process_group, tmp_path / "cluster")[0]
+    monitor.child.terminate()
+    monitor.assert_exit_status(0)
     run_json(tmp_path / "cluster", "cluster", "renew")
     assert {(path.stat().st_uid, path.stat().st_gid) for path in process_directory.rglob("*")} == {
         (4321, 4322)

@@ -43,6 +43,13 @@ def assert_store_equals(cluster_directory, expected_directory, is_restored=False
         for entry in run_json(cluster_directory, "kv", "list")["entries"]
     ]
     assert entries == json.loads((expected_directory / "expected.json").read_text())
+    # Every certificate keeps its earlier access.
+    client_config = cluster_directory / "client.0/seqlink.toml"
+    if not client_config.exists():
+        run_json(cluster_directory, "cluster", "issue", "client.0")
+    assert (
+        run_program(SEQLINK, "kv", "get", "overwritten", "--config", client_config) == expected_directory.name
+    )
     fields = ("name", "host", "address", "state", "cause")
     daemons = run_json(cluster_directory, "daemon", "list")["daemons"]
     expected_daemons = json.loads((expected_directory / "daemons.json").read_text())["daemons"]

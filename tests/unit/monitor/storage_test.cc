@@ -208,10 +208,11 @@ TEST_F(RocksDiskTest, SpaceOfDeletedLargeValuesIsFreedAndTheOthersAreReadInParal
     }
     return byte_count < (570 << 20);
   }));
-  const auto values = store->create_snapshot()->read_values(kept_keys);
+  EXPECT_FALSE(store->create_snapshot()->prefetch_values(kept_keys, 1 << 20).back());
+  const auto values = store->create_snapshot()->prefetch_values(kept_keys, 1 << 30);
   ASSERT_EQ(values.size(), 35);
   for (std::size_t index = 0; index < values.size(); ++index)
-    EXPECT_TRUE(require_value(values[index]) == make_value(20 * index));
+    EXPECT_TRUE(values[index].value().value() == make_value(20 * index));
 }
 
 TEST_F(RocksDiskTest, MissingPartsAreCorruption) {

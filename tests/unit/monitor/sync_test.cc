@@ -220,6 +220,30 @@ TEST_P(SyncTest, TransferResumesAfterOutagesAndSessionResets) {
   EXPECT_EQ(count_transfers(scenario), 1);
 }
 
+TEST_P(SyncTest, LogIsRetainedThroughRequesterPausesAndLeaderChanges) {
+  SyncScenario scenario(GetParam(), [](NodeConfig& config) { config.sync.max_bytes_per_second = 64; });
+  NodeCluster& cluster = scenario.cluster;
+  scenario.wait_for_first_chunk();
+  const auto isolate_monitor = [&](std::size_t id) {
+    cluster.filter_packet = [id](Packet& packet) { return packet.sender != id && packet.recipient != id; };
+  };
+  cluster.run_for(1s);
+  isolate_monitor(scenario.requester);
+  cluster.run_for(6s);
+  cluster.write_keys(100);
+  cluster.run_for(6s);
+  const std::size_t old_leader = cluster.wait_for_leader();
+  isolate_monitor(old_leader);
+  cluster.run_until([&] { return !cluster.get_node(old_leader).is_leader(); });
+  EXPECT_NE(cluster.wait_for_leader(), old_leader);
+  cluster.filter_packet = nullptr;
+  cluster.run_for(1s);
+  cluster.write_keys(100);
+  ASSERT_EQ(scenario.get_status().completed_sync_count(), 0);
+  cluster.wait_for_convergence();
+  EXPECT_EQ(count_transfers(scenario), 1);
+}
+
 TEST(StoreFlushTest, SmallWritesAreFlushedOnlyOnceTheyAddUp) {
   NodeCluster cluster(1, [](NodeConfig& config) { config.consensus.retained_log_bytes = 1 << 20; });
   const auto count_durable_records = [&] {

@@ -98,6 +98,9 @@ Result<ChildProcess> start_disk_initialization(const ClusterLayout& layout, cons
                                      layout.get_data_directory(name)};
   if (!spec.backup_file.empty())
     arguments.insert(arguments.end(), {"--input", spec.backup_file, "--time-us", std::to_string(time_us)});
+  for (const ProcessSpec& monitor : spec.monitors) {
+    arguments.insert(arguments.end(), {"--monitor", monitor.name + "=" + to_string(monitor.address)});
+  }
   return ChildProcess::start_program(arguments, layout.get_log_path(name));
 }
 

@@ -1,0 +1,46 @@
+// Decides how much of the log this monitor keeps for peers that are catching up. Owned by the node's thread.
+//
+// Every monitor retains, not only the leader, and a peer's silence does not end the retention at once.
+// Otherwise an election or a pause during a sync would trim the log that must follow the copied store.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "consensus/types.h"
+#include "monitor/monitor.pb.h"
+
+namespace seqlink::monitor {
+
+class LogRetention {
+ public:
+  void handle_announcement(const std::string& peer_name, const proto::Announcement& announcement,
+                           TimePoint expiry_time) {
+    if (announcement.is_catching_up()) {
+      requests_[peer_name] = {{announcement.state().applied_index()}, expiry_time};
+    } else {
+      requests_.erase(peer_name);
+    }
+  }
+
+  // The lowest index after which a peer needs the log.
+  [[nodiscard]] std::optional<consensus::LogIndex> get_needed_index(TimePoint now) const {
+    std::optional<consensus::LogIndex> index;
+    for (const auto& [peer_name, request] : requests_) {
+      if (now < request.expiry_time) index = std::min(index.value_or(request.index), request.index);
+    }
+    return index;
+  }
+
+ private:
+  struct Request {
+    consensus::LogIndex index;
+    TimePoint expiry_time;
+  };
+
+  std::map<std::string, Request> requests_;
+};
+
+}  // namespace seqlink::monitor
