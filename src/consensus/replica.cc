@@ -8,6 +8,7 @@
 #include "common/result.h"
 #include "consensus/election.h"
 #include "consensus/leader.h"
+#include "consensus/log_retention.h"
 #include "consensus/recovery.h"
 
 namespace seqlink::consensus {
@@ -18,13 +19,7 @@ constexpr int kVoteTimeoutFactor = 4;
 
 struct Follower {};
 
-// What a peer that is catching up still needs of this monitor's log.
-struct Retention {
-  LogIndex index;
-  TimePoint expiry_time;
-};
-
-// Routes inputs to the current role, and implements the follower, the changes of role and log trimming.
+// Routes inputs to the current role, and implements the follower and the changes of role.
 class RaftReplica final : public Replica {
  public:
   RaftReplica(const Config& config, const LogMetadata& metadata, Log log, const AppliedState& store,
@@ -127,8 +122,7 @@ class RaftReplica final : public Replica {
   }
 
   void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) override {
-    host_retained_index_ = index;
-    extra_retained_bytes_ = extra_bytes;
+    retention_.retain_for_host(index, extra_bytes);
   }
 
   void force_recovery(std::vector<MonitorId> monitors) override {
@@ -327,9 +321,8 @@ class RaftReplica final : public Replica {
 
   void handle_restart_message(MonitorId sender, const PeerMessage& message) {
     auto* recovery = std::get_if<Recovery>(&role_);
-    if ((message.type == MessageType::probe || message.type == MessageType::retain_log) &&
-        state_.get_membership().members.contains(sender)) {
-      retentions_[sender] = {message.index, state_.now + state_.config.copy_timeout};
+    if (message.type == MessageType::probe || message.type == MessageType::retain_log) {
+      retention_.retain_for_peer(sender, message.index);
     }
     switch (message.type) {
       case MessageType::probe:
@@ -338,6 +331,8 @@ class RaftReplica final : public Replica {
       case MessageType::copy:
         return answer_copy(state_, sender, message, can_provide_copy());
       case MessageType::confirm:
+        // The leader's appends may be waiting behind a large entry.
+        if (sender == leader_ && message.run_id == leader_run_id_) leader_contact_time_ = state_.now;
         return answer_confirm(sender, message);
       case MessageType::confirm_reply:
         return std::visit(
@@ -453,29 +448,10 @@ class RaftReplica final : public Replica {
     return {};
   }
 
-  // The lowest index after which an active peer needs the log.
-  [[nodiscard]] LogIndex get_needed_index() const {
-    const auto* leader = std::get_if<Leader>(&role_);
-    LogIndex index = leader != nullptr ? leader->get_lowest_active_match() : state_.log.get_last_index();
-    if (host_retained_index_) index = std::min(index, *host_retained_index_);
-    for (const auto& [peer, retention] : retentions_) {
-      if (state_.now < retention.expiry_time) index = std::min(index, retention.index);
-    }
-    return index;
-  }
-
   void trim_log() {
-    Log& log = state_.log;
-    const Config& config = state_.config;
-    const std::uint64_t log_bytes = log.get_bytes_after({});
-    const std::uint64_t step_bytes = config.retained_log_bytes / 4;
-    if (log_bytes <= config.retained_log_bytes + step_bytes) return;
-    const LogIndex forced_index =
-        log.find_index_retaining(config.max_retained_log_bytes + extra_retained_bytes_);
-    const LogIndex index = std::min({log.find_index_retaining(config.retained_log_bytes),
-                                     std::max(get_needed_index(), forced_index), store_durable_index_,
-                                     applied_index_, log.get_durable_index()});
-    if (log_bytes - log.get_bytes_after(index) > step_bytes) log.trim_through(index);
+    const auto* leader = std::get_if<Leader>(&role_);
+    retention_.trim_log(std::min(store_durable_index_, applied_index_),
+                        leader != nullptr ? leader->get_lowest_active_match() : state_.log.get_last_index());
   }
 
   State state_;
@@ -493,9 +469,7 @@ class RaftReplica final : public Replica {
   LogIndex returned_index_;  // The last entry that a Ready has returned as committed.
   LogIndex applied_index_;
   LogIndex store_durable_index_;
-  std::map<MonitorId, Retention> retentions_;
-  std::optional<LogIndex> host_retained_index_;
-  std::uint64_t extra_retained_bytes_ = 0;
+  LogRetention retention_{state_};
 };
 
 Result<void> validate_config(const Config& config) {

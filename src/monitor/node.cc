@@ -227,8 +227,7 @@ void Node::flush() {
     if (ready->write) write_log(std::move(*ready->write));
     for (const consensus::OutgoingMessage& outgoing : ready->messages) {
       environment_.send_to_monitor(directory_->get_name(outgoing.recipient),
-                                   make_peer_message(config_.cluster_id, PeerMessageKind::consensus,
-                                                     consensus::encode_message(outgoing.message)));
+                                   make_consensus_message(config_.cluster_id, outgoing.message));
     }
     if (!ready->committed_entries.empty()) apply_committed_entries(std::move(ready->committed_entries));
     if (ready->confirmed_reads) client_service_->handle_confirmed_reads(*ready->confirmed_reads);

@@ -19,14 +19,22 @@ Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind, Pay
   append_integer(header, compute_checksum(cluster_id));
   return {.payload = std::move(payload),
           .header = MessageHeader(std::as_bytes(std::span(header))),
-          .channel = kind >= PeerMessageKind::sync_request && kind <= PeerMessageKind::sync_release
-                         ? kSyncChannel
-                         : Channel{0}};
+          .channel = kind >= PeerMessageKind::peer_probe     ? kHeartbeatChannel
+                     : kind >= PeerMessageKind::sync_request ? kSyncChannel
+                                                             : Channel{0}};
 }
 
 Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind,
                           const google::protobuf::MessageLite& body) {
   return make_peer_message(cluster_id, kind, Payload::adopt_string(body.SerializeAsString()));
+}
+
+Message make_consensus_message(std::string_view cluster_id, const consensus::PeerMessage& body) {
+  Message message = make_peer_message(cluster_id, PeerMessageKind::consensus, encode_message(body));
+  if (body.type == consensus::MessageType::confirm || body.type == consensus::MessageType::confirm_reply) {
+    message.channel = kHeartbeatChannel;
+  }
+  return message;
 }
 
 Message make_sync_end(std::string_view cluster_id, PeerMessageKind kind, std::uint64_t transfer_id,

@@ -5,6 +5,7 @@
 
 #include <chrono>
 
+#include "consensus/message.h"
 #include "monitor/environment.h"
 #include "monitor/monitor.pb.h"
 #include "seqlink/error.h"
@@ -25,10 +26,13 @@ enum class PeerMessageKind : std::uint8_t {
 
 // Sync messages have their own channel, so that a consensus message waits for one fragment at most.
 inline constexpr Channel kSyncChannel = 1;
+// Confirmation rounds and peer probes overtake a large entry, which can take longer than election_timeout.
+inline constexpr Channel kHeartbeatChannel = 2;
 
 [[nodiscard]] Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind, Payload payload);
 [[nodiscard]] Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind,
                                         const google::protobuf::MessageLite& body);
+[[nodiscard]] Message make_consensus_message(std::string_view cluster_id, const consensus::PeerMessage& body);
 [[nodiscard]] Message make_sync_end(std::string_view cluster_id, PeerMessageKind kind,
                                     std::uint64_t transfer_id, const std::string& reason);
 // Errors: protocol_error for a malformed header, another version or another cluster.

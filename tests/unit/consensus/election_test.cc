@@ -142,6 +142,24 @@ TEST_F(ElectionTest, StartsAPreVoteSoonAfterTheLeaderRestarts) {
   EXPECT_EQ(get_status().role, Role::pre_candidate);
 }
 
+TEST_F(ElectionTest, LeadersRoundsCountAsContactWhileALargeEntryArrives) {
+  start_follower();
+  receive_append(1, 1, {});
+  for (int count = 0; count < 50; ++count) {
+    advance_time(config.heartbeat_interval);
+    receive_message(1, {.type = MessageType::confirm});
+  }
+  EXPECT_EQ(get_status().leader, 1);
+}
+
+TEST_F(ElectionTest, NamedSuccessorOfAResigningLeaderStartsFirst) {
+  start_follower();
+  receive_append(1, 1, {});
+  receive_message(1, {.type = MessageType::resign, .term = {1}, .round = 0});
+  advance_time(config.failover_timeout);
+  EXPECT_EQ(get_status().role, Role::pre_candidate);
+}
+
 TEST_F(ElectionTest, OwnPauseIsNotSilenceOfThePeers) {
   start_follower();
   receive_append(1, 1, {});
