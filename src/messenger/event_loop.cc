@@ -15,6 +15,7 @@ constexpr Duration kMinPauseDuration = milliseconds(1000);
 // A peer's time slice is bounded, so that a flood cannot delay the other peers. A bound on its events would
 // starve the busiest peer of a loop that has fallen behind.
 constexpr Duration kTimeSlice = std::chrono::microseconds(500);
+constexpr std::size_t kEventsPerBulkRead = 8;
 constexpr int kEventsPerClockRead = 8;
 constexpr std::uint32_t kMaxConsecutiveSlices = 16;
 
@@ -254,13 +255,31 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
     if (gap > kMinPauseDuration) last_pause_end_ = now;
     visit_links(*get_links(), [&](PeerLink& link) { link.handle_local_pause(gap, now); });
   }
-  has_unfinished_io_ = false;
-  for (const epoll_event& event : events) {
-    auto& connection = *static_cast<LinkConnection*>(event.data.ptr);
-    has_unfinished_io_ |= connection.link->handle_socket_event(connection, event.events, now);
-  }
+  handle_socket_events(events, now);
   if (now >= next_tick_at_) handle_timers(now);
   return events.size();
+}
+
+// A bulk read takes as long as ten small ones, so a poll does only a few, in round-robin order. The other
+// sockets stay readable for the next poll, which follows the dispatch of this one's messages.
+void EventLoop::handle_socket_events(std::span<const epoll_event> events, TimePoint now) {
+  const auto handle_event = [now](const epoll_event& event) {
+    auto& connection = *static_cast<LinkConnection*>(event.data.ptr);
+    return connection.link->handle_socket_event(connection, event.events, now);
+  };
+  has_unfinished_io_ = false;
+  bulk_events_.clear();
+  for (const epoll_event& event : events) {
+    if (static_cast<const LinkConnection*>(event.data.ptr)->is_receiving_bulk) {
+      bulk_events_.push_back(event);
+      has_unfinished_io_ = true;
+    } else {
+      has_unfinished_io_ |= handle_event(event);
+    }
+  }
+  const std::size_t read_count = std::min(bulk_events_.size(), 1 + events.size() / kEventsPerBulkRead);
+  for (std::size_t count = 0; count < read_count; ++count)
+    handle_event(bulk_events_[bulk_read_count_++ % bulk_events_.size()]);
 }
 
 void EventLoop::handle_timers(TimePoint now) {

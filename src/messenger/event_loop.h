@@ -92,6 +92,8 @@ class EventLoop {
   void poll_beside_handler() ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
   std::size_t poll_sockets(TimePoint deadline, bool is_dispatch_thread)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
+  void handle_socket_events(std::span<const epoll_event> events, TimePoint now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
   void handle_timers(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
 
   // Runs application code, and counts it for the standby thread.
@@ -132,6 +134,8 @@ class EventLoop {
   Mutex io_mutex_ ABSL_ACQUIRED_BEFORE(mutex_);
   // The last poll left a bulk transfer with more to do.
   bool has_unfinished_io_ ABSL_GUARDED_BY(io_mutex_) = false;
+  std::size_t bulk_read_count_ ABSL_GUARDED_BY(io_mutex_) = 0;
+  std::vector<epoll_event> bulk_events_ ABSL_GUARDED_BY(io_mutex_);
   TimePoint last_poll_at_ ABSL_GUARDED_BY(io_mutex_);
   TimePoint next_tick_at_ ABSL_GUARDED_BY(io_mutex_);
   transport::Poller poller_;  // wait_for_events needs io_mutex_.

@@ -202,9 +202,11 @@ void PeerLink::begin_shutdown() {
 
 void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
   Result<void> result;
+  std::size_t received_bytes = 0;
   try {
     result = connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
       mutex_.assume_locked();
+      received_bytes += frames.size();
       peer_.handle_frames(connection.id, frames, now);
       return !connection.is_closed;
     });
@@ -212,6 +214,7 @@ void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
     // The peer replays the message on the next connection.
     result = make_error(ErrorCode::resource_exhausted, "receive: out of memory");
   }
+  connection.is_receiving_bulk = received_bytes > wire::kMaxRecordFrameBytes;
   if (result) return;
   if (result.error().code == ErrorCode::protocol_error)
     runtime_->report_protocol_error(get_name(), result.error());
@@ -229,7 +232,8 @@ bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
   }
   queue_transmit(loop_);
   queue_events();
-  return (events & EPOLLOUT) != 0 || connection.connection->has_partial_record();
+  return (events & EPOLLOUT) != 0 || connection.is_receiving_bulk ||
+         connection.connection->has_partial_record();
 }
 
 void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {

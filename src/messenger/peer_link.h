@@ -28,6 +28,7 @@ struct LinkConnection {
   session::ConnectionId id;
   bool is_closed = false;
   bool is_polling_write = false;
+  bool is_receiving_bulk = false;  // The last read exceeded one full record. Owned by the polling thread.
   std::unique_ptr<transport::Connection> connection;
 };
 
