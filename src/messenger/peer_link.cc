@@ -64,10 +64,8 @@ SendResult PeerLink::send_message(SessionHandle& session, const Message& message
     const bool is_refused = !result && result.error() == ErrorCode::would_block;
     finish_update(/*wakes_waiters=*/!is_refused);
     if (!is_refused || !deadline) return result;
-    ++waiter_count_;
-    const std::cv_status status = mutex_.wait_until(waiter_condition_, *deadline);
-    --waiter_count_;
-    if (status == std::cv_status::timeout) return tl::unexpected(ErrorCode::timed_out);
+    const auto is_writable = [&] { return session.has_writable_event || session.reset_reason; };
+    if (!wait_for_change(is_writable, *deadline)) return tl::unexpected(ErrorCode::timed_out);
   }
   return tl::unexpected(ErrorCode::shutting_down);
 }
@@ -86,11 +84,9 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, Ti
   };
   if (!session.reset_reason) session::Peer::request_confirmation(session);
   finish_update();
-  ++waiter_count_;
-  while (!is_confirmed() && !session.reset_reason && !is_shutting_down_ &&
-         mutex_.wait_until(waiter_condition_, deadline) != std::cv_status::timeout) {
+  const auto is_finished = [&] { return is_confirmed() || session.reset_reason; };
+  while (!is_finished() && !is_shutting_down_ && wait_for_change(is_finished, deadline)) {
   }
-  --waiter_count_;
   if (is_confirmed() && !session.has_lost_messages) return {};
   if (is_shutting_down_) return tl::unexpected(ErrorCode::shutting_down);
   return tl::unexpected(session.reset_reason ? ErrorCode::session_reset : ErrorCode::timed_out);
@@ -328,7 +324,17 @@ void PeerLink::queue_events(bool wakes_waiters) {
     is_dispatch_queued_ = true;
     loop_.queue_dispatch(shared_from_this());
   }
-  if (wakes_waiters && waiter_count_ > 0) waiter_condition_.notify_all();
+  if (!wakes_waiters || wakeup_conditions_.empty()) return;
+  if (is_shutting_down_ ||
+      std::ranges::any_of(wakeup_conditions_, [](const auto* condition) { return (*condition)(); }))
+    waiter_condition_.notify_all();
+}
+
+bool PeerLink::wait_for_change(const std::function<bool()>& condition, TimePoint deadline) {
+  wakeup_conditions_.push_back(&condition);
+  const std::cv_status status = mutex_.wait_until(waiter_condition_, deadline);
+  std::erase(wakeup_conditions_, &condition);
+  return status != std::cv_status::timeout;
 }
 
 void PeerLink::transmit_frames() {

@@ -107,6 +107,10 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void handle_superseded(Incarnation own, Incarnation reported) override;
 
   void finish_update(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Waits until an update leaves `condition` true, or until shutdown. It can end spuriously. Returns false at
+  // `deadline`.
+  [[nodiscard]] bool wait_for_change(const std::function<bool()>& condition, TimePoint deadline)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_events(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_transmit(EventLoop& calling_loop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void receive_frames(LinkConnection& connection, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -133,7 +137,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   bool is_transmit_queued_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_sending_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_shutting_down_ ABSL_GUARDED_BY(mutex_) = false;
-  int waiter_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<const std::function<bool()>*> wakeup_conditions_
+      ABSL_GUARDED_BY(mutex_);  // One for each waiter.
   std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   session::Peer peer_ ABSL_GUARDED_BY(mutex_);
 

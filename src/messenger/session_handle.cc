@@ -100,6 +100,7 @@ void SessionHandle::send_deferred_messages() {
           peer.close_session(*this, ResetReason::message_too_large, Clock::now());
         if (!result) break;  // A writable event or the reset follows.
         sources.push_back(queue->pop_front().source);
+        has_writable_event |= queue->empty();  // Wakes a send_wait that the queue has blocked.
       }
     }
     if (!sources.empty()) session::Peer::request_confirmation(*this);  // A flush may wait for them.

@@ -176,7 +176,7 @@ TEST_F(BlockedForwardTest, ResetOfTheSourceDoesNotCancelTheDeferredMessage) {
   EXPECT_TRUE(wait_until([&] { return forwarder->get_metrics().inbox_bytes == 0; }));
 }
 
-TEST_F(DeliveryTest, FlushWaitsForDeferredMessages) {
+TEST_F(DeliveryTest, FlushAndSendWaitFollowDeferredMessages) {
   const TestNode client(make_config(1));
   const TestNode server(make_limited_config(2, kMiB), make_deferring_handlers());
   const Session session = client.connect_to(server);
@@ -187,7 +187,13 @@ TEST_F(DeliveryTest, FlushWaitsForDeferredMessages) {
     ASSERT_TRUE(request.reply(make_message(index, 16 * kKiB, 1)));
   request.confirm();
   session.resume_delivery(1);
-  expect_clean_delivery(server, server.open_session("daemon.1"), client, 300);
+  const Session reply_session = server.open_session("daemon.1");
+  expect_clean_delivery(server, reply_session, client, 300);
+
+  for (std::uint64_t index = 300; index < 600; ++index)
+    ASSERT_TRUE(request.reply(make_message(index, 16 * kKiB, 1)));
+  send_messages(reply_session, 600, 1, 16, 1);
+  expect_clean_delivery(server, reply_session, client, 601);
 }
 
 TEST_F(DeliveryTest, CallbackRunsOnceWithTheReplyATimeoutOrAReset) {
