@@ -7,6 +7,8 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "messenger/run_queue_delay.h"
 
@@ -32,6 +34,7 @@ class WakeupLimiter {
     window_event_count_ = 0;
     if (event_gap > kMaxPollInterval * kMaxEventGapIntervals) {
       mean_wait_ = poll_interval_ = {};
+      last_delay_.reset();
       return;
     }
     update_mean_wait(read_delay());
@@ -50,10 +53,10 @@ class WakeupLimiter {
   static constexpr Duration kMaxWaitSample = std::chrono::microseconds(1000);
 
   void update_mean_wait(const RunQueueDelay& delay) {
-    const std::int64_t wait_count = delay.wait_count - last_delay_.wait_count;
-    const Duration wait =
-        wait_count > 0 ? (delay.wait_time - last_delay_.wait_time) / wait_count : Duration{};
-    last_delay_ = delay;
+    const std::optional<RunQueueDelay> previous = std::exchange(last_delay_, delay);
+    if (!previous) return;
+    const Duration wait = (delay.wait_time - previous->wait_time) /
+                          std::max(delay.wait_count - previous->wait_count, std::int64_t{1});
     mean_wait_ += (std::min(wait, kMaxWaitSample) - mean_wait_) / kSmoothingWindowCount;
   }
 
@@ -61,7 +64,7 @@ class WakeupLimiter {
   Duration::rep window_event_count_ = 0;
   Duration poll_interval_{};
   Duration mean_wait_{};
-  RunQueueDelay last_delay_;
+  std::optional<RunQueueDelay> last_delay_;  // At window_start_, if it was read then.
 };
 
 }  // namespace seqlink::detail

@@ -43,6 +43,12 @@ TEST_F(WakeupLimiterTest, StopsPollingAfterTheShortage) {
   EXPECT_EQ(simulate_load(2s, 50us, 10us), 0us);
 }
 
+TEST_F(WakeupLimiterTest, IgnoresOneLongWait) {
+  simulate_load(2s, 50us, 10us);
+  EXPECT_EQ(simulate_load(10s, 10s, 10s), 0us);
+  for (int step = 0; step < 100; ++step) ASSERT_EQ(simulate_load(10ms, 50us, 10us), 0us);
+}
+
 TEST_F(WakeupLimiterTest, DoesNotPollForRareEvents) { EXPECT_EQ(simulate_load(5s, 10ms, 1ms), 0us); }
 
 TEST_F(WakeupLimiterTest, DoesNotPollForABurstAfterAnIdlePeriod) {
