@@ -45,7 +45,7 @@ enum class StateCause {
 enum class StallCause {
   handler,   // A handler does not return.
   delivery,  // The application does not confirm a delivery.
-  network,   // It reaches few of its peers' hosts, or the path to a peer that is up passes no message data.
+  network,   // It reaches few of its peers' hosts, or its path to a peer or the monitors passes no data.
 };
 [[nodiscard]] std::string_view to_string(StallCause cause);
 

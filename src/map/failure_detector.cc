@@ -39,6 +39,7 @@ FailureDetector::Observation& FailureDetector::get_observation(const MapEntry& e
                    .state_time = clock_,
                    .status_time = clock_,
                    .contact_time = observation.contact_time,
+                   .map_progress_time = clock_,
                    .status = is_same_process ? std::move(observation.status) : std::nullopt,
                    .is_disconnected = is_same_process && observation.is_disconnected,
                    .report_expiry = observation.report_expiry,
@@ -60,6 +61,10 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
   if (observation.status && status.sequence() < observation.status->sequence()) return;
   observation.is_disconnected = status.is_disconnected();
   if (status.is_disconnected()) return;
+  if (!observation.status || status.map_epoch() != observation.status->map_epoch() ||
+      status.map_epoch() >= map_.get_epoch().value || clock_ - observation.contact_time > kMaxStatusGap) {
+    observation.map_progress_time = clock_;
+  }
   observation.status = status;
   observation.status_time = clock_;
   observation.contact_time = clock_;
@@ -134,6 +139,7 @@ std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
       if (!verdict)
         verdict =
             check_silence(entry, observation, cluster.is_hearing_most || reports.has_any_silence_report);
+      if (!verdict) verdict = check_map_progress(entry, observation);
     } else if (!verdict) {
       verdict = check_recovery(entry, observation);
     } else if (entry.cause != StateCause::peer_reports || verdict->cause == entry.cause) {
@@ -209,6 +215,20 @@ std::optional<Verdict> FailureDetector::check_silence(const MapEntry& entry, con
   return Verdict{entry.name, map_.get_epoch(), DaemonState::down, StateCause::silence,
                  fmt::format("no status for {:.1f} s, and no peer hears it",
                              to_seconds(clock_ - observation.status_time))};
+}
+
+// The daemon's own status clears the flag, once it has the epoch that set it.
+std::optional<Verdict> FailureDetector::check_map_progress(const MapEntry& entry,
+                                                           const Observation& observation) const {
+  const Duration stall = observation.contact_time - observation.map_progress_time;
+  if (entry.is_stalled || stall < kMapProgressTimeout) return std::nullopt;
+  return Verdict{
+      entry.name,
+      map_.get_epoch(),
+      entry.state,
+      entry.cause,
+      fmt::format("it has sent statuses but received no map update for {:.0f} s", to_seconds(stall)),
+      /*is_stalled=*/true};
 }
 
 std::optional<Verdict> FailureDetector::check_recovery(const MapEntry& entry,

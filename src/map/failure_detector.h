@@ -21,7 +21,8 @@ struct Verdict {
   MapEpoch map_epoch;  // The verdict is void once the entry or the settings change after it.
   DaemonState state = DaemonState::down;
   StateCause cause = StateCause::peer_reports;
-  std::string evidence;  // For the log.
+  std::string evidence;     // For the log.
+  bool is_stalled = false;  // With StallCause::network.
 };
 
 class FailureDetector {
@@ -47,6 +48,7 @@ class FailureDetector {
     Duration state_time{};   // When the leader first saw state_epoch, or last saw a reason not to retire it.
     Duration status_time{};  // Of the last status, or state_time if that is later.
     Duration contact_time = kNever;  // Of the last status, in any state.
+    Duration map_progress_time{};    // Of the last status whose map_epoch was current or had advanced.
     std::optional<proto::DaemonStatus> status;
     bool is_disconnected = false;  // The connection that carried its latest status has closed.
     TimePoint report_expiry;  // Not a value of clock_: a report also ages during a pause of this monitor.
@@ -77,6 +79,8 @@ class FailureDetector {
                                                      const ClusterCondition& cluster) const;
   [[nodiscard]] std::optional<Verdict> check_silence(const MapEntry& entry, const Observation& observation,
                                                      bool is_corroborated) const;
+  [[nodiscard]] std::optional<Verdict> check_map_progress(const MapEntry& entry,
+                                                          const Observation& observation) const;
   [[nodiscard]] std::optional<Verdict> check_recovery(const MapEntry& entry,
                                                       const Observation& observation) const;
   [[nodiscard]] std::optional<Verdict> check_retirement(const MapEntry& entry,

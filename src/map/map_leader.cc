@@ -103,8 +103,10 @@ void MapLeader::start_proposal(TimePoint now) {
     const MapEpoch changed_epoch = std::max(current.changed_epoch, map_.get_cluster_record().changed_epoch);
     if (changed_epoch > verdict.map_epoch || proposal.changes.cluster_record) continue;
     if (changes.contains(verdict.name) || admin_names.contains(verdict.name)) continue;
-    changes[verdict.name] = {change_state(current, verdict.state, verdict.cause, epoch),
-                             std::move(verdict.evidence)};
+    MapEntry entry = change_state(current, verdict.state, verdict.cause, epoch);
+    entry.is_stalled = verdict.is_stalled;
+    if (entry.is_stalled) entry.stall_cause = StallCause::network;
+    changes[verdict.name] = {std::move(entry), std::move(verdict.evidence)};
   }
   // An administrator's request that changes nothing is still proposed, with no record. That creates no epoch,
   // and shows that the answer was computed from the current map.

@@ -33,6 +33,11 @@ inline constexpr Duration kReportCollectionTime = std::chrono::milliseconds(2500
 // Reports of paths without progress arrive up to a reconnect apart, and outlast a repair by up to a
 // keepalive. They count against a daemon once they have been attributed to it for this long.
 inline constexpr Duration kAttributionTime = std::chrono::seconds(4);
+// A daemon whose statuses show the same outdated epoch for this long is stalled: its path passes statuses,
+// which are small, but no update. A longer gap than kMaxStatusGap is an ordinary outage, and restarts the
+// timeout.
+inline constexpr Duration kMapProgressTimeout = std::chrono::seconds(20);
+inline constexpr Duration kMaxStatusGap = std::chrono::seconds(10);
 // A peer's statement that it hears a daemon keeps that daemon up for this long.
 inline constexpr Duration kHeardLifetime = std::chrono::seconds(4);
 // The same for a retirement. The longer lifetime lets that peer change its monitor.

@@ -53,7 +53,7 @@ class Network:
         )
 
     def format_ip(self, index):
-        return f"fd77::{index + 1}" if self.is_ipv6 else f"10.77.0.{index + 1}"
+        return f"fd77::{index + 1}" if self.is_ipv6 else f"198.18.0.{index + 1}"
 
     def format_interface_address(self, index):
         return self.format_ip(index) + ("/64 nodad" if self.is_ipv6 else "/24")
@@ -160,8 +160,8 @@ def run_wrong_advertised_addresses():
     network.start_daemon(4, 'advertised_ip = "127.0.0.1"')
     network.daemons[4].assert_exit_status(1)
     assert "loopback address 127.0.0.1" in network.daemons[4].read_errors()
-    run_ip("-n host3 address add 10.88.0.1/24 dev lo")
-    network.start_daemon(3, 'advertised_ip = "10.88.0.1"')
+    run_ip("-n host3 address add 198.19.0.1/24 dev lo")
+    network.start_daemon(3, 'advertised_ip = "198.19.0.1"')
     poll_until(lambda: list_causes() == ["boot", "boot", "boot", "unreachable_address"])
     assert_no_state_change(5)
 

@@ -97,6 +97,7 @@ std::vector<Machine> DaemonProcess::list_monitors() const {
 void DaemonProcess::run_step() {
   if (!is_running()) return;
   running_time_ += kStep;
+  last_step_time_ = environment_.get_time();
   if (running_time_ % kPeerStep == Duration::zero()) {
     for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
       if (peers_[peer_index].is_open) run_peer_session(peer_index);
@@ -161,6 +162,9 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
   if (can_exchange) session.last_contact_time = now;
 
   while (!session.to_daemon.empty() && environment_.can_send(monitor_index, slot_.machine)) {
+    if (slot_.update_loss_count > 0 &&
+        map::decode_map_message(session.to_daemon.front().payload.get_text())->has_update())
+      break;
     agent_.handle_message(monitor.name, session.to_daemon.front(), get_local_time());
     session.to_daemon.pop_front();
   }

@@ -26,6 +26,7 @@ struct DaemonSlot {
   // Each counts overlapping faults.
   int dial_rejection_count = 0;  // Its host's firewall rejects its dials of peers.
   int wrong_address_count = 0;   // Dials of its advertised address time out.
+  int update_loss_count = 0;     // Its path from the monitors passes handshakes and no map update.
   int full_disk_count = 0;
   std::vector<std::unique_ptr<DaemonProcess>> processes;  // The dead ones too, oldest first.
 };
@@ -48,6 +49,7 @@ class DaemonProcess final : public AgentHost {
 
   [[nodiscard]] bool is_alive() const { return is_alive_; }
   [[nodiscard]] bool is_running() const { return is_alive_ && pause_count_ == 0; }
+  [[nodiscard]] TimePoint get_last_step_time() const { return last_step_time_; }
   [[nodiscard]] MemberState get_state() const { return agent_.get_state(); }
   [[nodiscard]] bool is_process_of(const map::MapEntry& entry) const;
   // How long it has had a working connection to the process of `entry`.
@@ -118,6 +120,7 @@ class DaemonProcess final : public AgentHost {
   bool is_joined_ = false;
   int pause_count_ = 0;
   Duration running_time_{};
+  TimePoint last_step_time_;
   Duration clock_offset_{};
   TimePoint last_pause_end_;
   std::optional<TimePoint> handler_start_time_;

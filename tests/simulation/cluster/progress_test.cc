@@ -125,6 +125,17 @@ TEST_P(ClusterScenarioTest, FaultThatCannotBeAttributedShowsBothEndsAsStalled) {
   world->require_convergence();
 }
 
+TEST_P(ClusterScenarioTest, DaemonThatSendsStatusesButReceivesNoUpdateIsStalled) {
+  start_cluster();
+  world->get_slot(0).update_loss_count = 1;
+  world->send_admin_request(map::proto::AdminRequest::MARK_DOWN, {5});
+  world->run_for(25s);
+  EXPECT_EQ(get_display_cause(world->get_entry(0)), "network");
+  EXPECT_FALSE(world->get_entry(1).is_stalled);
+  world->get_slot(0).update_loss_count = 0;
+  world->require_convergence();
+}
+
 TEST_P(ClusterScenarioTest, DaemonWithAWrongAddressIsDownAlthoughItsOwnDialsSucceed) {
   create_world();
   world->make_address_wrong(0, 2min);

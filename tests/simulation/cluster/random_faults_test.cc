@@ -218,7 +218,8 @@ TEST_P(ClusterSimulationTest, KeepsSafetyAndLivenessUnderRandomFaults) {
 INSTANTIATE_TEST_SUITE_P(Shards, ClusterSimulationTest, testing::Range<std::uint64_t>(0, kShardCount));
 
 TEST(ClusterSimulationRegressionTest, ReplaysSeedsThatFoundBugs) {
-  for (const std::uint64_t seed : {133, 344, 6145, 2142, 2585, 2892, 3036, 4890, 6835, 7907, 12693, 207324}) {
+  for (const std::uint64_t seed :
+       {133, 344, 6145, 70721, 2142, 2585, 2892, 3036, 4890, 6835, 7907, 12693, 207324}) {
     EXPECT_EQ(RandomRun(seed).run_faults().get_environment().get_violation(), std::nullopt)
         << "seed " << seed;
   }

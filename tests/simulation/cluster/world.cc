@@ -171,8 +171,10 @@ void World::check_detection() {
   std::size_t running_count = 0;
   for (const auto& [name, entry] : get_map().get_entries()) {
     const DaemonProcess* process = find_process(entry);
-    if (process == nullptr || !process->is_running()) continue;
-    records_[parse_name_index(name)].last_running_time = now;
+    if (process == nullptr) continue;
+    TimePoint& running_time = records_[parse_name_index(name)].last_running_time;
+    running_time = std::max(running_time, process->get_last_step_time());
+    if (!process->is_running()) continue;
     // It answers no peer until it learns that its boot is committed.
     if (process->get_state() == MemberState::booting) record_daemon_fault(parse_name_index(name), {});
     if (process->get_port() != entry.address.port) record_daemon_fault(parse_name_index(name), {});
