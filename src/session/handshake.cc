@@ -39,6 +39,7 @@ Handshake::Decision Handshake::handle_accept(const wire::Accept& accept, bool is
     if (!is_open_session(accept.sender, accept.receiver, accept.epoch)) return {Action::answer_with_hello};
     return {continues_session(accept) ? Action::resume : Action::close};
   }
+  if (accept.receiver != identity_) return {Action::close};
   if (is_outdated(accept.sender)) return {Action::reject};
   if (record_peer_identity(accept.sender)) return {Action::activate, ResetReason::peer_restarted};
   if (accept.generation <= generation_ || (accept.epoch == epoch_ && !is_epoch_open_)) return {Action::close};

@@ -39,7 +39,7 @@ class Handshake {
 
   // For the controller. `has_adopted_connection`: the follower is known to have used the active connection.
   [[nodiscard]] Decision handle_hello(const wire::Hello& hello, bool has_adopted_connection);
-  // For the follower. `is_early`: the Accept answers no Hello.
+  // For the follower. `is_early`: the Accept is in a dialer's first flight.
   [[nodiscard]] Decision handle_accept(const wire::Accept& accept, bool is_early);
   // Whether `accept` moves the open session to a newer connection.
   [[nodiscard]] bool continues_session(const wire::Accept& accept) const {

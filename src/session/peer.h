@@ -114,7 +114,7 @@ class Peer {
 
   // The host calls this every get_tick_interval(), after it has read its sockets.
   void handle_tick(TimePoint now, Duration dispatch_stall);
-  // Takes the memory or the replay batch that has been granted to this Peer.
+  // Takes the memory or the replay batch that has been granted to this Peer, or starts a session on a spare.
   void handle_wakeup(TimePoint now);
   // Whether the peer's next keepalive may have arrived. If not, a tick needs no read of the active
   // connection.
@@ -137,6 +137,7 @@ class Peer {
     State state = State::accepted;
     TimePoint started_at;
     TimePoint requested_at;
+    bool is_reopenable = false;             // A spare after a Close, on which the controller needs no Hello.
     std::vector<std::byte> deferred_frame;  // The peer's request on a spare, while this side may not connect.
 
     [[nodiscard]] bool has_sent_request() const { return state >= State::requested; }
@@ -156,8 +157,9 @@ class Peer {
     bool is_resume_pending = false;
     bool accepts_early_resume = false;
     bool is_skipping_early_message = false;
-    bool is_early = false;    // This side dialed it, and activated it without a request.
-    bool is_adopted = false;  // The peer is known to treat it as active.
+    bool is_early = false;     // This side has activated it without a request.
+    bool is_reopened = false;  // The controller has activated a spare without a Hello.
+    bool is_adopted = false;   // The peer is known to treat it as active.
     bool has_written_since_tick = false;
     bool is_keepalive_pending = false;  // It is piggybacked on the next record.
     bool is_keepalive_urgent = false;
@@ -209,6 +211,7 @@ class Peer {
   [[nodiscard]] Result<void> handle_restart(ConnectionId connection, const wire::Restart& restart,
                                             TimePoint now);
   void handle_record_gone(ConnectionId connection, const wire::RecordGone& frame, TimePoint now);
+  void open_connection(ConnectionId connection, const wire::Accept* accept, TimePoint now);
   void activate_connection(ConnectionId connection, ActiveConnection::State state);
   void deactivate_connection();
   void close_connection(ConnectionId connection, const Error& error, TimePoint now);
@@ -232,7 +235,7 @@ class Peer {
   [[nodiscard]] bool is_streaming() const { return active_.state == ActiveConnection::State::streaming; }
 
   // peer_timers.cc
-  void apply_parameters(wire::Parameters parameters);
+  void apply_peer_parameters();
   void handle_connection_tick(TimePoint now);
   void start_pong_timer(TimePoint now);
   [[nodiscard]] bool has_recent_outage(TimePoint now) const;
@@ -266,7 +269,7 @@ class Peer {
   bool may_send_early_data_ = false;
 
   // From the peer's last handshake or keepalive.
-  std::string peer_software_version_;
+  wire::Parameters peer_parameters_;
   Duration connection_timeout_ = settings_.connection_timeout;
   Duration keepalive_interval_{};
   std::size_t peer_standing_credit_bytes_ = 0;

@@ -53,7 +53,9 @@ std::shared_ptr<SessionState> Peer::open_session(TimePoint now) {
   if (!current_) {
     if (is_stopped_ || is_peer_client_) return nullptr;
     create_current_session(now);
-    use_spare_connection(now);
+    // The controller usually reopens a session by itself, so the follower waits for a message or a tick.
+    if (handshake_.is_controller() || !std::ranges::any_of(candidates_, &Candidate::is_reopenable))
+      use_spare_connection(now);
     update_dial();
   }
   current_->is_observed = true;
@@ -66,7 +68,7 @@ void Peer::create_current_session(TimePoint now) {
   current_->connection.changed_at = last_heard_at_ = last_tick_at_ = now;
   silence_ = peer_dispatch_stall_ = {};
   send_limits_ = settings_.limits;
-  peer_software_version_.clear();
+
   liveness_.set_silent(false);
   timers_.start_timer(Timer::session, now + settings_.session_timeout);
   settings_.send_budget->add_session();
@@ -211,7 +213,8 @@ SessionStatus Peer::get_status(const SessionState& session) const {
   SessionStatus status{
       .peer_name = peer_name_,
       .peer_incarnation = session.peer_incarnation,
-      .peer_software_version = peer_software_version_,
+      .peer_software_version =
+          session.connection.connection_count > 0 ? peer_parameters_.software_version : "",
       .connection = session.connection,
       .silence = silence_,
       .peer_dispatch_stall = peer_dispatch_stall_,

@@ -112,6 +112,7 @@ void Peer::write_request(wire::FrameWriter& writer, Candidate& candidate, TimePo
   if (std::exchange(candidate.state, Candidate::State::requested) == Candidate::State::spare)
     candidate.started_at = now;
   candidate.requested_at = now;
+  candidate.is_reopenable = false;
   if (handshake_.is_controller()) {
     writer.write_frame(wire::HelloRequest{});
   } else {
@@ -156,7 +157,12 @@ void Peer::use_spare_connection(TimePoint now) {
   if (spare == candidates_.end() || is_stopped_ || !host_.may_connect()) return;
   if (!spare->deferred_frame.empty()) {
     handle_frames(spare->id, std::exchange(spare->deferred_frame, {}), now);
-  } else if (current_ && active_.id.value == 0) {
+  } else if (current_ && spare->is_reopenable && handshake_.is_controller()) {
+    spare->started_at = spare->requested_at = now;
+    open_connection(spare->id, nullptr, now);
+    active_.is_early = active_.is_reopened = true;
+    send_pending_resume(now);
+  } else if (current_) {
     send_request(*spare, now);
   }
 }
@@ -171,6 +177,7 @@ Result<void> Peer::handle_handshake_frame(ConnectionId connection, const wire::F
   if (connection == active_.id) {
     if (is_streaming() || active_.is_resume_pending)
       return wire::make_protocol_error("frame of type {} after the handshake", frame.index());
+    if (hello != nullptr && active_.is_reopened) return {};  // It has crossed the Accept that answers it.
     if (accept != nullptr && handshake_.continues_session(*accept)) {
       handshake_.open_connection(accept);
       active_.state = ActiveConnection::State::awaiting_resume;
@@ -214,9 +221,9 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
   SEQLINK_RETURN_IF_ERROR(check_incarnation(hello != nullptr ? hello->sender : accept->sender, host_));
   auto parameters = wire::decode_parameters(hello != nullptr ? hello->parameters : accept->parameters);
   SEQLINK_RETURN_IF_ERROR(parameters);
-  const auto [action, reset_reason] = hello != nullptr
-                                          ? handshake_.handle_hello(*hello, active_.is_adopted)
-                                          : handshake_.handle_accept(*accept, !candidate.has_sent_request());
+  const auto [action, reset_reason] =
+      hello != nullptr ? handshake_.handle_hello(*hello, active_.is_adopted)
+                       : handshake_.handle_accept(*accept, candidate.state == Candidate::State::accepted);
   const ConnectionId connection = candidate.id;
   if (candidate.state == Candidate::State::spare) candidate.started_at = now;
   if (hello != nullptr) candidate.requested_at = now;
@@ -235,13 +242,8 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
     if (reset_reason) reset_session(*reset_reason, Disposal::close, now);
     if (find_candidate(connection) == nullptr)
       return {};  // A reset ends a client instance and its connections.
-    if (!current_) create_current_session(now);
-    // Dispatch threads read this without a lock once the session is open.
-    if (!handshake_.is_epoch_open()) current_->peer_incarnation = handshake_.get_peer_incarnation();
-    handshake_.open_connection(accept);
-    apply_parameters(std::move(*parameters));
-    activate_connection(connection, ActiveConnection::State::awaiting_resume);
-    active_.is_resume_pending = true;
+    peer_parameters_ = std::move(*parameters);
+    open_connection(connection, accept, now);
     active_.accepts_early_resume = action == Action::resume;
     last_heard_at_ = now;
   }
@@ -250,6 +252,8 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
 
 Result<void> Peer::handle_restart(ConnectionId connection, const wire::Restart& restart, TimePoint now) {
   SEQLINK_RETURN_IF_ERROR(check_incarnation(restart.sender, host_));
+  // The new incarnation may be unable to connect yet, and only a request can be deferred.
+  if (Candidate* candidate = find_candidate(connection)) candidate->is_reopenable = false;
   if (handshake_.is_outdated(restart.sender)) {
     close_connection(connection, make_refusal("the peer's incarnation is superseded"), now);
   } else if (handshake_.record_peer_identity(restart.sender)) {
@@ -281,6 +285,18 @@ void Peer::observe_incarnation(Incarnation incarnation, bool is_retired, TimePoi
     reset_session(is_retired ? ResetReason::peer_retired : ResetReason::peer_restarted, Disposal::close, now);
   }
   update_dial();
+}
+
+// The controller passes no `accept`.
+void Peer::open_connection(ConnectionId connection, const wire::Accept* accept, TimePoint now) {
+  if (!current_) create_current_session(now);
+  // Dispatch threads read this without a lock once the session is open.
+  if (!handshake_.is_epoch_open()) current_->peer_incarnation = handshake_.get_peer_incarnation();
+  handshake_.open_connection(accept);
+  apply_peer_parameters();
+  activate_connection(connection, ActiveConnection::State::awaiting_resume);
+  active_.is_resume_pending = true;
+  close_candidates({Candidate::State::spare});
 }
 
 void Peer::activate_connection(ConnectionId connection, ActiveConnection::State state) {
@@ -367,10 +383,15 @@ void Peer::reset_session(ResetReason reason, Disposal disposal, TimePoint now) {
     if (const auto cause = get_close_cause(reason)) writer.write_frame(wire::Close{*cause});
     if (!writer.get_written_bytes().empty()) host_.send_frames(connection, writer.get_written_bytes());
     // A client's next session has another name, so it needs another connection.
-    const bool is_kept = disposal == Disposal::keep_as_spare && is_streaming() && !has_client;
+    const bool is_kept =
+        disposal == Disposal::keep_as_spare && is_streaming() && !has_client && !liveness_.is_silent();
     deactivate_connection();
     if (is_kept) {
-      candidates_.push_back({.id = connection, .state = Candidate::State::spare, .started_at = now});
+      candidates_.push_back({.id = connection,
+                             .state = Candidate::State::spare,
+                             .started_at = now,
+                             .is_reopenable = reason != ResetReason::incarnation_changed &&
+                                              reason != ResetReason::peer_restarted});
     } else {
       host_.close_connection(connection);
     }
@@ -395,7 +416,10 @@ void Peer::change_identity(std::optional<Identity> identity, ResetReason reason,
   is_stopped_ = !identity;
   if (identity) {
     handshake_.set_identity(*identity);
-    for (const Candidate& spare : candidates_) send_frame(host_, spare.id, wire::Restart{*identity});
+    for (Candidate& spare : candidates_) {
+      spare.is_reopenable = false;
+      send_frame(host_, spare.id, wire::Restart{*identity});
+    }
     use_spare_connection(now);
   }
   update_dial();
@@ -445,6 +469,10 @@ void Peer::update_dial() {
   const bool is_urgent = !is_connected && current_->channels.has_channel([](const ChannelState& channel) {
     return channel.sender.has_unstarted_message();
   });
+  if (!candidates_.empty()) {  // A wakeup or the next tick uses this spare.
+    if (is_urgent && host_.may_connect()) host_.schedule_wakeup();
+    return;
+  }
   // The controller's dial usually makes the follower's unnecessary. A first one needs certificates.
   const bool is_delayed =
       !is_urgent && !handshake_.is_controller() && !needs_replacement_ && !settings_.is_client;

@@ -24,13 +24,13 @@ Duration Peer::get_tick_interval(const PeerSettings& settings) {
                    settings.handshake_timeout / 4, settings.session_timeout / 4});
 }
 
-void Peer::apply_parameters(wire::Parameters parameters) {
+void Peer::apply_peer_parameters() {
+  const wire::Parameters& parameters = peer_parameters_;
   connection_timeout_ = get_effective_timeout(settings_.connection_timeout, parameters.connection_timeout);
   const Duration peer_timeout =
       get_effective_timeout(parameters.connection_timeout, settings_.connection_timeout);
   keepalive_interval_ = std::min(connection_timeout_, peer_timeout) / kKeepalivesPerConnectionTimeout;
   send_limits_ = wire::get_common_limits(settings_.limits, parameters.limits);
-  peer_software_version_ = std::move(parameters.software_version);
 }
 
 // The backlog of a short outage cannot delay other packets for longer than the outage lasted.
@@ -120,6 +120,7 @@ void Peer::start_pong_timer(TimePoint now) {
 
 void Peer::handle_wakeup(TimePoint now) {
   if (!current_) return;
+  if (active_.id.value == 0) use_spare_connection(now);
   for (ChannelState& channel : current_->channels) {
     update_sender(channel.sender, now);
     update_receiver(channel.receiver);

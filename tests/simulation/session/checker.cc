@@ -112,15 +112,20 @@ void Checker::record_activation(LinkRecord& link, ConnectionId connection, Conne
                          session.id);
   ++statistics.activations;
   // The controller activates first.
-  const auto remote = activations_.extract(remote_connection);
-  if (remote.empty()) {
-    activations_[connection] = {&session, statistics.activations};
+  std::vector<Activation>& remote_activations = activations_[remote_connection];
+  if (remote_activations.empty()) {
+    // The follower ignores the first flight of a session that the handshake then continues or resets.
+    std::erase_if(activations_[connection],
+                  [](const Activation& earlier) { return !earlier.session->requested_reason; });
+    activations_[connection].push_back({&session, statistics.activations});
     return;
   }
-  SessionRecord& counterpart = *remote.mapped().session;
+  const Activation remote = remote_activations.front();
+  remote_activations.erase(remote_activations.begin());
+  SessionRecord& counterpart = *remote.session;
   session.connection_counterpart = &counterpart;
   counterpart.connection_counterpart = &session;
-  check_that(std::exchange(adopted_orders_[counterpart.id], remote.mapped().order) < remote.mapped().order,
+  check_that(std::exchange(adopted_orders_[counterpart.id], remote.order) < remote.order,
              "P3: session {} leaves its connection for one that the controller has replaced", session.id);
   check_that(session.peer_incarnation == counterpart.own_identity.incarnation &&
                  counterpart.peer_incarnation == session.own_identity.incarnation,

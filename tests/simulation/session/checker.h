@@ -134,7 +134,7 @@ class Checker {
   std::vector<std::shared_ptr<SessionRecord>> sessions_;
   std::multimap<std::string, Identity> identities_;
   std::map<std::string, Incarnation> retired_incarnations_;
-  std::map<ConnectionId, Activation> activations_;
+  std::map<ConnectionId, std::vector<Activation>> activations_;  // Those that the follower has yet to adopt.
   // For each session of a controller, the order of the latest activation that its follower has adopted.
   std::map<std::uint32_t, std::uint64_t> adopted_orders_;
 };

@@ -92,6 +92,20 @@ TEST_P(SessionReconnectTest, ResetsAndNewIncarnationsKeepTheConnection) {
   EXPECT_EQ(simulation->finish_run().notices[ResetReason::delivery_abandoned], 8U);
 }
 
+TEST_P(SessionReconnectTest, SessionThatBothSidesReopenCostsThreeRecords) {
+  connect_daemons();
+  const std::size_t first_count = get_network().get_record_count();
+  sender->application.close_session(*sender->list_links()[0]);
+  simulation->run_for(10ms);
+  for (const Process* process : {sender, receiver}) {
+    process->list_links()[0]->update_peer(
+        [&](Peer& peer) { std::ignore = peer.open_session(process->world.scheduler.get_time()); });
+  }
+  simulation->run_for(10ms);
+  EXPECT_EQ(get_status(*sender, *receiver).connection.state, ConnectionState::connected);
+  EXPECT_EQ(get_network().get_record_count() - first_count, 3U);
+}
+
 TEST_P(SessionReconnectTest, LargeMessageArrivesAlthoughEveryConnectionIsResetWithinASecond) {
   connect_daemons({.limit_bytes = 16 << 20,
                    .max_message_bytes = 1 << 20,

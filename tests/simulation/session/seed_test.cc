@@ -28,6 +28,9 @@ INSTANTIATE_TEST_SUITE_P(From, SessionSeedTest,
                          testing::Range<std::uint64_t>(1, 8 * kSeedsPerCase, kSeedsPerCase),
                          testing::PrintToStringParamName());
 
+// A follower dialed although it had a spare connection, after a Restart arrived on that connection.
+TEST(SessionRegressionTest, SeedKeepsEveryPromise) { EXPECT_NO_THROW(run_seed(168964)); }
+
 TEST(SessionDeterminismTest, SeedReproducesItsTrace) {
   const auto capture_trace = [](std::uint64_t seed) {
     testing::internal::CaptureStdout();
