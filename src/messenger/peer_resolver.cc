@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <condition_variable>
 #include <map>
-#include <mutex>
 
 #include "common/log.h"
+#include "common/mutex.h"
 #include "common/thread.h"
 
 namespace seqlink::detail {
@@ -16,7 +16,7 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
       : on_address_(std::move(on_address)), options_(std::move(options)) {}
 
   bool set_peer_address(const std::string& peer_name, const Address& address) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (const auto peer = peers_.find(peer_name); peer != peers_.end()) {
       if (peer->second.address == address) return true;
       --hosts_.at(peer->second.address.ip).peer_count;
@@ -33,7 +33,7 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
   }
 
   void handle_dial_failure(const std::string& peer_name) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto found = peers_.find(peer_name);
     if (found == peers_.end()) return;
     Peer& peer = found->second;
@@ -46,7 +46,7 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
   }
 
   void stop_resolving() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopped_ = true;
     peers_.clear();
     for (auto& [name, host] : hosts_) host.peer_count = 0;
@@ -81,23 +81,28 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
   }
 
   void follow_host(const std::string& host_name) {
-    std::unique_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     Host& host = hosts_.at(host_name);
     const auto is_unused = [&] { return host.peer_count == 0; };
     while (!is_unused()) {
-      lock.unlock();
+      mutex_.unlock();
       auto ips = options_.resolve(host_name);
-      lock.lock();
+      mutex_.lock();
       if (is_unused()) break;
       apply_lookup(host_name, host, std::move(ips));
       const TimePoint refresh_time = Clock::now() + options_.refresh_interval;
-      changed_.wait_for(lock, options_.retry_interval, is_unused);
-      changed_.wait_until(lock, refresh_time, [&] { return is_unused() || host.needs_retry; });
+      const TimePoint retry_time = Clock::now() + options_.retry_interval;
+      while (
+          !is_unused() &&
+          mutex_.wait_until(changed_, host.needs_retry ? retry_time : std::max(retry_time, refresh_time)) !=
+              std::cv_status::timeout) {
+      }
     }
     hosts_.erase(host_name);
   }
 
-  void apply_lookup(const std::string& host_name, Host& host, Result<std::vector<std::string>> ips) {
+  void apply_lookup(const std::string& host_name, Host& host, Result<std::vector<std::string>> ips)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     host.needs_retry = !ips;
     const std::string error = ips ? "" : ips.error().message;
     if (std::exchange(host.last_error, error) != error && !ips) {
@@ -122,11 +127,11 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
 
   const AddressHandler on_address_;
   const PeerResolverOptions options_;
-  std::mutex mutex_;  // Guards the members below. Held during on_address_, so its calls keep their order.
+  Mutex mutex_;  // Held during on_address_, so its calls keep their order.
   std::condition_variable changed_;
-  std::map<std::string, Host> hosts_;
-  std::map<std::string, Peer> peers_;
-  bool is_stopped_ = false;
+  std::map<std::string, Host> hosts_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, Peer> peers_ ABSL_GUARDED_BY(mutex_);
+  bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 PeerResolver::PeerResolver(AddressHandler on_address, PeerResolverOptions options)

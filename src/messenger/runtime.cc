@@ -48,7 +48,8 @@ Runtime::Runtime(MessengerConfig config, Handlers handlers)
   for (const auto& [name, address] : config_.peer_addresses) update_peer(name, {.address = address});
 }
 
-Result<void> Runtime::start_threads(Messenger& messenger) {
+// It initializes the guarded members before any other thread can use the runtime.
+Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_ANALYSIS {
   messenger_ = &messenger;
   auto authenticator = transport::Authenticator::create(config_.name, config_.credentials, config_.security,
                                                         config_.is_client);
@@ -125,7 +126,7 @@ bool Runtime::is_on_dispatch_thread() const {
 void Runtime::shutdown() {
   resolver_.stop_resolving();
   {
-    const std::lock_guard lock(table_mutex_);
+    const MutexLock lock(table_mutex_);
     if (!std::exchange(is_shutting_down_, true)) {
       for (const auto& [name, link] : links_) link->begin_shutdown();
     }
@@ -133,14 +134,14 @@ void Runtime::shutdown() {
   for (const auto& loop : loops_) loop->request_stop();
   if (is_on_dispatch_thread()) return;
 
-  const std::lock_guard shutdown_lock(shutdown_mutex_);
+  const MutexLock shutdown_lock(shutdown_mutex_);
   if (connector_) connector_->stop_thread();
   for (const auto& loop : loops_) loop->join_threads();
   handlers_ = {};
   release_free_payload_memory();
-  const std::lock_guard identity_lock(identity_mutex_);
+  const MutexLock identity_lock(identity_mutex_);
   incarnation_file_.unlock_directory();
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   for (const auto& [name, link] : std::exchange(links_, {})) link->add_metrics(removed_link_metrics_);
 }
 
@@ -178,7 +179,7 @@ Result<std::shared_ptr<PeerLink>> Runtime::create_link(std::string_view peer_nam
 }
 
 void Runtime::remove_link(const std::shared_ptr<PeerLink>& link) {
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   // handle_accepted holds the table's mutex while it adds a connection, so this check is final.
   if (!link->inspect_peer(std::mem_fn(&session::Peer::is_removable))) return;
   link->add_metrics(removed_link_metrics_);
@@ -187,7 +188,7 @@ void Runtime::remove_link(const std::shared_ptr<PeerLink>& link) {
 }
 
 std::vector<std::shared_ptr<PeerLink>> Runtime::get_links() const {
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   std::vector<std::shared_ptr<PeerLink>> links;
   links.reserve(links_.size());
   for (const auto& [name, link] : links_) links.push_back(link);
@@ -198,7 +199,7 @@ Result<Session> Runtime::open_session(std::string_view peer_name) {
   const auto make_open_error = [&](ErrorCode code, std::string_view cause) {
     return make_error(code, fmt::format("open_session \"{:.100}\": {}", peer_name, cause));
   };
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   if (is_shutting_down_) return make_open_error(ErrorCode::shutting_down, "the messenger has shut down");
   std::shared_ptr<PeerLink> link = find_link(peer_name);
   if (!link) {
@@ -220,7 +221,7 @@ Result<Session> Runtime::open_session(std::string_view peer_name) {
 }
 
 Incarnation Runtime::get_known_incarnation(std::string_view peer_name) const {
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   if (const auto link = find_link(peer_name))
     return link->inspect_peer(std::mem_fn(&session::Peer::get_known_incarnation));
   const auto entry = address_book_.find(peer_name);
@@ -233,7 +234,7 @@ void Runtime::update_peer(std::string_view peer_name, const PeerInfo& info) {
                 config_.name, peer_name, info.incarnation.value);
     return;
   }
-  const std::lock_guard lock(peer_update_mutex_);
+  const MutexLock lock(peer_update_mutex_);
   if (info.incarnation.value != 0 && info.incarnation < get_known_incarnation(peer_name)) return;
   PeerInfo resolved = info;
   if (info.address && resolver_.set_peer_address(std::string(peer_name), *info.address))
@@ -242,7 +243,7 @@ void Runtime::update_peer(std::string_view peer_name, const PeerInfo& info) {
 }
 
 void Runtime::update_resolved_peer(std::string_view peer_name, const PeerInfo& info) {
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   if (is_shutting_down_) return;
   if (const auto link = find_link(peer_name)) {
     apply_peer_info(*link, info);
@@ -258,7 +259,7 @@ void Runtime::update_resolved_peer(std::string_view peer_name, const PeerInfo& i
 
 Result<Address> Runtime::rebind(std::uint16_t port) {
   if (config_.is_client) return make_error(ErrorCode::invalid_argument, "rebind: a client does not listen");
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   auto address = connector_->replace_listener({config_.listen_address.ip, port});
   SEQLINK_RETURN_IF_ERROR(address);
   listen_address_ = *address;
@@ -267,21 +268,24 @@ Result<Address> Runtime::rebind(std::uint16_t port) {
 }
 
 Address Runtime::get_listen_address() const {
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   return listen_address_;
 }
 
 void Runtime::handle_dialed(transport::EstablishedConnection established) {
-  std::unique_lock lock(table_mutex_);
-  const auto link = find_link(established.certificate_name);
-  const std::uint16_t listen_port = listen_address_.port;
-  lock.unlock();
+  std::shared_ptr<PeerLink> link;
+  std::uint16_t listen_port = 0;
+  {
+    const MutexLock lock(table_mutex_);
+    link = find_link(established.certificate_name);
+    listen_port = listen_address_.port;
+  }
   if (link) link->add_dialed_connection(std::move(established), listen_port);
 }
 
 void Runtime::handle_dial_failure(const std::string& peer_name, const Error& error) {
   resolver_.handle_dial_failure(peer_name);
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   if (const auto link = find_link(peer_name)) {
     link->update_peer([&](session::Peer& peer) { peer.handle_dial_failure(error); });
   }
@@ -298,7 +302,7 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
     return make_error(ErrorCode::protocol_error,
                       fmt::format("it may not use the name \"{:.100}\"", identify->name));
   }
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   if (is_shutting_down_ || is_superseded_ || !may_connect_to(identify->name)) return {};
   std::shared_ptr<PeerLink> link = find_link(identify->name);
   if (!link) {
@@ -323,7 +327,7 @@ void Runtime::report_protocol_error(std::string_view peer_name, const Error& err
 }
 
 MessengerMetrics Runtime::get_metrics() const {
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   MessengerMetrics metrics = removed_link_metrics_;
   for (const auto& loop : loops_)
     visit_links(*loop->get_links(), [&](const PeerLink& link) { link.add_metrics(metrics); });

@@ -7,7 +7,6 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "common/fork.h"
@@ -61,11 +60,15 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] EventLoop& get_first_loop() { return *loops_.front(); }
 
  private:
-  // These need table_mutex_.
-  [[nodiscard]] std::shared_ptr<PeerLink> find_link(std::string_view peer_name) const;
-  [[nodiscard]] Result<std::shared_ptr<PeerLink>> create_link(std::string_view peer_name);
-  [[nodiscard]] bool may_connect_to(std::string_view peer_name) const;
-  [[nodiscard]] bool may_connect_to_any_peer() const { return may_connect_to({}); }
+  [[nodiscard]] std::shared_ptr<PeerLink> find_link(std::string_view peer_name) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
+  [[nodiscard]] Result<std::shared_ptr<PeerLink>> create_link(std::string_view peer_name)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
+  [[nodiscard]] bool may_connect_to(std::string_view peer_name) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
+  [[nodiscard]] bool may_connect_to_any_peer() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_) {
+    return may_connect_to({});
+  }
 
   [[nodiscard]] PeerGroupState& get_group(std::string_view peer_name) const;
   [[nodiscard]] bool may_supersede(std::string_view reporter_name) const;
@@ -78,9 +81,10 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void handle_dialed(transport::EstablishedConnection established);
   void handle_dial_failure(const std::string& peer_name, const Error& error);
   [[nodiscard]] Result<void> handle_accepted(transport::EstablishedConnection established);
-  // These two need identity_mutex_.
-  [[nodiscard]] Result<Incarnation> take_incarnation(Incarnation floor);
-  void apply_identity(std::optional<session::Identity> identity, ResetReason reason);
+  [[nodiscard]] Result<Incarnation> take_incarnation(Incarnation floor)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(identity_mutex_);
+  void apply_identity(std::optional<session::Identity> identity, ResetReason reason)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(identity_mutex_);
 
   const MessengerConfig config_;
   const ForkDetector fork_detector_;
@@ -93,20 +97,21 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::atomic<std::uint64_t> protocol_error_count_ = 0;
   ChannelStallDetector channel_stall_detector_;
 
-  std::mutex peer_update_mutex_;  // Serializes update_peer. Before the mutex of resolver_.
-  std::mutex shutdown_mutex_;     // Held while the threads are joined.
-  std::mutex identity_mutex_;     // Orders changes of identity, with their disk writes. Before table_mutex_.
-  IncarnationFile incarnation_file_;
+  Mutex peer_update_mutex_;  // Serializes update_peer. Before the mutex of resolver_.
+  Mutex shutdown_mutex_;     // Held while the threads are joined.
+  Mutex identity_mutex_;     // Orders changes of identity, with their disk writes. Before table_mutex_.
+  IncarnationFile incarnation_file_ ABSL_GUARDED_BY(identity_mutex_);
 
-  mutable std::mutex table_mutex_;  // Guards the members below. Before a PeerLink's mutex.
-  session::Identity identity_;
-  bool is_superseded_ = false;
-  bool is_shutting_down_ = false;
-  Address listen_address_;
-  std::map<std::string, std::shared_ptr<PeerLink>, std::less<>> links_;
-  std::map<std::string, PeerInfo, std::less<>> address_book_;  // Names without a link.
-  std::uint64_t refused_peer_count_ = 0;
-  MessengerMetrics removed_link_metrics_;
+  mutable Mutex table_mutex_;  // Before a PeerLink's mutex.
+  session::Identity identity_ ABSL_GUARDED_BY(table_mutex_);
+  bool is_superseded_ ABSL_GUARDED_BY(table_mutex_) = false;
+  bool is_shutting_down_ ABSL_GUARDED_BY(table_mutex_) = false;
+  Address listen_address_ ABSL_GUARDED_BY(table_mutex_);
+  std::map<std::string, std::shared_ptr<PeerLink>, std::less<>> links_ ABSL_GUARDED_BY(table_mutex_);
+  std::map<std::string, PeerInfo, std::less<>> address_book_
+      ABSL_GUARDED_BY(table_mutex_);  // Names without a link.
+  std::uint64_t refused_peer_count_ ABSL_GUARDED_BY(table_mutex_) = 0;
+  MessengerMetrics removed_link_metrics_ ABSL_GUARDED_BY(table_mutex_);
 
   // Its mutex is taken before table_mutex_. Last, so that it stops before the table is destroyed.
   PeerResolver resolver_{[this](const std::string& peer_name, const Address& address) {

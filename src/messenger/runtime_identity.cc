@@ -6,7 +6,7 @@
 namespace seqlink::detail {
 
 Incarnation Runtime::get_incarnation() const {
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   return identity_.incarnation;
 }
 
@@ -20,24 +20,24 @@ void Runtime::handle_session_opened() {
 }
 
 void Runtime::mark_joined() {
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   if (has_joined_.exchange(true)) return;
   connector_->set_joined(true);
   for (const auto& [name, link] : links_) link->set_may_connect(true);
 }
 
 Result<Incarnation> Runtime::advance_incarnation(Incarnation floor) {
-  const std::lock_guard identity_lock(identity_mutex_);
+  const MutexLock identity_lock(identity_mutex_);
   return take_incarnation(floor);
 }
 
 void Runtime::end_incarnation() {
-  const std::lock_guard identity_lock(identity_mutex_);
+  const MutexLock identity_lock(identity_mutex_);
   apply_identity(std::nullopt, ResetReason::incarnation_changed);
 }
 
 Result<Incarnation> Runtime::take_incarnation(Incarnation floor) {
-  if (const std::lock_guard lock(table_mutex_); is_shutting_down_) {
+  if (const MutexLock lock(table_mutex_); is_shutting_down_) {
     return make_error(ErrorCode::shutting_down, "the messenger has shut down");
   }
   auto incarnation = incarnation_file_.take_incarnation(floor);
@@ -50,7 +50,7 @@ Result<Incarnation> Runtime::take_incarnation(Incarnation floor) {
 }
 
 void Runtime::apply_identity(std::optional<session::Identity> identity, ResetReason reason) {
-  const std::lock_guard lock(table_mutex_);
+  const MutexLock lock(table_mutex_);
   // Every link stops before any restarts, so that the process never acts as two incarnations at once.
   for (const auto& [name, link] : links_) link->change_identity(std::nullopt, reason);
   is_superseded_ = !identity;
@@ -82,8 +82,8 @@ void Runtime::handle_superseded(std::string_view reporter_name, Incarnation own,
                 is_in_range ? "that peer may not supersede this process" : "it exceeds the maximum");
     return;
   }
-  const std::lock_guard identity_lock(identity_mutex_);
-  if (const std::lock_guard lock(table_mutex_);
+  const MutexLock identity_lock(identity_mutex_);
+  if (const MutexLock lock(table_mutex_);
       is_shutting_down_ || is_superseded_ || own != identity_.incarnation) {
     return;
   }
