@@ -11,7 +11,10 @@ using consensus::MonitorId;
 using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kMaxTickGap = std::chrono::milliseconds(20);
-constexpr std::size_t kSampleCount = 5;
+constexpr std::size_t kSampleCount = 8;
+// A link that loses packets delays only some of the probes.
+constexpr std::size_t kRoundTripOutlierCount = 1;
+constexpr std::size_t kLogWriteOutlierCount = 2;
 
 }  // namespace
 
@@ -20,10 +23,10 @@ void LatencyTracker::Samples::add_sample(Duration sample) {
   samples_.push_back(sample);
 }
 
-Duration LatencyTracker::Samples::get_median() const {
+Duration LatencyTracker::Samples::get_maximum(std::size_t outlier_count) const {
   std::vector<Duration> sorted(samples_.begin(), samples_.end());
-  std::ranges::sort(sorted);
-  return sorted.empty() ? Duration::zero() : sorted[(sorted.size() - 1) / 2];
+  std::ranges::sort(sorted, std::greater());
+  return sorted.size() > outlier_count ? sorted[outlier_count] : Duration::zero();
 }
 
 void LatencyTracker::advance_clock(TimePoint now) {
@@ -60,8 +63,8 @@ Duration LatencyTracker::compute_majority_round_trip(MonitorId own_id,
   for (const auto& [id, member] : membership.members) {
     if (id == own_id || !member.is_voter) continue;
     const Peer& peer = peers_[id];
-    round_trips.push_back(
-        std::max(peer.round_trips.get_median(), clock_ - peer.echo_clock - 2 * kProbeInterval));
+    round_trips.push_back(std::max(peer.round_trips.get_maximum(kRoundTripOutlierCount),
+                                   clock_ - peer.echo_clock - 2 * kProbeInterval));
   }
   std::ranges::sort(round_trips);
   return round_trips.at(membership.get_majority() - 1);
@@ -75,7 +78,7 @@ std::optional<MonitorId> LatencyTracker::finish_interval(
     MonitorId own_id, const consensus::Membership& membership,
     const std::vector<consensus::FollowerStatus>& followers, std::uint64_t total_bytes) {
   const bool is_busy = total_bytes - std::exchange(total_bytes_, total_bytes) > kBusyLinkBytes;
-  const Duration disk_latency = std::max(log_writes_.get_median(), get_stall_age());
+  const Duration disk_latency = std::max(log_writes_.get_maximum(kLogWriteOutlierCount), get_stall_age());
   // A pause of length p delays the share p / kProbeInterval of the inputs, by p / 2 on average.
   const Seconds mean_wait(std::exchange(squared_pause_seconds_, 0) / 2 / Seconds(kProbeInterval).count());
   estimate_ = disk_latency + std::chrono::round<Duration>(std::min<Seconds>(mean_wait, kProbeInterval)) +

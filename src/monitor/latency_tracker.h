@@ -55,7 +55,8 @@ class LatencyTracker {
   class Samples {
    public:
     void add_sample(Duration sample);
-    [[nodiscard]] Duration get_median() const;  // 0 without a sample.
+    // The highest recent sample apart from the `outlier_count` highest ones, or 0.
+    [[nodiscard]] Duration get_maximum(std::size_t outlier_count) const;
 
    private:
     std::deque<Duration> samples_;
