@@ -19,14 +19,12 @@ std::size_t round_up_to_page(std::size_t size) {
 std::byte* ExtentPool::allocate_extent(std::size_t size) {
   if (size > PTRDIFF_MAX) throw std::bad_alloc();
   size = round_up_to_page(size);
-  std::size_t excess_bytes = 0;
   {
     const MutexLock lock(mutex_);
     const auto best_fit = addresses_by_size_.lower_bound({size, nullptr});
     if (best_fit != addresses_by_size_.end()) return remove_free_bytes(best_fit->second, size).data();
-    excess_bytes = free_bytes_ - std::min(free_bytes_, kMaxUnusableBytes);
   }
-  unmap_free_bytes(std::min(size, excess_bytes));
+  unmap_free_bytes(size, kMaxUnusableBytes);
   void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) throw std::bad_alloc();
   return static_cast<std::byte*>(address);
@@ -49,12 +47,13 @@ void ExtentPool::free_extent(std::byte* address, std::size_t size) {
   min_free_bytes_ = min_free_bytes;
 }
 
-void ExtentPool::unmap_free_bytes(std::size_t max_bytes) {
+void ExtentPool::unmap_free_bytes(std::size_t max_bytes, std::size_t retained_bytes) {
   std::vector<Extent> extents;
   {
     const MutexLock lock(mutex_);
+    const std::size_t excess_bytes = free_bytes_ - std::min(free_bytes_, retained_bytes);
     // The smallest extents are the least likely to be reused.
-    for (std::size_t size = round_up_to_page(std::min(max_bytes, free_bytes_)); size > 0;
+    for (std::size_t size = round_up_to_page(std::min(max_bytes, excess_bytes)); size > 0;
          size -= extents.back().size()) {
       const auto [extent_size, address] = *addresses_by_size_.begin();
       extents.push_back(remove_free_bytes(address, std::min(extent_size, size)));

@@ -29,8 +29,8 @@ class ExtentPool {
   [[nodiscard]] std::byte* allocate_extent(std::size_t size);
   void free_extent(std::byte* address, std::size_t size);
 
-  // Unmaps up to max_bytes, rounded up to a page.
-  void unmap_free_bytes(std::size_t max_bytes);
+  // Unmaps up to max_bytes, rounded up to a page, of the free bytes above retained_bytes.
+  void unmap_free_bytes(std::size_t max_bytes, std::size_t retained_bytes = 0);
   // The minimum of the free bytes since the previous call. No allocation has needed that many.
   [[nodiscard]] std::size_t take_min_free_bytes();
 

@@ -22,6 +22,7 @@ Payload Payload::adopt_string(std::string text) {
     ~StringOwner() { discard_heap_block(text.data(), text.capacity()); }
     std::string text;
   };
+  adopt_heap_block(text.size());
   const auto owner = std::make_shared<StringOwner>(std::move(text));
   return {{owner, reinterpret_cast<const std::byte*>(owner->text.data())}, owner->text.size()};
 }

@@ -66,6 +66,11 @@ std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size, std::size
   return {static_cast<std::byte*>(::operator new(size, alignment)), free_block};
 }
 
+void adopt_heap_block(std::size_t size) {
+  if (size >= kMinExtentBytes)
+    get_process_memory().pool.unmap_free_bytes(size, ExtentPool::kMaxUnusableBytes);
+}
+
 // A free block of n bytes makes malloc retain up to 2n bytes at the top of each thread's arena, which
 // malloc_trim does not release.
 void discard_heap_block(void* block, std::size_t size) {

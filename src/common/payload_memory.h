@@ -13,6 +13,9 @@ namespace seqlink {
 [[nodiscard]] std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size,
                                                                    std::size_t alignment_bytes);
 
+// A heap block of `size` bytes becomes a payload. Unmaps as many free extent bytes as an allocation would.
+void adopt_heap_block(std::size_t size);
+
 // Precedes the freeing of a heap block that held queued data. The block's contents become undefined.
 void discard_heap_block(void* block, std::size_t size);
 

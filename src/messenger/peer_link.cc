@@ -256,7 +256,10 @@ std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
     queue_events();
     return std::nullopt;
   }
-  return peer_.take_event();
+  session::Event event = peer_.take_event();
+  // A refusal wakes no waiter, so one may not have seen this event yet.
+  if (event.kind == session::Event::Kind::writable) waiter_condition_.notify_all();
+  return event;
 }
 
 Transmitter::Outcome PeerLink::transmit_queued(bool is_io_thread) {

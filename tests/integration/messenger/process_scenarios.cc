@@ -20,6 +20,7 @@ constexpr std::size_t kMiB = std::size_t{1} << 20;
 constexpr std::size_t kLimitBytes = 256 * kMiB;
 
 std::filesystem::path directory;
+std::size_t max_message_bytes = 16 * kMiB;
 
 // Reads a field of /proc/self/status, such as "VmRSS:".
 std::size_t read_memory_bytes(std::string_view field_name) {
@@ -44,7 +45,8 @@ MessengerConfig make_config(const CertificateAuthority& authority, const std::st
           .data_directory = directory / name,
           .listen_address = {"127.0.0.1", 0},
           .send_queue_limit_bytes = kLimitBytes,
-          .inbox_limit_bytes = kLimitBytes};
+          .inbox_limit_bytes = kLimitBytes,
+          .max_message_bytes = max_message_bytes};
 }
 
 struct ConnectedPair {
@@ -134,6 +136,7 @@ void receive_at_memory_limit() {
 // 8 threads fill the queues three times. Some other allocations outlive the payloads, as an application's do.
 void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payload_bytes,
                            std::size_t slow_peer_count) {
+  max_message_bytes = max_payload_bytes;  // Otherwise, most of the limit is reserved for larger messages.
   const ConnectedPair pair;
   // A connected peer may use more of the limit than an unreachable one. Its inbox is as small as possible.
   std::vector<std::unique_ptr<Messenger>> slow_peers;
@@ -179,8 +182,7 @@ void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payloa
     pair.session.flush(kTestTimeout).value();
   }
   const std::size_t peak_bytes = read_memory_bytes("VmHWM:") - idle_bytes;
-  // Small messages leave most of the channels' reserves unused.
-  SEQLINK_ASSERT(peak_bytes > kLimitBytes / 4, "peak_bytes {}", peak_bytes);
+  SEQLINK_ASSERT(peak_bytes > kLimitBytes / 2, "peak_bytes {}", peak_bytes);
   SEQLINK_ASSERT(peak_bytes <= 2 * kLimitBytes + 64 * kMiB, "peak_bytes {}", peak_bytes);
   SEQLINK_ASSERT(wait_until([&] { return read_memory_bytes("VmRSS:") <= idle_bytes + 32 * kMiB; }),
                  "resident bytes {}, idle_bytes {}", read_memory_bytes("VmRSS:"), idle_bytes);
