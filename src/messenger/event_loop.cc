@@ -48,9 +48,9 @@ bool EventLoop::can_defer_transmit(const EventLoop& link_loop) const {
   return &link_loop.handlers_ == &handlers_ && !is_standby_active();
 }
 
-Result<void> EventLoop::start_threads() {
+// No thread uses the timers yet. Locking io_mutex_ would invert its order with the caller's table mutex.
+Result<void> EventLoop::start_threads() ABSL_NO_THREAD_SAFETY_ANALYSIS {
   if (!dispatch_thread_.joinable()) {
-    const MutexLock io_lock(io_mutex_);
     last_poll_at_ = Clock::now();
     next_tick_at_ = last_poll_at_ + tick_interval_;
     auto thread = create_library_thread("seqlink-loop", [this] { run_dispatch_loop(); });
