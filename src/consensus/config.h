@@ -26,8 +26,7 @@ struct Config {
   // An idle monitor rewrites its log metadata this often, so that a hung disk is noticed without client
   // writes.
   Duration disk_probe_interval = std::chrono::seconds(2);
-  // How long a recovering monitor waits for one part of a log copy before it probes again. Doubles
-  // after each expiry, so that a slow link completes a part.
+  // A recovering monitor probes again after this long without a sign that the requested entries are arriving.
   Duration copy_timeout = std::chrono::seconds(5);
 
   // A message or a batch holds at least one entry, so each limit can be exceeded by one entry.

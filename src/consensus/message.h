@@ -39,7 +39,7 @@ struct MemberLists {
 
 struct PeerMessage {
   MessageType type = MessageType::probe;
-  bool is_accepted = false;
+  bool is_accepted = false;  // In a confirm_reply: the sender's disk is not stalled.
   bool is_initialized = false;
   bool is_recovering = false;
   bool is_disk_current = false;     // The sender has recovered, or its write marker matched.

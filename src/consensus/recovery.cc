@@ -11,7 +11,6 @@ namespace {
 // A missing monitor may have led a few later terms. A forced recovery skips them, so that two different
 // entries never share a position.
 constexpr std::uint64_t kForcedTermIncrement = 1000;
-constexpr int kMaxCopyTimeoutFactor = 64;
 
 Reply describe_monitor(const State& state) {
   const LogMetadata& metadata = state.get_metadata();
@@ -36,6 +35,7 @@ void answer_probe(State& state, MonitorId sender, const PeerMessage& request) {
                                    .is_initialized = reply.is_initialized,
                                    .is_disk_current = reply.is_disk_current,
                                    .echoed_run_id = request.run_id,
+                                   .round = request.round,
                                    .position = reply.position,
                                    .lists = reply.lists});
 }
@@ -56,7 +56,7 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
 
 Recovery::Recovery(State& state, Duration delay)
     : state_(state),
-      copy_timeout_(state.config.copy_timeout),
+
       broadcast_time_(state.now + delay),
       confirmation_(state) {}
 
@@ -89,6 +89,7 @@ std::vector<MonitorId> Recovery::list_peers() const {
 }
 
 void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
+  if (copy_ && sender == copy_->provider && copy_->request == reply.round) copy_->is_request_lost = true;
   if (!is_probing()) return;
   const auto recorded = reply.registrations.find(state_.config.id);
   const Reply previous =
@@ -109,6 +110,10 @@ void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
 }
 
 void Recovery::handle_confirm_reply(MonitorId sender, const PeerMessage& answer) {
+  // This answer has overtaken those to the probes, so the link is still carrying the requested entries.
+  if (copy_ && sender == copy_->provider && answer.is_accepted && !copy_->is_request_lost) {
+    copy_->deadline = state_.now + state_.config.copy_timeout;
+  }
   if (const Round* round = confirmation_.record_answer(sender, answer)) evaluate_round(*round);
 }
 
@@ -188,23 +193,27 @@ void Recovery::install_copy(Term term) {
 
 void Recovery::advance_copy() {
   if (copy_->request) {
-    if (state_.now < copy_->deadline) return;
-    copy_timeout_ = std::min(2 * copy_timeout_, kMaxCopyTimeoutFactor * state_.config.copy_timeout);
-    return restart_probing();
+    if (state_.now >= copy_->deadline) restart_probing();
+    return;
   }
   if (state_.log.get_bytes_after(state_.log.get_durable_index()) >= state_.config.max_inflight_bytes) return;
   if (get_copy_end() >= copy_->target) return restart_probing();
   copy_->request = state_.allocate_round();
-  copy_->deadline = state_.now + copy_timeout_;
+  copy_->is_request_lost = false;
+  copy_->deadline = state_.now + state_.config.copy_timeout;
   state_.send_now(copy_->provider,
                   {.type = MessageType::copy, .round = *copy_->request, .position = get_copy_end()});
 }
 
 void Recovery::broadcast_request() {
   broadcast_time_ = state_.now + state_.config.heartbeat_interval;
-  // Either message asks the peers to retain their logs after the commit index.
+  // A probe also asks the peers to retain their logs after the commit index.
   for (const MonitorId peer : list_peers()) {
-    if (copy_) {
+    if (copy_ && copy_->request && peer == copy_->provider) {
+      state_.send_now(
+          peer, {.type = MessageType::probe, .round = *copy_->request, .index = state_.get_commit_index()});
+      state_.send_now(peer, {.type = MessageType::confirm});
+    } else if (copy_) {
       state_.send_now(peer, {.type = MessageType::retain_log, .index = state_.get_commit_index()});
     } else {
       // The generation is durable first, so that the next start on this disk claims a higher one.

@@ -49,6 +49,7 @@ class Recovery {
     Term term;  // The highest in the counted replies.
     std::vector<Entry> staged_entries;
     std::optional<std::uint64_t> request;  // The round number of the unanswered request.
+    bool is_request_lost = false;          // The provider has answered a probe that followed the request.
     TimePoint deadline;
   };
 
@@ -66,7 +67,6 @@ class Recovery {
 
   State& state_;
   std::vector<MonitorId> forced_monitors_;
-  Duration copy_timeout_;
   TimePoint broadcast_time_;
   Replies replies_;
   std::map<MonitorId, TimePoint> reply_times_;

@@ -292,6 +292,7 @@ class RaftReplica final : public Replica {
   void answer_confirm(MonitorId sender, const PeerMessage& request) {
     // The term need not be durable: it can only exclude this answer from a read.
     state_.send_now(sender, {.type = MessageType::confirm_reply,
+                             .is_accepted = state_.get_write_age() < state_.config.disk_stall_timeout,
                              .is_recovering = get_role() == Role::recovering,
                              .term = state_.get_term(),
                              .echoed_run_id = request.run_id,

@@ -223,6 +223,21 @@ TEST_F(RecoveryTest, Rule5ProbesAgainIfTheProviderIsSilent) {
   EXPECT_FALSE(list_sent(1, MessageType::probe).empty());
 }
 
+TEST_F(RecoveryTest, Rule5WaitsForASlowCopyButNotForALostOne) {
+  start_copy(make_position(3, 4));
+  const auto answer_rounds_for = [this](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
+      advance_time(1s);
+      grant_request({2}, MessageType::confirm_reply);
+    }
+  };
+  answer_rounds_for(10 * config.copy_timeout);
+  EXPECT_EQ(get_status().copy_provider, 2);
+  answer_request({2}, probe_replies.at(2));
+  answer_rounds_for(config.copy_timeout);
+  EXPECT_EQ(get_status().copy_provider, std::nullopt);
+}
+
 TEST_F(RecoveryTest, Rule5RequestsTheStoreIfTheProvidersLogIsTrimmed) {
   start_copy(make_position(3, 40));
   answer_request({2}, {.type = MessageType::copy_reply,
