@@ -111,7 +111,14 @@ void bind_results(py::module_& module) {
       .def_readonly("host", &DaemonInfo::host)
       .def_property_readonly("address", [](const DaemonInfo& self) { return to_string(self.address); })
       .def_property_readonly("incarnation", [](const DaemonInfo& self) { return self.incarnation.value; })
-      .def_property_readonly("state", &get_display_state);
+      .def_property_readonly("state", &get_display_state)
+      .def_property_readonly("cause", &get_display_cause)
+      .def_readonly("is_held", &DaemonInfo::is_held)
+      .def_readonly("version", &DaemonInfo::version)
+      .def_readonly("labels", &DaemonInfo::labels)
+      .def_property_readonly("client_address", [](const DaemonInfo& self) {
+        return self.client_address ? std::optional(to_string(*self.client_address)) : std::nullopt;
+      });
 }
 
 void bind_key_value_calls(py::class_<ClosableClient>& python_class) {

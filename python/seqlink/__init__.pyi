@@ -270,6 +270,11 @@ class DaemonInfo:
     address: str
     incarnation: int
     state: Literal["up", "stalled", "down", "retired"]
+    cause: str
+    is_held: bool
+    version: str
+    labels: dict[str, str]
+    client_address: str | None
 
 class MonitorClient:
     """Finds the leader and retries across failovers. A retried write is applied once."""

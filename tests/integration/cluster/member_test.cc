@@ -1,6 +1,8 @@
 // The cluster library against real monitor processes. Members run in this process, or as load daemons where a
 // test kills or pauses them.
 #include <gmock/gmock.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -153,6 +155,24 @@ TEST_F(ClusterMemberTest, UnconfirmedDeliveryShowsAsStalled) {
   wait_until("the stall", [&] { return get_display_cause(get_daemon(1)) == "delivery"; });
   confirmation.get_future().get().confirm();
   wait_until_state(1, "up");
+}
+
+TEST_F(ClusterMemberTest, ForkedChildCannotUseOrShutDownTheMember) {
+  start_cluster({.monitor_count = 1, .daemon_count = 1});
+  std::unique_ptr<ClusterMember>& member = start_member(load_config(0)).member;
+  unwrap_result(member->wait_until_joined(kTimeout));
+  const pid_t child_pid = ::fork();
+  if (child_pid == 0) {
+    const Result<Address> address = member->rebind();
+    member.reset();
+    ::_exit(!address && address.error().code == ErrorCode::used_after_fork ? 0 : 1);
+  }
+  int wait_status = -1;
+  ASSERT_EQ(::waitpid(child_pid, &wait_status, 0), child_pid);
+  EXPECT_EQ(wait_status, 0);
+  const Address address = unwrap_result(member->rebind());
+  wait_until("the parent's new address", [&] { return get_daemon(0).address == address; });
+  EXPECT_EQ(get_daemon(0).cause, StateCause::boot);
 }
 
 TEST_F(ClusterMemberTest, DoesNotJoinAClusterWithAnotherId) {
