@@ -263,6 +263,10 @@ class MonitorStatus:
     leader_name: str
     term: int
     applied_index: int
+    version: str
+    member_names: list[str]
+    member_list_mismatch: str
+    is_rollback_reported: bool
 
 class DaemonInfo:
     name: str
