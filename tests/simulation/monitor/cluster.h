@@ -24,6 +24,7 @@ struct ClusterSettings {
   int disk_stall_per_mille = 0;  // A stalled task takes up to 50 times longer.
   std::size_t sync_chunk_bytes = 256;
   std::uint64_t sync_window_chunks = 4;
+  bool extends_log_limit = false;  // See SyncConfig.
 };
 
 class Cluster {

@@ -86,7 +86,8 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
                                    .sync = {.chunk_bytes = settings.sync_chunk_bytes,
                                             .window_chunks = settings.sync_window_chunks,
                                             .progress_timeout = settings.consensus.copy_timeout,
-                                            .idle_timeout = 4 * settings.consensus.copy_timeout}};
+                                            .idle_timeout = 4 * settings.consensus.copy_timeout,
+                                            .extends_log_limit = settings.extends_log_limit}};
   incarnation_ = incarnation_.get_next();
   auto node = monitor::Node::create(config, disk_, *this);
   if (!node) return write_log(LogLevel::error, node.error().message);

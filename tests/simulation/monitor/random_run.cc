@@ -20,7 +20,8 @@ ClusterSettings draw_settings(Scheduler& random) {
                            .max_disk_latency = random.draw_choice({1ms, 3ms, 15ms}),
                            .disk_stall_per_mille = random.draw_choice({0, 0, 10, 50}),
                            .sync_chunk_bytes = random.draw_choice<std::size_t>({48, 200, 4096}),
-                           .sync_window_chunks = random.draw_choice<std::uint64_t>({2, 8})};
+                           .sync_window_chunks = random.draw_choice<std::uint64_t>({2, 8}),
+                           .extends_log_limit = true};
   consensus::Config& config = settings.consensus;
   settings.monitor_count =
       random.draw_chance(10) ? 1 : random.draw_choice<MonitorId>({3, 3, 4, 5, 5, 5, 5, 5});
