@@ -14,7 +14,7 @@ These were compared by reasoning; the simulator's mutations (`session-simulator.
 | --- | --- | --- |
 | When to ack | A delayed-ack timer: a timer operation for each message, and a packet for each idle session | With the next record or keepalive. Its own packet only on request, or when a quarter of the window is free. The cost: a confirmation that nobody asked for can take 2 s |
 | Who owns credit | The session: a cut connection loses grants in flight, so both sides would need to agree on them again | The connection. `RESUME` starts from a fresh grant |
-| Dividing the limit | Equal shares: 1.3 MiB for each of 200 peers allows no large message. One pool: stuck peers take all of it | A reserve, a pool under a dynamic threshold, and an overflow area for one maximum-size message |
+| Dividing the limit | Equal shares: 1.3 MiB for each of 200 peers allows no large message. One pool: stuck peers take all of it | A reserve, a pool under a dynamic threshold, and an overflow area for one maximum-size message, later replaced by [a reserve for each channel](channel-classes.md) |
 
 ## Wrong guess
 

@@ -1,5 +1,7 @@
 # Deadlocks of handlers that must send
 
+This describes `fb4590c`, the last release with the detector. [Channel classes](channel-classes.md) replace it.
+
 ## Problem
 
 A message occupies its sender's queue until the receiving handler finishes, and that handler may need queue space for a

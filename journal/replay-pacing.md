@@ -70,11 +70,25 @@ the daemons' CPU from 15 cores to 5. With priority for the daemons, that recover
 On unlimited links, pacing costs nothing measurable: recovery from the partition took 1.6, 2.2 and 2.7 s, against 1.6, 2.5
 and 2.8 s without it (alternating runs). With half of the machines on the released version, replays to them took 6.5 s.
 
+## A backlog in both directions
+
+A turn is now called a batch. In 0.1.0 its round trip did not show which direction was full, and the drain took 41 s against 32 s.
+The simulator's test requires 90% of the backlog to be gone after 35 s, and two cases had been given 45 s. A minimum of 8 or 12 turns while
+all are late left 0.2 to 2.3 and 1.1 to 2.7 MB of 13 MB.
+
+In wire version 2 a `PONG` carries the peer's clock. The lowest difference to the local clock on a connection is the baseline, and the
+excess is the time that the `PONG` spent in a queue. Backlog left after 35 s in the simulator, over 8 seeds:
+
+| Change | Left |
+| --- | --- |
+| 0.1.0 | 4-34% |
+| That delay causes no backoff | 11-43%. The many senders now filled their direction, and the single sender's window starved |
+| Also, it extends the deadlines of later batches | 1-21%. The delay swings between 100 and 500 ms within a second |
+| Instead, a late `PONG` for a timely batch undoes the shrink and the end of slow start (chosen) | 0-6% |
+
+All 12 cases are at 35 s again. The namespace and fleet runs were not repeated for this change.
+
 ## Open
 
 - A queue of only 10 to 20 packets still loses some. At 63% steady load and 600 kB of queue, one connection in a 35 s replay
   timed out, which the checker counts as 2 `stalled`. With both directions limited and 1.2 MB, 78 were lost and made again in the first 8 s.
-- With deep queues in both directions, a turn's round trip does not show which direction is full. The drain then took 41 s against 32 s.
-- The simulator's test first required 90% of the backlog to be gone after 35 s. That was raised to 45 s when the cases with a
-  backlog in both directions failed. The other 10 cases are back at 35 s. Those 2 still miss it, with 11% and 19% left, and keep 45 s.
-  In 8 seeds, 0.5 to 4.4 MB of 13 MB remain at 35 s; a minimum of 8 or 12 turns while all are late left 0.2 to 2.3 and 1.1 to 2.7 MB.
