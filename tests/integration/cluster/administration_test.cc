@@ -1,6 +1,7 @@
 // The commands for daemons, settings and maintenance, against real monitors and load daemons.
 #include "support/cluster/command_test.h"
 
+#include "cli/deploy/local_processes.h"
 #include "seqlink/version.h"
 
 namespace seqlink::test {
@@ -71,6 +72,27 @@ TEST_F(DaemonCommandTest, HeldDaemonBootsDownAndIsUpAfterItsRelease) {
   EXPECT_EQ(get_daemon("daemon.0").at("cause"), "hold");
   run_json({"daemon", "release", "daemon.0"});
   wait_until_state("daemon.0", "up");
+}
+
+TEST_F(DaemonCommandTest, DaemonLearnsAReplacedMonitorAndKeepsItAcrossARestart) {
+  start_cluster({.monitor_count = 1, .daemon_count = 1});
+  start_load_daemons();
+  // The daemon's file keeps the old list.
+  const std::filesystem::path saved_path = get_temporary_directory() / "daemon.toml";
+  std::filesystem::rename(get_layout().get_config_path("daemon.0"), saved_path);
+  const std::string address = to_string(unwrap_result(deploy::find_free_loopback_addresses(1)).at(0));
+  run_json({"cluster", "issue", "monitor.1", "--address", address});
+  start_process("monitor.1");
+  run_json({"monitor", "add", "monitor.1", address, "--wait", "60", "--timeout", "60"});
+  run_json({"monitor", "remove", "monitor.0", "--timeout", "60"});
+  wipe_disk("monitor.0");
+  run_json({"daemon", "down", "daemon.0", "--timeout", "60"});
+  wait_until_state("daemon.0", "up");
+
+  stop_process("daemon.0");
+  std::filesystem::rename(saved_path, get_layout().get_config_path("daemon.0"));
+  start_process("daemon.0");
+  wait_until("the boot", [&] { return get_daemon("daemon.0").at("cause") == "boot"; });
 }
 
 TEST_F(DaemonCommandTest, SessionsRanksThePausedDaemonFirstInTheCluster) {
