@@ -34,7 +34,7 @@ them, a majority of restarted processes recovers with two of five monitors down,
 
 | Problem | First attempt | Result | Final |
 | --- | --- | --- | --- |
-| A log copy outlasts its timeout | Double the timeout | 3 of about 160,000 seeds waited 10 s after the network had healed | Wait while rounds overtake the provider's probe replies |
+| A log copy outlasts its timeout | Double the timeout | 3 of the first 154,000 seeds waited 10 s after the network had healed | Wait while rounds overtake the provider's probe replies |
 | A 16 MiB entry delays heartbeats past a 600 ms election timeout | (argued) | | Rounds have their own channel. Five such writes over a shared 200 Mbit/s loopback caused no election. |
 | A leader's link loses packets | Median of 5 round trips | Replaced at 30% loss, not at 15%, where writes fell from about 330 to 45 per 5 s | Second highest of 8: replaced after 20 s at 10%, 8 s at 15% and 7 s at 20%. At 5% it stays, with half the write rate. |
 | A leader starved of CPU time | Discount the monitor's own pauses, to survive storms | (argued) Never replaced | The mean wait is added to the estimate |
