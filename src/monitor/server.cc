@@ -144,8 +144,8 @@ class MessengerServer final : public Server, Environment {
             [this](Incarnation incarnation) {
               run_node_input([&] {
                 report_failure(
-                    {ErrorCode::already_exists, fmt::format("another process runs as {}, with incarnation {}",
-                                                            config_.node.name, incarnation.value)});
+                    {ErrorCode::session_reset, fmt::format("another process runs as {}, with incarnation {}",
+                                                           config_.node.name, incarnation.value)});
               });
             },
     };

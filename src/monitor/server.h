@@ -15,7 +15,8 @@ class Server {
                                                               std::function<void()> on_failure);
   virtual ~Server() = default;
 
-  // Closes every session, stops the threads and flushes the store. Returns the failure, if there was one.
+  // Closes every session, stops the threads and flushes the store. Returns the failure, if there was one:
+  // session_reset if another process has replaced this one.
   [[nodiscard]] virtual Result<void> stop_server() = 0;
 };
 

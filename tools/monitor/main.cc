@@ -24,6 +24,9 @@ namespace {
 
 constexpr std::uint64_t kFullSizeDaemonCount = 2400;
 
+// A service manager must not restart a replaced monitor, which would displace its successor in turn.
+constexpr int kExitReplaced = 3;
+
 struct Arguments {
   std::string config_path;
   std::string data_directory;
@@ -232,5 +235,7 @@ int main(int argc, char** argv) {
   if (result) return 0;
   // fmt::print would throw if standard error is on the full disk.
   std::cerr << "seqlink-monitor: " + result.error().message + "\n";
-  return seqlink::cli::kExitFailure;
+  const bool is_replaced =
+      app.got_subcommand("run") && result.error().code == seqlink::ErrorCode::session_reset;
+  return is_replaced ? seqlink::monitor::kExitReplaced : seqlink::cli::kExitFailure;
 }

@@ -1,4 +1,5 @@
 // `seqlink monitor` and `seqlink status` on real monitors, with the errors that operators make.
+#include <csignal>
 #include <regex>
 
 #include "cli/deploy/local_processes.h"
@@ -113,6 +114,24 @@ TEST_F(MonitorCommandTest, EditedListFormsNoSecondCluster) {
               HasSubstr("[monitor.2]: the stored list is [monitor.0, monitor.1, monitor.2]"));
   wait_for_convergence();
   expect_value("new");
+}
+
+TEST_F(MonitorCommandTest, ReplacedProcessExitsWithTheStatusThatPreventsARestart) {
+  start_cluster();
+  const std::string name = wait_for_leader();
+  pause_process(name);
+  deploy::ChildProcess old_process = std::move(get_process(name));
+  run_json({"cluster", "set-address", name, find_free_address()});
+  const fs::path config_path = get_layout().get_config_path(name);
+  unwrap_result(write_file_atomically(
+      config_path, std::regex_replace(unwrap_result(read_file(config_path)),
+                                      std::regex("data_directory = .*"), "data_directory = 'new_data'")));
+  start_process(name);
+  run_json({"status", "--wait", "60"});
+  unwrap_result(get_client().put_value("key", "value"));
+  old_process.send_signal(SIGCONT);
+  EXPECT_EQ(old_process.wait_for_exit(kTimeout), 3);
+  expect_value("value");
 }
 
 TEST_F(MonitorCommandTest, MajorityOfProcessesRestartsWithTwoOfFiveDown) {
