@@ -28,6 +28,7 @@ Five monitors on one CPU, offered 4 times their peak for 25 s and then half of i
 | --- | --- | --- | --- |
 | 0.1.0 | 11,813 | 0 | 0; full rate after 30 to 40 s |
 | Window of 2,048, backlog limited to 1 s | 7,690 | 11,460 | All, and a backlog of 21,000 |
+| Window and backlog follow the completion rate | 6,729 | 7,416 | All, and a backlog of 3,200 |
 
 The first design assumed that the leader's limit on pending writes would shrink the windows. The backlog, 2.8 s of work,
 suggests that it does not: with little CPU time, requests wait in the leader's sockets before it can refuse them. So the

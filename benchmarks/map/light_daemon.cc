@@ -12,14 +12,15 @@ namespace seqlink::benchmark {
 LightDaemon::LightDaemon(const std::string& name, std::string host, const Credentials& credentials,
                          const std::map<std::string, Address>& monitors, const transport::Poller& poller,
                          DaemonCounters& counters)
-    : monitors_(monitors), counters_(counters) {
-  std::mt19937_64 random(std::hash<std::string>()(name));
-  context_ = {{name, true, defaults_.handshake_timeout, defaults_.connection_timeout,
-               defaults_.session_timeout, &send_budget_, &inbox_budget_},
-              {{1}, random()},
-              test::unwrap_result(transport::Authenticator::create(name, credentials, defaults_.security)),
-              &poller,
-              this};
+    : monitors_(monitors),
+      counters_(counters),
+      context_{{name, true, defaults_.handshake_timeout, defaults_.connection_timeout,
+                defaults_.session_timeout, &send_budget_, &inbox_budget_},
+               {{1}, std::hash<std::string>()(name)},
+               test::unwrap_result(transport::Authenticator::create(name, credentials, defaults_.security)),
+               &poller,
+               this} {
+  std::mt19937_64 random(context_.identity.nonce);
   cluster::AgentConfig config{.name = name,
                               .host = std::move(host),
                               .address = {"127.0.0.1", port_},

@@ -92,3 +92,8 @@ def test_released_backup_restores(process_group, tmp_path, fixture_directory):
     run_json(cluster_directory, "cluster", "init", "--monitors=3", "--daemons=0", "--restore", backup_path)
     start_monitors(process_group, cluster_directory)
     assert_store_equals(cluster_directory, fixture_directory / "clean", is_restored=True)
+
+    upgrade_grant = {"name": "*", "access": "write", "prefix": ""}
+    assert run_json(cluster_directory, "auth", "list")["grants"] == [upgrade_grant]
+    run_json(cluster_directory, "auth", "revoke", "*", "")
+    assert run_json(cluster_directory, "auth", "list")["grants"] == []
