@@ -49,7 +49,9 @@ TEST_F(KeyValueCommandTest, ListsAcrossPages) {
   EXPECT_EQ(page["entries"][0].at("key"), "a/2");
   EXPECT_FALSE(page["entries"][0].contains("value"));
   EXPECT_EQ(page.at("has_more"), true);
-  EXPECT_EQ(run_json({"kv", "list", "c"}), R"({"entries": [], "has_more": false})"_json);
+  EXPECT_EQ(run_json({"kv", "list", "c"}),
+            nlohmann::json(
+                {{"entries", nlohmann::json::array()}, {"has_more", false}, {"index", page.at("index")}}));
   EXPECT_EQ(std::ranges::count(run_seqlink({"kv", "list"}).standard_output, '\n'), 6);
 }
 
@@ -74,7 +76,7 @@ TEST_F(KeyValueCommandTest, RefusesEmptyAndMalformedOptionsWithoutWriting) {
     expect_error({"kv", "cas", "key", "new", "--if-version", version}, 2, "invalid_argument", "--if-version");
   }
   expect_error({"kv", "remove", "key"}, 2, "invalid_argument",
-               "expected one of get, put, delete, cas, list, found \"remove\"");
+               "expected one of get, put, delete, cas, list, watch, found \"remove\"");
   EXPECT_EQ(run_json({"kv", "cas", "key", "new", "--if-value", ""}, 1).at("is_applied"), false);
   EXPECT_EQ(run_json({"kv", "get", "key"}).at("value"), "{}");
 }
