@@ -18,6 +18,8 @@ void TransmitQueue::flush_links(std::size_t& iteration_work) {
     if (iteration_work + links_.size() > kMaxWorkPerThread && activate_thread()) return;
     iteration_work += transmit_first_link(false);
   }
+  // The active threads may be waiting for a CPU, and then cannot add one themselves.
+  if (links_.size() > kMaxWorkPerThread * (active_thread_count_ + 1)) activate_thread();
 }
 
 void TransmitQueue::transmit_next_link() {

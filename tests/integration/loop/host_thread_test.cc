@@ -8,6 +8,7 @@
 #include <future>
 
 #include "integration/loop/thread_list.h"
+#include "messenger/scheduler_slice.h"
 #include "support/messenger/test_node.h"
 #include "transport/poller.h"
 
@@ -38,14 +39,15 @@ TEST(HostThreadTest, RepeatedSignalsDoNotRestartAPollTimeout) {
   std::ignore = std::signal(SIGUSR1, previous_handler);
 }
 
-TEST(HostThreadTest, ThreadOfAHandlerHasTheHostsSchedulingPolicy) {
+TEST(HostThreadTest, ThreadOfAHandlerHasTheHostsSchedulerAttributes) {
   const TestEnvironment environment;
-  std::promise<int> policy;
+  std::promise<detail::SchedulerAttributes> attributes;
   const TestNode node(environment.make_config("daemon.0"));
   for (int index = 1; index <= 40; ++index) node.open_session("daemon." + std::to_string(index));
-  node->schedule_task(Clock::now() + 100ms,
-                      [&] { std::thread([&] { policy.set_value(::sched_getscheduler(0)); }).join(); });
-  EXPECT_EQ(policy.get_future().get(), ::sched_getscheduler(0));
+  node->schedule_task(Clock::now() + 100ms, [&] {
+    std::thread([&] { attributes.set_value(detail::get_scheduler_attributes()); }).join();
+  });
+  EXPECT_EQ(attributes.get_future().get(), detail::get_scheduler_attributes());
 }
 
 bool deliver_without_epoll_pwait2() {

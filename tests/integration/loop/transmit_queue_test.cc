@@ -73,6 +73,15 @@ TEST_F(TransmitQueueTest, IdleLoopSendsWhileAThreadIsDelayed) {
   link->gate.open();
 }
 
+TEST_F(TransmitQueueTest, LoopAddsAThreadBesideADelayedOne) {
+  TransmitQueue queue(2);
+  run_iteration(queue, 2 * kMaxWork);
+  ASSERT_TRUE(link->gate.wait_for_arrival());
+  run_iteration(queue, kMaxWork);
+  EXPECT_TRUE(wait_until([&] { return link->io_thread_send_count == 2; }));
+  link->gate.open();
+}
+
 TEST_F(TransmitQueueTest, LoopSendsEverythingIfThreadsAreDisabled) {
   TransmitQueue queue(0);
   run_iteration(queue, 1000);
