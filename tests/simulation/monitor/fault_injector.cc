@@ -316,8 +316,18 @@ void FaultInjector::collect_stale_probe_replies(MonitorId leader) {
   workload_.submit_operation(cluster_);
   random_.run_for(50ms);
   network.drop_held_packets();
-  network.partition_monitors(MonitorSet().set(leader));
   restart_within_budget(leader, Damage::empty);
+  // Only the replies after the collector's claim of a generation count.
+  network.held_kinds.set(get_kind(MessageType::append)).set(get_kind(MessageType::pre_vote));
+  network.heal_partitions();
+  const auto has_claimed = [&] {
+    return !cluster_.is_running(leader) ||
+           cluster_.get_process(leader).get_replica().get_metadata().generation.value != 0;
+  };
+  random_.run_until(has_claimed, 100ms);
+  network.partition_monitors(MonitorSet().set(leader));
+  network.held_kinds.reset();
+  network.drop_held_packets();
   std::optional<MonitorId> previous;
   for (MonitorId id = 0; id < machine_count_; ++id) {
     if (!holders[id] || id == leader) continue;
