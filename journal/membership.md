@@ -14,6 +14,10 @@ replies are judged by the list of the most recent log among them.
   change and got the new file. The stored list rules, and the mismatch is reported.
 - The first version announced every list that a new monitor passed while it copied the log, including lists of monitors
   that were all gone. A client could have adopted one. Only an initialized member announces now.
+- One of 500,000 seeds deadlocked. A leader crashed before its own write, so only a learner held the entry that removed
+  the second voter. That voter took itself for removed, and the first needed its vote. Recovery now ignores such a learner.
+- Generations made three mutations of the confirmation rule survive 10,000 seeds, because the directed sequence gave its
+  stale replies to a collector that had claimed none. The sequence now waits for the claim.
 
 ## Fencing
 

@@ -27,6 +27,17 @@ Reply describe_monitor(const State& state) {
               MemberLists{state.get_initial_membership(), state.get_membership()})};
 }
 
+// A learner can be the only holder of an entry that removes this monitor. It cannot win an election to commit
+// that entry, and the voters may need this monitor for theirs. Any subset of the replies is safe to judge.
+void discard_removal_by_learners(Replies& replies, MonitorId own_id) {
+  const MemberLists* selected = select_member_lists(replies, own_id);
+  if (selected == nullptr || selected->latest.members.contains(own_id)) return;
+  std::erase_if(replies, [own_id](const auto& item) {
+    const Membership& membership = item.second.lists->latest;
+    return item.first != own_id && !membership.has_voter(item.first) && !membership.members.contains(own_id);
+  });
+}
+
 }  // namespace
 
 void answer_probe(State& state, MonitorId sender, const PeerMessage& request) {
@@ -228,6 +239,7 @@ void Recovery::evaluate_replies() {
     return state_.now - reply_times_[item.first] > config.get_silence_timeout();
   });
   replies_[config.id] = describe_monitor(state_);
+  discard_removal_by_learners(replies_, config.id);
   const auto is_sufficient = [&](const Replies& replies) {
     return evaluate_recovery_quorum(replies, config, forced_monitors_) != RecoveryQuorum::none;
   };

@@ -75,6 +75,25 @@ TEST_F(MembershipTest, ReplacedEntryTakesItsListWithIt) {
   EXPECT_EQ(replica->get_membership(), make_membership(5));
 }
 
+TEST_F(MembershipTest, RecoversAlthoughALearnerAloneHoldsItsRemoval) {
+  start_replica();
+  const Membership initial = make_membership(5);
+  Membership without_replica = make_membership(6);
+  without_replica.members.erase(0);
+  without_replica.members.at(5).is_voter = false;
+  const PeerMessage probe = get_last_sent(1, MessageType::probe);
+  receive_message(5, {.type = MessageType::probe_reply,
+                      .is_initialized = true,
+                      .term = {1},
+                      .echoed_run_id = probe.run_id,
+                      .position = make_position(1, 9),
+                      .origin = initial.compute_fingerprint(),
+                      .lists = std::make_shared<MemberLists>(MemberLists{initial, without_replica})});
+  answer_probe({1, 2, 3});
+  answer_confirm({1, 2, 3});
+  EXPECT_EQ(get_status().role, Role::follower);
+}
+
 TEST_F(MembershipTest, StoredListOverridesTheConfiguredOne) {
   start_follower();
   config.configured_membership = make_membership(1);
