@@ -30,17 +30,25 @@ void FaultInjector::change_membership() {
 
 bool FaultInjector::force_recovery() {
   std::vector<MonitorId> ids;
+  MonitorSet holders;
   for (MonitorId machine = 0; machine < machine_count_; ++machine) {
     if (!cluster_.is_running(machine)) continue;
     ids.push_back(cluster_.get_monitor_id(machine));
     const consensus::ReplicaStatus status = cluster_.get_status(machine);
-    is_forced_ |= status.is_initialized && cluster_.checker.contains_committed_entries(status.last_position);
+    holders[machine] =
+        status.is_initialized && cluster_.checker.contains_committed_entries(status.last_position);
   }
-  for (MonitorId machine = 0; is_forced_ && machine < machine_count_; ++machine) {
+  if (holders.none()) return false;
+  is_forced_ = true;
+  // At first, only the operator reaches the most recent logs.
+  cluster_.network.partition_monitors(holders);
+  random_.run_for(1s);
+  random_.schedule_after(500ms, [this] { cluster_.network.heal_partitions(); });
+  for (MonitorId machine = 0; machine < machine_count_; ++machine) {
     cluster_.deliver_input(machine,
                            [this, machine, ids] { cluster_.get_process(machine).force_recovery(ids); });
   }
-  return is_forced_;
+  return true;
 }
 
 void FaultInjector::start_duplicate(MonitorId source, MonitorId target) {
