@@ -115,7 +115,6 @@ std::optional<std::uint64_t> LogRateLimiter::admit_line(TimePoint now) {
     ++suppressed_count_;
     return std::nullopt;
   }
-  ++line_count_;
   return suppressed_count_.exchange(0);
 }
 

@@ -48,10 +48,10 @@ TEST_F(LogTest, LimitsTheLinesOfAMarkDownStormAndCountsTheRest) {
   names.pop_back();
   unwrap_result(get_client().mark_daemons_down(names));
   const TimePoint window_end = Clock::now() + std::chrono::seconds(1);
-  EXPECT_EQ(count_log_matches("monitor.0", "is down, cause administrator"), 10U);
   wait_until("the rate limit's window has ended", [&] { return Clock::now() > window_end; });
   unwrap_result(get_client().mark_daemons_down({"daemon.12"}));
   wait_for_log_line({"monitor.0"}, "daemon.12 [^\n]* is down[^\n]*2 similar lines suppressed");
+  EXPECT_EQ(count_log_matches("monitor.0", "is down, cause administrator"), 10U + 1U);
 }
 
 }  // namespace
