@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Checks that each relative Markdown link resolves, and that README.md links to every page under docs/."""
+"""Checks that each relative Markdown link resolves, and that README.md links to every page under docs/.
+
+Usage: check_links.py [DIRECTORY]. DIRECTORY holds an installed manual. The default is the repository.
+"""
 
 import re
 import sys
@@ -7,7 +10,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
-INDEX_PATH = REPOSITORY_DIRECTORY / "README.md"
 
 
 def read_prose(page: Path) -> str:
@@ -27,12 +29,12 @@ def list_links(page: Path) -> Iterator[tuple[Path, str]]:
         yield (page.parent / path).resolve() if path else page, anchor
 
 
-def find_errors() -> Iterator[str]:
-    manual_pages = sorted(REPOSITORY_DIRECTORY.glob("docs/**/*.md"))
+def find_errors(root_directory: Path) -> Iterator[str]:
+    manual_pages = sorted(root_directory.glob("docs/**/*.md"))
     for page in [
-        *REPOSITORY_DIRECTORY.glob("*.md"),
+        *root_directory.glob("*.md"),
         *manual_pages,
-        *REPOSITORY_DIRECTORY.glob("journal/*.md"),
+        *root_directory.glob("journal/*.md"),
     ]:
         for target, anchor in list_links(page):
             if not target.exists():
@@ -40,9 +42,11 @@ def find_errors() -> Iterator[str]:
             elif anchor and target.suffix == ".md" and anchor not in list_anchors(target):
                 yield f"{page}: {target} has no heading with the anchor #{anchor}"
 
-    indexed_pages = {target for target, _ in list_links(INDEX_PATH)}
-    yield from (f"{INDEX_PATH}: no link to {page}" for page in manual_pages if page not in indexed_pages)
+    index_path = root_directory / "README.md"
+    indexed_pages = {target for target, _ in list_links(index_path)}
+    yield from (f"{index_path}: no link to {page}" for page in manual_pages if page not in indexed_pages)
 
 
 if __name__ == "__main__":
-    sys.exit("\n".join(find_errors()) or None)
+    directory = Path(sys.argv[1]).resolve() if len(sys.argv) > 1 else REPOSITORY_DIRECTORY
+    sys.exit("\n".join(find_errors(directory)) or None)

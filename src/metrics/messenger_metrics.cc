@@ -37,7 +37,7 @@ std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
       make_counter("handshakes", "Connections that became active.", values.handshakes),
       make_counter("handshakes_during_handler_stall", "Handshakes completed while a handler was blocked.",
                    values.handshakes_during_handler_stall),
-      make_counter("resumed_tls_handshakes", "Handshakes that resumed a TLS session.",
+      make_counter("resumed_tls_handshakes", "Connections that resumed without certificates.",
                    values.resumed_tls_handshakes),
       make_counter("failed_handshakes", "Connection attempts that failed.", values.failed_handshakes),
       make_counter("protocol_errors", "Connections closed for invalid input.", values.protocol_errors),

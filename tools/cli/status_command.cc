@@ -38,7 +38,7 @@ Result<Report> run_status(const ClientContext& context, double wait_s, std::int6
 void add_status_command(CLI::App& app, int& exit_status) {
   CLI::App& command = *app.add_subcommand("status", "Show the quorum, each monitor and the daemons' states");
   const auto wait_s = std::make_shared<double>(0);
-  command.add_option("--wait", *wait_s, "Seconds to wait until every monitor votes and no daemon is down")
+  command.add_option("--wait", *wait_s, "Seconds to wait until every monitor and daemon is healthy")
       ->check(make_range_validator(0, 1e6));
   const auto min_up_count = std::make_shared<std::int64_t>(0);
   command.add_option("--daemons", *min_up_count, "Also wait until this many daemons are up")

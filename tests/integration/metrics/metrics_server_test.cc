@@ -161,7 +161,10 @@ TEST_F(ClusterMetricsTest, ProcessesExportTheDocumentedMetricsWithNoPeerLabel) {
   EXPECT_THAT(find_matches(text, R"((\w+)=")"),
               testing::ElementsAre("index", "le", "name", "state", "version"));
   const std::string manual = read_file(SEQLINK_SOURCE_DIRECTORY "/docs/operating/metrics.md").value();
-  EXPECT_EQ(find_matches(text, R"(# TYPE (seqlink_\w+))"), find_matches(manual, R"(`(seqlink_\w+))"));
+  std::set<std::string> exported_names = find_matches(text, R"(# TYPE (seqlink_\w+))");
+  // This series exists only while a channel is stalled.
+  EXPECT_TRUE(exported_names.insert("seqlink_channel_stall_seconds").second);
+  EXPECT_EQ(exported_names, find_matches(manual, R"(`(seqlink_\w+))"));
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ from consumer_project import (
     assert_survives_reconnect,
     build_consumer,
 )
-from processes import BUILD_DIRECTORY, ProcessGroup, run_program
+from processes import BUILD_DIRECTORY, SOURCE_DIRECTORY, ProcessGroup, run_program
 
 
 @pytest.fixture(scope="module")
@@ -72,6 +72,10 @@ def test_python_module_imports_from_the_package(prefix: Path) -> None:
     )
     assert path.parent == directory / "seqlink"
     assert (path.parent / "__init__.pyi").exists()
+
+
+def test_installed_manual_has_no_dead_link(prefix: Path) -> None:
+    run_program(sys.executable, SOURCE_DIRECTORY / "scripts/check_links.py", prefix / "share/doc/seqlink")
 
 
 def test_systemd_units_start_installed_programs(prefix: Path) -> None:
