@@ -44,3 +44,13 @@ never a false pass. `LinearizabilityTest.AgreesWithExhaustiveSearch` compares it
 random histories.
 
 The workload format has only reads and writes, so delete, compare-and-set and list are not covered here.
+
+## Cost in release 0.1.0
+
+Measured with `build/release/bin/seqlink-check-benchmark NEW_DIRECTORY` on one core of an AMD EPYC virtual machine, with warm caches.
+
+| Measure | Result |
+| --- | --- |
+| Stamping, verifying and recording one message, both ends, 200 peers | 130 ns empty; 360 ns with 4 KiB |
+| Checking 2,400 daemons with 240,000 sessions, each replaced once | 1 s |
+| Pack of 12 daemons with 200 peers for 120 s, each connection replaced once (test `OneFleetMachinePacksIntoUnder200KiB`, synthetic) | 118 KiB |
