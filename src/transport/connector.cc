@@ -38,7 +38,7 @@ std::size_t get_max_accept_count() {
 std::size_t get_max_worker_count() {
   cpu_set_t cpus{};
   ::sched_getaffinity(0, sizeof(cpus), &cpus);
-  return static_cast<std::size_t>(std::clamp(CPU_COUNT(&cpus) - 1, 1, 3));
+  return static_cast<std::size_t>(std::clamp(CPU_COUNT(&cpus) - 1, 0, 3));
 }
 
 }  // namespace
@@ -146,7 +146,7 @@ void Connector::run_loop() {
     const TimePoint now = Clock::now();
     begin_due_dials(now);
     TimePoint deadline =
-        std::min({run_tls_steps(), end_join_waits(now), close_cancelled_dials(now),
+        std::min({run_tls_steps(), send_deferred_answers(now), close_cancelled_dials(now),
                   expire_attempts(resumption_dials_, now), expire_attempts(certificate_dials_, now),
                   expire_attempts(accepts_, now), update_accepting(now),
                   now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
@@ -168,10 +168,8 @@ TimePoint Connector::get_next_start(DialClass dial_class) const {
   // Urgent dials have more slots, so that idle ones never make them wait. The peers whose ClientHellos wait
   // in the queue are mostly those that this process would dial.
   const bool has_waiting_hello = !tls_queue_.empty() && tls_queue_.rbegin()->first.first;
-  const std::size_t slot_count = dial_class == DialClass::urgent_certificates
-                                     ? 2 * dial_window_.get_slot_count()
-                                 : has_waiting_hello ? 1
-                                                     : dial_window_.get_slot_count();
+  const std::size_t idle_slot_count = has_waiting_hello ? 1 : dial_window_.get_slot_count();
+  const std::size_t slot_count = (dial_class == DialClass::urgent_certificates ? 2 : 1) * idle_slot_count;
   if (certificate_dials_.size() < slot_count) return start_at;
   const Attempt& oldest_in_slot =
       **std::prev(certificate_dials_.end(), static_cast<std::ptrdiff_t>(slot_count));
@@ -248,7 +246,7 @@ TimePoint Connector::run_tls_steps() {
     } else if (is_hello && is_closed_by_peer(attempt->socket)) {
       fail_attempt(*attempt,
                    {ErrorCode::io_error, "the dialer closed the connection before its handshake began"});
-    } else if (is_hello && Clock::now() - attempt->connected_at > handshake_timeout_ / 4 * 3) {
+    } else if (is_hello && Clock::now() > get_answer_deadline(*attempt)) {
       // Its dialer would time out before the handshake ends. In a long queue, every dialer would.
       fail_attempt(*attempt, {ErrorCode::timed_out, "it waited for three quarters of handshake_timeout"});
     } else if (!workers_.submit_job(run_on_worker, tls_queue_.size())) {
@@ -284,15 +282,15 @@ TimePoint Connector::close_cancelled_dials(TimePoint now) {
   return deadline;
 }
 
-TimePoint Connector::end_join_waits(TimePoint now) {
+TimePoint Connector::send_deferred_answers(TimePoint now) {
   TimePoint deadline = TimePoint::max();
   for (auto next = accepts_.begin(); next != accepts_.end();) {
     Attempt& attempt = **next++;
-    if (attempt.stage != Stage::awaiting_join) continue;
-    if (const TimePoint end = attempt.connected_at + handshake_timeout_ / 4; !is_joined_ && end > now) {
-      deadline = std::min(deadline, end);
+    if (attempt.stage != Stage::deferred) continue;
+    if (should_defer_answer(attempt, attempt.deferred_state, now)) {
+      deadline = std::min(deadline, get_answer_deadline(attempt));
     } else {
-      handle_setup_state(attempt, attempt.state_after_join);
+      handle_setup_state(attempt, attempt.deferred_state);
     }
   }
   return deadline;
@@ -331,20 +329,23 @@ void Connector::handle_socket_event(Attempt& attempt) {
   } else if (attempt.stage == Stage::refused) {
     close_after_refusal(attempt);
   } else {
-    fail_attempt(attempt,
-                 {ErrorCode::io_error, "the dialer closed the connection before this process joined"});
+    fail_attempt(attempt, {ErrorCode::io_error, "the dialer closed the connection before the answer"});
   }
 }
 
-bool Connector::must_wait_for_join(const Attempt& attempt, State state) const {
-  if (is_joined_ || !attempt.dialed_name.empty() ||
-      Clock::now() >= attempt.connected_at + handshake_timeout_ / 4)
-    return false;
-  // An unknown secret is usually one of this name's previous process. Its refusal starts a certificate
-  // handshake.
-  return state == State::needs_refusal ||
-         (state == State::established &&
-          !attempt.setup.get_peer_name().starts_with(peer_prefix_before_join_));
+TimePoint Connector::get_answer_deadline(const Attempt& attempt) const {
+  return attempt.connected_at + handshake_timeout_ / 4 * 3;
+}
+
+bool Connector::should_defer_answer(const Attempt& attempt, State state, TimePoint now) const {
+  if (!attempt.dialed_name.empty() || now >= get_answer_deadline(attempt)) return false;
+  if (state == State::established)
+    return !is_joined_ && !attempt.setup.get_peer_name().starts_with(peer_prefix_before_join_);
+  // A refusal starts a certificate handshake, which would spend its timeout in the queue, or cross a dial.
+  return state == State::needs_refusal &&
+         (!is_joined_ || !tls_queue_.empty() ||
+          dial_queue_.get_earliest_start(DialClass::urgent_certificates) <= now ||
+          dial_queue_.get_earliest_start(DialClass::idle_certificates) <= now);
 }
 
 void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state) {
@@ -356,9 +357,9 @@ void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state)
     close_after_refusal(attempt);
   } else if (!state) {
     fail_attempt(attempt, state.error());
-  } else if (must_wait_for_join(attempt, *state)) {
-    attempt.state_after_join = *state;
-    wait_for_event(attempt, Stage::awaiting_join, EPOLLRDHUP);
+  } else if (should_defer_answer(attempt, *state, Clock::now())) {
+    attempt.deferred_state = *state;
+    wait_for_event(attempt, Stage::deferred, EPOLLRDHUP);
   } else if (*state == State::needs_input) {
     wait_for_event(attempt, Stage::awaiting_input, EPOLLIN);
   } else if (*state == State::needs_tls_step) {

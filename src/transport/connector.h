@@ -57,20 +57,13 @@ class Connector {
   void start_dial(const std::string& peer_name, const Address& address, Duration delay, bool is_urgent);
   void cancel_dial(const std::string& peer_name);
   // A process that has not joined refuses most peers, which then back off. So while `is_joined` is false,
-  // their connections wait for the join, for at most a quarter of handshake_timeout.
+  // their connections wait for the join, for at most three quarters of handshake_timeout.
   void set_joined(bool is_joined);
   void post_task(std::function<void()> task);
   void add_metrics(MessengerMetrics& metrics) const;
 
  private:
-  enum class Stage {
-    connecting,
-    awaiting_input,
-    awaiting_tls_step,
-    running_tls_step,
-    awaiting_join,
-    refused
-  };
+  enum class Stage { connecting, awaiting_input, awaiting_tls_step, running_tls_step, deferred, refused };
   struct Attempt;
   using Attempts = std::list<std::shared_ptr<Attempt>>;  // Oldest first. A worker shares a running one.
   // Whether the handshake has not begun, then its age.
@@ -88,11 +81,11 @@ class Connector {
     bool is_polled = false;
     Attempts* list = nullptr;  // Null once it is removed.
     Attempts::iterator position;
-    TlsQueue::iterator tls_position;            // In Stage::awaiting_tls_step.
-    ConnectionSetup::State state_after_join{};  // In Stage::awaiting_join.
-    std::optional<TimePoint> cancelled_at;      // Dials only.
-    TimePoint connected_at = started_at;        // Before its time in the listener's backlog.
-    TimePoint awaited_since = started_at;       // The peer has owed its next flight since then.
+    TlsQueue::iterator tls_position;          // In Stage::awaiting_tls_step.
+    ConnectionSetup::State deferred_state{};  // In Stage::deferred.
+    std::optional<TimePoint> cancelled_at;    // Dials only.
+    TimePoint connected_at = started_at;      // Before its time in the listener's backlog.
+    TimePoint awaited_since = started_at;     // The peer has owed its next flight since then.
   };
 
   void run_loop();
@@ -102,7 +95,7 @@ class Connector {
   [[nodiscard]] TimePoint run_tls_steps();
   [[nodiscard]] TimePoint expire_attempts(Attempts& attempts, TimePoint now);
   [[nodiscard]] TimePoint close_cancelled_dials(TimePoint now);
-  [[nodiscard]] TimePoint end_join_waits(TimePoint now);
+  [[nodiscard]] TimePoint send_deferred_answers(TimePoint now);
   [[nodiscard]] TimePoint update_accepting(TimePoint now);
 
   [[nodiscard]] TimePoint get_next_start(DialClass dial_class) const;
@@ -111,7 +104,10 @@ class Connector {
   void accept_connections();
   [[nodiscard]] Attempt& add_attempt(Attempts& attempts, FileDescriptor socket,
                                      const std::string& dialed_name);
-  [[nodiscard]] bool must_wait_for_join(const Attempt& attempt, ConnectionSetup::State state) const;
+  // After this time, the dialer would time out before its handshake ends.
+  [[nodiscard]] TimePoint get_answer_deadline(const Attempt& attempt) const;
+  [[nodiscard]] bool should_defer_answer(const Attempt& attempt, ConnectionSetup::State state,
+                                         TimePoint now) const;
   void report_failure(const Attempt& attempt, const Error& error);
   // Each of these may remove `attempt`, and no other.
   void handle_socket_event(Attempt& attempt);

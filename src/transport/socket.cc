@@ -74,6 +74,13 @@ Result<FileDescriptor> open_socket(const SocketAddress& address) {
   return socket;
 }
 
+// A new connection answers each segment with a bare ACK, which doubles the packets of a handshake. With this,
+// ACKs are piggybacked on the next flight. Accepted sockets inherit it from a listener, but listen() resets
+// it.
+bool disable_quick_acks(const FileDescriptor& socket) {
+  return set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
+}
+
 tl::unexpected<Error> make_connect_error(int error_number) {
   tl::unexpected<Error> error = make_system_error("connect", error_number);
   if (error_number == ECONNREFUSED) error.value().code = ErrorCode::connection_refused;
@@ -95,7 +102,7 @@ Result<FileDescriptor> open_listener(const Address& address) {
   const bool is_ipv6 = socket_address->generic.sa_family == AF_INET6;
   if ((is_ipv6 && !set_option(*socket, IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
       ::bind(socket->get(), &socket_address->generic, sizeof(SocketAddress)) != 0 ||
-      ::listen(socket->get(), kBacklog) != 0) {
+      ::listen(socket->get(), kBacklog) != 0 || !disable_quick_acks(*socket)) {
     return make_system_error("listen on " + to_string(address));
   }
   return socket;
@@ -114,6 +121,7 @@ Result<FileDescriptor> start_connect(const std::string& source_ip, const Address
        ::bind(socket->get(), &source->generic, sizeof(SocketAddress)) != 0)) {
     return make_system_error("bind to " + source_ip);
   }
+  if (!disable_quick_acks(*socket)) return make_system_error("set TCP_QUICKACK");
   if (::connect(socket->get(), &target->generic, sizeof(SocketAddress)) != 0 && errno != EINPROGRESS) {
     return make_connect_error(errno);
   }
