@@ -164,7 +164,8 @@ void Connector::run_loop() {
 
 TimePoint Connector::get_next_start(DialClass dial_class) const {
   const TimePoint start_at = dial_queue_.get_earliest_start(dial_class);
-  if (dial_class < DialClass::urgent_certificates) return start_at;
+  if (dial_class == DialClass::urgent_resumption) return start_at;
+  if (dial_class == DialClass::idle_resumption) return dial_pacer_.get_start_time(start_at);
   // Urgent dials have more slots, so that idle ones never make them wait. The peers whose ClientHellos wait
   // in the queue are mostly those that this process would dial.
   const bool has_waiting_hello = !tls_queue_.empty() && tls_queue_.rbegin()->first.first;
@@ -185,6 +186,8 @@ void Connector::begin_due_dials(TimePoint now) {
 }
 
 void Connector::begin_dial(DialClass dial_class) {
+  if (dial_class == DialClass::idle_resumption)
+    dial_pacer_.record_dial(dial_queue_.get_earliest_start(dial_class), Clock::now());
   const auto [peer_name, address] = dial_queue_.take_earliest_dial(dial_class);
   auto socket = start_connect(source_ip_, address);
   if (!socket) {

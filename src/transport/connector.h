@@ -18,6 +18,7 @@
 #include "common/mutex.h"
 #include "seqlink/status.h"
 #include "transport/connection_setup.h"
+#include "transport/dial_pacer.h"
 #include "transport/dial_queue.h"
 #include "transport/dial_window.h"
 #include "transport/handshake_workers.h"
@@ -141,6 +142,7 @@ class Connector {
   std::map<std::string, Attempt*> dials_by_name_;
   TlsQueue tls_queue_;
   DialQueue dial_queue_;
+  DialPacer dial_pacer_;
   DialWindow dial_window_;
   HandshakeWorkers workers_;
   bool is_joined_ = true;

@@ -43,6 +43,30 @@ TEST(DialWindowTest, ForgetsCongestionWhenIdle) {
   EXPECT_EQ(window.get_slot_count(), DialWindow().get_slot_count());
 }
 
+// The interval between dials that are all due, if each one runs `lateness` after its start time.
+Duration get_settled_interval(Duration lateness) {
+  DialPacer pacer;
+  const TimePoint due_at = Clock::now();
+  TimePoint now;
+  for (int count = 0; count < 50; ++count) {
+    now = pacer.get_start_time(due_at) + lateness;
+    pacer.record_dial(due_at, now);
+  }
+  return pacer.get_start_time(due_at) - now;
+}
+
+TEST(DialPacerTest, SlowsDownOnlyWhileCpuTimeIsShort) {
+  EXPECT_EQ(get_settled_interval(5us), DialPacer::kMinInterval);
+  EXPECT_EQ(get_settled_interval(3ms), DialPacer::kMaxInterval);
+}
+
+TEST(DialPacerTest, BoundsTheDelayOfAnyNumberOfDials) {
+  DialPacer pacer;
+  const TimePoint due_at = Clock::now();
+  for (int count = 0; count < 10'000; ++count) pacer.record_dial(due_at, pacer.get_start_time(due_at) + 3ms);
+  EXPECT_EQ(pacer.get_start_time(due_at), due_at + DialPacer::kMaxDelay);
+}
+
 TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
   std::latch all_running(4);
   HandshakeWorkers workers(3);
@@ -243,6 +267,22 @@ TEST_F(ConnectorTest, ReconnectsWaitForTheJoinUnlessItNeedsThem) {
   for (const int socket : waiting_sockets) EXPECT_EQ(read_socket(socket), "");
   connector->set_joined(true);
   for (const int socket : waiting_sockets) EXPECT_TRUE(is_flight_answered(socket));
+}
+
+TEST_F(ConnectorTest, RefusalWaitsForQueuedCertificateDials) {
+  create_connector(1h, {.on_dial_failed = [](const std::string&, const Error&) {}});
+  const FileDescriptor silent_listener = unwrap_result(open_listener({"127.0.0.1", 0}));
+  const Address address = unwrap_result(get_local_address(silent_listener.get()));
+  constexpr int kDialCount = 80;
+  for (int index = 0; index < kDialCount; ++index)
+    connector->start_dial(fmt::format("other.{}", index), address, {}, true);
+  const int socket = queue_resumption("daemon.3", create_process(first.name));
+  unwrap_result(connector->start_thread());
+  ASSERT_TRUE(is_flight_answered(socket));
+  connector->stop_thread();
+  int connect_count = 0;
+  while (FileDescriptor(::accept(silent_listener.get(), nullptr, nullptr))) ++connect_count;
+  EXPECT_EQ(connect_count, kDialCount);
 }
 
 TEST_F(ConnectorTest, ReconnectIsAnsweredIfTheJoinIsLate) {
