@@ -73,3 +73,33 @@ The cost: if over half of the daemons are cut from their peers and reach the mon
 
 `storm` scaled to 130 daemons on 2 cores, at about 3 and 9 times the load that they can carry, had no false mark-down. It had
 stalls, slow reconnects and messages still queued after the drain.
+
+## Restarts on a machine without CPU reserve (0.2.0)
+
+Resumptions now bypass the window and the queue ([fast-reconnect.md](fast-reconnect.md)). The three ClientHello priorities, the
+random spread of idle dials and the continuation of a dial to an old port went with that.
+
+On 25 one-core machines with 10 daemons of 200 peers each, two machines lost power. Their sessions were back after 26 s, against the
+promised 10 s. A throttled local copy counted over 900 accepted connections for a restarted daemon's 200 sessions: it refused each
+unknown secret at once, the peer came back with a ClientHello, and that expired in the queue behind the daemon's own dials.
+
+A refusal now waits while certificate handshakes are queued, own dials yield to waiting ClientHellos, a one-core machine starts no
+worker, and handshake ACKs are piggybacked. One run with all four: 23 s, so **the promise is still missed there**. Each session had
+exactly one TLS handshake, and each daemon accepted 640 to 740 connections. The time of one daemon:
+
+| Part | Time |
+| --- | --- |
+| From the start to the join | 3 s |
+| OpenSSL: 2.0 ms for each end, against 0.6 ms with warm caches | 0.4 CPU-s |
+| Everything else, the load included | 0.3 CPU-s |
+
+The ten daemons together got a third of the core. The rest went to the hypervisor, the network tunnel and other work. The cold start of
+the same machines takes 15 s, which bounds what scheduling can gain. OpenSSL's profile is flat: signature checks are 17% of a
+connection, certificate parsing 13% and key generation 6%.
+
+Not built: tickets under a key derived from the process's private key, with a new key exchange. They would remove the certificates
+from a restart, but a stolen key could then impersonate any peer to its owner. Also not built: continuing with TLS on the refused
+connection, which would save one TCP connection for each session.
+
+Workers make no measurable difference to a saturated machine: a cold start of 21,000 sessions on 6 shared cores took 85, 94 and 83
+CPU-s without them, and 98, 79 and 83 with them. They add 0.3 to 3 MiB to the largest daemon.

@@ -57,3 +57,7 @@ On a quiet machine the final figures are 1,089 and 254 us with hot caches.
 | An abandoned handshake was logged as a refused certificate, "unspecified certificate verification error" | The monitors' logs | `X509_V_ERR_UNSPECIFIED` is OpenSSL's value before any verification |
 | A key that the acceptor found but could not verify would have failed every later dial | Reading the code | The dialer drops its key after a TLS error. It keeps it after a close or a timeout, which overload causes |
 | A 30 s pause was reported as `max_handshake_duration` | The audit | An attempt that finishes after its timeout fails |
+
+## In 0.2.0
+
+TLS resumption and the key schedule of our own are gone; see [fast-reconnect.md](fast-reconnect.md). The library context stays.

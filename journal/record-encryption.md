@@ -31,3 +31,8 @@ Both libraries produce the same bytes, so other architectures keep OpenSSL and i
 The loss with one session of 4 MiB messages was not explained; runs on that machine differed by as much. On an idle
 machine `mesh` went from 74.5 to 70.2 us for each message, in a comparison whose other changes do not act at that load.
 The record layer's unit test went from 2,908 to 448 ms. The library adds about 2 MiB of shared resident pages.
+
+## Choosing at run time (0.2.0)
+
+Both ciphers are now built, and a test compares them. IPsec-MB is reached only through its manager, whose self-test makes about 3 MiB
+of shared code resident. It is used only if `__builtin_cpu_supports` reports AES-NI and AVX2, which includes the kernel's support.
