@@ -15,6 +15,8 @@ class DialPacer {
   static constexpr Duration kMinInterval = std::chrono::microseconds(250);
   static constexpr Duration kMaxInterval = std::chrono::microseconds(4000);
   static constexpr Duration kMaxDelay = std::chrono::seconds(1);
+  // The wake-up of an idle virtual CPU takes up to this long.
+  static constexpr Duration kToleratedLateness = std::chrono::microseconds(200);
   static constexpr int kIntervalPerLateness = 8;
 
   [[nodiscard]] TimePoint get_start_time(TimePoint due_at) const {
@@ -23,7 +25,8 @@ class DialPacer {
 
   void record_dial(TimePoint due_at, TimePoint now) {
     lateness_ += (std::min(now - get_start_time(due_at), kMaxInterval) - lateness_) / 4;
-    next_start_ = now + std::clamp(kIntervalPerLateness * lateness_, kMinInterval, kMaxInterval);
+    next_start_ =
+        now + std::clamp(kIntervalPerLateness * (lateness_ - kToleratedLateness), kMinInterval, kMaxInterval);
   }
 
  private:
