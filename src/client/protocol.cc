@@ -264,4 +264,16 @@ proto::Response make_error_response(const proto::Request& request, const Error& 
   return response;
 }
 
+void fit_channels_to_protocol(MessengerConfig& config) {
+  constexpr std::size_t kDefaultPayloadDivisor = 16;
+  constexpr std::size_t kMaxControlMessageBytes = std::size_t{8} << 20;
+  constexpr std::size_t kMaxReadResponseBytes = kMaxListPageBytes + kMaxValueBytes + (std::size_t{1} << 20);
+  const std::size_t limit_bytes = std::min(config.send_queue_limit_bytes, config.inbox_limit_bytes);
+  if (!config.channel_max_message_bytes.empty() || config.max_message_bytes < kMaxConsensusMessageBytes ||
+      limit_bytes < kMinQueueLimitBytes || limit_bytes / kDefaultPayloadDivisor >= kMaxConsensusMessageBytes)
+    return;
+  config.channel_max_message_bytes = {kMaxConsensusMessageBytes, kMaxControlMessageBytes, kMaxRequestBytes,
+                                      kMaxReadResponseBytes};
+}
+
 }  // namespace seqlink::client

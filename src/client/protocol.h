@@ -31,6 +31,16 @@ inline constexpr Channel kControlChannel = 1;  // Probes, statuses, directories 
 inline constexpr Channel kRequestChannel = 2;  // All other requests.
 inline constexpr Channel kReadChannel = 3;     // Responses to reads.
 
+// The largest log entry, after a full batch of smaller ones, and their framing. Monitors send it on channel
+// 0.
+inline constexpr std::size_t kMaxConsensusMessageBytes = kMaxRequestBytes + (std::size_t{3} << 19);
+// The smallest queue limits that carry the largest key and value.
+inline constexpr std::size_t kMinQueueLimitBytes = std::size_t{224} << 20;
+
+// If the default division of its queue limits is too small for the largest key and value, and another
+// division is not, sets config.channel_max_message_bytes.
+void fit_channels_to_protocol(MessengerConfig& config);
+
 enum class MessageType : std::uint8_t {
   request = 1,    // proto::Request
   response = 2,   // proto::Response

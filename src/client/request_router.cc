@@ -79,6 +79,7 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
                   session.get_peer_name(), change.state != ConnectionState::disconnected, Clock::now());
             });
           }};
+  fit_channels_to_protocol(messenger_config);
   const std::lock_guard lock(router->mutex_);
   auto messenger = Messenger::create(std::move(messenger_config), std::move(handlers));
   SEQLINK_RETURN_IF_ERROR(messenger);

@@ -26,8 +26,6 @@ constexpr std::array<const char*, kLaneCount> kLaneNames = {
 // Log lines that share this many leading characters share a rate limit.
 constexpr std::size_t kLogTopicLength = 8;
 constexpr std::size_t kMaxSyncBacklogBytes = std::size_t{64} << 20;
-// The largest log entry, after a full batch of smaller ones, and their framing.
-constexpr std::size_t kMaxConsensusMessageBytes = client::kMaxRequestBytes + (std::size_t{3} << 19);
 
 class MessengerServer final : public Server, Environment {
  public:
@@ -78,18 +76,20 @@ class MessengerServer final : public Server, Environment {
     messenger_config.limit_wakeups = false;
     messenger_config.peer_groups = make_peer_groups(transport::read_socket_limits().descriptor_count);
     messenger_config.peer_addresses.erase(messenger_config.name);
+    client::fit_channels_to_protocol(messenger_config);
     // Handlers may start before create returns. They wait here until messenger_ is set.
     const std::lock_guard lock(mutex_);
     auto messenger = Messenger::create(std::move(messenger_config), make_handlers());
     SEQLINK_RETURN_IF_ERROR(messenger);
     messenger_ = std::move(*messenger);
-    if (messenger_->get_max_message_bytes() < kMaxConsensusMessageBytes) {
+    if (messenger_->get_max_message_bytes() < client::kMaxConsensusMessageBytes) {
       is_stopping_ = true;
       return make_error(
           ErrorCode::invalid_argument,
           fmt::format("the [messenger] limits allow messages of {} bytes, and a monitor needs {} to "
-                      "replicate the largest write; raise max_message_mib and the queue limits",
-                      messenger_->get_max_message_bytes(), kMaxConsensusMessageBytes));
+                      "replicate the largest write; raise max_message_mib, and the queue limits to {} MiB",
+                      messenger_->get_max_message_bytes(), client::kMaxConsensusMessageBytes,
+                      client::kMinQueueLimitBytes >> 20));
     }
     messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
     announce_configured_members(config_.process.messenger.peer_addresses);

@@ -48,6 +48,19 @@ TEST_F(IsolationTest, ClientStillReachesTheLeaderAfterConcurrentLargeWrites) {
   EXPECT_TRUE(unwrap_result(get_client().put_value("small", "1")).is_applied);
 }
 
+TEST_F(IsolationTest, SmallestQueueLimitsCarryTheLargestKeyAndValue) {
+  const std::string limit_mib = std::to_string(client::kMinQueueLimitBytes >> 20);
+  start_cluster({.monitor_toml = "[messenger]\nsend_queue_limit_mib = " + limit_mib +
+                                 "\ninbox_limit_mib = " + limit_mib + "\n"});
+  ProcessConfig config = unwrap_result(load_process_config(get_layout().get_config_path("admin.0")));
+  config.messenger.send_queue_limit_bytes = config.messenger.inbox_limit_bytes = client::kMinQueueLimitBytes;
+  const auto client = unwrap_result(MonitorClient::create(config, {kTimeout}));
+  const std::string key(kMaxKeyBytes, 'k');
+  const std::string value(kMaxValueBytes, 'v');
+  EXPECT_TRUE(unwrap_result(client->put_value(key, value)).is_applied);
+  EXPECT_TRUE(unwrap_result(client->get_value(key)).entry.value().value == value);
+}
+
 TEST_F(IsolationTest, ClientsPastTheDescriptorLimitAreRefusedAndAdministratorsAreNot) {
   create_cluster({.monitor_count = 1});
   constexpr int kDescriptorLimit = 160;
