@@ -150,6 +150,8 @@ class MemoryAccount {
   void dismiss_waiters();
 
   void record_progress() { idle_tick_count_ = 0; }
+  // Counts as progress only while the peer answers pings, because the kernel of a paused one takes bytes too.
+  void record_write() { idle_tick_count_ = std::min<std::uint8_t>(idle_tick_count_, 1); }
   void handle_tick(TimePoint now, bool is_peer_responsive);
   // The session has ended, so the account gets no more ticks and only shrinks.
   void close_account(TimePoint now);

@@ -118,7 +118,7 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
     cursor_.offset = 0;
     cursor_.written = sequence;
   }
-  quota_.get_account().record_progress();
+  quota_.get_account().record_write();
   return {get_message_cost(fragment.size()), is_replay};
 }
 

@@ -79,6 +79,7 @@ TEST_F(MemoryBudgetTest, SecondHalfOfAReserveNeedsAPingAfterTheStall) {
   ASSERT_TRUE(try_wait(accounts[0]));
   accounts[0].handle_tick(kStartTime + 1s, true);
   EXPECT_FALSE(try_wait(accounts[1], kMaxCost, kStartTime + 1s));
+  accounts[0].record_write();
   accounts[0].handle_tick(kStartTime + 2s, false);
   EXPECT_FALSE(try_wait(accounts[1], kMaxCost, kStartTime + 1s));
   EXPECT_TRUE(try_wait(accounts[1], kMaxCost, kStartTime + 2s));
