@@ -157,7 +157,7 @@ class Peer {
     bool is_resume_pending = false;
     bool accepts_early_resume = false;
     bool is_skipping_early_message = false;
-    bool is_early = false;     // This side has activated it without a request.
+    bool is_early = false;     // This side has dialed it, and activated it without a request.
     bool is_reopened = false;  // The controller has activated a spare without a Hello.
     bool is_adopted = false;   // The peer is known to treat it as active.
     bool has_written_since_tick = false;

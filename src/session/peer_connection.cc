@@ -160,7 +160,7 @@ void Peer::use_spare_connection(TimePoint now) {
   } else if (current_ && spare->is_reopenable && handshake_.is_controller()) {
     spare->started_at = spare->requested_at = now;
     open_connection(spare->id, nullptr, now);
-    active_.is_early = active_.is_reopened = true;
+    active_.is_reopened = true;
     send_pending_resume(now);
   } else if (current_) {
     send_request(*spare, now);
@@ -313,7 +313,7 @@ void Peer::activate_connection(ConnectionId connection, ActiveConnection::State 
              .started_at = candidate.started_at,
              .requested_at = candidate.requested_at};
   timers_.start_timer(Timer::resume, candidate.started_at + settings_.handshake_timeout);
-  needs_replacement_ = false;
+  if (connection != last_established_connection_) needs_replacement_ = false;
   if (state != ActiveConnection::State::awaiting_accept) host_.handle_connection_activated();
 }
 
@@ -403,7 +403,7 @@ void Peer::reset_session(ResetReason reason, Disposal disposal, TimePoint now) {
     handshake_.clear_counters();
   }
   if (has_client) close_handshakes();
-  needs_replacement_ = may_send_early_data_ = false;
+  may_send_early_data_ = false;
   dialer_.reset_backoff();
   end_current_session(reason, now);
 }
@@ -439,8 +439,9 @@ void Peer::handle_dial_failure(const Error& error) {
 }
 
 void Peer::set_dial_enabled(bool is_enabled, TimePoint now) {
-  // An unanswered handshake with the old address would delay a dial for handshake_timeout.
-  close_candidates({Candidate::State::requested});
+  // An unanswered dial of the old address would delay the next one for handshake_timeout.
+  if (find_candidate(last_established_connection_) == nullptr)
+    close_candidates({Candidate::State::requested});
   if (active_.is_early && !active_.is_adopted)
     close_connection(active_.id, {ErrorCode::unavailable, "the peer's address has changed"}, now);
   dialer_.set_enabled(is_enabled);

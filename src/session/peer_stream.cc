@@ -152,7 +152,7 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   timers_.stop_timer(Timer::resume);
   for (const Timer timer : {Timer::keepalive, Timer::credit_return}) timers_.start_timer(timer, now);
   // A dial of the controller that has not been answered yet could only displace this connection.
-  if (handshake_.is_controller()) close_candidates({Candidate::State::requested});
+  if (handshake_.is_controller() && !needs_replacement_) close_candidates({Candidate::State::requested});
 
   if (std::exchange(last_established_connection_, active_.id) != active_.id) ++counters_.handshakes;
   counters_.max_handshake_duration = std::max(counters_.max_handshake_duration, now - active_.started_at);

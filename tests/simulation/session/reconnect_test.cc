@@ -106,6 +106,19 @@ TEST_P(SessionReconnectTest, SessionThatBothSidesReopenCostsThreeRecords) {
   EXPECT_EQ(get_network().get_record_count() - first_count, 3U);
 }
 
+TEST_P(SessionReconnectTest, RebindReplacesAConnectionThatAResetHasKept) {
+  connect_daemons();
+  Link& link = sender->get_link(receiver->name);
+  const ConnectionId old_connection = link.peer.get_active_connection();
+  link.update_peer([](Peer& peer) { peer.replace_connection(); });
+  sender->application.close_session(link);
+  simulation->run_for(10ms);
+  send_message(*sender, *receiver);
+  simulation->run_for(100ms);
+  EXPECT_EQ(get_delivery_count(), 2U);
+  EXPECT_GT(link.peer.get_active_connection(), old_connection);
+}
+
 TEST_P(SessionReconnectTest, LargeMessageArrivesAlthoughEveryConnectionIsResetWithinASecond) {
   connect_daemons({.limit_bytes = 16 << 20,
                    .max_message_bytes = 1 << 20,
