@@ -34,6 +34,8 @@ reserve absorb that until they are used up; the shares are never affected.
 | The timeout of a `PING` starts when it is written | A stopped peer's socket is full, so it never started, and that peer kept the head of the queue. 20 of 20,000 seeds | It starts at the tick that wants the `PING` |
 | Only a connection holds a receive window | Messages released after a disconnect kept it. 1 of 20,000 seeds | A tick returns it |
 | A waiter that does not fit beside stalled holders can be passed over at once | By reading: small messages to slow handlers would refill the reserve indefinitely | It keeps its claim for 10 s while their peers answer |
+| A write to the socket shows progress | A paused peer's kernel takes bytes too. With 100 of 200 peers paused, one gap was 847 ms; after the fix, 223 to 404 ms in four runs | It counts only while the peer answers |
+| A `send` can ask for memory until it is queued or has enough | Beside stalled holders it was granted a smaller refused size again and again, and never returned. A seed hung, after a million others had passed | Two attempts |
 | A window of a quarter, then half, of the pool's free upper half is enough | The pool is now a smaller part of the limit, so two existing tests could not queue what 0.1.0 took | All of it |
 
 ## Size

@@ -30,8 +30,9 @@ bool SendQuota::try_find_capacity(std::size_t cost, const PeerLiveness& peer) {
   if (!has_refusal()) bytes_ahead_ = account_.get_used_bytes();
   min_refused_cost_ = has_refusal() ? std::min(min_refused_cost_, refused_cost) : refused_cost;
   max_refused_cost_ = std::max(max_refused_cost_, refused_cost);
-  // A grant can date from before this message raised the request. The second call then queues again.
-  while (wait_in_queue(peer) != WaitResult::queued) {
+  // The first result can date from before this message. A second grant that is too small is for a smaller
+  // refused message, and try_end_refusal obtains it again.
+  for (int attempt = 0; attempt < 2 && wait_in_queue(peer) != WaitResult::queued; ++attempt) {
     if (account_.get_used_bytes() + cost <= account_.get_capacity()) {
       clear_refusal();
       return true;

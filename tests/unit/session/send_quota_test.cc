@@ -78,6 +78,18 @@ TEST_F(SendQuotaTest, SmallerRetryTakesWhatItNeedsOfTheHeldMemory) {
   EXPECT_EQ(quota.get_account().get_capacity(), kMiB);
 }
 
+TEST_F(SendQuotaTest, MessageThatCannotFitBesideStalledOnesDoesNotHideASmallerRefusal) {
+  FakePeer stuck_peer;
+  SendQuota second_holder(budget, 0);
+  reserve_holder.handle_tick(stuck_peer.liveness, kStartTime);
+  ASSERT_TRUE(second_holder.try_admit_message(40 * kMiB, peer.liveness));
+  EXPECT_FALSE(quota.try_admit_message(kMiB, peer.liveness));
+  second_holder.handle_tick(stuck_peer.liveness, kStartTime);
+  EXPECT_FALSE(quota.try_admit_message(kLargeCost, peer.liveness));
+  EXPECT_TRUE(quota.try_end_refusal(peer.liveness, kStartTime));
+  EXPECT_TRUE(quota.try_admit_message(kMiB, peer.liveness));
+}
+
 TEST_F(SendQuotaTest, ReserveIsNotLentForAChannelThatThePeerHasPaused) {
   reserve_holder.release_messages(1, kLargeCost);
   peer.answer_ping(kStartTime, 0xfe);
