@@ -221,7 +221,7 @@ void add_cluster_file_commands(CLI::App& parent, int& exit_status) {
   issue.add_option("--host", arguments->host,
                    "A daemon's failure domain (default: its IP address or host name)");
   issue.add_option("--metrics-address", arguments->metrics_address,
-                   "Where a daemon serves Prometheus metrics");
+                   "Where a monitor or daemon serves Prometheus metrics");
 
   CLI::App& renew = add_command("renew", "Replace certificates, which running processes reload", run_renew);
   renew.add_option("NAME", arguments->names, "Default: every process");
