@@ -10,6 +10,7 @@
 
 #include "cli/deploy/local_processes.h"
 #include "client/monitor_admin.h"
+#include "common/file.h"
 #include "seqlink/cluster_client.h"
 #include "seqlink/log.h"
 #include "support/cluster/unwrap_result.h"
@@ -26,6 +27,52 @@ void wait_until(const char* description, const std::function<bool()>& condition)
       throw std::runtime_error(fmt::format("timed out waiting until {}", description));
   }
 }
+
+// Without a path the file is not reloaded, so only the monitors can report a new member list.
+ProcessConfig load_fixed_config(const deploy::ClusterLayout& layout) {
+  ProcessConfig config = unwrap_result(load_process_config(layout.get_config_path(deploy::kAdminName)));
+  config.path.clear();
+  return config;
+}
+
+void run_subscribers(const std::filesystem::path& directory, std::size_t subscriber_count) {
+  const ProcessConfig config = load_fixed_config({directory});
+  std::vector<std::unique_ptr<ClusterClient>> subscribers(subscriber_count);
+  for (auto& subscriber : subscribers) subscriber = unwrap_result(ClusterClient::create(config));
+  for (const auto& subscriber : subscribers) unwrap_result(subscriber->wait_for_map(60s));
+  fmt::print(stderr, "subscribed\n");
+  for (const auto& subscriber : subscribers) {
+    wait_until("every subscriber has the new map",
+               [&] { return subscriber->find_daemon("daemon.0").has_value(); });
+  }
+  fmt::print(stderr, "updated\n");
+  std::this_thread::sleep_for(1h);
+}
+
+// Child processes, because 2,400 subscribers need 36,000 descriptors.
+class SubscriberProcesses {
+ public:
+  SubscriberProcesses(const std::filesystem::path& directory, std::size_t subscriber_count) {
+    constexpr std::size_t kSubscribersPerProcess = 200;
+    for (std::size_t first = 0; first < subscriber_count; first += kSubscribersPerProcess) {
+      const auto log_path = directory / fmt::format("subscribers-{}.log", first);
+      const std::string count = std::to_string(std::min(kSubscribersPerProcess, subscriber_count - first));
+      processes_[log_path] = unwrap_result(
+          deploy::ChildProcess::start_program({deploy::get_sibling_program_path("membership_benchmark"),
+                                               directory, "--child", "--subscribers", count},
+                                              log_path));
+    }
+  }
+
+  void wait_for_line(const char* line) const {
+    for (const auto& process : processes_) {
+      wait_until(line, [&] { return read_file(process.first).value_or("").find(line) != std::string::npos; });
+    }
+  }
+
+ private:
+  std::map<std::filesystem::path, deploy::ChildProcess> processes_;  // By log path.
+};
 
 // Puts a new key each millisecond, whether or not earlier puts have completed.
 class OpenLoopWriter {
@@ -105,7 +152,7 @@ class LocalCluster {
 
  private:
   deploy::ClusterLayout layout_;
-  ProcessConfig config_ = unwrap_result(load_process_config(layout_.get_config_path(deploy::kAdminName)));
+  ProcessConfig config_ = load_fixed_config(layout_);
   std::unique_ptr<MonitorClient> client_ = unwrap_result(MonitorClient::create(config_));
   MonitorAdmin admin_{*client_};
   std::map<std::string, deploy::ChildProcess> processes_;
@@ -125,20 +172,15 @@ void replace_monitors(LocalCluster& cluster) {
 
 void run_benchmark(const std::filesystem::path& directory, std::size_t subscriber_count, int pause_count) {
   LocalCluster cluster(directory);
-  std::vector<std::unique_ptr<ClusterClient>> subscribers(subscriber_count);
-  for (auto& subscriber : subscribers)
-    subscriber = unwrap_result(ClusterClient::create(cluster.get_initial_config()));
-  for (const auto& subscriber : subscribers) unwrap_result(subscriber->wait_for_map(60s));
+  const SubscriberProcesses subscribers(directory, subscriber_count);
+  subscribers.wait_for_line("subscribed");
   OpenLoopWriter writer(cluster.get_initial_config());
   std::this_thread::sleep_for(2s);
   fmt::print("start_max_latency_ms {}\n", writer.take_max_latency_ms());
 
   replace_monitors(cluster);
   cluster.start_process("daemon.0");
-  for (const auto& subscriber : subscribers) {
-    wait_until("every subscriber has the new map",
-               [&] { return subscriber->find_daemon("daemon.0").has_value(); });
-  }
+  subscribers.wait_for_line("updated");
   fmt::print("replacement_max_latency_ms {}\n", writer.take_max_latency_ms());
 
   std::vector<std::int64_t> latencies_ms;
@@ -166,6 +208,7 @@ int main(int argc, char** argv) {
   app.add_option("DIRECTORY", directory, "An empty directory for the monitors' files")->required();
   app.add_option("--subscribers", subscriber_count, "Clients that follow the map")->capture_default_str();
   app.add_option("--pauses", pause_count, "Pauses of the leader")->capture_default_str();
+  const CLI::Option* child_flag = app.add_flag("--child")->group("");
   CLI11_PARSE(app, argc, argv);
   seqlink::set_log_level(seqlink::LogLevel::error);
   if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
@@ -173,7 +216,11 @@ int main(int argc, char** argv) {
     ::setrlimit(RLIMIT_NOFILE, &limit);
   }
   try {
-    seqlink::benchmark::run_benchmark(directory, subscriber_count, pause_count);
+    if (child_flag->count() > 0) {
+      seqlink::benchmark::run_subscribers(directory, subscriber_count);
+    } else {
+      seqlink::benchmark::run_benchmark(directory, subscriber_count, pause_count);
+    }
   } catch (const std::exception& error) {
     fmt::print(stderr, "membership_benchmark: {}\n", error.what());
     return 1;
