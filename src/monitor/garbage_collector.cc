@@ -51,9 +51,14 @@ void GarbageCollector::run_thread() {
   // next.
   std::uint64_t retry_bytes = 0;
   TimePoint retry_time;
+  int round_count = 0;
   while (stop_signal_.wait_for(kCheckInterval) == std::future_status::timeout) {
+    if (std::exchange(round_count, 0) > 0) {
+      // Deletes the files that a read was using when the last round ended. RocksDB would wait for its next job.
+      database_.DisableFileDeletions().PermitUncheckedError();
+      database_.EnableFileDeletions(/*force=*/false).PermitUncheckedError();
+    }
     if (Clock::now() < retry_time && get_file_bytes() < retry_bytes) continue;
-    int round_count = 0;
     for (; round_count < kMaxRoundCount && get_file_bytes() > limit_bytes_; ++round_count) {
       // A failure becomes the database's background error, which its next write returns.
       if (!database_.CompactRange(options, nullptr, nullptr).ok()) return;
