@@ -60,3 +60,30 @@ show the first election and no other, nor a pre-vote.
 
 Two of three etcd failover runs ended with a failed request before the kill. The likely cause was a gRPC channel to the
 restarted member that was still in its backoff. The client now waits for the channel, and 3 runs of 3 then finished.
+
+## Release 0.2.0: write amplification
+
+Loading 4 GiB of 64 KiB values on an idle machine, one run each:
+
+| Store | MiB/s | Bytes written per byte | Sync, MiB/s |
+| --- | --- | --- | --- |
+| Leveled compaction (the host took CPU time in this run) | 37 | 7.2 | 704 |
+| Universal compaction at 20 sorted runs | 69 | 4.7 | 505 |
+| Blob files from 4 KiB, kept | 141 | 2.6 | 581 |
+| etcd | 77 | 2.1 | 379 |
+
+Blob files had been rejected for RocksDB's unconditional collection. Running it only when the files exceed 1.5 times the
+records removes that objection. They cost read speed, probably because Debian's build computes their CRC32C in software:
+2,780 against 3,400 reads/s of 256 KiB, while such writes rose from 462 to 681. The first collector left obsolete files on
+disk if a read overlapped its last round, which only the slow ThreadSanitizer build showed.
+
+Reading a batch's old values on four threads, the "next step" above, gained nothing over 200,000 keys and was removed: 15,300,
+9,700 and 8,500 writes/s with it, and 22,400, 8,400 and 9,800 without, on a busy machine. With it, the idle machine gave 28,500
+against 31,600 for 0.1.0. Unpartitioned filters gave 37,800 against 38,200 writes/s, and 87,000 against 68,000 reads/s, but
+their memory grows with the store.
+
+One 10-byte put a second into a 300 MiB store wrote 681 GB a day. Flushing only after 8 MiB gave 1.02 GB. The kernel counts
+a whole large folio for each small log write, so an idle log now evicts it first: 0.41 GB, in one run of 120 s.
+
+Small reads and lone writes became 20 to 35% slower in this release. A profile of reads put 39% of the leader's event loop
+in the kernel's `_raw_spin_unlock_irqrestore`, which suggests more wake-ups; the change that caused it was not found.

@@ -194,7 +194,10 @@ Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
                                         .initial_membership = membership};
         });
   };
-  return create_first_volume(disk, owner, initialize, magic == kVersion1Magic).map([&] { return state; });
+  // With new directory names, a copy onto the old cluster's data directory cannot mix the two clusters'
+  // files.
+  return create_first_volume(disk, owner, initialize, magic == kVersion1Magic, {position.index.value})
+      .map([&] { return state; });
 }
 
 }  // namespace seqlink::monitor

@@ -54,7 +54,8 @@ void GarbageCollector::run_thread() {
   int round_count = 0;
   while (stop_signal_.wait_for(kCheckInterval) == std::future_status::timeout) {
     if (std::exchange(round_count, 0) > 0) {
-      // Deletes the files that a read was using when the last round ended. RocksDB would wait for its next job.
+      // Deletes the files that a read was using when the last round ended. RocksDB would wait for its next
+      // job.
       database_.DisableFileDeletions().PermitUncheckedError();
       database_.EnableFileDeletions(/*force=*/false).PermitUncheckedError();
     }

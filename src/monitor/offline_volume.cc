@@ -96,12 +96,12 @@ Result<void> verify_digest(const Digest& actual, const Digest& expected) {
 }
 
 Result<void> create_first_volume(Disk& disk, const DiskOwner& owner, const Volume::Initializer& initialize,
-                                 bool is_upgraded) {
+                                 bool is_upgraded, DatabaseId min_log_id) {
   const auto superblock = disk.read_superblock();
   SEQLINK_RETURN_IF_ERROR(superblock);
   if (*superblock)
     return make_error(ErrorCode::already_exists, "the data directory already holds a monitor's disk");
-  return Volume::create(disk, owner, initialize, is_upgraded).map([](const auto&) {});
+  return Volume::create(disk, owner, initialize, is_upgraded, min_log_id).map([](const auto&) {});
 }
 
 Result<LogSuffix> replay_log(CompleteVolume& source, ReplayLimit limit) {

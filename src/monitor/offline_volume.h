@@ -19,7 +19,7 @@ struct CompleteVolume {
 // Errors: already_exists if `disk` has a superblock.
 [[nodiscard]] Result<void> create_first_volume(Disk& disk, const DiskOwner& owner,
                                                const Volume::Initializer& initialize,
-                                               bool is_upgraded = false);
+                                               bool is_upgraded = false, DatabaseId min_log_id = {});
 [[nodiscard]] Result<void> verify_digest(const Digest& actual, const Digest& expected);
 
 // The entries in (commit_index, last_index], which the disk does not show as committed.

@@ -11,7 +11,6 @@
 #include <cstdio>
 #include <deque>
 #include <future>
-#include <latch>
 
 #include "common/log.h"
 #include "common/result.h"
@@ -27,8 +26,6 @@ constexpr std::size_t kRecordOverheadBytes = 32;  // An upper bound, in a rocksd
 // A table is compacted if this many of twice as many consecutive records are tombstones. A scan skips fewer
 // in a few milliseconds, and the retry records of one flush stay below it.
 constexpr std::size_t kCompactionTombstoneCount = 16384;
-constexpr int kReadThreadCount = 3;
-constexpr std::size_t kMinKeysPerReadThread = 12;  // Fewer lookups take less time than waking a thread.
 constexpr const char* kMetadataName = "metadata";
 
 // Replaces RocksDB's LOG file, whose writer aborts the process on the second write to a full disk.
@@ -136,42 +133,6 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
     if (auto value = owner_->write_cache_.find_value(key, options_.snapshot->GetSequenceNumber()))
       return value;
     return read_from_family(owner_->families_[0], key);
-  }
-
-  PrefetchedValues prefetch_values(const std::vector<std::string>& keys,
-                                   std::size_t max_bytes) const override {
-    PrefetchedValues values(keys.size());
-    std::vector<std::size_t> missed_indexes;
-    for (std::size_t index = 0; index < keys.size(); ++index) {
-      if (auto value = owner_->write_cache_.find_value(keys[index], options_.snapshot->GetSequenceNumber())) {
-        values[index].emplace(std::move(value));
-      } else {
-        missed_indexes.push_back(index);
-      }
-    }
-    std::atomic<std::size_t> next_miss = 0;
-    std::atomic<std::size_t> read_bytes = 0;
-    const auto read_missed_keys = [&] {
-      for (std::size_t miss = next_miss++; miss < missed_indexes.size() && read_bytes < max_bytes;
-           miss = next_miss++) {
-        auto value = read_from_family(owner_->families_[0], keys[missed_indexes[miss]]);
-        if (!value) return;
-        if (*value) read_bytes += (*value)->size();
-        values[missed_indexes[miss]].emplace(std::move(*value));
-      }
-    };
-    const int helper_count =
-        std::min(static_cast<int>(missed_indexes.size() / kMinKeysPerReadThread), kReadThreadCount);
-    std::latch running_helpers(helper_count);
-    for (int helper = 0; helper < helper_count; ++helper) {
-      owner_->read_pool_->SubmitJob([&] {
-        read_missed_keys();
-        running_helpers.count_down();
-      });
-    }
-    read_missed_keys();
-    running_helpers.wait();
-    return values;
   }
 
   Result<std::string> read_metadata() const override {
@@ -286,7 +247,6 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
   if (std::error_code error; mode == OpenMode::create) create_directory(directory, error);
   auto result = std::make_shared<RocksDatabase>();
   result->directory_ = directory;
-  result->read_pool_.reset(rocksdb::NewThreadPool(kReadThreadCount));
   const rocksdb::DBOptions options = make_database_options(mode);
   const rocksdb::ColumnFamilyOptions family_options = make_family_options(block_cache);
   const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
@@ -306,7 +266,6 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
 
 RocksDatabase::~RocksDatabase() {
   garbage_collector_.reset();
-  read_pool_->JoinAllThreads();
   for (rocksdb::ColumnFamilyHandle* family : families_) {
     database_->DestroyColumnFamilyHandle(family).PermitUncheckedError();
   }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <rocksdb/db.h>
-#include <rocksdb/threadpool.h>
 
 #include <atomic>
 #include <filesystem>
@@ -42,7 +41,6 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;  // Records, then metadata.
   WriteCache write_cache_;
-  std::unique_ptr<rocksdb::ThreadPool> read_pool_;  // For Snapshot::read_values.
   std::optional<GarbageCollector> garbage_collector_;
   LastBatchFile last_batch_file_;
   std::atomic<bool> is_marked_for_removal_ = false;

@@ -147,22 +147,6 @@ Result<void> list_entries(const Snapshot& snapshot, const client::proto::List& l
       });
 }
 
-// Each write needs its key's old value, for the digest. Parsing a large entry twice would cost more than it
-// saves.
-std::vector<std::string> list_written_keys(const std::vector<CommittedEntry>& entries, Request& request) {
-  constexpr std::size_t kMaxEntryBytes = std::size_t{16} << 10;
-  std::vector<std::string> keys;
-  keys.reserve(entries.size());
-  for (const CommittedEntry& committed : entries) {
-    const auto body = match_command(committed.entry, CommandKind::write);
-    if (body && body->size() <= kMaxEntryBytes &&
-        request.ParseFromArray(body->data(), static_cast<int>(body->size())) && request.has_write()) {
-      keys.push_back(request.write().key());
-    }
-  }
-  return keys;
-}
-
 }  // namespace
 
 Payload encode_command(CommandKind kind, std::string_view body) {
@@ -191,8 +175,6 @@ Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vect
   std::vector<AppliedEntry> applied;
   applied.reserve(entries.size());
   Request request;
-  SEQLINK_RETURN_IF_ERROR(
-      transaction->prefetch_values(Family::key_value, list_written_keys(entries, request)));
   for (const CommittedEntry& committed : entries) {
     // A batch that follows a failed one must not leave a hole.
     if (const consensus::LogIndex index = transaction->get_state().applied.index;

@@ -46,13 +46,6 @@ class Snapshot {
   virtual ~Snapshot() = default;
 
   [[nodiscard]] virtual Result<std::optional<std::string>> read_value(std::string_view key) const = 0;
-  // Reads keys on several threads, until their values reach `max_bytes`. The result has an element for each
-  // key, which is empty if the key was skipped or its read failed, and otherwise that of read_value.
-  using PrefetchedValues = std::vector<std::optional<std::optional<std::string>>>;
-  [[nodiscard]] virtual PrefetchedValues prefetch_values(const std::vector<std::string>& keys,
-                                                         std::size_t /*max_bytes*/) const {
-    return PrefetchedValues(keys.size());
-  }
   [[nodiscard]] virtual Result<std::string> read_metadata() const = 0;
   // Visits the records from `start_key` up to but excluding `end_key`, in ascending byte order. An empty
   // `end_key` is no bound. Unlike a visitor that stops, the bound also avoids the deleted keys beyond it.

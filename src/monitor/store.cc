@@ -78,19 +78,6 @@ Result<StoreTransaction::Cache::iterator> StoreTransaction::load_value(Family fa
   return cache_.emplace_hint(position, store_key_, CachedValue{std::move(*value)});
 }
 
-Result<void> StoreTransaction::prefetch_values(Family family, std::vector<std::string> keys) {
-  std::ranges::sort(keys);
-  keys.erase(std::ranges::unique(keys).begin(), keys.end());
-  for (std::string& key : keys) key.insert(key.begin(), static_cast<char>(family));
-  constexpr std::size_t kMaxPrefetchBytes = std::size_t{8} << 20;
-  auto values = snapshot_->prefetch_values(keys, kMaxPrefetchBytes);
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    if (!values[index]) continue;
-    cache_.try_emplace(cache_.end(), std::move(keys[index]), CachedValue{std::move(*values[index])});
-  }
-  return {};
-}
-
 Result<const std::optional<std::string>*> StoreTransaction::read_value(Family family, std::string_view key) {
   const auto position = load_value(family, key);
   SEQLINK_RETURN_IF_ERROR(position);

@@ -49,8 +49,6 @@ class StoreTransaction {
  public:
   [[nodiscard]] static Result<StoreTransaction> begin(Database& database);
 
-  // Reads `keys` together, so that later reads and writes of them need no lookup in the database.
-  [[nodiscard]] Result<void> prefetch_values(Family family, std::vector<std::string> keys);
   // The result is valid until the key is next written.
   [[nodiscard]] Result<const std::optional<std::string>*> read_value(Family family, std::string_view key);
   // An empty `value` deletes the key.

@@ -111,11 +111,12 @@ Result<void> Volume::reinstate(Disk& disk, const Verifier& verify) {
 }
 
 Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owner,
-                                               const Initializer& initialize, bool is_upgraded) {
+                                               const Initializer& initialize, bool is_upgraded,
+                                               DatabaseId min_log_id) {
   const auto existing_ids = disk.list_databases();
   SEQLINK_RETURN_IF_ERROR(existing_ids);
-  const DatabaseId log_id =
-      (existing_ids->empty() ? DatabaseId{} : std::ranges::max(*existing_ids)).get_next();
+  const DatabaseId log_id = std::max(
+      min_log_id, (existing_ids->empty() ? DatabaseId{} : std::ranges::max(*existing_ids)).get_next());
   proto::Superblock superblock;
   superblock.set_version(kDiskFormatVersion);
   superblock.set_cluster_id(owner.cluster_id);

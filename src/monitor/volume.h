@@ -34,7 +34,8 @@ class Volume {
   // Starts a new log and store, empty and not initialized by default. Existing databases are set aside.
   [[nodiscard]] static Result<std::unique_ptr<Volume>> create(Disk& disk, const DiskOwner& owner,
                                                               const Initializer& initialize = {},
-                                                              bool is_upgraded = false);
+                                                              bool is_upgraded = false,
+                                                              DatabaseId min_log_id = {});
 
   // Makes the quarantined or damage-marked log and store live again, if they pass `verify`. Errors: not_found
   // (there are none), and those of `verify`.

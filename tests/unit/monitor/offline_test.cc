@@ -185,6 +185,19 @@ TEST_F(KilledDiskTest, ReinstateUndoesADamageMarkAndAQuarantineOnlyOfIntactData)
   EXPECT_EQ(require_value(dump_to_string(*disk)), expected_dump);
 }
 
+TEST_F(KilledDiskTest, RestoredDiskCopiedOverTheOldOneUsesNoOldFile) {
+  require_value(write_backup(*disk, directory / "backup"));
+  const auto restored = require_value(open_rocksdb_disk(directory / "restored", OpenMode::create));
+  const StoreState state = require_value(restore_backup(*restored, kNewOwner, directory / "backup"));
+  using std::filesystem::copy_options;
+  std::filesystem::copy(directory / "restored", directory,
+                        copy_options::recursive | copy_options::overwrite_existing);
+  const auto merged = require_value(open_complete_volume(*disk, kNewOwner, OpenMode::read_only));
+  EXPECT_EQ(merged.state, state);
+  EXPECT_EQ(merged.metadata.base, state.applied);
+  EXPECT_EQ(require_value(disk->list_databases()).size(), 4);
+}
+
 TEST_F(KilledDiskTest, DumpDetectsAFlippedBitInEveryTable) {
   int table_count = 0;
   for (const auto& file : std::vector(std::filesystem::directory_iterator(directory / "db-2"), {})) {

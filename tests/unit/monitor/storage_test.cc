@@ -180,7 +180,7 @@ TEST_F(RocksDiskTest, FlippedByteInASmallValueFailsTheRead) {
             ErrorCode::corrupt_data);
 }
 
-TEST_F(RocksDiskTest, SpaceOfDeletedLargeValuesIsFreedAndTheOthersAreReadInParallel) {
+TEST_F(RocksDiskTest, SpaceOfDeletedLargeValuesIsFreedAndTheOthersRemain) {
   const std::shared_ptr<Database> store = volume->get_store();
   const auto make_value = [](std::uint64_t index) {
     return encode_integer(index) + std::string(1 << 20, 'v');
@@ -208,11 +208,9 @@ TEST_F(RocksDiskTest, SpaceOfDeletedLargeValuesIsFreedAndTheOthersAreReadInParal
     }
     return byte_count < (570 << 20);
   }));
-  EXPECT_FALSE(store->create_snapshot()->prefetch_values(kept_keys, 1 << 20).back());
-  const auto values = store->create_snapshot()->prefetch_values(kept_keys, 1 << 30);
-  ASSERT_EQ(values.size(), 35);
-  for (std::size_t index = 0; index < values.size(); ++index)
-    EXPECT_TRUE(values[index].value().value() == make_value(20 * index));
+  for (std::size_t index = 0; index < kept_keys.size(); ++index)
+    EXPECT_TRUE(require_value(store->create_snapshot()->read_value(kept_keys[index])) ==
+                make_value(20 * index));
 }
 
 TEST_F(RocksDiskTest, MissingPartsAreCorruption) {
