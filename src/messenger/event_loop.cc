@@ -4,7 +4,6 @@
 
 #include "common/thread.h"
 #include "messenger/event_dispatch.h"
-#include "messenger/scheduler_slice.h"
 #include "messenger/visit_links.h"
 
 namespace seqlink::detail {
@@ -194,7 +193,6 @@ void EventLoop::poll_for_dispatch() {
     collect_work(last_poll_at_);
     may_limit_wakeups = config_.limit_wakeups && links_.size() >= WakeupLimiter::kMinPeerCount;
   }
-  if (may_limit_wakeups && !std::exchange(has_long_scheduler_slice_, true)) lengthen_scheduler_slice();
   update_poll_interval(may_limit_wakeups ? event_count + due_tasks_.size() : 0, last_poll_at_);
 }
 

@@ -116,7 +116,6 @@ class EventLoop {
   // Owned by the dispatch thread.
   std::size_t iteration_work_ = 0;  // For TransmitQueue::flush_links.
   std::optional<RunQueueDelayReader> delay_reader_;
-  bool has_long_scheduler_slice_ = false;
   WakeupLimiter wakeup_limiter_;
   Links dispatching_;
   std::vector<TaskKey> due_tasks_;

@@ -18,10 +18,10 @@ class WakeupLimiter {
  public:
   // With fewer peers, messages share packets and wake-ups without help.
   static constexpr std::size_t kMinPeerCount = 32;
-  static constexpr Duration kMaxPollInterval = std::chrono::microseconds(2000);
+  static constexpr Duration kMaxPollInterval = std::chrono::microseconds(6000);
   // A mean wait up to this long occurs with idle CPUs too.
-  static constexpr Duration kToleratedWait = std::chrono::microseconds(60);
-  static constexpr int kIntervalPerExcessWait = 4;
+  static constexpr Duration kToleratedWait = std::chrono::microseconds(150);
+  static constexpr int kIntervalPerExcessWait = 16;
   static constexpr Duration kWindow = std::chrono::microseconds(40000);
 
   // Counts the events of one poll. Calls read_delay() -> RunQueueDelay at most once in kWindow.
@@ -38,7 +38,8 @@ class WakeupLimiter {
       return;
     }
     update_mean_wait(read_delay());
-    poll_interval_ = std::min((mean_wait_ - kToleratedWait) * kIntervalPerExcessWait, kMaxPollInterval);
+    poll_interval_ = std::min({(mean_wait_ - kToleratedWait) * kIntervalPerExcessWait,
+                               event_gap * kMaxEventsPerInterval, kMaxPollInterval});
     if (event_gap > poll_interval_ * kMaxEventGapIntervals) poll_interval_ = {};
   }
 
@@ -48,7 +49,10 @@ class WakeupLimiter {
  private:
   // A poll that finds no event is an additional wake-up.
   static constexpr int kMaxEventGapIntervals = 1;
-  static constexpr int kSmoothingWindowCount = 4;
+  // Beyond this, a wake-up is a small part of the cost of its events.
+  static constexpr int kMaxEventsPerInterval = 6;
+  // About one second, so that a reconnect storm ends before polling starts.
+  static constexpr int kSmoothingWindowCount = 24;
   // One long wait, such as a pause of the machine, says nothing about the load.
   static constexpr Duration kMaxWaitSample = std::chrono::microseconds(1000);
 

@@ -8,7 +8,6 @@
 #include <future>
 
 #include "integration/loop/thread_list.h"
-#include "messenger/scheduler_slice.h"
 #include "support/messenger/test_node.h"
 #include "transport/poller.h"
 
@@ -39,15 +38,14 @@ TEST(HostThreadTest, RepeatedSignalsDoNotRestartAPollTimeout) {
   std::ignore = std::signal(SIGUSR1, previous_handler);
 }
 
-TEST(HostThreadTest, ThreadOfAHandlerHasTheHostsSchedulerAttributes) {
+TEST(HostThreadTest, ThreadOfAHandlerHasTheHostsSchedulingPolicy) {
   const TestEnvironment environment;
-  std::promise<detail::SchedulerAttributes> attributes;
+  std::promise<int> policy;
   const TestNode node(environment.make_config("daemon.0"));
   for (int index = 1; index <= 40; ++index) node.open_session("daemon." + std::to_string(index));
-  node->schedule_task(Clock::now() + 100ms, [&] {
-    std::thread([&] { attributes.set_value(detail::get_scheduler_attributes()); }).join();
-  });
-  EXPECT_EQ(attributes.get_future().get(), detail::get_scheduler_attributes());
+  node->schedule_task(Clock::now() + 100ms,
+                      [&] { std::thread([&] { policy.set_value(::sched_getscheduler(0)); }).join(); });
+  EXPECT_EQ(policy.get_future().get(), ::sched_getscheduler(0));
 }
 
 bool deliver_without_epoll_pwait2() {

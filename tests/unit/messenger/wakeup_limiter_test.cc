@@ -30,12 +30,19 @@ class WakeupLimiterTest : public testing::Test {
 TEST_F(WakeupLimiterTest, DoesNotPollWhileCpusAreIdle) { EXPECT_EQ(simulate_load(5s, 50us, 30us), 0us); }
 
 TEST_F(WakeupLimiterTest, IntervalGrowsGraduallyWithTheWait) {
-  const Duration short_interval = simulate_load(2s, 50us, WakeupLimiter::kToleratedWait + 50us);
-  const Duration long_interval = simulate_load(2s, 50us, WakeupLimiter::kToleratedWait + 100us);
+  const Duration short_interval = simulate_load(8s, 1ms, WakeupLimiter::kToleratedWait + 100us);
+  const Duration long_interval = simulate_load(8s, 1ms, WakeupLimiter::kToleratedWait + 200us);
   EXPECT_GT(short_interval, 0us);
   EXPECT_GT(long_interval, short_interval);
   EXPECT_LT(long_interval, WakeupLimiter::kMaxPollInterval);
-  EXPECT_EQ(simulate_load(2s, 50us, 10ms), WakeupLimiter::kMaxPollInterval);
+  EXPECT_EQ(simulate_load(8s, 1ms, 10ms), WakeupLimiter::kMaxPollInterval);
+}
+
+TEST_F(WakeupLimiterTest, BusyLoopSleepsOnlyForAFewEvents) { EXPECT_EQ(simulate_load(5s, 50us, 1ms), 300us); }
+
+TEST_F(WakeupLimiterTest, DoesNotPollForAShortShortage) {
+  simulate_load(2s, 500us, 20us);
+  EXPECT_EQ(simulate_load(200ms, 500us, 500us), 0us);
 }
 
 TEST_F(WakeupLimiterTest, StopsPollingAfterTheShortage) {
