@@ -103,3 +103,15 @@ connection, which would save one TCP connection for each session.
 
 Workers make no measurable difference to a saturated machine: a cold start of 21,000 sessions on 6 shared cores took 85, 94 and 83
 CPU-s without them, and 98, 79 and 83 with them. They add 0.3 to 3 MiB to the largest daemon.
+
+Six machines of 8 vCPUs compared the recovery from a restart. The figures are medians, with the range.
+
+| Variant | 1 of 201 daemons, spare CPUs, 18 restarts | 30 of 600 daemons, saturated, 6 restarts |
+| --- | --- | --- |
+| No workers | 386 ms (344-536) | 11.7 s (8.4-14.4) |
+| Up to 3 workers (chosen) | 278 ms (210-358) | 11.1 s (9.4-11.9) |
+| Workers, and idle certificate dials spread over 1.5 s (not kept) | | 10.8 s (9.3-15.6) |
+
+Of the 18 saturated runs, 11 failed their checks. `storm-full` on 32 vCPUs, run once before the four changes above, recovered in 0.41
+s from the mark-down, 0.80 s from the reset and 8.5 s from the restart, with one `stalled` violation. Its cold start took 34 s. The
+targets for the last two are 3 s and 20 s. At 4 ms for each session, 24,000 sessions need 96 CPU-s, on a machine that has 4 spare cores.

@@ -52,7 +52,7 @@ The review found no reuse of a key or nonce, and no flaw in replay, reflection o
 ## The storm
 
 The load of `storm-rebind` on 32 vCPUs, with six faults 2 s apart. Each row is two runs, and gives the range of the replication
-stream's p99 in the fault seconds. The daemons use 23 cores. Quiet seconds had 2 to 7 ms, and the host took 3 to 10% of the CPU time.
+stream's p99 in the fault seconds. The daemons use 23 cores. Quiet seconds had 2 to 7 ms, and the host took 2 to 11% of the CPU time.
 
 | Code | `rebind`, ms | `rebind_reset`, ms | Recovery, ms |
 | --- | --- | --- | --- |
@@ -68,7 +68,7 @@ So both targets cannot hold at this load: either the machine is saturated, or th
 | Interval between dials without a message | p99 in the fault second, ms | Recovery, ms |
 | --- | --- | --- |
 | None | 50 | 308 |
-| 0.25 to 0.5 ms | 29 | 373 |
+| 0.25 to 0.5 ms | 29 | 386 |
 | 0.25 to 4 ms, at 8 times the connector's lateness (chosen) | 21 | 845 |
 | 4 ms | 22 | 942 |
 
@@ -77,7 +77,7 @@ ms, because waking an idle vCPU counted as lateness. The first 200 us no longer 
 earlier run with a fixed 0.3 ms on 32 vCPUs was lost to a busy host.
 
 Pacing exposed a bug: a session reset cancelled the pending replacement, so `rebind_reset` made a third of its handshakes without the
-pacer, and 5% with it. The `rebind_reset` figure of the new session layer above has that bug.
+pacer, and 5% with it. The `rebind_reset` figure of the new session layer above is from before its fix.
 
 **Piggybacked ACKs.** With `TCP_QUICKACK` off on new sockets, a run that starts and ends 210 sessions sent 3,686 segments instead of
 5,191. That is one run each, and the first also had more redials. The gain in time was not measured.
