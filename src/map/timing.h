@@ -12,7 +12,7 @@ namespace seqlink::map {
 // Daemon.
 inline constexpr Duration kStatusInterval = std::chrono::seconds(1);
 // Reports that must not wait for the next status are merged over this interval.
-inline constexpr Duration kUrgentStatusInterval = std::chrono::milliseconds(25);
+inline constexpr Duration kUrgentStatusInterval = std::chrono::milliseconds(50);
 // A peer that has been silent for less counts as heard.
 inline constexpr Duration kHeardThreshold = std::chrono::seconds(4);
 

@@ -31,4 +31,9 @@ void DialScheduler::handle_dial_failure() {
   increase_backoff();
 }
 
+void DialScheduler::skip_short_backoffs() {
+  constexpr unsigned kMinFailureCount = 6;  // A delay of 160 to 320 ms.
+  failure_count_ = std::max(failure_count_, kMinFailureCount);
+}
+
 }  // namespace seqlink::session

@@ -17,6 +17,10 @@ class DialScheduler {
   // Cancels the dial and the backoff, because the address has changed.
   void set_enabled(bool is_enabled);
   void handle_dial_failure();
+  // Call when the process that the session was connected to is gone. Its successor needs time to start, and
+  // the short delays would cost each of its peers five more dials, while all of them are handling the
+  // failure.
+  void skip_short_backoffs();
   void increase_backoff() { ++failure_count_; }
   void reset_backoff() { failure_count_ = 0; }
 
