@@ -33,3 +33,21 @@ Seed 602 is not fixed: with faulty ports on two of three hosts, the evidence equ
 Random runs therefore have one such host, and a scripted run has two of seven.
 
 A daemon that is retired during a long cut used to boot at once, and was then `up` for 20 s. It now boots down.
+
+## Measurements
+
+On one virtual machine with 32 cores, new seeds, before the last two changes below. No run had an election or a false mark-down.
+
+| Run | Detection | Healthy p99 of `replication`: quiet; crash second; restart second |
+| --- | --- | --- |
+| `crash`, 3 runs of 2 faults | 305-402 ms; the target is 300 | 2.5-4.6 ms; 94-130 ms; 52-80 ms |
+| `crash-full`, 1 run, with 114 `slow_reconnect` violations | 2.9 s | 36 ms; 2.0 s; 1.3 s |
+
+The `peak` stream's p99 was 130-327 ms in a crash second and 394-688 ms in a restart second. The likely cause is that
+all daemons share the cores: a crash makes each of them dial, report and apply epochs at once. A profile of 10 crashes
+among 160 daemons, on a loaded machine, was flat, with about two thirds of the extra CPU time in refused dials.
+
+Two changes followed. A refused dial of a formerly connected peer skips the delays below 160 ms, and urgent reports merge
+over 50 ms instead of 25. In one profile each, the dialing threads took 1.8 s before and 1.6 s after, from the crash to the
+restart. That is a small gain, and its effect on latency was not measured. Not tried: no dials at all while the map shows
+the peer as crashed.
