@@ -22,3 +22,8 @@ Detection for each session misses a thread that alternates between peers. Timing
 lock as a gap, so contended threads never reach a burst. The chosen rule costs two clock reads for each send from an
 application thread, and one wake-up for each burst. A fixed flush delay was not built: it costs 1.6 times the CPU at light
 load.
+
+## Rejected: an I/O thread for every burst
+
+Passing a burst directly to an I/O thread, instead of the loop, gave 243,000 messages/s of 4 KiB to one peer against 341,000, and 804,000
+to 200 peers against 1,162,000 (one run each; the first had a busier host). It did not help `storm-overlap` either.

@@ -31,6 +31,10 @@ tenfold):
 Reuse was kept: the gain of 1 to 3 us is near the noise, but it removes the last allocation of the library's receive path.
 It holds at most 256 KiB for each thread, and hides a use of a freed payload from AddressSanitizer until the block is replaced.
 
-## Not built
+## A timer instead of a timeout
 
-A `timerfd` in place of the timeout of `epoll_pwait2`: cancelling that timer is 1.3% of the profile.
+A `timerfd` stays armed across waits, where the timeout of `epoll_pwait2` is started and cancelled in each. The expected gain of 1.3% did not
+appear: 74.4 against 73.7 us for each message at 321,000/s, and 38.6 against 38.3 at 739,000/s. It was kept because it needs no `epoll_pwait2`, and
+a signal cannot restart it.
+
+Prefetching was tried again with polling, for the link and its connection: 32.1 against 32.2 us at 900,000/s.

@@ -1,5 +1,7 @@
 # Limiting wake-ups
 
+The sections up to "Wrong guess" describe release 0.1.0. The last three describe its replacement.
+
 ## Problem
 
 At 200 peers, waking the receiver is the largest cost of a message: 42% of the hot daemon's profile in `peak` is
@@ -47,3 +49,51 @@ read of 128 KiB every 2 ms would limit a bulk transfer to 64 MB/s.
 
 Timing on a machine that also ran compilers at idle priority was useless: bare TCP's p99 in `peak` was 120 ms there, and
 0.8 ms on an idle one.
+
+## A gradual interval from the run-queue delay
+
+The switch at 170 us of timer lateness had three faults. It jumped from 0 to 2 ms at half of the maximum load. Timer slack, which
+is 0.1% of an epoll timeout, counted as lateness. And threads that handlers started inherited `SCHED_BATCH`.
+
+The signal is now the mean wait of the dispatch thread on a run queue, from `/proc/thread-self/schedstat`. Cells are p99 in ms
+of `mesh` on 32 cores, 3 s, one run each. These runs also switched to `SCHED_BATCH` for each sleep.
+
+| Interval | 739,000/s | 900,000/s |
+| --- | ---: | ---: |
+| Bare TCP | 3.4 | 7.2 |
+| None | 21.5 | |
+| 4 times the wait above 60 us, at most 2 ms | 6.7 | 12.1 |
+| 12 times | 7.5 | 14.4 |
+| 20 times, at most 3 ms | | 11.0 |
+
+The constants then came from about 280 runs of quarter-size workloads on twelve 8-core virtual machines, whose noise was
+often a factor of 2. Near saturation, no polling gave 14 to 39 ms, and a quadratic curve was no better than a linear one. Limiting the
+interval to six events, with a higher threshold and a maximum of 6 to 8 ms, gave 9 to 11 ms where the first rule gave 12 to 15 on
+the same machine, and no clear difference on several others. The busiest daemons set p99, and that limit keeps them from
+sleeping. The defaults, 16 times the wait above 150 us, lie between two such settings. The mean covers about 1 s, so that a reconnect
+storm ends before polling starts. `mixed-large` and `mixed-small` were not used for tuning.
+
+## Scheduling policies
+
+`storm` without faults, on 32 cores, one run each:
+
+| Dispatch threads | CPU us for each message | p99 of the `peak` stream, ms |
+| --- | ---: | ---: |
+| Default policy (chosen) | 59.6 | 1.31 |
+| `SCHED_BATCH` | 52.5 | 1.03 |
+| `SCHED_BATCH` during each sleep only | 66.7 | 1.77 |
+
+`SCHED_BATCH` saves 12% of the CPU time at this load, and nothing at saturation. It was removed because application threads
+inherit it, `SCHED_RESET_ON_FORK` does not reset it, and the fault seconds of a storm were no better with it (one run, on a busy host).
+
+Wrong guess: a scheduler slice of 10 ms, which is not inherited, looked like a tenfold gain in one run of `storm-overlap`. That run had
+a quieter host. On eight of nine 8-core machines, the slice was no better or was worse.
+
+## Misses
+
+Near saturation, p99 is up to twice that of bare TCP or more. The profile at 739,000 messages/s is flat, with 42% in user space: AES-GCM 10.9% (on a
+processor for which IPsec-MB has no VAES code), wake-ups 8.5%, `memmove` 2.7%, mutexes 1.8%. Polling recovers that excess only by adding delay.
+
+In `storm-overlap`, the `peak` streams fall behind before any fault. The load takes 28 of 32 cores, against 26.4 with bare TCP, and the five
+threads of a busy daemon then get 1.0 to 1.3 cores where TCP's use 1.6. None of these kept p99 under 0.7 s in every run: `SCHED_BATCH`, the long slice, intervals up to
+6 ms, sending application threads' messages from the loop during a shortage, sending their bursts from an I/O thread, and no burst coalescing.

@@ -72,7 +72,7 @@ struct MessengerConfig {
   // While an event loop is behind, up to this many threads encrypt and send for it. They start on demand, and
   // exit when idle.
   std::size_t max_io_threads = 4;
-  // While its threads wait for a CPU, an event loop with 32 or more peers polls at an interval of up to 2 ms
+  // While its threads wait for a CPU, an event loop with 32 or more peers polls at an interval of up to 6 ms
   // instead of waking for each message. See journal/wakeup-limiting.md.
   bool limit_wakeups = true;
   // Runs handlers on a thread that does no I/O, so acks and handshakes never wait for one (by default they
