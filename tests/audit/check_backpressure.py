@@ -1,12 +1,15 @@
 """P4: memory limits, and the results of send."""
 
 import itertools
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 
-from check_progress import HARMLESS_FAULT_KINDS
+from check_progress import GAP_LIMIT_NS, HARMLESS_FAULT_KINDS, exceeds_time_limit, may_stop_link
 from history import (
+    ABANDONED_FLAG,
     DELIVERY,
+    LARGE_CHANNEL,
     MEBIBYTE,
     MESSAGE_OVERHEAD_BYTES,
     MESSAGE_TOO_LARGE,
@@ -60,14 +63,16 @@ def check_queue_limits(index: TrafficIndex) -> Iterator[Violation]:
     for stream, slots in index.accepted_slots.items():
         notice = index.notices.get(stream[:2])
         reset_ns = notice["start_ns"] - NOTICE_TOLERANCE_NS if notice else NEVER
-        for send in map(index.history.processes[stream[0]].traffic.__getitem__, slots):
+        for slot in slots:
+            send = index.history.processes[stream[0]].traffic[slot]
+            start_ns = index.get_latest_acceptance_time(stream[0], slot)
             end_ns = min(reset_ns, index.get_confirmable_time(stream, send.sequence))
-            sent_by_process[stream[0]].append((send.end_ns, end_ns, send.payload_bytes))
+            sent_by_process[stream[0]].append((start_ns, end_ns, send.payload_bytes))
     for process in index.history.list_daemons():
         received = [
             (record.start_ns, record.release_ns or NEVER, record.payload_bytes)
             for record in process.traffic
-            if record.kind == DELIVERY
+            if record.kind == DELIVERY and not record.flags & ABANDONED_FLAG
         ]
         for name, holdings, limit in zip(
             ("send_queue", "inbox"),
@@ -87,7 +92,7 @@ def check_queue_limits(index: TrafficIndex) -> Iterator[Violation]:
 
 def check_process_resources(index: TrafficIndex) -> Iterator[Violation]:
     for process in index.history.list_daemons():
-        # The client holds one more message while it waits in send_wait.
+        # The client also holds the messages that wait in send_wait.
         payload_limit = sum(get_limits(process)) + min(get_limits(process)) // 2
         samples = process.find_events("sample")
         for name, slack_bytes in MEMORY_SLACK_BYTES.items():
@@ -100,17 +105,17 @@ def check_process_resources(index: TrafficIndex) -> Iterator[Violation]:
 
 
 def check_send_results(index: TrafficIndex) -> Iterator[Violation]:
+    max_bytes = index.history.get_max_message_sizes()
     for process in index.history.list_daemons():
-        max_bytes = min(
-            (event["max_message_bytes"] for event in process.find_events("started")), default=NEVER
-        )
         for send in process.traffic:
             if send.kind != SEND or send.result == PENDING:
                 continue
             if send.result in (SESSION_RESET, SHUTTING_DOWN):
                 is_valid = process.exit_status != 0 or (process.process_id, send.session_id) in index.notices
-            elif send.payload_bytes > max_bytes:
+            elif send.channel == LARGE_CHANNEL and send.payload_bytes > max_bytes[process.name]:
                 is_valid = send.result == MESSAGE_TOO_LARGE
+            elif send.result == MESSAGE_TOO_LARGE:
+                is_valid = send.payload_bytes > max_bytes[index.history.node_names[send.peer_index]]
             else:
                 is_valid = send.result in (OK, TIMED_OUT if send.release_ns else WOULD_BLOCK)
             if not is_valid:
@@ -142,15 +147,33 @@ def check_send_durations(index: TrafficIndex) -> Iterator[Violation]:
 
 
 def check_writable_notifications(index: TrafficIndex) -> Iterator[Violation]:
-    """on_writable follows would_block, in each session that lasts until the queues are empty."""
-    for process in index.history.list_daemons():
-        last_refusals: dict[int, TrafficRecord] = {}
+    """on_writable or the reset notice follows each would_block, within the limits for a gap in delivery."""
+    history = index.history
+    for process in history.list_daemons():
+        writable_times: dict[int, list[int]] = defaultdict(list)
+        for record in process.traffic:
+            if record.kind == WRITABLE:
+                writable_times[record.session_id].append(record.start_ns)
+        # By session ID, channel and the index of the next on_writable.
+        first_refusals: dict[tuple[int, int, int], TrafficRecord] = {}
         for record in process.traffic:
             if record.kind == SEND and record.result == WOULD_BLOCK:
-                last_refusals[record.session_id] = record
-            elif record.kind == WRITABLE:
-                last_refusals.pop(record.session_id, None)
-        for session_id, send in last_refusals.items():
+                next_index = bisect_left(writable_times[record.session_id], record.start_ns)
+                first_refusals.setdefault((record.session_id, record.channel, next_index), record)
+        for (session_id, channel, next_index), send in first_refusals.items():
             notice = index.notices.get((process.process_id, session_id))
-            if notice and notice["start_ns"] > index.history.shutdown_ns:
+            end_ns = notice["start_ns"] if notice else process.end_ns
+            if next_index < len(writable_times[session_id]):
+                end_ns = writable_times[session_id][next_index]
+            elif notice and end_ns > history.shutdown_ns:
                 yield Violation("missing_on_writable", f"{process}: none after {send}")
+                continue
+            if end_ns - send.end_ns <= GAP_LIMIT_NS:
+                continue
+            peer = history.node_names[send.peer_index]
+            faults = [fault for fault in history.faults if fault.kind not in HARMLESS_FAULT_KINDS]
+            if channel in process.options["isolated_channels"]:
+                faults = [fault for fault in faults if may_stop_link(history, fault, process.name, peer)]
+                faults += history.find_faults(process.name, "handler_block")
+            if exceeds_time_limit((send.end_ns, end_ns), GAP_LIMIT_NS, faults):
+                yield Violation("late_on_writable", f"{process}: none until {end_ns} after {send}")

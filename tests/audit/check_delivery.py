@@ -4,9 +4,11 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from history import (
+    CALL_RESULT,
     CONFIRMATION,
     CONNECTION_CHANGE,
     CORRUPT_FLAG,
+    DEFERRABLE_FLAG,
     DELIVERY,
     FLUSH,
     OK,
@@ -28,16 +30,19 @@ def check_sequence_numbers(index: TrafficIndex) -> Iterator[Violation]:
         pending_count = sum(record.kind == SEND and record.result == PENDING for record in process.traffic)
         for stream, slots in index.accepted_slots.items():
             previous = TrafficRecord(SEND)
-            latest_start_ns = 0
+            latest_start_ns = latest_deferrable_start_ns = 0
             for position, slot in enumerate(slots if stream[0] == process.process_id else [], 1):
                 send = process.traffic[slot]
-                if (
-                    not previous.sequence < send.sequence <= position + pending_count
-                    or send.end_ns < latest_start_ns
+                # A send may overtake a deferred message, but another send_or_defer may not.
+                is_deferrable = send.flags & DEFERRABLE_FLAG
+                if not previous.sequence < send.sequence <= position + pending_count or send.end_ns < (
+                    latest_deferrable_start_ns if is_deferrable else latest_start_ns
                 ):
                     yield Violation("sequence_number", f"{process}: {send} follows {previous}")
                     break
                 previous, latest_start_ns = send, max(latest_start_ns, send.start_ns)
+                if is_deferrable:
+                    latest_deferrable_start_ns = max(latest_deferrable_start_ns, send.start_ns)
 
 
 def check_deliveries(index: TrafficIndex) -> Iterator[Violation]:
@@ -106,7 +111,7 @@ def check_handler_overlap(index: TrafficIndex) -> Iterator[Violation]:
         calls = [
             (record.start_ns, record.end_ns or process.end_ns, record.peer_index, record.peer_instance)
             for record in process.traffic
-            if record.kind in (DELIVERY, WRITABLE, CONNECTION_CHANGE)
+            if record.kind in (DELIVERY, WRITABLE, CONNECTION_CHANGE, CALL_RESULT)
         ]
         calls += [
             (notice["start_ns"], notice["time_ns"], notice["peer_index"], notice["peer_instance"])

@@ -5,12 +5,16 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from history import (
+    CALL_RESULT,
+    DEFERRABLE_FLAG,
     DELIVERY,
     GET,
     OK,
     OUTCOME_UNKNOWN,
+    PERMISSION_DENIED,
     SECOND,
     SEND,
+    SESSION_RESET,
     TIMED_OUT,
     UNCONDITIONAL,
     WOULD_BLOCK,
@@ -26,6 +30,13 @@ def count_traffic_observations(process: ProcessHistory, counts: Counter[str]) ->
     counts.update(
         accepted=send_results[OK], would_block=send_results[WOULD_BLOCK], send_timeout=send_results[TIMED_OUT]
     )
+    call_results = Counter(record.result for record in process.traffic if record.kind == CALL_RESULT)
+    counts.update(
+        call_reply=call_results[OK],
+        call_timeout=call_results[TIMED_OUT],
+        call_reset=call_results[SESSION_RESET],
+    )
+    counts["send_or_defer"] += sum(record.flags == DEFERRABLE_FLAG for record in process.traffic)
     deliveries = [record for record in process.traffic if record.kind == DELIVERY]
     counts["delivered"] += len(deliveries)
     counts["max_size_message"] += sum(record.payload_bytes in max_bytes for record in deliveries)
@@ -44,13 +55,14 @@ def count_traffic_observations(process: ProcessHistory, counts: Counter[str]) ->
                 "never_sent" if is_never_sent else "maybe_delivered"
                 for _, _, is_never_sent in channel["unconfirmed"]
             )
-    counts.update(event["event"] for event in process.find_events("marked_down", "retired"))
+    counts.update(event["event"] for event in process.find_events("marked_down", "retired", "watch_ended"))
 
 
 def count_observations(history: History) -> Counter[str]:
     counts: Counter[str] = Counter()
     for process in history.processes.values():
         count_traffic_observations(process, counts)
+        counts["watched_change"] += len(process.watched_changes)
         for operation in process.operations:
             if operation.result == OK:
                 counts["read" if operation.kind == GET else "write"] += 1
@@ -58,6 +70,7 @@ def count_observations(history: History) -> Counter[str]:
                     operation.condition != UNCONDITIONAL and not operation.is_applied
                 )
             counts["outcome_unknown"] += operation.result == OUTCOME_UNKNOWN
+            counts["permission_denied"] += operation.result == PERMISSION_DENIED
     statuses = list(history.find_events("monitor_status"))
     counts["leader_change"] = len({status["term"] for status in statuses if status["state"] == "leader"}) - 1
     sync_counts: dict[str, int] = {}

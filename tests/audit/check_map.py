@@ -114,3 +114,11 @@ def check_state_causes(history: History) -> Iterator[Violation]:
             final_entry = entry if sample["time_ns"] < history.shutdown_ns else final_entry
         if final_entry and (final_entry["state"] != "up" or final_entry["is_stalled"]):
             yield Violation("daemon_not_recovered", str(final_entry))
+
+
+def check_ports(history: History) -> Iterator[Violation]:
+    """Only a rebind changes a process's port. A mark-down does not."""
+    for process in history.list_daemons():
+        ports = {sample["port"] for sample in process.find_events("sample")}
+        if len(ports) > 1 and not history.find_faults(process.name, "rebind"):
+            yield Violation("port_changed", f"{process} listened on ports {sorted(ports)}")

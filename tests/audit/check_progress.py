@@ -6,8 +6,10 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from history import (
+    CALL_CHANNEL,
     CONFIRMATION,
     CONNECTION_CHANGE,
+    LARGE_CHANNEL,
     OK,
     SECOND,
     Fault,
@@ -22,8 +24,8 @@ from traffic_index import TrafficIndex
 RECONNECT_LIMIT_NS = 10 * SECOND
 # Every checked channel carries tens of messages a second, so a gap this long is a stop in delivery.
 GAP_LIMIT_NS = 5 * SECOND
-# A deadlocked cycle is reset after about this time, and up to 1 s more for each process.
-DEADLOCK_DETECTION_NS = 5 * SECOND
+# The promised gap in maximum-size messages to a healthy peer when other peers stop.
+ISOLATION_GAP_LIMIT_NS = SECOND
 TIMER_TICK_NS = SECOND // 4
 SCHEDULING_TOLERANCE_NS = SECOND
 
@@ -55,20 +57,32 @@ def find_gaps(times: list[int], window: Interval) -> Iterator[Interval]:
     )
 
 
-def list_checked_links(history: History) -> Iterator[tuple[str, str, list[int], list[Fault]]]:
-    """Yields a sender, a receiver, channels with steady traffic, and the faults that may stop them."""
+def exceeds_time_limit(wait: Interval, limit_ns: int, faults: list[Fault]) -> bool:
+    """Returns whether `wait` lasts `limit_ns` with none of `faults`, and until over 10 s after the last."""
+    for start_ns, end_ns in subtract_intervals(wait, [(fault.start_ns, fault.end_ns) for fault in faults]):
+        deadlines = [fault.end_ns + RECONNECT_LIMIT_NS for fault in faults if fault.end_ns <= start_ns]
+        if end_ns > max([start_ns + limit_ns, *deadlines]):
+            return True
+    return False
+
+
+def list_checked_links(history: History) -> Iterator[tuple[str, str, list[int], list[Fault], int]]:
+    """Yields a sender, a receiver, busy channels, the faults that may stop them, and a gap limit."""
     for sender, options in {process.name: process.options for process in history.list_daemons()}.items():
         for receiver in [] if options["is_sparse"] else options["target_names"]:
             link_faults = [
                 fault for fault in history.faults if may_stop_link(history, fault, sender, receiver)
             ]
-            # Messages above the guaranteed share, and the ring, depend on the other peers.
+            # The ring depends on the other peers. So do messages above the share, if peers stop in turn.
             all_faults = [fault for fault in history.faults if fault.kind not in HARMLESS_FAULT_KINDS]
             for channel in options["ordinary_channels"]:
                 is_isolated = channel in options["isolated_channels"]
-                yield sender, receiver, [channel], link_faults if is_isolated else all_faults
+                yield sender, receiver, [channel], link_faults if is_isolated else all_faults, GAP_LIMIT_NS
             if options["ring_rate"] and receiver == options["next_hop_name"]:
-                yield sender, receiver, options["ring_channels"], all_faults
+                yield sender, receiver, options["ring_channels"], all_faults, GAP_LIMIT_NS
+            if rate := options["max_size_rate_per_peer"]:
+                limit_ns = ISOLATION_GAP_LIMIT_NS + int(SECOND / rate) + SCHEDULING_TOLERANCE_NS
+                yield sender, receiver, [LARGE_CHANNEL], link_faults, limit_ns
 
 
 def get_ready_times(history: History) -> dict[str, int]:
@@ -87,10 +101,7 @@ def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
         link = (history.node_names[deliveries[0].peer_index], history.processes[process_id].name, channel)
         times[link] += [delivery.start_ns for delivery in deliveries]
     ready_times = get_ready_times(history)
-    gap_limit_ns = GAP_LIMIT_NS
-    if any(process.options["may_deadlock"] for process in history.list_daemons()):
-        gap_limit_ns += DEADLOCK_DETECTION_NS + len(history.node_names) * SECOND
-    for sender, receiver, channels, faults in list_checked_links(history):
+    for sender, receiver, channels, faults, gap_limit_ns in list_checked_links(history):
         link_times = sorted(time_ns for channel in channels for time_ns in times[sender, receiver, channel])
         fault_intervals = [(fault.start_ns, fault.end_ns) for fault in faults]
         for window in subtract_intervals((history.load_start_ns, history.load_end_ns), fault_intervals):
@@ -146,6 +157,8 @@ def check_confirmation_delays(index: TrafficIndex) -> Iterator[Violation]:
                 continue
             stream = (process.process_id, sample.session_id, sample.channel)
             finished_ns = index.get_confirmable_time(stream, sample.sequence + 1)
+            for slot in index.accepted_slots.get(stream, [])[sample.sequence : sample.sequence + 1]:
+                finished_ns = max(finished_ns, index.deferral_end_times.get((process.process_id, slot), 0))
             notice = index.notices.get(stream[:2])
             if (
                 sample.start_ns < finished_ns + limit_ns
@@ -158,11 +171,18 @@ def check_confirmation_delays(index: TrafficIndex) -> Iterator[Violation]:
             is_during_backlog = backlog_start_ns < sample.start_ns < backlog_end_ns
             if is_during_backlog and crosses_bottleneck(history, process.name, peer):
                 continue
-            if not any(
-                fault.kind not in RECEIVER_FAULT_KINDS
-                and may_stop_link(history, fault, process.name, peer)
-                and fault.start_ns < sample.start_ns < fault.end_ns + RECONNECT_LIMIT_NS + limit_ns
+            faults = [
+                fault
                 for fault in history.faults
+                if fault.kind not in RECEIVER_FAULT_KINDS
+                and may_stop_link(history, fault, process.name, peer)
+            ]
+            if sample.channel == CALL_CHANNEL:
+                # A deferred reply holds its request.
+                faults += history.find_faults(process.name, "handler_block")
+            if not any(
+                fault.start_ns < sample.start_ns < fault.end_ns + RECONNECT_LIMIT_NS + limit_ns
+                for fault in faults
             ):
                 yield Violation("late_confirmation", f"{process}: {sample}, finished at {finished_ns}")
 

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from check_delivery import list_incarnations
+from check_progress import GAP_LIMIT_NS, exceeds_time_limit
 from history import PENDING, SECOND, SEND, Event, History, ProcessHistory, Violation
 from traffic_index import SessionKey, TrafficIndex
 
@@ -134,15 +135,11 @@ def has_remote_cause(index: TrafficIndex, session: SessionKey, notice: Event) ->
 
 def has_oversized_message(history: History, sender: str, receiver: str) -> bool:
     """Returns whether the options let `sender` send a message above the maximum of `receiver`."""
-    max_bytes = {
-        process.name: event["max_message_bytes"]
-        for process in history.list_daemons()
-        for event in process.find_events("started")
-    }
+    max_bytes = history.get_max_message_sizes()
     sends_large = any(
         process.options["large_rate"] for process in history.list_daemons() if process.name == sender
     )
-    return sends_large and bool(max_bytes[sender] > max_bytes[receiver])
+    return sends_large and max_bytes[sender] > max_bytes[receiver]
 
 
 def has_cause(index: TrafficIndex, session: SessionKey, notice: Event) -> bool:
@@ -164,15 +161,14 @@ def has_cause(index: TrafficIndex, session: SessionKey, notice: Event) -> bool:
         case "peer_retired":
             peer_faults = history.find_faults(peer_name, "retirement", "isolation")
             return any(fault.start_ns < notice["start_ns"] for fault in peer_faults)
-        case "deadlock":
-            # A ring inside the documented bounds is not reset, unless one of its sessions was reset before.
-            return bool(process.options["may_deadlock"]) or any(
-                history.processes[process_id].options["ring_rate"]
-                and history.node_names[other["peer_index"]]
-                == history.processes[process_id].options["next_hop_name"]
-                and other["reason"] != "deadlock"
-                and other["start_ns"] < notice["start_ns"] - SECOND
-                for (process_id, _), other in index.notices.items()
+        case "delivery_abandoned":
+            return any(
+                session == (process_id, delivery.session_id)
+                or (
+                    (send := index.find_send(delivery))
+                    and session == (delivery.origin_process_id, send.session_id)
+                )
+                for process_id, delivery in index.abandoned_deliveries
             )
         case "message_too_large":
             return any(
@@ -191,3 +187,14 @@ def check_reset_causes(index: TrafficIndex) -> Iterator[Violation]:
             yield Violation(
                 "reset_without_cause", describe_notice(index.history.processes[session[0]], notice)
             )
+
+
+def check_abandoned_deliveries(index: TrafficIndex) -> Iterator[Violation]:
+    """A dropped confirmation ends its session. check_notice_contents shows that the message is returned."""
+    for process_id, delivery in index.abandoned_deliveries:
+        process = index.history.processes[process_id]
+        notice = index.notices.get((process_id, delivery.session_id), {"start_ns": process.end_ns})
+        kinds = ("pause", "handler_block", "token_hold", "token_retention", "delivery_pause")
+        faults = index.history.find_faults(process.name, *kinds)
+        if exceeds_time_limit((delivery.start_ns, notice["start_ns"]), GAP_LIMIT_NS, faults):
+            yield Violation("abandoned_without_reset", f"{process}: {delivery}")

@@ -2,7 +2,8 @@
 
 Each result carries a log index, which proposes one total order. The checks do not trust it: they show that it
 respects real time, and that replaying each key in that order gives every result. A write with an unknown
-outcome may explain one otherwise unexplained change. A dump is a read of every key at its applied index.
+outcome may explain one otherwise unexplained change. A dump is a read of every key at its applied index,
+and a watched change is a read of its key at its version.
 """
 
 from bisect import bisect_left
@@ -20,6 +21,7 @@ from history import (
     OK,
     OUTCOME_UNKNOWN,
     PENDING,
+    PERMISSION_DENIED,
     PUT,
     SECOND,
     SHUTTING_DOWN,
@@ -36,6 +38,7 @@ from history import (
 COMMIT_GAP_LIMIT_NS = 10 * SECOND
 TIMEOUT_TOLERANCE_NS = 2 * SECOND
 STORAGE_FAULT_KINDS = ("power_loss", "power_loss_of_all", "power_loss_in_sync", "disk_full", "file_damage")
+REVOCATION_KINDS = ("certificate_revocation", "grant_removal")
 
 
 def list_operations(history: History) -> list[StoreRecord]:
@@ -143,6 +146,8 @@ def list_dump_reads(history: History, key_indexes: set[int]) -> Iterator[StoreRe
 def check_linearizability(history: History) -> Iterator[Violation]:
     operations = list_operations(history)
     operations += list_dump_reads(history, {operation.key_index for operation in operations})
+    for process in history.processes.values():
+        operations += [change._replace(kind=GET) for change in process.watched_changes]
     real_time_order = RealTimeOrder(operations)
     operations_by_key: dict[int, list[StoreRecord]] = defaultdict(list)
     writes_by_index: dict[int, StoreRecord] = {}
@@ -165,12 +170,17 @@ def check_linearizability(history: History) -> Iterator[Violation]:
 
 def check_request_results(history: History) -> Iterator[Violation]:
     for process in history.processes.values():
+        revocations = history.find_faults(process.name, *REVOCATION_KINDS)
         for operation in process.operations:
             allowed_results = [OK, UNAVAILABLE] + ([PENDING] if process.exit_status != 0 else [])
             if operation.kind != GET:
                 allowed_results += [OUTCOME_UNKNOWN] + [WOULD_BLOCK, SHUTTING_DOWN] * process.options[
                     "has_write_bursts"
                 ]
+            if any(fault.start_ns < operation.end_ns for fault in revocations):
+                allowed_results.append(PERMISSION_DENIED)
+            if operation.result == OK and any(fault.end_ns < operation.start_ns for fault in revocations):
+                yield Violation("access_after_revocation", f"{process}: {operation}")
             if operation.result not in allowed_results:
                 yield Violation("wrong_error", f"{process}: {operation}")
             limit_ns = process.options["request_timeout_ms"] * SECOND // 1000 + TIMEOUT_TOLERANCE_NS
@@ -182,12 +192,18 @@ def check_request_results(history: History) -> Iterator[Violation]:
                 yield Violation("request_exceeds_timeout", f"{process}: {operation}")
 
 
-def has_injected_storage_error(history: History, status: Event) -> bool:
-    faults = history.find_faults(status["name"], *STORAGE_FAULT_KINDS)
-    is_injected = any(
-        fault.start_ns < status["time_ns"] and status["start_ns"] < fault.end_ns for fault in faults
+def has_injected_failure(history: History, status: Event) -> bool:
+    kinds_by_reason = {
+        "storage error": STORAGE_FAULT_KINDS,
+        "another process has replaced": ("duplicate_monitor",),
+    }
+    return any(
+        fault.start_ns < status["time_ns"]
+        and status["start_ns"] < fault.end_ns
+        and status["wait_reason"].startswith(reason)
+        for reason, kinds in kinds_by_reason.items()
+        for fault in history.find_faults(status["name"], *kinds)
     )
-    return is_injected and status["wait_reason"].startswith("storage error")
 
 
 def check_monitor_statuses(history: History) -> Iterator[Violation]:
@@ -203,7 +219,7 @@ def check_monitor_statuses(history: History) -> Iterator[Violation]:
             and leaders.setdefault(status["term"], status["name"]) != status["name"]
         ):
             yield Violation("two_leaders", f"{status}, but {leaders[status['term']]} led that term")
-        if status["state"] == "failed" and not has_injected_storage_error(history, status):
+        if status["state"] == "failed" and not has_injected_failure(history, status):
             yield Violation("monitor_failed", str(status))
         if status["sync_requesters"] and (status["state"] == "syncing" or status["sync_provider"]):
             yield Violation("sync_from_incomplete_store", str(status))

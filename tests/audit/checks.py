@@ -9,8 +9,10 @@ import check_map
 import check_progress
 import check_resets
 import check_store
+from check_calls import check_calls
 from check_execution import check_execution, count_observations, get_longest_sampling_gap
 from check_pipe import check_pipe_transfers
+from check_watches import check_watches
 from history import History, Violation, format_time
 from traffic_index import TrafficIndex
 
@@ -25,6 +27,8 @@ TRAFFIC_CHECKS = (
     check_resets.check_notice_contents,
     check_resets.check_notice_order,
     check_resets.check_reset_causes,
+    check_resets.check_abandoned_deliveries,
+    check_calls,
     check_progress.check_link_progress,
     check_progress.check_delivery_delays,
     check_progress.check_confirmation_delays,
@@ -47,16 +51,26 @@ HISTORY_CHECKS = (
     check_map.check_map_history,
     check_map.check_detection_times,
     check_map.check_state_causes,
+    check_map.check_ports,
+    check_watches,
     check_pipe_transfers,
     check_execution,
 )
+# These assume that each process gets CPU time, so a scenario that runs beside other tests omits them.
+TIME_LIMIT_CHECKS = {
+    *("delivery_stopped", "late_delivery", "late_confirmation", "late_on_writable", "slow_handshake"),
+    *("send_blocked", "send_starved", "late_call_result", "late_reply", "session_opened_before_notice"),
+    *("request_exceeds_timeout", "store_unavailable", "watch_stalled", "abandoned_without_reset"),
+    *("late_detection", "state_without_cause"),
+}
 PRINTED_VIOLATIONS_PER_CHECK = 4
 
 
 def find_violations(history: History) -> list[Violation]:
     index = TrafficIndex(history)
     violations = [violation for check in TRAFFIC_CHECKS for violation in check(index)]
-    return violations + [violation for check in HISTORY_CHECKS for violation in check(history)]
+    violations += [violation for check in HISTORY_CHECKS for violation in check(history)]
+    return [each for each in violations if history.has_time_limits or each.check not in TIME_LIMIT_CHECKS]
 
 
 def format_counts(counts: Counter[str]) -> str:

@@ -7,12 +7,20 @@ import faults
 from daemon_faults import administer_daemons, inject_daemon_fault, run_application_fault
 from deployment import Deployment, Node
 from disk_faults import inject_disk_fault
-from monitor_faults import DISK_FAULT_KINDS, inject_monitor_fault, order_monitors, wipe_majority
+from membership_faults import add_monitor, duplicate_monitor, edit_member_lists, remove_monitor
+from monitor_faults import (
+    DISK_FAULT_KINDS,
+    expect_status,
+    inject_monitor_fault,
+    order_monitors,
+    wipe_majority,
+)
 from scenario_setup import (
     NETWORK_FAULT_KINDS,
     FaultThread,
     add_daemons,
     add_monitors,
+    add_store_client,
     make_random_threads,
     pause_for_30_seconds,
 )
@@ -21,7 +29,7 @@ from scenario_setup import (
 def plan_cluster(deployment: Deployment) -> list[FaultThread]:
     """Cluster members under mark-downs, retirements and restarts, while monitors fail."""
     add_monitors(deployment, 3, {"retained_log_mib": 1}, 30)
-    add_daemons(deployment, 8, {}, ordinary_rate=600)
+    add_daemons(deployment, 8, {}, ordinary_rate=600, call_rate=50)
     deployment.history.required_observations += ["replay", "marked_down", "retired", "peer_restarted"]
     kinds = [*faults.DISK_ACTIONS, "mark_down", "mark_down", "mark_down", "retirement", "second_process"]
     kinds += [
@@ -31,6 +39,7 @@ def plan_cluster(deployment: Deployment) -> list[FaultThread]:
         "socket_destruction",
         "handler_block",
         "session_close",
+        "abandonment",
     ]
     monitor_kinds = ["kill", "pause", "partition", "wipe", "rollback", "kill_all"]
     return [
@@ -49,7 +58,13 @@ def plan_storm(deployment: Deployment) -> list[FaultThread]:
     limits = {"send_queue_limit_mib": 8, "inbox_limit_mib": 8}
     options = {"ordinary_rate": 400, "ordinary_channels": [0, 0, 1], "ordinary_max_bytes": [2000, 200_000]}
     add_daemons(
-        deployment, 36, limits | {"dispatch_threads": 1}, 0, **options, isolated_channels=[0], send_threads=1
+        deployment,
+        36,
+        limits | {"dispatch_threads": 1},
+        0,
+        **options,
+        isolated_channels=[0, 1],
+        send_threads=1,
     )
     deployment.history.required_observations += ["marked_down", "would_block"]
     return [
@@ -100,12 +115,13 @@ def plan_detection(deployment: Deployment) -> list[FaultThread]:
 def plan_store(deployment: Deployment) -> list[FaultThread]:
     """Key-value clients while monitors lose processes, links and disks. A short log forces syncs."""
     settings = {"retained_log_mib": 1, "sync_rate_limit_mib_per_s": 8}
-    add_monitors(deployment, 5, settings | {"max_stale_disks": deployment.random.choice([1, 1, 2])}, 4)
+    add_monitors(deployment, 5, settings, 4)
     deployment.history.required_observations += [
         "completed_sync",
         "outcome_unknown",
         "leader_change",
         "failed_condition",
+        "watched_change",
     ]
     kinds = ["kill", "kill_all", "shutdown", "pause", *NETWORK_FAULT_KINDS]
     client_kinds = ["client_kill", "client_pause", "client_socket_destruction", "client_one_way_partition"]
@@ -126,17 +142,26 @@ def plan_budget(deployment: Deployment) -> list[FaultThread]:
         with deployment.record_fault("kill", [down]) as fault:
             fault.is_verified = faults.stop_nodes(deployment, "kill", [down])
             faults.restart_nodes(deployment, "kill", [empty, *others], 0)
+            expect_status(deployment, 5)
+            expect_status(deployment, 0, "--wait", "10", "--allow-down", down.name)
+            # Processes that restart without a reboot need only a majority.
+            with deployment.record_fault("kill", [empty]):
+                faults.stop_nodes(deployment, "kill", [empty])
+                faults.restart_nodes(deployment, "kill", others, 0)
+                faults.start_nodes(deployment, [empty])
             faults.restart_nodes(deployment, "rollback", [empty], 0)
             faults.restart_nodes(deployment, "wipe", [empty], 11)
             faults.start_nodes(deployment, [down])
+        faults.restart_nodes(deployment, "rollback", others[:2], 0)
         wipe_majority(deployment, order_monitors(deployment))
+        expect_status(deployment, 0, "--wait", "10")
 
     return [run_faults]
 
 
 def plan_power(deployment: Deployment) -> list[FaultThread]:
     """Power losses of a single monitor, whose lost writes no peer can replace."""
-    add_monitors(deployment, 1, {"retained_log_mib": 1, "max_stale_disks": 0}, 1)
+    add_monitors(deployment, 1, {"retained_log_mib": 1}, 1)
     deployment.uses_file_system_images = True
     deployment.history.required_observations += ["outcome_unknown"]
     kinds = ["power_loss"] * 8 + ["disk_full"]
@@ -171,3 +196,85 @@ def plan_disks(deployment: Deployment) -> list[FaultThread]:
         make_random_threads(deployment, inject_disk_fault, kinds, 1, 3, 30)[0]()
 
     return [run_faults]
+
+
+def plan_membership(deployment: Deployment) -> list[FaultThread]:
+    """Key-value clients during edited member lists, duplicate monitors, and member changes under faults."""
+    add_monitors(deployment, 5, {"retained_log_mib": deployment.random.choice([1, 128])}, 10)
+    deployment.history.required_observations += ["leader_change", "watched_change"]
+
+    def change_members() -> None:
+        for number, listed_count in ((5, 1), (6, 3)):
+            edit_member_lists(deployment, listed_count, "kill")
+            duplicate_monitor(deployment, f"127.1.1.{number}")
+            add_monitor(deployment, number)
+            remove_monitor(deployment)
+        edit_member_lists(deployment, 3, "wipe")
+        remove_monitor(deployment)
+        add_monitor(deployment, 7)
+
+    def disturb_one_monitor(deployment: Deployment, kind: str, max_duration_s: float) -> None:
+        inject_monitor_fault(deployment, kind, max_duration_s, max_count=1)
+
+    kinds = ["kill", "pause", "partition", "socket_destruction"]
+    return [change_members, *make_random_threads(deployment, disturb_one_monitor, kinds, 1, 3, 70)]
+
+
+def revoke_access(deployment: Deployment, kind: str, client: Node) -> None:
+    certificate_path = deployment.directory / "cluster" / client.name / "credentials" / f"{client.name}.crt"
+    arguments = (
+        ["revoke", client.name, "key/"]
+        if kind == "grant_removal"
+        else ["revoke-certificate", str(certificate_path)]
+    )
+    with deployment.record_fault(kind, [client]) as fault:
+        deployment.run_seqlink("auth", *arguments, "--timeout", 60)
+        fault.is_verified = client.process.is_running()
+
+
+def plan_revocation(deployment: Deployment) -> list[FaultThread]:
+    """Busy clients lose their grants or certificates, while monitors fail and lose their disks."""
+    add_monitors(deployment, 3, {}, 30)
+    tenants = [add_store_client(deployment, f"client.tenant{index}", 4, 5000, 20) for index in range(8)]
+    deployment.history.required_observations += ["leader_change", "watched_change", "permission_denied"]
+
+    def revoke_each_tenant() -> None:
+        for tenant, kind in zip(tenants, ["grant_removal", "certificate_revocation"] * 4, strict=True):
+            time.sleep(deployment.random.uniform(1, 4))
+            revoke_access(deployment, kind, tenant)
+
+    kinds = ["kill", "kill_all", "pause", "partition", "socket_destruction", "wipe", "rollback"]
+    return [revoke_each_tenant, *make_random_threads(deployment, inject_monitor_fault, kinds, 1, 3, 35)]
+
+
+def plan_short(deployment: Deployment) -> list[FaultThread]:
+    """A light load and one fault of each main kind, for CTest. It needs no root, and checks no time limit."""
+    add_monitors(deployment, 3, {"retained_log_mib": 1}, 40)
+    tenant = add_store_client(deployment, "client.tenant", 1, 2000, 50)
+    limits = {"send_queue_limit_mib": 8, "inbox_limit_mib": 8}
+    rates = {"ordinary_rate": 300, "call_rate": 100, "ring_rate": 100, "large_rate": 4}
+    add_daemons(deployment, 4, limits, 0, **rates, ring_max_bytes=32_000)
+    deployment.history.has_time_limits = False
+    deployment.history.required_observations += [
+        "call_reply",
+        "send_or_defer",
+        "watched_change",
+        "marked_down",
+    ]
+    deployment.history.required_observations += ["delivery_abandoned", "peer_restarted"]
+    kinds = [
+        "kill",
+        "wipe",
+        "pause",
+        "partition",
+        "connection_abort",
+        "mark_down",
+        "abandonment",
+        "token_hold",
+    ]
+    monitor_kinds = ["kill_all", "pause", "partition", "wipe", "rollback"]
+    return [
+        lambda: revoke_access(deployment, "certificate_revocation", tenant),
+        *make_random_threads(deployment, inject_daemon_fault, kinds, 1, 2, 0),
+        *make_random_threads(deployment, inject_monitor_fault, monitor_kinds, 1, 2, 0),
+    ]

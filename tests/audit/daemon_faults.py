@@ -7,6 +7,7 @@ from typing import Any
 import faults
 import network
 from deployment import Deployment, Node
+from history import CHANNEL_COUNT
 
 
 def run_command(deployment: Deployment, node: Node, command: str, **arguments: Any) -> bool:
@@ -47,7 +48,7 @@ def run_second_process(deployment: Deployment, node: Node) -> bool:
     return old_process.stop()
 
 
-def hoard_tokens(deployment: Deployment, node: Node, duration_s: float) -> bool:
+def retain_tokens(deployment: Deployment, node: Node, duration_s: float) -> bool:
     """Keeps every token and closes sessions repeatedly, so each new session meets a fuller inbox."""
     deadline = time.monotonic() + duration_s
     peers = [peer for peer in deployment.daemons if peer is not node]
@@ -58,7 +59,7 @@ def hoard_tokens(deployment: Deployment, node: Node, duration_s: float) -> bool:
             peer_index=peer_index,
             duration_ms=int(duration_s * 1000),
             pauses_delivery=False,
-            channel_count=4,
+            channel_count=CHANNEL_COUNT,
         )
     is_verified = False
     while time.monotonic() < deadline:
@@ -83,7 +84,7 @@ def administer_daemons(deployment: Deployment, action: str, nodes: list[Node]) -
 def run_application_fault(
     deployment: Deployment, kind: str, node: Node, peer: Node, duration_s: float
 ) -> None:
-    is_link_fault = kind in ("session_close", "token_hold", "delivery_pause")
+    is_link_fault = kind in ("session_close", "abandonment", "token_hold", "delivery_pause")
     with deployment.record_fault(kind, [node], [peer] if is_link_fault else None) as fault:
         duration_ms = int(duration_s * 1000)
         match kind:
@@ -100,9 +101,16 @@ def run_application_fault(
                     peer_index=deployment.history.node_names.index(peer.name),
                     duration_ms=duration_ms,
                     pauses_delivery=kind == "delivery_pause",
-                    channel_count=deployment.random.choice([1, 4]),
+                    channel_count=deployment.random.choice([1, CHANNEL_COUNT]),
                 )
                 time.sleep(duration_s)
+            case "abandonment":
+                peer_index = deployment.history.node_names.index(peer.name)
+                for _ in range(5):
+                    fault.is_verified = run_command(
+                        deployment, node, "abandon_delivery", peer_index=peer_index
+                    )
+                    time.sleep(0.1)
             case "connection_abort":
                 for _ in range(20):
                     fault.is_verified = run_command(deployment, node, "abort_connections")
@@ -113,8 +121,8 @@ def run_application_fault(
                     )
                     if index % 3 == 0:
                         peer.process.send_command("close_session", peer=node.name, is_in_handler=False)
-            case "token_hoard":
-                fault.is_verified = hoard_tokens(deployment, node, duration_s)
+            case "token_retention":
+                fault.is_verified = retain_tokens(deployment, node, duration_s)
             case "descriptor_limit":
                 previous_limit = node.process.set_descriptor_limit(3)
                 fault.is_verified = network.destroy_sockets(node.ip_address) > 0

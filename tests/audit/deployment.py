@@ -32,6 +32,8 @@ class Node:
     options: dict[str, Any] = field(default_factory=dict)
     command_prefix: list[str] = field(default_factory=list)  # Enters the node's network namespace.
     data_directory: Path = Path()
+    config_path: Path = Path()
+    omitted_monitor_names: list[str] = field(default_factory=list)  # From its [[monitors]] list.
     disk_images: list[Path] = field(default_factory=list)
     process: Process = field(init=False)
 
@@ -76,9 +78,12 @@ class Deployment:
     def make_path(self, node: Node, suffix: str) -> Path:
         return self.directory / "cluster" / node.name / f"{next(self._numbers)}.{suffix}"
 
-    def write_config(self, node: Node) -> Path:
+    def write_config(self, node: Node) -> None:
+        """Replaces node.config_path atomically, because a running process reloads it."""
         config = tomllib.loads((self.directory / "cluster" / node.name / "seqlink.toml").read_text())
-        monitors = config.pop("monitors")
+        monitors = [
+            entry for entry in config.pop("monitors") if entry["name"] not in node.omitted_monitor_names
+        ]
         config |= node.settings | {"listen_address": f"{node.ip_address}:{node.port}"}
         if "data_directory" in config:
             config["data_directory"] = str(node.data_directory)
@@ -94,13 +99,15 @@ class Deployment:
                     sep="\n",
                     file=file,
                 )
-        return path
+        path.replace(node.config_path)
 
     def start_node(self, node: Node) -> None:
         history = ProcessHistory(next(self._numbers), node.name)
-        config_path = str(self.write_config(node))
+        node.config_path = self.make_path(node, "toml")
+        self.write_config(node)
+        config_path = str(node.config_path)
         command = [*node.command_prefix, str(self.binary_directory / node.program)]
-        if node in self.monitors:
+        if node.program == "seqlink-monitor":
             command += ["run", "--config", config_path]
         else:
             history.options = node.options | {

@@ -94,7 +94,7 @@ def damage_file(deployment: Deployment, monitor: Node) -> bool:
     """Inverts one byte of a file or deletes the file, and runs the monitor on the result."""
     random = deployment.random
     faults.stop_nodes(deployment, "kill", [monitor])
-    pattern = random.choice(["superblock", "db-*/*.log", "db-*/*.sst", "db-*/MANIFEST*"])
+    pattern = random.choice(["superblock", "db-*/*.log", "db-*/*.sst", "db-*/*.blob", "db-*/MANIFEST*"])
     paths = [path for path in monitor.data_directory.glob(pattern) if path.stat().st_size]
     for path in random.sample(paths, min(1, len(paths))):
         contents = bytearray(path.read_bytes())

@@ -15,12 +15,14 @@ MEBIBYTE = 1 << 20
 MESSAGE_OVERHEAD_BYTES = 256
 
 PENDING, OK, WOULD_BLOCK, SESSION_RESET, MESSAGE_TOO_LARGE, SHUTTING_DOWN, TIMED_OUT = range(7)
-UNAVAILABLE, OUTCOME_UNKNOWN = 12, 13
+PERMISSION_DENIED, UNAVAILABLE, OUTCOME_UNKNOWN = 11, 12, 13
 
-SEND, DELIVERY, CONFIRMATION, FLUSH, WRITABLE, CONNECTION_CHANGE = range(1, 7)
+SEND, DELIVERY, CONFIRMATION, FLUSH, WRITABLE, CONNECTION_CHANGE, CALL_RESULT = range(1, 8)
 CORRUPT_FLAG, PAUSED_DELIVERY_FLAG, REPLAYING_FLAG = 1, 2, 4
+DEFERRABLE_FLAG, CALL_FLAG, ABANDONED_FLAG = 8, 16, 32
+LARGE_CHANNEL, CALL_CHANNEL, CHANNEL_COUNT = 3, 6, 8
 
-GET, PUT, DELETE = range(1, 4)
+GET, PUT, DELETE, WATCHED_CHANGE = range(1, 5)
 UNCONDITIONAL, IF_VERSION, IF_VALUE = range(3)
 CORRUPT_VALUE_ID = (1 << 64) - 1
 
@@ -83,6 +85,7 @@ class ProcessHistory:
     options: dict[str, Any] = field(default_factory=dict)
     traffic: list[TrafficRecord] = field(default_factory=list)
     operations: list[StoreRecord] = field(default_factory=list)
+    watched_changes: list[StoreRecord] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
 
     def find_events(self, *names: str) -> list[Event]:
@@ -162,6 +165,7 @@ class History:
     pipe_transfers: list[PipeTransfer] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)  # Timeouts and failed commands of the orchestrator.
     required_observations: list[str] = field(default_factory=list)
+    has_time_limits: bool = True
     load_start_ns: int = 0
     load_end_ns: int = 0
     shutdown_ns: int = NEVER
@@ -177,6 +181,14 @@ class History:
 
     def find_faults(self, node: str, *kinds: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.kind in kinds and node in fault.nodes]
+
+    def get_max_message_sizes(self) -> dict[str, int]:
+        """Returns each name's largest payload on LARGE_CHANNEL."""
+        return {
+            process.name: event["max_message_bytes"]
+            for process in self.list_daemons()
+            for event in process.find_events("started")
+        }
 
     def get_running_time(self, node: str, start_ns: int, end_ns: int) -> int:
         """Returns the length of the interval, less the time that `node` was paused in it."""

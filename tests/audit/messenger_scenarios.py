@@ -6,7 +6,7 @@ from functools import partial
 import faults
 from daemon_faults import inject_daemon_fault, run_application_fault
 from deployment import Deployment
-from history import MEBIBYTE, MESSAGE_OVERHEAD_BYTES
+from history import MEBIBYTE
 from pipe_transfers import run_transfers
 from scenario_setup import (
     NETWORK_FAULT_KINDS,
@@ -31,7 +31,7 @@ def draw_limits(deployment: Deployment, choices_mib: list[int]) -> int:
 def plan_connections(deployment: Deployment) -> list[FaultThread]:
     """Default limits and maximum-size messages, under the faults that must reset no session."""
     options = {"ordinary_channels": [0, 1, 2], "ordinary_max_bytes": [300_000] * 3, "large_rate": 0.25}
-    add_daemons(deployment, 6, {}, 0, **options)
+    add_daemons(deployment, 6, {}, 0, **options, call_rate=100)
     deployment.history.required_observations += [
         "replay",
         "max_size_message",
@@ -66,10 +66,10 @@ def plan_idle(deployment: Deployment) -> list[FaultThread]:
 def plan_resets(deployment: Deployment) -> list[FaultThread]:
     """Short timeouts, client processes, and every way for a standalone session to end."""
     timeouts = {"handshake_timeout_s": 2, "connection_timeout_s": 2, "session_timeout_s": 8}
-    add_daemons(deployment, 6, timeouts | {"max_message_mib": 2}, client_count=2)
+    add_daemons(deployment, 6, timeouts | {"max_message_mib": 2}, client_count=2, call_rate=100)
     deployment.daemons[0].settings["messenger"]["max_message_mib"] = 1
     for node in (deployment.daemons[1], deployment.messenger_clients[0]):
-        node.options["large_rate"] = 3
+        node.options["large_rate"] = 10
     reasons = [
         "peer_restarted",
         "peer_closed",
@@ -77,9 +77,17 @@ def plan_resets(deployment: Deployment) -> list[FaultThread]:
         "session_timeout",
         "incarnation_changed",
         "message_too_large",
+        "delivery_abandoned",
     ]
     deployment.history.required_observations += [*reasons, "never_sent", "maybe_delivered", "replay"]
-    ending_kinds = [*faults.DISK_ACTIONS, "session_close", "incarnation_advance", "second_process"]
+    deployment.history.required_observations += ["call_reply", "call_timeout", "call_reset"]
+    ending_kinds = [
+        *faults.DISK_ACTIONS,
+        "session_close",
+        "incarnation_advance",
+        "second_process",
+        "abandonment",
+    ]
     ending_kinds += ["client_kill", "client_shutdown", "client_socket_destruction", "client_session_close"]
     other_kinds = ["pause", "rebind", "client_pause", *NETWORK_FAULT_KINDS, *SLOW_RECEIVER_FAULT_KINDS]
 
@@ -89,7 +97,18 @@ def plan_resets(deployment: Deployment) -> list[FaultThread]:
                 duration_s = deployment.random.uniform(11, 13)
                 faults.filter_packets(deployment, "partition", isolated, deployment.daemons[-2:], duration_s)
 
+    def queue_oversized_message() -> None:
+        """A process accepts one only until it has learned its peer's maximum."""
+        with deployment.reserve_nodes(deployment.daemons[:2], 2) as (receiver, sender):
+            with deployment.record_fault("pause", [receiver]) as pause:
+                pause.is_verified = receiver.process.pause()
+                faults.restart_nodes(deployment, "kill", [sender], 0)
+                time.sleep(6)
+                receiver.process.resume()
+            time.sleep(2)
+
     return [
+        queue_oversized_message,
         outlast_session_timeout,
         partial(run_transfers, deployment),
         *make_random_threads(deployment, inject_daemon_fault, ending_kinds, 1, 3),
@@ -98,7 +117,7 @@ def plan_resets(deployment: Deployment) -> list[FaultThread]:
 
 
 def plan_overload(deployment: Deployment) -> list[FaultThread]:
-    """Small limits, slow handlers, stuck peers, hoarded tokens and a ring of forwarding handlers."""
+    """Small limits, slow handlers, stuck peers, retained tokens and a ring of forwarding handlers."""
     options = {"ordinary_rate": 500, "ordinary_channels": [0, 1], "ordinary_max_bytes": [4096, 200_000]}
     add_daemons(
         deployment,
@@ -109,11 +128,15 @@ def plan_overload(deployment: Deployment) -> list[FaultThread]:
         isolated_channels=[0],
         ring_rate=1500,
         large_rate=5,
+        call_rate=100,
         handler_delay_us=300,
     )
-    ring_max_bytes = draw_limits(deployment, [8, 16, 32]) // 16 - MESSAGE_OVERHEAD_BYTES
+    limit_bytes = draw_limits(deployment, [8, 16, 32])
     for node in deployment.daemons:
-        node.options["ring_max_bytes"] = ring_max_bytes
+        node.options["ring_max_bytes"] = limit_bytes // 16
+        node.options["channel_max_message_bytes"] = [
+            limit_bytes // part for part in (256, 32, 256, 4, 16, 16)
+        ]
     deployment.history.required_observations += [
         "would_block",
         "send_timeout",
@@ -125,7 +148,7 @@ def plan_overload(deployment: Deployment) -> list[FaultThread]:
         "partition",
         "socket_destruction",
         "session_close",
-        "token_hoard",
+        "token_retention",
         "kill",
         *SLOW_RECEIVER_FAULT_KINDS,
     ]
@@ -137,44 +160,63 @@ def plan_overload(deployment: Deployment) -> list[FaultThread]:
     return [pause_two_daemons, *make_random_threads(deployment, inject_daemon_fault, kinds, 1, 6)]
 
 
-def plan_ring(deployment: Deployment, may_deadlock: bool) -> list[FaultThread]:
-    """A saturated ring of random shape, first with no fault at all.
+def plan_paused_peers(deployment: Deployment) -> list[FaultThread]:
+    """One daemon sends maximum-size messages to 12 peers, and most of them stop at once, three times."""
+    limit_mib = deployment.random.choice([16, 64])
+    limits = {"send_queue_limit_mib": limit_mib, "inbox_limit_mib": limit_mib}
+    add_daemons(deployment, 13, limits, ordinary_rate=100, ordinary_channels=[0], target_names=["daemon.0"])
+    sender, *peers = deployment.daemons
+    sender.options |= {
+        "target_names": [peer.name for peer in peers],
+        "ordinary_rate": 1200,
+        "max_size_rate_per_peer": 5,
+        "call_rate": 100,
+    }
+    deployment.history.required_observations += ["max_size_message", "send_timeout"]
 
-    Its messages are at the documented bound for a ring that is never reset, or, if `may_deadlock`, beyond it.
+    def stop_peers() -> None:
+        faults.pause_nodes(deployment, deployment.random.sample(peers, 10), 30)
+        time.sleep(5)
+        faults.filter_packets(deployment, "partition", deployment.random.sample(peers, 9), [sender], 10)
+        time.sleep(5)
+        faults.restart_nodes(deployment, "kill", deployment.random.sample(peers, 9), 8)
+
+    return [stop_peers]
+
+
+def plan_forwarding(deployment: Deployment, is_ring: bool) -> list[FaultThread]:
+    """Saturated forwarding of random shape that follows the channel rule, first with no fault at all.
+
+    A ring has channels of its own, and increments the channel at one link. Otherwise every hop increments it,
+    may go to any peer, and shares its channel with other traffic. Sizes reach the channels' maximum.
     """
     random = deployment.random
-    process_count, max_size_percent = random.choice([2, 3, 5]), random.choice([0, 5, 50, 100])
     options = {
         "ordinary_rate": 200,
         "ordinary_channels": [0],
         "ordinary_max_bytes": [100],
         "isolated_channels": [],
-        "may_deadlock": may_deadlock,
         "ring_rate": 3000,
-        "ring_channels": random.choice([[2], [1, 2], [0, 1, 2]] if may_deadlock else [[2], [0]]),
-        "ring_max_size_percent": max_size_percent,
+        "ring_max_size_percent": random.choice([0, 5, 50, 100]),
         "ring_max_hops": random.choice([2, 8, 100]),
-        "pauses_whole_session": random.random() < 0.5,
         "handler_delay_us": 1000,
         "large_rate": random.choice([0, 2]),
-        "large_timeout_ms": 1000 if may_deadlock else 20_000,
+        "large_timeout_ms": 20_000,
+        "call_rate": 20,
     }
-    add_daemons(deployment, process_count, {}, 0, **options)
+    add_daemons(deployment, random.choice([2, 3, 5]), {}, 0, **options)
     limit_bytes = draw_limits(deployment, [1, 2, 8])
-    if may_deadlock:
-        cost_bytes = limit_bytes // random.choice([3, 16])
-        deployment.drain_timeout_s = 150
-        for node in deployment.daemons if random.random() < 0.5 else []:
-            node.options["forward_names"] = node.options["target_names"]
-    else:
-        has_one_size = max_size_percent == 100 and options["ring_channels"] != options["ordinary_channels"]
-        cost_bytes = 3 * limit_bytes // (8 if has_one_size else 8 * process_count)
-        if options["large_rate"]:
-            # With a message of the maximum size, half of the limit, it must fit in 3/4 of an inbox.
-            cost_bytes = min(cost_bytes, limit_bytes // 4 - MESSAGE_OVERHEAD_BYTES)
+    channels = [1, 2] if is_ring else random.choice([[1, 2], [0, 1, 2, 3], [0, 1, 2, 3, 4, 5]])
+    divisors = random.choice([[16] * 6, [256, 8, 8, 8]]) if channels == [1, 2] else [16] * 6
+    forwards_to_any_peer = not is_ring and random.random() < 0.5
     for node in deployment.daemons:
-        node.options["ring_max_bytes"] = cost_bytes - MESSAGE_OVERHEAD_BYTES
-    deployment.history.required_observations += ["send_timeout"]
+        node.options["ring_channels"] = channels
+        node.options["channel_max_message_bytes"] = [limit_bytes // divisor for divisor in divisors]
+        node.options["ring_max_bytes"] = limit_bytes // divisors[1]
+        node.options["increments_channel"] |= not is_ring
+        if forwards_to_any_peer:
+            node.options["forward_names"] = node.options["target_names"]
+    deployment.history.required_observations += ["send_timeout", "send_or_defer"]
 
     def run_faults() -> None:
         time.sleep(20)

@@ -1,6 +1,7 @@
 """The faults of monitors. All stay within the safety budget of docs/concepts/fault-budget.md, provided that
 one thread injects every kind in DISK_FAULT_KINDS."""
 
+import subprocess
 import time
 
 import faults
@@ -73,12 +74,13 @@ def run_restart_storm(deployment: Deployment, monitors: list[Node]) -> None:
 
 
 def damage_bare_majority(deployment: Deployment, monitors: list[Node]) -> None:
-    """Commits on a bare majority, takes the writes from one member's disk, and stops the other members."""
+    """Commits on a bare majority, damages all of its disks but one, and starts that one late."""
     tolerated_count = get_tolerated_count(deployment)
     majority, minority = monitors[:-tolerated_count], monitors[-tolerated_count:]
     deployment.random.shuffle(majority)
+    damaged, intact = majority[:tolerated_count], majority[tolerated_count:]
     with deployment.record_fault("bare_majority", monitors) as fault:
-        faults.restart_nodes(deployment, "kill", majority[:1], 0)
+        faults.restart_nodes(deployment, "kill", damaged, 0)
         table = network.add_filter(
             [node.ip_address for node in minority],
             [node.ip_address for node in majority],
@@ -86,15 +88,26 @@ def damage_bare_majority(deployment: Deployment, monitors: list[Node]) -> None:
             False,
         )
         time.sleep(3)
-        fault.is_verified = faults.stop_nodes(deployment, "kill", majority[1:])
-        fault.is_verified &= faults.stop_nodes(
-            deployment, deployment.random.choice(["wipe", "rollback", "rollback"]), majority[:1]
-        )
+        fault.is_verified = faults.stop_nodes(deployment, "kill", intact)
+        for monitor in damaged:
+            kind = deployment.random.choice(["wipe", "rollback", "rollback"])
+            fault.is_verified &= faults.stop_nodes(deployment, kind, [monitor])
         fault.is_verified &= network.remove_filter(table)
-        deployment.start_node(majority[0])
-        time.sleep(6)
-        faults.start_nodes(deployment, majority[1:])
-        deployment.wait_until_ready(majority[0])
+        for monitor in damaged:
+            deployment.start_node(monitor)
+        time.sleep(9)
+        faults.start_nodes(deployment, intact)
+        for monitor in damaged:
+            deployment.wait_until_ready(monitor)
+
+
+def expect_status(deployment: Deployment, expected_exit_status: int, *arguments: str) -> None:
+    command = [str(deployment.binary_directory / "seqlink"), "status", *arguments]
+    result = subprocess.run(
+        [*command, "-d", deployment.directory / "cluster"], capture_output=True, text=True
+    )
+    if result.returncode != expected_exit_status:
+        deployment.history.failures.append(f"expected exit status {expected_exit_status}: {result}")
 
 
 def wipe_majority(deployment: Deployment, monitors: list[Node]) -> None:
@@ -113,12 +126,15 @@ def wipe_majority(deployment: Deployment, monitors: list[Node]) -> None:
         time.sleep(6)
         if any(deployment.get_monitor_status(monitor).get("state") in VOTER_STATES for monitor in wiped):
             deployment.history.failures.append("a monitor of a wiped majority votes with no operator")
+        expect_status(deployment, 3)
         deployment.run_seqlink("monitor", "recover", "--yes")
         for monitor in monitors:
             deployment.wait_until_ready(monitor)
 
 
-def inject_monitor_fault(deployment: Deployment, kind: str, max_duration_s: float) -> None:
+def inject_monitor_fault(
+    deployment: Deployment, kind: str, max_duration_s: float, max_count: int | None = None
+) -> None:
     """Applies `kind` to random monitors. A kind with the prefix `client_` applies to a store client."""
     random = deployment.random
     duration_s = random.uniform(0.5, max_duration_s)
@@ -127,13 +143,14 @@ def inject_monitor_fault(deployment: Deployment, kind: str, max_duration_s: floa
         "restart_storm": run_restart_storm,
         "bare_majority": damage_bare_majority,
     }
-    candidates, count = order_monitors(deployment), random.randint(1, get_tolerated_count(deployment))
+    candidates, count = (
+        order_monitors(deployment),
+        random.randint(1, max_count or get_tolerated_count(deployment)),
+    )
     if kind.startswith("client_"):
         candidates, count = random.sample(deployment.store_clients, 1), 1
     elif kind in scripts or kind == "kill_all":
         count = len(candidates)
-    elif kind == "rollback":
-        count = min(count, candidates[0].settings["monitor"]["max_stale_disks"])
     kind = kind.removeprefix("client_").removesuffix("_all")
     with deployment.reserve_nodes(candidates, count) as nodes:
         if kind in scripts:

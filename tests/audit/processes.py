@@ -17,6 +17,7 @@ from history import (
     RECORD_BYTES,
     STORE_LAYOUT,
     TRAFFIC_LAYOUT,
+    WATCHED_CHANGE,
     Event,
     ProcessHistory,
     StoreRecord,
@@ -137,9 +138,9 @@ class Process:
             data = mapping[RECORD_BYTES : RECORD_BYTES * (1 + int.from_bytes(mapping[:8], "little"))]
         os.close(self._record_descriptor)
         if self._is_store_client:
-            self.history.operations = [
-                StoreRecord._make(row) for row in STORE_LAYOUT.iter_unpack(data) if row[0]
-            ]
+            records = [StoreRecord._make(row) for row in STORE_LAYOUT.iter_unpack(data) if row[0]]
+            self.history.operations = [record for record in records if record.kind != WATCHED_CHANGE]
+            self.history.watched_changes = [record for record in records if record.kind == WATCHED_CHANGE]
         else:
             self.history.traffic = [
                 TrafficRecord(0),

@@ -42,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if unknown_names := set(arguments.scenarios) - set(SCENARIOS):
         parser.error(f"unknown scenarios {sorted(unknown_names)}: expected any of {list(SCENARIOS)}")
-    if os.geteuid() != 0 and not arguments.check:
+    if os.geteuid() != 0 and not arguments.check and arguments.scenarios != ["short"]:
         parser.error("the audit needs root, to alter packets and mount file systems in its own namespaces")
     return arguments
 
@@ -53,6 +53,7 @@ def run_scenario(arguments: argparse.Namespace, name: str, seed: int) -> bool:
     directory.mkdir(parents=True)
     # The kernel ends every process of the PID namespace with its first one, which ends with this one.
     command = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+    command += ["--map-root-user"] if name == "short" else []
     command += [
         "timeout",
         str(SCENARIO_TIMEOUT_S),

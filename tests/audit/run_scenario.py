@@ -13,6 +13,7 @@ from checks import print_report
 from daemon_faults import run_command
 from deployment import Deployment
 from disk_faults import move_to_file_system
+from processes import run_program
 from scenarios import SCENARIOS
 from store_dumps import dump_stores
 
@@ -25,7 +26,11 @@ def start_deployment(deployment: Deployment) -> None:
     deployment.create_files()
     for monitor in deployment.monitors if deployment.uses_file_system_images else []:
         move_to_file_system(monitor)
-    faults.start_nodes(deployment, deployment.list_nodes())
+    tenants = [node for node in deployment.store_clients if node.name.startswith("client.")]
+    faults.start_nodes(deployment, [node for node in deployment.list_nodes() if node not in tenants])
+    for node in tenants:
+        deployment.run_seqlink("auth", "grant", node.name, "write", "key/", "--timeout", 60)
+    faults.start_nodes(deployment, tenants)
     deployment.history.load_start_ns = time.monotonic_ns()
     time.sleep(WARMUP_S)
     for node in deployment.monitors + deployment.daemons:
@@ -71,6 +76,8 @@ def stop_deployment(deployment: Deployment) -> None:
 def main() -> int:
     scenario_name, seed, binary_directory, directory = sys.argv[1:]
     network.enable_loopback()
+    # The monitors keep the proofs of their disks here.
+    run_program("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")
     deployment = Deployment(Path(binary_directory), Path(directory), f"{scenario_name} {seed}")
     fault_threads = SCENARIOS[scenario_name](deployment)
     if int(seed) % 3 == 0:

@@ -25,8 +25,8 @@ def add_daemons(
             "security": random.choice(["encrypted", "crc", "crc"]),
             "messenger": {
                 "dispatch_threads": random.choice([1, 1, 2, 4]),
-                "send_queue_limit_mib": 256,
-                "inbox_limit_mib": 256,
+                "send_queue_limit_mib": 1024,
+                "inbox_limit_mib": 1024,
                 "session_timeout_s": 300,
             }
             | messenger,
@@ -39,21 +39,23 @@ def add_daemons(
             "forward_names": [names[(index + 1) % count]],
             "send_threads": random.randint(1, 3),
             "ordinary_rate": 1200,
-            "ordinary_channels": [0, 1, 2, 3],
-            "ordinary_max_bytes": [200_000, 25_000, 25_000, 25_000],
-            "isolated_channels": [0, 1, 2, 3],
+            "ordinary_channels": [0, 1, 2, 3, 4, 5],
+            "ordinary_max_bytes": [200_000] + [25_000] * 5,
+            "isolated_channels": [0, 1, 2, 3, 4, 5],
             "is_sparse": False,
             "ring_rate": 0,
             "limit_wakeups": random.random() < 0.8,
             "separate_handler_thread": random.random() < 0.35,
-            "may_deadlock": False,
-            "ring_channels": [2],
+            "channel_max_message_bytes": [],
+            "ring_channels": [4, 5],
             "ring_max_bytes": 0,
             "ring_max_size_percent": 0,
             "ring_max_hops": 8,
-            "pauses_whole_session": False,
+            "increments_channel": index == 0,
             "large_timeout_ms": 1000,
             "large_rate": 0,
+            "max_size_rate_per_peer": 0,
+            "call_rate": 0,
             "token_percent": random.choice([0, 10, 90]),
             "handler_delay_us": 0,
         } | options
@@ -63,25 +65,42 @@ def add_daemons(
         (deployment.daemons if name in names else deployment.messenger_clients).append(node)
 
 
+def add_store_client(
+    deployment: Deployment,
+    name: str,
+    thread_count: int,
+    request_timeout_ms: int,
+    interval_ms: int,
+    **options: Any,
+) -> Node:
+    node = Node(name, "audit_store_client", f"127.3.0.{len(deployment.list_nodes()) + 1}")
+    node.options = {
+        "is_observer": False,
+        "has_write_bursts": False,
+        "has_watch": False,
+        "thread_count": thread_count,
+        "request_timeout_ms": request_timeout_ms,
+        "interval_ms": interval_ms,
+        "bulk_key_count": 1000,
+    } | options
+    deployment.store_clients.append(node)
+    return node
+
+
 def add_monitors(deployment: Deployment, count: int, settings: dict[str, Any], interval_ms: int) -> None:
     for index in range(count):
         node = Node(f"monitor.{index}", "seqlink-monitor", f"127.1.0.{index + 1}", MONITOR_PORT)
-        node.settings = {"monitor": {"max_stale_disks": 1} | settings}
+        node.settings = {"monitor": dict(settings)}
         deployment.monitors.append(node)
     # The short timeout produces writes with unknown outcomes, and the long one retries across failovers.
     for index, (thread_count, request_timeout_ms) in enumerate(
         [(0, 1000), (40, 20_000), (3, 2000), (2, 150)]
     ):
-        node = Node(f"admin.store{index}", "audit_store_client", f"127.3.0.{index + 1}")
-        node.options = {
-            "is_observer": index == 0,
-            "has_write_bursts": index == 2,
-            "thread_count": thread_count,
-            "request_timeout_ms": request_timeout_ms,
-            "interval_ms": interval_ms * max(1, thread_count // 4),
-            "bulk_key_count": 1000,
-        }
-        deployment.store_clients.append(node)
+        options = {"is_observer": index == 0, "has_write_bursts": index == 2, "has_watch": index in (1, 2)}
+        client_interval_ms = interval_ms * max(1, thread_count // 4)
+        add_store_client(
+            deployment, f"admin.store{index}", thread_count, request_timeout_ms, client_interval_ms, **options
+        )
     deployment.observer = deployment.store_clients.pop(0)
 
 

@@ -17,9 +17,12 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "connections": messenger_scenarios.plan_connections,
     "resets": messenger_scenarios.plan_resets,
     "overload": messenger_scenarios.plan_overload,
+    "membership": cluster_scenarios.plan_membership,
+    "paused_peers": messenger_scenarios.plan_paused_peers,
     "storm": cluster_scenarios.plan_storm,
     "idle": messenger_scenarios.plan_idle,
     "budget": cluster_scenarios.plan_budget,
+    "revocation": cluster_scenarios.plan_revocation,
     "power": cluster_scenarios.plan_power,
     "replay_deep": partial(
         plan_replay,
@@ -42,6 +45,7 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "replay_faults": plan_replay_faults,
     "replay_isolation": plan_replay_isolation,
     "lock_cycle": messenger_scenarios.plan_lock_cycle,
-    "ring": partial(messenger_scenarios.plan_ring, may_deadlock=False),
-    "cycles": partial(messenger_scenarios.plan_ring, may_deadlock=True),
+    "ring": partial(messenger_scenarios.plan_forwarding, is_ring=True),
+    "cycles": partial(messenger_scenarios.plan_forwarding, is_ring=False),
+    "short": cluster_scenarios.plan_short,
 }

@@ -8,28 +8,36 @@ from typing import Any
 import pytest
 from checks import find_violations
 from history import (
+    ABANDONED_FLAG,
+    CALL_FLAG,
+    CALL_RESULT,
     CONFIRMATION,
     CONNECTION_CHANGE,
     CORRUPT_FLAG,
+    DEFERRABLE_FLAG,
     DELETE,
     DELIVERY,
     FLUSH,
     GET,
     IF_VALUE,
     IF_VERSION,
+    LARGE_CHANNEL,
     MEBIBYTE,
     MESSAGE_TOO_LARGE,
     OK,
     OUTCOME_UNKNOWN,
     PAUSED_DELIVERY_FLAG,
     PENDING,
+    PERMISSION_DENIED,
     PUT,
     REPLAYING_FLAG,
     SECOND,
     SEND,
+    SESSION_RESET,
     SHUTTING_DOWN,
     TIMED_OUT,
     UNAVAILABLE,
+    WATCHED_CHANGE,
     WOULD_BLOCK,
     WRITABLE,
     Bottleneck,
@@ -81,11 +89,12 @@ def make_daemon(
         "isolated_channels": [0],
         "ring_rate": 0,
         "is_sparse": False,
-        "may_deadlock": False,
+        "max_size_rate_per_peer": 0,
         "large_rate": 0,
         "messenger": {"send_queue_limit_mib": 1, "inbox_limit_mib": 1, "session_timeout_s": 300},
     }
     counters = [
+        "port",
         "memory_bytes",
         "descriptor_count",
         "peak_send_queue_bytes",
@@ -119,7 +128,7 @@ def add_delivery(receiver: ProcessHistory, sender: ProcessHistory, session_id: i
     origin = sender.events[0]["incarnation"], sender.process_id, len(sender.traffic) - 1
     receiver.traffic.append(
         TrafficRecord(
-            DELIVERY, 0, 0, 0, 0, 0, 100, times[0], times[1], times[2], session_id, send.sequence, *origin
+            DELIVERY, 0, OK, 0, 0, 0, 100, times[0], times[1], times[2], session_id, send.sequence, *origin
         )
     )
 
@@ -149,6 +158,24 @@ def make_daemons() -> list[ProcessHistory]:
     restarted.traffic.append(
         TrafficRecord(FLUSH, 0, OK, peer_index=1, start_ns=to_ns(40.1), end_ns=to_ns(41), session_id=1)
     )
+    # The third message is a call, and slot 22 is its result.
+    restarted.traffic[3] = restarted.traffic[3]._replace(flags=CALL_FLAG, sequence=0)
+    times = to_ns(25.5), to_ns(25.6), to_ns(35)
+    restarted.traffic.append(
+        TrafficRecord(
+            CALL_RESULT,
+            0,
+            OK,
+            0,
+            1,
+            0,
+            0,
+            *times,
+            session_id=1,
+            origin_process_id=RESTARTED_SENDER,
+            origin_slot=3,
+        )
+    )
     restarted.events += [make_event("stopping", 50.5), make_notice(51, 1, 1, "shutdown", 18, [])]
     receiver.events += [
         make_notice(22.5, 1, 0, "peer_restarted", 0, []),
@@ -165,7 +192,9 @@ def make_map_sample(seconds: float, epoch: int, **fields: Any) -> Event:
 def make_client() -> ProcessHistory:
     """Uses one key. The outcome of the third operation is unknown, and the fourth reveals it."""
     client = ProcessHistory(
-        CLIENT, "client.store", options={"request_timeout_ms": 1000, "has_write_bursts": False}
+        CLIENT,
+        "client.store",
+        options={"request_timeout_ms": 1000, "has_write_bursts": False, "has_watch": True},
     )
     operations = [
         StoreRecord(PUT, result=OK, is_applied=True, log_index=10, value_id=101),
@@ -180,6 +209,19 @@ def make_client() -> ProcessHistory:
     ]
     for operation, seconds in zip(operations, [1, 2, 3, 4, 9, 16, 23, 30, 37], strict=True):
         client.operations.append(operation._replace(start_ns=to_ns(seconds), end_ns=to_ns(seconds + 0.5)))
+    changes = [(0, 10, 101), (10, 20, 102), (20, 40, 0), (40, 50, 104), (50, 60, 105)]
+    client.watched_changes = [
+        StoreRecord(
+            WATCHED_CHANGE,
+            result=OK,
+            end_ns=to_ns(40),
+            log_index=index,
+            version=index if value_id else 0,
+            value_id=value_id,
+            expected=previous_index,
+        )
+        for previous_index, index, value_id in changes
+    ]
     for name, state in (("monitor.0", "leader"), ("monitor.1", "follower")):
         sync = {"sync_provider": "", "sync_requesters": [], "completed_sync_count": 0}
         client.events.append(
@@ -221,6 +263,19 @@ def alter_operation(position: int, **fields: int) -> Alteration:
     return alter
 
 
+def alter_watched_change(position: int, **fields: int) -> Alteration:
+    def alter(history: History) -> None:
+        changes = history.processes[CLIENT].watched_changes
+        changes[position] = changes[position]._replace(**fields)
+
+    return alter
+
+
+def repeat_call_result(history: History) -> None:
+    traffic = history.processes[RESTARTED_SENDER].traffic
+    traffic.append(traffic[22])
+
+
 def alter_event(process_id: int, event_name: str, position: int = 0, **fields: Any) -> Alteration:
     return lambda history: history.processes[process_id].find_events(event_name)[position].update(fields)
 
@@ -251,8 +306,8 @@ def add_event(process_id: int, event: Event) -> Alteration:
     return lambda history: history.processes[process_id].events.append(event)
 
 
-def add_fault(kind: str, start_s: float, end_s: float) -> Alteration:
-    return lambda history: history.faults.append(Fault(kind, ("daemon.1",), to_ns(start_s), to_ns(end_s)))
+def add_fault(kind: str, start_s: float, end_s: float, node: str = "daemon.1") -> Alteration:
+    return lambda history: history.faults.append(Fault(kind, (node,), to_ns(start_s), to_ns(end_s)))
 
 
 def add_bottleneck(history: History) -> None:
@@ -333,7 +388,7 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
             "incarnation_changed",
             "superseded",
             "message_too_large",
-            "deadlock",
+            "delivery_abandoned",
             "shutdown",
         ]
     ),
@@ -378,7 +433,7 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
     ("process_memory", alter_event(SENDER, "sample", heap_bytes=20 * MEBIBYTE)),
     ("descriptor_count", alter_event(SENDER, "sample", descriptor_count=1000)),
     ("wrong_send_result", alter_traffic(RESTARTED_SENDER, 19, result=MESSAGE_TOO_LARGE)),
-    ("wrong_send_result", alter_traffic(SENDER, 19, payload_bytes=MEBIBYTE // 2 + 1)),
+    ("wrong_send_result", alter_traffic(SENDER, 19, channel=LARGE_CHANNEL, payload_bytes=MEBIBYTE // 2 + 1)),
     ("send_blocked", alter_traffic(RESTARTED_SENDER, 19, end_ns=to_ns(45))),
     ("early_timeout", alter_traffic(RESTARTED_SENDER, 19, result=TIMED_OUT, release_ns=to_ns(41))),
     (
@@ -399,6 +454,50 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
     ("pipe_progress", alter_transfer(output_bytes=39)),
     ("pipe_progress", alter_transfer(output_bytes=61)),
     ("missing_on_writable", alter_traffic(RESTARTED_SENDER, 20, kind=0)),
+    ("late_on_writable", alter_traffic(RESTARTED_SENDER, 20, start_ns=to_ns(46), end_ns=to_ns(46.1))),
+    (
+        "late_on_writable",
+        combine(
+            alter_traffic(RESTARTED_SENDER, 19, start_ns=to_ns(25), end_ns=to_ns(25)),
+            add_fault("pause", 24, 30),
+        ),
+    ),
+    ("call_result_count", alter_traffic(RESTARTED_SENDER, 22, kind=0)),
+    ("call_result_count", repeat_call_result),
+    ("call_result_count", alter_traffic(RESTARTED_SENDER, 3, result=WOULD_BLOCK)),
+    ("wrong_call_result", alter_traffic(RESTARTED_SENDER, 22, flags=CORRUPT_FLAG)),
+    ("wrong_call_result", alter_traffic(RESTARTED_SENDER, 22, start_ns=to_ns(25.2))),
+    ("wrong_call_result", alter_traffic(RESTARTED_SENDER, 22, result=TIMED_OUT)),
+    ("wrong_call_result", alter_traffic(RESTARTED_SENDER, 22, result=SESSION_RESET)),
+    ("late_call_result", alter_traffic(RESTARTED_SENDER, 22, release_ns=to_ns(25.1), start_ns=to_ns(28))),
+    ("late_reply", alter_traffic(RESTARTED_SENDER, 22, result=TIMED_OUT, start_ns=to_ns(35))),
+    (
+        "sequence_number",
+        combine(alter_traffic(SENDER, 19, flags=DEFERRABLE_FLAG, sequence=0), alter_notice(SENDER, 18, [])),
+    ),
+    (
+        "sequence_number",
+        combine(
+            alter_traffic(SENDER, 5, flags=DEFERRABLE_FLAG, start_ns=to_ns(7)),
+            alter_traffic(SENDER, 6, flags=DEFERRABLE_FLAG),
+        ),
+    ),
+    ("abandoned_without_reset", alter_traffic(RECEIVER, 3, flags=ABANDONED_FLAG, release_ns=0)),
+    ("confirmed_message_lost", alter_traffic(RECEIVER, 3, flags=ABANDONED_FLAG, release_ns=0)),
+    ("watch_gap", alter_watched_change(3, expected=20)),
+    ("unexpected_watch_change", alter_watched_change(3, expected=50)),
+    ("unexpected_watch_change", alter_watched_change(2, log_index=30)),
+    ("wrong_result", alter_watched_change(3, value_id=999)),
+    ("wrong_error", add_event(CLIENT, make_event("watch_ended", 30, error="unavailable"))),
+    ("watch_stalled", lambda history: history.processes[CLIENT].watched_changes.pop()),
+    ("access_after_revocation", add_fault("certificate_revocation", 31, 32, "client.store")),
+    ("wrong_error", alter_operation(1, result=PERMISSION_DENIED)),
+    (
+        "port_changed",
+        lambda history: history.processes[SENDER].events.append(
+            history.processes[SENDER].events[2] | {"port": 1}
+        ),
+    ),
     ("stale_index", alter_operation(3, log_index=10, version=10, value_id=101)),
     ("stale_index", alter_dump(1, 60, StoreRecord(GET, version=60, value_id=105))),
     ("reused_index", alter_operation(8, log_index=60, start_ns=0)),

@@ -58,7 +58,6 @@ class Daemon {
  public:
   explicit Daemon(const Json& options)
       : traffic_(options), receiver_(options, traffic_), endpoint_(options, receiver_.make_handlers()) {
-    receiver_.set_messenger(endpoint_.get_messenger());
     load_generator_.emplace(options.get<LoadOptions>(), traffic_, endpoint_.get_messenger());
     threads_.emplace_back([this](const std::stop_token& stop_token) {
       for (; !stop_token.stop_requested(); std::this_thread::sleep_for(200ms)) {
@@ -80,7 +79,6 @@ class Daemon {
     const std::chrono::milliseconds duration(command.value("duration_ms", 0));
     if (name == "stop_load") {
       load_generator_.reset();
-      receiver_.shorten_forwarding();
     } else if (name == "rebind") {
       get_value_or_exit(messenger.rebind(command.at("port")));
     } else if (name == "update_peer") {
@@ -100,6 +98,8 @@ class Daemon {
     } else if (name == "withhold_peer") {
       receiver_.withhold_peer(command.at("peer_index"), command.at("channel_count"), duration,
                               command.at("pauses_delivery"));
+    } else if (name == "abandon_delivery") {
+      receiver_.abandon_next_delivery(command.at("peer_index"));
     } else if (name == "block_handlers") {
       threads_.emplace_back([this, duration, peer = command.at("peer")] { block_handlers(duration, peer); });
     } else {
@@ -146,8 +146,6 @@ class Daemon {
 
 int main(int argument_count, char** arguments) {
   if (argument_count != 2) audit::exit_with_error("usage: audit_daemon OPTIONS_JSON");
-  // Otherwise each thread's arena keeps freed large payloads, and resident memory measures the allocator.
-  mallopt(M_MMAP_THRESHOLD, 1 << 20);
   audit::Daemon daemon(audit::Json::parse(arguments[1]));
   for (std::string line; std::getline(std::cin, line);) daemon.run_command(audit::Json::parse(line));
   return 0;

@@ -1,11 +1,14 @@
 #include "endpoint.h"
 
+#include "traffic.h"
+
 namespace audit {
 namespace {
 
-void apply_thread_options(const Json& options, seqlink::MessengerConfig& config) {
+void apply_messenger_options(const Json& options, seqlink::MessengerConfig& config) {
   config.limit_wakeups = options.at("limit_wakeups");
   config.separate_handler_thread = options.at("separate_handler_thread");
+  options.at("channel_max_message_bytes").get_to(config.channel_max_message_bytes);
 }
 
 }  // namespace
@@ -31,12 +34,12 @@ Endpoint::Endpoint(const Json& options, seqlink::Handlers handlers)
               is_retired_ = !notice.is_booting_again;
             }};
     seqlink::ClusterConfig config = get_value_or_exit(seqlink::load_cluster_config(config_path_));
-    apply_thread_options(options, config.messenger);
+    apply_messenger_options(options, config.messenger);
     member_ = get_value_or_exit(
         seqlink::ClusterMember::create(std::move(config), std::move(handlers), std::move(cluster_handlers)));
   } else {
     seqlink::MessengerConfig config = get_value_or_exit(seqlink::load_process_config(config_path_)).messenger;
-    apply_thread_options(options, config);
+    apply_messenger_options(options, config);
     config.peer_addresses.clear();
     for (const auto& [name, address] : options.at("peer_addresses").items()) {
       config.peer_addresses[name] = get_value_or_exit(seqlink::parse_address(address.get<std::string>()));
@@ -45,7 +48,7 @@ Endpoint::Endpoint(const Json& options, seqlink::Handlers handlers)
     messenger_ = get_value_or_exit(seqlink::Messenger::create(std::move(config), std::move(handlers)));
   }
   write_event("started", {{"incarnation", get_messenger().get_incarnation().value},
-                          {"max_message_bytes", get_messenger().get_max_message_bytes()}});
+                          {"max_message_bytes", get_messenger().get_max_message_bytes(kLargeChannel)}});
 }
 
 void Endpoint::shut_down() {

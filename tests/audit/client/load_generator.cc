@@ -7,8 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr seqlink::Channel kLargeChannel = 3;
-
 // Log-uniform, from 0 to max_bytes.
 std::uint32_t draw_size(std::mt19937& random, std::uint32_t max_bytes) {
   return static_cast<std::uint32_t>(std::pow(max_bytes + 1.0, std::generate_canonical<double, 32>(random))) -
@@ -29,6 +27,11 @@ LoadGenerator::LoadGenerator(LoadOptions options, Traffic& traffic, seqlink::Mes
   }
   start_thread(&LoadGenerator::send_ring_message, options_.ring_rate);
   start_thread(&LoadGenerator::send_large_message, options_.large_rate);
+  for (const std::string& name : options_.target_names) {
+    start_thread([&name](LoadGenerator& self, Random& random) { self.send_max_size_message(name, random); },
+                 options_.max_size_rate_per_peer);
+  }
+  start_thread(&LoadGenerator::start_call, options_.call_rate);
   start_thread(&LoadGenerator::sample_confirmations, 20);
 }
 
@@ -39,20 +42,20 @@ LoadGenerator::~LoadGenerator() {
 void LoadGenerator::start_thread(Step step, double rate) {
   if (rate == 0) return;
   const auto interval = std::chrono::duration_cast<seqlink::Duration>(1s / rate);
-  threads_.emplace_back(
-      [this, step, interval, seed = options_.seed + threads_.size()](const std::stop_token& stop) {
-        Random random(seed);
-        seqlink::TimePoint due_time = seqlink::Clock::now();
-        while (!stop.stop_requested()) {
-          const seqlink::TimePoint now = seqlink::Clock::now();
-          if (now < due_time) {
-            std::this_thread::sleep_for(std::clamp<seqlink::Duration>(due_time - now, 4ms, 100ms));
-            continue;
-          }
-          (this->*step)(random);
-          due_time = std::max(due_time, now - 50ms) + interval;
-        }
-      });
+  threads_.emplace_back([this, step = std::move(step), interval,
+                         seed = options_.seed + threads_.size()](const std::stop_token& stop) {
+    Random random(seed);
+    seqlink::TimePoint due_time = seqlink::Clock::now();
+    while (!stop.stop_requested()) {
+      const seqlink::TimePoint now = seqlink::Clock::now();
+      if (now < due_time) {
+        std::this_thread::sleep_for(std::clamp<seqlink::Duration>(due_time - now, 4ms, 100ms));
+        continue;
+      }
+      step(*this, random);
+      due_time = std::max(due_time, now - 50ms) + interval;
+    }
+  });
 }
 
 seqlink::Result<seqlink::Session> LoadGenerator::open_random_session(Random& random) {
@@ -92,7 +95,7 @@ void LoadGenerator::send_ring_message(Random& random) {
 void LoadGenerator::send_large_message(Random& random) {
   const auto session = open_random_session(random);
   if (!session) return;
-  const auto max_bytes = static_cast<std::uint32_t>(messenger_.get_max_message_bytes());
+  const auto max_bytes = static_cast<std::uint32_t>(messenger_.get_max_message_bytes(kLargeChannel));
   const std::vector<std::uint32_t> sizes{max_bytes, max_bytes, max_bytes + 1,
                                          max_bytes - draw_size(random, max_bytes),
                                          static_cast<std::uint32_t>(random() % max_bytes)};
@@ -100,6 +103,27 @@ void LoadGenerator::send_large_message(Random& random) {
                          .pattern_offset = static_cast<std::uint32_t>(random()),
                          .channel = kLargeChannel};
   traffic_.send_message(*session, spec, traffic_.make_payload(spec), options_.large_timeout_ms * 1ms);
+}
+
+void LoadGenerator::send_max_size_message(const std::string& peer_name, Random& random) {
+  const auto session = messenger_.open_session(peer_name);
+  if (!session) return;
+  const MessageSpec spec{
+      .payload_bytes = static_cast<std::uint32_t>(messenger_.get_max_message_bytes(kLargeChannel)),
+      .pattern_offset = static_cast<std::uint32_t>(random()),
+      .channel = kLargeChannel};
+  traffic_.send_message(*session, spec, traffic_.make_payload(spec), options_.large_timeout_ms * 1ms);
+}
+
+void LoadGenerator::start_call(Random& random) {
+  const auto session = open_random_session(random);
+  if (!session) return;
+  const MessageSpec spec{.payload_bytes = draw_size(random, 2000),
+                         .pattern_offset = static_cast<std::uint32_t>(random()),
+                         .channel = kCallChannel};
+  // The short timeouts race with the reply.
+  const std::vector<seqlink::Duration> timeouts{200us, 2ms, 1s, 20s};
+  traffic_.start_call(*session, spec, draw_element(random, timeouts));
 }
 
 void LoadGenerator::sample_confirmations(Random& random) {
@@ -113,7 +137,7 @@ void LoadGenerator::sample_confirmations(Random& random) {
     record.result = result ? kOkResult : encode_error(result.error());
     Traffic::publish_record(record, TrafficKind::flush);
   }
-  for (seqlink::Channel channel = 0; channel < seqlink::kChannelCount; ++channel) {
+  for (seqlink::Channel channel = 0; channel < kCallReplyChannel; ++channel) {
     TrafficRecord& record = traffic_.start_record(*session);
     record.channel = channel;
     record.sequence = session->get_confirmed_sequence(channel).value;

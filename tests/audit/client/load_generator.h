@@ -1,6 +1,7 @@
 // The threads that send new work to every peer, and that sample confirmations. The destructor stops them.
 #pragma once
 
+#include <functional>
 #include <random>
 #include <thread>
 
@@ -24,11 +25,13 @@ struct LoadOptions {
   std::uint32_t ring_max_hops = 0;
   double large_rate = 0;  // Of messages of up to the maximum size, on channel 3.
   int large_timeout_ms = 0;
+  double max_size_rate_per_peer = 0;  // Also on channel 3, from one thread for each peer.
+  double call_rate = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadOptions, seed, target_names, send_threads, ordinary_rate,
                                    ordinary_channels, ordinary_max_bytes, next_hop_name, ring_rate,
                                    ring_channels, ring_max_bytes, ring_max_size_percent, ring_max_hops,
-                                   large_rate, large_timeout_ms)
+                                   large_rate, large_timeout_ms, max_size_rate_per_peer, call_rate)
 
 class LoadGenerator {
  public:
@@ -37,7 +40,7 @@ class LoadGenerator {
 
  private:
   using Random = std::mt19937;
-  using Step = void (LoadGenerator::*)(Random&);
+  using Step = std::function<void(LoadGenerator&, Random&)>;
 
   void start_thread(Step step, double rate);
   [[nodiscard]] seqlink::Result<seqlink::Session> open_random_session(Random& random);
@@ -45,6 +48,8 @@ class LoadGenerator {
   void send_ordinary_message(Random& random);
   void send_ring_message(Random& random);
   void send_large_message(Random& random);
+  void send_max_size_message(const std::string& peer_name, Random& random);
+  void start_call(Random& random);
   void sample_confirmations(Random& random);
 
   Traffic& traffic_;

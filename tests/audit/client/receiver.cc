@@ -9,7 +9,8 @@ Receiver::Receiver(const Json& options, Traffic& traffic)
     : traffic_(traffic),
       forward_names_(options.at("forward_names")),
       token_percent_(options.at("token_percent")),
-      pauses_whole_session_(options.at("pauses_whole_session")),
+      increments_channel_(options.at("increments_channel")),
+      last_ring_channel_(options.at("ring_channels").back()),
       handler_delay_(options.at("handler_delay_us").get<int>()),
       worker_([this](const std::stop_token& stop_token) { run_worker(stop_token); }) {}
 
@@ -20,9 +21,9 @@ seqlink::Handlers Receiver::make_handlers() {
           .on_connection_change = std::bind_front(&Receiver::handle_connection_change, this)};
 }
 
-void Receiver::set_messenger(seqlink::Messenger& messenger) {
-  messenger_ = &messenger;
-  messenger_.notify_all();
+void Receiver::abandon_next_delivery(std::uint32_t peer_index) {
+  const std::scoped_lock lock(mutex_);
+  peers_to_abandon_.insert(peer_index);
 }
 
 std::unique_lock<std::shared_mutex> Receiver::block_handlers() { return std::unique_lock(handler_mutex_); }
@@ -48,7 +49,6 @@ void Receiver::handle_message(seqlink::Delivery& delivery) {
   record.origin_slot = header.slot;
   Traffic::publish_record(record, TrafficKind::delivery);
 
-  messenger_.wait(nullptr);
   const std::shared_lock handler_lock(handler_mutex_);
   if (handler_delay_ > 0us) std::this_thread::sleep_for(handler_delay_);
   if (header.spec.action == Action::reply) {
@@ -57,26 +57,36 @@ void Receiver::handle_message(seqlink::Delivery& delivery) {
   }
 
   const std::scoped_lock lock(mutex_);
-  if (paused_channels_.contains({record.session_id, get_pause_scope(record.channel)}))
-    record.flags |= kPausedDeliveryFlag;
+  if (paused_channels_.contains({record.session_id, record.channel})) record.flags |= kPausedDeliveryFlag;
   const bool is_withheld = withholdings_[{record.peer_index, record.channel}].end_time > Clock::now();
-  if (header.spec.action == Action::forward && header.spec.remaining_hops > 0) {
-    forward_delivery(
-        {delivery.session, delivery.message.payload, delivery.defer_confirmation(), &record, header.spec});
+  const auto hold_delivery = [&] {
+    return HeldDelivery{delivery.session, delivery.message.payload, delivery.defer_confirmation(), &record,
+                        header.spec};
+  };
+  if (peers_to_abandon_.erase(record.peer_index) > 0) record.flags |= kAbandonedFlag;
+  if (header.spec.action == Action::forward && header.spec.remaining_hops > 0 &&
+      (!increments_channel_ || record.channel < last_ring_channel_)) {
+    forward_delivery(delivery, header, hold_delivery());
   } else if (is_withheld || header.spec.pattern_offset % 100 < token_percent_) {
-    schedule_release(
-        {delivery.session, delivery.message.payload, delivery.defer_confirmation(), &record, header.spec},
-        record.peer_index);
+    schedule_release(hold_delivery(), record.peer_index);
+  } else if (delivery.is_call() || (record.flags & kAbandonedFlag) != 0) {
+    HeldDelivery held = hold_delivery();
+    release_delivery(held);
   } else {
     record.release_ns = get_time_ns();
   }
   record.end_ns = get_time_ns();
 }
 
-void Receiver::forward_delivery(HeldDelivery held) {
-  held.spec.remaining_hops = std::min(held.spec.remaining_hops, max_remaining_hops_.load()) - 1;
+void Receiver::forward_delivery(const seqlink::Delivery& delivery, const TrafficHeader& header,
+                                HeldDelivery held) {
+  --held.spec.remaining_hops;
   const std::string& next_hop_name = forward_names_[held.spec.pattern_offset % forward_names_.size()];
-  if (const auto next_hop = messenger_.load()->open_session(next_hop_name)) {
+  const auto next_hop = delivery.session.get_messenger().open_session(next_hop_name);
+  if (next_hop && increments_channel_) {
+    ++held.spec.channel;
+    traffic_.forward_message(delivery, header, *next_hop, held.spec);
+  } else if (next_hop) {
     const auto result = traffic_.send_message(*next_hop, held.spec, held.payload);
     if (!result && result.error() == seqlink::ErrorCode::would_block) {
       pause_channel(held);
@@ -99,21 +109,24 @@ void Receiver::schedule_release(HeldDelivery held, std::uint32_t peer_index) {
 
 void Receiver::pause_channel(HeldDelivery& held) {
   held.is_paused = true;
-  paused_channels_.emplace(held.session.get_id(), get_pause_scope(held.spec.channel));
-  for (seqlink::Channel channel = 0; channel < seqlink::kChannelCount; ++channel) {
-    if (pauses_whole_session_ || channel == held.spec.channel) held.session.pause_delivery(channel);
-  }
+  paused_channels_.emplace(held.session.get_id(), held.spec.channel);
+  held.session.pause_delivery(held.spec.channel);
 }
 
 void Receiver::release_delivery(HeldDelivery& held) {
   held.payload = {};
-  held.record->release_ns = get_time_ns();
-  held.confirmation.confirm();
-  if (held.is_paused) {
-    paused_channels_.erase({held.session.get_id(), get_pause_scope(held.spec.channel)});
-    for (seqlink::Channel channel = 0; channel < seqlink::kChannelCount; ++channel) {
-      if (pauses_whole_session_ || channel == held.spec.channel) held.session.resume_delivery(channel);
+  if ((held.record->flags & kAbandonedFlag) == 0) {
+    held.record->release_ns = get_time_ns();
+    if (held.confirmation.is_call()) {
+      const auto result = held.confirmation.reply(
+          traffic_.make_call_reply({held.record->origin_process_id, held.record->origin_slot, held.spec}));
+      held.record->result = result ? kOkResult : encode_error(result.error());
     }
+    held.confirmation.confirm();
+  }
+  if (held.is_paused) {
+    paused_channels_.erase({held.session.get_id(), held.spec.channel});
+    held.session.resume_delivery(held.spec.channel);
   }
 }
 
@@ -148,7 +161,7 @@ void Receiver::handle_reset(const seqlink::Session& session, const seqlink::Rese
   Json fields = traffic_.describe_session(session);
   fields["start_ns"] = start_ns;
   fields["reason"] = to_string(notice.reason);
-  for (const auto& channel : notice.channels) {
+  for (const auto& channel : std::span(notice.channels).first(kCallReplyChannel)) {
     Json unconfirmed = Json::array();
     for (const auto& [sequence, state, message] : channel.unconfirmed) {
       const std::uint32_t slot = traffic_.verify_message(message).value_or(TrafficHeader{}).slot;

@@ -1,5 +1,5 @@
-// The application's handlers: they record each delivery and reset, reply, forward with the backpressure
-// pattern of docs/guides/messenger.md, and pass deferred confirmations to a worker thread.
+// The application's handlers: they record each delivery and reset, reply, forward under the channel rule,
+// and pass deferred confirmations to a worker thread.
 #pragma once
 
 #include <condition_variable>
@@ -19,8 +19,6 @@ class Receiver {
   Receiver(const Json& options, Traffic& traffic);
 
   [[nodiscard]] seqlink::Handlers make_handlers();
-  // Handlers wait for this call, because they may run before Messenger::create returns.
-  void set_messenger(seqlink::Messenger& messenger);
 
   // Blocks every on_message for as long as the caller holds the lock.
   [[nodiscard]] std::unique_lock<std::shared_mutex> block_handlers();
@@ -28,8 +26,8 @@ class Receiver {
   // Affects only the first `channel_count` channels.
   void withhold_peer(std::uint32_t peer_index, seqlink::Channel channel_count, seqlink::Duration duration,
                      bool pauses_delivery);
-  // Limits each message to 8 further hops, so that a ring drains in seconds.
-  void shorten_forwarding() { max_remaining_hops_ = 8; }
+  // Drops the confirmation of that peer's next message, in the handler or on the worker thread.
+  void abandon_next_delivery(std::uint32_t peer_index);
 
  private:
   struct HeldDelivery {
@@ -50,13 +48,8 @@ class Receiver {
   void handle_connection_change(const seqlink::Session& session, const seqlink::ConnectionChange& change);
   void handle_reset(const seqlink::Session& session, const seqlink::ResetNotice& notice);
 
-  // The channel that is paused to stop `channel`, or nothing for all channels.
-  [[nodiscard]] std::optional<seqlink::Channel> get_pause_scope(seqlink::Channel channel) const {
-    return pauses_whole_session_ ? std::nullopt : std::optional(channel);
-  }
-
   // These need mutex_.
-  void forward_delivery(HeldDelivery held);
+  void forward_delivery(const seqlink::Delivery& delivery, const TrafficHeader& header, HeldDelivery held);
   void schedule_release(HeldDelivery held, std::uint32_t peer_index);
   void pause_channel(HeldDelivery& held);
   void release_delivery(HeldDelivery& held);
@@ -66,10 +59,10 @@ class Receiver {
   Traffic& traffic_;
   const std::vector<std::string> forward_names_;
   const std::uint32_t token_percent_;
-  const bool pauses_whole_session_;
+  // Otherwise it forwards on the same channel, as every link of a ring but one does.
+  const bool increments_channel_;
+  const seqlink::Channel last_ring_channel_;
   const std::chrono::microseconds handler_delay_;
-  std::atomic<seqlink::Messenger*> messenger_ = nullptr;
-  std::atomic<std::uint16_t> max_remaining_hops_ = UINT16_MAX;
   std::shared_mutex handler_mutex_;
 
   std::mutex mutex_;
@@ -77,7 +70,8 @@ class Receiver {
   std::multimap<seqlink::TimePoint, HeldDelivery> deliveries_by_release_time_;
   std::map<std::uint64_t, std::deque<HeldDelivery>> blocked_forwards_;  // By the next hop's session ID.
   std::map<std::pair<std::uint32_t, seqlink::Channel>, Withholding> withholdings_;  // By peer index.
-  std::set<std::pair<std::uint64_t, std::optional<seqlink::Channel>>> paused_channels_;
+  std::set<std::pair<std::uint64_t, seqlink::Channel>> paused_channels_;
+  std::set<std::uint32_t> peers_to_abandon_;
 
   std::jthread worker_;
 };

@@ -1,6 +1,6 @@
 // The history of one audit process. It survives SIGKILL: frequent operations go to a shared mapping of a
 // descriptor that the orchestrator holds, and infrequent events go to standard output as JSON lines.
-// records.py reads both. Every function is safe from any thread.
+// processes.py reads both. Every function is safe from any thread.
 #pragma once
 
 #include <atomic>

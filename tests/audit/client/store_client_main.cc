@@ -16,13 +16,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-enum class StoreKind : std::uint8_t { get = 1, put, remove };
+enum class StoreKind : std::uint8_t { get = 1, put, remove, watched_change };
 enum class Condition : std::uint8_t { none, version, value };
 
 // A value repeats its 8-byte ID, which is the writer's process ID and slot index.
 constexpr std::uint64_t kCorruptValueId = std::numeric_limits<std::uint64_t>::max();
 // Keys below this index get small values and every kind of operation. The others make the store large.
 constexpr std::uint32_t kContendedKeyCount = 10;
+constexpr std::uint32_t kFirstKeyNumber = 1'000'000;
 
 struct StoreRecord {
   std::uint8_t kind;
@@ -35,13 +36,13 @@ struct StoreRecord {
   std::uint64_t log_index;
   std::uint64_t version;   // Read by a get, or found by a write. 0 if the key did not exist.
   std::uint64_t value_id;  // Read by a get, or written by a put.
-  std::uint64_t expected;  // The condition's version or value ID.
+  std::uint64_t expected;  // The condition's version or value ID, or the watch's previous version.
   std::uint64_t value_bytes;
   std::uint64_t padding;
 };
 
 // Keys sort in the order of their indexes.
-std::string make_key(std::uint32_t key_index) { return "key/" + std::to_string(1'000'000 + key_index); }
+std::string make_key(std::uint32_t key_index) { return "key/" + std::to_string(kFirstKeyNumber + key_index); }
 
 std::string make_value(std::uint64_t value_id, std::size_t size) {
   std::string value(size, '\0');
@@ -214,6 +215,41 @@ class Worker {
   std::array<SeenEntry, kContendedKeyCount> last_seen_{};
 };
 
+// Records every change of a watch, and starts a new watch after a cancellation.
+class Watcher {
+ public:
+  Watcher(seqlink::MonitorClient& client, Recorder& recorder) : client_(client), recorder_(recorder) {}
+
+  void run_watch(const std::stop_token& stop_token) {
+    const auto page = client_.list_keys({.prefix = "key/", .limit = 1, .keys_only = true});
+    if (!page) return;
+    const auto watch = client_.watch_prefix("key/", page->index);
+    for (std::uint64_t version = page->index; watch && !stop_token.stop_requested();) {
+      const auto result = watch->wait_for_change(100ms);
+      if (!result) {
+        write_event("watch_ended", {{"error", to_string(result.error().code)}});
+        return;
+      }
+      if (const auto& change = *result) record_change(*change, std::exchange(version, change->version));
+    }
+  }
+
+ private:
+  void record_change(const seqlink::KeyChange& change, std::uint64_t previous_version) {
+    auto& record = recorder_.allocate_record<StoreRecord>();
+    record.key_index = std::stoul(change.key.substr(change.key.find('/') + 1)) - kFirstKeyNumber;
+    record.end_ns = get_time_ns();
+    record.log_index = change.version;
+    record.expected = previous_version;
+    record.result = kOkResult;
+    if (change.value) set_entry(record, {change.key, *change.value, change.version});
+    publish_field(record.kind, static_cast<std::uint8_t>(StoreKind::watched_change));
+  }
+
+  seqlink::MonitorClient& client_;
+  Recorder& recorder_;
+};
+
 void sample_monitor_statuses(seqlink::MonitorClient& client) {
   const std::uint64_t start_ns = get_time_ns();
   for (const seqlink::MonitorStatus& status : get_value_or_exit(client.get_monitor_statuses(200ms))) {
@@ -262,6 +298,13 @@ void run_client(const Json& options) {
   if (options.at("has_write_bursts")) {
     start_thread(500ms, [&, worker = Worker(options, *client, recorder, threads.size())]() mutable {
       worker.run_write_burst(config);
+    });
+  }
+  if (options.at("has_watch")) {
+    threads.emplace_back([&](const std::stop_token& stop_token) {
+      for (; !stop_token.stop_requested(); std::this_thread::sleep_for(20ms)) {
+        Watcher(*client, recorder).run_watch(stop_token);
+      }
     });
   }
   if (options.at("is_observer")) {

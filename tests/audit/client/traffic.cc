@@ -34,6 +34,12 @@ std::uint32_t hash_instance(const std::string& peer_name) {
   return peer_name.find('#') == std::string::npos ? 0 : std::hash<std::string>{}(peer_name) | 1U;
 }
 
+template <typename Result>
+void finish_record(TrafficRecord& record, const Result& result) {
+  record.end_ns = get_time_ns();
+  publish_field(record.result, result ? kOkResult : encode_error(result.error()));
+}
+
 }  // namespace
 
 Traffic::Traffic(const Json& options)
@@ -72,19 +78,61 @@ std::optional<TrafficHeader> Traffic::verify_message(const seqlink::Message& mes
 seqlink::SendResult Traffic::send_message(const seqlink::Session& session, const MessageSpec& spec,
                                           const seqlink::Payload& payload,
                                           std::optional<seqlink::Duration> timeout) {
+  TrafficRecord& record = start_send(session, spec, 0);
+  record.release_ns = timeout ? record.start_ns + std::chrono::nanoseconds(*timeout).count() : 0;
+  const seqlink::Message message = make_message(record, spec, payload);
+  const auto result = timeout ? session.send_wait(message, *timeout) : session.send(message);
+  record.sequence = result ? result->value : 0;
+  finish_record(record, result);
+  return result;
+}
+
+void Traffic::forward_message(const seqlink::Delivery& delivery, const TrafficHeader& origin,
+                              const seqlink::Session& target, const MessageSpec& spec) {
+  TrafficRecord& record = start_send(target, spec, kDeferrableFlag);
+  record.origin_process_id = origin.process_id;
+  record.origin_slot = origin.slot;
+  finish_record(record, delivery.send_or_defer(target, make_message(record, spec, delivery.message.payload)));
+}
+
+void Traffic::start_call(const seqlink::Session& session, const MessageSpec& spec,
+                         seqlink::Duration timeout) {
+  TrafficRecord& send = start_send(session, spec, kCallFlag);
+  const auto record_result = [this, session, timeout, &send](const seqlink::CallResult& result) {
+    TrafficRecord& record = start_record(session);
+    record.release_ns = send.start_ns + std::chrono::nanoseconds(timeout).count();
+    record.origin_process_id = process_id_;
+    record.origin_slot = recorder_.get_slot_index(&send);
+    if (result) {
+      const auto header = verify_message(result->message);
+      const bool is_expected = header && header->process_id == process_id_ &&
+                               header->slot == record.origin_slot && result->session == session;
+      record.flags = is_expected ? 0 : kCorruptFlag;
+    }
+    finish_record(record, result);
+    publish_record(record, TrafficKind::call_result);
+  };
+  finish_record(send, session.call(make_message(send, spec, make_payload(spec)), timeout, record_result));
+}
+
+seqlink::Message Traffic::make_call_reply(TrafficHeader request) const {
+  request.spec.channel = kCallReplyChannel;
+  return {make_payload(request.spec), encode_header(request), kCallReplyChannel};
+}
+
+TrafficRecord& Traffic::start_send(const seqlink::Session& session, const MessageSpec& spec,
+                                   std::uint8_t flags) {
   TrafficRecord& record = start_record(session);
   record.channel = spec.channel;
+  record.flags = flags;
   record.payload_bytes = spec.payload_bytes;
-  record.release_ns = timeout ? record.start_ns + std::chrono::nanoseconds(*timeout).count() : 0;
   publish_record(record, TrafficKind::send);
+  return record;
+}
 
-  const TrafficHeader header{process_id_, recorder_.get_slot_index(&record), spec};
-  const seqlink::Message message{payload, encode_header(header), spec.channel};
-  const auto result = timeout ? session.send_wait(message, *timeout) : session.send(message);
-  record.end_ns = get_time_ns();
-  record.sequence = result ? result->value : 0;
-  publish_field(record.result, result ? kOkResult : encode_error(result.error()));
-  return result;
+seqlink::Message Traffic::make_message(const TrafficRecord& send, const MessageSpec& spec,
+                                       const seqlink::Payload& payload) const {
+  return {payload, encode_header({process_id_, recorder_.get_slot_index(&send), spec}), spec.channel};
 }
 
 TrafficRecord& Traffic::start_record(const seqlink::Session& session) {

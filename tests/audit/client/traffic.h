@@ -16,12 +16,21 @@ enum class TrafficKind : std::uint8_t {
   confirmation,
   flush,
   writable,
-  connection_change
+  connection_change,
+  call_result
 };
 
 inline constexpr std::uint8_t kCorruptFlag = 1;         // The header or payload differs from the one sent.
 inline constexpr std::uint8_t kPausedDeliveryFlag = 2;  // The delivery's channel was paused.
 inline constexpr std::uint8_t kReplayingFlag = 4;       // A connection change to `replaying`.
+inline constexpr std::uint8_t kDeferrableFlag = 8;      // A send_or_defer. It returns no sequence number.
+inline constexpr std::uint8_t kCallFlag = 16;           // A call. It returns no sequence number.
+inline constexpr std::uint8_t kAbandonedFlag = 32;      // The delivery's confirmation was dropped.
+
+inline constexpr seqlink::Channel kLargeChannel = 3;
+inline constexpr seqlink::Channel kCallChannel = 6;
+// Late replies are dropped, so this channel is recorded as call results and not as sends and deliveries.
+inline constexpr seqlink::Channel kCallReplyChannel = 7;
 
 // A start time is read before the call or at the start of the handler. `release_ns` and a handler's `end_ns`
 // are read before the library can know of them.
@@ -35,11 +44,13 @@ struct TrafficRecord {
   std::uint32_t payload_bytes;
   std::uint64_t start_ns;
   std::uint64_t end_ns;
-  std::uint64_t release_ns;  // Of a delivery's token. For a send_wait, when its timeout expires.
+  std::uint64_t
+      release_ns;  // Of a delivery's token. For a send_wait or a call result, when its timeout expires.
   std::uint64_t session_id;
   std::uint64_t sequence;
   std::uint64_t peer_incarnation;
-  std::uint32_t origin_process_id;  // With origin_slot, the send record of a delivered message.
+  // The send record of a delivered message, of a completed call, or of the message that a send forwards.
+  std::uint32_t origin_process_id;
   std::uint32_t origin_slot;
 };
 
@@ -73,6 +84,14 @@ class Traffic {
                                    const seqlink::Payload& payload,
                                    std::optional<seqlink::Duration> timeout = std::nullopt);
 
+  // Records a send_or_defer of the payload of `delivery`, which has the header `origin`.
+  void forward_message(const seqlink::Delivery& delivery, const TrafficHeader& origin,
+                       const seqlink::Session& target, const MessageSpec& spec);
+  // Records a call, and each run of its callback.
+  void start_call(const seqlink::Session& session, const MessageSpec& spec, seqlink::Duration timeout);
+  // The reply names the send record of `request`.
+  [[nodiscard]] seqlink::Message make_call_reply(TrafficHeader request) const;
+
   // Sets the start time and the session's fields. The caller publishes the record.
   [[nodiscard]] TrafficRecord& start_record(const seqlink::Session& session);
   static void publish_record(TrafficRecord& record, TrafficKind kind);
@@ -81,6 +100,11 @@ class Traffic {
   [[nodiscard]] std::uint32_t find_peer_index(const seqlink::Session& session) const;
 
  private:
+  [[nodiscard]] TrafficRecord& start_send(const seqlink::Session& session, const MessageSpec& spec,
+                                          std::uint8_t flags);
+  [[nodiscard]] seqlink::Message make_message(const TrafficRecord& send, const MessageSpec& spec,
+                                              const seqlink::Payload& payload) const;
+
   Recorder recorder_;
   std::uint32_t process_id_;
   std::vector<std::string> node_names_;
