@@ -186,7 +186,10 @@ class MessengerServer final : public Server, Environment {
       has_joined_ = true;
       messenger_->mark_joined();
     }
-    if (node_->get_failure()) report_failure(*node_->get_failure());
+    if (node_->get_failure()) return report_failure(*node_->get_failure());
+    if (node_->get_replica().get_status().is_fenced) {
+      report_failure({ErrorCode::session_reset, "another process runs as " + config_.node.name});
+    }
   }
 
   void report_failure(const Error& error) {

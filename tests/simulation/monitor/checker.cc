@@ -51,6 +51,8 @@ Damage Checker::get_budget_damage(MonitorId monitor_id) const {
 void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSummary store,
                            const MemberSets& members, consensus::Generation generation) {
   MonitorView& monitor = monitors_[id];
+  monitor.generation = generation;
+  claims_[id % name_count_] = std::max(claims_[id % name_count_], generation);
   const MemberSets previous_members = std::exchange(monitor.members, members);
   const std::optional<ReplicaStatus> previous = std::exchange(monitor.status, status);
   if (!previous) {

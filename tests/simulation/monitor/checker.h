@@ -65,6 +65,10 @@ class Checker {
   [[nodiscard]] bool contains_committed_entries(consensus::Position last) const {
     return contains_position(last, committed_);
   }
+  // Whether another process has ever claimed a higher generation of the same monitor.
+  [[nodiscard]] bool is_superseded(MonitorId id) const {
+    return monitors_[id].generation < claims_[id % name_count_];
+  }
   [[nodiscard]] const MemberSets& get_members() const { return members_; }  // The last committed list.
   [[nodiscard]] consensus::LogIndex get_commit_index() const { return committed_.index; }
 
@@ -77,6 +81,7 @@ class Checker {
     consensus::Position committed_at_start;
     std::optional<consensus::Position> applied;
     MemberSets members;
+    consensus::Generation generation;
     bool is_in_use = false;
   };
 
@@ -104,6 +109,7 @@ class Checker {
   // A step can both commit and change the list, so either of these may have decided the last commit.
   MonitorSet commit_voters_;
   MonitorSet previous_commit_voters_;
+  std::array<consensus::Generation, consensus::kMaxMonitors> claims_{};       // The highest that was claimed.
   std::array<consensus::Generation, consensus::kMaxMonitors> generations_{};  // The highest that recovered.
   std::array<MonitorView, consensus::kMaxMonitors> monitors_;
   std::map<consensus::Term, TermRecord> terms_;

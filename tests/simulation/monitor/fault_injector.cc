@@ -16,7 +16,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
                                  .duplicate_per_mille = random_.draw_choice({0, 0, 30})};
   // Any number of empty disks is safe if none is stale.
   if (has_fixed_members_ && random_.draw_chance(30)) {
-    damaged_limit_ = machine_count_;
+    loses_majority_ = random_.draw_chance(500);
+    if (!loses_majority_) damaged_limit_ = machine_count_;
     stale_limit_ = 0;
   }
 }
@@ -51,6 +52,12 @@ bool FaultInjector::end_faults() {
   for (MonitorId id = 0; id < machine_count_; ++id) {
     if (full_disks_[id] && cluster_.is_in_use(id)) cluster_.restart_monitor(id);
   }
+  if (loses_majority_) {
+    const MonitorSet wiped = extend_group({}, tolerated_count_ + 1);
+    for (MonitorId id = 0; id < machine_count_; ++id) {
+      if (wiped[id]) cluster_.restart_monitor(id, Damage::empty);
+    }
+  }
   // A monitor learns only from its peers that a retired machine had replaced it.
   for (const Duration delay : {1s, 3s, 5s})
     random_.schedule_after(delay, [this] { restart_fenced_monitors(); });
@@ -61,7 +68,6 @@ bool FaultInjector::end_faults() {
   for (MonitorId id = 0; id < machine_count_; ++id) {
     if (down[id]) cluster_.kill_monitor(id);
   }
-  down_ = down;
   return is_progress_expected(down) || force_recovery();
 }
 
@@ -88,7 +94,8 @@ bool FaultInjector::is_progress_expected(MonitorSet down) const {
   std::size_t empty_count = 0;
   std::size_t unproven_count = 0;
   for (MonitorId id = 0; id < machine_count_; ++id) {
-    if (down[id] || !cluster_.is_running(id) || cluster_.get_status(id).is_disk_current) continue;
+    if (down[id] || !cluster_.is_running(id)) continue;
+    if (cluster_.get_status(id).is_disk_current && !cluster_.checker.is_superseded(id)) continue;
     ++(cluster_.get_status(id).is_initialized ? unproven_count : empty_count);
   }
   if (down.none()) return empty_count <= tolerated_count_;

@@ -17,8 +17,6 @@ class FaultInjector {
   void run_lost_reply_sequence();
   // Returns whether the availability rule promises progress. Some monitors stay down if it allows that.
   bool end_faults();
-  // A monitor that learns of a later claim to its name counts as restarted, which can end that promise.
-  [[nodiscard]] bool is_progress_expected() const { return is_forced_ || is_progress_expected(down_); }
 
  private:
   [[nodiscard]] bool is_voter(MonitorId id) const;
@@ -87,8 +85,7 @@ class FaultInjector {
   int operation_count_ = random_.draw_choice({2, 6, 20});
   std::optional<Packet> trigger_;  // The packet that ended the last phase.
   MonitorSet full_disks_;
-  MonitorSet down_;  // Since end_faults.
-  bool is_forced_ = false;
+  bool loses_majority_ = false;  // At the end, too many disks are wiped for a recovery without the operator.
   bool has_ended_ = false;
 };
 

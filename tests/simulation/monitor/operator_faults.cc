@@ -39,7 +39,6 @@ bool FaultInjector::force_recovery() {
         status.is_initialized && cluster_.checker.contains_committed_entries(status.last_position);
   }
   if (holders.none()) return false;
-  is_forced_ = true;
   // At first, only the operator reaches the most recent logs.
   cluster_.network.partition_monitors(holders);
   random_.run_for(1s);

@@ -87,10 +87,7 @@ RunResult run_random_schedule(std::uint64_t seed, Workload& workload, bool is_tr
   }
   if (scheduler.trace) scheduler.trace("faults end");
   if (scheduler.get_violation().empty() && injector.end_faults()) require_progress(cluster, workload);
-  const bool is_excused =
-      scheduler.get_violation().starts_with("no_progress") && !injector.is_progress_expected();
-  return {is_excused ? "" : scheduler.get_violation(), cluster.checker.coverage,
-          cluster.network.get_fingerprint()};
+  return {scheduler.get_violation(), cluster.checker.coverage, cluster.network.get_fingerprint()};
 }
 
 }  // namespace seqlink::monitor_simulation
