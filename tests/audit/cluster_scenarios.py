@@ -15,6 +15,7 @@ from monitor_faults import (
     order_monitors,
     wipe_majority,
 )
+from revocation_faults import revoke_access, run_revoked_daemon
 from scenario_setup import (
     NETWORK_FAULT_KINDS,
     FaultThread,
@@ -220,21 +221,10 @@ def plan_membership(deployment: Deployment) -> list[FaultThread]:
     return [change_members, *make_random_threads(deployment, disturb_one_monitor, kinds, 1, 3, 70)]
 
 
-def revoke_access(deployment: Deployment, kind: str, client: Node) -> None:
-    certificate_path = deployment.directory / "cluster" / client.name / "credentials" / f"{client.name}.crt"
-    arguments = (
-        ["revoke", client.name, "key/"]
-        if kind == "grant_removal"
-        else ["revoke-certificate", str(certificate_path)]
-    )
-    with deployment.record_fault(kind, [client]) as fault:
-        deployment.run_seqlink("auth", *arguments, "--timeout", 60)
-        fault.is_verified = client.process.is_running()
-
-
 def plan_revocation(deployment: Deployment) -> list[FaultThread]:
-    """Busy clients lose their grants or certificates, while monitors fail and lose their disks."""
+    """Clients and daemons lose their grants or certificates, while monitors fail and lose their disks."""
     add_monitors(deployment, 3, {}, 30)
+    add_daemons(deployment, 3, {}, ordinary_rate=300)
     tenants = [add_store_client(deployment, f"client.tenant{index}", 4, 5000, 20) for index in range(8)]
     deployment.history.required_observations += ["leader_change", "watched_change", "permission_denied"]
 
@@ -242,6 +232,8 @@ def plan_revocation(deployment: Deployment) -> list[FaultThread]:
         for tenant, kind in zip(tenants, ["grant_removal", "certificate_revocation"] * 4, strict=True):
             time.sleep(deployment.random.uniform(1, 4))
             revoke_access(deployment, kind, tenant)
+        run_revoked_daemon(deployment, deployment.daemons[0], is_cluster_member=True)
+        run_revoked_daemon(deployment, deployment.daemons[1], is_cluster_member=False)
 
     kinds = ["kill", "kill_all", "pause", "partition", "socket_destruction", "wipe", "rollback"]
     return [revoke_each_tenant, *make_random_threads(deployment, inject_monitor_fault, kinds, 1, 3, 35)]

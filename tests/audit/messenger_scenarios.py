@@ -52,7 +52,7 @@ def plan_idle(deployment: Deployment) -> list[FaultThread]:
     """Sessions that are idle for seconds at a time, so that keepalives alone notice each fault."""
     options = {
         "ordinary_rate": 1,
-        "ordinary_max_bytes": [2_000_000] * 4,
+        "ordinary_max_bytes": [2_000_000] * 6,
         "send_threads": 1,
         "is_sparse": True,
     }
@@ -230,7 +230,7 @@ def plan_forwarding(deployment: Deployment, is_ring: bool) -> list[FaultThread]:
 
 def plan_lock_cycle(deployment: Deployment) -> list[FaultThread]:
     """The brief's F2: 40,000 messages a second to a daemon whose handlers block and connections change."""
-    add_daemons(deployment, 3, {}, ordinary_rate=2000, ordinary_max_bytes=[200] * 4, token_percent=1)
+    add_daemons(deployment, 3, {}, ordinary_rate=2000, ordinary_max_bytes=[200] * 6, token_percent=1)
     busy_node, *other_nodes = deployment.daemons
     for node in other_nodes:
         node.options |= {"target_names": [busy_node.name], "ordinary_rate": 20_000}

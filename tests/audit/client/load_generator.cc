@@ -66,7 +66,7 @@ void LoadGenerator::send_ordinary_message(Random& random) {
   const auto session = open_random_session(random);
   if (!session) return;
   const seqlink::Channel channel = draw_element(random, options_.ordinary_channels);
-  const std::uint32_t max_bytes = options_.ordinary_max_bytes[channel];
+  const std::uint32_t max_bytes = options_.ordinary_max_bytes.at(channel);
   const MessageSpec spec{
       .payload_bytes = draw_size(random, random() % 4 == 0 ? max_bytes : std::min(max_bytes, 4096U)),
       .pattern_offset = static_cast<std::uint32_t>(random()),
