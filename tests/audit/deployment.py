@@ -144,7 +144,7 @@ class Deployment:
         return status if status and status["start_ns"] > start_ns else {}
 
     def wait_until_ready(self, node: Node) -> bool:
-        if node in self.monitors:
+        if node.program == "seqlink-monitor":
             return self.wait_for(
                 f"{node.name} votes", lambda: self.get_monitor_status(node).get("state") in VOTER_STATES, 60
             )
