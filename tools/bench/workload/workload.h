@@ -17,7 +17,7 @@
 namespace seqlink::bench {
 
 inline constexpr std::uint32_t kMaxDaemonCount = 60000;
-inline constexpr std::uint32_t kMaxMonitorCount = 15;
+inline constexpr std::uint32_t kMaxMonitorCount = 9;
 
 struct ClusterSpec {
   std::uint32_t daemon_count = 0;
