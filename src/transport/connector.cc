@@ -135,6 +135,7 @@ void Connector::add_metrics(MessengerMetrics& metrics) const {
 }
 
 void Connector::run_loop() {
+  set_batch_policy();  // The workers inherit it. No handler runs on these threads.
   while (true) {
     std::vector<std::function<void()>> tasks;
     {
