@@ -21,6 +21,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <syncstream>
 #include <vector>
 
 namespace {
@@ -83,7 +84,8 @@ class Primary {
   void handle_reset(const seqlink::Session& session, const seqlink::ResetNotice& notice) {
     const std::lock_guard lock(mutex_);
     if (find_replica(session) == nullptr || notice.reason == seqlink::ResetReason::shutdown) return;
-    std::cerr << "repairing " << session.get_peer_name() << " after " << to_string(notice.reason) << '\n';
+    std::osyncstream(std::cerr) << "repairing " << session.get_peer_name() << " after "
+                                << to_string(notice.reason) << '\n';
     open_replica(session.get_peer_name());
   }
 

@@ -8,7 +8,7 @@ namespace {
 
 using testing::ElementsAre;
 
-class AgentStatusTest : public testing::Test, private AgentHost {
+class AgentStatusTest : public testing::Test, public AgentHost {
  protected:
   AgentStatusTest() {
     agent.emplace(
