@@ -10,8 +10,14 @@
 
 namespace seqlink::cli {
 
-// Like app.parse, which takes the next argument as the value of `--option=` and reads an empty number as 0.
-// Here `--option=` has the empty value, which only a text option accepts. Throws CLI::ParseError.
+[[nodiscard]] inline std::string remove_leading_zeros(std::string text) {
+  if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) return text;
+  return text.substr(std::min(text.find_first_not_of('0'), text.size() - 1));
+}
+
+// Like app.parse, which takes the next argument as the value of `--option=`, and reads "" as 0 and "010"
+// as 8. Here `--option=` has the empty value, which only a text option accepts, and "010" is 10. Throws
+// CLI::ParseError.
 inline void parse_command_line(CLI::App& app, int argc, char** argv) {
   std::vector<std::string> arguments(argv + std::min(argc, 1), argv + argc);
   CLI::App* command = &app;
@@ -26,6 +32,10 @@ inline void parse_command_line(CLI::App& app, int argc, char** argv) {
         argument->starts_with("--") ? argument->substr(0, argument->find('=')) : *argument;
     CLI::Option* option = command->get_option_no_throw(name);
     if (option == nullptr || option->get_items_expected_max() == 0) continue;
+    if (const std::string type = option->get_type_name();
+        type.starts_with("INT") || type.starts_with("UINT")) {
+      option->transform(remove_leading_zeros);
+    }
     if (*argument == name + "=") {
       *argument = "";
       argument = arguments.insert(argument, name);

@@ -67,6 +67,33 @@ def test_empty_option_value_never_takes_the_next_argument(process_group, tmp_pat
     assert "--days" in read_usage_error(directory, "cluster", "renew", "--days=", "5")
 
 
+@pytest.mark.parametrize("program", ["seqlink-load", "seqlink-load-tcp"])
+def test_empty_option_value_of_a_load_daemon_never_takes_the_next_argument(program):
+    assert "Usage" in run_program(BINARY_DIRECTORY / program, "--run-directory=", "--help")
+
+
+def test_integer_option_with_leading_zeros_is_decimal(tmp_path):
+    init_cluster(tmp_path, monitor_count="01", daemon_count="010")
+    assert len(list(tmp_path.glob("daemon.*"))) == 10
+
+
+def test_restore_refuses_a_time_in_nanoseconds(tmp_path):
+    data_directory = init_cluster(tmp_path / "cluster") / "monitor.0/data"
+    run_program(
+        SEQLINK_MONITOR, "backup", "--data-directory", data_directory, "--output", tmp_path / "backup"
+    )
+    options = ["--data-directory=restored", "--input=backup", "--cluster-id=new", "--name=monitor.0"]
+    result = subprocess.run(
+        [SEQLINK_MONITOR, "restore", *options, f"--time-us={18 * 10**17}"],
+        cwd=tmp_path,
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 2
+    assert "--time-us" in result.stderr
+    assert not (tmp_path / "restored").exists()
+
+
 def test_keys_and_store_are_private_despite_leftover_files(process_group, tmp_path):
     directory = init_cluster(tmp_path / "cluster")
     key_path = directory / "monitor.0/credentials/monitor.0.key"

@@ -10,6 +10,7 @@
 
 #include "bench/daemon/signals.h"
 #include "bench/workload/fault_plan.h"
+#include "cli/command_line.h"
 #include "common/result.h"
 
 namespace seqlink::bench {
@@ -286,7 +287,11 @@ int run_load_daemon(int argc, char** argv, const TransportFactory& create_transp
   CLI::App app("A load daemon of `seqlink bench`.");
   DaemonArguments arguments;
   add_daemon_options(app, arguments);
-  CLI11_PARSE(app, argc, argv);
+  try {
+    cli::parse_command_line(app, argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   return run_workload_daemon(arguments, [&](const DaemonContext& context, SessionHandler& handler) {
     return create_transport(context.transport_config, handler);
   });

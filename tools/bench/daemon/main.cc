@@ -5,6 +5,7 @@
 #include "bench/daemon/background_load.h"
 #include "bench/daemon/load_daemon.h"
 #include "bench/daemon/messenger_transport.h"
+#include "cli/command_line.h"
 
 int main(int argc, char** argv) {
   using namespace seqlink::bench;
@@ -18,7 +19,11 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   DaemonArguments arguments;
   add_daemon_options(app, arguments);
-  CLI11_PARSE(app, argc, argv);
+  try {
+    seqlink::cli::parse_command_line(app, argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
 
   if (!arguments.run_directory.empty()) return run_workload_daemon(arguments, create_messenger_transport);
   if (options.config_path.empty()) return app.exit(CLI::RequiredError("--config"));
