@@ -44,3 +44,14 @@ them, a majority of restarted processes recovers with two of five monitors down,
 | A leader starved of CPU time | Discount the monitor's own pauses, to survive storms | (argued) Never replaced | The mean wait is added to the estimate |
 
 The loss figures are single runs of five monitors on loopback, on a busy machine, with nftables dropping the packets.
+
+## An edited list at the upgrade
+
+A disk of 0.1.0 stores no member list, so the first rule was to adopt the configured list once all of its monitors agree.
+That was wrong for a subset that agrees with itself. Two lagging monitors of five listed only each other, the other three ran
+with correct files, and 20 of 20 confirmed writes were lost while `seqlink status` exited with 0.
+
+Now such disks listen for 3 s, three times the longest dial backoff, and probe every monitor that probes them. A reply from an
+omitted, initialized disk blocks the adoption until the next start. This cannot be complete: if the omitted monitors are
+unreachable, the subset looks like a smaller cluster. An operator's confirmation would close that case, but would stop every
+correct upgrade too. Instead, `seqlink status` is unhealthy and names both lists once an omitted monitor returns.

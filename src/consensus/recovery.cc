@@ -67,8 +67,8 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
 
 Recovery::Recovery(State& state, Duration delay)
     : state_(state),
-
       broadcast_time_(state.now + delay),
+      adoption_time_(state.now + state.config.adoption_delay),
       confirmation_(state) {}
 
 std::optional<MonitorId> Recovery::get_copy_provider() const {
@@ -95,13 +95,26 @@ std::vector<MonitorId> Recovery::list_peers() const {
   add_members(state_.config.configured_membership);
   add_members(state_.get_membership());
   for (const auto& [id, reply] : replies_) add_members(reply.lists->latest);
+  ids.insert(probe_senders_.begin(), probe_senders_.end());
   ids.erase(state_.config.id);
   return {ids.begin(), ids.end()};
+}
+
+bool Recovery::is_adoption_blocked(const Replies& replies) const {
+  if (std::ranges::any_of(replies, [](const auto& item) { return item.second.origin != 0; })) return false;
+  const auto has_entries = [](const auto& item) { return item.second.position != Position{}; };
+  return has_omitted_monitor_ || (state_.now < adoption_time_ && std::ranges::any_of(replies, has_entries));
+}
+
+void Recovery::handle_probe(MonitorId sender) {
+  if (state_.get_origin() == 0) probe_senders_.insert(sender);
 }
 
 void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
   if (copy_ && sender == copy_->provider && copy_->request == reply.round) copy_->is_request_lost = true;
   if (!is_probing()) return;
+  has_omitted_monitor_ |= reply.origin == 0 && reply.is_initialized &&
+                          !state_.config.configured_membership.members.contains(sender);
   const auto recorded = reply.registrations.find(state_.config.id);
   const Reply previous =
       std::exchange(replies_[sender],
@@ -130,7 +143,7 @@ void Recovery::handle_confirm_reply(MonitorId sender, const PeerMessage& answer)
 
 void Recovery::evaluate_round(const Round& round) {
   const RecoveryQuorum quorum = evaluate_recovery_quorum(round.counted, state_.config, forced_monitors_);
-  if (quorum == RecoveryQuorum::none) return;
+  if (quorum == RecoveryQuorum::none || is_adoption_blocked(round.counted)) return;
   Copy copy{.provider = state_.config.id, .target = state_.log.get_last_position()};
   for (const auto& [id, reply] : round.counted) {
     copy.term = std::max(copy.term, reply.term);
@@ -241,7 +254,8 @@ void Recovery::evaluate_replies() {
   replies_[config.id] = describe_monitor(state_);
   discard_removal_by_learners(replies_, config.id);
   const auto is_sufficient = [&](const Replies& replies) {
-    return evaluate_recovery_quorum(replies, config, forced_monitors_) != RecoveryQuorum::none;
+    return evaluate_recovery_quorum(replies, config, forced_monitors_) != RecoveryQuorum::none &&
+           !is_adoption_blocked(replies);
   };
   if (state_.get_metadata().generation == Generation{}) {
     // A claim displaces any other process of this name, so it waits until this one can take its place.

@@ -10,6 +10,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "consensus/recovery_quorum.h"
@@ -25,6 +26,7 @@ class Recovery {
   // Sends the first probe after `delay`.
   Recovery(State& state, Duration delay);
 
+  void handle_probe(MonitorId sender);
   void handle_probe_reply(MonitorId sender, const PeerMessage& reply);
   void handle_confirm_reply(MonitorId sender, const PeerMessage& answer);
   void handle_copy_reply(MonitorId sender, const PeerMessage& reply);
@@ -54,8 +56,11 @@ class Recovery {
   };
 
   [[nodiscard]] bool is_probing() const { return !copy_ && !install_write_; }
-  // The other monitors of the configured list, of the stored list, and of the lists in the replies.
+  // The other monitors of the configured list, of the stored list and of the lists in the replies, and
+  // probe_senders_.
   [[nodiscard]] std::vector<MonitorId> list_peers() const;
+  // Whether no disk in `replies` stores a member list, and the configured one may omit a member.
+  [[nodiscard]] bool is_adoption_blocked(const Replies& replies) const;
   void broadcast_request();
   void evaluate_replies();
   [[nodiscard]] Position get_copy_end() const;
@@ -68,6 +73,11 @@ class Recovery {
   State& state_;
   std::vector<MonitorId> forced_monitors_;
   TimePoint broadcast_time_;
+  TimePoint adoption_time_;
+  std::set<MonitorId> probe_senders_;  // Recorded only while this disk stores no member list.
+  // A monitor outside the configured list has replied from an initialized disk without a member list. It
+  // stays set, because the operator may stop that monitor first.
+  bool has_omitted_monitor_ = false;
   Replies replies_;
   std::map<MonitorId, TimePoint> reply_times_;
   bool has_new_reply_ = false;

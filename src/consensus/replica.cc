@@ -328,6 +328,7 @@ class RaftReplica final : public Replica {
     switch (message.type) {
       case MessageType::probe:
         if (message.run_id != leader_run_id_) suspect_leader(sender, sender);
+        if (recovery != nullptr) recovery->handle_probe(sender);
         return answer_probe(state_, sender, message);
       case MessageType::copy:
         return answer_copy(state_, sender, message, can_provide_copy());

@@ -113,6 +113,8 @@ const Membership& MemberDirectory::get_initial_membership() const {
 
 void MemberDirectory::describe_lists(proto::PeerProbe& probe) const {
   probe.set_is_membership_stored(is_stored());
+  probe.set_has_entries(replica_.get_metadata().is_initialized &&
+                        replica_.get_status().last_position != consensus::Position{});
   probe.set_initial_membership(encode_membership(get_initial_membership()));
   probe.set_committed_membership(encode_membership(replica_.get_committed_membership()));
 }
@@ -121,8 +123,8 @@ void MemberDirectory::record_peer_lists(const std::string& name, const proto::Pe
   auto initial = consensus::decode_membership(probe.initial_membership());
   auto committed = consensus::decode_membership(probe.committed_membership());
   if (!initial || !committed) return;
-  peer_lists_[name] = {probe.is_membership_stored(), std::move(*initial), std::move(*committed),
-                       environment_.get_time()};
+  peer_lists_[name] = {probe.is_membership_stored(), probe.has_entries(), std::move(*initial),
+                       std::move(*committed), environment_.get_time()};
 }
 
 bool MemberDirectory::is_recent(const PeerLists& peer) const {
@@ -151,6 +153,12 @@ std::string MemberDirectory::describe_exclusion() const {
 
 std::string MemberDirectory::describe_peer_conflict() const {
   for (const auto& [name, peer] : peer_lists_) {
+    if (is_recent(peer) && peer.has_entries && !peer.is_stored &&
+        !get_initial_membership().members.contains(consensus::get_monitor_id(name))) {
+      return fmt::format(
+          "the member list {} omits {}, whose disk may hold confirmed writes and whose configured list is {}",
+          format_names(get_initial_membership()), name, format_names(peer.initial));
+    }
     if (!is_conflicting(peer)) continue;
     return fmt::format("refusing {}: its {} member list is {}, and that of {} is {}", name,
                        is_stored() ? "initial" : "configured", format_names(peer.initial), own_name_,

@@ -50,6 +50,7 @@ class MemberDirectory {
  private:
   struct PeerLists {
     bool is_stored = false;
+    bool has_entries = false;
     consensus::Membership initial;
     consensus::Membership committed;
     TimePoint time;

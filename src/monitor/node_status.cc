@@ -159,6 +159,9 @@ client::proto::MonitorStatus Node::get_status() const {
   status.set_key_count(store_state_.digest.key_count);
   status.set_map_epoch(map_service_.get_summary().epoch.value);
   status.set_wait_reason(describe_wait(replica));
+  // A conflict means that the cluster_id has a second history, so `seqlink status` must not count this
+  // monitor.
+  if (status.wait_reason().empty()) status.set_wait_reason(conflict);
   for (std::string& name : list_awaited_monitors(replica)) status.add_waiting_for(std::move(name));
 
   const SyncProgress progress = requester_.get_progress();

@@ -72,7 +72,8 @@ std::string describe_monitor(const MonitorStatus& monitor, bool is_following) {
     parts.push_back(fmt::format("providing a sync to {}", fmt::join(monitor.sync_requesters, ", ")));
   }
   if (monitor.is_rollback_reported) parts.emplace_back("a client has seen writes that the cluster has lost");
-  if (!monitor.member_list_mismatch.empty()) parts.push_back(monitor.member_list_mismatch);
+  if (!monitor.member_list_mismatch.empty() && monitor.member_list_mismatch != monitor.wait_reason)
+    parts.push_back(monitor.member_list_mismatch);
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 

@@ -4,7 +4,9 @@ import json
 import operator
 import re
 import shutil
+import subprocess
 import tarfile
+import time
 from pathlib import Path
 
 import pytest
@@ -61,9 +63,7 @@ def assert_store_equals(cluster_directory, expected_directory, is_restored=False
         assert compare(daemon["incarnation"], expected["incarnation"])
 
 
-@pytest.mark.parametrize("fixture_name", ["clean", "killed"])
-def test_cluster_starts_on_released_disks(process_group, tmp_path, fixture_directory, fixture_name):
-    cluster_directory = tmp_path / "cluster"
+def create_released_cluster(cluster_directory, fixture_directory, fixture_name):
     run_json(cluster_directory, "cluster", "init", "--monitors=3", "--daemons=0")
     cluster_id = (fixture_directory / "cluster_id").read_text().strip()
     for path in cluster_directory.glob("*/seqlink.toml"):
@@ -71,6 +71,12 @@ def test_cluster_starts_on_released_disks(process_group, tmp_path, fixture_direc
     for directory in cluster_directory.glob("monitor.*"):
         shutil.rmtree(directory / "data")
         (fixture_directory / fixture_name / directory.name).rename(directory / "data")
+
+
+@pytest.mark.parametrize("fixture_name", ["clean", "killed"])
+def test_cluster_starts_on_released_disks(process_group, tmp_path, fixture_directory, fixture_name):
+    cluster_directory = tmp_path / "cluster"
+    create_released_cluster(cluster_directory, fixture_directory, fixture_name)
 
     # The second start reads what the first one migrated.
     for _ in range(2):
@@ -84,6 +90,65 @@ def test_cluster_starts_on_released_disks(process_group, tmp_path, fixture_direc
             monitor.assert_exit_status(0)
             assert "empty store" not in monitor.read_errors()
             assert "sync: " not in monitor.read_errors()
+
+
+def omit_monitor(config_path, name):
+    config_path.write_text(
+        re.sub(rf'\[\[monitors]]\nname = "{name}"\naddress = .*\n', "", config_path.read_text())
+    )
+
+
+def start_monitor(process_group, cluster_directory, index):
+    config_path = cluster_directory / f"monitor.{index}/seqlink.toml"
+    return process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
+
+
+def wait_for_log_text(monitor, text):
+    deadline = time.monotonic() + 60
+    while text not in monitor.read_errors():
+        assert time.monotonic() < deadline, monitor.read_errors()
+        time.sleep(0.05)
+
+
+def run_command(cluster_directory, *arguments):
+    return subprocess.run([SEQLINK, *arguments, "-d", cluster_directory], capture_output=True, text=True)
+
+
+def test_released_disks_refuse_a_list_that_omits_a_running_monitor(
+    process_group, tmp_path, fixture_directory
+):
+    cluster_directory = tmp_path / "cluster"
+    create_released_cluster(cluster_directory, fixture_directory, "killed")
+    original_texts = {path: path.read_text() for path in cluster_directory.glob("monitor.[01]/seqlink.toml")}
+    for path in original_texts:
+        omit_monitor(path, "monitor.2")
+    monitors = [start_monitor(process_group, cluster_directory, 2)]
+    for index in (0, 1):
+        monitors.append(start_monitor(process_group, cluster_directory, index))
+        wait_for_log_text(monitors[-1], "[monitor.0, monitor.1] omits monitor.2")
+    assert run_command(cluster_directory, "kv", "put", "key", "value", "--timeout=6").returncode == 3
+
+    for monitor in monitors:
+        monitor.child.terminate()
+        monitor.assert_exit_status(0)
+    for path, text in original_texts.items():
+        path.write_text(text)
+    start_monitors(process_group, cluster_directory)
+    assert_store_equals(cluster_directory, fixture_directory / "killed")
+
+
+def test_status_is_unhealthy_when_an_omitted_monitor_starts_late(process_group, tmp_path, fixture_directory):
+    cluster_directory = tmp_path / "cluster"
+    create_released_cluster(cluster_directory, fixture_directory, "killed")
+    for index in (0, 1):
+        omit_monitor(cluster_directory / f"monitor.{index}/seqlink.toml", "monitor.2")
+        monitor = start_monitor(process_group, cluster_directory, index)
+    run_json(cluster_directory, "status", "--wait", "100")
+    start_monitor(process_group, cluster_directory, 2)
+    wait_for_log_text(monitor, "omits monitor.2")
+    result = run_command(cluster_directory, "status")
+    assert result.returncode != 0
+    assert "[monitor.0, monitor.1] omits monitor.2" in result.stdout
 
 
 def test_released_backup_restores(process_group, tmp_path, fixture_directory):

@@ -212,7 +212,7 @@ class ReplicaFixture : public testing::Test {
   [[nodiscard]] ReplicaStatus get_status() const { return replica->get_status(); }
   [[nodiscard]] std::uint64_t get_commit_index() const { return get_status().commit_index.value; }
 
-  Config config{.configured_membership = make_membership(5)};
+  Config config{.configured_membership = make_membership(5), .adoption_delay = Duration::zero()};
   std::uint64_t write_marker = 0;
   std::map<MonitorId, PeerMessage> probe_replies;
   bool is_generation_recorded = true;
