@@ -43,3 +43,14 @@ reserve absorb that until they are used up; the shares are never affected.
 `src/session/` grew from 2,679 to about 3,500 lines, although the detector went. Early data, resets on the same connection, continued
 messages, weights, metadata and the progress signals are new. `sizeof` of a `Peer` and its session is 1,496 bytes with one channel and 392 more for each further one, against 2,504
 bytes for any number of channels in 0.1.0.
+
+## Paused peers
+
+`seqlink-paused-peers-benchmark`, 100 of 200 peers paused for 30 s. One run each on a busy 32-core machine, before the fix for socket writes above.
+
+| Payload | Healthy messages/s before, during | Longest gap, ms | Fewest messages of a healthy peer | Resident MiB: idle, peak, drained |
+| --- | --- | --- | --- | --- |
+| 4 KiB | 365,000, 686,000 | 15 | 193,665 | 17, 265, 20 |
+| 4 MiB | 355, 655 | 284 | 195 | 21, 353, 24 |
+| 16 MiB | 106, 47 | 847 | 14 | 33, 372, 36 |
+| 64 MiB | 7.2, 10.2 | 288 | 3 | 81, 465, 83 |

@@ -23,3 +23,8 @@ In 0.1.0 a reconnect needed up to two round trips of session handshake after TLS
 | --- | --- |
 | A replacement that fell back to the full handshake left the session reported as connected, with no connection | Seed 1,217 |
 | A follower dialed although it had a spare connection, after a `RESTART` arrived on that one | Seed 168,964 |
+
+## Open
+
+When both sides dial a new session, the second `HELLO` can replace the first connection, and the follower reports a disconnect of about 0.1 ms.
+Refusing an outdated `HELLO` for 100 ms after an activation did not remove every case, and failed a replay test, so it was not kept.

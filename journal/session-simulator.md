@@ -42,65 +42,87 @@ the exact state. In the table, `protocol` means that correct peers caused a prot
 without its stated cause.
 
 `waiting_request_keeps_credit` survived 300,000 seeds, until the simulator checked that unused credit is returned.
-`slow_peer_blocks_escalation` survived 200,000, and its rule went away with the detector's redesign. All 57 current
-mutations are detected.
+`slow_peer_blocks_escalation` survived 200,000, and its rule went away with the detector's redesign. All 57
+mutations of 0.1.0 were detected.
+
+## Wire version 2
+
+At `72e895e`, seeds 1 to 1,000,000 had no violation: 1.82 billion steps, 177.6 million deliveries, 28.9 million activations (1.58 million on a
+kept connection) and 334,000 first flights with messages.
+
+Three mutations survived and were removed. Early data exceeds the receiver's share only when that shrinks, above 200 sessions; a unit test
+covers it. One queue for all channels delays a higher channel but does not deadlock it. A replacement that is rejected after its activation no
+longer occurred in 150,000 seeds, and has no test. The other 70 are detected.
 
 | Mutation | First failing seed | Property |
 | --- | --- | --- |
-| `reuse_incarnation` | 11 | cause |
-| `follower_accepts_old_incarnation` | 17 | P2 |
-| `controller_accepts_old_incarnation` | 1 | P2 |
-| `controller_skips_restart_reset` | 1 | P2 |
-| `follower_skips_restart_reset` | 7 | P2 |
-| `controller_clears_counters` | 12 | cause |
+| `reuse_incarnation` | 37 | cause |
+| `follower_accepts_old_incarnation` | 80 | P2 |
+| `controller_accepts_old_incarnation` | 5 | P1 |
+| `restart_accepts_old_incarnation` | 18197 | cause |
+| `controller_skips_restart_reset` | 2 | P1 |
+| `follower_skips_restart_reset` | 1 | P2 |
+| `controller_clears_counters` | 5 | cause |
 | `follower_keeps_counters` | 1 | cause |
 | `retirement_keeps_record` | 1 | P2 |
-| `incarnation_change_keeps_handshakes` | 48 | protocol |
-| `controller_ignores_superseded` | 24 | P3 |
-| `follower_ignores_reject` | 21 | P3 |
-| `follower_reopens_closed_epoch` | 666 | P3 |
-| `follower_skips_epoch_reset` | 72 | protocol |
-| `ignore_closed_epoch` | 94 | P3 |
-| `ignore_closed_epoch_incarnation` | 296 | cause |
-| `ignore_generation` | 14 | P3 |
+| `incarnation_change_keeps_handshakes` | 48 | P2 |
+| `controller_ignores_superseded` | 5 | P3 |
+| `reject_is_ignored` | 15 | P3 |
+| `follower_reopens_closed_epoch` | 105 | protocol |
+| `follower_skips_epoch_reset` | 9 | protocol |
+| `ignore_closed_epoch` | 90 | P3 |
+| `ignore_closed_epoch_incarnation` | 68 | cause |
+| `ignore_generation` | 5 | P3 |
 | `dial_during_handshake` | 3 | P3 |
-| `finished_dial_is_not_cancelled` | 3 | P3 |
-| `reset_keeps_connection` | 7 | crash |
-| `read_replaced_connection` | 2 | protocol |
-| `no_connection_timeout` | 8 | P3 |
-| `no_handshake_timeout` | 21 | P3 |
+| `read_replaced_connection` | 3 | protocol |
+| `no_connection_timeout` | 1309 | P4 |
+| `no_handshake_timeout` | 9 | P3 |
+| `no_resume_timeout` | 70 | P3 |
 | `no_idle_keepalive` | 1 | P3 |
-| `no_client_record_token` | 8 | P3 |
-| `client_keeps_instance` | 64 | P3 |
+| `keepalive_ignores_peer_timeout` | 6 | P3 |
+| `no_client_record_token` | 635 | protocol |
+| `client_keeps_instance` | 134 | P3 |
+| `early_hello_ignores_generation` | 22 | protocol |
+| `early_accept_ignores_generation` | 95 | P3 |
+| `early_accept_ignores_session` | 3 | P1 |
+| `early_resume_of_another_session` | 14 | protocol |
+| `early_data_ignores_sequence` | 5 | protocol |
+| `early_data_ignores_partial_message` | 1394 | protocol |
+| `skipped_early_message_continues` | 5 | protocol |
+| `spare_ignores_may_connect` | 51 | P2 |
+| `reopened_spare_answers_crossing_hello` | 37 | protocol |
+| `accept_for_another_identity` | 2500 | P1 |
+| `hello_is_repeated` | 40 | protocol |
+| `client_keeps_spare` | 609 | cause |
+| `unfinished_handshake_becomes_spare` | 249 | cause |
 | `ack_on_receipt` | 1 | P1 |
-| `ack_ignores_tokens` | 11 | P1 |
-| `discard_before_close` | 66 | P1 |
-| `replay_from_delivered` | 3 | protocol |
-| `never_sent_per_connection` | 1001 | P1 |
-| `handle_survives_reset` | 8 | P1 |
-| `open_session_skips_pending_notice` | 13 | P1 |
-| `dispatch_sessions_independently` | 34 | P1 |
-| `no_memory_reserve` | 1 | P4 |
-| `no_overflow` | 3 | P3 |
-| `no_overflow_limit` | 2 | P4 |
-| `partial_message_keeps_budget` | 5 | P3 |
-| `credit_outlives_connection` | 1 | P3 |
+| `ack_ignores_deferred_confirmation` | 3 | crash |
+| `discard_before_close` | 111 | P1 |
+| `replay_from_delivered` | 4 | protocol |
+| `resume_omits_partial_message` | 5 | P3 |
+| `never_sent_per_connection` | 5 | P1 |
+| `call_tag_is_dropped` | 1 | P1 |
+| `handle_survives_reset` | 1 | P1 |
+| `open_session_skips_pending_notice` | 5 | P1 |
+| `dispatch_sessions_independently` | 16 | P1 |
+| `no_guaranteed_share` | 5 | P3 |
+| `no_reserve` | 10 | P3 |
+| `channels_share_one_reserve` | 60 | P3 |
+| `moving_accounts_take_whole_reserve` | 307 | P3 |
+| `stall_needs_no_new_ping` | 352 | P3 |
+| `silent_holder_stalls_late` | 1524 | P3 |
+| `responsive_holder_never_stalls` | 36 | P3 |
+| `pong_is_never_overdue` | 307 | P3 |
+| `unwritten_ping_has_no_timeout` | 1431 | P3 |
+| `paused_channel_is_ready` | 36 | P3 |
+| `held_memory_never_expires` | 3 | P4 |
+| `metadata_is_not_counted` | 1 | crash |
+| `partial_message_outlives_session` | 1 | P4 |
+| `credit_outlives_connection` | 4 | P3 |
+| `disconnected_channel_keeps_window` | 18957 | P4 |
 | `no_credit_return` | 1 | P4 |
-| `no_writable_retry_on_tick` | 2 | P3 |
-| `no_credit_retry_on_tick` | 9 | P3 |
-| `no_deadlock_allowance` | 3 | P3 |
-| `deadlock_waits_for_overflow` | 493 | P3 |
-| `new_work_takes_dependent_promise` | 151 | P4 |
-| `largest_dependent_refusal_blocks_others` | 18305 | cause |
-| `no_credit_escalation` | 5004 | P4 |
-| `no_wait_for_other_queues` | 493 | P3 |
-| `reset_while_a_slow_peer_holds_memory` | 330051 | P4 |
-| `no_wait_for_credit` | 724 | P3 |
-| `no_deadlock_reset` | 846 | P3 |
-| `no_label_restart` | 41151 | P3 |
-| `reset_ignores_earlier_reset` | 57028 | cause |
-| `reset_with_a_slow_consumer` | 124671 | P4 |
-| `waiting_request_keeps_credit` | 9 | P4 |
-| `replay_turn_is_never_requested` | 9 | P3 |
-| `replay_turn_has_no_probe` | 9 | P3 |
-| `replay_probes_raise_the_wait_depth` | 5354 | P4 |
+| `waiting_request_keeps_credit` | 124 | P4 |
+| `sender_ignores_wakeup` | 11 | P3 |
+| `receiver_ignores_wakeup` | 30 | P3 |
+| `replay_batch_is_never_requested` | 5 | P3 |
+| `replay_batch_ignores_pong` | 5 | P3 |
