@@ -27,4 +27,4 @@ In 0.1.0 a reconnect needed up to two round trips of session handshake after TLS
 ## Open
 
 When both sides dial a new session, the second `HELLO` can replace the first connection, and the follower reports a disconnect of about 0.1 ms.
-Refusing an outdated `HELLO` for 100 ms after an activation did not remove every case, and failed a replay test, so it was not kept.
+Refusing an outdated `HELLO` for 100 ms after an activation did not remove every case, so it was not kept.

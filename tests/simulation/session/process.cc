@@ -168,7 +168,9 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
   cancel_dial();
   if (is_repeated && !has_failed) start_dial({}, true);
   if (has_failed) {
-    peer.handle_dial_failure({ErrorCode::connection_refused, "the dial failed"});
+    const bool is_refused = target == nullptr || !target->is_alive;
+    peer.handle_dial_failure(
+        {is_refused ? ErrorCode::connection_refused : ErrorCode::timed_out, "the dial failed"});
   } else {
     Socket& socket = world.network.create_connection(owner, *target);
     const bool is_secret_lost =
