@@ -45,7 +45,7 @@ void ReplayPacer::handle_wakeup(TimePoint now) {
   if (state_ != State::requested) return;
   // While every batch is slow, the timeout grows, so that a delay which this process does not cause cannot
   // throttle it permanently.
-  constexpr int kSlowTimeDivisor = 60;
+  constexpr int kSlowTimeDivisor = 40;
   timeout_ = std::min(std::max(base_timeout_, (now - slow_since_) / kSlowTimeDivisor), kMaxBatchTimeout);
   granted_bytes_ = member_.start_batch(now + timeout_);
   if (granted_bytes_ == 0) return;
