@@ -52,7 +52,7 @@ kept connection) and 334,000 first flights with messages.
 
 Three mutations survived and were removed. Early data exceeds the receiver's share only when that shrinks, above 200 sessions; a unit test
 covers it. One queue for all channels delays a higher channel but does not deadlock it. A replacement that is rejected after its activation no
-longer occurred in 150,000 seeds, and has no test. The other 70 are detected.
+longer occurred in 150,000 seeds, and has no test. The other 71 are detected.
 
 | Mutation | First failing seed | Property |
 | --- | --- | --- |
@@ -126,3 +126,4 @@ longer occurred in 150,000 seeds, and has no test. The other 70 are detected.
 | `receiver_ignores_wakeup` | 30 | P3 |
 | `replay_batch_is_never_requested` | 5 | P3 |
 | `replay_batch_ignores_pong` | 5 | P3 |
+| `finished_dial_is_not_cancelled` | 95 | P3 |
