@@ -55,3 +55,12 @@ Now such disks listen for 3 s, three times the longest dial backoff, and probe e
 omitted, initialized disk blocks the adoption until the next start. This cannot be complete: if the omitted monitors are
 unreachable, the subset looks like a smaller cluster. An operator's confirmation would close that case, but would stop every
 correct upgrade too. Instead, `seqlink status` is unhealthy and names both lists once an omitted monitor returns.
+
+## Results
+
+| Run | Result |
+| --- | --- |
+| `core`, seeds 1 to 1,000,000; `node`, seeds 1 to 20,000 | No violation. The last 300,000 `core` seeds had a stricter liveness check; the others excused a stall that the availability rule did not cover at the end of the run. |
+| `forced_by_any_majority` | Survived 10,000 seeds, until some runs ended by wiping a majority. Then seed 2447. |
+| `membership_benchmark`, three runs on a busy 32-core machine | Slowest write: 862, 287 and 253 ms during the replacement, and 670 to 770 ms in 15 leader pauses |
+| `storm-overlap`, three runs on that machine | No election with a 600 ms timeout |
