@@ -142,7 +142,9 @@ Result<bool> ClusterDirectory::merge_update(const proto::Directory& update) {
   const std::size_t old_revocation_count = revoked_keys_.size();
   revoked_keys_.insert(update.revoked_keys().begin(), update.revoked_keys().end());
   bool has_changed = revoked_keys_.size() != old_revocation_count;
-  if (!addresses->empty() && update.member_list_version() >= member_list_version_) {
+  if (update.member_list_version() == 0) {
+    for (const auto& monitor : *addresses) has_changed |= monitors_.insert(monitor).second;
+  } else if (!addresses->empty() && update.member_list_version() >= member_list_version_) {
     member_list_version_ = update.member_list_version();
     has_changed = has_changed || monitors_ != *addresses;
     monitors_ = std::move(*addresses);

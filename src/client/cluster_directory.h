@@ -1,8 +1,11 @@
 // What a process has learned from the monitors: the member list and the revoked certificates. It keeps them
 // across restarts in the file kFileName, in its data_directory or else beside its configuration file.
 //
-// A member list replaces one of a lower or equal version. Revocations only accumulate, so a monitor that lags
-// cannot undo one. The owner serializes all calls. Only the constructor and the destructor wait for the disk.
+// A member list replaces one of a lower or equal version. Version 0 is one monitor's configuration file,
+// which may be wrong, so it only adds monitors. Revocations only accumulate, so a monitor that lags cannot
+// undo one.
+//
+// The owner serializes all calls. Only the constructor and the destructor wait for the disk.
 #pragma once
 
 #include <filesystem>

@@ -36,6 +36,11 @@ TEST_F(ClusterDirectoryTest, KeepsTheLatestMembersAndAllRevocationsAcrossRestart
   EXPECT_THAT(directory.get_revoked_keys(), ElementsAre("a", "b"));
 }
 
+TEST_F(ClusterDirectoryTest, ConfiguredListOfAMonitorRemovesNoMonitor) {
+  ASSERT_TRUE(ClusterDirectory(config).apply_update(make_update(0, "monitor.5", "a")));
+  EXPECT_THAT(ClusterDirectory(config).list_monitor_names(), ElementsAre("monitor.0", "monitor.5"));
+}
+
 TEST_F(ClusterDirectoryTest, EditedConfigurationOverridesTheSavedAddress) {
   ASSERT_TRUE(ClusterDirectory(config).apply_update(make_update(5, "monitor.0", "a")));
   EXPECT_EQ(ClusterDirectory(config).get_monitors().at("monitor.0").ip, "192.0.2.1");
