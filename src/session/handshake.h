@@ -54,6 +54,7 @@ class Handshake {
   void close_epoch() { is_epoch_open_ = false; }
   // For a client, whose next instance has a new record at the peer.
   void clear_counters() { epoch_ = generation_ = 0; }
+  void clear_peer_identity() { peer_identity_ = {}; }
   void set_identity(Identity identity) { identity_ = identity; }
 
   [[nodiscard]] bool is_controller() const { return is_controller_; }

@@ -401,6 +401,9 @@ void Peer::reset_session(ResetReason reason, Disposal disposal, TimePoint now) {
     ++instance_;
     peer_record_token_ = 0;
     handshake_.clear_counters();
+    // A client may not supersede a monitor, so it would permanently refuse one that has lost its number.
+    // Consensus fences a monitor's old process.
+    if (get_peer_role(peer_name_) == PeerRole::monitor) handshake_.clear_peer_identity();
   }
   if (has_client) close_handshakes();
   may_send_early_data_ = false;

@@ -1,5 +1,6 @@
 // Clients that are stuck, large or too many must not stop the monitors or each other.
 #include <gmock/gmock.h>
+#include <fstream>
 
 #include <thread>
 
@@ -59,6 +60,23 @@ TEST_F(IsolationTest, SmallestQueueLimitsCarryTheLargestKeyAndValue) {
   const std::string value(kMaxValueBytes, 'v');
   EXPECT_TRUE(unwrap_result(client->put_value(key, value)).is_applied);
   EXPECT_TRUE(unwrap_result(client->get_value(key)).entry.value().value == value);
+}
+
+TEST_F(IsolationTest, RunningClientReachesAMonitorThatRestartsWithALowerIncarnation) {
+  start_cluster({.monitor_count = 1});
+  const std::filesystem::path path =
+      unwrap_result(load_process_config(get_layout().get_config_path("monitor.0"))).messenger.data_directory /
+      "incarnation";
+  const auto future_time = std::chrono::system_clock::now().time_since_epoch() + 1h;
+  stop_process("monitor.0");
+  std::ofstream(path) << "seqlink-incarnation 1 " << future_time / 1us << '\n';
+  start_process("monitor.0");
+  const auto client = create_client("admin.0");
+  unwrap_result(client->put_value("key", "before"));
+  kill_process("monitor.0");
+  std::filesystem::remove(path);
+  start_process("monitor.0");
+  EXPECT_TRUE(unwrap_result(client->put_value("key", "after")).is_applied);
 }
 
 TEST_F(IsolationTest, ClientsPastTheDescriptorLimitAreRefusedAndAdministratorsAreNot) {
