@@ -141,18 +141,30 @@ Result<void> run_reinstate(const Arguments& arguments) {
 }
 
 Result<void> run_backup(const Arguments& arguments) {
-  return open_rocksdb_disk(arguments.data_directory, OpenMode::read_only).and_then([&](const auto& disk) {
-    std::optional<ReplayLimit> limit;
-    if (!arguments.uncommitted.empty())
-      limit = arguments.uncommitted == "include" ? ReplayLimit::whole_log : ReplayLimit::committed;
-    return write_backup(*disk, arguments.backup_path, limit).map([&](const BackupSummary& summary) {
-      print_store_state(summary.state);
-      std::cerr << describe_log_suffix(
-          summary.suffix, limit == ReplayLimit::whole_log
-                              ? "They are in the backup."
-                              : "They are not in the backup; `--uncommitted include` adds them.");
-    });
-  });
+  return open_rocksdb_disk(arguments.data_directory, OpenMode::read_only)
+      .and_then([&](const auto& disk) -> Result<void> {
+        std::error_code ignored;  // write_backup reports a path that does not resolve.
+        const auto backup_directory =
+            weakly_canonical(absolute(std::filesystem::path(arguments.backup_path), ignored).parent_path(),
+                             ignored) /
+            "";
+        if (backup_directory.native().starts_with(
+                (std::filesystem::canonical(arguments.data_directory, ignored) / "").native())) {
+          return make_error(
+              ErrorCode::invalid_argument,
+              "--output is inside --data-directory, where it could replace a file of the store");
+        }
+        std::optional<ReplayLimit> limit;
+        if (!arguments.uncommitted.empty())
+          limit = arguments.uncommitted == "include" ? ReplayLimit::whole_log : ReplayLimit::committed;
+        return write_backup(*disk, arguments.backup_path, limit).map([&](const BackupSummary& summary) {
+          print_store_state(summary.state);
+          std::cerr << describe_log_suffix(
+              summary.suffix, limit == ReplayLimit::whole_log
+                                  ? "They are in the backup."
+                                  : "They are not in the backup; `--uncommitted include` adds them.");
+        });
+      });
 }
 
 Result<void> run_restore(const Arguments& arguments) {

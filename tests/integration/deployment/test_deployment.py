@@ -43,6 +43,16 @@ def test_init_refuses_ten_monitors(tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+def test_backup_refuses_an_output_inside_the_data_directory(tmp_path):
+    data_directory = init_cluster(tmp_path) / "monitor.0/data"
+    (tmp_path / "link").symlink_to(data_directory)
+    command = [SEQLINK_MONITOR, "backup", "--data-directory", data_directory, "--output"]
+    result = subprocess.run([*command, tmp_path / "link/superblock"], capture_output=True, text=True)
+    assert result.returncode != 0
+    assert "inside --data-directory" in result.stderr
+    run_program(*command, tmp_path / "monitor.0/data.backup")
+
+
 def test_issue_needs_an_explicit_role(tmp_path):
     init_cluster(tmp_path)
     assert "states no role" in read_usage_error(tmp_path, "cluster", "issue", "tenant1")
