@@ -25,7 +25,7 @@ LISTED_KEY_COUNT = 100_000
 
 
 def run_server(directory: Path, connection: Connection) -> None:
-    """Echoes messages on channel 1, and counts payload bytes until the session ends."""
+    """Echoes the messages of channel 1, and counts payload bytes until the session ends."""
     credentials = seqlink.Credentials.load(directory, "server")
     with seqlink.Messenger(
         "server", credentials, data_directory=directory / "data", listen_address="127.0.0.1:0"
@@ -37,10 +37,11 @@ def run_server(directory: Path, connection: Connection) -> None:
                 if isinstance(event, seqlink.ResetNotice):
                     connection.send(byte_count)
                     return
+                assert isinstance(event, seqlink.Delivery)
                 payload = event.payload
                 byte_count += len(payload)
                 if event.channel == 1:
-                    event.session.send(payload, is_dependent=True)
+                    event.reply(payload)
 
 
 def time_python(
