@@ -13,6 +13,7 @@ from _typeshed import ReadableBuffer, StrPath
 __version__: str
 
 _Text: TypeAlias = str | bytes | bytearray  # A str is encoded as UTF-8.
+_Payload: TypeAlias = ReadableBuffer | Delivery  # Type checkers older than PEP 688 ignore __buffer__.
 
 class Error(Exception):
     """The base class of this module's exceptions."""
@@ -75,7 +76,7 @@ class Session:
     is_reset: bool
     def send(
         self,
-        payload: ReadableBuffer,
+        payload: _Payload,
         *,
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
@@ -88,7 +89,7 @@ class Session:
         """
     def call(
         self,
-        payload: ReadableBuffer,
+        payload: _Payload,
         *,
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
@@ -98,7 +99,7 @@ class Session:
         """Sends a request and returns its confirmed reply. Raises TimedOutError or SessionResetError."""
     def start_call(
         self,
-        payload: ReadableBuffer,
+        payload: _Payload,
         *,
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
@@ -131,7 +132,7 @@ class Delivery(_Message):
     def send_or_defer(
         self,
         target: Session,
-        payload: ReadableBuffer,
+        payload: _Payload,
         *,
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
@@ -144,7 +145,7 @@ class Delivery(_Message):
     def call_or_defer(
         self,
         target: Session,
-        payload: ReadableBuffer,
+        payload: _Payload,
         *,
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
@@ -154,7 +155,7 @@ class Delivery(_Message):
         """Session.start_call, sent as by send_or_defer."""
     def reply(
         self,
-        payload: ReadableBuffer,
+        payload: _Payload,
         *,
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",

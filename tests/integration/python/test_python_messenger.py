@@ -7,6 +7,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import cast
 
 import pytest
 import seqlink
@@ -159,7 +160,8 @@ def test_call_returns_the_reply_or_raises(server: seqlink.Messenger, client: seq
     with ThreadPoolExecutor() as executor:
         future = executor.submit(session.call, b"ping", metadata=b"key", timeout=TIMEOUT_SECONDS)
         request = receive_delivery(server)
-        assert (bytes(memoryview(request)), request.metadata, request.is_call) == (b"ping", b"key", True)
+        payload_view = memoryview(cast(bytes, request))  # mypy 1.0 ignores __buffer__.
+        assert (bytes(payload_view), request.metadata, request.is_call) == (b"ping", b"key", True)
         with pytest.raises(ValueError, match="channel 0 is not above"):
             request.reply(b"pong", channel=0)
         request.reply(b"pong")
@@ -203,17 +205,23 @@ def test_proxy_forwards_calls_under_backpressure(tmp_path: Path, server: seqlink
                 target = proxy.open_session("server")
                 requests[event.call_or_defer(target, event, timeout=TIMEOUT_SECONDS)] = event
             else:
+                assert isinstance(event, seqlink.CallResult) and event.reply is not None
                 request = requests.pop(event.call_id)
                 request.reply(event.reply)
                 request.confirm()
                 event.reply.confirm()
 
+    def receive_reply() -> tuple[int, bytes]:
+        result = client.receive(TIMEOUT_SECONDS)
+        assert isinstance(result, seqlink.CallResult) and result.reply is not None
+        return result.call_id, result.reply.payload
+
     with proxy, client, ThreadPoolExecutor() as executor:
         futures = [executor.submit(run_server), executor.submit(run_proxy)]
         session = client.open_session("proxy")
-        results = executor.submit(lambda: [client.receive(TIMEOUT_SECONDS) for _ in payloads])
+        results = executor.submit(lambda: [receive_reply() for _ in payloads])
         expected = [(session.start_call(item, timeout=TIMEOUT_SECONDS), item[::-1]) for item in payloads]
-        assert [(result.call_id, result.reply.payload) for result in results.result()] == expected
+        assert results.result() == expected
         for future in futures:
             future.result()
 
