@@ -110,6 +110,7 @@ void NodeWorkload::handle_outdated_request(Cluster& cluster, const Response& res
 void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
   Response response;
   SEQLINK_ASSERT(client::decode_message(message, client::MessageType::response, response).has_value());
+  if (intercept_response) return intercept_response(response);
   response.clear_position();  // It differs between the responses to one write.
   if (response.code() == client::proto::RECORD_EXPIRED || response.code() == client::proto::NOT_FOUND)
     return handle_outdated_request(cluster, response);

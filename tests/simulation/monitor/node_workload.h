@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <set>
 
 #include "simulation/monitor/node_process.h"
@@ -24,6 +25,8 @@ class NodeWorkload final : public Workload {
   [[nodiscard]] NodeProcess& get_process(MonitorId id) { return *processes_[id]; }
 
   int response_loss_per_mille = 100;
+  // If set, receives each response instead of the history.
+  std::function<void(const client::proto::Response&)> intercept_response;
 
  private:
   static constexpr std::size_t kClientCount = 3;
