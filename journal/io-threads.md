@@ -34,7 +34,8 @@ Three cores is within the estimate above. Receives were not moved: at four times
 mutexes 5%), and it still has time to send.
 
 The threads also give a busy daemon a larger share of a full machine. In `mesh` at 930,000 messages/s on a busy host, p99 was 638 ms without them, and 41 to 159 ms in three
-runs with them, which also varied the scheduling policy or the poll interval. One application thread that streams 4 KiB messages to 200 peers went from 77,000 to 1,162,000 messages/s.
+runs with them, which also varied the scheduling policy or the poll interval. One application thread that streams 4 KiB messages to 200 peers went from 77,000 to 1,162,000 messages/s in one run, but reached only
+186,000 in the final one. The cause is not established; burst detection, with its gap of 3 us, is a candidate.
 
 ## Bulk transfers
 

@@ -47,3 +47,19 @@ waiting message, most of them in the first 100 ms, so one thread needs 30 ms for
 an idle machine, so the limit there is inferred: the storm adds 3 CPU-seconds within 0.4 s to a load of 20 cores.
 
 Not tried: several handshake threads, and a second thread for a saturated loop's writes.
+
+## Release 0.2.0 against 0.1.0
+
+Worst-second p99 of the worse stream in ms, on 32 idle cores. The first three rows alternated.
+
+| Seed | 9100 | 9101 | 9102 | 9103 | 9104 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `storm`, 0.1.0 | 71.3 | | 77.6 | | 37.7 |
+| `storm` | 39.8 | 22.0 | 21.5 | 15.7 | 16.3 |
+| `storm-rebind` | 30.4 | 24.1 | 32.5 | 35.7 | 46.1 |
+| `storm`, every thread `SCHED_BATCH` | 57.7 (busy host) | 24.1 (busy host) | 22.5 | | |
+| `storm-rebind`, likewise | 58.7 | | | | |
+
+The target of 10 ms is missed. The second of a `mark_down` has 3 to 6 ms, that of `mark_down_reset` 15 to 26, that of `drop_connections` 14 to 40, and
+that of `rebind_reset` 20 to 46. The worse stream is always `peak`; `replication` has 13 to 20 ms. Those seconds were not profiled. A message
+now costs 64 us of CPU time, against 53 in 0.1.0, which leaves 9 spare cores for a storm instead of 13.

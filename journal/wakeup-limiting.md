@@ -69,7 +69,7 @@ of `mesh` on 32 cores, 3 s, one run each. These runs also switched to `SCHED_BAT
 The constants then came from about 280 runs of quarter-size workloads on twelve 8-core virtual machines, whose noise was
 often a factor of 2. Near saturation, no polling gave 14 to 39 ms, and a quadratic curve was no better than a linear one. Limiting the
 interval to six events, with a higher threshold and a maximum of 6 to 8 ms, gave 9 to 11 ms where the first rule gave 12 to 15 on
-the same machine, and no clear difference on several others. The busiest daemons set p99, and that limit keeps them from
+the same machine, and no clear difference on several others. The busiest daemons probably set p99, and that limit keeps them from
 sleeping. The defaults, 16 times the wait above 150 us, lie between two such settings. The mean covers about 1 s, so that a reconnect
 storm ends before polling starts. `mixed-large` and `mixed-small` were not used for tuning.
 
@@ -90,6 +90,10 @@ Wrong guess: a scheduler slice of 10 ms, which is not inherited, looked like a t
 a quieter host. On eight of nine 8-core machines, the slice was no better or was worse.
 
 ## Misses
+
+The final maximum rate of `mesh` is 784,000 messages/s, against 855,000 for release 0.1.0 and 933,000 for bare TCP (one search each, in steps of
+4%). The loss was not attributed: the polling rule, the scheduling policy and the session layer all changed. At 60% of TCP's maximum, p99 is 2.2
+times TCP's for `mesh` and `mixed-large`. The final constants were chosen on 8 cores, and were not compared with the first rule on 32.
 
 Near saturation, p99 is up to twice that of bare TCP or more. The profile at 739,000 messages/s is flat, with 42% in user space: AES-GCM 10.9% (on a
 processor for which IPsec-MB has no VAES code), wake-ups 8.5%, `memmove` 2.7%, mutexes 1.8%. Polling recovers that excess only by adding delay.
