@@ -126,3 +126,39 @@ and the monitors (about 300 and 270 KiB), because they hold 22,000 keys and 52,0
 
 The workload files are back at 100 operations/s, the rate that failed at full size with CPU to spare. Lowering it to 60 had made
 a fault test pass without fixing the unpaced replay.
+
+## Release 0.2.0
+
+All runs, those that tuned on single machines included, took 492 core-hours.
+
+| Run | Daemon machines | Code and load | Result |
+| --- | --- | --- | --- |
+| 22 | 19 | 0.1.0; `fleet-25` without faults, 4 `peak` daemons | p99 101 ms, nothing refused. Steal reached 13 to 56% on 8 machines |
+| 23 | 19 | The same on other machines | p99 28 ms, `peak` 294 ms; 0.56 packets a message |
+| 24 | Those of run 23 | Wire version 2, I/O threads | p99 20 ms, `peak` 34 ms; 0.56 packets a message |
+| 25 | 25 of one core | `fleet-10k` with 250 daemons | 46% CPU, 34% when idle. 2,129 `slow_reconnect` and 696 `stalled`; the power loss took 26 s ([dial-congestion.md](dial-congestion.md)) |
+| 26 | 200 | Final; `fleet.toml` | No violation. 1.79 million `peak` operations refused, 599,059 in quiet seconds |
+| 27 | 994 of one core | Final; `fleet-10k.toml` | Failed; see docs/performance-fleet.md |
+
+- The `peak` refusals did not reproduce on 19 machines, so their cause is open. The guess was the packet limit. In run 26 the busiest
+  machines sent 16,000 to 21,000 packets/s, with the tunnel at 55 to 72% of a core, which does not support it.
+- Sending several records in one call did not lower the packet count at this load.
+- Run 25 did not predict run 27. With 1,000 machines, the median CPU before the load was 56% instead of 34%, so the rate did not leave
+  half of it idle. Fewer keepalive packets were considered and not built ([idle-cost.md](idle-cost.md) has the cost of waking for them).
+- Run 25's rebind never counted as recovered, because a connection was established just before the start time on another machine's
+  clock. The checker now applies its 100 ms of tolerance there too, which gives 1.1 s.
+
+### Restarts on one saturated machine
+
+600 daemons on 8 cores, of which 120 restart; three machines, one run of each variant on each. Every run broke P3.
+
+| Variant | Cold start, s | Recovery from the restart, s |
+| --- | --- | --- |
+| 0.1.0 | 38, 31, 30 | 24, 19, 20 |
+| No `SCHED_BATCH` | 45, 44, 36 | 27, 24, 22 |
+| Every thread `SCHED_BATCH` | 39, 35, 39 | 19, 21, 19 |
+
+The connector therefore has its policy back. That change alone gave 31 against 31 s and 35 against 41 s, which is inconclusive.
+
+One run without `SCHED_BATCH` counted 16,135 messages as `lost`, and its details were not kept. Of seven heavier runs, one counted
+51,754: its drain did not finish, its examples were unconfirmed at the final close, and in neither run did a stream diverge.
