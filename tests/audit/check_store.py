@@ -229,16 +229,24 @@ def check_store_indexes(history: History) -> Iterator[Violation]:
     """A running monitor's applied index never decreases, so no sync installs an older store."""
     statuses = list(history.find_events("monitor_status"))
     for process in history.processes.values():
-        applied_index = 0
+        duplications = history.find_faults(process.name, "duplicate_monitor")
+        applied_indexes: dict[int, int] = defaultdict(int)
         for status in statuses if process.name in history.monitor_names else []:
             if (
                 status["name"] == process.name
                 and process.start_ns < status["start_ns"]
                 and status["time_ns"] < process.end_ns
             ):
-                if status["applied_index"] < applied_index:
-                    yield Violation("store_index_decreased", f"{process}: {status} follows {applied_index}")
-                applied_index = status["applied_index"]
+                # While two processes have one name, the incarnation tells their statuses apart.
+                is_ambiguous = any(
+                    fault.start_ns < status["time_ns"] < fault.end_ns for fault in duplications
+                )
+                key = status["incarnation"] if is_ambiguous else 0
+                if status["applied_index"] < applied_indexes[key]:
+                    yield Violation(
+                        "store_index_decreased", f"{process}: {status} follows {applied_indexes[key]}"
+                    )
+                applied_indexes[key] = status["applied_index"]
 
 
 def check_availability(history: History) -> Iterator[Violation]:

@@ -156,6 +156,12 @@ def plan_budget(deployment: Deployment) -> list[FaultThread]:
         faults.restart_nodes(deployment, "rollback", others[:2], 0)
         wipe_majority(deployment, order_monitors(deployment))
         expect_status(deployment, 0, "--wait", "10")
+        # Only the clients then remember the incarnation from before the clock was set back.
+        faults.restart_nodes(deployment, "clock_step", [empty], 0)
+        with deployment.record_fault("wipe", deployment.monitors):
+            faults.stop_nodes(deployment, "kill", [down, *others])
+            faults.stop_nodes(deployment, "wipe", [empty])
+            faults.start_nodes(deployment, deployment.monitors)
 
     return [run_faults]
 

@@ -258,6 +258,7 @@ void sample_monitor_statuses(seqlink::MonitorClient& client) {
                                    {"name", status.name},
                                    {"state", status.state},
                                    {"wait_reason", status.wait_reason},
+                                   {"incarnation", status.incarnation},
                                    {"term", status.term},
                                    {"applied_index", status.applied_index},
                                    {"digest", status.digest},
