@@ -2,8 +2,9 @@
 
 `make audit` (or `scripts/audit.sh [SCENARIO...] --seed N --seed-count M`) checks the promises from outside. Its author, a
 model, wrote none of the product or of its history checker, and read none of their source: only `include/seqlink`, `docs/`,
-the README and the design brief. The code is in `tests/audit`. The one exception is the
-[second check](#the-second-check), which also read the product's changes since 19c9532.
+the README and the design brief. The code is in `tests/audit`. The [second check](#the-second-check) also read the
+product's changes since 19c9532. The [audit of 0.2.0](#the-audit-of-020) is by another model that wrote none of the product. It also
+read the changes to the tests and the history checker, and product source only to locate a finding.
 
 ## Design
 
@@ -41,16 +42,25 @@ third seed shrinks the socket buffers. It does not reproduce the timing, so a fa
 | `on_connection_change` reports the latest state | messenger.h | `stale_connection_state` |
 | Acks and sends continue while a handler blocks; a confirmation takes at most 2 s | guarantees | `late_confirmation`, `delivery_stopped`, `send_blocked` |
 | P4: both limits hold, computed from the record and as reported; memory and descriptors are bounded | Brief, guarantees | `send_queue_limit`, `inbox_limit`, `process_memory`, `descriptor_count` |
-| Refusals are the documented ones; `on_writable` follows; a maximum-size message gets through | guarantees | `wrong_send_result`, `early_timeout`, `missing_on_writable`, `send_starved` |
-| A ring inside the bounds moves and is never reset; any other cycle moves or is reset | guarantees | `delivery_stopped`, `reset_without_cause`, `never_confirmed` |
+| Refusals are the documented ones; `on_writable` follows within 5 s, or 10 s after a fault; a maximum-size message gets through | guarantees | `wrong_send_result`, `early_timeout`, `missing_on_writable`, `late_on_writable`, `send_starved` |
+| Handlers that follow the channel rule never stall and are never reset, at any size | guarantees | `delivery_stopped`, `reset_without_cause`, `never_confirmed` |
+| However many peers stop at once, maximum-size messages reach the others after at most 1 s. The check allows 1 s more for scheduling | guarantees (P3) | `delivery_stopped` |
+| `send_or_defer` is never refused for space, keeps its order, and loses nothing silently | messenger.h | `wrong_send_result`, `sequence_number` and those of P1 |
+| A call's callback runs exactly once and in time, with its own reply or a justified error | messenger.h | `call_result_count`, `wrong_call_result`, `late_call_result`, `late_reply` |
+| A dropped confirmation resets the session, and the sender gets the message back | messenger.h | `abandoned_without_reset`, `confirmed_message_lost`, `early_confirmation` |
+| A watch reports every change once and in order, or ends with `not_found` | monitor_client.h | `watch_gap`, `unexpected_watch_change`, `watch_stalled`, `wrong_result`, `wrong_error` |
+| A revoked grant or certificate gives no access; a denied write has no effect; a revoked daemon neither joins, delivers nor evicts | renewing-certificates | `access_after_revocation`, `unexplained_version`, `altered_message`, `reset_without_cause` |
+| No write is lost to any minority of empty or stale disks, an edited member list, a duplicate monitor or a member change | fault-budget | Those of the next row |
 | Get, put, delete, compare-and-set and list pages are linearizable; a retry is applied once; `unavailable`, `would_block` and `shutting_down` have no effect; a callback runs once; no confirmed write is lost | monitor_client.h, fault-budget | `stale_index`, `reused_index`, `unexplained_version`, `wrong_result`, `wrong_error`, `request_exceeds_timeout` |
 | P5: every store is a committed prefix. The disk of each stopped monitor is dumped and checked as a read | Brief, guarantees | The same, and `digest_mismatch`, `store_index_decreased`, `sync_from_incomplete_store`, `two_leaders`, `monitor_failed` |
 | The monitors commit and recover with no operator inside the budget, and wait outside it | fault-budget | `store_unavailable`, `orchestration_failure` |
 | One map for each epoch; down within 10 s; `stalled`; no healthy daemon down; retired only after 60 s | failure-detection | `map_diverged`, `map_regressed`, `late_detection`, `state_without_cause`, `daemon_not_recovered` |
+| A mark-down keeps the port | Brief | `port_changed` |
+| `status` exits with 0, 5 or 3 as documented; a replaced monitor exits | cli, replacing-a-monitor | `orchestration_failure` |
 | The output of `pipe` is a prefix of its input, with the stated exit statuses and byte counts | pipe guide | `pipe_output`, `pipe_exit_status`, `pipe_progress` |
 | No process fails by itself, and the run did what it claims | | `unexpected_exit`, `fault_without_effect`, `missing_observation` |
 
-`test_audit_checks.py` (in CTest) alters one valid history in about 100 ways, and fails if a check has no alteration. As an
+`test_audit_checks.py` (in CTest) alters one valid history in about 130 ways, and fails if a check has no alteration. As an
 end-to-end control, `store` was run outside the fault budget, with `max_stale_disks = 0` and a rolled-back member of a bare
 majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused_index` and 632 `unexplained_version`.
 
@@ -61,7 +71,8 @@ majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused
 | `connections` | 6 messengers, default limits, 64 MiB messages. A 30 s pause, two-way and one-way partitions, refusals, loss, corruption, destroyed sockets, rebinds, renewed certificates, no free descriptor, blocked handlers, held tokens, paused delivery |
 | `resets` | Short timeouts, clients, unequal maximum sizes. Kills, shutdowns under load, wiped and rolled-back disks, clocks set back, closes, new incarnations, two processes of one name, session timeouts; `seqlink pipe` |
 | `overload` | Limits of 8 to 128 MiB, slow handlers, a ring, 2 of 6 peers paused for 30 s, tokens kept across resets |
-| `ring`, `cycles` | Saturated forwarding of random shape, at the documented bound and beyond it. The last fault starts a paced replay |
+| `ring`, `cycles` | Saturated forwarding of random shape, with sizes up to the maximum: a one-lap ring on two channels, or any peer on the next channel. The last fault starts a paced replay |
+| `paused_peers` | Maximum-size messages to 12 peers, of which 9 or 10 are paused, partitioned or killed at once |
 | `idle` | One message a second from each of 9 processes, under connection faults and restarts |
 | `replay_deep`, `replay_shallow`, `replay_pause` | 128 sessions over [a link of limited capacity](#replay-over-a-limited-link), 112 of them cut off or paused for 30 s |
 | `replay_faults` | 8 messengers, 4 channels and 2 MiB messages over a limited link. Three partitions of 10 s, and during each replay a pause, kill, shutdown, close, new incarnation, rebind, abort, blocked handler, held token and paused delivery |
@@ -73,7 +84,10 @@ majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused
 | `store` | 5 monitors. F3, interrupted syncs, damage to a bare majority, and network and client faults at the same time |
 | `disks` | 3 monitors on ext4: power loss of any number and during a sync, a full disk, damaged and missing files |
 | `power` | One monitor on ext4, so that no peer hides a lost write: a power loss about every 1.5 s, and a full disk |
-| `budget` | The limits of the availability table, then a wiped majority and `trust-disk` |
+| `budget` | The limits of the availability table, then a wiped majority and `monitor recover`, then a wiped monitor with a clock set back |
+| `membership` | 5 monitors. Lists edited to 1 and to 3 members, a replacement beside its old process across a partition, and additions and removals during faults |
+| `revocation` | 8 busy clients and 2 daemons lose grants or certificates, while monitors fail and lose disks |
+| `short` | 3 monitors and 4 daemons, with one fault of each main kind. CTest runs it beside other tests, so it omits the time limits |
 
 ## Replay over a limited link
 
@@ -138,13 +152,38 @@ Three test changes were reviewed by a model that did not write them:
 | `late_confirmation` is skipped during a backlog | No older scenario has a backlog interval. One history of each of the three scenarios also passes without the skip. It now applies only to sessions on the limited link |
 | `replay_deep` heals in two steps | Stricter for reconnects: each session's 10 s count from its own heal. The backlog is 58 MB, not 73 MB, and the drain limit follows it |
 
+## The audit of 0.2.0
+
+| Change | Reason |
+| --- | --- |
+| Forwards follow the channel rule, and no reset is excused. `cycles` has the 5 s gap limit and the 30 s drain of the other scenarios | A cycle on one channel is no longer promised to move or be reset |
+| A ring's messages reach 1/8 of the limit, not 3/8, and `overload`'s 1/4, not 1/2 | The channels' maxima now share half of the limit |
+| The client no longer tunes the allocator. The limit on resident memory is unchanged | The bound is now promised with the default allocator |
+| Two of five disks are damaged at once, and the intact holder of a write starts 9 s late | The budget is now any minority, with no timing condition |
+| `late_on_writable` is new | Only a session's last refusal was checked, and at any delay |
+
+The replaced tests were compared with those of fb4590c, and the history checker's changes were read.
+
+| Change | Verdict |
+| --- | --- |
+| Ring tests, in the simulator and on sockets | As strict for the new promise: no reset is excused, and the inbox is checked too. On sockets, only the audit runs a one-lap ring |
+| Replay drain time | Stricter: 35 s in every case |
+| An outage of 60 s, not 20 s, before peers stop during their batches | As strict. It restores the precondition that each backlog needs a second batch |
+| The simulator's share check; process failures and recovery in the history checker | Stricter. A full disk still explains any failure on its host while it lasts |
+| The cluster simulator counts detection from a process's last step | Correct: the sampling missed a short run between two pauses |
+| Pauses that cause no election: up to 480 ms, not 1 s | Weaker by intent, with the shorter election timeout |
+| A monitor reads the statuses of a daemon that reads nothing | Weaker: the queue no longer fills in a monitor process, only in a test of its session class |
+| The monitor simulator drops `no_progress` if the availability rule fails at the end | Weaker: it trusts the product's own `is_disk_current`. |
+
 ## Not checked
 
 - Scale and speed: at most 36 daemons on one machine, and stores under 100 MiB. Monitors' memory is not bounded by a check.
 - Cluster members and monitors behind a limited link, so a daemon's statuses to two monitors and to a congested one.
 - The 2 s that another channel waits for a replay turn, other than by the 5 s gap limit. Links that differ by less than a factor of 8.
 - Network delay other than queueing, and reordering (the kernel has no netem), IPv6, and clock steps while a process runs.
-- Power loss of a daemon's disk. Certificate and role refusals. Backup, restore and a change of a monitor's address.
+- Power loss of a daemon's disk. Role refusals. Backup and restore. A real reboot: the boot ID never changes.
+- Metadata, channel weights, `call_or_defer`, `fork`, host names, `ClusterClient`, holds and maintenance.
+- That a crash is detected at once, other than within 10 s, and that idle memory returns to the system.
 - Torn writes inside one `write` call: a power loss drops all unsynced pages that the kernel has not begun to write.
 - The Python module, the metrics endpoint and `schedule_task`.
 - A provider's refusal of a sync is seen only through statuses and the resulting stores; no sync request is forged.
@@ -165,15 +204,17 @@ No run lost, duplicated, reordered or altered a message, or gave a wrong key-val
 | A6 | `ring` | A deadlocked cycle was not reset for as long as unrelated replies flowed (43 s and 82 s). | Fixed in 9559bb5 |
 | A7 | `storm` | `on_map_change` reported an epoch ahead of its entries, so two daemons held different maps for one epoch. | Fixed in c6f9385 |
 | A8 | Reading | The docs omitted memory that the allocator keeps, `superseded` as a retired daemon's own reset reason, and that a lost log segment can make a stale disk. | Docs corrected |
-| A9 | `ring --seed 9` | With no fault, a ring inside the bounds (2 MiB messages, 8 MiB limits, unrelated 4 MiB messages) moved 2 messages a second, and links delivered nothing for 5.5 to 6.8 s. | Open. The docs now promise progress, not speed. The audit keeps its 5 s limit, so this shape can fail it |
+| A9 | `ring --seed 9` | With no fault, a ring inside the bounds (2 MiB messages, 8 MiB limits, unrelated 4 MiB messages) moved 2 messages a second, and links delivered nothing for 5.5 to 6.8 s. | Closed: the channel rule replaced that allocator. `ring` and `cycles` passed seeds 1 to 8 with the same 5 s limit |
 | A10 | The fleet runs; reproduced by `replay_*` | Replay on a saturated link delays reconnects beyond 10 s, and times out the connections of sessions that had no fault. | Fixed by [paced replay](replay-pacing.md). At 813fbc2, seeds 1 to 4, the last reconnect took 1.0 to 2.0 s, and the backlog 17 to 33 s |
 | A11 | `store` | A restarted monitor held reconnects until it joined, for up to 1.25 s, although it refuses nobody. Its first status came after 1.0 to 2.0 s, against 0.15 s at 19c9532, so the audit saw no sync to interrupt. | Fixed in 3eb23fa |
-| A12 | Reading; `replay_isolation` | A replay to slow peers held a peer on an unlimited link to their rate: 28 kB/s of 2.1 MB/s for 24 s. At 19c9532 it caught up in 2 s. | Partly fixed in 3eb23fa: it fell back to the slow rate on an overloaded machine, and in 1 of 2 quiet runs on a 4 MB/s link of its own. With a wider bypass, 4 of 4 seeds pass on each link. Not repeated under overload |
-| A13 | `ring --seed 20` | With no fault, a ring at the bound was reset with `deadlock` every 5 s, at 19c9532 too. Its handlers paused the whole session, so another channel's queue kept memory that the ring needed. | Open. The guarantees state it as a known defect. `ring` briefly paused only the ring's channel, which hid it; it pauses whole sessions again, so seed 20 fails |
-| A14 | `replay_shallow`, `replay_pause`, seed 3 | At the start, a second connection replaces the first, and one side reports `disconnected` for up to 1 ms. | Open. No promise is broken, but the audit reports `connection_lost` |
-| A15 | `overload --seed 2` | Ring links delivered nothing for 5.3 to 7.8 s while forwards waited for send queue memory, with no reconnect. Like A9. Four more runs had gaps of at most 1.9 s, and six at 19c9532 of at most 2.8 s. | Open |
-| A16 | Review | The history checker's `recovery_ms` omitted a mark-down that a daemon saw before its fault's start. | Changed in 3755892; not checked again |
-| A17 | `ring --seed 3` | A `send_wait` of the maximum size timed out after 20 s with no fault, while the ring moved. The machine was overloaded. | Open; cause not established |
+| A12 | Reading; `replay_isolation` | A replay to slow peers held a peer on an unlimited link to their rate: 28 kB/s of 2.1 MB/s for 24 s. At 19c9532 it caught up in 2 s. | Partly fixed in 3eb23fa: it fell back to the slow rate on an overloaded machine, and in 1 of 2 quiet runs on a 4 MB/s link of its own. With a wider bypass, 4 of 4 seeds pass on each link. In 0.2.0, 3 of 3 seeds passed on an overloaded machine |
+| A13 | `ring --seed 20` | With no fault, a ring at the bound was reset with `deadlock` every 5 s, at 19c9532 too. Its handlers paused the whole session, so another channel's queue kept memory that the ring needed. | Closed: whole-session pauses and the `deadlock` reset no longer exist |
+| A14 | `replay_shallow`, `replay_pause`, seed 3 | At the start, a second connection replaces the first, and one side reports `disconnected` for up to 1 ms. | Open in 0.2.0: 2 of 9 runs of `replay_deep`, `replay_shallow` and `replay_pause`. No promise is broken, but the audit reports `connection_lost` |
+| A15 | `overload --seed 2` | Ring links delivered nothing for 5.3 to 7.8 s while forwards waited for send queue memory, with no reconnect. Like A9. Four more runs had gaps of at most 1.9 s, and six at 19c9532 of at most 2.8 s. | Closed like A9: `overload` passed 4 of 4 seeds |
+| A16 | Review | The history checker's `recovery_ms` omitted a mark-down that a daemon saw before its fault's start. | Changed in 3755892. A unit test of the history checker covers it; not repeated on several machines |
+| A17 | `ring --seed 3` | A `send_wait` of the maximum size timed out after 20 s with no fault, while the ring moved. The machine was overloaded. | The cause was never established. It did not recur in 16 runs of `ring` and `cycles` on the new allocator |
+| A18 | `store --seed 6`; now a step of `budget` | A wiped monitor with a clock set back took a lower incarnation, because its peers had restarted too. Running clients then refused it permanently, although it voted and could lead. | Changed in 0689840; not checked again |
+| A19 | `membership --seed 1` | A replaced monitor that learned of its replacement through consensus stayed up as `failed`, and did not exit. | The audit now requires the exit. It did not recur in seeds 2 to 7; no fix was verified |
 
 One `storm` run took 16 s to connect its 630 sessions, against 1.6 to 4.2 s in five others. Its two cores were shared with a
 benchmark, and its sampling threads ran 1.1 s late. The 10 s bound assumes CPU time for the handshakes, so this is not
@@ -195,6 +236,9 @@ The changes to the memory check, the ring scenarios and the first-connection lim
 | `monitor_failed` on a full disk | The monitor shows `failed` just before it exits. That state is now allowed with a storage error, during an injected disk fault only. |
 | `delivery_stopped` at the start of `storm`, 2 runs | First connections took up to 6.4 s, and the check applied its 5 s gap limit to them, although the promise is 10 s. Until a link's first delivery, the limit is now 10 s from when both ends were ready. The 16 s start above exceeds that too. |
 | `fault_without_effect` in `connections --seed 5` | The only corruption was drawn for a link to the paused daemon. Not changed. |
+| 0.2.0: `process_memory` and `wrong_send_result` in `idle` and `lock_cycle` | The client read past its list of four sizes, and made payloads of gigabytes. |
+| 0.2.0: no `message_too_large` reset in `resets` | A connected session now refuses such a message. A new step queues one before the first connection. |
+| 0.2.0: `membership`, seeds 1 to 5 | The orchestrator did not treat an added monitor as a monitor, and `store_index_decreased` mixed the statuses of two processes with one name. |
 
 ## Runs
 
@@ -231,6 +275,14 @@ The machine had 32 cores and was shared with builds and benchmarks.
 | 3eb23fa, `replay_isolation` seeds 2 and 3, without overload, to find the cause of A12 | 2 | Passed |
 | 3eb23fa, the same with the fast peer on a 4 MB/s link, seeds 1 (under overload) to 3 | 3 | A12 (seeds 1 and 3) |
 | f2ff769, seed 1, on a quiet machine, started by the author of the last fix | 19 | Passed |
+| 0.2.0 before 5053635, seed 1, under overload | 23 | 18 passed. A14 (`replay_deep`), A19; audit errors in `membership`, `resets`, `idle` and `lock_cycle` |
+| 5053635, `membership`, `ring`, `cycles` and `paused_peers`, seeds 2 to 5, under overload | 16 | 12 passed. Audit errors in each `membership` run |
+| 5053635, `revocation`, `resets`, `idle` and `lock_cycle`, seed 1; `short`, seeds 1 to 6, three at a time on 2 cores | 10 | Passed. Each `short` run took about 60 s |
+| 558ff68, seeds 6 and 7, under overload | 46 | 43 passed. A18, A14 (`replay_shallow --seed 7`), and a gap of 2.215 s against 2.2 s in `paused_peers --seed 6` |
+| fc561a6, `budget`, `ring`, `cycles` and `overload`, seed 8 | 4 | A18, in the new step of `budget` |
 
-Under overload, other work filled the machine: tasks waited for a core 40 to 80% of the time. The runs with gaps, blocked sends
+The audit has not run on the final code of 0.2.0 (da2d881), or on a quiet machine. During the gap in `paused_peers`, no fault was
+active, and small messages took up to 0.5 s. Overload is the likely cause, but that is not established.
+
+Under overload, other work filled the machine: tasks waited for a core 40 to 80% of the time. In 0.1.0, the runs with gaps, blocked sends
 or `slow_drain` also had gaps of 2.1 to 4.2 s between samples that are due every 0.2 s. They were not repeated.
