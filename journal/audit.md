@@ -281,7 +281,7 @@ The machine had 32 cores and was shared with builds and benchmarks.
 | 558ff68, seeds 6 and 7, under overload | 46 | 43 passed. A18, A14 (`replay_shallow --seed 7`), and a gap of 2.215 s against 2.2 s in `paused_peers --seed 6` |
 | fc561a6, `budget`, `ring`, `cycles` and `overload`, seed 8 | 4 | A18, in the new step of `budget` |
 
-The audit has not run on the final code of 0.2.0 (da2d881), or on a quiet machine. During the gap in `paused_peers`, no fault was
+These runs precede the final code, which has [its own record](audit-0.2.0.md), and none had a quiet machine. During the gap in `paused_peers`, no fault was
 active, and small messages took up to 0.5 s. Overload is the likely cause, but that is not established.
 
 Under overload, other work filled the machine: tasks waited for a core 40 to 80% of the time. In 0.1.0, the runs with gaps, blocked sends
