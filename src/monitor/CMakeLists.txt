@@ -4,20 +4,54 @@ seqlink_add_proto_library(monitor_proto monitor.proto)
 
 # Sans-I/O, so that the simulator runs it unchanged.
 seqlink_add_library(monitor_core
-  SOURCES access_policy.cc change_reader.cc read_queue.cc watch_table.cc write_history.cc
-          client_service.cc cross_check.cc digest.cc log_storage.cc node.cc node_maintenance.cc
-          node_status.cc node_sync.cc offline.cc peer_protocol.cc retry_records.cc state_machine.cc store.cc
-          sync_provider.cc sync_requester.cc volume.cc
+  SOURCES
+    cross_check.cc
+    latency_tracker.cc
+    node.cc
+    node_maintenance.cc
+    node_peers.cc
+    node_status.cc
+    node_sync.cc
+    peer_protocol.cc
+    membership/member_directory.cc
+    membership/membership_service.cc
+    offline/backup.cc
+    offline/offline.cc
+    offline/offline_volume.cc
+    offline/overlay_database.cc
+    service/change_reader.cc
+    service/client_service.cc
+    service/read_queue.cc
+    service/watch_table.cc
+    state/access_policy.cc
+    state/retry_records.cc
+    state/state_machine.cc
+    state/write_history.cc
+    storage/digest.cc
+    storage/log_storage.cc
+    storage/store.cc
+    storage/volume.cc
+    sync/record_stream.cc
+    sync/sync_provider.cc
+    sync/sync_requester.cc
   PUBLIC seqlink::client seqlink::consensus seqlink::map seqlink::monitor_proto)
 
 seqlink_add_library(monitor
-  SOURCES client_sessions.cc peer_groups.cc
-          lane_thread.cc log_record.cc node_metrics.cc outbox.cc rocksdb_database.cc rocksdb_disk.cc
-          segment_log.cc server.cc server_config.cc write_cache.cc
+  SOURCES
+    server/client_sessions.cc
+    server/lane_thread.cc
+    server/node_metrics.cc
+    server/outbox.cc
+    server/peer_groups.cc
+    server/server.cc
+    server/server_config.cc
+    storage/garbage_collector.cc
+    storage/last_batch_file.cc
+    storage/log_record.cc
+    storage/rocksdb_database.cc
+    storage/rocksdb_disk.cc
+    storage/segment_log.cc
+    storage/write_cache.cc
+    storage/write_marker_file.cc
   PUBLIC seqlink::monitor_core seqlink::metrics
   PRIVATE PkgConfig::ROCKSDB)
-
-target_sources(seqlink_monitor_core PRIVATE backup.cc offline_volume.cc overlay_database.cc record_stream.cc)
-target_sources(seqlink_monitor PRIVATE garbage_collector.cc last_batch_file.cc)
-target_sources(seqlink_monitor_core PRIVATE latency_tracker.cc member_directory.cc membership_service.cc node_peers.cc)
-target_sources(seqlink_monitor PRIVATE write_marker_file.cc)

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "monitor/store.h"
+#include "monitor/storage/store.h"
 
 namespace seqlink::monitor {
 

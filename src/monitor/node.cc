@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/result.h"
-#include "monitor/encoding.h"
+#include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
 namespace {

@@ -9,13 +9,13 @@
 #include <map>
 
 #include "client/protocol.h"
-#include "monitor/client_service.h"
 #include "monitor/cross_check.h"
 #include "monitor/latency_tracker.h"
-#include "monitor/log_retention.h"
-#include "monitor/membership_service.h"
-#include "monitor/sync_provider.h"
-#include "monitor/sync_requester.h"
+#include "monitor/membership/membership_service.h"
+#include "monitor/service/client_service.h"
+#include "monitor/sync/log_retention.h"
+#include "monitor/sync/sync_provider.h"
+#include "monitor/sync/sync_requester.h"
 
 namespace seqlink::monitor {
 

@@ -1,7 +1,7 @@
 // The node's periodic work: flushing the store so that the log can be trimmed, and expiring retry records.
 #include "client/protocol.h"
-#include "monitor/encoding.h"
 #include "monitor/node.h"
+#include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "monitor/digest.h"
-#include "monitor/encoding.h"
+#include "monitor/storage/digest.h"
+#include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
 namespace {

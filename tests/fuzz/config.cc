@@ -4,7 +4,7 @@
 #include "bench/run/placement.h"
 #include "common/assert.h"
 #include "fuzz/memory_file.h"
-#include "monitor/server_config.h"
+#include "monitor/server/server_config.h"
 #include "seqlink/cluster.h"
 
 // The linker redirects getaddrinfo here, so that no host name in an input is sent to a resolver.

@@ -7,8 +7,8 @@
 #include "consensus/message.h"
 #include "map/daemon_map.h"
 #include "monitor/peer_protocol.h"
-#include "monitor/record_stream.h"
-#include "monitor/store.h"
+#include "monitor/storage/store.h"
+#include "monitor/sync/record_stream.h"
 #include "support/monitor/memory_disk.h"
 
 namespace seqlink {

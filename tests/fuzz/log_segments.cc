@@ -5,8 +5,8 @@
 
 #include "common/assert.h"
 #include "fuzz/input_reader.h"
-#include "monitor/log_record.h"
-#include "monitor/segment_log.h"
+#include "monitor/storage/log_record.h"
+#include "monitor/storage/segment_log.h"
 #include "support/temporary_directory.h"
 
 namespace seqlink::monitor {

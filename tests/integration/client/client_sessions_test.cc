@@ -1,4 +1,4 @@
-#include "monitor/client_sessions.h"
+#include "monitor/server/client_sessions.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 #include <mutex>
 
 #include "integration/monitor/monitor_fixture.h"
-#include "monitor/encoding.h"
 #include "monitor/peer_protocol.h"
+#include "monitor/storage/encoding.h"
 #include "seqlink/messenger.h"
 
 namespace seqlink::test {

@@ -4,7 +4,7 @@
 
 #include "cli/deploy/local_processes.h"
 #include "common/file.h"
-#include "monitor/write_marker_file.h"
+#include "monitor/storage/write_marker_file.h"
 #include "seqlink/version.h"
 #include "support/cluster/command_test.h"
 #include "support/cluster/counter_load.h"

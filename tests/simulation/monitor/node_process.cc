@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "common/assert.h"
-#include "monitor/encoding.h"
-#include "monitor/offline.h"
+#include "monitor/offline/offline.h"
+#include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor_simulation {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/assert.h"
-#include "monitor/encoding.h"
+#include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor_simulation {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "common/assert.h"
 #include "common/result.h"
-#include "monitor/encoding.h"
+#include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
 

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "monitor/storage.h"
+#include "monitor/storage/storage.h"
 
 namespace seqlink::monitor {
 

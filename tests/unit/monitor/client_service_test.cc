@@ -1,4 +1,4 @@
-#include "monitor/encoding.h"
+#include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
 namespace seqlink::monitor {

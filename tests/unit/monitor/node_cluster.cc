@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "monitor/offline.h"
+#include "monitor/offline/offline.h"
 
 namespace seqlink::monitor {
 

@@ -1,4 +1,4 @@
-#include "monitor/offline.h"
+#include "monitor/offline/offline.h"
 #include "unit/monitor/node_cluster.h"
 
 namespace seqlink::monitor {

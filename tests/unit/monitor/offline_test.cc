@@ -1,13 +1,13 @@
-#include "monitor/offline.h"
+#include "monitor/offline/offline.h"
 
 #include <fstream>
 #include <regex>
 #include <sstream>
 
 #include "common/file.h"
-#include "monitor/backup.h"
-#include "monitor/last_batch_file.h"
-#include "monitor/rocksdb_disk.h"
+#include "monitor/offline/backup.h"
+#include "monitor/storage/last_batch_file.h"
+#include "monitor/storage/rocksdb_disk.h"
 #include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
 

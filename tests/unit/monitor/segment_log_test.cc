@@ -1,4 +1,4 @@
-#include "monitor/segment_log.h"
+#include "monitor/storage/segment_log.h"
 
 #include <fstream>
 #include <map>
@@ -6,7 +6,7 @@
 
 #include "common/file.h"
 #include "common/result.h"
-#include "monitor/log_record.h"
+#include "monitor/storage/log_record.h"
 #include "unit/monitor/test_helpers.h"
 
 namespace seqlink::monitor {

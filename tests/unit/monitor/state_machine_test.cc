@@ -1,4 +1,4 @@
-#include "monitor/encoding.h"
+#include "monitor/storage/encoding.h"
 #include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
 

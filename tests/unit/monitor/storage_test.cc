@@ -4,10 +4,10 @@
 #include <csignal>
 
 #include "common/file.h"
-#include "monitor/encoding.h"
-#include "monitor/record_stream.h"
-#include "monitor/rocksdb_disk.h"
-#include "monitor/volume.h"
+#include "monitor/storage/encoding.h"
+#include "monitor/storage/rocksdb_disk.h"
+#include "monitor/storage/volume.h"
+#include "monitor/sync/record_stream.h"
 #include "support/messenger/wait_until.h"
 #include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"

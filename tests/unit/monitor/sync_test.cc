@@ -1,6 +1,6 @@
 #include <set>
 
-#include "monitor/encoding.h"
+#include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
 namespace seqlink::monitor {

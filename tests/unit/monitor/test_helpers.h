@@ -8,7 +8,7 @@
 #include <stdexcept>
 
 #include "client/protocol.h"
-#include "monitor/state_machine.h"
+#include "monitor/state/state_machine.h"
 
 namespace seqlink::monitor {
 

@@ -1,4 +1,4 @@
-#include "monitor/write_marker_file.h"
+#include "monitor/storage/write_marker_file.h"
 
 #include <gtest/gtest.h>
 

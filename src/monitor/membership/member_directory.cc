@@ -1,0 +1,177 @@
+#include "monitor/membership/member_directory.h"
+
+#include <fmt/format.h>
+
+namespace seqlink::monitor {
+namespace {
+
+using consensus::Membership;
+
+constexpr auto kPeerListLifetime = std::chrono::seconds(5);
+
+std::string format_names(const Membership& membership) {
+  return fmt::format("[{}]", fmt::join(membership.list_names(), ", "));
+}
+
+}  // namespace
+
+MemberDirectory::MemberDirectory(std::string own_name, const Addresses& configured,
+                                 const consensus::Replica& replica, Environment& environment)
+    : own_name_(std::move(own_name)), replica_(replica), environment_(environment) {
+  names_[own_id_] = own_name_;
+  set_configured_addresses(configured);
+}
+
+std::optional<consensus::MonitorId> MemberDirectory::register_peer(const std::string& name) {
+  const auto known = names_.try_emplace(consensus::get_monitor_id(name), name).first;
+  return known->second == name && name != own_name_ ? std::optional(known->first) : std::nullopt;
+}
+
+const std::string& MemberDirectory::get_name(consensus::MonitorId id) const {
+  const auto known = names_.find(id);
+  return known != names_.end() ? known->second : replica_.get_membership().members.at(id).name;
+}
+
+bool MemberDirectory::is_member(const std::string& name) const {
+  const auto& members = replica_.get_membership().members;
+  const auto member = members.find(consensus::get_monitor_id(name));
+  if (member == members.end() || member->second.name != name) return false;
+  const auto peer = peer_lists_.find(name);
+  return peer == peer_lists_.end() || !is_conflicting(peer->second);
+}
+
+std::set<std::string> MemberDirectory::list_contacts() const {
+  std::set<std::string> names;
+  for (const auto& [id, member] : replica_.get_membership().members) names.insert(member.name);
+  for (const auto& [name, peer] : peer_lists_) {
+    if (is_recent(peer) && peer.committed.members.contains(own_id_)) names.insert(name);
+  }
+  names.erase(own_name_);
+  return names;
+}
+
+void MemberDirectory::close_unused_sessions() {
+  const std::set<std::string> contacts = list_contacts();
+  for (const auto& [id, name] : names_) {
+    if (!contacts.contains(name) && id != replica_.get_status().leader)
+      environment_.close_monitor_session(name);
+  }
+}
+
+void MemberDirectory::set_configured_addresses(const Addresses& configured) {
+  Membership previous = std::exchange(configured_, consensus::make_initial_membership(configured));
+  for (const auto& [id, member] : configured_.members) {
+    names_.try_emplace(id, member.name);
+    if (previous.members[id] != member) addresses_[member.name] = member.address;
+  }
+  published_.reset();
+}
+
+void MemberDirectory::add_contacts(const Membership& membership) {
+  for (const auto& [id, member] : membership.members) {
+    names_.try_emplace(id, member.name);
+    if (addresses_.try_emplace(member.name, member.address).second && id != own_id_) {
+      environment_.set_monitor_address(member.name, member.address);
+    }
+  }
+}
+
+void MemberDirectory::publish_changes() {
+  if (known_latest_ != replica_.get_membership()) {
+    known_latest_ = replica_.get_membership();
+    add_contacts(known_latest_);
+  }
+  const Membership& committed = replica_.get_committed_membership();
+  // A partial copy of the log can end at a list of monitors that are all gone, which would strand a client.
+  if (!is_stored() || !replica_.get_metadata().is_initialized || published_ == committed) return;
+  add_contacts(committed);
+  // The lists that a recovery copies may be older than the configuration file.
+  if (published_ && replica_.get_status().role != consensus::Role::recovering) {
+    for (const auto& [id, member] : committed.members) {
+      if (published_->members[id].address == member.address || id == own_id_) continue;
+      addresses_[member.name] = member.address;
+      environment_.set_monitor_address(member.name, member.address);
+    }
+  }
+  const bool is_configuration_new = !std::exchange(published_, committed);
+  MemberAddresses members{.version = committed.index.value + 1};
+  for (const auto& [id, member] : committed.members)
+    members.addresses[member.name] = addresses_.at(member.name);
+  if (committed.members.contains(own_id_)) environment_.announce_members(members);
+  environment_.write_log(LogLevel::info,
+                         fmt::format("member list {}: {}, of which {} vote", committed.index.value,
+                                     format_names(committed), committed.count_voters()));
+  if (const std::string mismatch = describe_configuration_mismatch();
+      is_configuration_new && !mismatch.empty()) {
+    environment_.write_log(LogLevel::warning, mismatch);
+  }
+}
+
+const Membership& MemberDirectory::get_initial_membership() const {
+  return is_stored() ? replica_.get_metadata().initial_membership : replica_.get_membership();
+}
+
+void MemberDirectory::describe_lists(proto::PeerProbe& probe) const {
+  probe.set_is_membership_stored(is_stored());
+  probe.set_has_entries(replica_.get_metadata().is_initialized &&
+                        replica_.get_status().last_position != consensus::Position{});
+  probe.set_initial_membership(encode_membership(get_initial_membership()));
+  probe.set_committed_membership(encode_membership(replica_.get_committed_membership()));
+}
+
+void MemberDirectory::record_peer_lists(const std::string& name, const proto::PeerProbe& probe) {
+  auto initial = consensus::decode_membership(probe.initial_membership());
+  auto committed = consensus::decode_membership(probe.committed_membership());
+  if (!initial || !committed) return;
+  peer_lists_[name] = {probe.is_membership_stored(), probe.has_entries(), std::move(*initial),
+                       std::move(*committed), environment_.get_time()};
+}
+
+bool MemberDirectory::is_recent(const PeerLists& peer) const {
+  return environment_.get_time() - peer.time < kPeerListLifetime;
+}
+
+// A configured list yields to a stored one, so only two of the same kind can conflict.
+bool MemberDirectory::is_conflicting(const PeerLists& peer) const {
+  const auto has_same_id = [](const auto& left, const auto& right) { return left.first == right.first; };
+  return is_recent(peer) && peer.is_stored == is_stored() &&
+         !std::ranges::equal(peer.initial.members, get_initial_membership().members, has_same_id);
+}
+
+std::string MemberDirectory::describe_exclusion() const {
+  const Membership* latest = is_stored() ? &replica_.get_membership() : nullptr;
+  for (const auto& [name, peer] : peer_lists_) {
+    if (!peer.is_stored || !is_recent(peer) || is_conflicting(peer)) continue;
+    if (latest == nullptr || peer.committed.index > latest->index) latest = &peer.committed;
+  }
+  if (latest == nullptr || latest->members.contains(own_id_)) return "";
+  return fmt::format(
+      "{} is not in the member list {}; its configuration file lists {}. Stop it, or run `seqlink monitor "
+      "add`",
+      own_name_, format_names(*latest), format_names(configured_));
+}
+
+std::string MemberDirectory::describe_peer_conflict() const {
+  for (const auto& [name, peer] : peer_lists_) {
+    if (is_recent(peer) && peer.has_entries && !peer.is_stored &&
+        !get_initial_membership().members.contains(consensus::get_monitor_id(name))) {
+      return fmt::format(
+          "the member list {} omits {}, whose disk may hold confirmed writes and whose configured list is {}",
+          format_names(get_initial_membership()), name, format_names(peer.initial));
+    }
+    if (!is_conflicting(peer)) continue;
+    return fmt::format("refusing {}: its {} member list is {}, and that of {} is {}", name,
+                       is_stored() ? "initial" : "configured", format_names(peer.initial), own_name_,
+                       format_names(get_initial_membership()));
+  }
+  return "";
+}
+
+std::string MemberDirectory::describe_configuration_mismatch() const {
+  const Membership& committed = replica_.get_committed_membership();
+  if (!is_stored() || committed.list_names() == configured_.list_names()) return "";
+  return fmt::format("refusing the configured member list {}: the stored list is {}",
+                     format_names(configured_), format_names(committed));
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,209 @@
+#include "monitor/membership/membership_service.h"
+
+#include <fmt/format.h>
+
+#include "common/address.h"
+#include "common/result.h"
+#include "config/config_loader.h"
+#include "monitor/storage/encoding.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using client::proto::MembershipRequest;
+using consensus::Membership;
+using consensus::MonitorId;
+
+Result<void> validate_monitor_name(const std::string& name) {
+  SEQLINK_RETURN_IF_ERROR(validate_name(name));
+  if (config::get_role(name) == "monitor") return {};
+  return make_error(ErrorCode::invalid_argument, fmt::format("name {} does not start with monitor.", name));
+}
+
+Result<void> validate_request(const MembershipRequest& request) {
+  switch (request.operation()) {
+    case MembershipRequest::LIST:
+      return {};
+    case MembershipRequest::ADD: {
+      const Result<Address> address = parse_host_port(request.address());
+      SEQLINK_RETURN_IF_ERROR(address);
+      if (address->port == 0 || address->ip == "0.0.0.0" || address->ip == "::") {
+        return make_error(ErrorCode::invalid_argument,
+                          fmt::format("address {} needs a specific host and port", request.address()));
+      }
+      return validate_monitor_name(request.name());
+    }
+    case MembershipRequest::REMOVE:
+      return validate_monitor_name(request.name());
+    case MembershipRequest::RECOVER:
+      if (request.reachable_names().empty() ||
+          request.reachable_names_size() > int{consensus::kMaxMonitors}) {
+        return make_error(ErrorCode::invalid_argument,
+                          fmt::format("reachable_names has {} names, expected 1 to {}",
+                                      request.reachable_names_size(), consensus::kMaxMonitors));
+      }
+      for (const std::string& name : request.reachable_names())
+        SEQLINK_RETURN_IF_ERROR(validate_monitor_name(name));
+      return {};
+    default:
+      return make_error(ErrorCode::invalid_argument, fmt::format("unknown membership operation {}",
+                                                                 static_cast<int>(request.operation())));
+  }
+}
+
+}  // namespace
+
+void MembershipService::handle_request(const std::string& client_name, std::string_view encoded,
+                                       const Responder& respond) {
+  constexpr std::size_t kMaxRequestBytes = 4096;
+  auto request = encoded.size() <= kMaxRequestBytes ? parse_proto<MembershipRequest>(encoded) : std::nullopt;
+  if (!request)
+    return respond(make_error(ErrorCode::invalid_argument, "the membership request is malformed"));
+  const Result<void> started = start_request({client_name, std::move(*request), respond});
+  if (!started) respond(tl::make_unexpected(started.error()));
+}
+
+Result<void> MembershipService::start_request(PendingRequest pending) {
+  const auto is_change = [](const PendingRequest& each) {
+    return each.request.operation() != MembershipRequest::LIST;
+  };
+  if (is_change(pending) && config::get_role(pending.client_name) != "admin") {
+    return make_error(ErrorCode::permission_denied,
+                      "changing or recovering the monitors needs an admin.* certificate");
+  }
+  SEQLINK_RETURN_IF_ERROR(validate_request(pending.request));
+  if (pending.request.operation() == MembershipRequest::RECOVER) return force_recovery(pending);
+  if (is_change(pending) ? std::ranges::any_of(pending_, is_change) : pending_.size() >= kMaxPendingLists) {
+    return make_error(ErrorCode::would_block, "earlier membership requests are pending");
+  }
+  const Result<consensus::Position> barrier = replica_.propose_entry({});
+  SEQLINK_RETURN_IF_ERROR(barrier);
+  pending.barrier_index = barrier->index;
+  pending_.push_back(std::move(pending));
+  return {};
+}
+
+Result<void> MembershipService::force_recovery(const PendingRequest& pending) {
+  std::vector<MonitorId> ids{own_id_};
+  for (const std::string& name : pending.request.reachable_names()) {
+    if (const std::optional<MonitorId> id = directory_.register_peer(name)) ids.push_back(*id);
+  }
+  environment_.write_log(LogLevel::warning, fmt::format("{} forces a recovery from the most recent log of {}",
+                                                        pending.client_name,
+                                                        fmt::join(pending.request.reachable_names(), ", ")));
+  replica_.force_recovery(std::move(ids));
+  pending.respond(std::string());
+  return {};
+}
+
+std::set<MonitorId> MembershipService::list_following(consensus::LogIndex barrier_index) const {
+  std::set<MonitorId> ids{own_id_};
+  for (const consensus::FollowerStatus& follower : replica_.get_followers(environment_.get_time())) {
+    if (follower.match_index >= barrier_index) ids.insert(follower.id);
+  }
+  return ids;
+}
+
+Result<Membership> MembershipService::plan_addition(const PendingRequest& pending) const {
+  const std::string& name = pending.request.name();
+  const std::string address = to_string(parse_host_port(pending.request.address()).value());
+  Membership membership = replica_.get_membership();
+  for (const auto& [id, member] : membership.members) {
+    const std::string& member_address = directory_.get_address(member.name);
+    if (member.name == name && (member.address == address || member_address == address)) return membership;
+    if (id == consensus::get_monitor_id(name) || member_address == address) {
+      return make_error(ErrorCode::invalid_argument, fmt::format("cannot add {} at {}: {} is a member at {}",
+                                                                 name, address, member.name, member_address));
+    }
+  }
+  if (membership.members.size() == consensus::kMaxMonitors) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("cannot add {}: a cluster has at most {} monitors", name, consensus::kMaxMonitors));
+  }
+  membership.members[consensus::get_monitor_id(name)] = {name, address, /*is_voter=*/false};
+  return membership;
+}
+
+Result<Membership> MembershipService::plan_removal(const PendingRequest& pending) {
+  const std::string& name = pending.request.name();
+  Membership membership = replica_.get_membership();
+  std::erase_if(membership.members, [&](const auto& item) { return item.second.name == name; });
+  std::set<MonitorId> following = list_following(pending.barrier_index);
+  std::erase_if(following, [&](MonitorId id) { return !membership.has_voter(id); });
+  if (following.size() < membership.get_majority()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("removing {} would lose the quorum: {} of the remaining {} voters follow the leader, and "
+                    "{} are needed",
+                    name, following.size(), membership.count_voters(), membership.get_majority()));
+  }
+  if (membership.members.contains(own_id_)) return membership;
+  replica_.resign_leadership(*following.begin());
+  return make_error(ErrorCode::unavailable, "the leader has resigned, so that its successor removes it");
+}
+
+Result<bool> MembershipService::advance_request(PendingRequest& pending, consensus::LogIndex applied_index) {
+  if (pending.change_index) return applied_index >= *pending.change_index;
+  if (applied_index < pending.barrier_index) return false;
+  const TimePoint now = environment_.get_time();
+  if (!pending.barrier_deadline) pending.barrier_deadline = now + kBarrierTimeout;
+  const auto is_awaited = [&](const consensus::FollowerStatus& follower) {
+    return follower.is_active && follower.match_index < pending.barrier_index;
+  };
+  if (now < *pending.barrier_deadline && std::ranges::any_of(replica_.get_followers(now), is_awaited))
+    return false;
+  if (pending.request.operation() == MembershipRequest::LIST) return true;
+
+  const bool is_addition = pending.request.operation() == MembershipRequest::ADD;
+  const Result<Membership> membership = is_addition ? plan_addition(pending) : plan_removal(pending);
+  SEQLINK_RETURN_IF_ERROR(membership);
+  // After a retry, the list may have the change already.
+  if (*membership != replica_.get_membership()) {
+    SEQLINK_RETURN_IF_ERROR(replica_.propose_membership(*membership));
+    environment_.write_log(LogLevel::info,
+                           fmt::format("{} {} {}", pending.client_name, is_addition ? "adds" : "removes",
+                                       pending.request.name()));
+  }
+  pending.change_index = replica_.get_membership().index;
+  return false;
+}
+
+void MembershipService::advance_requests(consensus::LogIndex applied_index) {
+  if (!pending_.empty()) directory_.publish_changes();
+  for (auto pending = pending_.begin();
+       pending != pending_.end() && replica_.get_status().role == consensus::Role::leader;) {
+    const Result<bool> has_succeeded = advance_request(*pending, applied_index);
+    if (has_succeeded && !*has_succeeded) {
+      ++pending;
+      continue;
+    }
+    pending->respond(has_succeeded.map([&](bool) { return encode_reply(pending->barrier_index); }));
+    pending = pending_.erase(pending);
+  }
+}
+
+std::string MembershipService::encode_reply(consensus::LogIndex barrier_index) const {
+  const Membership& membership = replica_.get_committed_membership();
+  const std::set<MonitorId> following = list_following(barrier_index);
+  client::proto::MembershipReply reply;
+  reply.set_leader_name(directory_.get_name(own_id_));
+  reply.set_version(membership.index.value);
+  for (const auto& [id, member] : membership.members) {
+    client::proto::MembershipReply::Member& item = *reply.add_members();
+    item.set_name(member.name);
+    item.set_address(directory_.get_address(member.name));
+    item.set_is_voter(member.is_voter);
+    item.set_is_following(following.contains(id));
+  }
+  return reply.SerializeAsString();
+}
+
+void MembershipService::fail_pending_requests() {
+  for (const PendingRequest& pending : std::exchange(pending_, {})) {
+    pending.respond(make_error(pending.change_index ? ErrorCode::outcome_unknown : ErrorCode::unavailable,
+                               "the monitor stopped leading"));
+  }
+}
+
+}  // namespace seqlink::monitor

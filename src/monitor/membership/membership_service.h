@@ -1,0 +1,59 @@
+// Serves the requests that list, add and remove monitors, and the operator's recovery command.
+// Owned by the node's thread.
+//
+// The leader first commits an empty entry, the barrier. That proves that a write commits now, and the members
+// that store it are those that follow now. Every request gets one response.
+#pragma once
+
+#include <list>
+
+#include "client/membership.pb.h"
+#include "monitor/membership/member_directory.h"
+
+namespace seqlink::monitor {
+
+class MembershipService {
+ public:
+  using Responder = std::function<void(Result<std::string>)>;
+
+  // A member that has not stored the barrier this long after the leader applied it is not following.
+  static constexpr Duration kBarrierTimeout = std::chrono::seconds(1);
+  static constexpr std::size_t kMaxPendingLists = 256;
+
+  MembershipService(consensus::MonitorId own_id, consensus::Replica& replica, MemberDirectory& directory,
+                    Environment& environment)
+      : own_id_(own_id), replica_(replica), directory_(directory), environment_(environment) {}
+
+  void handle_request(const std::string& client_name, std::string_view encoded, const Responder& respond);
+  // Call on each tick. It may propose a list, or resign the leadership.
+  void advance_requests(consensus::LogIndex applied_index);
+  // Call when the role or the term changes, and when the monitor stops serving.
+  void fail_pending_requests();
+
+ private:
+  struct PendingRequest {
+    std::string client_name;
+    client::proto::MembershipRequest request;
+    Responder respond;
+    consensus::LogIndex barrier_index;
+    std::optional<TimePoint> barrier_deadline;        // Set once the barrier is applied.
+    std::optional<consensus::LogIndex> change_index;  // Set once the new list is proposed.
+  };
+
+  [[nodiscard]] Result<void> start_request(PendingRequest pending);
+  [[nodiscard]] Result<void> force_recovery(const PendingRequest& pending);
+  // Returns whether the request has succeeded.
+  [[nodiscard]] Result<bool> advance_request(PendingRequest& pending, consensus::LogIndex applied_index);
+  [[nodiscard]] std::set<consensus::MonitorId> list_following(consensus::LogIndex barrier_index) const;
+  [[nodiscard]] Result<consensus::Membership> plan_addition(const PendingRequest& pending) const;
+  [[nodiscard]] Result<consensus::Membership> plan_removal(const PendingRequest& pending);
+  [[nodiscard]] std::string encode_reply(consensus::LogIndex barrier_index) const;
+
+  consensus::MonitorId own_id_;
+  consensus::Replica& replica_;
+  MemberDirectory& directory_;
+  Environment& environment_;
+  std::list<PendingRequest> pending_;
+};
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,203 @@
+#include "monitor/offline/backup.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "common/file.h"
+#include "common/result.h"
+#include "map/map_store.h"
+#include "monitor/storage/encoding.h"
+#include "monitor/sync/record_stream.h"
+
+namespace seqlink::monitor {
+namespace {
+
+constexpr std::string_view kBackupMagic = "seqlink-backup 2\n";
+constexpr std::string_view kVersion1Magic = "seqlink-backup 1\n";  // The same layout, without grants.
+// A clock that shows an earlier day was never set.
+constexpr std::chrono::sys_days kEarliestRestoreDay = std::chrono::year(2025) / 1 / 1;
+constexpr std::size_t kBackupChunkBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxBackupBlockBytes = std::size_t{64} << 20;
+
+void write_block(std::ostream& output, std::string_view block) {
+  output << encode_integer(block.size()) << encode_integer(compute_checksum(block)) << block;
+}
+
+Result<std::string> read_block(std::istream& input) {
+  std::string header(2 * sizeof(std::uint64_t), '\0');
+  input.read(header.data(), std::ssize(header));
+  std::string_view fields = header;
+  std::string block(std::min<std::uint64_t>(*consume_integer<std::uint64_t>(fields), kMaxBackupBlockBytes),
+                    '\0');
+  input.read(block.data(), std::ssize(block));
+  if (!input) return make_error(ErrorCode::corrupt_data, "the backup is truncated");
+  if (consume_integer<std::uint64_t>(fields) != compute_checksum(block)) {
+    return make_error(ErrorCode::corrupt_data, "a block of the backup fails its checksum");
+  }
+  return block;
+}
+
+Result<void> write_backup_file(const CompleteVolume& source, const std::filesystem::path& path) {
+  ::unlink(path.c_str());  // A leftover file would keep its mode.
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file) return make_system_error("create " + path.string());
+  std::ofstream output(path, std::ios::binary);
+  proto::SyncManifest manifest;
+  manifest.set_cluster_id(source.volume->get_superblock().cluster_id());
+  *manifest.mutable_state() = encode_store_state(source.state);
+  const bool has_grants = source.volume->get_superblock().version() > 2;
+  write_block(output << (has_grants ? kBackupMagic : kVersion1Magic), manifest.SerializeAsString());
+  Digest digest;
+  std::string block;
+  SEQLINK_RETURN_IF_ERROR(
+      source.snapshot->scan_records("", [&](std::string_view key, std::string_view value) {
+        digest.add_record(key, value);
+        append_record(block, key, value);
+        if (block.size() >= kBackupChunkBytes) write_block(output, std::exchange(block, {}));
+        return output.good();
+      }));
+  if (!block.empty()) write_block(output, block);
+  write_block(output, "");
+  if (!output.flush() || ::fsync(file.get()) != 0) return make_system_error("write " + path.string());
+  return verify_digest(digest, source.state.digest);
+}
+
+// Writes the store of the new cluster: the backup's records, with a restored map and no member list.
+class StoreRestorer {
+ public:
+  StoreRestorer(const std::shared_ptr<Database>& store, consensus::Position position)
+      : loader_(store), state_{.applied = position} {}
+
+  Result<StoreState> load_backup(std::istream& input, const Digest& expected_digest) {
+    Digest digest;
+    while (true) {
+      const Result<std::string> block = read_block(input);
+      SEQLINK_RETURN_IF_ERROR(block);
+      if (block->empty()) break;
+      for (std::string_view records = *block; !records.empty();) {
+        const std::optional<RecordView> record = consume_record(records);
+        if (!record || record->key.empty())
+          return make_error(ErrorCode::corrupt_data, "a record of the backup is malformed");
+        digest.add_record(record->key, record->value);
+        SEQLINK_RETURN_IF_ERROR(restore_record(record->key, record->value));
+      }
+    }
+    SEQLINK_RETURN_IF_ERROR(verify_digest(digest, expected_digest));
+    SEQLINK_RETURN_IF_ERROR(write_map_once());
+    return loader_.finish_loading(state_).map([&](const auto&) { return state_; });
+  }
+
+ private:
+  Result<void> restore_record(std::string_view key, std::string_view value) {
+    const auto family = static_cast<Family>(key.front());
+    if (family > Family::map) SEQLINK_RETURN_IF_ERROR(write_map_once());
+    if (family == Family::map) old_map_.emplace_back(key.substr(1), value);
+    return family == Family::map || family == Family::membership ? Result<void>{} : write_record(key, value);
+  }
+
+  Result<void> write_map_once() {
+    if (std::exchange(is_map_written_, true)) return {};
+    const auto scan_old_map = [&](const map::StoreVisitor& visit) -> Result<void> {
+      for (const auto& [key, value] : old_map_) visit(key, value);
+      return {};
+    };
+    auto writes = map::make_restored_map(scan_old_map, state_.applied.index.value,
+                                         Incarnation{state_.applied.index.value});
+    SEQLINK_RETURN_IF_ERROR(writes);
+    std::ranges::sort(*writes, {}, &map::StoreWrite::key);
+    for (const auto& [key, value] : *writes) {
+      if (value) SEQLINK_RETURN_IF_ERROR(write_record(make_store_key(Family::map, key), *value));
+    }
+    return {};
+  }
+
+  Result<void> write_record(std::string_view key, std::string_view value) {
+    state_.digest.add_record(key, value);
+    return loader_.add_record(key, value);
+  }
+
+  StoreLoader loader_;
+  StoreState state_;
+  std::vector<std::pair<std::string, std::string>> old_map_;
+  bool is_map_written_ = false;
+};
+
+}  // namespace
+
+Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
+                                   std::optional<ReplayLimit> limit) {
+  Result<CompleteVolume> source = open_complete_volume(disk, std::nullopt, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(source);
+  const Result<LogSuffix> suffix = replay_log(*source, limit.value_or(ReplayLimit::committed));
+  SEQLINK_RETURN_IF_ERROR(suffix);
+  if (!limit && suffix->command_count > 0 && !suffix->is_applied_index_exact) {
+    return make_error(
+        ErrorCode::outcome_unknown,
+        describe_log_suffix(
+            *suffix, "The disk was last used before a reboot, on another machine or by release 0.1.0.") +
+            "Back up after the monitor has rejoined its cluster, or add `--uncommitted include` or "
+            "`--uncommitted omit`");
+  }
+  const std::filesystem::path temporary_path = backup_path.string() + ".partial";
+  Result<void> result = write_backup_file(*source, temporary_path);
+  if (result && ::rename(temporary_path.c_str(), backup_path.c_str()) != 0) {
+    result = make_system_error("rename " + temporary_path.string());
+  }
+  if (!result) ::unlink(temporary_path.c_str());
+  SEQLINK_RETURN_IF_ERROR(result);
+  return sync_directory(absolute(backup_path).parent_path()).map([&] {
+    return BackupSummary{source->state, *suffix};
+  });
+}
+
+Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
+                                  const std::filesystem::path& backup_path, RestoreTime time,
+                                  const consensus::Membership& membership) {
+  std::ifstream input(backup_path, std::ios::binary);
+  if (!input) return make_system_error("open " + backup_path.string());
+  std::string magic(kBackupMagic.size(), '\0');
+  if (!input.read(magic.data(), std::ssize(magic)) || (magic != kBackupMagic && magic != kVersion1Magic)) {
+    return make_error(ErrorCode::corrupt_data,
+                      backup_path.string() + " is not a monitor backup of version 1 or 2");
+  }
+  const Result<std::string> header = read_block(input);
+  SEQLINK_RETURN_IF_ERROR(header);
+  const auto manifest = parse_proto<proto::SyncManifest>(*header);
+  if (!manifest) return make_error(ErrorCode::corrupt_data, "the backup's manifest is malformed");
+  if (manifest->cluster_id() == owner.cluster_id) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("the backup is from cluster {}; restore it into a new cluster_id", owner.cluster_id));
+  }
+  const StoreState backup = decode_store_state(manifest->state());
+  const consensus::Position position{backup.applied.term.get_next(),
+                                     {static_cast<std::uint64_t>(time.time_since_epoch().count())}};
+  if (time < kEarliestRestoreDay || position.index <= backup.applied.index) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("the time of the restore, {} microseconds since 1970, precedes the backup; "
+                                  "set this machine's clock",
+                                  time.time_since_epoch().count()));
+  }
+  StoreState state;
+  const auto initialize = [&](const std::shared_ptr<Database>& store) {
+    return StoreRestorer(store, position)
+        .load_backup(input, backup.digest)
+        .map([&](const StoreState& restored) {
+          state = restored;
+          return consensus::LogMetadata{.is_initialized = true,
+                                        .term = position.term,
+                                        .base = position,
+                                        .last_index = position.index,
+                                        .initial_membership = membership};
+        });
+  };
+  // With new directory names, a copy onto the old cluster's data directory cannot mix the two clusters'
+  // files.
+  return create_first_volume(disk, owner, initialize, magic == kVersion1Magic, {position.index.value})
+      .map([&] { return state; });
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,129 @@
+#include "monitor/offline/offline.h"
+
+#include <fmt/format.h>
+
+#include "common/file.h"
+#include "common/result.h"
+#include "monitor/state/state_machine.h"
+#include "monitor/storage/encoding.h"
+
+namespace seqlink::monitor {
+namespace {
+
+void append_hex(std::string& line, std::string_view bytes) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  if (bytes.empty()) line += '-';
+  for (const char byte : bytes) {
+    line += kDigits[static_cast<unsigned char>(byte) >> 4];
+    line += kDigits[byte & 15];
+  }
+}
+
+std::string_view get_family_name(Family family) {
+  switch (family) {
+    case Family::access:
+      return "access";
+    case Family::history:
+      return "history";
+    case Family::key_value:
+      return "kv";
+    case Family::map:
+      return "map";
+    case Family::membership:
+      return "membership";
+    case Family::retry:
+      return "retry";
+  }
+  return "unknown";
+}
+
+std::string format_entry(std::string_view key, std::string_view stored, DumpDetail detail) {
+  const auto family = static_cast<Family>(key.front());
+  const VersionedValue entry =
+      family == Family::key_value ? decode_versioned_value(stored) : VersionedValue{0, stored};
+  std::string line = fmt::format("entry {} ", get_family_name(family));
+  append_hex(line, key.substr(1));
+  line += fmt::format(" {} ", entry.version);
+  if (detail == DumpDetail::values) {
+    append_hex(line, entry.value);
+  } else {
+    line += fmt::format("{}:{:016x}", entry.value.size(), compute_checksum(entry.value));
+  }
+  return line + '\n';
+}
+
+}  // namespace
+
+Result<void> initialize_disk(Disk& disk, const DiskOwner& owner, const consensus::Membership& membership) {
+  return create_first_volume(disk, owner, [&](const auto&) {
+    return consensus::LogMetadata{.is_initialized = true, .initial_membership = membership};
+  });
+}
+
+Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output) {
+  Result<CompleteVolume> source = open_complete_volume(disk, std::nullopt, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(source);
+  SEQLINK_RETURN_IF_ERROR(source->volume->get_store()->verify_checksums());
+  Result<LogSuffix> suffix = replay_log(*source, ReplayLimit::committed);
+  SEQLINK_RETURN_IF_ERROR(suffix);
+  const StoreState& state = source->state;
+  output << fmt::format(
+      "seqlink-dump 1\ncluster_id {}\napplied_index {}\napplied_term {}\nkey_count {}\ndigest {}\n",
+      source->volume->get_superblock().cluster_id(), state.applied.index.value, state.applied.term.value,
+      state.digest.key_count, to_string(state.digest));
+  Digest digest;
+  SEQLINK_RETURN_IF_ERROR(
+      source->snapshot->scan_records("", [&](std::string_view key, std::string_view value) {
+        digest.add_record(key, value);
+        if (detail != DumpDetail::summary && !key.empty()) output << format_entry(key, value, detail);
+        return true;
+      }));
+  SEQLINK_RETURN_IF_ERROR(verify_digest(digest, state.digest));
+  if (!(output << "end\n").flush()) return make_system_error("write the dump");
+  return suffix;
+}
+
+Result<StoreState> reinstate_disk(Disk& disk) {
+  const Result<void> is_complete =
+      open_complete_volume(disk, std::nullopt, OpenMode::read_only).map([](const auto&) {});
+  if (is_complete)
+    return make_error(ErrorCode::not_found, "the disk is complete, so there is nothing to reinstate");
+  if (is_complete.error().code == ErrorCode::io_error) return tl::make_unexpected(is_complete.error());
+  StoreState state;
+  const auto verify_volume = [&](std::unique_ptr<Volume> volume) -> Result<void> {
+    Result<CompleteVolume> source = read_complete_volume(std::move(volume));
+    SEQLINK_RETURN_IF_ERROR(source);
+    SEQLINK_RETURN_IF_ERROR(source->volume->get_store()->verify_checksums());
+    SEQLINK_RETURN_IF_ERROR(replay_log(*source, ReplayLimit::committed));
+    state = source->state;
+    return compute_digest(*source->snapshot).and_then([&](const Digest& digest) {
+      return verify_digest(digest, state.digest);
+    });
+  };
+  return Volume::reinstate(disk, verify_volume).map([&] { return state; });
+}
+
+Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner) {
+  const Result<CompleteVolume> source = open_complete_volume(disk, owner, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(source);
+  const std::string divergence = source->volume->get_superblock().divergence();
+  if (divergence.empty()) {
+    return make_error(
+        ErrorCode::not_found,
+        "no cross-check has failed on this disk. To recover from the loss of other monitors, start this one "
+        "and run the `seqlink monitor recover` command that `seqlink status` prints");
+  }
+  return fmt::format(
+      "The cross-check of {} failed: {}\n"
+      "Once its disk is trusted, it votes and serves again. If its store is the wrong one, clients can read "
+      "wrong values.\n",
+      owner.monitor_name, divergence);
+}
+
+Result<void> trust_disk(Disk& disk, const DiskOwner& owner) {
+  Result<CompleteVolume> source = open_complete_volume(disk, owner, OpenMode::read_write);
+  SEQLINK_RETURN_IF_ERROR(source);
+  return source->volume->mark_diverged("");
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,31 @@
+// Operations on the disk of a stopped monitor. They block.
+#pragma once
+
+#include <ostream>
+
+#include "monitor/offline/offline_volume.h"
+
+namespace seqlink::monitor {
+
+// Writes the initialized disk of a new cluster's monitor. Without `membership`, the monitors store their
+// configured list once they agree on it. Errors: already_exists.
+[[nodiscard]] Result<void> initialize_disk(Disk& disk, const DiskOwner& owner,
+                                           const consensus::Membership& membership = {});
+
+enum class DumpDetail { summary, hashed_values, values };
+
+// Verifies every checksum, prints the store with the log's committed entries applied, and verifies its digest
+// before the last line. See docs/reference/seqlink-monitor.md.
+// Errors: not_found (no complete store), corrupt_data.
+[[nodiscard]] Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output);
+
+// Undoes a quarantine, if the old log and store pass a full verification. Returns the state of that store.
+// Errors: not_found (nothing is quarantined), corrupt_data.
+[[nodiscard]] Result<StoreState> reinstate_disk(Disk& disk);
+
+// States why the cross-check failed, and the risk of trust_disk. Errors: not_found if none has failed.
+[[nodiscard]] Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner);
+// Clears the mark of a failed cross-check.
+[[nodiscard]] Result<void> trust_disk(Disk& disk, const DiskOwner& owner);
+
+}  // namespace seqlink::monitor

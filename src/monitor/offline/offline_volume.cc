@@ -1,0 +1,153 @@
+#include "monitor/offline/offline_volume.h"
+
+#include <fmt/format.h>
+
+#include "common/result.h"
+#include "map/map_store.h"
+#include "monitor/offline/overlay_database.h"
+#include "monitor/state/state_machine.h"
+#include "monitor/storage/encoding.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using consensus::Entry;
+using consensus::LogIndex;
+
+constexpr std::size_t kReplayBatchBytes = std::size_t{4} << 20;
+
+Result<void> visit_log(LogStorage& log, LogIndex after_index, LogIndex last_index,
+                       const std::function<Result<void>(std::vector<Entry>)>& visit_batch) {
+  while (after_index < last_index) {
+    auto entries = log.read_entries({after_index.get_next(), last_index}, kReplayBatchBytes);
+    SEQLINK_RETURN_IF_ERROR(entries);
+    after_index = entries->back().index;
+    SEQLINK_RETURN_IF_ERROR(visit_batch(std::move(*entries)));
+  }
+  return {};
+}
+
+// An entry is committed if it has the term of an applied entry and no higher index: one leader appended both.
+// The index alone is no proof, because a monitor may apply an entry before it replaces a conflicting one on
+// disk.
+Result<LogSuffix> find_log_suffix(const CompleteVolume& source) {
+  const Result<LastBatch> last_batch = source.volume->get_store()->read_last_batch();
+  SEQLINK_RETURN_IF_ERROR(last_batch);
+  const consensus::Position flushed = source.state.applied;
+  const consensus::Position applied = std::max(
+      flushed,
+      decode_store_state(parse_proto<proto::StoreState>(last_batch->metadata).value_or(proto::StoreState()))
+          .applied);
+  if (flushed.index < source.metadata.base.index) {
+    return make_error(ErrorCode::corrupt_data,
+                      fmt::format("the store is at index {}, but the log starts after index {}",
+                                  flushed.index.value, source.metadata.base.index.value));
+  }
+  LogSuffix suffix{flushed.index, source.metadata.last_index, applied.index, 0, last_batch->is_exact};
+  bool continues_store = flushed == source.metadata.base;
+  const auto classify_entries = [&](const std::vector<Entry>& entries) -> Result<void> {
+    for (const Entry& entry : entries) {
+      continues_store |= entry.get_position() == flushed;
+      if (entry.index <= flushed.index) continue;
+      if (!entry.data.empty()) ++suffix.command_count;
+      if (entry.term != applied.term || entry.index > applied.index) continue;
+      suffix.commit_index = entry.index;
+      suffix.command_count = 0;
+    }
+    return {};
+  };
+  SEQLINK_RETURN_IF_ERROR(visit_log(source.volume->get_log(), source.metadata.base.index,
+                                    source.metadata.last_index, classify_entries));
+  // After a crash at the end of a sync, the log is that of the replaced store.
+  if (!continues_store)
+    return LogSuffix{flushed.index, flushed.index, applied.index, 0, last_batch->is_exact};
+  // The log holds no entry of the applied term, so an unknown part of it was applied in earlier terms.
+  if (applied.term > flushed.term && suffix.commit_index == flushed.index)
+    suffix.is_applied_index_exact = false;
+  return suffix;
+}
+
+}  // namespace
+
+Result<CompleteVolume> open_complete_volume(Disk& disk, const std::optional<DiskOwner>& owner,
+                                            OpenMode mode) {
+  return Volume::open(disk, owner, mode).and_then(read_complete_volume);
+}
+
+Result<CompleteVolume> read_complete_volume(std::unique_ptr<Volume> volume) {
+  const Result<consensus::LogMetadata> metadata = volume->get_log().read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  if (!metadata->is_initialized) {
+    return make_error(ErrorCode::not_found,
+                      "the store is incomplete: the monitor started on an empty disk and has not recovered");
+  }
+  std::shared_ptr<const Snapshot> snapshot = volume->get_store()->create_snapshot();
+  const Result<StoreState> state = read_store_state(*snapshot);
+  SEQLINK_RETURN_IF_ERROR(state);
+  return CompleteVolume{std::move(volume), *metadata, std::move(snapshot), *state};
+}
+
+Result<void> verify_digest(const Digest& actual, const Digest& expected) {
+  if (actual == expected) return {};
+  return make_error(
+      ErrorCode::corrupt_data,
+      fmt::format("the store has {} keys with digest {}, and its metadata says {} keys with digest {}",
+                  actual.key_count, to_string(actual), expected.key_count, to_string(expected)));
+}
+
+Result<void> create_first_volume(Disk& disk, const DiskOwner& owner, const Volume::Initializer& initialize,
+                                 bool is_upgraded, DatabaseId min_log_id) {
+  const auto superblock = disk.read_superblock();
+  SEQLINK_RETURN_IF_ERROR(superblock);
+  if (*superblock)
+    return make_error(ErrorCode::already_exists, "the data directory already holds a monitor's disk");
+  return Volume::create(disk, owner, initialize, is_upgraded, min_log_id).map([](const auto&) {});
+}
+
+Result<LogSuffix> replay_log(CompleteVolume& source, ReplayLimit limit) {
+  Result<LogSuffix> suffix = find_log_suffix(source);
+  SEQLINK_RETURN_IF_ERROR(suffix);
+  map::MapStore map_store;
+  SEQLINK_RETURN_IF_ERROR(map_store.load_map([&](const map::StoreVisitor& visit) {
+    return scan_family(*source.snapshot, Family::map, "", [&](std::string_view key, std::string_view value) {
+      visit(key, value);
+      return true;
+    });
+  }));
+  const std::shared_ptr<Database> overlay = create_overlay_database(source.snapshot);
+  const auto apply_batch = [&](std::vector<Entry> entries) {
+    std::vector<CommittedEntry> batch;
+    for (Entry& entry : entries) {
+      CommittedEntry& committed = batch.emplace_back(CommittedEntry{.entry = std::move(entry)});
+      if (const auto command = match_command(committed.entry, CommandKind::map)) {
+        committed.map_writes = map_store.apply_command(*command);
+      }
+    }
+    return apply_entries(*overlay, batch).map([](const auto&) {});
+  };
+  const LogIndex last_index = limit == ReplayLimit::committed ? suffix->commit_index : suffix->last_index;
+  SEQLINK_RETURN_IF_ERROR(
+      visit_log(source.volume->get_log(), source.state.applied.index, last_index, apply_batch));
+  source.snapshot = overlay->create_snapshot();
+  const Result<StoreState> state = read_store_state(*source.snapshot);
+  SEQLINK_RETURN_IF_ERROR(state);
+  source.state = *state;
+  return suffix;
+}
+
+std::string describe_log_suffix(const LogSuffix& suffix, std::string_view treatment) {
+  std::string text;
+  if (suffix.command_count > 0) {
+    text = fmt::format(
+        "Log entries {} to {} hold {} changes that this disk does not show as committed. Clients may have "
+        "had them confirmed, or a later leader may have discarded them. {}\n",
+        suffix.commit_index.value + 1, suffix.last_index.value, suffix.command_count, treatment);
+  }
+  if (suffix.applied_index > suffix.last_index) {
+    text += fmt::format("The committed entries {} to {} are only on the disks of other monitors.\n",
+                        suffix.last_index.value + 1, suffix.applied_index.value);
+  }
+  return text;
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,41 @@
+// The volume of a stopped monitor, as the offline commands read it. The functions block.
+#pragma once
+
+#include "monitor/storage/volume.h"
+
+namespace seqlink::monitor {
+
+struct CompleteVolume {
+  std::unique_ptr<Volume> volume;
+  consensus::LogMetadata metadata;
+  std::shared_ptr<const Snapshot> snapshot;  // The store at its last flush, until replay_log.
+  StoreState state;                          // Of `snapshot`.
+};
+
+// Errors: those of Volume::open, and not_found if the monitor has not recovered from an empty disk.
+[[nodiscard]] Result<CompleteVolume> open_complete_volume(Disk& disk, const std::optional<DiskOwner>& owner,
+                                                          OpenMode mode);
+[[nodiscard]] Result<CompleteVolume> read_complete_volume(std::unique_ptr<Volume> volume);
+// Errors: already_exists if `disk` has a superblock.
+[[nodiscard]] Result<void> create_first_volume(Disk& disk, const DiskOwner& owner,
+                                               const Volume::Initializer& initialize,
+                                               bool is_upgraded = false, DatabaseId min_log_id = {});
+[[nodiscard]] Result<void> verify_digest(const Digest& actual, const Digest& expected);
+
+// The entries in (commit_index, last_index], which the disk does not show as committed.
+struct LogSuffix {
+  consensus::LogIndex commit_index;
+  consensus::LogIndex last_index;
+  consensus::LogIndex applied_index;    // The last entry that the monitor is known to have applied.
+  std::uint64_t command_count = 0;      // The entries of the suffix that are not empty.
+  bool is_applied_index_exact = false;  // If false, the monitor may have applied and confirmed the suffix.
+};
+
+enum class ReplayLimit { committed, whole_log };
+
+// Reads the whole log, and advances source.snapshot and source.state to `limit`, in memory only.
+[[nodiscard]] Result<LogSuffix> replay_log(CompleteVolume& source, ReplayLimit limit);
+// Lines for an operator, with the sentence `treatment`. Empty if the disk shows its whole log as committed.
+[[nodiscard]] std::string describe_log_suffix(const LogSuffix& suffix, std::string_view treatment);
+
+}  // namespace seqlink::monitor

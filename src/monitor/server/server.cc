@@ -1,0 +1,375 @@
+#include "monitor/server/server.h"
+
+#include <random>
+#include <unordered_map>
+
+#include "client/cluster_directory.h"
+#include "common/address.h"
+#include "common/log.h"
+#include "common/result.h"
+#include "config/config_loader.h"
+#include "monitor/server/client_sessions.h"
+#include "monitor/server/lane_thread.h"
+#include "monitor/server/node_metrics.h"
+#include "monitor/server/peer_groups.h"
+#include "monitor/server/priority_mutex.h"
+#include "monitor/storage/rocksdb_disk.h"
+#include "monitor/storage/write_marker_file.h"
+#include "transport/socket_limits.h"
+
+namespace seqlink::monitor {
+namespace {
+
+constexpr auto kTickInterval = std::chrono::milliseconds(10);
+constexpr std::array<const char*, kLaneCount> kLaneNames = {
+    "monitor-log", "monitor-apply", "monitor-read", "monitor-provide", "monitor-stage", "monitor-maint"};
+// Log lines that share this many leading characters share a rate limit.
+constexpr std::size_t kLogTopicLength = 8;
+constexpr std::size_t kMaxSyncBacklogBytes = std::size_t{64} << 20;
+
+class MessengerServer final : public Server, Environment {
+ public:
+  MessengerServer(ServerConfig config, std::function<void()> on_failure)
+      : config_(std::move(config)), on_failure_(std::move(on_failure)) {}
+  ~MessengerServer() override { stop_threads(); }
+
+  Result<void> start_server() {
+    auto disk = open_rocksdb_disk(config_.process.messenger.data_directory, OpenMode::create);
+    SEQLINK_RETURN_IF_ERROR(disk);
+    disk_ = std::move(*disk);
+    if (auto file = WriteMarkerFile::open(config_.process.messenger.data_directory)) {
+      write_marker_file_.emplace(std::move(*file));
+    } else {
+      SEQLINK_LOG(warning, "every start counts as a reboot, because the write marker is unavailable: {}",
+                  file.error().message);
+    }
+    // The map's commands still fit when the clients' writes are at their limit.
+    NodeConfig node_config = config_.node;
+    node_config.consensus.max_pending_bytes += 2 * ClientService::kMaxPendingWriteBytes;
+    auto node = Node::create(std::move(node_config), *disk_, *this);
+    SEQLINK_RETURN_IF_ERROR(node);
+    node_ = std::move(*node);
+    for (std::size_t index = 0; index < kLaneCount; ++index) lanes_[index].emplace(kLaneNames[index]);
+    SEQLINK_RETURN_IF_ERROR(start_messenger());
+    if (!config_.process.metrics_address) return {};
+    auto metrics_server =
+        metrics::MetricsServer::create(*config_.process.metrics_address, *messenger_, [this] {
+          const std::lock_guard lock(mutex_);
+          return collect_metrics(*node_);
+        });
+    SEQLINK_RETURN_IF_ERROR(metrics_server);
+    metrics_server_ = std::move(*metrics_server);
+    return {};
+  }
+
+  Result<void> stop_server() override {
+    stop_threads();
+    if (failure_) return tl::make_unexpected(*failure_);
+    return node_->get_store()->sync_writes();
+  }
+
+ private:
+  Result<void> start_messenger() {
+    MessengerConfig messenger_config = config_.process.messenger;
+    messenger_config.join_policy = JoinPolicy::manual;
+    // A commit takes several hops through this loop, and each would wait for a poll.
+    messenger_config.limit_wakeups = false;
+    messenger_config.peer_groups = make_peer_groups(transport::read_socket_limits().descriptor_count);
+    messenger_config.peer_addresses.erase(messenger_config.name);
+    client::fit_channels_to_protocol(messenger_config);
+    // Handlers may start before create returns. They wait here until messenger_ is set.
+    const std::lock_guard lock(mutex_);
+    auto messenger = Messenger::create(std::move(messenger_config), make_handlers());
+    SEQLINK_RETURN_IF_ERROR(messenger);
+    messenger_ = std::move(*messenger);
+    if (messenger_->get_max_message_bytes() < client::kMaxConsensusMessageBytes) {
+      is_stopping_ = true;
+      return make_error(
+          ErrorCode::invalid_argument,
+          fmt::format("the [messenger] limits allow messages of {} bytes, and a monitor needs {} to "
+                      "replicate the largest write; raise max_message_mib, and the queue limits to {} MiB",
+                      messenger_->get_max_message_bytes(), client::kMaxConsensusMessageBytes,
+                      client::kMinQueueLimitBytes >> 20));
+    }
+    messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
+    announce_configured_members(config_.process.messenger.peer_addresses);
+    const auto announce_addresses = [this](const std::map<std::string, Address>& addresses) {
+      run_node_input([&] {
+        announce_configured_members(addresses);
+        node_->set_configured_addresses(format_addresses(addresses));
+      });
+    };
+    config::start_config_reload(*messenger_, config_.process,
+                                {.on_monitor_address_change = announce_addresses});
+    schedule_tick();
+    SEQLINK_LOG(info, "{} of cluster {} listens on {}", config_.node.name, config_.node.cluster_id,
+                to_string(messenger_->get_listen_address()));
+    return {};
+  }
+
+  void stop_threads() {
+    metrics_server_.reset();
+    std::unique_lock lock(mutex_);
+    is_stopping_ = true;
+    lock.unlock();
+    if (messenger_) messenger_->shutdown();
+    for (std::optional<LaneThread>& lane : lanes_) lane.reset();
+  }
+
+  Handlers make_handlers() {
+    return {
+        .on_message =
+            [this](Delivery& delivery) {
+              const auto input = [&] { handle_delivery(delivery); };
+              // Failure detection has the priority of consensus.
+              if (delivery.session.get_peer_role() == PeerRole::daemon &&
+                  map::is_map_message(delivery.message))
+                return run_node_input(input);
+              run_peer_input(delivery.session, input);
+            },
+        .on_reset = [this](const Session& session,
+                           ResetNotice&) { run_peer_input(session, [&] { handle_reset(session); }); },
+        .on_writable =
+            [this](const Session& session) {
+              run_peer_input(session, [&] {
+                if (Outbox* outbox = find_outbox(session)) outbox->handle_writable();
+                clients_.handle_writable(session.get_peer_name());
+              });
+            },
+        .on_connection_change =
+            [this](const Session& session, const ConnectionChange& change) {
+              run_peer_input(session, [&] { handle_connection_change(session, change.state); });
+            },
+        .on_superseded =
+            [this](Incarnation incarnation) {
+              run_node_input([&] {
+                report_failure(
+                    {ErrorCode::session_reset, fmt::format("another process runs as {}, with incarnation {}",
+                                                           config_.node.name, incarnation.value)});
+              });
+            },
+    };
+  }
+
+  template <typename Input>
+  void run_node_input(const Input& input) {
+    const std::lock_guard lock(mutex_);
+    run_locked_input(input);
+  }
+
+  // A flood of client messages must not delay ticks, flushes or the messages of other monitors.
+  template <typename Input>
+  void run_peer_input(const Session& session, const Input& input) {
+    if (is_monitor_peer(session.get_peer_name())) return run_node_input(input);
+    mutex_.lock_with_low_priority();
+    const std::lock_guard lock(mutex_, std::adopt_lock);
+    run_locked_input(input);
+  }
+
+  // One flush follows all the inputs that are ready, so that their proposals share a write and a message.
+  template <typename Input>
+  void run_locked_input(const Input& input) {
+    if (is_stopping_) return;
+    input();
+    if (std::exchange(is_flush_scheduled_, true)) return;
+    messenger_->post_task([this] {
+      const std::lock_guard flush_lock(mutex_);
+      is_flush_scheduled_ = false;
+      if (!is_stopping_) flush_node();
+    });
+  }
+
+  void flush_node() {
+    node_->flush();
+    if (node_->get_client_service().get_access_policy() != enforced_policy_) enforce_revocations();
+    if (!has_joined_ && node_->get_replica().get_status().role != consensus::Role::recovering) {
+      has_joined_ = true;
+      messenger_->mark_joined();
+    }
+    if (node_->get_failure()) return report_failure(*node_->get_failure());
+    if (node_->get_replica().get_status().is_fenced) {
+      report_failure({ErrorCode::session_reset, "another process runs as " + config_.node.name});
+    }
+  }
+
+  void report_failure(const Error& error) {
+    failure_ = error;
+    is_stopping_ = true;
+    on_failure_();
+  }
+
+  void schedule_tick() {
+    messenger_->schedule_task(Clock::now() + kTickInterval, [this] {
+      run_node_input([&] {
+        node_->handle_tick();
+        schedule_tick();
+      });
+    });
+  }
+
+  void enforce_revocations() {
+    enforced_policy_ = node_->get_client_service().get_access_policy();
+    client::proto::Directory update;
+    update.set_cluster_id(config_.node.cluster_id);
+    for (const auto& revocation : enforced_policy_->revocations())
+      update.add_revoked_keys(revocation.key_fingerprint());
+    if (!saved_directory_.apply_update(update).value()) return;
+    messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
+    publish_directory();
+  }
+
+  // The configuration file is the member list only until the node has announced the replicated one.
+  void announce_configured_members(const std::map<std::string, Address>& addresses) {
+    if (has_replicated_members_) return;
+    members_.addresses = format_addresses(addresses);
+    publish_directory();
+  }
+
+  void announce_members(const MemberAddresses& members) override {
+    has_replicated_members_ = true;
+    members_ = members;
+    publish_directory();
+  }
+
+  void set_monitor_address(const std::string& monitor_name, const std::string& address) override {
+    if (const Result<Address> parsed = parse_host_port(address)) {
+      messenger_->update_peer(monitor_name, {.address = *parsed});
+    } else {
+      SEQLINK_LOG(error, "the address of {} is not valid: {}", monitor_name, parsed.error().message);
+    }
+  }
+
+  void close_monitor_session(const std::string& monitor_name) override {
+    if (auto outbox = monitors_.extract(monitor_name)) outbox.mapped().get_session().close();
+  }
+
+  void publish_directory() {
+    client::proto::Directory directory = saved_directory_.encode_directory();
+    directory.set_member_list_version(members_.version);
+    *directory.mutable_addresses() = {members_.addresses.begin(), members_.addresses.end()};
+    clients_.publish_directory(client::encode_message(client::MessageType::directory, directory));
+  }
+
+  Outbox* find_outbox(const Session& session) {
+    const auto found = monitors_.find(session.get_peer_name());
+    return found != monitors_.end() && found->second.get_session() == session ? &found->second : nullptr;
+  }
+
+  void handle_delivery(const Delivery& delivery) {
+    const std::string& name = delivery.session.get_peer_name();
+    // The node refuses a monitor that is not a member.
+    if (is_monitor_peer(name)) return node_->handle_monitor_message(name, delivery.message);
+    clients_.add_session(delivery.session);
+    node_->handle_client_message(name, delivery.message);
+  }
+
+  void handle_connection_change(const Session& session, ConnectionState state) {
+    if (state == ConnectionState::disconnected)
+      return node_->handle_monitor_disconnect(session.get_peer_name());
+    // An idle client needs the directory too: all the monitors that it knows may be replaced.
+    if (!is_monitor_peer(session.get_peer_name()) && !session.is_reset()) clients_.add_session(session);
+  }
+
+  void handle_reset(const Session& session) {
+    const std::string& name = session.get_peer_name();
+    if (is_monitor_peer(name)) {
+      if (find_outbox(session) != nullptr) monitors_.erase(name);
+      node_->handle_monitor_reset(name);
+    } else {
+      clients_.remove_session(name);
+      node_->handle_client_reset(name);
+    }
+  }
+
+  TimePoint get_time() override { return Clock::now(); }
+  std::uint64_t draw_random() override {
+    return std::uniform_int_distribution<std::uint64_t>()(random_device_);
+  }
+  Incarnation get_incarnation() override { return messenger_->get_incarnation(); }
+
+  std::uint64_t load_write_marker() override {
+    return write_marker_file_ ? write_marker_file_->load_marker() : 0;
+  }
+  Result<void> store_write_marker(std::uint64_t marker) override {
+    return write_marker_file_ ? write_marker_file_->store_marker(marker) : Result<void>{};
+  }
+
+  void send_to_monitor(const std::string& monitor_name, Message message) override {
+    auto outbox = monitors_.find(monitor_name);
+    if (outbox == monitors_.end()) {
+      Result<Session> session = messenger_->open_session(monitor_name);
+      if (!session) return;
+      outbox = monitors_.try_emplace(monitor_name, std::move(*session)).first;
+    }
+    // Consensus and the map repeat what is lost, so only a sync needs the backlog.
+    if (message.channel == kSyncChannel) {
+      outbox->second.send_message(std::move(message));
+      if (outbox->second.get_backlog_bytes() > kMaxSyncBacklogBytes) outbox->second.close_session();
+    } else if (!outbox->second.try_send_message(message)) {
+      SEQLINK_LOG(info, "the send queue of {} is full; a message of {} bytes will be repeated", monitor_name,
+                  message.payload.size());
+    }
+  }
+
+  void send_to_client(const std::string& client_name, Message message) override {
+    clients_.send_message(client_name, std::move(message));
+  }
+
+  bool try_send_to_client(const std::string& client_name, Message message) override {
+    return clients_.try_send_message(client_name, message);
+  }
+
+  ChannelState get_read_channel_state(const std::string& client_name) override {
+    return clients_.get_channel_state(client_name, client::kReadChannel);
+  }
+
+  void run_in_background(Lane lane, std::function<void()> work, std::function<void()> done) override {
+    lanes_[static_cast<std::size_t>(lane)]->submit_task(
+        [this, work = std::move(work), done = std::move(done)]() mutable {
+          std::exchange(work, nullptr)();
+          messenger_->post_task([this, done = std::move(done)] { run_node_input(done); });
+        });
+  }
+
+  void write_log(LogLevel level, std::string_view text) override {
+    if (!is_log_level_enabled(level)) return;
+    LogRateLimiter& limiter = log_rate_limiters_[std::string(text.substr(0, kLogTopicLength))];
+    if (const auto suppressed_count = limiter.admit_line(Clock::now()))
+      write_log_line(level, text, *suppressed_count);
+  }
+
+  const ServerConfig config_;
+  const std::function<void()> on_failure_;
+  std::unique_ptr<Disk> disk_;
+
+  PriorityMutex mutex_;  // Guards the members from here to messenger_.
+  std::random_device random_device_{"getentropy"};
+  std::optional<WriteMarkerFile> write_marker_file_;
+  std::unique_ptr<Node> node_;
+  std::unordered_map<std::string, Outbox> monitors_;
+  ClientSessions clients_;
+  // Its revocations apply from the start, although a crash can leave the store behind the log.
+  client::ClusterDirectory saved_directory_{config_.process};
+  std::shared_ptr<const client::proto::AccessPolicy> enforced_policy_;
+  MemberAddresses members_;
+  bool has_replicated_members_ = false;
+  std::map<std::string, LogRateLimiter> log_rate_limiters_;
+  std::optional<Error> failure_;
+  bool is_flush_scheduled_ = false;
+  bool has_joined_ = false;
+  bool is_stopping_ = false;
+
+  std::unique_ptr<Messenger> messenger_;
+  std::array<std::optional<LaneThread>, kLaneCount> lanes_;
+  std::unique_ptr<metrics::MetricsServer> metrics_server_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::create(const ServerConfig& config, std::function<void()> on_failure) {
+  auto server = std::make_unique<MessengerServer>(config, std::move(on_failure));
+  SEQLINK_RETURN_IF_ERROR(server->start_server());
+  return server;
+}
+
+}  // namespace seqlink::monitor

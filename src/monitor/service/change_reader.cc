@@ -1,0 +1,95 @@
+#include "monitor/service/change_reader.h"
+
+#include <fmt/core.h>
+
+#include "client/protocol.h"
+#include "common/result.h"
+#include "monitor/state/state_machine.h"
+#include "monitor/storage/encoding.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using client::proto::Response;
+
+// One request scans at most this much of the log, and one entry more.
+constexpr std::size_t kMaxScannedBytes = client::kMaxListPageBytes;
+
+}  // namespace
+
+Result<void> ChangeReader::read_changes(const client::proto::Watch& watch, Response& response) {
+  if (watch.after_version() > applied_index_.value) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("after_version {} is above the store's version {}", watch.after_version(),
+                                  applied_index_.value));
+  }
+  response.set_index(watch.has_after_version() ? watch.after_version() : applied_index_.value);
+  if (response.index() == applied_index_.value) return {};
+  Result<void> scanned = scan_log(watch, response);
+  // A trim or a sync during the scan can remove or replace the entries.
+  const Result<consensus::LogMetadata> metadata = log_.read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  const bool is_trimmed = watch.after_version() < metadata->base.index.value;
+  if (!is_trimmed && (scanned || scanned.error().code != ErrorCode::not_found)) return scanned;
+  return make_error(
+      ErrorCode::not_found,
+      fmt::format("the watch is cancelled: the leader's log (retained_log_mib) no longer holds "
+                  "the changes after version {}; list the keys again, and watch from the list's index",
+                  watch.after_version()));
+}
+
+Result<void> ChangeReader::scan_log(const client::proto::Watch& watch, Response& response) {
+  const Result<consensus::LogMetadata> metadata = log_.read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  if (watch.after_version() < metadata->base.index.value) return make_error(ErrorCode::not_found, "trimmed");
+  // Followers can commit an entry before it is durable here.
+  const consensus::LogIndex last = std::min(applied_index_, metadata->last_index);
+  consensus::LogIndex index{watch.after_version() + 1};
+  auto entry = entries_.lower_bound(index);
+  for (std::size_t scanned_bytes = 0; index <= last && scanned_bytes < kMaxScannedBytes;
+       index = index.get_next(), ++entry) {
+    if (entry == entries_.end() || entry->first != index) {
+      SEQLINK_RETURN_IF_ERROR(load_entries(
+          {index, entry == entries_.end() ? last : consensus::LogIndex{entry->first.value - 1}}));
+      entry = entries_.find(index);
+    }
+    const auto& [log_bytes, change] = entry->second;
+    scanned_bytes += log_bytes;
+    if (change && change->key().starts_with(watch.prefix())) *response.add_entries() = *change;
+    response.set_index(index.value);
+  }
+  return {};
+}
+
+Result<void> ChangeReader::load_entries(consensus::IndexRange range) {
+  const Result<std::vector<consensus::Entry>> entries = log_.read_entries(range, kMaxScannedBytes);
+  SEQLINK_RETURN_IF_ERROR(entries);
+  for (const consensus::Entry& entry : *entries) {
+    Result<DecodedEntry> decoded = decode_entry(entry);
+    SEQLINK_RETURN_IF_ERROR(decoded);
+    cached_bytes_ += decoded->log_bytes;
+    entries_.emplace(entry.index, std::move(*decoded));
+  }
+  return {};
+}
+
+Result<ChangeReader::DecodedEntry> ChangeReader::decode_entry(const consensus::Entry& entry) {
+  DecodedEntry decoded{.log_bytes = get_charged_bytes(entry)};
+  const std::optional<std::string_view> body = match_command(entry, CommandKind::write);
+  if (!body) return decoded;
+  std::optional<client::proto::Request> request = parse_proto<client::proto::Request>(*body);
+  if (!request || !request->has_proposal())
+    return make_error(ErrorCode::not_found, "its effect was not recorded");
+  const Result<bool> has_changed_key = effects_.has_changed_key(entry.index);
+  SEQLINK_RETURN_IF_ERROR(has_changed_key);
+  if (!*has_changed_key) return decoded;
+  client::proto::Write& write = *request->mutable_write();
+  client::proto::Entry& change = decoded.change.emplace();
+  change.set_version(entry.index.value);
+  change.set_is_deleted(!write.has_value());
+  change.set_key(std::move(*write.mutable_key()));
+  change.set_value(std::move(*write.mutable_value()));
+  return decoded;
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,255 @@
+#include "monitor/service/client_service.h"
+
+#include <fmt/format.h>
+
+#include "client/protocol.h"
+#include "common/result.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using client::proto::AccessPolicy;
+using client::proto::Request;
+using client::proto::Response;
+
+// Whether a client has ever written to the store, as far as its records show.
+Result<bool> has_client_records(const Snapshot& snapshot) {
+  bool has_record = false;
+  for (const Family family : {Family::key_value, Family::retry}) {
+    SEQLINK_RETURN_IF_ERROR(scan_family(snapshot, family, "", [&](std::string_view, std::string_view) {
+      has_record = true;
+      return false;
+    }));
+  }
+  return has_record;
+}
+
+Request copy_identity(const Request& request) {
+  Request identity;
+  identity.set_request_number(request.request_number());
+  identity.set_attempt(request.attempt());
+  return identity;
+}
+
+}  // namespace
+
+Result<void> ClientService::load_state() {
+  const std::shared_ptr<const Snapshot> snapshot = volume_.get_store()->create_snapshot();
+  const Result<StoreState> state = read_store_state(*snapshot);
+  SEQLINK_RETURN_IF_ERROR(state);
+  const Result<WritePosition> position = read_last_write_position(*snapshot);
+  SEQLINK_RETURN_IF_ERROR(position);
+  Result<std::optional<AccessPolicy>> policy = read_access_policy(*snapshot);
+  SEQLINK_RETURN_IF_ERROR(policy);
+  if (!*policy) {
+    // This release creates the policy with the first write, so any client record is from release 0.1.0.
+    const Result<bool> has_records = has_client_records(*snapshot);
+    SEQLINK_RETURN_IF_ERROR(has_records);
+    *policy = make_initial_policy(*has_records || volume_.get_superblock().is_upgraded());
+  }
+  cluster_id_ = volume_.get_superblock().cluster_id();
+  applied_position_ = state->applied;
+  last_write_position_ = *position;
+  set_access_policy(std::make_shared<const AccessPolicy>(std::move(**policy)));
+  return {};
+}
+
+void ClientService::set_access_policy(std::shared_ptr<const AccessPolicy> policy) {
+  grants_ = GrantTable(*policy);
+  policy_ = std::move(policy);
+}
+
+// Until then, a new leader's state can lack changes that its predecessor confirmed.
+bool ClientService::has_applied_current_term() const {
+  return applied_position_.term == replica_.get_status().term;
+}
+
+void ClientService::handle_message(const std::string& client_name, const Message& message) {
+  Request request;
+  const Result<void> checked = client::decode_request(message, request).and_then([&] {
+    return client::authorize_request(request, client_name);
+  });
+  if (!checked) return send_error(client_name, request, checked.error());
+  if (!request.cluster_id().empty() && request.cluster_id() != cluster_id_) {
+    Response response = client::make_response(request);
+    response.set_code(client::proto::WRONG_CLUSTER);
+    response.set_error_message(fmt::format("the monitor has cluster_id {:?}, and the client expects {:?}",
+                                           cluster_id_, request.cluster_id()));
+    return send_response(client_name, response);
+  }
+  if (request.has_get_status()) {
+    Response response = client::make_response(request);
+    *response.mutable_status() = host_.get_status();
+    response.mutable_status()->set_incarnation(environment_.get_incarnation().value);
+    return send_response(client_name, response);
+  }
+  if (request.has_membership()) return serve_membership_request(client_name, request);
+  if (!host_.is_leader()) return send_error(client_name, request, {ErrorCode::unavailable, ""});
+  if (const std::string_view name = get_certificate_name(client_name);
+      get_peer_role(name) == PeerRole::monitor && !host_.is_member_name(name)) {
+    return send_error(client_name, request,
+                      {ErrorCode::permission_denied, fmt::format("{} is not a member of the cluster", name)});
+  }
+  if (request.has_find_leader()) return answer_probe(client_name, std::move(request));
+  if (client::is_store_write(request))
+    return propose_write(client_name, std::move(request), message.payload.size());
+  if (request.has_admin() && client::has_side_effect(request))
+    return serve_admin_request(client_name, request);
+  reads_.add_read(client_name, std::move(request));
+}
+
+void ClientService::answer_probe(const std::string& client_name, Request request) {
+  const client::proto::WritePosition& seen = request.find_leader().seen_position();
+  const bool is_verified = seen.index() == 0 || (seen.leadership_id() == last_write_position_.leadership_id &&
+                                                 seen.index() <= last_write_position_.index.value);
+  if (!is_verified || !has_applied_current_term()) return reads_.add_read(client_name, std::move(request));
+  Response response = client::make_response(request);
+  response.set_index(applied_position_.index.value);
+  last_write_position_.copy_to(response);
+  send_response(client_name, response);
+}
+
+void ClientService::propose_write(const std::string& client_name, Request request, std::size_t size_bytes) {
+  Request identity = copy_identity(request);
+  if (const std::string_view name = get_certificate_name(client_name);
+      needs_grant(name, request) && (!has_applied_current_term() || !grants_.check_access(name, request))) {
+    identity.mutable_write()->set_key(request.write().key());
+    return reads_.add_read(client_name, std::move(identity));  // See answer_from_memory.
+  }
+  // The first write creates the access policy, which depends on every earlier entry.
+  if (last_write_position_.index.value == 0 && !has_applied_current_term()) {
+    return send_error(client_name, request,
+                      {ErrorCode::would_block, "the leader has not applied its log yet"});
+  }
+  if (!write_quota_.try_admit_request(client_name, size_bytes)) {
+    return send_error(
+        client_name, request,
+        {ErrorCode::would_block, fmt::format("{} writes are pending", write_quota_.get_request_count())});
+  }
+  if (!leadership_id_) leadership_id_ = environment_.draw_random();
+  client::proto::Proposal& proposal = *request.mutable_proposal();
+  proposal.set_leadership_id(*leadership_id_);
+  proposal.set_needs_upgrade_grant(last_write_position_.index.value == 0 && !policy_->grants().empty());
+  const auto position = replica_.propose_entry(encode_command(CommandKind::write, request));
+  if (!position) {
+    write_quota_.release_request(client_name, size_bytes);
+    return send_error(client_name, request, position.error());
+  }
+  if (request.has_change_access()) *identity.mutable_change_access() = request.change_access();
+  writes_.push_back({client_name, *position, size_bytes, std::move(identity)});
+}
+
+void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entries) {
+  for (const AppliedEntry& entry : entries) {
+    applied_position_ = entry.state.applied;
+    if (entry.leadership_id) last_write_position_ = {*entry.leadership_id, applied_position_.index};
+    if (entry.access_policy) set_access_policy(entry.access_policy);
+    reads_.handle_applied_entry(entry);
+    if (writes_.empty() || writes_.front().position != applied_position_) continue;
+    confirm_write(writes_.front(), entry.result);
+    writes_.pop_front();
+  }
+}
+
+void ClientService::confirm_write(const PendingWrite& write, const Result<WriteResult>& result) {
+  write_quota_.release_request(write.client_name, write.size_bytes);
+  if (!result) return send_error(write.client_name, write.identity, result.error());
+  if (write.identity.has_change_access() && result->is_applied) {
+    environment_.write_log(LogLevel::warning,
+                           fmt::format("access policy: {} {}", get_certificate_name(write.client_name),
+                                       describe_access_change(write.identity.change_access())));
+  }
+  Response response = client::make_response(write.identity);
+  response.set_index(result->index.value);
+  response.set_is_applied(result->is_applied);
+  response.set_previous_version(result->previous_version);
+  last_write_position_.copy_to(response);
+  send_response(write.client_name, response);
+}
+
+bool ClientService::answer_from_memory(const PendingRead& read) {
+  const Request& request = read.request;
+  if (const Result<void> access = grants_.check_access(get_certificate_name(read.client_name), request);
+      !access) {
+    send_error(read.client_name, request, access.error());
+  } else if (request.has_write()) {
+    send_error(read.client_name, request,
+               {ErrorCode::would_block, "the leader had not applied the grant yet"});
+  } else if (request.has_admin()) {
+    serve_admin_request(read.client_name, request);
+  } else if (request.has_get_access()) {
+    Response response = client::make_response(request);
+    *response.mutable_access_policy() = *policy_;
+    send_read_response(read.client_name, request, response);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void ClientService::serve_membership_request(const std::string& client_name, const Request& request) {
+  const auto send_reply = [this, client_name, identity = copy_identity(request)](Result<std::string> reply) {
+    if (!reply) return send_error(client_name, identity, reply.error());
+    Response response = client::make_response(identity);
+    response.set_membership(std::move(*reply));
+    send_response(client_name, response);
+  };
+  host_.handle_membership_request(client_name, request.membership(), send_reply);
+}
+
+void ClientService::serve_admin_request(const std::string& client_name, const Request& request) {
+  const auto send_reply = [this, client_name, request](Result<map::proto::AdminReply> reply) {
+    if (!reply) return send_error(client_name, request, reply.error());
+    Response response = client::make_response(request);
+    response.set_index(reply->epoch());
+    *response.mutable_admin() = std::move(*reply);
+    if (client::has_side_effect(request)) return send_response(client_name, response);
+    send_read_response(client_name, request, response);
+  };
+  map_service_.handle_admin_request(client_name, request.admin(), environment_.get_time(), send_reply);
+}
+
+void ClientService::fail_pending_requests() {
+  leadership_id_.reset();
+  for (const PendingWrite& write : std::exchange(writes_, {})) {
+    confirm_write(write, make_error(ErrorCode::outcome_unknown,
+                                    "the monitor stopped leading before the write was applied"));
+  }
+  reads_.fail_pending_reads();
+}
+
+void ClientService::send_read_response(const std::string& client_name, const Request& request,
+                                       const Response& response) {
+  if (!environment_.try_send_to_client(client_name, client::encode_message(client::MessageType::response,
+                                                                           response, client::kReadChannel))) {
+    send_error(client_name, request, {ErrorCode::would_block, "the client's send queue is full"});
+  }
+}
+
+void ClientService::send_response(const std::string& client_name, const Response& response) {
+  const client::proto::Code code = response.code();
+  if (code == client::proto::OVERLOADED) {
+    ++counters_.overloaded_count;
+  } else if (code == client::proto::PERMISSION_DENIED || code == client::proto::WRONG_CLUSTER) {
+    ++counters_.permission_denied_count;
+    environment_.write_log(LogLevel::warning,
+                           fmt::format("denied a request of {}: {}", client_name, response.error_message()));
+  } else if (code == client::proto::CLUSTER_BEHIND) {
+    ++counters_.cluster_behind_count;
+    environment_.write_log(LogLevel::error,
+                           fmt::format("rollback reported by {}: {}", client_name, response.error_message()));
+  }
+  environment_.send_to_client(client_name, client::encode_message(client::MessageType::response, response));
+}
+
+void ClientService::send_error(const std::string& client_name, const Request& request, const Error& error) {
+  Response response = client::make_error_response(request, error);
+  if (error.code == ErrorCode::unavailable) {
+    const client::proto::MonitorStatus status = host_.get_status();
+    response.set_leader_name(status.leader_name());
+    if (!status.wait_reason().empty()) response.set_error_message(status.wait_reason());
+  }
+  send_response(client_name, response);
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,116 @@
+// Serves the requests of clients: checks and authorizes them, proposes writes, and queues reads.
+// Owned by the node's thread.
+//
+// Invariants: a write is confirmed only after its entry is applied. Every request of a connected client gets
+// one response. A refusal that depends on the replicated state waits for a read index, like a read.
+#pragma once
+
+#include <deque>
+
+#include "map/map_service.h"
+#include "monitor/service/read_queue.h"
+#include "monitor/state/access_policy.h"
+#include "monitor/state/write_history.h"
+
+namespace seqlink::monitor {
+
+class ClientServiceHost {
+ public:
+  virtual ~ClientServiceHost() = default;
+
+  [[nodiscard]] virtual bool is_leader() const = 0;
+  [[nodiscard]] virtual bool is_member_name(std::string_view name) const = 0;
+  [[nodiscard]] virtual client::proto::MonitorStatus get_status() const = 0;
+  virtual void handle_storage_error(const Error& error) = 0;
+  // Called in any role. `respond` must run once.
+  virtual void handle_membership_request(const std::string& /*client_name*/, std::string_view /*request*/,
+                                         std::function<void(Result<std::string>)> respond) {
+    std::exchange(respond, nullptr)(make_error(ErrorCode::invalid_argument, "the member list is fixed"));
+  }
+};
+
+// Counts of responses since the node started.
+struct ClientCounters {
+  std::uint64_t overloaded_count = 0;
+  std::uint64_t permission_denied_count = 0;
+  std::uint64_t cluster_behind_count = 0;
+};
+
+class ClientService final : ReadQueueHost {
+ public:
+  static constexpr std::size_t kMaxPendingWriteCount = 8192;
+  static constexpr std::size_t kMaxPendingWriteBytes = std::size_t{32} << 20;
+
+  ClientService(consensus::Replica& replica, map::MapService& map_service, Volume& volume,
+                Environment& environment, ClientServiceHost& host)
+      : replica_(replica),
+        map_service_(map_service),
+        volume_(volume),
+        environment_(environment),
+        host_(host),
+        reads_(replica, volume, environment, *this) {}
+
+  // Call at the start, and after a sync has replaced the store.
+  [[nodiscard]] Result<void> load_state();
+
+  void handle_message(const std::string& client_name, const Message& message);
+  void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed) {
+    reads_.handle_confirmed_reads(confirmed);
+  }
+  void handle_applied_entries(const std::vector<AppliedEntry>& entries);
+  // Call when the role or the term changes, and when the monitor stops serving.
+  void fail_pending_requests();
+  // Starts the confirmed reads that a store at `applied_index` can answer.
+  void start_reads(consensus::LogIndex applied_index) { reads_.start_reads(applied_index); }
+
+  // Each change of the policy creates a new object.
+  [[nodiscard]] const std::shared_ptr<const client::proto::AccessPolicy>& get_access_policy() const {
+    return policy_;
+  }
+  [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
+
+ private:
+  struct PendingWrite {
+    std::string client_name;
+    consensus::Position position;
+    std::size_t size_bytes = 0;
+    client::proto::Request identity;  // The fields that a response echoes, and change_access.
+  };
+
+  [[nodiscard]] bool has_applied_current_term() const;
+  void set_access_policy(std::shared_ptr<const client::proto::AccessPolicy> policy);
+  void answer_probe(const std::string& client_name, client::proto::Request request);
+  void propose_write(const std::string& client_name, client::proto::Request request, std::size_t size_bytes);
+  void confirm_write(const PendingWrite& write, const Result<WriteResult>& result);
+  void serve_membership_request(const std::string& client_name, const client::proto::Request& request);
+  void serve_admin_request(const std::string& client_name, const client::proto::Request& request);
+  void send_read_response(const std::string& client_name, const client::proto::Request& request,
+                          const client::proto::Response& response);
+
+  bool answer_from_memory(const PendingRead& read) override;
+  void send_response(const std::string& client_name, const client::proto::Response& response) override;
+  void send_error(const std::string& client_name, const client::proto::Request& request,
+                  const Error& error) override;
+  void handle_storage_error(const Error& error) override { host_.handle_storage_error(error); }
+
+  consensus::Replica& replica_;
+  map::MapService& map_service_;
+  Volume& volume_;
+  Environment& environment_;
+  ClientServiceHost& host_;
+
+  std::string cluster_id_;
+  // The store's state at applied_position_.
+  consensus::Position applied_position_;
+  WritePosition last_write_position_;
+  std::shared_ptr<const client::proto::AccessPolicy> policy_;
+  GrantTable grants_;
+
+  std::optional<std::uint64_t> leadership_id_;  // Drawn at the first write of each term.
+  RequestQuota write_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
+  std::deque<PendingWrite> writes_;
+  ReadQueue reads_;
+  ClientCounters counters_;
+};
+
+}  // namespace seqlink::monitor

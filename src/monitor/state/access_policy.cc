@@ -1,0 +1,151 @@
+#include "monitor/state/access_policy.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/result.h"
+#include "monitor/storage/encoding.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using client::proto::AccessPolicy;
+using client::proto::ChangeAccess;
+using client::proto::Grant;
+using client::proto::Request;
+using client::proto::Revocation;
+
+constexpr std::string_view kPolicyKey = "policy";
+
+Result<AccessPolicy> decode_policy(std::string_view encoded) {
+  std::optional<AccessPolicy> policy = parse_proto<AccessPolicy>(encoded);
+  if (!policy) return make_error(ErrorCode::corrupt_data, "the store's access policy is malformed");
+  return std::move(*policy);
+}
+
+template <typename Item>
+Result<bool> append_item(google::protobuf::RepeatedPtrField<Item>& list, const Item& item,
+                         std::string_view list_name, std::size_t max_bytes) {
+  std::size_t byte_count = item.ByteSizeLong();
+  for (const Item& other : list) byte_count += other.ByteSizeLong();
+  if (byte_count > max_bytes) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("{} {} reach the limit of {} bytes", list.size(), list_name, max_bytes));
+  }
+  *list.Add() = item;
+  return true;
+}
+
+// Every key that the request touches starts with the result. Null if it touches none.
+const std::string* get_accessed_prefix(const Request& request) {
+  if (request.has_write()) return &request.write().key();
+  if (request.has_get()) return &request.get().key();
+  if (request.has_list()) return &request.list().prefix();
+  return request.has_watch() ? &request.watch().prefix() : nullptr;
+}
+
+}  // namespace
+
+AccessPolicy make_initial_policy(bool needs_upgrade_grant) {
+  AccessPolicy policy;
+  if (needs_upgrade_grant) {
+    Grant& grant = *policy.add_grants();
+    grant.set_name("*");
+    grant.set_can_write(true);
+  }
+  return policy;
+}
+
+Result<std::optional<AccessPolicy>> read_access_policy(const Snapshot& snapshot) {
+  const auto stored = snapshot.read_value(make_store_key(Family::access, kPolicyKey));
+  SEQLINK_RETURN_IF_ERROR(stored);
+  if (!*stored) return std::nullopt;
+  return decode_policy(**stored).map([](AccessPolicy&& policy) { return std::optional(std::move(policy)); });
+}
+
+Result<AccessPolicy> read_access_policy(StoreTransaction& transaction) {
+  const auto stored = transaction.read_value(Family::access, kPolicyKey);
+  SEQLINK_RETURN_IF_ERROR(stored);
+  return decode_policy((*stored)->value_or(""));
+}
+
+Result<void> write_access_policy(StoreTransaction& transaction, const AccessPolicy& policy) {
+  return transaction.write_value(Family::access, kPolicyKey, policy.SerializeAsString());
+}
+
+Result<bool> apply_access_change(AccessPolicy& policy, const ChangeAccess& change) {
+  if (change.has_revoke_certificate()) {
+    const Revocation& revocation = change.revoke_certificate();
+    const auto is_same = [&](const Revocation& other) {
+      return other.key_fingerprint() == revocation.key_fingerprint();
+    };
+    if (std::any_of(policy.revocations().begin(), policy.revocations().end(), is_same)) return false;
+    return append_item(*policy.mutable_revocations(), revocation, "revoked certificates",
+                       kMaxRevocationListBytes);
+  }
+  const Grant& grant = change.has_add_grant() ? change.add_grant() : change.remove_grant();
+  auto& grants = *policy.mutable_grants();
+  const auto existing = std::find_if(grants.begin(), grants.end(), [&](const Grant& other) {
+    return other.name() == grant.name() && other.prefix() == grant.prefix();
+  });
+  if (existing == grants.end()) {
+    return change.has_add_grant() ? append_item(grants, grant, "grants", kMaxGrantListBytes)
+                                  : Result<bool>(false);
+  }
+  if (change.has_remove_grant()) {
+    grants.erase(existing);
+    return true;
+  }
+  const bool has_changed = existing->can_write() != grant.can_write();
+  existing->set_can_write(grant.can_write());
+  return has_changed;
+}
+
+std::string describe_access_change(const ChangeAccess& change) {
+  if (change.has_revoke_certificate()) {
+    return "revoked the certificate with key fingerprint " + change.revoke_certificate().key_fingerprint();
+  }
+  if (change.has_remove_grant()) {
+    return fmt::format("removed the grant of {} for the prefix {:?}", change.remove_grant().name(),
+                       change.remove_grant().prefix());
+  }
+  const Grant& grant = change.add_grant();
+  return fmt::format("granted {} {} access to the prefix {:?}", grant.name(),
+                     grant.can_write() ? "write" : "read", grant.prefix());
+}
+
+bool needs_grant(std::string_view certificate_name, const Request& request) {
+  const std::string* prefix = get_accessed_prefix(request);
+  if (prefix == nullptr || get_peer_role(certificate_name) == PeerRole::admin) return false;
+  return !prefix->starts_with(certificate_name) || (*prefix)[certificate_name.size()] != '/';
+}
+
+GrantTable::GrantTable(const AccessPolicy& policy) {
+  for (const Grant& grant : policy.grants()) {
+    if (grant.name().ends_with('*')) {
+      wildcard_grants_.emplace_back(grant).mutable_name()->pop_back();
+    } else {
+      grants_by_name_.emplace(grant.name(), grant);
+    }
+  }
+}
+
+Result<void> GrantTable::check_access(std::string_view certificate_name, const Request& request) const {
+  if (!needs_grant(certificate_name, request)) return {};
+  const std::string& prefix = *get_accessed_prefix(request);
+  const auto covers_request = [&](const Grant& grant) {
+    return prefix.starts_with(grant.prefix()) && (grant.can_write() || !request.has_write());
+  };
+  for (const Grant& grant : wildcard_grants_) {
+    if (certificate_name.starts_with(grant.name()) && covers_request(grant)) return {};
+  }
+  const auto [first, last] = grants_by_name_.equal_range(certificate_name);
+  if (std::any_of(first, last, [&](const auto& entry) { return covers_request(entry.second); })) return {};
+  return make_error(ErrorCode::permission_denied,
+                    fmt::format("{0} has no {1} grant that covers {2:?}; an administrator can add one with "
+                                "`seqlink auth grant {0} {1} PREFIX`",
+                                certificate_name, request.has_write() ? "write" : "read", prefix));
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,44 @@
+// Grants and revoked certificates: one record of the replicated store, and the check of a request against it.
+#pragma once
+
+#include <map>
+
+#include "client/protocol.pb.h"
+#include "monitor/storage/store.h"
+
+namespace seqlink::monitor {
+
+// Each limits the encoded size of its list: about 25,000 typical grants, and 13,000 revocations.
+inline constexpr std::size_t kMaxGrantListBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kMaxRevocationListBytes = std::size_t{1} << 20;
+
+// The policy of a store that has no record yet. Release 0.1.0 let every certificate write every key, which
+// the upgrade grant preserves.
+[[nodiscard]] client::proto::AccessPolicy make_initial_policy(bool needs_upgrade_grant);
+[[nodiscard]] Result<std::optional<client::proto::AccessPolicy>> read_access_policy(const Snapshot& snapshot);
+[[nodiscard]] Result<client::proto::AccessPolicy> read_access_policy(StoreTransaction& transaction);
+[[nodiscard]] Result<void> write_access_policy(StoreTransaction& transaction,
+                                               const client::proto::AccessPolicy& policy);
+// Returns whether `policy` changed. Errors: invalid_argument (a list is full).
+[[nodiscard]] Result<bool> apply_access_change(client::proto::AccessPolicy& policy,
+                                               const client::proto::ChangeAccess& change);
+[[nodiscard]] std::string describe_access_change(const client::proto::ChangeAccess& change);
+
+// Whether the request touches keys that `certificate_name` can access only through a grant.
+[[nodiscard]] bool needs_grant(std::string_view certificate_name, const client::proto::Request& request);
+
+class GrantTable {
+ public:
+  GrantTable() = default;
+  explicit GrantTable(const client::proto::AccessPolicy& policy);
+
+  // Errors: permission_denied, which names the missing grant.
+  [[nodiscard]] Result<void> check_access(std::string_view certificate_name,
+                                          const client::proto::Request& request) const;
+
+ private:
+  std::multimap<std::string, client::proto::Grant, std::less<>> grants_by_name_;
+  std::vector<client::proto::Grant> wildcard_grants_;
+};
+
+}  // namespace seqlink::monitor

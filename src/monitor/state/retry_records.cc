@@ -1,0 +1,178 @@
+#include "monitor/state/retry_records.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/protocol.h"
+#include "common/result.h"
+#include "monitor/storage/encoding.h"
+
+namespace seqlink::monitor {
+namespace {
+
+constexpr std::string_view kClientPrefix = "c";
+constexpr std::string_view kPagePrefix = "p";
+constexpr std::string_view kExpiryFloorKey = "e";
+
+struct ClientRecord {
+  std::uint64_t last_write_index = 0;
+  std::uint64_t first_pending_number = 0;
+  std::vector<std::uint64_t> pages;  // Ascending.
+};
+
+std::string make_client_key(std::string_view client_id) { return concatenate(kClientPrefix, client_id); }
+
+std::string make_page_key(std::string_view client_id, std::uint64_t page) {
+  return concatenate(kPagePrefix, client_id, encode_integer(page));
+}
+
+ClientRecord decode_client(std::string_view encoded) {
+  ClientRecord record;
+  record.last_write_index = consume_integer<std::uint64_t>(encoded).value_or(0);
+  record.first_pending_number = consume_integer<std::uint64_t>(encoded).value_or(0);
+  record.pages.reserve(encoded.size() / sizeof(std::uint64_t) + 1);
+  while (const auto page = consume_integer<std::uint64_t>(encoded)) record.pages.push_back(*page);
+  return record;
+}
+
+std::string encode_client(const ClientRecord& record) {
+  std::string encoded;
+  encoded.reserve((2 + record.pages.size()) * sizeof(std::uint64_t));
+  append_integer(encoded, record.last_write_index);
+  append_integer(encoded, record.first_pending_number);
+  for (const std::uint64_t page : record.pages) append_integer(encoded, page);
+  return encoded;
+}
+
+// The result is valid until the key is next written, and is empty if there is no record.
+Result<std::string_view> read_record(StoreTransaction& transaction, std::string_view key) {
+  const auto value = transaction.read_value(Family::retry, key);
+  SEQLINK_RETURN_IF_ERROR(value);
+  return **value ? std::string_view(***value) : std::string_view();
+}
+
+Result<std::uint64_t> read_expiry_floor(StoreTransaction& transaction) {
+  return read_record(transaction, kExpiryFloorKey).map([](std::string_view encoded) {
+    return consume_integer<std::uint64_t>(encoded).value_or(0);
+  });
+}
+
+// A result is one byte with the slot in its low bits and is_applied in its top bit, and two integers.
+constexpr std::size_t kResultBytes = 17;
+constexpr std::uint8_t kAppliedBit = 0x80;
+
+std::optional<WriteResult> find_result(std::string_view page, std::uint64_t slot) {
+  for (; page.size() >= kResultBytes; page.remove_prefix(kResultBytes)) {
+    std::string_view fields = page;
+    const std::uint8_t flags = *consume_integer<std::uint8_t>(fields);
+    if (flags % kResultsPerPage != slot) continue;
+    return WriteResult{{*consume_integer<std::uint64_t>(fields)},
+                       (flags & kAppliedBit) != 0,
+                       *consume_integer<std::uint64_t>(fields)};
+  }
+  return std::nullopt;
+}
+
+std::string add_result(std::string_view page, std::uint64_t slot, const WriteResult& result) {
+  std::string extended;
+  extended.reserve(page.size() + kResultBytes);
+  extended.append(page);
+  append_integer(extended, static_cast<std::uint8_t>(slot | (result.is_applied ? kAppliedBit : 0)));
+  append_integer(extended, result.index.value);
+  append_integer(extended, result.previous_version);
+  return extended;
+}
+
+Result<void> delete_pages(StoreTransaction& transaction, std::string_view client_id,
+                          std::span<const std::uint64_t> pages) {
+  for (const std::uint64_t page : pages) {
+    SEQLINK_RETURN_IF_ERROR(
+        transaction.write_value(Family::retry, make_page_key(client_id, page), std::nullopt));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdentity& identity,
+                               consensus::LogIndex index,
+                               const std::function<Result<WriteResult>()>& apply_write) {
+  const std::string client_key = make_client_key(identity.client_id);
+  Result<ClientRecord> record = read_record(transaction, client_key).map(decode_client);
+  SEQLINK_RETURN_IF_ERROR(record);
+  record->first_pending_number = std::max(record->first_pending_number, identity.first_pending_number);
+  if (identity.request_number < record->first_pending_number) {
+    return make_error(ErrorCode::outcome_unknown,
+                      fmt::format("request_number {} is below the client's first_pending_number {}",
+                                  identity.request_number, record->first_pending_number));
+  }
+
+  const std::uint64_t page_number = identity.request_number / kResultsPerPage;
+  const std::uint64_t slot = identity.request_number % kResultsPerPage;
+  const std::string page_key = make_page_key(identity.client_id, page_number);
+  const Result<std::string_view> page = read_record(transaction, page_key);
+  SEQLINK_RETURN_IF_ERROR(page);
+  if (const std::optional<WriteResult> stored = find_result(*page, slot)) return *stored;
+  const Result<std::uint64_t> expiry_floor = read_expiry_floor(transaction);
+  SEQLINK_RETURN_IF_ERROR(expiry_floor);
+  if (identity.first_seen_index.value < *expiry_floor) {
+    return make_error(
+        ErrorCode::timed_out,
+        fmt::format("it was first sent at index {}, and the retry records through index {} have expired",
+                    identity.first_seen_index.value, *expiry_floor));
+  }
+
+  std::vector<std::uint64_t>& pages = record->pages;
+  const auto first_live = std::ranges::lower_bound(pages, record->first_pending_number / kResultsPerPage);
+  if (page->empty() && static_cast<std::size_t>(pages.end() - first_live) >= kMaxPagesPerClient) {
+    return make_error(ErrorCode::would_block,
+                      fmt::format("the client has {} pages of unfinished requests", kMaxPagesPerClient));
+  }
+  SEQLINK_RETURN_IF_ERROR(delete_pages(transaction, identity.client_id, {pages.begin(), first_live}));
+  pages.erase(pages.begin(), first_live);
+  if (page->empty()) pages.insert(std::ranges::lower_bound(pages, page_number), page_number);
+  record->last_write_index = index.value;
+
+  Result<WriteResult> result = apply_write();
+  SEQLINK_RETURN_IF_ERROR(result);
+  SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, page_key, add_result(*page, slot, *result)));
+  SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, client_key, encode_client(*record)));
+  return result;
+}
+
+Result<std::string> list_idle_clients(const Snapshot& snapshot, consensus::LogIndex index,
+                                      std::string_view after_client_id, std::size_t max_count) {
+  std::string client_ids;
+  const auto add_if_idle = [&](std::string_view key, std::string_view value) {
+    if (!key.starts_with(kClientPrefix)) return false;
+    if (decode_client(value).last_write_index <= index.value) client_ids += key.substr(kClientPrefix.size());
+    return client_ids.size() < max_count * client::kClientIdBytes;
+  };
+  SEQLINK_RETURN_IF_ERROR(
+      scan_family(snapshot, Family::retry, make_client_key(after_client_id) + '\0', add_if_idle));
+  return client_ids;
+}
+
+Result<void> expire_clients(StoreTransaction& transaction, std::string_view client_ids,
+                            consensus::LogIndex index) {
+  for (; client_ids.size() >= client::kClientIdBytes; client_ids.remove_prefix(client::kClientIdBytes)) {
+    const std::string_view client_id = client_ids.substr(0, client::kClientIdBytes);
+    const Result<ClientRecord> record =
+        read_record(transaction, make_client_key(client_id)).map(decode_client);
+    SEQLINK_RETURN_IF_ERROR(record);
+    if (record->last_write_index > index.value) continue;
+    SEQLINK_RETURN_IF_ERROR(delete_pages(transaction, client_id, record->pages));
+    SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, make_client_key(client_id), std::nullopt));
+  }
+  return {};
+}
+
+Result<void> raise_expiry_floor(StoreTransaction& transaction, consensus::LogIndex index) {
+  const Result<std::uint64_t> expiry_floor = read_expiry_floor(transaction);
+  SEQLINK_RETURN_IF_ERROR(expiry_floor);
+  return transaction.write_value(Family::retry, kExpiryFloorKey,
+                                 encode_integer(std::max(*expiry_floor, index.value)));
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,210 @@
+#include "monitor/state/state_machine.h"
+
+#include <fmt/core.h>
+
+#include "client/protocol.h"
+#include "common/result.h"
+#include "monitor/state/access_policy.h"
+#include "monitor/state/write_history.h"
+#include "monitor/storage/encoding.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using client::proto::Request;
+using client::proto::Response;
+using client::proto::Write;
+
+Result<WriteResult> apply_write(StoreTransaction& transaction, const Write& write,
+                                consensus::LogIndex index) {
+  const auto stored = transaction.read_value(Family::key_value, write.key());
+  SEQLINK_RETURN_IF_ERROR(stored);
+  const bool is_present = (*stored)->has_value();
+  const VersionedValue old = is_present ? decode_versioned_value(***stored) : VersionedValue{};
+  WriteResult result{.index = index, .previous_version = old.version};
+  if (write.has_expected_version() && write.expected_version() != old.version) return result;
+  if (write.has_expected_value() && (!is_present || write.expected_value() != old.value)) return result;
+  if (!write.has_value() && !is_present) return result;
+
+  std::optional<std::string> value;
+  if (write.has_value()) value = concatenate(encode_integer(index.value), write.value());
+  SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::key_value, write.key(), std::move(value)));
+  result.is_applied = true;
+  return result;
+}
+
+// Whether `error` concerns only one request, and is the same on every monitor.
+bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::outcome_unknown || error.code == ErrorCode::would_block ||
+         error.code == ErrorCode::timed_out || error.code == ErrorCode::invalid_argument;
+}
+
+Result<void> replace_policy(StoreTransaction& transaction, client::proto::AccessPolicy policy,
+                            AppliedEntry& applied) {
+  applied.access_policy = std::make_shared<const client::proto::AccessPolicy>(std::move(policy));
+  return write_access_policy(transaction, *applied.access_policy);
+}
+
+Result<WriteResult> change_access(StoreTransaction& transaction, const client::proto::ChangeAccess& change,
+                                  consensus::LogIndex index, AppliedEntry& applied) {
+  Result<client::proto::AccessPolicy> policy = read_access_policy(transaction);
+  SEQLINK_RETURN_IF_ERROR(policy);
+  const Result<bool> has_changed = apply_access_change(*policy, change);
+  SEQLINK_RETURN_IF_ERROR(has_changed);
+  if (*has_changed) SEQLINK_RETURN_IF_ERROR(replace_policy(transaction, std::move(*policy), applied));
+  return WriteResult{.index = index, .is_applied = *has_changed};
+}
+
+Result<WriteResult> apply_request(StoreTransaction& transaction, const Request& request,
+                                  consensus::LogIndex index, AppliedEntry& applied) {
+  if (request.has_proposal()) {
+    applied.leadership_id = request.proposal().leadership_id();
+    const Result<WritePosition> previous = record_write(transaction, {*applied.leadership_id, index});
+    SEQLINK_RETURN_IF_ERROR(previous);
+    if (previous->index.value == 0) {
+      SEQLINK_RETURN_IF_ERROR(replace_policy(
+          transaction, make_initial_policy(request.proposal().needs_upgrade_grant()), applied));
+    }
+  } else {
+    // Peers may have applied this entry with release 0.1.0, so the policy changes only in memory.
+    applied.access_policy = std::make_shared<const client::proto::AccessPolicy>(
+        make_initial_policy(/*needs_upgrade_grant=*/true));
+  }
+  const auto execute_request = [&] {
+    if (request.has_change_access())
+      return change_access(transaction, request.change_access(), index, applied);
+    Result<WriteResult> result = apply_write(transaction, request.write(), index);
+    if (result && result->is_applied) applied.changed_key = request.write().key();
+    return result;
+  };
+  const RequestIdentity identity{request.client_id(),
+                                 request.request_number(),
+                                 request.first_pending_number(),
+                                 {request.first_seen_index()}};
+  Result<WriteResult> result = apply_once(transaction, identity, index, std::cref(execute_request));
+  if (request.has_proposal() && applied.changed_key.empty())
+    SEQLINK_RETURN_IF_ERROR(record_write_without_change(transaction, index));
+  return result;
+}
+
+// `request` is only a buffer, which keeps its allocations from one entry to the next.
+Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEntry& committed,
+                                Request& request, AppliedEntry& applied) {
+  const consensus::Entry& entry = committed.entry;
+  if (entry.data.empty()) return {};
+  if (is_membership_entry(entry)) {
+    SEQLINK_RETURN_IF_ERROR(
+        transaction.write_value(Family::membership, "", std::string(entry.data.get_text())));
+    return {};
+  }
+  if (match_command(entry, CommandKind::map)) {
+    for (const map::StoreWrite& write : committed.map_writes) {
+      SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::map, write.key, write.value));
+    }
+    return {};
+  }
+  for (const CommandKind kind : {CommandKind::expire, CommandKind::expire_without_floor}) {
+    auto body = match_command(entry, kind);
+    if (!body) continue;
+    const consensus::LogIndex idle_index{consume_integer<std::uint64_t>(*body).value_or(0)};
+    SEQLINK_RETURN_IF_ERROR(expire_clients(transaction, *body, idle_index));
+    if (kind == CommandKind::expire) SEQLINK_RETURN_IF_ERROR(raise_expiry_floor(transaction, idle_index));
+    return {};
+  }
+  const auto body = match_command(entry, CommandKind::write);
+  if (!body || !request.ParseFromArray(body->data(), static_cast<int>(body->size())) ||
+      !client::is_store_write(request)) {
+    // Skipping it would make this store diverge from those that understand it.
+    return make_error(ErrorCode::protocol_error,
+                      fmt::format("log entry {} is not a command of this version", entry.index.value));
+  }
+  return apply_request(transaction, request, entry.index, applied);
+}
+
+void add_entry(Response& response, std::string_view key, std::string_view stored, bool is_key_only) {
+  const VersionedValue decoded = decode_versioned_value(stored);
+  client::proto::Entry& entry = *response.add_entries();
+  entry.mutable_key()->assign(key);
+  entry.set_version(decoded.version);
+  if (!is_key_only) entry.mutable_value()->assign(decoded.value);
+}
+
+Result<void> list_entries(const Snapshot& snapshot, const client::proto::List& list, Response& response) {
+  const std::uint32_t limit = list.limit() == 0 ? kMaxListEntries : std::min(list.limit(), kMaxListEntries);
+  const std::string start_key = std::max(list.prefix(), list.start_after() + '\0');
+  std::size_t visited_bytes = 0;  // Includes omitted values, which cost as much to scan.
+  return scan_prefix(
+      snapshot, Family::key_value, list.prefix(), start_key,
+      [&](std::string_view key, std::string_view stored) {
+        const std::size_t max_bytes = client::kMaxListPageBytes;
+        if (static_cast<std::uint32_t>(response.entries_size()) >= limit || visited_bytes > max_bytes) {
+          response.set_has_more(true);
+          return false;
+        }
+        add_entry(response, key, stored, list.keys_only());
+        visited_bytes += key.size() + stored.size();
+        return true;
+      });
+}
+
+}  // namespace
+
+Payload encode_command(CommandKind kind, std::string_view body) {
+  PayloadBuffer buffer(1 + body.size());
+  buffer.get_bytes().front() = static_cast<std::byte>(kind);
+  body.copy(reinterpret_cast<char*>(buffer.get_bytes().data() + 1), body.size());
+  return std::move(buffer).to_payload();
+}
+
+Payload encode_command(CommandKind kind, const google::protobuf::MessageLite& body) {
+  PayloadBuffer buffer(1 + body.ByteSizeLong());
+  buffer.get_bytes().front() = static_cast<std::byte>(kind);
+  body.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(buffer.get_bytes().data() + 1));
+  return std::move(buffer).to_payload();
+}
+
+std::optional<std::string_view> match_command(const consensus::Entry& entry, CommandKind kind) {
+  const std::string_view data = entry.data.get_text();
+  if (!data.starts_with(static_cast<char>(kind))) return std::nullopt;
+  return data.substr(1);
+}
+
+Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vector<CommittedEntry>& entries) {
+  Result<StoreTransaction> transaction = StoreTransaction::begin(store);
+  SEQLINK_RETURN_IF_ERROR(transaction);
+  std::vector<AppliedEntry> applied;
+  applied.reserve(entries.size());
+  Request request;
+  for (const CommittedEntry& committed : entries) {
+    // A batch that follows a failed one must not leave a hole.
+    if (const consensus::LogIndex index = transaction->get_state().applied.index;
+        committed.entry.index != index.get_next()) {
+      return make_error(ErrorCode::io_error, fmt::format("log entry {} does not follow applied_index {}",
+                                                         committed.entry.index.value, index.value));
+    }
+    AppliedEntry& outcome = applied.emplace_back();
+    outcome.result = apply_entry(*transaction, committed, request, outcome);
+    if (!outcome.result && !is_refusal(outcome.result.error())) SEQLINK_RETURN_IF_ERROR(outcome.result);
+    transaction->set_applied(committed.entry.get_position());
+    outcome.state = transaction->get_state();
+    outcome.log_bytes = get_charged_bytes(committed.entry);
+  }
+  SEQLINK_RETURN_IF_ERROR(std::move(*transaction).commit());
+  return applied;
+}
+
+VersionedValue decode_versioned_value(std::string_view stored) {
+  const std::uint64_t version = consume_integer<std::uint64_t>(stored).value_or(0);
+  return {version, stored};
+}
+
+Result<void> execute_read(const Snapshot& snapshot, const Request& request, Response& response) {
+  if (request.has_list()) return list_entries(snapshot, request.list(), response);
+  const std::string& key = request.get().key();
+  const auto stored = snapshot.read_value(make_store_key(Family::key_value, key));
+  SEQLINK_RETURN_IF_ERROR(stored);
+  if (*stored) add_entry(response, key, **stored, /*is_key_only=*/false);
+  return {};
+}
+
+}  // namespace seqlink::monitor

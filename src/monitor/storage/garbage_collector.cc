@@ -1,0 +1,72 @@
+#include "monitor/storage/garbage_collector.h"
+
+#include "common/result.h"
+#include "common/thread.h"
+
+namespace seqlink::monitor {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::seconds(1);
+// Twice what level 0 holds before its compaction frees overwritten values anyway.
+constexpr std::uint64_t kSlackBytes = std::uint64_t{512} << 20;
+// A round rewrites this share of the blob files, oldest first, which bounds its temporary space.
+constexpr double kRoundFraction = 0.25;
+constexpr int kMaxRoundCount = 8;
+constexpr Duration kRetryInterval = std::chrono::hours(6);
+
+}  // namespace
+
+GarbageCollector::~GarbageCollector() {
+  stop_request_.set_value();
+  database_.DisableManualCompaction();
+  if (thread_.joinable()) thread_.join();
+}
+
+Result<void> GarbageCollector::start_thread() {
+  auto thread = create_library_thread("monitor-collect", [this] { run_thread(); });
+  SEQLINK_RETURN_IF_ERROR(thread);
+  thread_ = std::move(*thread);
+  return {};
+}
+
+void GarbageCollector::set_live_bytes(std::uint64_t byte_count) {
+  limit_bytes_ = byte_count + byte_count / 2 + kSlackBytes;
+}
+
+std::uint64_t GarbageCollector::get_file_bytes() const {
+  std::uint64_t table_bytes = 0;
+  std::uint64_t blob_bytes = 0;
+  database_.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
+  database_.GetIntProperty(rocksdb::DB::Properties::kLiveBlobFileSize, &blob_bytes);
+  return table_bytes + blob_bytes;
+}
+
+void GarbageCollector::run_thread() {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
+  options.blob_garbage_collection_age_cutoff = kRoundFraction;
+  // What the last collection could not free, such as the records of a pinned snapshot, does not start the
+  // next.
+  std::uint64_t retry_bytes = 0;
+  TimePoint retry_time;
+  int round_count = 0;
+  while (stop_signal_.wait_for(kCheckInterval) == std::future_status::timeout) {
+    if (std::exchange(round_count, 0) > 0) {
+      // Deletes the files that a read was using when the last round ended. RocksDB would wait for its next
+      // job.
+      database_.DisableFileDeletions().PermitUncheckedError();
+      database_.EnableFileDeletions(/*force=*/false).PermitUncheckedError();
+    }
+    if (Clock::now() < retry_time && get_file_bytes() < retry_bytes) continue;
+    for (; round_count < kMaxRoundCount && get_file_bytes() > limit_bytes_; ++round_count) {
+      // A failure becomes the database's background error, which its next write returns.
+      if (!database_.CompactRange(options, nullptr, nullptr).ok()) return;
+    }
+    retry_bytes = round_count == kMaxRoundCount ? get_file_bytes() / 2 * 3 : 0;
+    retry_time = Clock::now() + kRetryInterval;
+  }
+}
+
+}  // namespace seqlink::monitor

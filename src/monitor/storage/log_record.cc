@@ -1,0 +1,141 @@
+#include "monitor/storage/log_record.h"
+
+#include "common/assert.h"
+#include "monitor/storage/digest.h"
+#include "monitor/storage/encoding.h"
+#include "monitor/storage/log_storage.h"
+
+namespace seqlink::monitor {
+namespace {
+
+constexpr std::uint32_t kRecordMagic = 0x53514c47;  // "SQLG"
+constexpr std::size_t kHeaderBytes = 72;
+
+struct Header {
+  SegmentOffset start;
+  std::uint64_t write_offset = 0;  // Of the first record of the same write.
+  std::uint64_t write_number = 0;
+  std::uint64_t first_index = 0;
+  std::uint32_t entry_count = 0;
+  std::uint32_t entries_bytes = 0;
+  std::uint32_t metadata_bytes = 0;
+  std::uint64_t body_checksum = 0;
+};
+
+// The first bytes of every record of the segment.
+std::string encode_marker(std::uint64_t segment_number) {
+  std::string marker;
+  append_integer(marker, kRecordMagic);
+  append_integer(marker, segment_number);
+  return marker;
+}
+
+std::string encode_header(const Header& header) {
+  std::string output = encode_marker(header.start.segment_number);
+  output.reserve(kHeaderBytes);
+  for (const std::uint64_t field : {header.start.offset, header.write_offset, header.write_number,
+                                    header.first_index, header.body_checksum}) {
+    append_integer(output, field);
+  }
+  for (const std::uint32_t field : {header.entry_count, header.entries_bytes, header.metadata_bytes}) {
+    append_integer(output, field);
+  }
+  append_integer(output, compute_checksum(output));
+  return output;
+}
+
+std::optional<Header> decode_header(std::string_view input, SegmentOffset start) {
+  if (input.size() < kHeaderBytes) return std::nullopt;
+  Header header{.start = start};
+  std::string_view fields = input.substr(sizeof(kRecordMagic) + sizeof(SegmentOffset));
+  for (std::uint64_t* field :
+       {&header.write_offset, &header.write_number, &header.first_index, &header.body_checksum}) {
+    *field = consume_integer<std::uint64_t>(fields).value_or(0);
+  }
+  for (std::uint32_t* field : {&header.entry_count, &header.entries_bytes, &header.metadata_bytes}) {
+    *field = consume_integer<std::uint32_t>(fields).value_or(0);
+  }
+  // This verifies the magic, the location and the checksum.
+  if (!input.starts_with(encode_header(header))) return std::nullopt;
+  return header;
+}
+
+}  // namespace
+
+std::vector<LogRecord> encode_log_write(const consensus::LogWrite& write, std::uint64_t write_number,
+                                        SegmentOffset start, std::string& output) {
+  const std::string metadata = encode_log_metadata(write.metadata);
+  SEQLINK_ASSERT(!metadata.empty());
+  output.clear();
+  std::vector<LogRecord> records;
+  std::span entries(write.entries);
+  do {
+    Header header{.start = {start.segment_number, start.offset + output.size()},
+                  .write_offset = start.offset,
+                  .write_number = write_number,
+                  .first_index = entries.empty() ? 0 : entries.front().index.value};
+    const std::size_t body_offset = output.append(kHeaderBytes, '\0').size();
+    for (; !entries.empty() && output.size() - body_offset < kLogRecordBytes; entries = entries.subspan(1)) {
+      append_integer(output, entries.front().term.value);
+      append_integer(output, static_cast<std::uint32_t>(entries.front().data.size()));
+      output.append(entries.front().data.get_text());
+      ++header.entry_count;
+    }
+    header.entries_bytes = static_cast<std::uint32_t>(output.size() - body_offset);
+    if (entries.empty()) {
+      output.append(metadata);
+      header.metadata_bytes = static_cast<std::uint32_t>(metadata.size());
+    }
+    header.body_checksum = compute_checksum(std::string_view(output).substr(body_offset));
+    output.replace(body_offset - kHeaderBytes, kHeaderBytes, encode_header(header));
+    records.push_back({header.start,
+                       kHeaderBytes + output.size() - body_offset,
+                       write_number,
+                       {header.first_index},
+                       header.entry_count});
+  } while (!entries.empty());
+  return records;
+}
+
+std::string encode_log_seal(SegmentOffset start) {
+  return encode_header({.start = start, .write_offset = start.offset, .body_checksum = compute_checksum("")});
+}
+
+std::optional<LogRecord> consume_log_record(std::string_view& input, SegmentOffset& position) {
+  const std::optional<Header> header = decode_header(input, position);
+  if (!header) return std::nullopt;
+  const std::size_t body_bytes = std::size_t{header->entries_bytes} + header->metadata_bytes;
+  const std::string_view body = input.substr(kHeaderBytes, body_bytes);
+  if (body.size() != body_bytes || compute_checksum(body) != header->body_checksum) return std::nullopt;
+  const LogRecord record{.start = position,
+                         .byte_count = kHeaderBytes + body_bytes,
+                         .write_number = header->write_number,
+                         .first_index = {header->first_index},
+                         .entry_count = header->entry_count,
+                         .entries = body.substr(0, header->entries_bytes),
+                         .metadata = body.substr(header->entries_bytes)};
+  input.remove_prefix(record.byte_count);
+  position.offset += record.byte_count;
+  return record;
+}
+
+bool contains_later_write(std::string_view input, SegmentOffset start) {
+  const std::string marker = encode_marker(start.segment_number);
+  for (std::size_t found = input.find(marker); found != std::string_view::npos;
+       found = input.find(marker, found + 1)) {
+    const auto header = decode_header(input.substr(found), {start.segment_number, start.offset + found});
+    if (header && header->write_offset > start.offset) return true;
+  }
+  return false;
+}
+
+std::optional<LogEntryView> consume_log_entry(std::string_view& entries) {
+  const auto term = consume_integer<std::uint64_t>(entries);
+  const auto data_bytes = consume_integer<std::uint32_t>(entries);
+  if (!term || !data_bytes || entries.size() < *data_bytes) return std::nullopt;
+  const LogEntryView entry{{*term}, entries.substr(0, *data_bytes)};
+  entries.remove_prefix(*data_bytes);
+  return entry;
+}
+
+}  // namespace seqlink::monitor

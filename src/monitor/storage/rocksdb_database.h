@@ -1,0 +1,49 @@
+// One RocksDB instance as a Database. Records are in the default column family. The metadata record has a
+// column family of its own, so that every key remains free for the records.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <filesystem>
+
+#include "monitor/storage/garbage_collector.h"
+#include "monitor/storage/last_batch_file.h"
+#include "monitor/storage/storage.h"
+#include "monitor/storage/write_cache.h"
+
+namespace seqlink::monitor {
+
+class RocksDatabase final : public Database, public std::enable_shared_from_this<RocksDatabase> {
+ public:
+  [[nodiscard]] static Result<std::shared_ptr<RocksDatabase>> open(
+      const std::filesystem::path& directory, OpenMode mode,
+      const std::shared_ptr<rocksdb::Cache>& block_cache);
+  ~RocksDatabase() override;
+
+  // Makes the destructor delete the directory.
+  void mark_for_removal() { is_marked_for_removal_ = true; }
+
+  std::shared_ptr<const Snapshot> create_snapshot() override;
+  Result<void> write_batch(const WriteBatch& batch, Durability durability) override;
+  Result<void> sync_writes() override;
+  std::unique_ptr<BulkLoader> create_bulk_loader() override;
+  Result<void> verify_checksums() override;
+  Result<LastBatch> read_last_batch() const override { return LastBatchFile::read_batch(directory_); }
+
+ private:
+  class RocksSnapshot;
+  class TableLoader;
+
+  [[nodiscard]] Result<void> check_status(const rocksdb::Status& status, std::string_view operation) const;
+
+  std::filesystem::path directory_;
+  std::unique_ptr<rocksdb::DB> database_;
+  std::vector<rocksdb::ColumnFamilyHandle*> families_;  // Records, then metadata.
+  WriteCache write_cache_;
+  std::optional<GarbageCollector> garbage_collector_;
+  LastBatchFile last_batch_file_;
+  std::atomic<bool> is_marked_for_removal_ = false;
+};
+
+}  // namespace seqlink::monitor

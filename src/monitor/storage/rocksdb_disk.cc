@@ -1,0 +1,123 @@
+#include "monitor/storage/rocksdb_disk.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <rocksdb/cache.h>
+#include <sys/file.h>
+
+#include <charconv>
+#include <map>
+#include <mutex>
+
+#include "common/file.h"
+#include "common/result.h"
+#include "monitor/storage/list_directory.h"
+#include "monitor/storage/rocksdb_database.h"
+#include "monitor/storage/segment_log.h"
+
+namespace seqlink::monitor {
+namespace {
+
+constexpr std::size_t kBlockCacheBytes = std::size_t{64} << 20;
+constexpr std::string_view kDatabasePrefix = "db-";
+
+class RocksDisk final : public Disk {
+ public:
+  RocksDisk(std::filesystem::path directory, FileDescriptor lock)
+      : directory_(std::move(directory)), lock_(std::move(lock)) {}
+
+  Result<std::optional<std::string>> read_superblock() override {
+    Result<std::string> contents = read_file(directory_ / "superblock");
+    if (!contents && contents.error().code == ErrorCode::not_found) return std::nullopt;
+    SEQLINK_RETURN_IF_ERROR(contents);
+    return std::move(*contents);
+  }
+
+  Result<void> write_superblock(std::string_view contents) override {
+    // The entries of the database directories must be durable before the superblock names them.
+    SEQLINK_RETURN_IF_ERROR(sync_directory(directory_));
+    return write_file_atomically(directory_ / "superblock", contents);
+  }
+
+  Result<std::vector<DatabaseId>> list_databases() override {
+    std::vector<DatabaseId> ids;
+    std::error_code error;
+    for (const auto& entry : list_directory(directory_, error)) {
+      const std::string name = entry.path().filename();
+      if (!name.starts_with(kDatabasePrefix)) continue;
+      DatabaseId id;
+      std::from_chars(name.data() + kDatabasePrefix.size(), name.data() + name.size(), id.value);
+      if (get_path(id) == entry.path()) ids.push_back(id);
+    }
+    if (error) return make_system_error("list " + directory_.string(), error.value());
+    return ids;
+  }
+
+  Result<std::unique_ptr<LogStorage>> open_log(DatabaseId id, OpenMode mode) override {
+    return open_segment_log(get_path(id), mode);
+  }
+
+  Result<std::shared_ptr<Database>> open_database(DatabaseId id, OpenMode mode) override {
+    auto database = RocksDatabase::open(get_path(id), mode, block_cache_);
+    // RocksDB ignores some failed system calls and reports their consequence. Damage is what repeats.
+    if (!database && database.error().code == ErrorCode::corrupt_data)
+      database = RocksDatabase::open(get_path(id), mode, block_cache_);
+    SEQLINK_RETURN_IF_ERROR(database);
+    const std::lock_guard lock(mutex_);
+    open_databases_[id] = *database;
+    return *database;
+  }
+
+  Result<void> remove_database(DatabaseId id) override {
+    std::unique_lock lock(mutex_);
+    const std::shared_ptr<RocksDatabase> database = open_databases_[id].lock();
+    if (!database) open_databases_.erase(id);
+    lock.unlock();
+    std::error_code error;
+    if (database) {
+      database->mark_for_removal();
+    } else {
+      std::filesystem::remove_all(get_path(id), error);
+    }
+    // The destructor of a database that is closing may be deleting the same files.
+    if (!error || error == std::errc::no_such_file_or_directory) return {};
+    return make_system_error("remove " + get_path(id).string(), error.value());
+  }
+
+ private:
+  std::filesystem::path get_path(DatabaseId id) const {
+    return directory_ / fmt::format("{}{}", kDatabasePrefix, id.value);
+  }
+
+  std::filesystem::path directory_;
+  FileDescriptor lock_;
+  std::shared_ptr<rocksdb::Cache> block_cache_ = rocksdb::NewLRUCache(kBlockCacheBytes);
+  std::mutex mutex_;
+  std::map<DatabaseId, std::weak_ptr<RocksDatabase>> open_databases_;  // Guarded by mutex_.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_rocksdb_disk(const std::filesystem::path& data_directory, OpenMode mode) {
+  if (mode == OpenMode::create) {
+    std::error_code error;
+    std::filesystem::create_directories(data_directory, error);
+    if (!error) std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all, error);
+    // EPERM: the directory belongs to another user, who has chosen its mode.
+    if (error && error != std::errc::operation_not_permitted)
+      return make_system_error("create " + data_directory.string(), error.value());
+    SEQLINK_RETURN_IF_ERROR(sync_directory(data_directory / ".."));
+  }
+  const std::filesystem::path lock_path = data_directory / "disk.lock";
+  FileDescriptor lock(::open(lock_path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!lock) return make_system_error("open data directory " + data_directory.string());
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_system_error("lock " + lock_path.string());
+    return make_error(ErrorCode::unavailable,
+                      fmt::format("data directory {} is in use by another process; stop the monitor first",
+                                  data_directory.string()));
+  }
+  return std::make_unique<RocksDisk>(data_directory, std::move(lock));
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,321 @@
+#include "monitor/storage/segment_log.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <deque>
+#include <mutex>
+
+#include "common/file.h"
+#include "common/result.h"
+#include "monitor/storage/list_directory.h"
+#include "monitor/storage/log_record.h"
+
+namespace seqlink::monitor {
+namespace {
+
+namespace fs = std::filesystem;
+using consensus::LogIndex;
+
+// Covers one step of trimming at the default retained_log_bytes.
+constexpr std::size_t kMaxSpareSegmentCount = 6;
+// A write below kSmallWriteBytes that extends its file is followed by this many zeros, for the next writes.
+constexpr std::size_t kPaddingBytes = std::size_t{256} << 10;
+constexpr std::size_t kSmallWriteBytes = kPaddingBytes / 8;
+constexpr std::uint64_t kPageBytes = 4096;
+constexpr std::uint64_t kMaxFolioBytes = std::uint64_t{2} << 20;
+constexpr Duration kIdleInterval = std::chrono::milliseconds(200);
+
+// Adjacent records, which hold the current version of `indexes`.
+struct Extent {
+  consensus::IndexRange indexes;
+  SegmentOffset start;
+  std::size_t byte_count = 0;
+};
+
+struct Segment {
+  std::uint64_t number = 0;
+  LogIndex highest_index;
+};
+
+class SegmentLog final : public LogStorage {
+ public:
+  SegmentLog(fs::path directory, std::uint64_t segment_bytes)
+      : directory_(std::move(directory)), segment_bytes_(segment_bytes) {}
+
+  Result<void> load_segments(OpenMode mode) {
+    std::vector<std::uint64_t> numbers;
+    std::error_code error;
+    for (const auto& entry : list_directory(directory_, error)) {
+      const std::string name = entry.path().filename();
+      std::uint64_t number = 0;
+      std::from_chars(name.data(), name.data() + name.size(), number);
+      if (get_path(number) == entry.path()) numbers.push_back(number);
+    }
+    if (error) return make_read_error("list", directory_, error.value());
+    std::ranges::sort(numbers);
+    for (const std::uint64_t number : numbers) SEQLINK_RETURN_IF_ERROR(load_segment(number));
+    if (segments_.empty()) {
+      return make_error(ErrorCode::corrupt_data, fmt::format("{} holds no valid write", directory_.string()));
+    }
+    end_.segment_number = numbers.back();
+    if (mode == OpenMode::read_only) return {};
+    // The previous process may have ended between its last write and the fdatasync.
+    SEQLINK_RETURN_IF_ERROR(open_file(segments_.back().number).and_then([&] { return sync_file(); }));
+    file_.close();
+    return {};
+  }
+
+  Result<consensus::LogMetadata> read_metadata() const override {
+    const std::lock_guard lock(mutex_);
+    return metadata_;
+  }
+
+  Result<std::vector<consensus::Entry>> read_entries(consensus::IndexRange range,
+                                                     std::size_t max_bytes) override {
+    EntryCollector collector(range, max_bytes);
+    while (!collector.is_complete()) {
+      const std::optional<Extent> extent = find_extent(collector.get_next_index());
+      if (!extent) break;
+      SEQLINK_RETURN_IF_ERROR(read_extent(*extent, collector));
+    }
+    return std::move(collector).take_entries();
+  }
+
+  Result<void> write_log(const consensus::LogWrite& write) override {
+    // After a failed write or fdatasync, the contents of the file are unknown.
+    if (write_result_) write_result_ = append_write(write);
+    return write_result_;
+  }
+
+  Result<void> discard_trimmed_entries(LogIndex base_index) override {
+    std::unique_lock lock(mutex_);
+    while (!extents_.empty() && extents_.front().indexes.last <= base_index) extents_.pop_front();
+    // The last segment holds the metadata.
+    for (; segments_.size() > 1 && segments_.front().highest_index <= base_index; segments_.pop_front()) {
+      spare_numbers_.push_back(segments_.front().number);
+    }
+    lock.unlock();
+    while (const std::optional<fs::path> path = take_spare_above(kMaxSpareSegmentCount)) {
+      if (::unlink(path->c_str()) != 0) return make_system_error("remove " + path->string());
+    }
+    return {};
+  }
+
+ private:
+  [[nodiscard]] fs::path get_path(std::uint64_t number) const {
+    return directory_ / fmt::format("{:012}.log", number);
+  }
+
+  static tl::unexpected<Error> make_read_error(std::string_view operation, const fs::path& path,
+                                               int error_number) {
+    auto error = make_system_error(fmt::format("{} {}", operation, path.string()), error_number);
+    if (error_number == ENOENT) error.value().code = ErrorCode::corrupt_data;
+    return error;
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_checksum_error(SegmentOffset position) const {
+    return make_error(ErrorCode::corrupt_data,
+                      fmt::format("{}: checksum mismatch in the record at offset {}",
+                                  get_path(position.segment_number).string(), position.offset));
+  }
+
+  Result<void> load_segment(std::uint64_t number) {
+    const Result<std::string> contents = read_file(get_path(number));
+    SEQLINK_RETURN_IF_ERROR(contents);
+    std::string_view input = *contents;
+    SegmentOffset position{number, 0};
+    SegmentOffset write_end = position;
+    std::vector<LogRecord> records;
+    while (const std::optional<LogRecord> record = consume_log_record(input, position)) {
+      records.push_back(*record);
+      if (record->metadata.empty()) continue;
+      const Result<consensus::LogMetadata> metadata = decode_log_metadata(record->metadata);
+      SEQLINK_RETURN_IF_ERROR(metadata);
+      // A lost write may have replaced earlier entries. If the log still needs them, reading them fails.
+      if (record->write_number != write_number_ + 1) extents_.clear();
+      add_write(std::exchange(records, {}), *metadata);
+      write_end = position;
+    }
+    if (contains_later_write(std::string_view(*contents).substr(write_end.offset), write_end)) {
+      return make_checksum_error(position);
+    }
+    if (write_end.offset == 0) spare_numbers_.push_back(number);
+    return {};
+  }
+
+  void add_write(const std::vector<LogRecord>& records, const consensus::LogMetadata& metadata) {
+    const std::lock_guard lock(mutex_);
+    write_number_ = records.front().write_number;
+    metadata_ = metadata;
+    if (records.front().start.offset == 0) segments_.push_back({records.front().start.segment_number, {}});
+    for (const LogRecord& record : records) {
+      if (record.entry_count == 0) continue;
+      const LogIndex last_index{record.first_index.value + record.entry_count - 1};
+      segments_.back().highest_index = std::max(segments_.back().highest_index, last_index);
+      add_extent({{record.first_index, last_index}, record.start, record.byte_count});
+    }
+  }
+
+  void add_extent(const Extent& extent) {
+    const LogIndex previous_index{extent.indexes.first.value - 1};
+    if (!extents_.empty()) {
+      Extent& last = extents_.back();
+      if (last.indexes.last == previous_index && last.start.segment_number == extent.start.segment_number &&
+          last.start.offset + last.byte_count == extent.start.offset && last.byte_count < kLogRecordBytes) {
+        last.indexes.last = extent.indexes.last;
+        last.byte_count += extent.byte_count;
+        return;
+      }
+    }
+    while (!extents_.empty() && extents_.back().indexes.first > previous_index) extents_.pop_back();
+    if (!extents_.empty())
+      extents_.back().indexes.last = std::min(extents_.back().indexes.last, previous_index);
+    extents_.push_back(extent);
+  }
+
+  [[nodiscard]] std::optional<Extent> find_extent(LogIndex index) const {
+    const std::lock_guard lock(mutex_);
+    const auto found = std::ranges::lower_bound(extents_, index, {},
+                                                [](const Extent& extent) { return extent.indexes.last; });
+    if (found == extents_.end() || found->indexes.first > index) return std::nullopt;
+    return *found;
+  }
+
+  // Adds entries until `collector` is complete or `extent` ends.
+  Result<void> read_extent(const Extent& extent, EntryCollector& collector) const {
+    const fs::path path = get_path(extent.start.segment_number);
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    std::string contents(extent.byte_count, '\0');
+    if (!file ||
+        ::pread(file.get(), contents.data(), contents.size(), static_cast<off_t>(extent.start.offset)) < 0) {
+      return make_read_error("read", path, errno);
+    }
+    const auto is_finished = [&] {
+      return collector.is_complete() || collector.get_next_index() > extent.indexes.last;
+    };
+    std::string_view input = contents;
+    for (SegmentOffset position = extent.start; !is_finished();) {
+      std::optional<LogRecord> record = consume_log_record(input, position);
+      if (!record) return make_checksum_error(position);
+      for (LogIndex index = record->first_index; !is_finished(); index = index.get_next()) {
+        const std::optional<LogEntryView> entry = consume_log_entry(record->entries);
+        if (!entry) break;
+        if (index == collector.get_next_index()) collector.add_entry(entry->term, entry->data);
+      }
+    }
+    return {};
+  }
+
+  Result<void> append_write(const consensus::LogWrite& write) {
+    if (!file_ || end_.offset >= segment_bytes_) SEQLINK_RETURN_IF_ERROR(start_segment());
+    evict_large_folio_if_idle();
+    const std::vector<LogRecord> records = encode_log_write(write, write_number_ + 1, end_, buffer_);
+    const std::size_t byte_count = buffer_.size();
+    if (byte_count < kSmallWriteBytes && end_.offset + byte_count > file_bytes_) {
+      buffer_.append(kPaddingBytes, '\0');
+      last_evicted_page_ = {};
+    }
+    SEQLINK_RETURN_IF_ERROR(write_at_end(buffer_).and_then([&] { return sync_file(); }));
+    file_bytes_ = std::max(file_bytes_, end_.offset + buffer_.size());
+    end_.offset += byte_count;
+    add_write(records, write.metadata);
+    // Without the seal, damage to the last write would look like a torn write. The next write replaces it.
+    std::ignore = write_at_end(encode_log_seal(end_));
+    return {};
+  }
+
+  // An earlier large write may have left the end of the log in a folio of up to kMaxFolioBytes. The kernel
+  // counts all of it as written for each small write, and some file systems do write all of it.
+  void evict_large_folio_if_idle() {
+    const TimePoint now = Clock::now();
+    if (now - std::exchange(last_write_time_, now) < kIdleInterval) return;
+    const std::pair page(end_.segment_number, end_.offset / kPageBytes);
+    if (std::exchange(last_evicted_page_, page) == page) return;
+    ::posix_fadvise(file_.get(), static_cast<off_t>(end_.offset / kMaxFolioBytes * kMaxFolioBytes),
+                    kMaxFolioBytes, POSIX_FADV_DONTNEED);
+  }
+
+  Result<void> start_segment() {
+    end_ = {end_.segment_number + 1, 0};
+    const std::optional<fs::path> spare_path = take_spare_above(0);
+    if (spare_path && ::rename(spare_path->c_str(), get_path(end_.segment_number).c_str()) != 0) {
+      return make_system_error("rename " + spare_path->string());
+    }
+    SEQLINK_RETURN_IF_ERROR(open_file(end_.segment_number));
+    // Before the first write, which under a spare's old name would look like corruption.
+    return sync_directory(directory_);
+  }
+
+  // Returns the oldest spare file if there are more than `kept_count`.
+  std::optional<fs::path> take_spare_above(std::size_t kept_count) {
+    const std::lock_guard lock(mutex_);
+    if (spare_numbers_.size() <= kept_count) return std::nullopt;
+    const std::uint64_t number = spare_numbers_.front();
+    spare_numbers_.pop_front();
+    return get_path(number);
+  }
+
+  Result<void> open_file(std::uint64_t number) {
+    file_path_ = get_path(number);
+    file_ = FileDescriptor(::open(file_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    const off_t size = file_ ? ::lseek(file_.get(), 0, SEEK_END) : -1;
+    if (size < 0) return make_system_error("open " + file_path_.string());
+    file_bytes_ = static_cast<std::uint64_t>(size);
+    return {};
+  }
+
+  Result<void> write_at_end(std::string_view bytes) const {
+    for (auto offset = static_cast<off_t>(end_.offset); !bytes.empty();) {
+      const ssize_t size = TEMP_FAILURE_RETRY(::pwrite(file_.get(), bytes.data(), bytes.size(), offset));
+      if (size < 0) return make_system_error("write " + file_path_.string());
+      bytes.remove_prefix(static_cast<std::size_t>(size));
+      offset += size;
+    }
+    return {};
+  }
+
+  Result<void> sync_file() const {
+    if (::fdatasync(file_.get()) != 0) return make_system_error("fdatasync " + file_path_.string());
+    return {};
+  }
+
+  const fs::path directory_;
+  const std::uint64_t segment_bytes_;
+
+  // Owned by the writer.
+  Result<void> write_result_;
+  std::uint64_t write_number_ = 0;
+  SegmentOffset end_;
+  fs::path file_path_;
+  FileDescriptor file_;
+  std::uint64_t file_bytes_ = 0;
+  std::string buffer_;
+  TimePoint last_write_time_;
+  std::pair<std::uint64_t, std::uint64_t> last_evicted_page_;  // A segment number and a page number.
+
+  mutable std::mutex mutex_;  // Guards the members below, and is never held during I/O.
+  consensus::LogMetadata metadata_;
+  std::deque<Extent> extents_;               // Ascending and disjoint.
+  std::deque<Segment> segments_;             // Those with a durable write, ascending.
+  std::deque<std::uint64_t> spare_numbers_;  // Files to reuse.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LogStorage>> open_segment_log(const fs::path& directory, OpenMode mode,
+                                                     std::uint64_t segment_bytes) {
+  auto log = std::make_unique<SegmentLog>(directory, segment_bytes);
+  if (mode != OpenMode::create) {
+    SEQLINK_RETURN_IF_ERROR(log->load_segments(mode));
+  } else if (::mkdir(directory.c_str(), 0700) != 0) {
+    return make_system_error("create " + directory.string());
+  }
+  return log;
+}
+
+}  // namespace seqlink::monitor

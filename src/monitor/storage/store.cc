@@ -1,0 +1,110 @@
+#include "monitor/storage/store.h"
+
+#include <algorithm>
+
+#include "common/result.h"
+#include "monitor/storage/encoding.h"
+
+namespace seqlink::monitor {
+
+std::string make_store_key(Family family, std::string_view key) {
+  return std::string(1, static_cast<char>(family)).append(key);
+}
+
+Result<void> scan_family(const Snapshot& snapshot, Family family, std::string_view start_key,
+                         const RecordVisitor& visitor) {
+  return scan_prefix(snapshot, family, "", start_key, visitor);
+}
+
+Result<void> scan_prefix(const Snapshot& snapshot, Family family, std::string_view prefix,
+                         std::string_view start_key, const RecordVisitor& visitor) {
+  std::string end_key = make_store_key(family, prefix);
+  end_key.erase(end_key.find_last_not_of('\xff') + 1);
+  end_key.back() = static_cast<char>(static_cast<unsigned char>(end_key.back()) + 1);
+  if (start_key > prefix && !start_key.starts_with(prefix)) return {};
+  return snapshot.scan_range(
+      make_store_key(family, std::max(prefix, start_key)), end_key,
+      [&](std::string_view key, std::string_view value) { return visitor(key.substr(1), value); });
+}
+
+proto::StoreState encode_store_state(const StoreState& state) {
+  proto::StoreState record;
+  record.set_applied_index(state.applied.index.value);
+  record.set_applied_term(state.applied.term.value);
+  record.set_key_count(state.digest.key_count);
+  record.set_byte_count(state.digest.byte_count);
+  record.set_digest_high(state.digest.high);
+  record.set_digest_low(state.digest.low);
+  return record;
+}
+
+StoreState decode_store_state(const proto::StoreState& record) {
+  return {.applied = {{record.applied_term()}, {record.applied_index()}},
+          .digest = {record.digest_high(), record.digest_low(), record.key_count(), record.byte_count()}};
+}
+
+Result<StoreState> read_store_state(const Snapshot& snapshot) {
+  const Result<std::string> encoded = snapshot.read_metadata();
+  SEQLINK_RETURN_IF_ERROR(encoded);
+  const auto record = parse_proto<proto::StoreState>(*encoded);
+  if (!record) return make_error(ErrorCode::corrupt_data, "the store's metadata record is malformed");
+  return decode_store_state(*record);
+}
+
+Result<consensus::AppliedState> read_applied_state(const Snapshot& snapshot) {
+  const Result<StoreState> state = read_store_state(snapshot);
+  SEQLINK_RETURN_IF_ERROR(state);
+  const auto record = snapshot.read_value(make_store_key(Family::membership, ""));
+  SEQLINK_RETURN_IF_ERROR(record);
+  consensus::AppliedState applied{state->applied, consensus::decode_membership(record->value_or(""))};
+  if (*record && !applied.membership)
+    return make_error(ErrorCode::corrupt_data, "the store's member list is malformed");
+  return applied;
+}
+
+Result<StoreTransaction> StoreTransaction::begin(Database& database) {
+  std::shared_ptr<const Snapshot> snapshot = database.create_snapshot();
+  const Result<StoreState> state = read_store_state(*snapshot);
+  SEQLINK_RETURN_IF_ERROR(state);
+  return StoreTransaction(database, std::move(snapshot), *state);
+}
+
+Result<StoreTransaction::Cache::iterator> StoreTransaction::load_value(Family family, std::string_view key) {
+  store_key_.assign(1, static_cast<char>(family)).append(key);
+  const auto position = cache_.lower_bound(store_key_);
+  if (position != cache_.end() && position->first == store_key_) return position;
+  auto value = snapshot_->read_value(store_key_);
+  SEQLINK_RETURN_IF_ERROR(value);
+  return cache_.emplace_hint(position, store_key_, CachedValue{std::move(*value)});
+}
+
+Result<const std::optional<std::string>*> StoreTransaction::read_value(Family family, std::string_view key) {
+  const auto position = load_value(family, key);
+  SEQLINK_RETURN_IF_ERROR(position);
+  return &(*position)->second.value;
+}
+
+Result<void> StoreTransaction::write_value(Family family, std::string_view key,
+                                           std::optional<std::string> value) {
+  const auto position = load_value(family, key);
+  SEQLINK_RETURN_IF_ERROR(position);
+  auto& [store_key, cached] = **position;
+  if (cached.value) state_.digest.remove_record(store_key, *cached.value);
+  if (value) state_.digest.add_record(store_key, *value);
+  cached = {std::move(value), true};
+  return {};
+}
+
+Result<void> StoreTransaction::commit() && {
+  constexpr std::uint64_t kStoredRecordOverheadBytes = 16;
+  WriteBatch batch{
+      .metadata = encode_store_state(state_).SerializeAsString(),
+      .live_bytes = state_.digest.byte_count + state_.digest.key_count * kStoredRecordOverheadBytes};
+  batch.mutations.reserve(cache_.size());
+  for (auto& [key, cached] : cache_) {
+    if (cached.is_modified) batch.mutations.push_back({key, std::move(cached.value)});
+  }
+  return database_->write_batch(batch, Durability::buffered);
+}
+
+}  // namespace seqlink::monitor

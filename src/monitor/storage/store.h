@@ -1,0 +1,80 @@
+// The replicated store in a Database. A key starts with the byte of its family, and the metadata record holds
+// the applied position and the digest.
+//
+// Invariant: after every batch, the metadata record describes exactly the records.
+#pragma once
+
+#include <map>
+
+#include "consensus/replica.h"
+#include "monitor/monitor.pb.h"
+#include "monitor/storage/storage.h"
+
+namespace seqlink::monitor {
+
+enum class Family : char {
+  access = 'a',
+  history = 'h',
+  key_value = 'k',
+  map = 'm',
+  membership = 'c',
+  retry = 'r'
+};
+
+[[nodiscard]] std::string make_store_key(Family family, std::string_view key);
+
+// Visits the keys of `family` from `start_key` on, without their family byte.
+[[nodiscard]] Result<void> scan_family(const Snapshot& snapshot, Family family, std::string_view start_key,
+                                       const RecordVisitor& visitor);
+
+// Like scan_family, for the keys that start with `prefix`.
+[[nodiscard]] Result<void> scan_prefix(const Snapshot& snapshot, Family family, std::string_view prefix,
+                                       std::string_view start_key, const RecordVisitor& visitor);
+
+struct StoreState {
+  consensus::Position applied;
+  Digest digest;
+
+  friend bool operator==(const StoreState&, const StoreState&) = default;
+};
+
+[[nodiscard]] proto::StoreState encode_store_state(const StoreState& state);
+[[nodiscard]] StoreState decode_store_state(const proto::StoreState& record);
+[[nodiscard]] Result<StoreState> read_store_state(const Snapshot& snapshot);
+// The only record of Family::membership has the empty key, and holds the last applied membership entry.
+[[nodiscard]] Result<consensus::AppliedState> read_applied_state(const Snapshot& snapshot);
+
+// Changes that become one batch. Reads see earlier changes. At most one transaction may exist for a database.
+class StoreTransaction {
+ public:
+  [[nodiscard]] static Result<StoreTransaction> begin(Database& database);
+
+  // The result is valid until the key is next written.
+  [[nodiscard]] Result<const std::optional<std::string>*> read_value(Family family, std::string_view key);
+  // An empty `value` deletes the key.
+  [[nodiscard]] Result<void> write_value(Family family, std::string_view key,
+                                         std::optional<std::string> value);
+
+  void set_applied(consensus::Position position) { state_.applied = position; }
+  [[nodiscard]] const StoreState& get_state() const { return state_; }
+  [[nodiscard]] Result<void> commit() &&;
+
+ private:
+  struct CachedValue {
+    std::optional<std::string> value;
+    bool is_modified = false;
+  };
+  using Cache = std::map<std::string, CachedValue, std::less<>>;
+
+  StoreTransaction(Database& database, std::shared_ptr<const Snapshot> snapshot, StoreState state)
+      : database_(&database), snapshot_(std::move(snapshot)), state_(state) {}
+  [[nodiscard]] Result<Cache::iterator> load_value(Family family, std::string_view key);
+
+  Database* database_;
+  std::shared_ptr<const Snapshot> snapshot_;
+  StoreState state_;
+  Cache cache_;
+  std::string store_key_;  // A buffer of load_value.
+};
+
+}  // namespace seqlink::monitor

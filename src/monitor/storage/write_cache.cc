@@ -1,0 +1,44 @@
+#include "monitor/storage/write_cache.h"
+
+namespace seqlink::monitor {
+namespace {
+
+// Copying a larger value costs more than the search that it would save.
+constexpr std::size_t kMaxCachedValueBytes = std::size_t{16} << 10;
+
+struct CachedRecord {
+  std::uint64_t sequence_number = 0;
+  std::string value;
+};
+
+void delete_record(const rocksdb::Slice& /*key*/, void* record) { delete static_cast<CachedRecord*>(record); }
+
+}  // namespace
+
+void WriteCache::add_batch(const WriteBatch& batch, std::uint64_t sequence_number) {
+  for (const auto& [key, value] : batch.mutations) {
+    // Not left to Insert, which keeps the old record if it has no space for the new one.
+    cache_->Erase(key);
+    if (!value || value->size() > kMaxCachedValueBytes) continue;
+    cache_
+        ->Insert(key, new CachedRecord{sequence_number, *value}, sizeof(CachedRecord) + value->size(),
+                 delete_record)
+        .PermitUncheckedError();
+  }
+}
+
+void WriteCache::remove_batch(const WriteBatch& batch) {
+  for (const WriteBatch::Mutation& mutation : batch.mutations) cache_->Erase(mutation.key);
+}
+
+std::optional<std::string> WriteCache::find_value(std::string_view key, std::uint64_t sequence_number) const {
+  rocksdb::Cache::Handle* handle = cache_->Lookup(key);
+  if (handle == nullptr) return std::nullopt;
+  const auto& record = *static_cast<const CachedRecord*>(cache_->Value(handle));
+  std::optional<std::string> value;
+  if (record.sequence_number <= sequence_number) value = record.value;
+  cache_->Release(handle);
+  return value;
+}
+
+}  // namespace seqlink::monitor
