@@ -229,10 +229,17 @@ class Peer {
   void write_control_frames(wire::FrameWriter& writer, TimePoint now);
   void request_ping() { active_.is_ping_pending |= !timers_.is_running(Timer::pong); }
   void write_ping(wire::FrameWriter& writer, TimePoint now);
-  void update_sender(SendChannel& sender, TimePoint now);
-  void update_receiver(ReceiveChannel& receiver);
   void update_pacer();
   [[nodiscard]] bool is_streaming() const { return active_.state == ActiveConnection::State::streaming; }
+
+  // peer_memory.cc
+  void update_sender(SendChannel& sender, TimePoint now);
+  void update_receiver(ReceiveChannel& receiver);
+  void update_channels(TimePoint now);
+  void handle_credit_request(const wire::CreditRequest& request, TimePoint now);
+  [[nodiscard]] std::uint8_t get_ready_channels() const;
+  void handle_memory_tick(Duration elapsed, TimePoint now);
+  void handle_credit_tick(TimePoint now);
 
   // peer_timers.cc
   void apply_peer_parameters();

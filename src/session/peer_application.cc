@@ -75,29 +75,6 @@ void Peer::create_current_session(TimePoint now) {
   settings_.inbox_budget->add_session();
 }
 
-SendResult Peer::send_message(SessionState& session, const Message& message) {
-  if (session.reset_reason) {
-    const bool is_shutdown = session.reset_reason == ResetReason::shutdown;
-    return tl::unexpected(is_shutdown ? ErrorCode::shutting_down : ErrorCode::session_reset);
-  }
-  if (message.channel >= kChannelCount) return tl::unexpected(ErrorCode::invalid_argument);
-  if (!send_limits_.allows_message(message.channel, message.payload.size(), message.metadata.size())) {
-    return tl::unexpected(ErrorCode::message_too_large);
-  }
-  SendChannel& sender = use_channel(session, message.channel).sender;
-  const bool had_refusal = sender.has_refusal();
-  if (!sender.try_accept_message(message, liveness_)) {
-    ++counters_.would_block_count;
-    if (!had_refusal && sender.get_account().is_waiting()) request_ping();
-    return tl::unexpected(ErrorCode::would_block);
-  }
-  if (had_refusal && !sender.has_refusal()) session.has_writable_event = true;
-  ++counters_.messages_accepted;
-  counters_.payload_bytes_accepted += message.payload.size();
-  if (active_.id.value == 0) update_dial();
-  return sender.get_last_accepted();
-}
-
 void Peer::request_confirmation(SessionState& session) {
   for (ChannelState& channel : session.channels) channel.sender.request_confirmation();
 }

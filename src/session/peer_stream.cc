@@ -1,7 +1,6 @@
 // The frames of an active connection. Acks and keepalives are piggybacked on any record; has_output says when
 // one is worth a packet.
 #include <algorithm>
-#include <bit>
 
 #include "common/log.h"
 #include "common/result.h"
@@ -14,13 +13,6 @@ ResetReason get_reset_reason(const wire::Close& close) {
   if (close.cause == wire::Close::Cause::message_too_large) return ResetReason::message_too_large;
   if (close.cause == wire::Close::Cause::delivery_abandoned) return ResetReason::delivery_abandoned;
   return ResetReason::peer_closed;
-}
-
-void add_sample(LatencyHistogram& histogram, Duration latency) {
-  const auto bound_count =
-      static_cast<std::uint64_t>((latency - Duration(1)) / LatencyHistogram::kFirstBound);
-  ++histogram.counts[std::min<std::size_t>(std::bit_width(bound_count), histogram.counts.size() - 1)];
-  histogram.sum += latency;
 }
 
 constexpr auto has_credited_message = [](const ChannelState& channel) {
@@ -101,15 +93,7 @@ Result<void> Peer::handle_control_frame(const wire::Frame& frame, TimePoint now)
   } else if (const auto* ack_request = std::get_if<wire::AckRequest>(&frame)) {
     use_channel(*current_, ack_request->channel).receiver.handle_ack_request(ack_request->sequence);
   } else if (const auto* request = std::get_if<wire::CreditRequest>(&frame)) {
-    const wire::MessageLimits& limits = settings_.limits;
-    if (request->needed_bytes >
-        get_message_cost(std::size_t{limits.payload_bytes[request->channel]} + limits.metadata_bytes)) {
-      reset_session(ResetReason::message_too_large, Disposal::keep_as_spare, now);
-      return {};
-    }
-    ReceiveChannel& receiver = use_channel(*current_, request->channel).receiver;
-    receiver.handle_credit_request(*request, liveness_);
-    if (receiver.get_account().is_waiting()) request_ping();
+    handle_credit_request(*request, now);
   } else if (const auto* credit_return = std::get_if<wire::CreditReturn>(&frame)) {
     return use_channel(*current_, credit_return->channel)
         .receiver.handle_credit_return(credit_return->returned_bytes);
@@ -178,22 +162,6 @@ void Peer::record_arrivals(std::uint64_t fragment_count) {
     current_->transmit_stall = {};
 }
 
-void Peer::update_sender(SendChannel& sender, TimePoint now) {
-  if (const auto latency = sender.take_latency_sample(now))
-    add_sample(counters_.confirmation_latency, *latency);
-  if (!sender.has_refusal()) return;
-  const bool was_waiting = sender.get_account().is_waiting();
-  if (sender.try_end_refusal(liveness_, now)) current_->has_writable_event = true;
-  if (!was_waiting && sender.get_account().is_waiting()) request_ping();
-}
-
-void Peer::update_receiver(ReceiveChannel& receiver) {
-  if (!receiver.has_credit_request()) return;
-  const bool was_waiting = receiver.get_account().is_waiting();
-  receiver.serve_credit_request(liveness_);
-  if (!was_waiting && receiver.get_account().is_waiting()) request_ping();
-}
-
 void Peer::update_pacer() {
   using Backlog = ReplayPacer::Backlog;
   const ChannelList& channels = current_->channels;
@@ -260,14 +228,8 @@ void Peer::write_control_frames(wire::FrameWriter& writer, TimePoint now) {
   }
   if (active_.is_ping_pending) write_ping(writer, now);
   if (active_.unanswered_ping) {
-    // A handler that has run this long may never return.
-    constexpr Duration kBlockedHandlerTime = std::chrono::seconds(1);
-    wire::Pong pong{std::exchange(active_.unanswered_ping, std::nullopt)->identifier, 0,
-                    wire::to_clock_ns(now)};
-    for (Channel index = 0; index < kChannelCount && dispatch_stall_ < kBlockedHandlerTime; ++index) {
-      if (!current_->is_paused(index)) pong.ready_channels |= 1U << index;
-    }
-    writer.write_frame(pong);
+    writer.write_frame(wire::Pong{std::exchange(active_.unanswered_ping, std::nullopt)->identifier,
+                                  get_ready_channels(), wire::to_clock_ns(now)});
   }
 }
 

@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kMaxTickInterval = std::chrono::milliseconds(250);
 constexpr int kMinTicksPerConnectionTimeout = 12;
 constexpr int kKeepalivesPerConnectionTimeout = 3;
-constexpr int kTicksPerCreditReturn = 8;
 
 // The silence that a side tolerates. The other side sends keepalives at its ticks, which follow its own
 // timeout.
@@ -77,10 +76,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
     return update_dial();
   }
   if (was_silent || liveness_.is_silent()) update_dial();
-  for (ChannelState& channel : current_->channels) {
-    channel.sender.handle_tick(liveness_, now);
-    channel.receiver.handle_tick(liveness_, active_.id.value != 0, elapsed, now);
-  }
+  handle_memory_tick(elapsed, now);
   if (current_->has_data_in_flight()) current_->transmit_stall += elapsed;
   if (is_streaming()) handle_connection_tick(now);
   handle_wakeup(now);
@@ -100,16 +96,7 @@ void Peer::handle_connection_tick(TimePoint now) {
   if (timers_.take_expired(Timer::idle, now))
     active_.is_keepalive_pending = active_.is_keepalive_urgent = true;
   if (active_.pacer) active_.pacer->handle_tick(now);
-
-  const bool returns_credit = timers_.take_expired(Timer::credit_return, now);
-  if (returns_credit) timers_.start_timer(Timer::credit_return, now + kTicksPerCreditReturn * tick_interval);
-  for (ChannelState& channel : current_->channels) {
-    if (returns_credit)
-      channel.sender.return_unused_credit(get_channel_share(peer_standing_credit_bytes_, channel.index));
-    active_.is_ping_pending |=
-        channel.sender.get_account().needs_ping() || channel.receiver.get_account().needs_ping();
-  }
-  if (active_.is_ping_pending) start_pong_timer(now);  // A full socket can keep the Ping from being written.
+  handle_credit_tick(now);
 }
 
 void Peer::start_pong_timer(TimePoint now) {
@@ -121,10 +108,7 @@ void Peer::start_pong_timer(TimePoint now) {
 void Peer::handle_wakeup(TimePoint now) {
   if (!current_) return;
   if (active_.id.value == 0) use_spare_connection(now);
-  for (ChannelState& channel : current_->channels) {
-    update_sender(channel.sender, now);
-    update_receiver(channel.receiver);
-  }
+  update_channels(now);
   if (!active_.pacer) return;
   active_.pacer->handle_wakeup(now);
   update_pacer();
