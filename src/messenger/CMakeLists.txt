@@ -7,6 +7,7 @@ seqlink_add_library(messenger
     incarnation_file.cc
     messenger.cc
     peer_link.cc
+    peer_link_connection.cc
     peer_resolver.cc
     run_queue_delay.cc
     runtime.cc

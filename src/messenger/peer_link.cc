@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/incarnation.h"
-#include "common/log.h"
 #include "messenger/runtime.h"
 #include "transport/socket.h"
 
@@ -99,15 +97,6 @@ void PeerLink::close_session(SessionHandle& session) {
   });
 }
 
-void PeerLink::abort_connection(const SessionHandle* session) {
-  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    if (active_ == nullptr || (session != nullptr && session->reset_reason)) return;
-    transport::set_abortive_close(active_->connection->get_socket());
-    peer.handle_connection_error(active_->id, {ErrorCode::io_error, "aborted by the application"},
-                                 Clock::now());
-  });
-}
-
 std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
                                                   bool include_round_trip_time) const {
   const MutexLock lock(mutex_);
@@ -125,71 +114,6 @@ void PeerLink::add_metrics(MessengerMetrics& metrics) const {
   peer_.add_metrics(metrics);
   metrics.socket_writes += socket_write_count_;
   metrics.handshakes_during_handler_stall += stalled_handshake_count_;
-}
-
-LinkConnection* PeerLink::register_connection(std::unique_ptr<transport::Connection> connection) {
-  last_connection_id_ = last_connection_id_.get_next();
-  auto added = std::make_unique<LinkConnection>(LinkConnection{
-      .link = shared_from_this(), .id = last_connection_id_, .connection = std::move(connection)});
-  if (!may_connect_ || is_shutting_down_) return nullptr;
-  if (auto result = loop_.get_poller().add_descriptor(added->connection->get_socket(), EPOLLIN, added.get());
-      !result) {
-    SEQLINK_LOG(warning, "connection with {}: {}", get_name(), result.error().message);
-    return nullptr;
-  }
-  return connections_.emplace_back(std::move(added)).get();
-}
-
-void PeerLink::add_dialed_connection(transport::EstablishedConnection established,
-                                     std::uint16_t listen_port) {
-  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    if (const LinkConnection* added = register_connection(std::move(established.connection))) {
-      peer.add_dialed_connection(added->id, listen_port, established.started_at, Clock::now());
-    } else {
-      peer.handle_dial_failure({ErrorCode::unavailable, "this process cannot take the connection"});
-    }
-  });
-}
-
-void PeerLink::add_accepted_connection(transport::EstablishedConnection established,
-                                       const wire::Identify& identify, wire::Bytes frames) {
-  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    const auto source = transport::get_remote_address(established.connection->get_socket());
-    const LinkConnection* added = register_connection(std::move(established.connection));
-    if (added == nullptr) return;
-    const session::ConnectionId id = added->id;
-    const TimePoint now = Clock::now();
-    peer.add_accepted_connection(id, identify, established.started_at);
-    peer.handle_frames(id, frames, now);
-    if (!is_address_configured_ && identify.listen_port != 0 && source)
-      update_address({source->ip, identify.listen_port});
-  });
-}
-
-void PeerLink::set_address(const Address& address) {
-  update_peer([&](session::Peer&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    is_address_configured_ = true;
-    update_address(address);
-  });
-}
-
-void PeerLink::update_address(const Address& address) {
-  if (std::exchange(address_, address) != address) peer_.set_dial_enabled(may_connect_, Clock::now());
-}
-
-void PeerLink::set_may_connect(bool may_connect) {
-  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    if (std::exchange(may_connect_, may_connect) != may_connect)
-      peer.set_dial_enabled(may_connect && address_, Clock::now());
-  });
-}
-
-void PeerLink::change_identity(std::optional<session::Identity> identity, ResetReason reason) {
-  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    if (reason == ResetReason::shutdown) flush_frames();
-    if (reason == ResetReason::shutdown || !is_shutting_down_)
-      peer.change_identity(identity, reason, Clock::now());
-  });
 }
 
 void PeerLink::begin_shutdown() {
@@ -373,12 +297,6 @@ void PeerLink::set_polling_write(LinkConnection& connection, bool is_polling) {
                                        is_polling ? EPOLLIN | EPOLLOUT : EPOLLIN, &connection);
 }
 
-LinkConnection* PeerLink::find_connection(session::ConnectionId id) const {
-  const auto found = std::ranges::find(connections_, id, &LinkConnection::id);
-  SEQLINK_ASSERT(found != connections_.end(), "connection {} of {}", id.value, get_name());
-  return found->get();
-}
-
 std::shared_ptr<session::SessionState> PeerLink::create_session() {
   static std::atomic<std::uint64_t> last_session_id = 0;
   auto session = std::make_shared<SessionHandle>();
@@ -386,12 +304,6 @@ std::shared_ptr<session::SessionState> PeerLink::create_session() {
   session->id = ++last_session_id;
   return session;
 }
-
-void PeerLink::start_dial(Duration delay, bool is_urgent) {
-  runtime_->get_connector().start_dial(get_name(), *address_, delay, is_urgent);
-}
-
-void PeerLink::cancel_dial() { runtime_->get_connector().cancel_dial(get_name()); }
 
 void PeerLink::send_frames(session::ConnectionId id, wire::Bytes frames) {
   LinkConnection& connection = *find_connection(id);
@@ -401,36 +313,10 @@ void PeerLink::send_frames(session::ConnectionId id, wire::Bytes frames) {
   if (connection.connection->has_unsent_bytes()) set_polling_write(connection, true);
 }
 
-void PeerLink::close_connection(session::ConnectionId id) {
-  LinkConnection* connection = find_connection(id);
-  wait_for_running_send();
-  if (connection == active_) active_ = nullptr;
-  connection->is_closed = true;
-  loop_.get_poller().remove_descriptor(connection->connection->get_socket());
-  connection->connection->close_socket();
-  const auto position = std::ranges::find(connections_, id, &LinkConnection::id);
-  loop_.retire_connection(std::move(*position));
-  connections_.erase(position);
-}
-
-void PeerLink::handle_connection_activated() {
-  active_ = find_connection(peer_.get_active_connection());
-  if (loop_.is_standby_active()) ++stalled_handshake_count_;
-  runtime_->handle_session_opened();
-}
-
 // The caller holds the mutex of any link, so another thread takes this link's.
 void PeerLink::schedule_wakeup() {
   runtime_->get_connector().post_task([link = shared_from_this()] {
     link->update_peer([](session::Peer& peer) { peer.handle_wakeup(Clock::now()); });
-  });
-}
-
-Incarnation PeerLink::get_max_incarnation() const { return seqlink::get_max_incarnation(); }
-
-void PeerLink::handle_superseded(Incarnation own, Incarnation reported) {
-  runtime_->get_connector().post_task([runtime = runtime_.get(), name = get_name(), own, reported] {
-    runtime->handle_superseded(name, own, reported);
   });
 }
 
