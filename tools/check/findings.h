@@ -18,15 +18,25 @@ enum class Violation {
   corrupted,
   stale_incarnation,
   stalled,
+  undrained,
   slow_reconnect,
   memory,
   replica_diverged,
   monitor_prefix,
   monitor_linearizability,
 };
-inline constexpr std::array<std::string_view, 11> kViolationNames = {
-    "lost",           "duplicated", "reordered",        "corrupted",      "stale_incarnation",      "stalled",
-    "slow_reconnect", "memory",     "replica_diverged", "monitor_prefix", "monitor_linearizability"};
+inline constexpr std::array<std::string_view, 12> kViolationNames = {"lost",
+                                                                     "duplicated",
+                                                                     "reordered",
+                                                                     "corrupted",
+                                                                     "stale_incarnation",
+                                                                     "stalled",
+                                                                     "undrained",
+                                                                     "slow_reconnect",
+                                                                     "memory",
+                                                                     "replica_diverged",
+                                                                     "monitor_prefix",
+                                                                     "monitor_linearizability"};
 
 struct Findings {
   static constexpr std::size_t kMaxDescriptions = 5;  // For each kind of violation, and for errors.

@@ -184,6 +184,9 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
   for (std::size_t index = 0; index < traffics.size(); ++index) {
     const auto& [all, healthy, quiet, all_by_second, healthy_by_second] = traffics[index];
     const std::vector<double> p99_by_second = list_percentiles(all_by_second, 0.99);
+    // The refused operations have the highest latencies.
+    const double admitted_fraction = 1 - static_cast<double>(all.get_refused_count()) /
+                                             std::max(1.0, static_cast<double>(all.get_count()));
     const std::string& name = history.run.traffic_names[index];
     report["traffic"][name] = {{"completed", count_completed(all)},
                                {"refused", all.get_refused_count()},
@@ -193,6 +196,7 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
                                {"p999_ms", all.compute_percentile_ms(0.999)},
                                {"max_ms", all.compute_percentile_ms(1)},
                                {"worst_second_p99_ms", std::ranges::max(p99_by_second)},
+                               {"admitted_p99_ms", all.compute_percentile_ms(0.99 * admitted_fraction)},
                                {"healthy_p99_ms", healthy.compute_percentile_ms(0.99)},
                                {"healthy_max_ms", healthy.compute_percentile_ms(1)},
                                {"quiet_p99_ms", quiet.compute_percentile_ms(0.99)},

@@ -140,8 +140,14 @@ std::uint64_t check_notice(const StreamPart& sender, const CounterSet& delivered
                            stream.first_never_sent, delivered.get_highest());
   }
   const std::uint64_t unconfirmed_count = subtract_or_zero(stream.accepted, stream.notice_confirmed);
-  if (stream.is_final_close != 0 && is_receiver_alive) return unconfirmed_count;
-  return subtract_or_zero(unconfirmed_count, stream.returned_count + stream.invalid_returned_count);
+  const std::uint64_t returned_count =
+      std::min<std::uint64_t>(unconfirmed_count, stream.returned_count + stream.invalid_returned_count);
+  if (stream.is_final_close != 0 && is_receiver_alive) {
+    findings.add_violation(Violation::undrained, returned_count,
+                           "{}: the final close returned {} of {} accepted messages", sender.id,
+                           returned_count, stream.accepted);
+  }
+  return unconfirmed_count - returned_count;
 }
 
 // `parts` holds the sender's record, if there is one, and then the runs in delivery order.
@@ -184,10 +190,9 @@ std::uint64_t check_stream(const History& history, std::span<const StreamPart> p
   if (stream != nullptr) {
     const std::uint64_t unreported_count =
         check_notice(first_part, delivered, required_count, is_alive_at_end(history, id.receiver), findings);
-    findings.add_violation(Violation::lost, unreported_count, "{}: {} of {} accepted messages {}", id,
-                           unreported_count, stream->accepted,
-                           stream->is_final_close != 0 ? "were unconfirmed at the final close"
-                                                       : "are neither confirmed nor in a reset notice");
+    findings.add_violation(Violation::lost, unreported_count,
+                           "{}: {} of {} accepted messages are neither confirmed nor in a reset notice", id,
+                           unreported_count, stream->accepted);
   }
   findings.add_violation(
       Violation::replica_diverged, has_diverged ? 1 : 0,

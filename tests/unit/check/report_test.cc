@@ -64,11 +64,12 @@ TEST_F(ReportTest, PageNamesDateVersionSeedAndTheUntestedPromise) {
 
 TEST(ReleasedHistoryTest, HistoryOfFormat1GivesTheFiguresThatItsReleaseReported) {
   const std::filesystem::path directory = SEQLINK_SOURCE_DIRECTORY "/tests/unit/check/history-0.1.0";
-  const Report expected = Report::parse(read_file(directory / "report.json").value());
+  Report expected = Report::parse(read_file(directory / "report.json").value());
+  expected["violations"]["undrained"] = 0;  // That release counted them as lost.
   const Report report = build_report({directory}).value();
   EXPECT_EQ(report["version"], "0.1.0");
   for (const char* key : {"checked_messages", "violations", "errors", "handshakes", "monitor"})
-    EXPECT_EQ(report[key], expected[key]) << key;
+    EXPECT_EQ(nlohmann::json(report[key]), nlohmann::json(expected[key])) << key;
   EXPECT_EQ(report["faults"][0]["recovery_ms"], expected["faults"][0]["recovery_ms"]);
 }
 
@@ -79,6 +80,7 @@ TEST_F(ReportTest, CountsARefusedOperationAsSixtySeconds) {
   EXPECT_EQ(traffic["completed"], 98);
   EXPECT_EQ(traffic["refused"], 2);
   EXPECT_EQ(traffic["p99_ms"], 60000);
+  EXPECT_EQ(traffic["admitted_p99_ms"], 1);
 }
 
 TEST_F(ReportTest, RatesCoverOnlyTheMeasuredInterval) {

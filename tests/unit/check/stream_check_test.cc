@@ -108,7 +108,15 @@ TEST_F(StreamCheckTest, DetectsUndeliveredMessagesWithoutANotice) {
 TEST_F(StreamCheckTest, DetectsUnconfirmedMessagesAtFinalCloseWithALivePeer) {
   deliver_counters(messages, {1, 2, 3, 4});
   reset_handle(make_notice(messages, 3), true);
-  expect_violations({{"lost", 2}});
+  expect_violations({{"undrained", 2}});
+}
+
+TEST_F(StreamCheckTest, DetectsMessageMissingFromTheNoticeOfTheFinalClose) {
+  deliver_counters(messages, {1, 2});
+  ResetNotice notice = make_notice(messages, 2);
+  notice.channels[0].unconfirmed.pop_back();
+  reset_handle(notice, true);
+  expect_violations({{"lost", 1}, {"undrained", 2}});
 }
 
 TEST_F(StreamCheckTest, DetectsReplayedMessages) {
