@@ -55,6 +55,20 @@ TEST_P(DaemonFaultTest, RestartResetsEverySessionOfTheTarget) {
   EXPECT_GE(run_fault(format_fault("restart", "daemons", 0.2)).at("session_resets"), kPeerCount);
 }
 
+TEST_F(BenchTest, FailoverCompletesEveryWriteAfterAKill) {
+  const nlohmann::json report =
+      run_for_report(prepare_command(3, 3, "failover = true\n" + format_fault("kill", "daemons")));
+  EXPECT_EQ(report.at("faults").at(0).at("targets"), 1);
+  EXPECT_EQ(report.at("traffic").at("writes").at("reset"), 0);
+  EXPECT_EQ(report.at("traffic").at("writes").at("refused"), 0);
+}
+
+TEST_P(DaemonFaultTest, FailoverRepeatsTheWritesOfAResetSession) {
+  const nlohmann::json report = run_fault("failover = true\n" + format_fault("restart", "daemons", 0.2));
+  EXPECT_GE(report.at("session_resets"), kPeerCount);
+  EXPECT_EQ(report.at("traffic").at("writes").at("reset"), 0);
+}
+
 TEST_P(DaemonFaultTest, WipeResetsEverySessionOfTheTarget) {
   EXPECT_GE(run_fault(format_fault("wipe", "daemons", 0.2)).at("session_resets"), kPeerCount);
 }

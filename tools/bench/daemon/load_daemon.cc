@@ -21,7 +21,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRecoveryCheckPeriod = 20ms;
 constexpr Duration kDrainCheckPeriod = 100ms;
 // The daemons' samples are spread over this interval, so that they do not cause a latency spike each second.
-constexpr Duration kSampleSpread = 100ms;
+constexpr Duration kSampleSpread = 950ms;
 // Monitors have machines of their own in a real cluster. Here they and the orchestrator share the cores with
 // thousands of daemons, and at equal priority each would get only one daemon's share.
 constexpr int kNiceIncrement = 15;
@@ -151,6 +151,7 @@ void LoadDaemon::handle_session_available(std::uint32_t peer_index) { tracker_.o
 
 void LoadDaemon::handle_peer_map_state(std::uint32_t peer_index, bool is_up) {
   generator_.set_peer_map_state(peer_index, is_up);
+  tracker_.set_peer_map_state(peer_index, is_up);
   if (std::exchange(peers_[peer_index].is_up, is_up) && !is_up && context_.get_phase() < Phase::closing)
     context_.recorder->record_peer_down(context_.get_peer_daemon_index(peer_index), Clock::now());
 }

@@ -84,8 +84,10 @@ std::shared_ptr<Operation> LoadGenerator::draw_operation(Share& share, Duration 
   operation->stream_index = stream.index;
   operation->scheduled_time = scheduled_time;
   operation->payload = &stream.payloads.draw_payload(share.random);
+  operation->candidate_peer_indexes = stream.plan.ranked_peer_indexes;
 
-  const TimePoint current_time = context_.get_start_time() + now;
+  const TimePoint current_time =
+      context_.get_start_time() + now + (stream.traffic.has_failover ? kAvoidanceDelay : Duration::zero());
   auto& peers = operation->peer_indexes;
   const auto add_peer = [&](std::uint32_t peer_index, bool should_avoid_down_peer) {
     if (peers.size() == stream.traffic.fanout || std::ranges::count(peers, peer_index) > 0) return;

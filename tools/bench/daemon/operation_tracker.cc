@@ -88,21 +88,45 @@ bool OperationTracker::send_reply(std::uint32_t peer_index, const LoadHeader& he
 
 void OperationTracker::start_operation(const std::shared_ptr<Operation>& operation,
                                        std::size_t queue_capacity) {
-  const auto get_waiting_count = [&](const Link& link) {
-    return link.queues.empty() ? 0 : link.queues[operation->stream_index].requests.size();
-  };
   const bool has_full_queue = std::ranges::any_of(operation->peer_indexes, [&](std::uint32_t peer_index) {
-    const std::lock_guard lock(links_[peer_index].mutex);
-    return get_waiting_count(links_[peer_index]) >= queue_capacity;
+    Link& link = links_[peer_index];
+    const std::lock_guard lock(link.mutex);
+    if (link.queues.empty()) return false;
+    StreamQueues& queues = link.queues[operation->stream_index];
+    refuse_expired_writes(queues);
+    return queues.requests.size() >= queue_capacity;
   });
   if (has_full_queue) return refuse_operation(*operation);
 
+  const bool should_avoid_down_peer = can_fail_over(*operation);
   for (const std::uint32_t peer_index : operation->peer_indexes) {
-    Link& link = links_[peer_index];
-    const std::lock_guard lock(link.mutex);
-    if (get_waiting_count(link) > 0 || !send_request(peer_index, operation)) {
-      get_queues(link, operation->stream_index).requests.push_back(operation);
-    }
+    if (!submit_request(peer_index, operation, should_avoid_down_peer))
+      fail_over_request(peer_index, operation);
+  }
+}
+
+bool OperationTracker::submit_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation,
+                                      bool should_avoid_down_peer) {
+  Link& link = links_[peer_index];
+  const std::lock_guard lock(link.mutex);
+  if (should_avoid_down_peer && link.is_down) return false;
+  const bool has_waiting_request =
+      !link.queues.empty() && !link.queues[operation->stream_index].requests.empty();
+  if (has_waiting_request || !send_request(peer_index, operation))
+    get_queues(link, operation->stream_index).requests.push_back(operation);
+  return true;
+}
+
+// An open loop above the cluster's capacity would otherwise queue one second of its load for each peer.
+void OperationTracker::refuse_expired_writes(StreamQueues& queues) {
+  constexpr Duration kMaxAdmissionDelay = std::chrono::milliseconds(500);
+  for (; !queues.requests.empty(); queues.requests.pop_front()) {
+    Operation& operation = *queues.requests.front();
+    const TrafficSpec& traffic = context_.workload.traffic[operation.stream_index];
+    if (traffic.pattern != TrafficPattern::client_write || traffic.concurrency > 0 ||
+        context_.get_run_time() <= operation.scheduled_time + kMaxAdmissionDelay)
+      return;
+    refuse_operation(operation);
   }
 }
 
@@ -170,7 +194,8 @@ void OperationTracker::handle_reply(std::uint32_t peer_index, const LoadHeader& 
     Link& link = links_[peer_index];
     const std::lock_guard lock(link.mutex);
     const auto request = link.unanswered_requests.find(header.request_id);
-    if (request == link.unanswered_requests.end()) return;  // A duplicate, which the recorder reports.
+    // The request has failed over, or the reply is a duplicate, which the recorder reports.
+    if (request == link.unanswered_requests.end()) return;
     operation = std::move(request->second);
     link.unanswered_requests.erase(request);
   }
@@ -190,6 +215,7 @@ void OperationTracker::handle_writable(std::uint32_t peer_index) {
       queues.replies.pop_front();
   }
   for (StreamQueues& queues : link.queues) {
+    refuse_expired_writes(queues);
     while (!queues.requests.empty() && send_request(peer_index, queues.requests.front()))
       queues.requests.pop_front();
   }
@@ -210,7 +236,11 @@ void OperationTracker::handle_reset(std::uint32_t peer_index, const ResetNotice&
 
   const Duration now = context_.get_run_time();
   for (const auto& [request_id, operation] : unanswered_requests) {
-    finish_operation(*operation, OperationOutcome::reset, now);
+    if (can_fail_over(*operation)) {
+      fail_over_request(peer_index, operation);
+    } else {
+      finish_operation(*operation, OperationOutcome::reset, now);
+    }
   }
   for (const ResetNotice::ChannelNotice& channel : notice.channels) {
     for (const UnconfirmedMessage& unconfirmed : channel.unconfirmed) {

@@ -1,7 +1,8 @@
 // Sends the requests of operations, answers peers' requests, and records every message and outcome.
 //
 // Each peer has a mutex, under which a message is stamped, sent and recorded. No other lock is taken under
-// it, and an operation is finished only after it is released. Every function is safe from any thread.
+// it, and an operation with on_finished is finished only after it is released. Every function is safe from
+// any thread.
 //
 // Except in a client_write, a reply shares its request's channel. If it meets backpressure, it waits as a
 // small record and its request is confirmed, so two daemons that flood each other cannot deadlock.
@@ -15,6 +16,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -29,7 +31,9 @@ struct Operation {
   Duration scheduled_time{};
   const CheckedPayload* payload = nullptr;
   absl::InlinedVector<std::uint32_t, 4> peer_indexes;
-  const std::function<void()>* on_finished = nullptr;  // Optional. Runs on the dispatch thread.
+  std::span<const std::uint32_t> candidate_peer_indexes;  // Where a request may fail over to.
+  std::vector<std::uint32_t> replacement_peer_indexes;    // Guarded by the tracker's failover_mutex_.
+  const std::function<void()>* on_finished = nullptr;     // Optional. Runs on the dispatch thread.
 
   std::atomic<std::uint32_t> reply_count = 0;
   std::atomic<bool> is_finished = false;
@@ -49,6 +53,7 @@ class OperationTracker {
   // Does nothing if the peer has a session, or once the run is closing.
   void open_session(std::uint32_t peer_index);
   void close_session(std::uint32_t peer_index);
+  void set_peer_map_state(std::uint32_t peer_index, bool is_up);
 
   // Refuses the operation if one of its peers already has `queue_capacity` waiting requests of its stream.
   void start_operation(const std::shared_ptr<Operation>& operation, std::size_t queue_capacity);
@@ -102,6 +107,7 @@ class OperationTracker {
   struct Link {
     std::mutex mutex;
     check::HandleState* handle = nullptr;  // Null while the peer has no session.
+    std::atomic<bool> is_down = false;     // Changes under `mutex`.
     std::uint64_t next_request_id = 1;
     std::unordered_map<std::uint64_t, std::shared_ptr<Operation>> unanswered_requests;
     std::vector<StreamQueues> queues;  // What met backpressure, by stream. Empty until something does.
@@ -109,7 +115,7 @@ class OperationTracker {
 
   struct PendingWrite;
 
-  // These five require the link's mutex.
+  // These six require the link's mutex.
   bool send_stamped(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
                     Channel channel, absl::FunctionRef<bool(const Message&)> send);
   bool send_message(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
@@ -117,6 +123,17 @@ class OperationTracker {
   bool send_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation);
   bool send_reply(std::uint32_t peer_index, const LoadHeader& header);
   StreamQueues& get_queues(Link& link, std::uint16_t stream_index) const;
+  void refuse_expired_writes(StreamQueues& queues);
+
+  // Sends or queues the request. Returns false, and does neither, if the peer is to be avoided.
+  bool submit_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation,
+                      bool should_avoid_down_peer);
+
+  // operation_tracker_failover.cc
+  [[nodiscard]] bool can_fail_over(const Operation& operation) const;
+  [[nodiscard]] std::optional<std::uint32_t> claim_replacement_peer(Operation& operation);
+  // Submits the request to a peer that is up and has not had it. Without one, it waits for `peer_index`.
+  void fail_over_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation);
 
   // operation_tracker_client_write.cc
   void replicate_write(std::uint32_t client_index, const LoadHeader& header, std::uint32_t payload_checksum,
@@ -137,6 +154,8 @@ class OperationTracker {
   std::vector<Link> links_;
   std::vector<PayloadPool> reply_pools_;  // By stream.
   CheckedPayload empty_payload_;
+  std::mutex failover_mutex_;
+  std::size_t failover_cursor_ = 0;  // Guarded by failover_mutex_.
   std::array<std::atomic<std::uint64_t>, 3> outcome_counts_{};
 };
 

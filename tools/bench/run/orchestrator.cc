@@ -271,11 +271,11 @@ class Orchestrator {
     const TimePoint warmup_start_time = start_time_ - config_.workload.warmup;
     if (monitor_load_)
       monitor_load_->start_traffic(std::max(Clock::now(), warmup_start_time), get_end_time());
-    // The daemons publish their counts early in each second.
+    // Each daemon publishes its counts once a second, at its own offset below 950 ms.
     schedule_progress(
         start_time_ +
             std::chrono::ceil<std::chrono::seconds>(std::max(Clock::now(), warmup_start_time) - start_time_) +
-            1200ms,
+            1000ms,
         0);
     SEQLINK_RETURN_IF_ERROR(loop_.run_until(start_time_));
     const auto monitors = cluster_.get_local_monitors();

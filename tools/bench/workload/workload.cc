@@ -152,6 +152,9 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
   traffic.peer_skew = table.get_number("peer_skew", 0, kMaxSkew).value_or(0);
   traffic.channel = static_cast<Channel>(
       read_count(table, "channel", 0, kChannelCount - (is_client_write ? kClientWriteChannelCount : 1), 0));
+  traffic.has_failover = table.get_boolean("failover").value_or(false);
+  if (traffic.has_failover && traffic.pattern == TrafficPattern::one_way)
+    table.report_error("failover", "cannot be combined with the pattern one_way, which has no reply");
   traffic.start_time =
       read_seconds(table, "start_s", warmup_start, to_seconds(workload.duration), warmup_start);
   traffic.stop_time =

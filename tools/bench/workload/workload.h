@@ -70,6 +70,7 @@ struct TrafficSpec {
   double daemon_skew = 0;
   double peer_skew = 0;
   Channel channel = 0;
+  bool has_failover = false;
   Duration start_time{};
   Duration stop_time{};
   std::optional<BurstSpec> burst;

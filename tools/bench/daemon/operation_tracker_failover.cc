@@ -1,0 +1,51 @@
+// Moves the requests of `failover` streams away from a peer that is down, or whose session was reset.
+#include <algorithm>
+
+#include "bench/daemon/operation_tracker.h"
+
+namespace seqlink::bench {
+
+bool OperationTracker::can_fail_over(const Operation& operation) const {
+  return context_.workload.traffic[operation.stream_index].has_failover &&
+         context_.get_phase() < Phase::closing;
+}
+
+std::optional<std::uint32_t> OperationTracker::claim_replacement_peer(Operation& operation) {
+  const std::lock_guard lock(failover_mutex_);
+  for (std::size_t count = 0; count < operation.candidate_peer_indexes.size(); ++count) {
+    const std::uint32_t index =
+        operation.candidate_peer_indexes[failover_cursor_++ % operation.candidate_peer_indexes.size()];
+    if (links_[index].is_down || std::ranges::count(operation.peer_indexes, index) > 0 ||
+        std::ranges::count(operation.replacement_peer_indexes, index) > 0)
+      continue;
+    return operation.replacement_peer_indexes.emplace_back(index);
+  }
+  return std::nullopt;
+}
+
+void OperationTracker::fail_over_request(std::uint32_t peer_index,
+                                         const std::shared_ptr<Operation>& operation) {
+  while (const std::optional<std::uint32_t> index = claim_replacement_peer(*operation)) {
+    if (submit_request(*index, operation, /*should_avoid_down_peer=*/true)) return;
+  }
+  submit_request(peer_index, operation, /*should_avoid_down_peer=*/false);
+}
+
+void OperationTracker::set_peer_map_state(std::uint32_t peer_index, bool is_up) {
+  Link& link = links_[peer_index];
+  std::vector<std::shared_ptr<Operation>> operations;
+  {
+    const std::lock_guard lock(link.mutex);
+    if (link.is_down.exchange(!is_up) || is_up) return;
+    const auto take_operation = [&](const std::shared_ptr<Operation>& operation) {
+      if (!can_fail_over(*operation)) return false;
+      operations.push_back(operation);
+      return true;
+    };
+    std::erase_if(link.unanswered_requests, [&](const auto& entry) { return take_operation(entry.second); });
+    for (StreamQueues& queues : link.queues) queues.requests.remove_if(take_operation);
+  }
+  for (const auto& operation : operations) fail_over_request(peer_index, operation);
+}
+
+}  // namespace seqlink::bench
