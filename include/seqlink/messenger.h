@@ -241,6 +241,11 @@ class Messenger {
 
   void update_peer(std::string_view peer_name, const PeerInfo& info);
 
+  // A closely observed peer sends keepalives at a third of connection_timeout even while its session is idle,
+  // so that its silent failure shows in SessionStatus::unanswered_probe_age at once. The setting outlasts
+  // resets. It has no effect before the first session with `peer_name` is opened.
+  void set_closely_observed(std::string_view peer_name, bool is_observed);
+
   // Listens on `port` (0: a free one) and replaces every connection. Keeps the incarnation and the sessions.
   // Each old connection carries traffic until its replacement is ready, and the old port accepts for 2 s
   // more.

@@ -68,6 +68,7 @@ struct SessionStatus {
   std::string peer_software_version;  // Empty until the session has connected.
   ConnectionChange connection;
   bool is_paused = false;
+  bool is_closely_observed = false;
   std::uint64_t queued_messages = 0;  // Accepted and not confirmed, over all channels.
   std::uint64_t queued_bytes = 0;
   std::uint64_t inbox_bytes = 0;        // Received and not yet released by the application.
@@ -76,6 +77,9 @@ struct SessionStatus {
   // Time without a frame from the peer, across sessions, less any time that this process was paused.
   // It counts from the opening of the session if that is later.
   Duration silence{};
+  // How long the peer's next frame has been overdue, across reconnects, less any time that this process was
+  // paused. It is 0 for a healthy session, also an idle one.
+  Duration unanswered_probe_age{};
   Duration peer_dispatch_stall{};  // How long the peer's running handler had run, at its last report.
   // How long written message bytes have waited while the peer received none of them, across reconnects.
   // It excludes pauses of this process and time spent waiting for credit.

@@ -8,6 +8,7 @@ seqlink_add_library(messenger
     messenger.cc
     peer_link.cc
     peer_link_connection.cc
+    peer_link_transmit.cc
     peer_resolver.cc
     run_queue_delay.cc
     runtime.cc

@@ -116,6 +116,10 @@ Result<Address> Messenger::add_listener(const Address& address) {
   return runtime_->get_connector().add_listener(address);
 }
 
+void Messenger::set_closely_observed(std::string_view peer_name, bool is_observed) {
+  if (!is_in_child(*runtime_)) runtime_->set_closely_observed(peer_name, is_observed);
+}
+
 void Messenger::abort_connections() {
   if (is_in_child(*runtime_)) return;
   for (const auto& link : runtime_->get_links()) link->abort_connection(nullptr);

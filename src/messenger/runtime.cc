@@ -257,6 +257,12 @@ void Runtime::update_resolved_peer(std::string_view peer_name, const PeerInfo& i
   }
 }
 
+void Runtime::set_closely_observed(std::string_view peer_name, bool is_observed) {
+  const MutexLock lock(table_mutex_);
+  if (const auto link = find_link(peer_name))
+    link->update_peer([&](session::Peer& peer) { peer.set_closely_observed(is_observed); });
+}
+
 Result<Address> Runtime::rebind(std::uint16_t port) {
   if (config_.is_client) return make_error(ErrorCode::invalid_argument, "rebind: a client does not listen");
   const MutexLock lock(table_mutex_);

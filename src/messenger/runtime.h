@@ -33,6 +33,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   // runtime.cc
   [[nodiscard]] Result<Session> open_session(std::string_view peer_name);
   void update_peer(std::string_view peer_name, const PeerInfo& info);
+  void set_closely_observed(std::string_view peer_name, bool is_observed);
   [[nodiscard]] Result<Address> rebind(std::uint16_t port);
   [[nodiscard]] Address get_listen_address() const;
   [[nodiscard]] std::vector<std::shared_ptr<PeerLink>> get_links() const;

@@ -8,6 +8,7 @@ seqlink_add_library(session
     peer_memory.cc
     peer_stream.cc
     peer_timers.cc
+    peer_transmit.cc
     receive_channel.cc
     replay_pacer.cc
     replay_window.cc

@@ -112,6 +112,7 @@ class Peer {
 
   // Timers (peer_timers.cc).
 
+  void set_closely_observed(bool is_observed) { is_closely_observed_ = is_observed; }
   // The host calls this every get_tick_interval(), after it has read its sockets.
   void handle_tick(TimePoint now, Duration dispatch_stall);
   // Takes the memory or the replay batch that has been granted to this Peer, or starts a session on a spare.
@@ -270,6 +271,7 @@ class Peer {
   ConnectionId replaced_connection_;  // Closed after the reply on its replacement.
   ConnectionId last_established_connection_;
   bool is_stopped_ = false;
+  bool is_closely_observed_ = false;
   bool needs_replacement_ = false;
   // No attempt has failed since the session's last connection, so the same process is likely to answer. Early
   // data to a restarted one would turn never_sent messages into maybe_delivered ones.

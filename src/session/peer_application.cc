@@ -193,7 +193,9 @@ SessionStatus Peer::get_status(const SessionState& session) const {
       .peer_software_version =
           session.connection.connection_count > 0 ? peer_parameters_.software_version : "",
       .connection = session.connection,
+      .is_closely_observed = is_closely_observed_,
       .silence = silence_,
+      .unanswered_probe_age = std::max(Duration::zero(), silence_ - connection_timeout_ / 3),
       .peer_dispatch_stall = peer_dispatch_stall_,
       .transmit_stall = session.has_data_in_flight() ? session.transmit_stall : Duration::zero(),
       .last_reset_reason = last_reset_reason_,

@@ -1,5 +1,4 @@
-// The frames of an active connection. Acks and keepalives are piggybacked on any record; has_output says when
-// one is worth a packet.
+// The frames that arrive on a connection.
 #include <algorithm>
 
 #include "common/log.h"
@@ -14,11 +13,6 @@ ResetReason get_reset_reason(const wire::Close& close) {
   if (close.cause == wire::Close::Cause::delivery_abandoned) return ResetReason::delivery_abandoned;
   return ResetReason::peer_closed;
 }
-
-constexpr auto has_credited_message = [](const ChannelState& channel) {
-  return channel.sender.has_credited_message();
-};
-constexpr auto is_replaying = [](const ChannelState& channel) { return channel.sender.is_replaying(); };
 
 }  // namespace
 
@@ -145,9 +139,8 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
         std::min(min_round_trip_time_.value_or(Duration::max()), now - active_.requested_at);
   ++current_->connection.connection_count;
   current_->connection.established_at = now;
-  set_connection_state(
-      current_->channels.has_channel(is_replaying) ? ConnectionState::replaying : ConnectionState::connected,
-      now);
+  set_connection_state(current_->is_replaying() ? ConnectionState::replaying : ConnectionState::connected,
+                       now);
   if (backlog_bytes > ReplayWindow::kMinBatchBytes && has_recent_outage(now)) {
     active_.pacer = std::make_unique<ReplayPacer>(*settings_.replay_window, host_,
                                                   min_round_trip_time_.value_or(Duration::zero()),
@@ -160,85 +153,6 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
 void Peer::record_arrivals(std::uint64_t fragment_count) {
   if (std::exchange(current_->arrived_fragment_count, fragment_count) < fragment_count)
     current_->transmit_stall = {};
-}
-
-void Peer::update_pacer() {
-  using Backlog = ReplayPacer::Backlog;
-  const ChannelList& channels = current_->channels;
-  Backlog backlog = Backlog::empty;
-  if (channels.has_channel(
-          [](const ChannelState& channel) { return channel.sender.has_unwritten_message(); }))
-    backlog = channels.has_channel(has_credited_message) ? Backlog::writable : Backlog::without_credit;
-  active_.pacer->update_backlog(backlog);
-  if (active_.pacer->is_finished()) active_.pacer.reset();
-}
-
-bool Peer::has_output() const {
-  if (!is_streaming()) return false;
-  if (active_.is_keepalive_urgent || active_.is_ping_pending || active_.unanswered_ping) return true;
-  if (active_.pacer && active_.pacer->needs_ping()) return true;
-  const bool may_write = !active_.pacer || active_.pacer->may_write();
-  return current_->channels.has_channel([may_write](const ChannelState& channel) {
-    return (may_write && channel.sender.has_credited_message()) || channel.sender.has_request() ||
-           channel.receiver.is_ack_urgent();
-  });
-}
-
-void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
-  ChannelList& channels = current_->channels;
-  active_.has_written_since_tick = true;
-  write_control_frames(writer, now);
-  while (writer.get_free_size() >= SendChannel::kMinWriteBytes &&
-         (!active_.pacer || active_.pacer->may_write())) {
-    ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
-    if (channel == nullptr) break;
-    const auto [cost, is_replay] = channel->sender.write_fragment(writer, now);
-    channels.charge_channel(Resource::connection, *channel, cost, settings_.channel_weights[channel->index]);
-    ++current_->written_fragment_count;
-    if (is_replay) ++counters_.messages_replayed;
-    if (active_.pacer) active_.pacer->add_written_bytes(cost);
-  }
-  if (active_.pacer) update_pacer();
-  // The frames that these messages have caused share their record if they fit.
-  if (writer.get_free_size() >= SendChannel::kMinWriteBytes) {
-    for (ChannelState& channel : channels) {
-      if (channel.sender.has_request()) channel.sender.write_requests(writer);
-    }
-    if (active_.pacer && active_.pacer->needs_ping()) write_ping(writer, now);
-  }
-  if (current_->connection.state == ConnectionState::replaying && !channels.has_channel(is_replaying))
-    set_connection_state(ConnectionState::connected, now);
-}
-
-void Peer::write_control_frames(wire::FrameWriter& writer, TimePoint now) {
-  for (ChannelState& channel : current_->channels) {
-    channel.receiver.write_ack(writer);
-    channel.sender.write_requests(writer);
-  }
-  if (active_.is_keepalive_pending) {
-    const wire::Keepalive keepalive{
-        static_cast<std::uint32_t>(dispatch_stall_ / std::chrono::milliseconds(1)),
-        settings_.inbox_budget->get_share_bytes(0), current_->received_fragment_count};
-    if (std::exchange(active_.sent_keepalive, keepalive) == keepalive) {
-      writer.write_frame(wire::Idle{});
-    } else {
-      writer.write_frame(keepalive);
-    }
-    active_.is_keepalive_pending = active_.is_keepalive_urgent = false;
-  }
-  if (active_.is_ping_pending) write_ping(writer, now);
-  if (active_.unanswered_ping) {
-    writer.write_frame(wire::Pong{std::exchange(active_.unanswered_ping, std::nullopt)->identifier,
-                                  get_ready_channels(), wire::to_clock_ns(now)});
-  }
-}
-
-void Peer::write_ping(wire::FrameWriter& writer, TimePoint now) {
-  const wire::Ping ping = liveness_.make_ping(now);
-  writer.write_frame(ping);
-  active_.is_ping_pending = false;
-  if (active_.pacer) active_.pacer->handle_ping_written(ping.identifier);
-  start_pong_timer(now);
 }
 
 }  // namespace seqlink::session

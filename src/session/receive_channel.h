@@ -40,6 +40,10 @@ class ReceiveChannel {
   }
   void write_ack(wire::FrameWriter& writer);
   void handle_tick(const PeerLiveness& peer, bool is_connected, Duration elapsed, TimePoint now);
+  // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.
+  [[nodiscard]] bool needs_tick() const {
+    return needed_bytes_ > 0 || partial_ || delivery_stall_ || account_.is_borrowing();
+  }
 
   // The application.
 

@@ -52,6 +52,8 @@ class SendChannel {
   // Returns the credit above `standing_bytes` that has stayed unused since the last call.
   void return_unused_credit(std::size_t standing_bytes);
   void handle_tick(const PeerLiveness& peer, TimePoint now);
+  // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.
+  [[nodiscard]] bool needs_tick() const { return quota_.needs_tick(); }
   // Returns the time from the first write of the sampled message to `now`, once that message is confirmed.
   [[nodiscard]] std::optional<Duration> take_latency_sample(TimePoint now);
 

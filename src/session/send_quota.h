@@ -24,6 +24,9 @@ class SendQuota {
   [[nodiscard]] bool try_end_refusal(const PeerLiveness& peer, TimePoint now);
   void handle_tick(const PeerLiveness& peer, TimePoint now);
 
+  [[nodiscard]] bool needs_tick() const {
+    return has_refusal() || held_bytes_ > 0 || account_.is_borrowing();
+  }
   [[nodiscard]] bool has_refusal() const { return max_refused_cost_ > 0; }
   [[nodiscard]] MemoryAccount& get_account() { return account_; }
   [[nodiscard]] const MemoryAccount& get_account() const { return account_; }

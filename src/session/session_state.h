@@ -107,6 +107,9 @@ class SessionState {
     const ChannelState* channel = channels.find_channel(index);
     return channel != nullptr && channel->receiver.is_paused();
   }
+  [[nodiscard]] bool is_replaying() const {
+    return channels.has_channel([](const ChannelState& channel) { return channel.sender.is_replaying(); });
+  }
   [[nodiscard]] bool has_data_in_flight() const {
     return written_fragment_count > arrived_fragment_count &&
            channels.has_channel(
