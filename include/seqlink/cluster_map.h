@@ -32,9 +32,9 @@ enum class StateCause {
   shutdown,       // down: it announced its shutdown.
   administrator,  // down or retired.
   down_timeout,   // retired: it stayed down, and no peer on another host heard it.
-  crash,          // down: its connection to a monitor closed, and its port refuses dials from several hosts.
+  crash,          // down: its connection to a monitor closed, and its port refuses the dials of peers.
   no_progress,    // down: its paths to several hosts pass handshakes, but no message data.
-  unreachable_address,  // down: peers on several hosts cannot connect to its address.
+  unreachable_address,  // down: no peer can connect to one of its addresses.
   hold,                 // down: an administrator holds it out.
   restore,              // retired: the cluster was restored from a backup.
   history_lost,         // retired: it has seen a map epoch that the monitors have lost.
@@ -45,7 +45,7 @@ enum class StateCause {
 enum class StallCause {
   handler,   // A handler does not return.
   delivery,  // The application does not confirm a delivery.
-  network,   // It reaches few of its peers' hosts, or its path to a peer or the monitors passes no data.
+  network,   // It has a bad path to a peer, or receives no map update.
 };
 [[nodiscard]] std::string_view to_string(StallCause cause);
 
@@ -66,7 +66,8 @@ struct DaemonInfo {
   bool is_held = false;  // It is not marked up, even after a restart, until an administrator releases it.
   std::string version;   // Of its library. Empty for a boot that release 0.1.0 recorded.
   DaemonLabels labels;
-  std::optional<Address> client_address;  // Where clients connect, if not at `address`.
+  std::optional<Address> client_address;   // Where clients connect, if not at `address`.
+  std::vector<std::string> stalled_peers;  // With StallCause::network: the other ends of up to 3 bad paths.
 
   friend bool operator==(const DaemonInfo&, const DaemonInfo&) = default;
 };

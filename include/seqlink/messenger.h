@@ -302,6 +302,8 @@ class Messenger {
   // The round-trip time costs a system call for each session.
   [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time = true) const;
   [[nodiscard]] MessengerMetrics get_metrics() const;
+  // Sets only dispatch_stall and last_pause_end, and takes constant time.
+  [[nodiscard]] MessengerMetrics get_thread_metrics() const;
 
  private:
   explicit Messenger(std::shared_ptr<detail::Runtime> runtime);

@@ -69,6 +69,9 @@ struct SessionStatus {
   ConnectionChange connection;
   bool is_paused = false;
   bool is_closely_observed = false;
+  // Over all sessions with this peer.
+  std::uint64_t messages_accepted = 0;
+  std::uint64_t payload_bytes_accepted = 0;
   std::uint64_t queued_messages = 0;  // Accepted and not confirmed, over all channels.
   std::uint64_t queued_bytes = 0;
   std::uint64_t inbox_bytes = 0;        // Received and not yet released by the application.
@@ -84,7 +87,10 @@ struct SessionStatus {
   // How long written message bytes have waited while the peer received none of them, across reconnects.
   // It excludes pauses of this process and time spent waiting for credit.
   Duration transmit_stall{};
-  // How long the oldest unconfirmed delivery of any channel has been that channel's oldest.
+  // How long ago the oldest unconfirmed message was accepted, and the oldest unconfirmed delivery was
+  // dispatched. Progress of other messages restarts neither. They exclude pauses of this process, and are up
+  // to 2 s too low.
+  Duration unconfirmed_age{};
   Duration delivery_stall{};
   std::optional<ResetReason> last_reset_reason;  // Of the previous session with this peer.
   std::string last_connection_error;             // Why the latest connection or attempt ended.
@@ -134,6 +140,7 @@ struct MessengerMetrics {
   std::uint64_t inbox_bytes = 0;
   std::uint64_t peak_inbox_bytes = 0;
   std::vector<StalledChannel> stalled_channels;  // Updated once a second.
+  Duration max_unconfirmed_age{};                // The highest SessionStatus::unconfirmed_age.
   Duration dispatch_stall{};                     // How long the longest running handler has run.
   TimePoint last_pause_end;                      // When this process last resumed after a pause of over 1 s.
 };

@@ -215,4 +215,10 @@ MessengerMetrics Messenger::get_metrics() const {
   return runtime_->get_metrics();
 }
 
+MessengerMetrics Messenger::get_thread_metrics() const {
+  MessengerMetrics metrics;
+  if (!is_in_child(*runtime_)) runtime_->add_thread_metrics(metrics);
+  return metrics;
+}
+
 }  // namespace seqlink

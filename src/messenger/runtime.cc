@@ -347,11 +347,15 @@ MessengerMetrics Runtime::get_metrics() const {
     metrics.inbox_bytes += group->inbox_budget.get_used_bytes();
     metrics.peak_inbox_bytes += group->inbox_budget.get_peak_bytes();
   }
+  add_thread_metrics(metrics);
+  return metrics;
+}
+
+void Runtime::add_thread_metrics(MessengerMetrics& metrics) const {
   for (const auto& loop : loops_) {
     metrics.dispatch_stall = std::max(metrics.dispatch_stall, loop->get_dispatch_stall(Clock::now()));
     metrics.last_pause_end = std::max(metrics.last_pause_end, loop->get_last_pause_end());
   }
-  return metrics;
 }
 
 }  // namespace seqlink::detail

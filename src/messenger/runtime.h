@@ -38,6 +38,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Address get_listen_address() const;
   [[nodiscard]] std::vector<std::shared_ptr<PeerLink>> get_links() const;
   [[nodiscard]] MessengerMetrics get_metrics() const;
+  void add_thread_metrics(MessengerMetrics& metrics) const;
   TaskHandle schedule_task(EventLoop& loop, TimePoint time, Task task);
   void remove_link(const std::shared_ptr<PeerLink>& link);
   void report_protocol_error(std::string_view peer_name, const Error& error);

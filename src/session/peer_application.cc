@@ -200,6 +200,8 @@ SessionStatus Peer::get_status(const SessionState& session) const {
       .transmit_stall = session.has_data_in_flight() ? session.transmit_stall : Duration::zero(),
       .last_reset_reason = last_reset_reason_,
       .last_connection_error = last_connection_error_};
+  status.messages_accepted = counters_.messages_accepted;
+  status.payload_bytes_accepted = counters_.payload_bytes_accepted;
   status.queued_messages = count_unconfirmed_messages(session);
   for (const ChannelState& channel : session.channels) {
     status.is_paused |= channel.receiver.is_paused();
