@@ -16,7 +16,7 @@ struct CompleteVolume {
 [[nodiscard]] Result<CompleteVolume> open_complete_volume(Disk& disk, const std::optional<DiskOwner>& owner,
                                                           OpenMode mode);
 [[nodiscard]] Result<CompleteVolume> read_complete_volume(std::unique_ptr<Volume> volume);
-// Errors: already_exists if `disk` has a superblock.
+// Errors: already_exists if `disk` has a superblock or a database.
 [[nodiscard]] Result<void> create_first_volume(Disk& disk, const DiskOwner& owner,
                                                const Volume::Initializer& initialize,
                                                bool is_upgraded = false, DatabaseId min_log_id = {});

@@ -4,15 +4,13 @@
 #include <unistd.h>
 
 #include "common/result.h"
+#include "monitor/storage/boot_id.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
 namespace {
 
 constexpr const char* kFileName = "LAST_BATCH";
-
-// Empty if /proc is not mounted.
-std::string read_boot_id() { return read_file("/proc/sys/kernel/random/boot_id").value_or(""); }
 
 }  // namespace
 

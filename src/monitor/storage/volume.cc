@@ -10,8 +10,8 @@
 namespace seqlink::monitor {
 namespace {
 
-constexpr std::uint32_t kDiskFormatVersion = 3;
-// Its layout is a subset. The number is raised so that release 0.1.0 refuses what later entries add.
+constexpr std::uint32_t kDiskFormatVersion = 4;
+// The number is raised at the first start, so that an earlier release refuses what this one adds.
 constexpr std::uint32_t kOldestDiskFormatVersion = 2;
 
 Result<proto::Superblock> read_superblock(Disk& disk) {
@@ -35,6 +35,21 @@ Result<proto::Superblock> read_superblock(Disk& disk) {
 Result<void> write_superblock(Disk& disk, const proto::Superblock& superblock) {
   const std::string body = superblock.SerializeAsString();
   return disk.write_superblock(encode_integer(compute_checksum(body)) + body);
+}
+
+// A new disk that was copied over an old one shares the directory with data that must not be deleted.
+Result<void> check_no_other_database(Disk& disk, const proto::Superblock& superblock) {
+  const auto ids = disk.list_databases();
+  SEQLINK_RETURN_IF_ERROR(ids);
+  for (const DatabaseId id : *ids) {
+    if (id.value == superblock.log_database() || id.value == superblock.store_database()) continue;
+    return make_error(
+        ErrorCode::already_exists,
+        fmt::format("the data directory also holds db-{} of an earlier monitor; move away every db-* "
+                    "directory except db-{} and db-{}",
+                    id.value, superblock.log_database(), superblock.store_database()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -64,10 +79,15 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
   auto opened = open_databases(disk, *superblock, mode);
   if (!opened || mode == OpenMode::read_only) return opened;
   std::unique_ptr<Volume> volume = std::move(*opened);
+  if (superblock->is_unused()) {
+    SEQLINK_RETURN_IF_ERROR(check_no_other_database(disk, *superblock));
+    SEQLINK_RETURN_IF_ERROR(
+        volume->update_superblock([](proto::Superblock& used) { used.clear_is_unused(); }));
+  }
   if (superblock->version() < kDiskFormatVersion) {
     SEQLINK_RETURN_IF_ERROR(volume->update_superblock([](proto::Superblock& upgraded) {
+      if (upgraded.version() == kOldestDiskFormatVersion) upgraded.set_is_upgraded(true);
       upgraded.set_version(kDiskFormatVersion);
-      upgraded.set_is_upgraded(true);
     }));
   }
   // These are what a crash left of a staging store, or of the store that one replaced.
@@ -122,6 +142,7 @@ Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owne
   superblock.set_cluster_id(owner.cluster_id);
   superblock.set_monitor_name(owner.monitor_name);
   superblock.set_is_upgraded(is_upgraded);
+  superblock.set_is_unused(initialize != nullptr);
   superblock.set_log_database(log_id.value);
   superblock.set_store_database(log_id.get_next().value);
   auto log = disk.open_log(log_id, OpenMode::create);

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <climits>
@@ -35,9 +37,19 @@ Result<FileDescriptor> open_locked_file(const std::filesystem::path& path, int f
   return file;
 }
 
-void remove_orphaned_markers() {
+bool is_on_tmpfs(const FileDescriptor& file) {
+  struct statfs status{};
+  return ::fstatfs(file.get(), &status) == 0 && status.f_type == TMPFS_MAGIC;
+}
+
+bool is_deleted(const FileDescriptor& file) {
+  struct stat status{};
+  return ::fstat(file.get(), &status) == 0 && status.st_nlink == 0;
+}
+
+void remove_orphaned_markers(const std::filesystem::path& marker_directory) {
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(kWriteMarkerDirectory, error), end; !error && entry != end;
+  for (std::filesystem::directory_iterator entry(marker_directory, error), end; !error && entry != end;
        entry.increment(error)) {
     const std::filesystem::path& path = entry->path();
     if (!path.filename().string().starts_with(kFilePrefix)) continue;
@@ -52,22 +64,42 @@ void remove_orphaned_markers() {
 
 }  // namespace
 
-std::filesystem::path WriteMarkerFile::get_path(const std::filesystem::path& data_directory) {
-  return fmt::format("{}/{}{:016x}", kWriteMarkerDirectory, kFilePrefix,
-                     compute_checksum(get_canonical_path(data_directory)));
+std::filesystem::path WriteMarkerFile::get_path(const std::filesystem::path& data_directory,
+                                                const std::filesystem::path& marker_directory) {
+  return marker_directory /
+         fmt::format("{}{:016x}", kFilePrefix, compute_checksum(get_canonical_path(data_directory)));
 }
 
-Result<WriteMarkerFile> WriteMarkerFile::open(const std::filesystem::path& data_directory) {
-  const std::filesystem::path path = get_path(data_directory);
-  Result<FileDescriptor> file = open_locked_file(path, O_CREAT);
+Result<WriteMarkerFile> WriteMarkerFile::open(const std::filesystem::path& data_directory,
+                                              const std::filesystem::path& marker_directory,
+                                              std::string_view boot_id) {
+  if (boot_id.empty()) return make_error(ErrorCode::not_found, "the boot ID is unknown; mount /proc");
+  WriteMarkerFile marker_file(get_path(data_directory, marker_directory),
+                              (get_canonical_path(data_directory) + '\0').append(boot_id));
+  SEQLINK_RETURN_IF_ERROR(marker_file.open_file());
+  remove_orphaned_markers(marker_directory);
+  return marker_file;
+}
+
+Result<void> WriteMarkerFile::open_file() {
+  Result<FileDescriptor> file = open_locked_file(path_, O_CREAT);
   SEQLINK_RETURN_IF_ERROR(file);
-  remove_orphaned_markers();
-  // This also allocates the marker's page, so store_marker needs no free space.
-  const std::string directory = get_canonical_path(data_directory);
-  if (::pwrite(file->get(), directory.data(), directory.size(), kPathOffset) != std::ssize(directory)) {
-    return make_system_error("write " + path.string());
+  if (!is_on_tmpfs(*file)) {
+    ::unlink(path_.c_str());
+    return make_error(ErrorCode::invalid_argument, fmt::format("{} is not on a tmpfs", path_.string()));
   }
-  return WriteMarkerFile(std::move(*file));
+  std::string contents(kPathOffset + trailer_.size(), '\0');
+  const ssize_t size = ::pread(file->get(), contents.data(), contents.size(), 0);
+  const std::string_view stored =
+      std::string_view(contents).substr(0, std::max(size, kPathOffset)).substr(kPathOffset);
+  // Release 0.2.0 wrote no boot ID. Its markers count, so that an upgrade is no unproven start.
+  const bool is_same_boot = stored == trailer_ || stored == trailer_.substr(0, trailer_.find('\0'));
+  contents = (is_same_boot ? contents.substr(0, kPathOffset) : std::string(kPathOffset, '\0')) + trailer_;
+  // This also allocates the marker's page, so store_marker needs no free space.
+  if (::pwrite(file->get(), contents.data(), contents.size(), 0) != std::ssize(contents))
+    return make_system_error("write " + path_.string());
+  file_ = std::move(*file);
+  return {};
 }
 
 std::uint64_t WriteMarkerFile::load_marker() const {
@@ -76,6 +108,8 @@ std::uint64_t WriteMarkerFile::load_marker() const {
 }
 
 Result<void> WriteMarkerFile::store_marker(std::uint64_t marker) {
+  // A failure only makes the next start unproven, and the next call tries again.
+  if (is_deleted(file_)) std::ignore = open_file();
   if (::pwrite(file_.get(), &marker, sizeof(marker), 0) != kPathOffset)
     return make_system_error("store the write marker");
   return {};

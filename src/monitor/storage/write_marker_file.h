@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "common/file.h"
+#include "monitor/storage/boot_id.h"
 
 namespace seqlink::monitor {
 
@@ -13,20 +14,31 @@ inline constexpr const char* kWriteMarkerDirectory = "/dev/shm";
 
 class WriteMarkerFile {
  public:
-  [[nodiscard]] static std::filesystem::path get_path(const std::filesystem::path& data_directory);
+  [[nodiscard]] static std::filesystem::path get_path(
+      const std::filesystem::path& data_directory,
+      const std::filesystem::path& marker_directory = kWriteMarkerDirectory);
 
   // Creates and locks the marker of `data_directory`, and deletes this user's markers of directories that no
-  // longer exist. Fails if another process holds the lock, or if another user could have written the file.
-  [[nodiscard]] static Result<WriteMarkerFile> open(const std::filesystem::path& data_directory);
+  // longer exist. Fails if another process holds the lock, if another user could have written the file, or if
+  // it is not on a tmpfs, where it could be rolled back together with the data directory.
+  [[nodiscard]] static Result<WriteMarkerFile> open(
+      const std::filesystem::path& data_directory,
+      const std::filesystem::path& marker_directory = kWriteMarkerDirectory,
+      std::string_view boot_id = read_boot_id());
 
-  // Returns 0 for a new file.
+  // Returns 0 for a new file, and for one that was written in another boot.
   [[nodiscard]] std::uint64_t load_marker() const;
+  // Creates the file again if it was deleted.
   [[nodiscard]] Result<void> store_marker(std::uint64_t marker);
 
  private:
-  explicit WriteMarkerFile(FileDescriptor file) : file_(std::move(file)) {}
+  WriteMarkerFile(std::filesystem::path path, std::string trailer)
+      : path_(std::move(path)), trailer_(std::move(trailer)) {}
+  [[nodiscard]] Result<void> open_file();
 
-  FileDescriptor file_;  // Holds the marker in 8 bytes, and then the path of the data directory.
+  std::filesystem::path path_;
+  std::string trailer_;  // The path of the data directory, a zero byte, and the boot ID.
+  FileDescriptor file_;  // Holds the marker in 8 bytes, and then trailer_.
 };
 
 }  // namespace seqlink::monitor

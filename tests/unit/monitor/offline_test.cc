@@ -64,6 +64,9 @@ TEST_F(OfflineTest, IncompleteDiskIsNeitherDumpedNorTrusted) {
 
 TEST_F(OfflineTest, InitializationRefusesExistingDisk) {
   EXPECT_EQ(get_error_code(initialize_disk(disk, kOwner)), ErrorCode::already_exists);
+  MemoryDisk disk_without_superblock;
+  require_value(disk_without_superblock.open_database({2}, OpenMode::create));
+  EXPECT_EQ(get_error_code(initialize_disk(disk_without_superblock, kOwner)), ErrorCode::already_exists);
 }
 
 TEST_F(OfflineTest, RestoreNeedsNewClusterAndReproducesStore) {
@@ -101,6 +104,7 @@ TEST_F(OfflineTest, RestoreRefusesEveryTruncationAndFlippedByte) {
                 ErrorCode::corrupt_data)
           << offset;
       ASSERT_FALSE(restored.get_durable_image().superblock);
+      ASSERT_THAT(require_value(restored.list_databases()), testing::IsEmpty());
     }
   }
 }
@@ -185,7 +189,7 @@ TEST_F(KilledDiskTest, ReinstateUndoesADamageMarkAndAQuarantineOnlyOfIntactData)
   EXPECT_EQ(require_value(dump_to_string(*disk)), expected_dump);
 }
 
-TEST_F(KilledDiskTest, RestoredDiskCopiedOverTheOldOneUsesNoOldFile) {
+TEST_F(KilledDiskTest, RestoredDiskCopiedOverTheOldOneNeitherUsesNorDeletesOldFiles) {
   require_value(write_backup(*disk, directory / "backup"));
   const auto restored = require_value(open_rocksdb_disk(directory / "restored", OpenMode::create));
   const StoreState state = require_value(restore_backup(*restored, kNewOwner, directory / "backup"));
@@ -195,6 +199,8 @@ TEST_F(KilledDiskTest, RestoredDiskCopiedOverTheOldOneUsesNoOldFile) {
   const auto merged = require_value(open_complete_volume(*disk, kNewOwner, OpenMode::read_only));
   EXPECT_EQ(merged.state, state);
   EXPECT_EQ(merged.metadata.base, state.applied);
+  EXPECT_THAT(Volume::open(*disk, kNewOwner, OpenMode::read_write).error().message,
+              HasSubstr("of an earlier monitor"));
   EXPECT_EQ(require_value(disk->list_databases()).size(), 4);
 }
 
