@@ -87,6 +87,11 @@ struct MessengerConfig {
   // If not empty, the largest payloads of channels 0, 1 and so on, in place of that rule. Later channels get
   // the 1/256. Each queue limit must be a little over twice the sum; Messenger::create names the exact value.
   std::vector<std::size_t> channel_max_message_bytes;
+  // The requests that one channel of a session may have dispatched and unconfirmed, at least 1. Later ones
+  // wait in the inbox, so that one peer cannot fill a worker's queue. A request is a call, or any message of
+  // a channel on which the application uses reply. One that a worker has passed over does not count, and the
+  // limit doubles for each 500 ms in which none is confirmed, so it cannot cause a deadlock.
+  std::uint32_t max_requests_in_progress = 64;
   // Busy channels share a connection and a dispatch thread in these proportions, from 1 to kMaxChannelWeight.
   std::array<std::uint32_t, kChannelCount> channel_weights{1, 1, 1, 1, 1, 1, 1, 1};
   // Each received payload of at least this size starts at a multiple of it: 512 or 4096 for O_DIRECT. A power

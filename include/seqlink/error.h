@@ -27,6 +27,7 @@ enum class ErrorCode {
   connection_refused,  // Nothing listens at the dialed address.
   resource_exhausted,  // A limit on memory, threads or descriptors was reached. The operation had no effect.
   used_after_fork,     // The object belongs to the parent process. A child creates its own.
+  cancelled,           // CallHandle::cancel, or the reset of the session for which a deferred call was made.
 };
 
 [[nodiscard]] std::string_view to_string(ErrorCode code);

@@ -96,9 +96,10 @@ class MessageHeader {
 };
 
 namespace detail {
-// Links a reply to its call. 0 in every message that the application sees or sends.
+// Links a reply to its call. Empty in every message that the application sees or sends.
 struct CallTag {
   std::uint64_t value = 0;
+  TimePoint deadline = TimePoint::max();  // Of a request, on this process's clock.
 };
 }  // namespace detail
 

@@ -36,8 +36,10 @@ struct UnconfirmedMessage {
 
 struct ResetNotice {
   struct ChannelNotice {
-    SequenceNumber last_confirmed;                // Every message up to this one was delivered.
-    std::vector<UnconfirmedMessage> unconfirmed;  // Every later accepted message, in send order.
+    SequenceNumber last_confirmed;  // Every message up to this one was delivered.
+    // Every later accepted or deferred message, in send order, except rejections, and the calls and replies
+    // that the peer has confirmed.
+    std::vector<UnconfirmedMessage> unconfirmed;
   };
 
   ResetReason reason;
@@ -74,6 +76,8 @@ struct SessionStatus {
   std::uint64_t payload_bytes_accepted = 0;
   std::uint64_t queued_messages = 0;  // Accepted and not confirmed, over all channels.
   std::uint64_t queued_bytes = 0;
+  std::uint64_t deferred_messages = 0;  // Waiting for space in the queue.
+  std::uint64_t deferred_bytes = 0;
   std::uint64_t inbox_bytes = 0;        // Received and not yet released by the application.
   std::uint64_t send_credit_bytes = 0;  // What the peer allows this side to send now.
   Duration round_trip_time{};           // The kernel's estimate for the active connection.
@@ -120,6 +124,7 @@ struct MessengerMetrics {
   std::uint64_t payload_bytes_accepted = 0;
   std::uint64_t payload_bytes_delivered = 0;
   std::uint64_t would_block_count = 0;
+  std::uint64_t calls_withdrawn = 0;  // Calls that ended while they were deferred.
   std::uint64_t session_resets = 0;
   std::uint64_t handshakes = 0;  // Connections that became active. Both ends count each one.
   std::uint64_t handshakes_during_handler_stall = 0;  // Those that did so while a handler was blocked.
@@ -136,6 +141,7 @@ struct MessengerMetrics {
   std::uint64_t session_count = 0;
   std::uint64_t connected_session_count = 0;
   std::uint64_t send_queue_bytes = 0;
+  std::uint64_t deferred_bytes = 0;  // Part of send_queue_bytes.
   std::uint64_t peak_send_queue_bytes = 0;
   std::uint64_t inbox_bytes = 0;
   std::uint64_t peak_inbox_bytes = 0;

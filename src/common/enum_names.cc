@@ -41,6 +41,8 @@ std::string_view to_string(ErrorCode code) {
       return "resource_exhausted";
     case ErrorCode::used_after_fork:
       return "used_after_fork";
+    case ErrorCode::cancelled:
+      return "cancelled";
   }
   return "unknown";
 }

@@ -86,6 +86,8 @@ void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
     }
   };
   if (const auto count = table.get_integer("dispatch_threads", 1, 256)) config.dispatch_threads = *count;
+  if (const auto count = table.get_integer("max_requests_in_progress", 1, 1 << 30))
+    config.max_requests_in_progress = static_cast<std::uint32_t>(*count);
   config.limit_wakeups = table.get_boolean("limit_wakeups").value_or(config.limit_wakeups);
   config.separate_handler_thread =
       table.get_boolean("separate_handler_thread").value_or(config.separate_handler_thread);

@@ -9,17 +9,11 @@
 #include <vector>
 
 #include "seqlink/messenger.h"
+#include "session/call_tag.h"
 
 namespace seqlink::detail {
 
-// Unique within a session and direction, from 1. 0 means none.
-using CallId = Counter<struct CallIdTag>;
-
-// A tag is 2 * id for a request, and 2 * id + 1 for its reply.
-[[nodiscard]] constexpr CallTag make_request_tag(CallId id) { return {id.value << 1U}; }
-[[nodiscard]] constexpr CallTag make_reply_tag(CallId id) { return {(id.value << 1U) | 1U}; }
-[[nodiscard]] constexpr CallId get_call_id(CallTag tag) { return {tag.value >> 1U}; }
-[[nodiscard]] constexpr bool is_reply_tag(CallTag tag) { return (tag.value & 1U) != 0; }
+using session::CallId;
 
 class CallTable {
  public:

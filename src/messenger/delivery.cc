@@ -10,7 +10,7 @@ PendingDelivery::PendingDelivery(std::shared_ptr<SessionHandle> session_handle,
                                  SequenceNumber message_sequence, const Message& message)
     : handle(std::move(session_handle)),
       sequence(message_sequence),
-      call_id(is_reply_tag(message.call_tag) ? CallId{} : get_call_id(message.call_tag)),
+      call_id(session::is_reply_tag(message.call_tag) ? CallId{} : session::get_call_id(message.call_tag)),
       channel(message.channel) {}
 
 PendingDelivery::~PendingDelivery() {
@@ -46,7 +46,7 @@ void PendingDelivery::end_deferral() {
 
 void PendingDelivery::release_if_finished(session::Peer& peer) {
   if (is_confirmed_ && deferral_count_ == 0 && !std::exchange(is_released_, true))
-    peer.release_message(*handle, channel, sequence);
+    peer.release_message(*handle, channel, sequence, session::ReleasedBy::worker);
 }
 
 }  // namespace detail
@@ -80,7 +80,7 @@ Expected<void, ErrorCode> DeliveryContext::reply(const Message& message) const {
   if (!is_call()) return state_->handle->send_or_defer(message, *state_);
   if (state_->has_reply.exchange(true)) return tl::unexpected(ErrorCode::already_exists);
   Message tagged_message = message;
-  tagged_message.call_tag = detail::make_reply_tag(state_->call_id);
+  tagged_message.call_tag = session::make_reply_tag(state_->call_id);
   const auto result = state_->handle->send_or_defer(tagged_message, *state_);
   if (!result) state_->has_reply = false;
   return result;

@@ -11,15 +11,15 @@ void dispatch_message(const Handlers& handlers, std::shared_ptr<SessionHandle> h
                       SequenceNumber sequence, Message&& message) {
   const auto state = std::make_shared<PendingDelivery>(std::move(handle), sequence, message);
   const CallTag call_tag = message.call_tag;
-  if (!is_reply_tag(call_tag) && !handlers.on_message)
+  if (!session::is_reply_tag(call_tag) && !handlers.on_message)
     return;  // The destructor of `state` resets the session.
   {
     // The payload is freed before the confirmation returns its credit.
     CallResult delivery(tl::in_place, state, std::move(message));
     running_delivery = state.get();
-    if (!is_reply_tag(call_tag)) {
+    if (!session::is_reply_tag(call_tag)) {
       handlers.on_message(*delivery);
-    } else if (const CallCallback callback = state->handle->take_callback(get_call_id(call_tag))) {
+    } else if (const CallCallback callback = state->handle->take_callback(session::get_call_id(call_tag))) {
       callback(delivery);
     }
     running_delivery = nullptr;

@@ -55,6 +55,8 @@ Result<void> validate_config(const MessengerConfig& config) {
       check_range("max_message_bytes", config.max_message_bytes, 0, std::size_t{1} << 31));
   SEQLINK_RETURN_IF_ERROR(check_channel_maxima(config));
   SEQLINK_RETURN_IF_ERROR(check_range("max_io_threads", config.max_io_threads, 0, 64));
+  SEQLINK_RETURN_IF_ERROR(check_range("max_requests_in_progress", config.max_requests_in_progress, 1,
+                                      std::numeric_limits<std::uint32_t>::max()));
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     SEQLINK_RETURN_IF_ERROR(check_range(fmt::format("channel_weights[{}]", channel),
                                         config.channel_weights[channel], 1, kMaxChannelWeight));

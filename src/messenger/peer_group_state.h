@@ -22,7 +22,8 @@ struct PeerGroupState {
                       &send_budget,
                       &inbox_budget,
                       config.payload_alignment_bytes,
-                      config.channel_weights} {}
+                      config.channel_weights,
+                      config.max_requests_in_progress} {}
 
   const PeerGroup group;
   const std::size_t first_loop_index;

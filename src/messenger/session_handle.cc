@@ -69,7 +69,7 @@ Expected<void, ErrorCode> SessionHandle::submit_message(Message& message, Pendin
   SendResult result;
   bool is_deferred = false;
   link->update_peer([&](session::Peer& peer) {
-    if (call != nullptr) message.call_tag = make_request_tag(calls_.allocate_id());
+    if (call != nullptr) message.call_tag = session::make_request_tag(calls_.allocate_id(), call->deadline);
     result = try_send(peer, message);
     is_deferred = source != nullptr && !result && result.error() == ErrorCode::would_block;
     if (is_deferred) {
@@ -77,7 +77,7 @@ Expected<void, ErrorCode> SessionHandle::submit_message(Message& message, Pendin
       (*deferred_queues_)[message.channel].push_back({message, source->shared_from_this()});
     }
     if (call != nullptr && (result || is_deferred)) {
-      calls_.add_call(get_call_id(message.call_tag), call->deadline, std::move(call->callback));
+      calls_.add_call(session::get_call_id(message.call_tag), call->deadline, std::move(call->callback));
       update_call_timer();
     }
   });

@@ -2,6 +2,7 @@ seqlink_add_library(session
   SOURCES
     dial_scheduler.cc
     handshake.cc
+    held_messages.cc
     memory_budget.cc
     peer_application.cc
     peer_connection.cc

@@ -28,7 +28,10 @@ struct PeerSettings {
   MemoryBudget* inbox_budget = nullptr;
   std::size_t payload_alignment_bytes = 1;
   std::array<std::uint32_t, kChannelCount> channel_weights = MessengerConfig().channel_weights;
+  std::uint32_t max_requests_in_progress = MessengerConfig().max_requests_in_progress;
   std::shared_ptr<ReplayWindow> replay_window = std::make_shared<ReplayWindow>();
+
+  std::uint64_t frame_types = wire::Parameters().frame_types;  // That the process sends and announces.
 
   // The largest messages that the process sends and receives.
   wire::MessageLimits limits = wire::get_common_limits(send_budget->get_limits(), inbox_budget->get_limits());
@@ -68,7 +71,8 @@ class Peer {
   // Precondition: has_event(), and the previous event's handler has returned.
   [[nodiscard]] Event take_event();
   // Called once for each message event, when the application has finished with it.
-  void release_message(SessionState& session, Channel channel, SequenceNumber sequence);
+  void release_message(SessionState& session, Channel channel, SequenceNumber sequence,
+                       ReleasedBy released_by = ReleasedBy::handler);
   // The oldest received message that is not released, or 0.
   [[nodiscard]] static SequenceNumber get_oldest_held_sequence(const SessionState& session, Channel channel);
   [[nodiscard]] SessionStatus get_status(const SessionState& session) const;
@@ -109,6 +113,12 @@ class Peer {
   [[nodiscard]] bool has_output() const;
   // Fills one record for the active connection. Precondition: has_output(), and at least 1 KiB of space.
   void write_frames(wire::FrameWriter& writer, TimePoint now);
+
+  // As of the last handshake.
+  template <typename FrameType>
+  [[nodiscard]] bool may_send_frame() const {
+    return ((settings_.frame_types & peer_parameters_.frame_types) >> wire::kFrameType<FrameType> & 1U) != 0;
+  }
 
   // Timers (peer_timers.cc).
 
@@ -195,7 +205,8 @@ class Peer {
   void end_current_session(ResetReason reason, TimePoint now);
   void set_connection_state(ConnectionState state, TimePoint now);
   ChannelState& use_channel(SessionState& session, Channel channel) const {
-    return session.channels.use_channel(channel, *settings_.send_budget, *settings_.inbox_budget);
+    return session.channels.use_channel(channel, *settings_.send_budget, *settings_.inbox_budget,
+                                        settings_.max_requests_in_progress);
   }
 
   // peer_connection.cc

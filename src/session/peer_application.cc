@@ -20,8 +20,7 @@ std::unique_ptr<ResetNotice> make_reset_notice(SessionState& session) {
 
 std::size_t count_unconfirmed_messages(const SessionState& session) {
   std::size_t count = 0;
-  for (const ChannelState& channel : session.channels)
-    count += channel.sender.get_last_accepted().value - channel.sender.get_confirmed().value;
+  for (const ChannelState& channel : session.channels) count += channel.sender.get_queued_count();
   return count;
 }
 
@@ -171,9 +170,10 @@ Event Peer::take_event() {
   return event;
 }
 
-void Peer::release_message(SessionState& session, Channel channel, SequenceNumber sequence) {
+void Peer::release_message(SessionState& session, Channel channel, SequenceNumber sequence,
+                           ReleasedBy released_by) {
   ReceiveChannel& receiver = use_channel(session, channel).receiver;
-  receiver.release_message(sequence);
+  receiver.release_message(sequence, released_by);
   if (!session.reset_reason) update_receiver(receiver);
 }
 

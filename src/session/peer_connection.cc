@@ -25,7 +25,8 @@ void send_frame(PeerHost& host, ConnectionId connection, FrameType frame) {
 }
 
 std::vector<std::byte> encode_parameters(const PeerSettings& settings) {
-  return wire::encode_parameters({std::string(kVersion), settings.connection_timeout, settings.limits});
+  return wire::encode_parameters(
+      {std::string(kVersion), settings.connection_timeout, settings.limits, settings.frame_types});
 }
 
 Result<void> check_incarnation(Identity identity, const PeerHost& host) {
@@ -92,7 +93,8 @@ void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_p
   write_resume(writer, true, now);
   for (ChannelState& channel : current_->channels) {
     counters_.messages_replayed += channel.sender.write_early_messages(
-        writer, get_channel_share(peer_standing_credit_bytes_, channel.index), now);
+        writer, get_channel_share(peer_standing_credit_bytes_, channel.index), now,
+        may_send_frame<wire::CallData>());
   }
   host_.send_frames(connection, writer.get_written_bytes());
 }

@@ -1,6 +1,7 @@
 // The frames that arrive on a connection.
 #include <algorithm>
 
+#include "common/deadline.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "session/peer.h"
@@ -12,6 +13,12 @@ ResetReason get_reset_reason(const wire::Close& close) {
   if (close.cause == wire::Close::Cause::message_too_large) return ResetReason::message_too_large;
   if (close.cause == wire::Close::Cause::delivery_abandoned) return ResetReason::delivery_abandoned;
   return ResetReason::peer_closed;
+}
+
+TimePoint get_deadline(const wire::Frame& frame, TimePoint now) {
+  const auto* call = std::get_if<wire::CallData>(&frame);
+  if (call == nullptr) return TimePoint::max();
+  return now + Duration(std::min<std::uint64_t>(call->timeout_ns, kMaxTimeout.count()));
 }
 
 }  // namespace
@@ -50,7 +57,7 @@ Result<void> Peer::handle_session_frame(const wire::Frame& frame, TimePoint now)
     if (resume == nullptr || (resume->is_early != 0 && !active_.accepts_early_resume)) return {};
     return handle_resume(*resume, now);
   }
-  if (const auto* data = std::get_if<wire::Data>(&frame)) {
+  if (const auto* data = wire::get_data(frame)) {
     if (!settings_.limits.allows_message(data->channel, data->payload_size, data->metadata_size)) {
       reset_session(ResetReason::message_too_large, Disposal::keep_as_spare, now);
       return {};
@@ -62,7 +69,7 @@ Result<void> Peer::handle_session_frame(const wire::Frame& frame, TimePoint now)
     }
     active_.is_skipping_early_message = false;
     ++current_->received_fragment_count;
-    return receiver.handle_data(*data, settings_.payload_alignment_bytes);
+    return receiver.handle_data(*data, settings_.payload_alignment_bytes, get_deadline(frame, now));
   }
   if (const auto* ack = std::get_if<wire::Ack>(&frame)) {
     SendChannel& sender = use_channel(*current_, ack->channel).sender;
@@ -84,6 +91,10 @@ Result<void> Peer::handle_control_frame(const wire::Frame& frame, TimePoint now)
     peer_dispatch_stall_ = std::chrono::milliseconds(keepalive->dispatch_stall_ms);
     peer_standing_credit_bytes_ = keepalive->standing_credit_bytes;
     record_arrivals(keepalive->fragment_count);
+  } else if (const auto* ack = std::get_if<wire::SelectiveAck>(&frame)) {
+    SendChannel& sender = use_channel(*current_, ack->channel).sender;
+    SEQLINK_RETURN_IF_ERROR(sender.handle_selective_ack(*ack));
+    update_sender(sender, now);
   } else if (const auto* ack_request = std::get_if<wire::AckRequest>(&frame)) {
     use_channel(*current_, ack_request->channel).receiver.handle_ack_request(ack_request->sequence);
   } else if (const auto* request = std::get_if<wire::CreditRequest>(&frame)) {

@@ -27,9 +27,10 @@ bool Peer::has_output() const {
   if (active_.is_keepalive_urgent || active_.is_ping_pending || active_.unanswered_ping) return true;
   if (active_.pacer && active_.pacer->needs_ping()) return true;
   const bool may_write = !active_.pacer || active_.pacer->may_write();
-  return current_->channels.has_channel([may_write](const ChannelState& channel) {
+  return current_->channels.has_channel([&](const ChannelState& channel) {
     return (may_write && channel.sender.has_credited_message()) || channel.sender.has_request() ||
-           channel.receiver.is_ack_urgent();
+           channel.receiver.is_ack_urgent() ||
+           (channel.receiver.is_selective_ack_urgent() && may_send_frame<wire::SelectiveAck>());
   });
 }
 
@@ -37,11 +38,15 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
   ChannelList& channels = current_->channels;
   active_.has_written_since_tick = true;
   write_control_frames(writer, now);
+  if (may_send_frame<wire::SelectiveAck>()) {
+    for (ChannelState& channel : channels) channel.receiver.write_selective_acks(writer);
+  }
   while (writer.get_free_size() >= SendChannel::kMinWriteBytes &&
          (!active_.pacer || active_.pacer->may_write())) {
     ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
     if (channel == nullptr) break;
-    const auto [cost, is_replay] = channel->sender.write_fragment(writer, now);
+    const auto [cost, is_replay] =
+        channel->sender.write_fragment(writer, now, may_send_frame<wire::CallData>());
     channels.charge_channel(Resource::connection, *channel, cost, settings_.channel_weights[channel->index]);
     ++current_->written_fragment_count;
     if (is_replay) ++counters_.messages_replayed;

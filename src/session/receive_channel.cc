@@ -11,8 +11,9 @@ std::size_t get_data_cost(const wire::Data& data) {
 
 wire::ChannelPosition ReceiveChannel::take_position() {
   account_.grow_partially(0);
-  acked_ = delivered_;
-  return {get_received(), delivered_, partial_ ? partial_->offset : 0, take_grant()};
+  acked_ = held_.get_delivered();
+  held_.repeat_reports();
+  return {get_received(), acked_, partial_ ? partial_->offset : 0, take_grant()};
 }
 
 void ReceiveChannel::revoke_credit() {
@@ -31,7 +32,8 @@ bool ReceiveChannel::try_grant_early_credit(const wire::Data& data) {
   return true;
 }
 
-Result<void> ReceiveChannel::handle_data(const wire::Data& data, std::size_t alignment_bytes) {
+Result<void> ReceiveChannel::handle_data(const wire::Data& data, std::size_t alignment_bytes,
+                                         TimePoint deadline) {
   const SequenceNumber expected = get_received().get_next();
   if (partial_ || data.sequence != expected) {
     return wire::make_protocol_error("sequence {} on channel {}, expected {}{}", data.sequence.value,
@@ -50,7 +52,7 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, std::size_t ali
   Entry entry{.cost = static_cast<std::uint32_t>(cost)};
   entry.message.header = MessageHeader(data.header);
   entry.message.channel = data.channel;
-  entry.message.call_tag.value = data.call_tag;
+  entry.message.call_tag = {data.call_tag, deadline};
   PayloadBuffer payload(data.payload_size, data.payload_size >= alignment_bytes ? alignment_bytes : 1);
   if (data.metadata_size > 0 || data.fragment.size() < data.payload_size) {
     partial_ = std::make_unique<PartialMessage>(
@@ -119,12 +121,12 @@ void ReceiveChannel::serve_credit_request(const PeerLiveness& peer) {
   if (needed_bytes_ == 0) return account_.cancel_wait();
   const auto try_grow = [this] {
     AllocationPriority priority = AllocationPriority::window;
-    if (entries_.size() == 1 && !is_paused_) priority = AllocationPriority::second_message;
-    if (entries_.empty()) priority = AllocationPriority::first_message;
+    if (get_message_count() == 1 && !is_paused_) priority = AllocationPriority::second_message;
+    if (get_message_count() == 0) priority = AllocationPriority::first_message;
     return account_.try_grow(account_.get_used_bytes() + needed_bytes_, priority);
   };
   // A channel that holds messages waits for their release first.
-  if (!account_.is_waiting() && (try_grow() || !entries_.empty())) return;
+  if (!account_.is_waiting() && (try_grow() || get_message_count() > 0)) return;
   const auto result = account_.wait_for_capacity(needed_bytes_, needed_bytes_,
                                                  is_paused_ ? std::nullopt : peer.get_alive_time(),
                                                  peer.get_wakeup_handler());
@@ -143,14 +145,23 @@ std::size_t ReceiveChannel::take_grant() {
 
 void ReceiveChannel::write_ack(wire::FrameWriter& writer) {
   const std::size_t grant_bytes = take_grant();
-  if (std::exchange(acked_, delivered_) != delivered_ || grant_bytes > 0) {
-    writer.write_frame(wire::Ack{account_.get_channel(), delivered_, grant_bytes});
+  const SequenceNumber delivered = held_.get_delivered();
+  if (std::exchange(acked_, delivered) != delivered || grant_bytes > 0) {
+    writer.write_frame(wire::Ack{account_.get_channel(), delivered, grant_bytes});
+  }
+}
+
+void ReceiveChannel::write_selective_acks(wire::FrameWriter& writer) {
+  while (held_.get_first_unreported() && writer.get_free_size() >= wire::kSelectiveAckBytes) {
+    const auto [first, last] = held_.take_released_range();
+    writer.write_frame(wire::SelectiveAck{account_.get_channel(), first, last});
   }
 }
 
 void ReceiveChannel::handle_tick(const PeerLiveness& peer, bool is_connected, Duration elapsed,
                                  TimePoint now) {
-  if (delivered_ == dispatched_ || is_paused_) {
+  if (!entries_.empty() && !is_paused_ && is_request_limited()) held_.add_stall_time(elapsed);
+  if (held_.get_count() == 0 || is_paused_) {
     delivery_stall_.reset();
   } else {
     delivery_stall_ = delivery_stall_ ? *delivery_stall_ + elapsed : Duration::zero();
@@ -167,24 +178,19 @@ void ReceiveChannel::handle_tick(const PeerLiveness& peer, bool is_connected, Du
 }
 
 SequenceNumber ReceiveChannel::take_message(Message& message) {
-  message = std::move(entries_[dispatched_.value - delivered_.value].message);
-  return dispatched_ = dispatched_.get_next();
+  const SequenceNumber sequence = held_.add_message(entries_[0].cost, entries_[0].message.call_tag);
+  message = entries_.pop_front().message;
+  return sequence;
 }
 
-void ReceiveChannel::release_message(SequenceNumber sequence) {
-  SEQLINK_ASSERT(sequence > delivered_, "sequence {} delivered {}", sequence.value, delivered_.value);
-  SEQLINK_ASSERT(sequence <= dispatched_, "sequence {} dispatched {}", sequence.value, dispatched_.value);
-  entries_[sequence.value - delivered_.value - 1].is_released = true;
-  while (!entries_.empty() && entries_[0].is_released) {
-    account_.remove_used_bytes(entries_.pop_front().cost);
-    delivered_ = delivered_.get_next();
-    delivery_stall_.reset();
-  }
+void ReceiveChannel::release_message(SequenceNumber sequence, ReleasedBy released_by) {
+  account_.remove_used_bytes(held_.release_message(sequence, released_by));
+  if (sequence <= held_.get_delivered()) delivery_stall_.reset();
   if (account_.is_closed() || account_.is_over_allowance()) return_surplus();
 }
 
 void ReceiveChannel::discard_undispatched() {
-  while (dispatched_ < get_received()) {
+  while (!entries_.empty()) {
     Message message;
     release_message(take_message(message));
   }

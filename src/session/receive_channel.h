@@ -7,6 +7,8 @@
 #pragma once
 
 #include "common/ring_queue.h"
+#include "seqlink/config.h"
+#include "session/held_messages.h"
 #include "session/memory_budget.h"
 #include "session/peer_liveness.h"
 
@@ -14,7 +16,9 @@ namespace seqlink::session {
 
 class ReceiveChannel {
  public:
-  ReceiveChannel(MemoryBudget& budget, Channel channel) : account_(budget, channel) {}
+  ReceiveChannel(MemoryBudget& budget, Channel channel,
+                 std::uint32_t max_request_count = MessengerConfig().max_requests_in_progress)
+      : held_(max_request_count), account_(budget, channel) {}
 
   // The active connection. A function that fails changes nothing. Callers check the message limits first.
 
@@ -24,7 +28,8 @@ class ReceiveChannel {
   // Grants the credit for a message of the dialer's first flight, if it is the next one and fits in the
   // share.
   [[nodiscard]] bool try_grant_early_credit(const wire::Data& data);
-  [[nodiscard]] Result<void> handle_data(const wire::Data& data, std::size_t alignment_bytes);
+  [[nodiscard]] Result<void> handle_data(const wire::Data& data, std::size_t alignment_bytes,
+                                         TimePoint deadline = TimePoint::max());
   [[nodiscard]] Result<void> handle_continuation(wire::Bytes fragment);
   void handle_ack_request(SequenceNumber sequence) { prompt_ack_end_ = sequence; }
   void handle_credit_request(const wire::CreditRequest& request, const PeerLiveness& peer);
@@ -34,23 +39,34 @@ class ReceiveChannel {
   [[nodiscard]] bool has_credit_request() const { return needed_bytes_ > 0; }
   // Whether write_ack has a frame that deserves a packet of its own.
   [[nodiscard]] bool is_ack_urgent() const {
-    if (acked_ < std::min(delivered_, prompt_ack_end_)) return true;
+    if (acked_ < std::min(held_.get_delivered(), prompt_ack_end_)) return true;
     if (needed_bytes_ > 0) return granted_bytes_ + get_grantable_bytes() >= needed_bytes_;
     return get_grantable_bytes() > account_.get_capacity() / 4;
   }
   void write_ack(wire::FrameWriter& writer);
+  [[nodiscard]] bool is_selective_ack_urgent() const {
+    const std::optional<SequenceNumber> first = held_.get_first_unreported();
+    return first && *first <= prompt_ack_end_;
+  }
+  // Writes as many as fit.
+  void write_selective_acks(wire::FrameWriter& writer);
   void handle_tick(const PeerLiveness& peer, bool is_connected, Duration elapsed, TimePoint now);
   // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.
   [[nodiscard]] bool needs_tick() const {
-    return needed_bytes_ > 0 || partial_ || delivery_stall_ || account_.is_borrowing();
+    return needed_bytes_ > 0 || partial_ || delivery_stall_ || held_.is_limit_reached() ||
+           account_.is_borrowing();
   }
 
   // The application.
 
-  [[nodiscard]] bool can_dispatch() const { return dispatched_ < get_received() && !is_paused_; }
+  [[nodiscard]] bool can_dispatch() const {
+    return !entries_.empty() && !is_paused_ && !is_request_limited();
+  }
   // Precondition: can_dispatch(). Returns the sequence number of `message`.
   SequenceNumber take_message(Message& message);
-  void release_message(SequenceNumber sequence);
+  // Frees the message's memory and credit, whatever is held before it.
+  void release_message(SequenceNumber sequence, ReleasedBy released_by = ReleasedBy::handler);
+  void record_reply() { held_.record_reply(); }
   // The messages were never acked, so the sender's notice lists them. Precondition: the channel is closed.
   void discard_undispatched();
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
@@ -59,7 +75,7 @@ class ReceiveChannel {
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // The oldest message that is received and not released, or 0.
   [[nodiscard]] SequenceNumber get_oldest_held() const {
-    return entries_.empty() ? SequenceNumber{} : delivered_.get_next();
+    return get_message_count() == 0 ? SequenceNumber{} : held_.get_delivered().get_next();
   }
   // How long the oldest dispatched message has been the oldest, in whole ticks. 0 while the channel is
   // paused.
@@ -68,9 +84,8 @@ class ReceiveChannel {
 
  private:
   struct Entry {
-    Message message;  // Moved out at dispatch.
+    Message message;
     std::uint32_t cost = 0;
-    bool is_released = false;
   };
 
   struct PartialMessage {
@@ -80,7 +95,17 @@ class ReceiveChannel {
     std::size_t offset = 0;
   };
 
-  [[nodiscard]] SequenceNumber get_received() const { return {delivered_.value + entries_.size()}; }
+  [[nodiscard]] SequenceNumber get_received() const {
+    return {held_.get_dispatched().value + entries_.size()};
+  }
+  // The whole messages that use memory.
+  [[nodiscard]] std::size_t get_message_count() const { return held_.get_count() + entries_.size(); }
+  // Precondition: !entries_.empty(). After a reset, the plain messages that have arrived are all dispatched.
+  [[nodiscard]] bool is_request_limited() const {
+    if (!held_.is_limit_reached()) return false;
+    const CallTag tag = entries_[0].message.call_tag;
+    return held_.is_request(tag) && !(account_.is_closed() && is_plain_tag(tag));
+  }
   [[nodiscard]] std::size_t get_grantable_bytes() const {
     return account_.get_capacity() - granted_bytes_ - account_.get_used_bytes();
   }
@@ -88,10 +113,9 @@ class ReceiveChannel {
   void return_surplus() { account_.shrink_to(granted_bytes_ + account_.get_used_bytes()); }
   void discard_partial_message();
 
-  RingQueue<Entry> entries_;  // Sequence numbers from delivered_ + 1.
-  SequenceNumber delivered_;
-  SequenceNumber dispatched_;
-  SequenceNumber acked_;            // The last delivered_ that was sent to the peer.
+  RingQueue<Entry> entries_;  // Received and not dispatched.
+  HeldMessages held_;
+  SequenceNumber acked_;            // The last delivered sequence number that was sent to the peer.
   SequenceNumber prompt_ack_end_;   // The peer's last AckRequest.
   std::size_t granted_bytes_ = 0;   // Granted and not yet used or returned.
   std::uint32_t needed_bytes_ = 0;  // What the sender waits for, or 0.

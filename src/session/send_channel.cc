@@ -20,8 +20,15 @@ bool SendChannel::try_end_refusal(const PeerLiveness& peer, TimePoint now) {
 
 ResetNotice::ChannelNotice SendChannel::take_unconfirmed() {
   ResetNotice::ChannelNotice notice{.last_confirmed = confirmed_};
-  notice.unconfirmed.reserve(messages_.size());
-  for (SequenceNumber sequence = confirmed_.get_next(); !messages_.empty(); sequence = sequence.get_next()) {
+  if (overtaken_) {
+    overtaken_->plain.merge(overtaken_->tagged);
+    for (auto& [sequence, message] : overtaken_->plain)
+      notice.unconfirmed.push_back({sequence, DeliveryState::maybe_delivered, std::move(message)});
+    overtaken_.reset();
+  }
+  notice.unconfirmed.reserve(notice.unconfirmed.size() + messages_.size());
+  for (SequenceNumber sequence = std::exchange(last_overtaken_, confirmed_).get_next(); !messages_.empty();
+       sequence = sequence.get_next()) {
     const auto state = sequence <= started_ ? DeliveryState::maybe_delivered : DeliveryState::never_sent;
     notice.unconfirmed.push_back({sequence, state, messages_.pop_front()});
   }
@@ -31,14 +38,15 @@ ResetNotice::ChannelNotice SendChannel::take_unconfirmed() {
 
 Result<void> SendChannel::resume_at(const wire::ChannelPosition& position) {
   const auto [received, delivered, partial_bytes, credit_bytes] = position;
-  if (confirmed_ > delivered || delivered > received || received > started_) {
+  if (confirmed_ > delivered || std::max(delivered, last_overtaken_) > received || received > started_) {
     return wire::make_protocol_error(
         "RESUME on channel {} has delivered {} and received {}, outside {} to {}", get_channel(),
         delivered.value, received.value, confirmed_.value, started_.value);
   }
-  if (partial_bytes > 0 && (received == started_ ||
-                            partial_bytes >= get_message_cost(messages_[received.value - confirmed_.value]) -
-                                                 kMessageOverheadBytes)) {
+  if (partial_bytes > 0 &&
+      (received == started_ ||
+       partial_bytes >=
+           get_message_cost(messages_[received.value - last_overtaken_.value]) - kMessageOverheadBytes)) {
     return wire::make_protocol_error("RESUME on channel {} has partial_bytes {}, which exceeds message {}",
                                      get_channel(), partial_bytes, received.value + 1);
   }
@@ -61,12 +69,47 @@ Result<void> SendChannel::handle_ack(const wire::Ack& ack) {
   return {};
 }
 
+Result<void> SendChannel::handle_selective_ack(const wire::SelectiveAck& ack) {
+  if (ack.first <= confirmed_ || ack.first > ack.last || ack.last > cursor_.written) {
+    return wire::make_protocol_error("selective ack {} to {} on channel {} is outside {} to {}",
+                                     ack.first.value, ack.last.value, ack.channel, confirmed_.value + 1,
+                                     cursor_.written.value);
+  }
+  if (!overtaken_) overtaken_ = std::make_unique<OvertakenMessages>();
+  auto& [plain, tagged] = *overtaken_;
+  while (last_overtaken_ < ack.last) {
+    const SequenceNumber sequence = last_overtaken_.get_next();
+    const bool is_plain = is_plain_tag(messages_[0].call_tag);
+    const std::size_t cost = get_message_cost(messages_[0]);
+    const bool is_kept = is_plain || sequence < ack.first;
+    // The message leaves messages_ after the allocation, so that std::bad_alloc loses nothing.
+    if (is_kept) (is_plain ? plain : tagged).emplace(sequence, std::move(messages_[0]));
+    messages_.pop_front();
+    last_overtaken_ = sequence;
+    if (!is_kept) quota_.release_messages(1, cost);
+  }
+  erase_messages(tagged, ack.first, ack.last);
+  return {};
+}
+
+void SendChannel::erase_messages(std::map<SequenceNumber, Message>& messages, SequenceNumber first,
+                                 SequenceNumber last) {
+  for (auto entry = messages.lower_bound(first); entry != messages.end() && entry->first <= last;
+       entry = messages.erase(entry))
+    quota_.release_messages(1, get_message_cost(entry->second));
+}
+
 void SendChannel::trim_confirmed_messages(SequenceNumber delivered) {
-  const std::size_t count = delivered.value - confirmed_.value;
-  if (count == 0) return;
+  if (std::exchange(confirmed_, delivered) == delivered) return;
+  if (overtaken_) {
+    erase_messages(overtaken_->plain, {}, delivered);
+    erase_messages(overtaken_->tagged, {}, delivered);
+    if (delivered < last_overtaken_) return;
+    overtaken_.reset();
+  }
+  const std::size_t count = delivered.value - std::exchange(last_overtaken_, delivered).value;
   std::size_t cost = 0;
   for (std::size_t index = 0; index < count; ++index) cost += get_message_cost(messages_.pop_front());
-  confirmed_ = delivered;
   quota_.release_messages(count, cost);
 }
 
@@ -85,7 +128,8 @@ void SendChannel::write_requests(wire::FrameWriter& writer) {
   }
 }
 
-SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writer, TimePoint now) {
+SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writer, TimePoint now,
+                                                         bool may_write_deadline) {
   const SequenceNumber sequence = cursor_.written.get_next();
   const Message& message = get_next_message();
   const wire::Bytes metadata = message.metadata.get_bytes();
@@ -109,9 +153,20 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
       sampled_ = sequence;
       sampled_at_ = now;
     }
-    writer.write_frame(wire::Data{
-        get_channel(), sequence, message.call_tag.value, static_cast<std::uint32_t>(metadata.size()),
-        static_cast<std::uint32_t>(payload.size()), message.header.get_bytes(), fragment});
+    const auto [tag, deadline] = message.call_tag;
+    const wire::Data data{get_channel(),
+                          sequence,
+                          tag,
+                          static_cast<std::uint32_t>(metadata.size()),
+                          static_cast<std::uint32_t>(payload.size()),
+                          message.header.get_bytes(),
+                          fragment};
+    if (may_write_deadline && deadline != TimePoint::max()) {
+      writer.write_frame(
+          wire::CallData{data, static_cast<std::uint64_t>((std::max(deadline, now) - now).count())});
+    } else {
+      writer.write_frame(data);
+    }
   }
   cursor_.offset += fragment.size();
   if (cursor_.offset == metadata.size() + payload.size()) {
@@ -123,12 +178,13 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
 }
 
 std::size_t SendChannel::write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes,
-                                              TimePoint now) {
+                                              TimePoint now, bool may_write_deadline) {
   // A message's cost covers the frames of its metadata and of its payload.
   static_assert(kMessageOverheadBytes >= 2 * wire::kMaxDataOverheadBytes);
-  cursor_ = {.written = confirmed_, .credit_bytes = std::min(credit_bytes, writer.get_free_size())};
+  cursor_ = {.written = last_overtaken_, .credit_bytes = std::min(credit_bytes, writer.get_free_size())};
   std::size_t replay_count = 0;
-  while (has_credited_message()) replay_count += write_fragment(writer, now).is_replay ? 1 : 0;
+  while (has_credited_message())
+    replay_count += write_fragment(writer, now, may_write_deadline).is_replay ? 1 : 0;
   return replay_count;
 }
 

@@ -1,11 +1,14 @@
 // The sending half of one channel of one session: the unconfirmed messages, and their position and credit on
 // the active connection. Guarded like its Peer.
 //
-// Invariant: confirmed <= written <= started <= last accepted.
+// Invariant: confirmed <= last overtaken <= written <= started <= last accepted.
 #pragma once
+
+#include <map>
 
 #include "common/ring_queue.h"
 #include "seqlink/status.h"
+#include "session/call_tag.h"
 #include "session/send_quota.h"
 
 namespace seqlink::session {
@@ -36,6 +39,8 @@ class SendChannel {
 
   [[nodiscard]] Result<void> resume_at(const wire::ChannelPosition& position);
   [[nodiscard]] Result<void> handle_ack(const wire::Ack& ack);
+  // Frees the calls and replies in the range. A plain message stays, because a notice returns a whole suffix.
+  [[nodiscard]] Result<void> handle_selective_ack(const wire::SelectiveAck& ack);
   [[nodiscard]] bool has_unwritten_message() const { return cursor_.written < get_last_accepted(); }
   [[nodiscard]] bool has_credited_message() const {
     return has_unwritten_message() &&
@@ -45,10 +50,11 @@ class SendChannel {
   [[nodiscard]] bool has_request() const { return needs_ack_request() || needs_credit_request(); }
   void write_requests(wire::FrameWriter& writer);
   // Precondition: has_credited_message(), and kMinWriteBytes of space.
-  WrittenFragment write_fragment(wire::FrameWriter& writer, TimePoint now);
+  WrittenFragment write_fragment(wire::FrameWriter& writer, TimePoint now, bool may_write_deadline = false);
   // Writes as many whole unconfirmed messages as fit, before the peer's Resume says which of them it needs.
   // Returns how many of them another connection has carried.
-  std::size_t write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes, TimePoint now);
+  std::size_t write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes, TimePoint now,
+                                   bool may_write_deadline = false);
   // Returns the credit above `standing_bytes` that has stayed unused since the last call.
   void return_unused_credit(std::size_t standing_bytes);
   void handle_tick(const PeerLiveness& peer, TimePoint now);
@@ -58,7 +64,17 @@ class SendChannel {
   [[nodiscard]] std::optional<Duration> take_latency_sample(TimePoint now);
 
   [[nodiscard]] SequenceNumber get_confirmed() const { return confirmed_; }
-  [[nodiscard]] SequenceNumber get_last_accepted() const { return {confirmed_.value + messages_.size()}; }
+  [[nodiscard]] SequenceNumber get_last_accepted() const {
+    return {last_overtaken_.value + messages_.size()};
+  }
+  [[nodiscard]] std::size_t get_queued_count() const {
+    return messages_.size() + (overtaken_ ? overtaken_->plain.size() + overtaken_->tagged.size() : 0);
+  }
+  // Precondition: sequence <= get_last_accepted().
+  [[nodiscard]] bool is_queued(SequenceNumber sequence) const {
+    return sequence > last_overtaken_ ||
+           (overtaken_ && (overtaken_->plain.contains(sequence) || overtaken_->tagged.contains(sequence)));
+  }
   [[nodiscard]] bool has_unstarted_message() const { return started_ < get_last_accepted(); }
   [[nodiscard]] bool has_message_in_flight() const { return confirmed_ < started_; }
   // Whether a message that was queued before this connection is still unwritten.
@@ -80,8 +96,14 @@ class SendChannel {
     SequenceNumber replay_end;
   };
 
+  // Unconfirmed messages that a selective ack has covered or passed. The peer has them, so none is replayed.
+  struct OvertakenMessages {
+    std::map<SequenceNumber, Message> plain;
+    std::map<SequenceNumber, Message> tagged;
+  };
+
   [[nodiscard]] const Message& get_next_message() const {
-    return messages_[cursor_.written.value - confirmed_.value];
+    return messages_[cursor_.written.value - last_overtaken_.value];
   }
   [[nodiscard]] bool needs_ack_request() const {
     return ack_requested_ > std::max(cursor_.sent_ack_request, confirmed_);
@@ -90,10 +112,13 @@ class SendChannel {
     return has_unwritten_message() && !cursor_.has_requested_credit && !has_credited_message();
   }
   [[nodiscard]] Channel get_channel() const { return get_account().get_channel(); }
+  void erase_messages(std::map<SequenceNumber, Message>& messages, SequenceNumber first, SequenceNumber last);
   void trim_confirmed_messages(SequenceNumber delivered);
 
-  RingQueue<Message> messages_;  // Sequence numbers from confirmed_ + 1.
+  RingQueue<Message> messages_;  // Sequence numbers from last_overtaken_ + 1.
   SequenceNumber confirmed_;
+  SequenceNumber last_overtaken_;
+  std::unique_ptr<OvertakenMessages> overtaken_;  // Null while last_overtaken_ equals confirmed_.
   SequenceNumber started_;        // The highest one of which any connection has carried a byte.
   SequenceNumber ack_requested_;  // The highest one whose ack must not be delayed.
   Cursor cursor_;

@@ -14,8 +14,9 @@ namespace seqlink::session {
 enum class Resource : std::uint8_t { connection, dispatch };
 
 struct ChannelState {
-  ChannelState(MemoryBudget& send_budget, MemoryBudget& inbox_budget, Channel channel)
-      : index(channel), receiver(inbox_budget, channel), sender(send_budget, channel) {}
+  ChannelState(MemoryBudget& send_budget, MemoryBudget& inbox_budget, Channel channel,
+               std::uint32_t max_request_count)
+      : index(channel), receiver(inbox_budget, channel, max_request_count), sender(send_budget, channel) {}
 
   const Channel index;
   std::unique_ptr<ChannelState> next;
@@ -43,12 +44,12 @@ class ChannelList {
 
   [[nodiscard]] const ChannelState* find_channel(Channel index) const { return by_index_[index]; }
   [[nodiscard]] ChannelState& use_channel(Channel index, MemoryBudget& send_budget,
-                                          MemoryBudget& inbox_budget) {
+                                          MemoryBudget& inbox_budget, std::uint32_t max_request_count) {
     ChannelState*& state = by_index_[index];
     if (state != nullptr) [[likely]]
       return *state;
-    if (!first_) return *(state = &first_.emplace(send_budget, inbox_budget, index));
-    auto added = std::make_unique<ChannelState>(send_budget, inbox_budget, index);
+    if (!first_) return *(state = &first_.emplace(send_budget, inbox_budget, index, max_request_count));
+    auto added = std::make_unique<ChannelState>(send_budget, inbox_budget, index, max_request_count);
     added->next = std::move(first_->next);
     first_->next = std::move(added);
     return *(state = first_->next.get());

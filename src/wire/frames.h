@@ -124,7 +124,15 @@ struct Data {
     visit(channel, sequence, call_tag, metadata_size, payload_size, header, fragment);
   }
 };
-inline constexpr std::size_t kMaxDataOverheadBytes = 34 + MessageHeader::kMaxBytes;
+
+// Starts the request of a call that has a deadline. A peer that decodes it also understands rejections.
+struct CallData : Data {
+  std::uint64_t timeout_ns = 0;  // What remained of the call's timeout when this frame was written.
+  void visit_fields(auto&& visit) {
+    visit(channel, sequence, call_tag, timeout_ns, metadata_size, payload_size, header, fragment);
+  }
+};
+inline constexpr std::size_t kMaxDataOverheadBytes = 42 + MessageHeader::kMaxBytes;
 
 struct Continuation {
   Channel channel = 0;
@@ -138,6 +146,15 @@ struct Ack {
   std::uint64_t added_credit_bytes = 0;
   void visit_fields(auto&& visit) { visit(channel, delivered, added_credit_bytes); }
 };
+
+// The messages from `first` to `last` are delivered, although an earlier one is not.
+struct SelectiveAck {
+  Channel channel = 0;
+  SequenceNumber first;
+  SequenceNumber last;
+  void visit_fields(auto&& visit) { visit(channel, first, last); }
+};
+inline constexpr std::size_t kSelectiveAckBytes = 18;
 
 // Asks for undelayed acks until `sequence` is delivered.
 struct AckRequest {
@@ -201,13 +218,19 @@ struct Close {
 // A frame's type byte is its index here. Those before Resume belong to the handshake.
 using Frame = std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
                            Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping,
-                           Pong, Close>;
+                           Pong, Close, CallData, SelectiveAck>;
 
 template <typename FrameType>
 inline constexpr auto kFrameType = static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index());
 
 [[nodiscard]] inline bool is_handshake_frame(const Frame& frame) {
   return frame.index() < kFrameType<Resume>;
+}
+
+// Returns null unless `frame` starts a message.
+[[nodiscard]] inline const Data* get_data(const Frame& frame) {
+  if (const auto* data = std::get_if<Data>(&frame)) return data;
+  return std::get_if<CallData>(&frame);
 }
 
 template <typename... Arguments>

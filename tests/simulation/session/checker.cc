@@ -16,7 +16,7 @@ Message make_expected_message(const MessageTag& tag, Channel channel, std::size_
           MessageHeader::copy_from(tag),
           channel,
           pattern.make_slice(offset + 1, metadata_bytes),
-          {offset}};
+          {offset % 3 == 0 ? 0 : offset}};
 }
 
 MessageTag get_tag(const Message& message) {
@@ -36,9 +36,11 @@ void check_payload(const SessionRecord& sender, const Message& message) {
              "P1: message {} of session {} has a wrong payload, metadata or call tag", tag.index, sender.id);
 }
 
-void settle_next_message(SessionRecord& session, Channel channel) {
+void settle_message(SessionRecord& session, Channel channel, std::size_t index) {
   SessionRecord::Stream& stream = session.streams[channel];
-  const SessionRecord::SentMessage& sent = stream.messages[stream.settled_count++];
+  SessionRecord::SentMessage& sent = stream.messages[index];
+  if (std::exchange(sent.is_settled, true)) return;
+  --stream.queued_count;
   const std::size_t cost = get_message_cost(sent.payload_bytes + sent.metadata_bytes);
   stream.queued_bytes -= cost;
   session.link->queued_bytes[channel] -= cost;
@@ -58,6 +60,7 @@ void Statistics::add_statistics(const Statistics& other) {
   reused_connections += other.reused_connections;
   early_messages += other.early_messages;
   replays += other.replays;
+  selectively_acked_messages += other.selectively_acked_messages;
   never_sent_messages += other.never_sent_messages;
   maybe_delivered_messages += other.maybe_delivered_messages;
   for (const auto& [reason, count] : other.notices) notices[reason] += count;
@@ -139,7 +142,7 @@ bool Checker::record_written_frames(SessionRecord& session, wire::Bytes frames) 
   bool has_message = false;
   while (!frames.empty()) {
     const wire::Frame frame = wire::decode_frame(frames).value();
-    if (const auto* data = std::get_if<wire::Data>(&frame)) {
+    if (const auto* data = wire::get_data(frame)) {
       std::size_t& written_count = session.streams[data->channel].written_count;
       written_count = std::max(written_count, data->sequence.value);
       has_message = true;
@@ -163,17 +166,29 @@ void Checker::check_link(LinkRecord& link) {
 
 void Checker::settle_confirmed_messages(SessionRecord& session) {
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
-    const SessionRecord::Stream& stream = session.streams[channel];
+    SessionRecord::Stream& stream = session.streams[channel];
     while (stream.settled_count < session.get_confirmed(channel).value) {
       check_that(stream.messages.at(stream.settled_count).is_released,
                  "P1: message {} on channel {} of session {} is confirmed but not delivered",
                  stream.settled_count, channel, session.id);
-      settle_next_message(session, channel);
+      settle_message(session, channel, stream.settled_count++);
+    }
+    const ChannelState* state = session.channels.find_channel(channel);
+    if (state == nullptr || session.has_notice || state->sender.get_queued_count() == stream.queued_count)
+      continue;
+    for (std::size_t index = stream.settled_count; index < stream.messages.size(); ++index) {
+      const SessionRecord::SentMessage& sent = stream.messages[index];
+      if (sent.is_settled || state->sender.is_queued({index + 1})) continue;
+      check_that(sent.is_released && !is_plain_tag(sent.call_tag),
+                 "P1: message {} on channel {} of session {} is dropped before its confirmation", index,
+                 channel, session.id);
+      ++statistics.selectively_acked_messages;
+      settle_message(session, channel, index);
     }
   }
 }
 
-void Checker::check_reset_cause(const SessionRecord& session) const {
+void Checker::check_reset_cause(const SessionRecord& session) {
   check_that(session.reset_reason.has_value(), "P1: session {} is replaced without a reset", session.id);
   const ProcessRecord& process = *session.link->process;
   const SessionRecord* counterpart = session.connection_counterpart;
@@ -248,7 +263,8 @@ void Checker::record_send(SessionRecord& session, const Message& message, const 
                "P1: session {} takes a send after its reset", session.id);
   } else if (result) {
     auto& messages = stream.messages;
-    messages.push_back({message.payload.size(), message.metadata.size()});
+    messages.push_back({message.payload.size(), message.metadata.size(), message.call_tag});
+    ++stream.queued_count;
     stream.queued_bytes += cost;
     check_that(result->value == messages.size(), "P1: send returns sequence {}, expected {}", result->value,
                messages.size());
@@ -310,11 +326,11 @@ void Checker::record_notice(SessionRecord& session, const ResetNotice& notice) {
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     SessionRecord::Stream& stream = session.streams[channel];
     const auto& [last_confirmed, unconfirmed] = notice.channels[channel];
-    check_that(last_confirmed.value == stream.settled_count &&
-                   last_confirmed.value + unconfirmed.size() == stream.messages.size(),
+    check_that(last_confirmed.value == stream.settled_count && unconfirmed.size() == stream.queued_count,
                "P1: the notice of session {} has {} confirmed and {} unconfirmed of {} messages", session.id,
                last_confirmed.value, unconfirmed.size(), stream.messages.size());
     for (const UnconfirmedMessage& entry : unconfirmed) {
+      while (stream.messages[stream.settled_count].is_settled) ++stream.settled_count;
       const std::size_t index = stream.settled_count;
       check_that(entry.sequence.value == index + 1 && get_tag(entry.message).index == index,
                  "P1: the notice of session {} lacks message {}", session.id, index);
@@ -324,7 +340,7 @@ void Checker::record_notice(SessionRecord& session, const ResetNotice& notice) {
                  "P1: message {} of session {} has the wrong delivery state", index, session.id);
       stream.messages[index].is_reported_never_sent = is_never_sent;
       ++(is_never_sent ? statistics.never_sent_messages : statistics.maybe_delivered_messages);
-      settle_next_message(session, channel);
+      settle_message(session, channel, index);
     }
   }
 }

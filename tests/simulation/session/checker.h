@@ -39,6 +39,8 @@ struct SessionRecord : SessionState {
   struct SentMessage {
     std::size_t payload_bytes = 0;
     std::size_t metadata_bytes = 0;
+    CallTag call_tag;
+    bool is_settled = false;   // Confirmed, or returned in the notice.
     bool is_released = false;  // By the receiving application.
     bool is_reported_never_sent = false;
   };
@@ -47,7 +49,8 @@ struct SessionRecord : SessionState {
     std::size_t written_count = 0;  // Messages that have started on any connection.
     std::size_t dispatched_count = 0;
     std::size_t queued_bytes = 0;
-    std::size_t settled_count = 0;  // Confirmed, or returned in the notice.
+    std::size_t queued_count = 0;
+    std::size_t settled_count = 0;  // Every earlier message is settled.
   };
 
   std::uint32_t id = 0;
@@ -78,6 +81,7 @@ struct Statistics {
   std::uint64_t reused_connections = 0;  // Activations of a connection that an earlier session had.
   std::uint64_t early_messages = 0;      // Written in a first flight.
   std::uint64_t replays = 0;
+  std::uint64_t selectively_acked_messages = 0;
   std::uint64_t never_sent_messages = 0;
   std::uint64_t maybe_delivered_messages = 0;
   std::map<ResetReason, std::uint64_t> notices;
@@ -126,8 +130,8 @@ class Checker {
     std::uint64_t order;
   };
 
-  void check_reset_cause(const SessionRecord& session) const;
-  static void settle_confirmed_messages(SessionRecord& session);
+  void check_reset_cause(const SessionRecord& session);
+  void settle_confirmed_messages(SessionRecord& session);
 
   Scheduler& scheduler_;
   const Duration session_timeout_;

@@ -29,7 +29,7 @@ std::string format_frames(wire::Bytes frames) {
   static constexpr std::array<std::string_view, std::variant_size_v<wire::Frame>> kNames = {
       "Identify",  "HelloRequest", "Hello",        "Accept", "Reject",     "RecordGone",    "Restart",
       "Resume",    "Data",         "Continuation", "Ack",    "AckRequest", "CreditRequest", "CreditReturn",
-      "Keepalive", "Idle",         "Ping",         "Pong",   "Close"};
+      "Keepalive", "Idle",         "Ping",         "Pong",   "Close",      "CallData",      "SelectiveAck"};
   std::string text;
   while (!frames.empty()) {
     wire::Frame frame = wire::decode_frame(frames).value();

@@ -1,0 +1,31 @@
+// The tag that links a reply to its call. See docs/reference/wire-format.md.
+#pragma once
+
+#include "seqlink/message.h"
+
+namespace seqlink::session {
+
+using detail::CallTag;
+
+// Unique within a session and direction, from 1. 0 means none.
+using CallId = Counter<struct CallIdTag>;
+
+inline constexpr std::uint64_t kRejectionTagBit = std::uint64_t{1} << 63U;
+
+[[nodiscard]] constexpr CallTag make_request_tag(CallId id, TimePoint deadline) {
+  return {id.value << 1U, deadline};
+}
+[[nodiscard]] constexpr CallTag make_reply_tag(CallId id) { return {(id.value << 1U) | 1U}; }
+[[nodiscard]] constexpr CallTag make_rejection_tag(CallId id) {
+  return {make_reply_tag(id).value | kRejectionTagBit};
+}
+[[nodiscard]] constexpr CallId get_call_id(CallTag tag) { return {(tag.value & ~kRejectionTagBit) >> 1U}; }
+[[nodiscard]] constexpr bool is_plain_tag(CallTag tag) { return tag.value == 0; }
+// A rejection is a reply too.
+[[nodiscard]] constexpr bool is_reply_tag(CallTag tag) { return (tag.value & 1U) != 0; }
+[[nodiscard]] constexpr bool is_request_tag(CallTag tag) { return !is_plain_tag(tag) && !is_reply_tag(tag); }
+[[nodiscard]] constexpr bool is_rejection_tag(CallTag tag) {
+  return is_reply_tag(tag) && (tag.value & kRejectionTagBit) != 0;
+}
+
+}  // namespace seqlink::session
