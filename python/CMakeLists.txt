@@ -6,12 +6,14 @@ find_package(pybind11 REQUIRED)
 # The extension is the package's __init__, so PYTHONPATH=build/release/python makes `import seqlink` work.
 Python_add_library(seqlink_python MODULE WITH_SOABI
   bind_credentials.cc bind_messenger.cc bind_monitor_client.cc bind_session.cc event_queue.cc
-  module.cc support.cc)
+  module.cc queue_messenger.cc support.cc)
 seqlink_set_compile_options(seqlink_python)
 target_link_libraries(seqlink_python PRIVATE seqlink::client seqlink::messenger pybind11::headers)
 target_link_options(seqlink_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(seqlink_python PROPERTIES OUTPUT_NAME __init__ CXX_VISIBILITY_PRESET hidden
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/seqlink)
+configure_file(seqlink/_asyncio.py seqlink/_asyncio.py COPYONLY)
 
 install(TARGETS seqlink_python DESTINATION ${SEQLINK_INSTALL_PYTHONDIR}/seqlink)
-install(FILES seqlink/__init__.pyi seqlink/py.typed DESTINATION ${SEQLINK_INSTALL_PYTHONDIR}/seqlink)
+install(FILES seqlink/__init__.pyi seqlink/_asyncio.py seqlink/py.typed
+        DESTINATION ${SEQLINK_INSTALL_PYTHONDIR}/seqlink)

@@ -1,90 +1,15 @@
 #include <fmt/core.h>
 
-#include <ranges>
-
-#include "common/fork.h"
-#include "event_queue.h"
-#include "support.h"
+#include "queue_messenger.h"
 
 namespace seqlink::python {
 namespace {
 
 using py::literals::operator""_a;
 
-void confirm_event(const Event& event) {
-  if (const auto* delivery = std::get_if<QueuedDelivery>(&event)) delivery->confirmation.confirm();
-  const auto* result = std::get_if<std::unique_ptr<QueuedCallResult>>(&event);
-  if (result != nullptr && (*result)->reply) (*result)->reply->confirmation.confirm();
-}
-
-// A Messenger whose handlers only fill a queue.
-class QueueMessenger {
- public:
-  QueueMessenger(MessengerConfig config, bool confirm_on_receive) : confirm_on_receive_(confirm_on_receive) {
-    Handlers handlers{
-        .on_message = [this](Delivery& delivery) { queue_->push_event(QueuedDelivery(delivery, queue_)); },
-        .on_reset =
-            [this](const Session& session, ResetNotice& notice) {
-              queue_->push_event(
-                  std::make_unique<SessionReset>(SessionReset{{session, queue_}, std::move(notice)}));
-            },
-        .on_writable = [this](const Session&) { queue_->record_writable(); }};
-    messenger_ = get_value_or_raise(
-        call_without_gil([&] { return Messenger::create(std::move(config), std::move(handlers)); }));
-  }
-
-  ~QueueMessenger() {
-    if (fork_detector_.is_in_child()) leak_object(std::move(queue_));
-  }
-
-  [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
-
-  [[nodiscard]] QueueSession open_session(const std::string& peer_name) {
-    get_value_or_raise(fork_detector_.check_process("open_session"));
-    return {get_value_or_raise(queue_->open_session(*messenger_, peer_name)), queue_};
-  }
-
-  std::shared_ptr<Timer> start_timer(double delay) {
-    get_value_or_raise(fork_detector_.check_process("start_timer"));
-    auto timer = std::make_shared<Timer>();
-    timer->task = messenger_->schedule_task(Clock::now() + convert_seconds("delay", delay),
-                                            [this, timer] { queue_->push_event(timer); });
-    return timer;
-  }
-
-  py::list receive_events(std::size_t max_count, std::optional<double> timeout) {
-    get_value_or_raise(fork_detector_.check_process("receive"));
-    if (max_count == 0) raise_error({ErrorCode::invalid_argument, "max_count 0 must be at least 1"});
-    std::vector<Event> events;
-    const auto try_pop = [&](Duration wait_timeout) {
-      return queue_->pop_events(events, max_count, wait_timeout);
-    };
-    if (!try_pop(Duration::zero()) && !retry_until_timeout(timeout, try_pop)) return py::list();
-    if (events.empty()) raise_error({ErrorCode::shutting_down, "the messenger is closed"});
-
-    if (confirm_on_receive_) {
-      // In reverse order, so that each channel's confirmation advances once for the whole batch.
-      for (const Event& event : events | std::views::reverse) confirm_event(event);
-    }
-
-    py::list objects;
-    for (Event& event : events) std::visit([&](auto& value) { objects.append(std::move(value)); }, event);
-    return objects;
-  }
-
-  void close() {
-    if (fork_detector_.is_in_child()) return;
-    const GilRelease release;
-    messenger_->shutdown();
-    queue_->close();
-  }
-
- private:
-  bool confirm_on_receive_;
-  ForkDetector fork_detector_;
-  std::shared_ptr<EventQueue> queue_ = std::make_shared<EventQueue>();
-  std::unique_ptr<Messenger> messenger_;  // Destroyed first, because its handlers use queue_->
-};
+// The longest pause of a peer that the guarantees cover.
+constexpr double kDefaultFlushTimeoutSeconds = 30;
+constexpr std::size_t kDefaultBatchCount = 256;
 
 Address parse_address_or_raise(const std::string& text) {
   return get_value_or_raise(call_without_gil([&] { return parse_address(text); }));
@@ -97,7 +22,7 @@ std::unique_ptr<QueueMessenger> create_messenger(
     bool confirm_on_receive, std::size_t send_queue_limit_bytes, std::size_t inbox_limit_bytes,
     std::size_t max_message_bytes, double session_timeout, bool limit_wakeups,
     const std::optional<std::map<int, std::uint32_t>>& channel_weights, std::size_t payload_alignment_bytes,
-    std::vector<std::size_t> channel_max_message_bytes) {
+    std::vector<std::size_t> channel_max_message_bytes, std::optional<double> flush_timeout) {
   if (security != "encrypted" && security != "crc") {
     raise_error(
         {ErrorCode::invalid_argument, fmt::format("security '{}' is not 'encrypted' or 'crc'", security)});
@@ -129,7 +54,7 @@ std::unique_ptr<QueueMessenger> create_messenger(
       config.peer_addresses[peer_name] = parse_address_or_raise(address);
     }
   }
-  return std::make_unique<QueueMessenger>(std::move(config), confirm_on_receive);
+  return std::make_unique<QueueMessenger>(std::move(config), confirm_on_receive, flush_timeout);
 }
 
 }  // namespace
@@ -150,7 +75,7 @@ void bind_messenger(py::module_& module) {
            "session_timeout"_a = std::chrono::duration<double>(defaults.session_timeout).count(),
            "limit_wakeups"_a = defaults.limit_wakeups, "channel_weights"_a = py::none(),
            "payload_alignment_bytes"_a = defaults.payload_alignment_bytes,
-           "channel_max_message_bytes"_a = py::tuple())
+           "channel_max_message_bytes"_a = py::tuple(), "flush_timeout"_a = kDefaultFlushTimeoutSeconds)
       .def("start_timer", &QueueMessenger::start_timer, "delay"_a)
       .def(
           "get_max_message_bytes",
@@ -166,15 +91,26 @@ void bind_messenger(py::module_& module) {
             self.get_messenger().update_peer(peer_name, {.address = parse_address_or_raise(address)});
           },
           "peer_name"_a, "address"_a)
+      .def("receive", &QueueMessenger::receive_event, "timeout"_a = py::none())
+      .def("receive_batch", &QueueMessenger::receive_events, "max_count"_a = kDefaultBatchCount,
+           "timeout"_a = py::none())
+      .def("receive_async", [](const py::object& self) { return create_coroutine("receive_async", self); })
       .def(
-          "receive",
-          [](Self self, std::optional<double> timeout) -> py::object {
-            const py::list events = self.receive_events(1, timeout);
-            if (events.empty()) return py::none();
-            return events[0];
+          "receive_batch_async",
+          [](const py::object& self, std::size_t max_count) {
+            return create_coroutine("receive_batch_async", self, max_count);
           },
-          "timeout"_a = py::none())
-      .def("receive_batch", &QueueMessenger::receive_events, "max_count"_a = 256, "timeout"_a = py::none())
+          "max_count"_a = kDefaultBatchCount)
+      .def("_add_wakeup_descriptor", &QueueMessenger::add_wakeup_descriptor)
+      .def("_remove_wakeup_descriptor", &QueueMessenger::remove_wakeup_descriptor)
+      .def("__enter__", [](py::object self) { return self; })
+      .def("__exit__", [](Self self, py::handle, const py::object& exception,
+                          py::handle) { self.exit_context(exception); })
+      .def("__aenter__", [](const py::object& self) { return create_coroutine("enter_messenger", self); })
+      .def("__aexit__",
+           [](const py::object& self, const py::args& exception_info) {
+             return create_coroutine("exit_messenger", self, exception_info);
+           })
       .def("list_sessions", [](Self self) { return self.get_messenger().list_sessions(); })
       .def(
           "replace_credentials",
@@ -188,7 +124,6 @@ void bind_messenger(py::module_& module) {
                              [](Self self) { return self.get_messenger().get_incarnation().value; })
       .def_property_readonly("listen_address",
                              [](Self self) { return to_string(self.get_messenger().get_listen_address()); });
-  add_context_manager(messenger);
 }
 
 }  // namespace seqlink::python

@@ -1,3 +1,8 @@
+#include <condition_variable>
+#include <mutex>
+
+#include "common/fork.h"
+#include "common/result.h"
 #include "seqlink/monitor_client.h"
 #include "support.h"
 
@@ -52,35 +57,93 @@ WriteResult compare_and_set(Self self, std::string key, std::optional<std::strin
   });
 }
 
-// Returns None after `timeout_seconds`.
-std::optional<KeyChange> wait_for_change(const Watch& watch, std::optional<double> timeout_seconds) {
-  Result<std::optional<KeyChange>> change;
-  retry_until_timeout(timeout_seconds, [&](Duration timeout) {
-    change = watch.wait_for_change(timeout);
-    return !change || change->has_value();
-  });
-  return get_value_or_raise(std::move(change));
-}
+// A Watch that holds the next change until Python returns it, so that neither a signal nor the cancellation
+// of a coroutine can lose one.
+class BufferedWatch {
+ public:
+  explicit BufferedWatch(Watch watch) : watch_(std::move(watch)), version_(watch_.get_version()) {}
+
+  // Waits up to `timeout` until take_change has a change. Runs without the GIL.
+  Result<void> fetch_change(Duration timeout) {
+    SEQLINK_RETURN_IF_ERROR(fork_detector_.check_process("wait_for_change"));
+    std::unique_lock lock(mutex_);
+    if (is_fetching_) fetch_finished_.wait_for(lock, timeout);
+    if (is_fetching_ || change_) return {};
+    is_fetching_ = true;
+    lock.unlock();
+    Result<std::optional<KeyChange>> change = watch_.wait_for_change(timeout);
+    lock.lock();
+    is_fetching_ = false;
+    fetch_finished_.notify_all();
+    SEQLINK_RETURN_IF_ERROR(change);
+    change_ = std::move(*change);
+    version_ = change_ ? change_->version - 1 : watch_.get_version();
+    return {};
+  }
+
+  // Returns None after `timeout_seconds`.
+  std::optional<KeyChange> wait_for_change(std::optional<double> timeout_seconds) {
+    Result<void> result;
+    std::optional<KeyChange> change;
+    retry_until_timeout(
+        timeout_seconds, [&](Duration timeout) { result = fetch_change(timeout); },
+        [&] {
+          get_value_or_raise(result);
+          run_signal_handlers();
+          change = take_change();
+          return change.has_value();
+        });
+    return change;
+  }
+
+  [[nodiscard]] std::uint64_t get_version() {
+    get_value_or_raise(fork_detector_.check_process("version"));
+    const std::lock_guard lock(mutex_);
+    return is_fetching_ || change_ ? version_ : watch_.get_version();
+  }
+
+ private:
+  std::optional<KeyChange> take_change() {
+    const std::lock_guard lock(mutex_);
+    if (change_) version_ = watch_.get_version();
+    return std::exchange(change_, std::nullopt);
+  }
+
+  const ForkDetector fork_detector_;
+  const Watch watch_;
+  std::mutex mutex_;  // Guards every member below.
+  std::condition_variable fetch_finished_;
+  bool is_fetching_ = false;  // One thread at a time fetches, which keeps the order.
+  std::optional<KeyChange> change_;
+  std::uint64_t version_;  // Valid while watch_ may be ahead of the caller.
+};
 
 void bind_watch(py::module_& module) {
-  py::class_<KeyChange>(module, "KeyChange")
-      .def_property_readonly("key", [](const KeyChange& self) { return py::bytes(self.key); })
-      .def_property_readonly("value",
-                             [](const KeyChange& self) { return std::optional<py::bytes>(self.value); })
-      .def_readonly("version", &KeyChange::version);
+  py::class_<KeyChange> change_class(module, "KeyChange", py::dynamic_attr());
+  add_bytes_property(change_class, "key", &KeyChange::key);
+  add_cached_property(change_class, "value",
+                      [](const KeyChange& self) { return std::optional<py::bytes>(self.value); });
+  change_class.def_readonly("version", &KeyChange::version);
 
-  py::class_<Watch>(module, "Watch")
-      .def("wait_for_change", &wait_for_change, "timeout"_a = py::none())
-      .def_property_readonly("version", &Watch::get_version)
+  py::class_<BufferedWatch>(module, "Watch")
+      .def("wait_for_change", &BufferedWatch::wait_for_change, "timeout"_a = py::none())
+      .def("wait_for_change_async",
+           [](const py::object& self) { return create_coroutine("wait_for_change_async", self); })
+      .def("_fetch_change",
+           [](BufferedWatch& self, double timeout_seconds) {
+             const Duration timeout = convert_seconds("timeout", timeout_seconds);
+             get_value_or_raise(call_without_gil([&] { return self.fetch_change(timeout); }));
+           })
+      .def_property_readonly("version", &BufferedWatch::get_version)
       .def("__iter__", [](py::object self) { return self; })
-      .def("__next__", [](const Watch& self) { return wait_for_change(self, std::nullopt); });
+      .def("__next__", [](BufferedWatch& self) { return self.wait_for_change(std::nullopt); });
 }
 
 void bind_results(py::module_& module) {
-  py::class_<KeyValue>(module, "KeyValue")
-      .def_property_readonly("key", [](const KeyValue& self) { return py::bytes(self.key); })
-      .def_property_readonly("value", [](const KeyValue& self) { return py::bytes(self.value); })
-      .def_readonly("version", &KeyValue::version);
+  py::class_<KeyValue> entry_class(module, "KeyValue", py::dynamic_attr());
+  add_bytes_property(entry_class, "key", &KeyValue::key);
+  add_bytes_property(entry_class, "value", &KeyValue::value);
+  entry_class.def_readonly("version", &KeyValue::version);
 
   py::class_<WriteResult>(module, "WriteResult")
       .def_readonly("index", &WriteResult::index)
@@ -88,13 +151,12 @@ void bind_results(py::module_& module) {
       .def_readonly("previous_version", &WriteResult::previous_version)
       .def("__bool__", [](const WriteResult& self) { return self.is_applied; });
 
-  py::class_<ListPage>(module, "ListPage")
-      .def_property_readonly("entries", [](const ListPage& self) { return self.entries; })
-      .def_readonly("has_more", &ListPage::has_more)
-      .def_readonly("index", &ListPage::index);
+  py::class_<ListPage> page_class(module, "ListPage", py::dynamic_attr());
+  add_cached_property(page_class, "entries", &ListPage::entries);
+  page_class.def_readonly("has_more", &ListPage::has_more).def_readonly("index", &ListPage::index);
 
-  py::class_<MonitorStatus>(module, "MonitorStatus")
-      .def_readonly("name", &MonitorStatus::name)
+  py::class_<MonitorStatus> status_class(module, "MonitorStatus", py::dynamic_attr());
+  status_class.def_readonly("name", &MonitorStatus::name)
       .def_property_readonly("address", [](const MonitorStatus& self) { return to_string(self.address); })
       .def_readonly("state", &MonitorStatus::state)
       .def_readonly("wait_reason", &MonitorStatus::wait_reason)
@@ -102,12 +164,12 @@ void bind_results(py::module_& module) {
       .def_readonly("term", &MonitorStatus::term)
       .def_readonly("applied_index", &MonitorStatus::applied_index)
       .def_readonly("version", &MonitorStatus::version)
-      .def_readonly("member_names", &MonitorStatus::member_names)
       .def_readonly("member_list_mismatch", &MonitorStatus::member_list_mismatch)
       .def_readonly("is_rollback_reported", &MonitorStatus::is_rollback_reported);
+  add_cached_property(status_class, "member_names", &MonitorStatus::member_names);
 
-  py::class_<DaemonInfo>(module, "DaemonInfo")
-      .def_readonly("name", &DaemonInfo::name)
+  py::class_<DaemonInfo> daemon_class(module, "DaemonInfo", py::dynamic_attr());
+  daemon_class.def_readonly("name", &DaemonInfo::name)
       .def_readonly("host", &DaemonInfo::host)
       .def_property_readonly("address", [](const DaemonInfo& self) { return to_string(self.address); })
       .def_property_readonly("incarnation", [](const DaemonInfo& self) { return self.incarnation.value; })
@@ -115,10 +177,10 @@ void bind_results(py::module_& module) {
       .def_property_readonly("cause", &get_display_cause)
       .def_readonly("is_held", &DaemonInfo::is_held)
       .def_readonly("version", &DaemonInfo::version)
-      .def_readonly("labels", &DaemonInfo::labels)
       .def_property_readonly("client_address", [](const DaemonInfo& self) {
         return self.client_address ? std::optional(to_string(*self.client_address)) : std::nullopt;
       });
+  add_cached_property(daemon_class, "labels", &DaemonInfo::labels);
 }
 
 void bind_key_value_calls(py::class_<ClosableClient>& python_class) {
@@ -157,8 +219,9 @@ void bind_key_value_calls(py::class_<ClosableClient>& python_class) {
       .def(
           "watch_prefix",
           [](Self self, std::string prefix, std::optional<std::uint64_t> after_version) {
-            return self.call_client(
-                [&](MonitorClient& client) { return client.watch_prefix(std::move(prefix), after_version); });
+            return std::make_unique<BufferedWatch>(self.call_client([&](MonitorClient& client) {
+              return client.watch_prefix(std::move(prefix), after_version);
+            }));
           },
           "prefix"_a = "", py::kw_only(), "after_version"_a = py::none(), py::keep_alive<0, 1>());
 }
@@ -201,8 +264,9 @@ void bind_monitor_client(py::module_& module) {
       .def(
           py::init<const std::filesystem::path&, double>(), "config_path"_a, py::kw_only(),
           "request_timeout"_a = std::chrono::duration<double>(MonitorClientOptions{}.request_timeout).count())
-      .def("close", &ClosableClient::close);
-  add_context_manager(client);
+      .def("close", &ClosableClient::close)
+      .def("__enter__", [](py::object self) { return self; })
+      .def("__exit__", [](ClosableClient& self, const py::args&) { self.close(); });
   bind_key_value_calls(client);
   bind_administration_calls(client);
 }

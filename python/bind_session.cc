@@ -99,18 +99,19 @@ std::uint64_t start_call(const QueueSession& session, py::handle payload, py::ha
   return call_id;
 }
 
-QueuedDelivery run_call(const QueueSession& session, py::handle payload, py::handle header,
-                        py::handle metadata, int channel, double timeout) {
+std::shared_ptr<QueuedDelivery> run_call(const QueueSession& session, py::handle payload, py::handle header,
+                                         py::handle metadata, int channel, double timeout) {
   // The reply is confirmed on arrival, so that a call that KeyboardInterrupt ends does not reset the session.
   const auto result_queue = std::make_shared<EventQueue>();
   send_request(session, make_message(payload, header, metadata, channel), timeout,
                make_call_callback(0, session, result_queue, /*confirms_reply=*/true));
   std::vector<Event> events;
   retry_until_timeout(
-      std::nullopt, [&](Duration wait_timeout) { return result_queue->pop_events(events, 1, wait_timeout); });
-  QueuedCallResult& result = *std::get<std::unique_ptr<QueuedCallResult>>(events.front());
+      std::nullopt, [&](Duration wait_timeout) { result_queue->wait_for_event(wait_timeout); },
+      [&] { return result_queue->pop_events(events, 1); });
+  const QueuedCallResult& result = *std::get<std::shared_ptr<QueuedCallResult>>(events.front());
   if (!result.reply) raise_if_error<void>("call", session, tl::unexpected(result.error));
-  return std::move(*result.reply);
+  return result.reply;
 }
 
 void send_or_defer(const QueuedDelivery& delivery, const QueueSession& target, py::handle payload,
@@ -137,17 +138,21 @@ void send_reply(const QueuedDelivery& delivery, py::handle payload, py::handle h
   raise_if_error("reply", delivery.session, delivery.confirmation.reply(message));
 }
 
-// Adds the properties of the member `message`.
 template <typename T>
-py::class_<T> add_message_properties(py::class_<T> python_class) {
-  return python_class.def_property_readonly("sequence", [](const T& self) { return self.sequence.value; })
-      .def_property_readonly("payload",
-                             [](const T& self) { return make_bytes(self.message.payload.get_bytes()); })
+using EventClass = py::class_<T, std::shared_ptr<T>>;
+
+// Adds the properties of the member `message`.
+template <typename T, typename... Options>
+py::class_<T, Options...> add_message_properties(py::class_<T, Options...> python_class) {
+  python_class.def_property_readonly("sequence", [](const T& self) { return self.sequence.value; });
+  add_bytes_property(python_class, "payload", [](const T& self) { return self.message.payload.get_text(); });
+  python_class
       .def_property_readonly("header",
                              [](const T& self) { return make_bytes(self.message.header.get_bytes()); })
-      .def_property_readonly("channel", [](const T& self) { return self.message.channel; })
-      .def_property_readonly("metadata",
-                             [](const T& self) { return make_bytes(self.message.metadata.get_bytes()); });
+      .def_property_readonly("channel", [](const T& self) { return self.message.channel; });
+  add_bytes_property(python_class, "metadata",
+                     [](const T& self) { return self.message.metadata.get_text(); });
+  return python_class;
 }
 
 void bind_events(py::module_& module) {
@@ -155,7 +160,8 @@ void bind_events(py::module_& module) {
   const py::arg_v header = "header"_a = py::bytes();
   const py::arg_v metadata = "metadata"_a = py::bytes();
   const py::arg_v channel = "channel"_a = py::none();
-  add_message_properties(py::class_<QueuedDelivery>(module, "Delivery", py::buffer_protocol()))
+  add_message_properties(
+      EventClass<QueuedDelivery>(module, "Delivery", py::buffer_protocol(), py::dynamic_attr()))
       .def_buffer([](Self self) {
         const Payload& payload = self.message.payload;
         return py::buffer_info(reinterpret_cast<const std::uint8_t*>(payload.data()),
@@ -170,34 +176,31 @@ void bind_events(py::module_& module) {
            "timeout"_a)
       .def("reply", &send_reply, "payload"_a, py::kw_only(), header, metadata, channel);
 
-  add_message_properties(py::class_<UnconfirmedMessage>(module, "UnconfirmedMessage"))
+  add_message_properties(py::class_<UnconfirmedMessage>(module, "UnconfirmedMessage", py::dynamic_attr()))
       .def_property_readonly("is_maybe_delivered", [](const UnconfirmedMessage& self) {
         return self.state == DeliveryState::maybe_delivered;
       });
 
-  py::class_<SessionReset>(module, "ResetNotice")
-      .def_property_readonly("session", [](const SessionReset& self) { return self.session; })
-      .def_property_readonly("reason", [](const SessionReset& self) { return to_string(self.notice.reason); })
-      .def_property_readonly("unconfirmed", [](const SessionReset& self) {
-        std::vector<UnconfirmedMessage> messages;
-        for (const auto& channel_notice : self.notice.channels) {
-          messages.insert(messages.end(), channel_notice.unconfirmed.begin(),
-                          channel_notice.unconfirmed.end());
-        }
-        return messages;
-      });
+  EventClass<SessionReset> reset_class(module, "ResetNotice", py::dynamic_attr());
+  reset_class.def_property_readonly("session", [](const SessionReset& self) { return self.session; })
+      .def_property_readonly("reason",
+                             [](const SessionReset& self) { return to_string(self.notice.reason); });
+  add_cached_property(reset_class, "unconfirmed", [](const SessionReset& self) {
+    std::vector<UnconfirmedMessage> messages;
+    for (const auto& channel_notice : self.notice.channels)
+      messages.insert(messages.end(), channel_notice.unconfirmed.begin(), channel_notice.unconfirmed.end());
+    return messages;
+  });
 
-  py::class_<QueuedCallResult>(module, "CallResult")
-      .def_readonly("call_id", &QueuedCallResult::call_id)
+  EventClass<QueuedCallResult> result_class(module, "CallResult", py::dynamic_attr());
+  result_class.def_readonly("call_id", &QueuedCallResult::call_id)
       .def_property_readonly("session", [](const QueuedCallResult& self) { return self.session; })
-      .def_property_readonly("reply", [](const QueuedCallResult& self) { return self.reply; })
       .def_property_readonly("error", [](const QueuedCallResult& self) {
         return self.reply ? std::nullopt : std::optional(to_string(self.error));
       });
+  add_cached_property(result_class, "reply", &QueuedCallResult::reply);
 
-  py::class_<Timer, std::shared_ptr<Timer>>(module, "Timer").def("cancel", [](const Timer& self) {
-    return self.task.cancel();
-  });
+  EventClass<Timer>(module, "Timer").def("cancel", [](const Timer& self) { return self.task.cancel(); });
 }
 
 }  // namespace

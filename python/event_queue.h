@@ -34,6 +34,8 @@ struct QueuedDelivery {
 };
 
 struct SessionReset {
+  [[nodiscard]] std::size_t count_messages() const;
+
   QueueSession session;
   ResetNotice notice;
 };
@@ -41,7 +43,7 @@ struct SessionReset {
 struct QueuedCallResult {
   std::uint64_t call_id;
   QueueSession session;
-  std::optional<QueuedDelivery> reply;
+  std::shared_ptr<QueuedDelivery> reply;
   ErrorCode error;  // Valid if there is no reply.
 };
 
@@ -49,9 +51,9 @@ struct Timer {
   TaskHandle task;
 };
 
-// The rare and large alternatives are indirect, so that a queued delivery stays small.
-using Event = std::variant<QueuedDelivery, std::unique_ptr<SessionReset>, std::unique_ptr<QueuedCallResult>,
-                           std::shared_ptr<Timer>>;
+// Shared with its Python object, so that an event can return to the queue.
+using Event = std::variant<std::shared_ptr<QueuedDelivery>, std::shared_ptr<SessionReset>,
+                           std::shared_ptr<QueuedCallResult>, std::shared_ptr<Timer>>;
 
 class EventQueue {
  public:
@@ -59,9 +61,20 @@ class EventQueue {
   // Ends all waiting. The queued events remain available.
   void close();
 
-  // Waits up to `timeout` for an event, then moves up to max_count events to `events`. Returns false if the
-  // timeout expired. Returns true with no event if the queue is closed and empty.
-  bool pop_events(std::vector<Event>& events, std::size_t max_count, Duration timeout);
+  // Moves up to max_count events to `events`. Returns false if the queue is empty and not closed.
+  bool pop_events(std::vector<Event>& events, std::size_t max_count);
+  // Undoes pop_events.
+  void restore_events(std::vector<Event> events);
+  // Waits up to `timeout` until pop_events would return true.
+  void wait_for_event(Duration timeout);
+  // Writes to the eventfd `descriptor` once, as soon as pop_events would return true.
+  void add_wakeup_descriptor(int descriptor);
+  void remove_wakeup_descriptor(int descriptor);
+
+  // The sessions that the application has a handle to, and has received no reset notice for.
+  [[nodiscard]] std::vector<Session> list_known_sessions();
+  // The queued reset notices that return at least one message.
+  [[nodiscard]] std::vector<std::shared_ptr<SessionReset>> list_resets_with_messages();
 
   // Counts on_writable calls, for any session.
   void record_writable();
@@ -75,10 +88,14 @@ class EventQueue {
   [[nodiscard]] Result<Session> open_session(Messenger& messenger, const std::string& peer_name);
 
  private:
+  [[nodiscard]] bool is_receivable() const { return is_closed_ || !events_.empty(); }
+  void signal_wakeup_descriptors();
+
   std::mutex mutex_;  // Guards every member below.
   std::condition_variable event_available_;
   std::condition_variable session_writable_;
   std::deque<Event> events_;
+  std::vector<int> wakeup_descriptors_;
   std::unordered_map<std::string, Session> known_sessions_;  // By peer name. See open_session.
   std::uint64_t writable_count_ = 0;
   bool is_closed_ = false;

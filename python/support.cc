@@ -10,6 +10,7 @@ namespace {
 
 // The module owns these references, and lives until the interpreter exits.
 PyObject* base_error_type = nullptr;
+PyObject* unconfirmed_messages_error_type = nullptr;
 std::map<ErrorCode, PyObject*> error_types;
 
 PyObject* add_error_type(py::module_& module, const char* name, py::handle bases) {
@@ -30,6 +31,18 @@ PyObject* add_error_type(py::module_& module, const char* name, py::handle bases
   }
 }
 
+py::object create_exception(py::handle type, const Error& error) {
+  // A message may quote a key or a path that is not UTF-8.
+  py::object exception = type(py::bytes(error.message).attr("decode")("utf-8", "backslashreplace"));
+  exception.attr("code") = to_string(error.code);
+  return exception;
+}
+
+[[noreturn]] void raise_exception(const py::object& exception) {
+  PyErr_SetObject(py::type::of(exception).ptr(), exception.ptr());
+  throw py::error_already_set();
+}
+
 }  // namespace
 
 void bind_errors(py::module_& module) {
@@ -47,16 +60,20 @@ void bind_errors(py::module_& module) {
        add_error_type(module, "InvalidArgumentError", add_builtin_base(PyExc_ValueError))},
   };
   error_types[ErrorCode::message_too_large] = error_types[ErrorCode::invalid_argument];
+  unconfirmed_messages_error_type =
+      add_error_type(module, "UnconfirmedMessagesError", error_types[ErrorCode::session_reset]);
 }
 
 void raise_error(const Error& error) {
   const auto entry = error_types.find(error.code);
-  const py::handle type = entry == error_types.end() ? base_error_type : entry->second;
-  // A message may quote a key or a path that is not UTF-8.
-  const py::object exception = type(py::bytes(error.message).attr("decode")("utf-8", "backslashreplace"));
-  exception.attr("code") = to_string(error.code);
-  PyErr_SetObject(type.ptr(), exception.ptr());
-  throw py::error_already_set();
+  raise_exception(create_exception(entry == error_types.end() ? base_error_type : entry->second, error));
+}
+
+void raise_unconfirmed_messages_error(const std::string& message, const py::object& notices) {
+  const py::object exception =
+      create_exception(unconfirmed_messages_error_type, {ErrorCode::session_reset, message});
+  exception.attr("notices") = notices;
+  raise_exception(exception);
 }
 
 void add_representation(const py::object& python_class) {

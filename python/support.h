@@ -9,6 +9,7 @@
 #include <pybind11/stl/filesystem.h>
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <type_traits>
 
@@ -25,6 +26,17 @@ void bind_messenger(py::module_& module);
 void bind_monitor_client(py::module_& module);
 
 [[noreturn]] void raise_error(const Error& error);
+[[noreturn]] void raise_unconfirmed_messages_error(const std::string& message, const py::object& notices);
+
+// Throws what a pending signal's handler raises, such as KeyboardInterrupt.
+inline void run_signal_handlers() {
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
+// Calls a coroutine function of seqlink/_asyncio.py.
+py::object create_coroutine(const char* function_name, const auto&... arguments) {
+  return py::module_::import("seqlink._asyncio").attr(function_name)(arguments...);
+}
 
 template <typename T>
 T get_value_or_raise(Result<T> result) {
@@ -56,18 +68,28 @@ auto call_without_gil(const auto& operation) {
 // Raises ValueError unless `seconds` is a number from 0 up. Longer than 30 years counts as 30 years.
 [[nodiscard]] Duration convert_seconds(const char* parameter_name, double seconds);
 
-// Calls try_operation(timeout) without the GIL until it returns true, and runs signal handlers between calls,
-// so that Ctrl-C works. Returns false once timeout_seconds have passed.
-bool retry_until_timeout(std::optional<double> timeout_seconds, const auto& try_operation) {
+// Calls wait_for_progress(timeout) without the GIL, then is_finished() with it, until that returns true. Runs
+// signal handlers between rounds, so that Ctrl-C works. Returns false once timeout_seconds have passed.
+bool retry_until_timeout(std::optional<double> timeout_seconds, const auto& wait_for_progress,
+                         const auto& is_finished) {
   constexpr Duration kSignalCheckInterval = std::chrono::milliseconds(100);
   const TimePoint deadline =
       timeout_seconds ? Clock::now() + convert_seconds("timeout", *timeout_seconds) : TimePoint::max();
   do {
     const Duration timeout = std::clamp(deadline - Clock::now(), Duration::zero(), kSignalCheckInterval);
-    if (call_without_gil([&] { return try_operation(timeout); })) return true;
-    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    call_without_gil([&] { wait_for_progress(timeout); });
+    if (is_finished()) return true;
+    run_signal_handlers();
   } while (Clock::now() < deadline);
   return false;
+}
+
+// The same for try_operation(timeout), which runs without the GIL and returns whether it has finished.
+bool retry_until_timeout(std::optional<double> timeout_seconds, const auto& try_operation) {
+  bool is_finished = false;
+  return retry_until_timeout(
+      timeout_seconds, [&](Duration timeout) { is_finished = try_operation(timeout); },
+      [&] { return is_finished; });
 }
 
 // The bytes of a contiguous bytes-like object, which cannot be resized meanwhile.
@@ -95,10 +117,36 @@ class BufferView {
 // Adds a __repr__ that lists the properties of `python_class`, with long values shortened.
 void add_representation(const py::object& python_class);
 
-// Adds `with` support to a class that has a Python method `close`.
-void add_context_manager(auto& python_class) {
-  python_class.def("__enter__", [](py::object self) { return self; })
-      .def("__exit__", [](const py::object& self, const py::args&) { self.attr("close")(); });
+// Returns the value that the instance dictionary of `self` has for `name`, and stores make_value() there if
+// it has none.
+py::object get_cached_value(py::handle self, const char* name, const auto& make_value) {
+  const py::dict values = self.attr("__dict__");
+  if (!values.contains(name)) values[name] = make_value();
+  return values[name];
+}
+
+// Adds a property that converts get_value(self) only once, so that `page.entries[index]` takes constant time.
+// The class needs py::dynamic_attr.
+template <typename Class>
+void add_cached_property(Class& python_class, const char* name, auto get_value) {
+  python_class.def_property_readonly(name, [name, get_value](py::handle self) {
+    return get_cached_value(self, name, [&] {
+      auto value = std::invoke(get_value, self.cast<const typename Class::type&>());
+      return value;
+    });
+  });
+}
+
+// The same for the bytes that get_bytes(self) returns. A small copy is cheaper than the cache.
+template <typename Class>
+void add_bytes_property(Class& python_class, const char* name, auto get_bytes) {
+  python_class.def_property_readonly(name, [name, get_bytes](const typename Class::type& self) -> py::object {
+    constexpr std::size_t kMaxUncachedBytes = 4096;
+    const std::string_view bytes = std::invoke(get_bytes, self);
+    const auto copy_bytes = [&] { return py::bytes(bytes.data(), bytes.size()); };
+    if (bytes.size() <= kMaxUncachedBytes) return copy_bytes();
+    return get_cached_value(py::cast(&self, py::return_value_policy::reference), name, copy_bytes);
+  });
 }
 
 }  // namespace seqlink::python

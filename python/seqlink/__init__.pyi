@@ -26,6 +26,11 @@ class WouldBlockError(Error):
 class SessionResetError(Error):
     """The session has ended. Receive its ResetNotice, then open a new one."""
 
+class UnconfirmedMessagesError(SessionResetError):
+    """A `with` block of a Messenger ended, and the peers have not confirmed all of its messages."""
+
+    notices: list[ResetNotice]  # The notices that return them.
+
 class ClosedError(Error):
     """The Messenger or MonitorClient is closed."""
 
@@ -121,7 +126,7 @@ class _Message:
     channel: int
     header: bytes
     metadata: bytes
-    payload: bytes  # Each access copies the bytes.
+    payload: bytes  # A copy, which the first access makes. memoryview(delivery) makes none.
 
 class Delivery(_Message):
     session: Session  # The session that carried the message, so a reply cannot cross a reset.
@@ -205,6 +210,7 @@ class Messenger:
         channel_weights: Mapping[int, int] | None = None,
         payload_alignment_bytes: int = 1,
         channel_max_message_bytes: Sequence[int] = (),
+        flush_timeout: float | None = 30.0,
     ) -> None:
         """Without a `data_directory` the messenger is a client: it only dials, and may share its name."""
     def open_session(self, peer_name: str) -> Session:
@@ -216,6 +222,11 @@ class Messenger:
         self, max_count: int = 256, timeout: float | None = None
     ) -> list[Delivery | ResetNotice | CallResult | Timer]:
         """Like receive, but returns up to `max_count` events. Waits only for the first."""
+    async def receive_async(self) -> Delivery | ResetNotice | CallResult | Timer:
+        """Like receive. If it is cancelled, as by asyncio.timeout, the event stays queued."""
+    async def receive_batch_async(
+        self, max_count: int = 256
+    ) -> list[Delivery | ResetNotice | CallResult | Timer]: ...
     def start_timer(self, delay: float) -> Timer:
         """Returns a Timer, which receive returns after `delay`."""
     def get_max_message_bytes(self, channel: int = 0) -> int: ...
@@ -224,7 +235,14 @@ class Messenger:
     def close(self) -> None:
         """Resets every session. Their notices can still be received. Flush first to lose nothing."""
     def __enter__(self) -> Self: ...
-    def __exit__(self, *exception_info: object) -> None: ...
+    def __exit__(self, *exception_info: object) -> None:
+        """Flushes every session for up to `flush_timeout`, and closes.
+
+        Raises UnconfirmedMessagesError if a ResetNotice that was not received returns a message. If the block
+        raised an exception, closes at once and adds a note to that exception instead.
+        """
+    async def __aenter__(self) -> Self: ...
+    async def __aexit__(self, *exception_info: object) -> None: ...
 
 class KeyValue:
     key: bytes
@@ -253,6 +271,8 @@ class Watch:
 
     version: int  # Every change up to this one has been returned.
     def wait_for_change(self, timeout: float | None = None) -> KeyChange | None: ...
+    async def wait_for_change_async(self) -> KeyChange:
+        """If it is cancelled, the change stays queued."""
     def __iter__(self) -> Self: ...
     def __next__(self) -> KeyChange: ...
 

@@ -1,9 +1,12 @@
 """Sessions through the Python module."""
 
 import ast
+import asyncio
+import contextlib
 import signal
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -28,24 +31,32 @@ def create_server(directory: Path, address: str = "127.0.0.1:0", confirm: bool =
     )
 
 
-def create_client(server: seqlink.Messenger) -> seqlink.Messenger:
+def create_client(server: seqlink.Messenger, flush_timeout: float = TIMEOUT_SECONDS) -> seqlink.Messenger:
     return seqlink.Messenger(
         "client",
         AUTHORITY.issue_credentials("client"),
         peer_addresses={"server": server.listen_address},
         send_queue_limit_bytes=QUEUE_LIMIT_BYTES,
+        flush_timeout=flush_timeout,
     )
+
+
+@contextlib.contextmanager
+def discard_on_exit(messenger: seqlink.Messenger) -> Iterator[seqlink.Messenger]:
+    """Closes without a flush, and discards the messages that come back."""
+    with contextlib.suppress(seqlink.UnconfirmedMessagesError), messenger, contextlib.closing(messenger):
+        yield messenger
 
 
 @pytest.fixture
 def server(tmp_path: Path) -> Iterator[seqlink.Messenger]:
-    with create_server(tmp_path) as messenger:
+    with discard_on_exit(create_server(tmp_path)) as messenger:
         yield messenger
 
 
 @pytest.fixture
 def client(server: seqlink.Messenger) -> Iterator[seqlink.Messenger]:
-    with create_client(server) as messenger:
+    with discard_on_exit(create_client(server)) as messenger:
         yield messenger
 
 
@@ -250,6 +261,129 @@ def test_close_wakes_a_receiving_thread(server: seqlink.Messenger) -> None:
         server.receive(TIMEOUT_SECONDS)
 
 
+def test_cancelled_async_receive_loses_no_message(
+    server: seqlink.Messenger, client: seqlink.Messenger
+) -> None:
+    expected_payloads = [b"%d" % index for index in range(300)]
+    session = client.open_session("server")
+
+    def send_payloads() -> None:
+        for payload in expected_payloads:
+            session.send(payload)
+            time.sleep(0.001)
+
+    async def receive_payloads() -> list[bytes]:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(server.receive_async(), 0.01)
+        sending = asyncio.create_task(asyncio.to_thread(send_payloads))
+        events: list[object] = []
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while len(events) < len(expected_payloads):
+                with contextlib.suppress(TimeoutError):
+                    events.append(await asyncio.wait_for(server.receive_async(), 0.001))
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(0.001):
+                        events += await server.receive_batch_async()
+        await sending
+        return [event.payload for event in events if isinstance(event, seqlink.Delivery)]
+
+    assert asyncio.run(receive_payloads()) == expected_payloads
+
+
+def test_concurrent_async_receivers_wake_for_events_and_close(server: seqlink.Messenger) -> None:
+    async def receive_events() -> None:
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            async with server:
+                tasks = [asyncio.create_task(server.receive_async()) for _ in range(3)]
+                await asyncio.sleep(0)
+                timer = server.start_timer(0)
+                done_tasks, waiting_tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                assert [task.result() for task in done_tasks] == [timer]
+            errors = await asyncio.gather(*waiting_tasks, return_exceptions=True)
+            assert [type(error) for error in errors] == [seqlink.ClosedError] * 2
+
+    asyncio.run(receive_events())
+
+
+def test_interrupted_receive_leaves_its_message_queued(
+    server: seqlink.Messenger, client: seqlink.Messenger
+) -> None:
+    session = client.open_session("server")
+    session.send(b"connect")
+    receive_delivery(server)
+
+    def interrupt_and_send() -> None:
+        signal.raise_signal(signal.SIGUSR1)
+        session.send(b"")
+
+    for sequence in range(2, 7):
+        # The message arrives after the signal, and before the wait's next check for signals.
+        sender = threading.Timer(0.02, interrupt_and_send)
+        previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+        with pytest.raises(KeyboardInterrupt):
+            sender.start()
+            server.receive(TIMEOUT_SECONDS)
+        sender.join()
+        signal.signal(signal.SIGUSR1, previous_handler)
+        assert session.get_confirmed_sequence() < sequence
+        assert receive_delivery(server).sequence == sequence
+
+
+@pytest.mark.parametrize("calls_exit", [False, True])
+def test_normal_exit_of_with_block_flushes(server: seqlink.Messenger, calls_exit: bool) -> None:
+    payloads = [b"%d" % index for index in range(100)]
+    with ThreadPoolExecutor() as executor:
+        received_payloads = executor.submit(lambda: [receive_delivery(server).payload for _ in payloads])
+        with contextlib.suppress(SystemExit), create_client(server) as client:
+            for payload in payloads:
+                client.open_session("server").send(payload)
+            if calls_exit:
+                sys.exit(0)
+        assert received_payloads.result() == payloads
+
+
+def test_exit_of_with_block_raises_with_the_returned_messages(server: seqlink.Messenger) -> None:
+    with (
+        pytest.raises(seqlink.UnconfirmedMessagesError, match="2 unconfirmed messages") as raised,
+        create_client(server, flush_timeout=0.05) as client,
+    ):
+        closed_session = client.open_session("absent")
+        closed_session.send(b"reset earlier")
+        closed_session.close()
+        client.open_session("server").send(b"not received")
+    payloads = {item.payload for notice in raised.value.notices for item in notice.unconfirmed}
+    assert payloads == {b"reset earlier", b"not received"}
+
+
+def test_exception_in_with_block_names_the_returned_messages(server: seqlink.Messenger) -> None:
+    with pytest.raises(KeyboardInterrupt) as raised, create_client(server) as client:
+        client.open_session("server").send(b"not received")
+        raise KeyboardInterrupt
+    assert "1 unconfirmed messages" in raised.value.__notes__[0]
+    assert receive_reset(client).unconfirmed[0].payload == b"not received"
+
+
+def test_destroyed_messenger_warns_of_unconfirmed_messages(server: seqlink.Messenger) -> None:
+    client = create_client(server)
+    client.open_session("server").send(b"not received")
+    with pytest.warns(RuntimeWarning, match="1 unconfirmed messages"):
+        del client
+
+
+def test_large_properties_are_converted_once(server: seqlink.Messenger, client: seqlink.Messenger) -> None:
+    session = client.open_session("server")
+    session.start_call(b"", timeout=TIMEOUT_SECONDS)
+    receive_delivery(server).reply(bytes(10_000))
+    result = client.receive(TIMEOUT_SECONDS)
+    assert isinstance(result, seqlink.CallResult) and result.reply is not None
+    assert result.reply.payload is result.reply.payload
+    session.send(bytes(10_000))
+    session.close()
+    notice = receive_reset(client)
+    assert notice.unconfirmed is notice.unconfirmed
+    assert notice.unconfirmed[-1].payload is notice.unconfirmed[-1].payload
+
+
 def test_invalid_arguments_are_named(client: seqlink.Messenger) -> None:
     session = client.open_session("server")
     with pytest.raises(ValueError, match="channel 8"):
@@ -365,7 +499,7 @@ def test_type_stubs_list_exactly_the_public_names() -> None:
     stub_classes = {node.name: node for node in stub_module.body if isinstance(node, ast.ClassDef)}
 
     def list_members(node: ast.ClassDef) -> set[str]:
-        names = {item.name for item in node.body if isinstance(item, ast.FunctionDef)}
+        names = {item.name for item in node.body if isinstance(item, ast.FunctionDef | ast.AsyncFunctionDef)}
         names |= {ast.unparse(item.target) for item in node.body if isinstance(item, ast.AnnAssign)}
         if [ast.unparse(base) for base in node.bases] == ["_Message"]:
             names |= list_members(stub_classes["_Message"])

@@ -1,6 +1,8 @@
 """The Python monitor client against real monitors."""
 
+import asyncio
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 from pathlib import Path
@@ -28,6 +30,7 @@ def test_key_value_and_administration_calls(process_group: ProcessGroup, tmp_pat
         client.put_value("pool/b", "")
         first_page = client.list_keys("pool/", limit=1)
         assert ([item.value for item in first_page.entries], first_page.has_more) == ([b"second"], True)
+        assert first_page.entries is first_page.entries
         assert [item.key for item in client.list_keys("pool/", start_after="pool/a").entries] == [b"pool/b"]
         assert client.delete_key("pool/b")
         assert not client.delete_key("pool/b")
@@ -105,3 +108,33 @@ def test_watch_continues_from_a_list(process_group: ProcessGroup, tmp_path: Path
         assert watch.version >= delete_version
     with pytest.raises(seqlink.ClosedError):
         next(watch)
+
+
+def test_cancelled_or_interrupted_watch_loses_no_change(process_group: ProcessGroup, tmp_path: Path) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    with create_client(tmp_path) as client:
+        watch = client.watch_prefix("pool/")
+
+        async def cancel_and_wait_again() -> None:
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(watch.wait_for_change_async(), 0.01)
+            version = client.put_value("pool/a", "1").index
+            assert watch.version < version
+            assert (await asyncio.wait_for(watch.wait_for_change_async(), TIMEOUT_SECONDS)).key == b"pool/a"
+            assert watch.version >= version
+
+        asyncio.run(cancel_and_wait_again())
+
+        def interrupt_and_write() -> None:
+            signal.raise_signal(signal.SIGUSR1)
+            client.put_value("pool/b", "2")
+
+        writer = threading.Timer(0.02, interrupt_and_write)
+        previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+        with pytest.raises(KeyboardInterrupt):
+            writer.start()
+            watch.wait_for_change(TIMEOUT_SECONDS)
+        writer.join()
+        signal.signal(signal.SIGUSR1, previous_handler)
+        change = watch.wait_for_change(TIMEOUT_SECONDS)
+        assert change is not None and change.key == b"pool/b"

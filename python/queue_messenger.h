@@ -1,0 +1,47 @@
+// The Python Messenger: a Messenger whose handlers only fill a queue. Every function needs the GIL.
+//
+// No message is lost silently. An event leaves the queue only when receive returns it, and messages that a
+// reset has returned, and that the application has not received, are reported by __exit__ or the destructor.
+#pragma once
+
+#include "common/fork.h"
+#include "event_queue.h"
+#include "support.h"
+
+namespace seqlink::python {
+
+class QueueMessenger {
+ public:
+  QueueMessenger(MessengerConfig config, bool confirm_on_receive,
+                 std::optional<double> flush_timeout_seconds);
+  QueueMessenger(const QueueMessenger&) = delete;
+  QueueMessenger& operator=(const QueueMessenger&) = delete;
+  ~QueueMessenger();
+
+  [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
+  [[nodiscard]] QueueSession open_session(const std::string& peer_name);
+  std::shared_ptr<Timer> start_timer(double delay);
+
+  // Each returns None or an empty list after `timeout`.
+  py::object receive_event(std::optional<double> timeout);
+  py::list receive_events(std::size_t max_count, std::optional<double> timeout);
+
+  void add_wakeup_descriptor(int descriptor);
+  void remove_wakeup_descriptor(int descriptor);
+
+  void close();
+  // Implements __exit__. `exception` is None if the block raised none.
+  void exit_context(const py::object& exception);
+
+ private:
+  void flush_sessions();
+
+  bool confirm_on_receive_;
+  std::optional<double> flush_timeout_seconds_;
+  bool has_exited_context_ = false;
+  ForkDetector fork_detector_;
+  std::shared_ptr<EventQueue> queue_ = std::make_shared<EventQueue>();
+  std::unique_ptr<Messenger> messenger_;  // Destroyed first, because its handlers use queue_.
+};
+
+}  // namespace seqlink::python
