@@ -78,7 +78,7 @@ def time_pipe(directory: Path, byte_count: int) -> float:
     with (
         subprocess.Popen(
             [SEQLINK, "pipe", "receive", "127.0.0.1:0", "--name=server", f"--credentials={directory}"]
-            + [f"--data-directory={directory}/data"],
+            + ["--from=client", f"--data-directory={directory}/data"],
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
             text=True,

@@ -37,6 +37,8 @@ def run_transfer(deployment: Deployment, outcome: str) -> None:
         address,
         "--name",
         "receiver",
+        "--from",
+        "sender",
         "--data-directory",
         str(directory / "data"),
     ]

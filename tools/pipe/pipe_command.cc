@@ -17,11 +17,13 @@ struct PipeOptions {
   std::string credentials_directory;
   double timeout_seconds = 60;
   std::string peer_name;
+  bool accepts_any_sender = false;
   std::string address;
   std::string data_directory;
 };
 
 Result<void> run_pipe(const PipeOptions& options, bool is_sender) {
+  if (!options.peer_name.empty()) SEQLINK_RETURN_IF_ERROR(validate_name(options.peer_name));
   Result<Credentials> credentials = load_credentials(options.credentials_directory, options.name);
   SEQLINK_RETURN_IF_ERROR(credentials);
   const Result<Address> address = parse_address(options.address);
@@ -62,8 +64,10 @@ void add_pipe_command(CLI::App& app, int& exit_status) {
   receive->add_option("--data-directory", options->data_directory, "Directory for the incarnation number")
       ->check(cli::make_non_empty_validator())
       ->required();
-  receive->add_option("--from", options->peer_name, "Accept only this sender (default: any name of the CA)")
+  receive->add_option("--from", options->peer_name, "Accept only the sender with this certificate name")
       ->check(cli::make_non_empty_validator());
+  receive->add_flag("--from-any", options->accepts_any_sender, "Accept any certificate of the authority")
+      ->excludes("--from");
 
   for (CLI::App* command : {send, receive}) {
     command->add_option("--name", options->name, "This process's name")->required();
@@ -75,6 +79,8 @@ void add_pipe_command(CLI::App& app, int& exit_status) {
         ->check(cli::make_range_validator(1, 1e6))
         ->capture_default_str();
     command->callback([options, is_sender = command == send, &exit_status] {
+      if (!is_sender && options->peer_name.empty() && !options->accepts_any_sender)
+        throw CLI::ValidationError("name the sender with --from NAME, or allow any with --from-any");
       if (const Result<void> result = run_pipe(*options, is_sender); !result) {
         fmt::print(stderr, "seqlink pipe: {}\n", result.error().message);
         exit_status = cli::kExitFailure;

@@ -31,6 +31,7 @@ class Receiver {
     const bool is_allowed = sender_name_.empty() || get_certificate_name(peer_name) == sender_name_;
     if (!session_ && is_allowed && is_chunk) {
       session_ = delivery.session;
+      fmt::print(stderr, "receiving from {}\n", get_certificate_name(peer_name));
     }
     if (delivery.session != session_) {
       SEQLINK_LOG(warning, "refused {}: {}", peer_name,

@@ -49,11 +49,15 @@ class Pipe:
         run_program(SEQLINK, "credentials", directory / "keys", "source", "other", "sink")
 
     def start_receiver(
-        self, *options: str, address: str = "127.0.0.1:0", output_path: Path | None = None
+        self,
+        *options: str,
+        address: str = "127.0.0.1:0",
+        output_path: Path | None = None,
+        sender_option: str = "--from=source",
     ) -> tuple[Process, str]:
         receiver = self.process_group.start_program(
             *(SEQLINK, "pipe", "receive", address, "--name=sink", f"--credentials={self.directory}/keys"),
-            *(f"--data-directory={self.directory}/data", *options),
+            *(f"--data-directory={self.directory}/data", sender_option, *options),
             output_path=output_path,
         )
         return receiver, receiver.wait_for_listen_address()
@@ -71,9 +75,9 @@ class Pipe:
                 input_file=None if data is None else input_file,
             )
 
-    def start_idle_transfer(self, *receiver_options: str) -> tuple[Process, Process, str]:
+    def start_idle_transfer(self, sender_option: str = "--from=source") -> tuple[Process, Process, str]:
         """Returns a sender that has sent 5 bytes and waits for input, its receiver, and the address."""
-        receiver, address = self.start_receiver(*receiver_options)
+        receiver, address = self.start_receiver(sender_option=sender_option)
         sender = self.start_sender(address)
         sender.write_input(b"first")
         receiver.wait_for_output_size(5)
@@ -145,7 +149,7 @@ def test_failed_write_is_never_confirmed(pipe: Pipe) -> None:
 
 
 def test_second_sender_is_refused_without_confirmation(pipe: Pipe) -> None:
-    sender, receiver, address = pipe.start_idle_transfer()
+    sender, receiver, address = pipe.start_idle_transfer("--from-any")
     second_sender = pipe.start_sender(address, name="other", data=b"second")
     second_sender.assert_exit_status(1)
     assert ": 0 bytes confirmed" in second_sender.read_errors()
@@ -153,14 +157,26 @@ def test_second_sender_is_refused_without_confirmation(pipe: Pipe) -> None:
     sender.assert_exit_status(0)
     receiver.assert_exit_status(0)
     assert receiver.read_output() == b"first"
+    assert "receiving from source\n" in receiver.read_errors()
+    assert "another sender came first" in receiver.read_errors()
 
 
 def test_from_option_refuses_other_names(pipe: Pipe) -> None:
-    receiver, address = pipe.start_receiver("--from=source")
+    receiver, address = pipe.start_receiver()
     pipe.start_sender(address, name="other", data=b"refused").assert_exit_status(1)
     pipe.start_sender(address, data=b"accepted").assert_exit_status(0)
     receiver.assert_exit_status(0)
     assert receiver.read_output() == b"accepted"
+
+
+@pytest.mark.parametrize("options", [(), ("--from=source", "--from-any"), ("--from-any=false",)])
+def test_receiver_needs_exactly_one_sender_option(pipe: Pipe, options: tuple[str, ...]) -> None:
+    receiver = pipe.process_group.start_program(
+        *(SEQLINK, "pipe", "receive", "127.0.0.1:0", "--name=sink", f"--credentials={pipe.directory}/keys"),
+        *(f"--data-directory={pipe.directory}/data", *options),
+    )
+    receiver.assert_exit_status(2)
+    assert "from-any" in receiver.read_errors()
 
 
 def test_unreachable_receiver_fails_after_timeout(pipe: Pipe) -> None:
