@@ -20,3 +20,21 @@ deadlocks, where Raft makes progress, so a voter syncs as a voter.
 
 **Later.** The log left RocksDB, which replaced the first and the third to fifth rows: see `monitor-log-segments.md`.
 `monitor-performance.md` has the measurements.
+
+## Release 0.3.0: one column family
+
+**Problem.** The metadata record had a column family of its own, and `atomic_flush` was trusted to save both at the same
+batch. RocksDB 7.8's `CompactRange` flushes them without stopping writes in between (its defect 11148), so a process
+that died after a blob collection had records ahead of their metadata, in 18 of 24 timed trials of an outside check.
+
+| Option | Verdict |
+| --- | --- |
+| `CompactFiles`, which does not flush | Not built. It repairs one caller of a flush, needs its own choice of files to bound the temporary space, and has no option that forces blob collection |
+| Exclude batches while `CompactRange` starts | Not built. The call does not say when its flush has been scheduled |
+| The metadata under the empty key of the records' family | Kept. A memtable holds whole batches, so no flush can separate them. The reason for two families, overlapping table files, had applied only to the log |
+
+The second family was also why a truncated MANIFEST prevented every start: RocksDB reports a missing family as an invalid
+argument. At an open, that code and "not supported" now count as damage. A test truncates, flips and deletes each file of a store.
+
+A failed collection had ended its thread, on the wrong assumption that every failure also fails the next write. RocksDB
+recovers from `ENOSPC` in a compaction by itself, so the collection is now retried.

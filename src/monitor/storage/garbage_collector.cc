@@ -1,5 +1,6 @@
 #include "monitor/storage/garbage_collector.h"
 
+#include "common/log.h"
 #include "common/result.h"
 #include "common/thread.h"
 
@@ -7,12 +8,12 @@ namespace seqlink::monitor {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
-// Twice what level 0 holds before its compaction frees overwritten values anyway.
-constexpr std::uint64_t kSlackBytes = std::uint64_t{512} << 20;
 // A round rewrites this share of the blob files, oldest first, which bounds its temporary space.
 constexpr double kRoundFraction = 0.25;
 constexpr int kMaxRoundCount = 8;
 constexpr Duration kRetryInterval = std::chrono::hours(6);
+// A round that fails for lack of space fills the disk again, so the delay after a failure doubles up to this.
+constexpr Duration kMaxFailureDelay = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -30,7 +31,7 @@ Result<void> GarbageCollector::start_thread() {
 }
 
 void GarbageCollector::set_live_bytes(std::uint64_t byte_count) {
-  limit_bytes_ = byte_count + byte_count / 2 + kSlackBytes;
+  limit_bytes_ = byte_count + byte_count / 2 + slack_bytes_;
 }
 
 std::uint64_t GarbageCollector::get_file_bytes() const {
@@ -52,7 +53,8 @@ void GarbageCollector::run_thread() {
   std::uint64_t retry_bytes = 0;
   TimePoint retry_time;
   int round_count = 0;
-  while (stop_signal_.wait_for(kCheckInterval) == std::future_status::timeout) {
+  Duration delay = kCheckInterval;
+  while (stop_signal_.wait_for(delay) == std::future_status::timeout) {
     if (std::exchange(round_count, 0) > 0) {
       // Deletes the files that a read was using when the last round ended. RocksDB would wait for its next
       // job.
@@ -60,9 +62,16 @@ void GarbageCollector::run_thread() {
       database_.EnableFileDeletions(/*force=*/false).PermitUncheckedError();
     }
     if (Clock::now() < retry_time && get_file_bytes() < retry_bytes) continue;
-    for (; round_count < kMaxRoundCount && get_file_bytes() > limit_bytes_; ++round_count) {
-      // A failure becomes the database's background error, which its next write returns.
-      if (!database_.CompactRange(options, nullptr, nullptr).ok()) return;
+    rocksdb::Status status;
+    for (; status.ok() && round_count < kMaxRoundCount && get_file_bytes() > limit_bytes_; ++round_count)
+      status = database_.CompactRange(options, nullptr, nullptr);
+    delay = status.ok() ? kCheckInterval : std::min(2 * delay, kMaxFailureDelay);
+    if (!status.ok()) {
+      // If the error is permanent, the database's next write returns it.
+      if (!status.IsManualCompactionPaused())
+        SEQLINK_LOG(warning, "garbage collection in {} will be retried: {}", database_.GetName(),
+                    status.ToString());
+      continue;
     }
     retry_bytes = round_count == kMaxRoundCount ? get_file_bytes() / 2 * 3 : 0;
     retry_time = Clock::now() + kRetryInterval;

@@ -16,8 +16,13 @@ namespace seqlink::monitor {
 
 class GarbageCollector {
  public:
-  // `database` must outlive the collector.
-  explicit GarbageCollector(rocksdb::DB& database) : database_(database) {}
+  // Twice what level 0 holds before its compaction frees overwritten values anyway.
+  static constexpr std::uint64_t kDefaultSlackBytes = std::uint64_t{512} << 20;
+
+  // Collects while the files exceed 1.5 times the live records plus `slack_bytes`. `database` must outlive
+  // the collector.
+  explicit GarbageCollector(rocksdb::DB& database, std::uint64_t slack_bytes = kDefaultSlackBytes)
+      : database_(database), slack_bytes_(slack_bytes) {}
   GarbageCollector(const GarbageCollector&) = delete;
   ~GarbageCollector();
 
@@ -30,6 +35,7 @@ class GarbageCollector {
   [[nodiscard]] std::uint64_t get_file_bytes() const;
 
   rocksdb::DB& database_;
+  const std::uint64_t slack_bytes_;
   std::atomic<std::uint64_t> limit_bytes_ = UINT64_MAX;
   std::promise<void> stop_request_;
   std::future<void> stop_signal_ = stop_request_.get_future();

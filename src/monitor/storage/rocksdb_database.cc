@@ -7,6 +7,7 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 #include <deque>
@@ -26,7 +27,10 @@ constexpr std::size_t kRecordOverheadBytes = 32;  // An upper bound, in a rocksd
 // A table is compacted if this many of twice as many consecutive records are tombstones. A scan skips fewer
 // in a few milliseconds, and the retry records of one flush stay below it.
 constexpr std::size_t kCompactionTombstoneCount = 16384;
-constexpr const char* kMetadataName = "metadata";
+constexpr std::string_view kMetadataKey = "";
+constexpr std::string_view kLowestRecordKey("\0", 1);
+// Formats 2 and 3 keep the metadata record under this key, in a column family of this name.
+constexpr const char* kLegacyMetadataName = "metadata";
 
 // Replaces RocksDB's LOG file, whose writer aborts the process on the second write to a full disk.
 class ForwardingLogger final : public rocksdb::Logger {
@@ -50,10 +54,7 @@ class ForwardingLogger final : public rocksdb::Logger {
 rocksdb::DBOptions make_database_options(OpenMode mode) {
   rocksdb::DBOptions options;
   options.create_if_missing = mode == OpenMode::create;
-  options.create_missing_column_families = mode == OpenMode::create;
   options.error_if_exists = mode == OpenMode::create;
-  // There is no write-ahead log, because the replicated log is one. So both families must flush together.
-  options.atomic_flush = true;
   options.max_background_jobs = 4;
   // Incremental writeback keeps a large flush from delaying the log's next fsync.
   options.bytes_per_sync = 2 * kMebibyte;
@@ -102,12 +103,20 @@ rocksdb::ColumnFamilyOptions make_family_options(const std::shared_ptr<rocksdb::
   return options;
 }
 
-// RocksDB also reports a table whose stat failed as corruption, with the system's error only in the text.
+rocksdb::WriteOptions make_write_options() {
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  return options;
+}
+
 bool proves_damage(const rocksdb::Status& status) {
-  if (!status.IsCorruption()) return status.IsPathNotFound() || status.IsNotFound();
-  const std::string text = status.ToString();
-  return text.find("IO error") == std::string::npos ||
-         text.find("No such file or directory") != std::string::npos;
+  if (status.IsCorruption()) {
+    // RocksDB also reports a table whose stat failed as corruption, with the system's error only in the text.
+    const std::string text = status.ToString();
+    return text.find("IO error") == std::string::npos ||
+           text.find("No such file or directory") != std::string::npos;
+  }
+  return status.IsPathNotFound() || status.IsNotFound();
 }
 
 rocksdb::Status scan_iterator(rocksdb::Iterator& iterator, std::string_view start_key,
@@ -132,13 +141,16 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
   Result<std::optional<std::string>> read_value(std::string_view key) const override {
     if (auto value = owner_->write_cache_.find_value(key, options_.snapshot->GetSequenceNumber()))
       return value;
-    return read_from_family(owner_->families_[0], key);
+    std::string value;
+    const rocksdb::Status status = owner_->database_->Get(options_, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    SEQLINK_RETURN_IF_ERROR(owner_->check_status(status, "read"));
+    return value;
   }
 
   Result<std::string> read_metadata() const override {
-    return read_from_family(owner_->families_[1], kMetadataName).map([](const auto& value) {
-      return value.value_or("");
-    });
+    if (owner_->unmigrated_metadata_) return *owner_->unmigrated_metadata_;
+    return read_value(kMetadataKey).map([](const auto& value) { return value.value_or(""); });
   }
 
   Result<void> scan_range(std::string_view start_key, std::string_view end_key,
@@ -148,19 +160,11 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
     const rocksdb::Slice upper_bound(end_key);
     if (!end_key.empty()) options.iterate_upper_bound = &upper_bound;
     const std::unique_ptr<rocksdb::Iterator> iterator(owner_->database_->NewIterator(options));
-    return owner_->check_status(scan_iterator(*iterator, start_key, visitor), "scan");
+    return owner_->check_status(scan_iterator(*iterator, std::max(start_key, kLowestRecordKey), visitor),
+                                "scan");
   }
 
  private:
-  Result<std::optional<std::string>> read_from_family(rocksdb::ColumnFamilyHandle* family,
-                                                      std::string_view key) const {
-    std::string value;
-    const rocksdb::Status status = owner_->database_->Get(options_, family, key, &value);
-    if (status.IsNotFound()) return std::nullopt;
-    SEQLINK_RETURN_IF_ERROR(owner_->check_status(status, "read"));
-    return value;
-  }
-
   std::shared_ptr<RocksDatabase> owner_;
   rocksdb::ReadOptions options_;
 };
@@ -172,6 +176,7 @@ class RocksDatabase::TableLoader final : public BulkLoader {
       : owner_(std::move(owner)), options_(owner_->database_->GetOptions()) {}
 
   Result<void> add_record(std::string_view key, std::string_view value) override {
+    if (key == kMetadataKey) return make_error(ErrorCode::protocol_error, "a record has an empty key");
     if (!writer_) {
       path_ = owner_->directory_ / fmt::format("load-{}.table", ++table_count_);
       writer_ = std::make_shared<rocksdb::SstFileWriter>(rocksdb::EnvOptions(options_), options_, nullptr,
@@ -237,9 +242,10 @@ class RocksDatabase::TableLoader final : public BulkLoader {
   std::deque<std::future<Result<Digest>>> sealing_;  // Last, so that the tasks end before other members.
 };
 
-Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
-    const std::filesystem::path& directory, OpenMode mode,
-    const std::shared_ptr<rocksdb::Cache>& block_cache) {
+Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(const std::filesystem::path& directory,
+                                                           OpenMode mode,
+                                                           const std::shared_ptr<rocksdb::Cache>& block_cache,
+                                                           std::uint64_t garbage_slack_bytes) {
   if (std::error_code error; mode != OpenMode::create && !exists(directory / "CURRENT", error) && !error) {
     return make_error(ErrorCode::corrupt_data, fmt::format("{}/CURRENT is missing", directory.string()));
   }
@@ -247,28 +253,70 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(
   if (std::error_code error; mode == OpenMode::create) create_directory(directory, error);
   auto result = std::make_shared<RocksDatabase>();
   result->directory_ = directory;
-  const rocksdb::DBOptions options = make_database_options(mode);
-  const rocksdb::ColumnFamilyOptions family_options = make_family_options(block_cache);
-  const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
-      {rocksdb::kDefaultColumnFamilyName, family_options}, {kMetadataName, family_options}};
-  rocksdb::DB* database = nullptr;
-  const rocksdb::Status status =
-      mode == OpenMode::read_only
-          ? rocksdb::DB::OpenForReadOnly(options, directory, families, &result->families_, &database)
-          : rocksdb::DB::Open(options, directory, families, &result->families_, &database);
-  result->database_.reset(database);
-  SEQLINK_RETURN_IF_ERROR(result->check_status(status, "open"));
+  SEQLINK_RETURN_IF_ERROR(result->open_instance(mode, block_cache));
+  SEQLINK_RETURN_IF_ERROR(result->verify_metadata_exists());
   if (mode == OpenMode::read_only) return result;
   SEQLINK_RETURN_IF_ERROR(result->last_batch_file_.open_file(directory));
-  SEQLINK_RETURN_IF_ERROR(result->garbage_collector_.emplace(*database).start_thread());
+  SEQLINK_RETURN_IF_ERROR(
+      result->garbage_collector_.emplace(*result->database_, garbage_slack_bytes).start_thread());
   return result;
+}
+
+Result<void> RocksDatabase::open_instance(OpenMode mode, const std::shared_ptr<rocksdb::Cache>& block_cache) {
+  const rocksdb::DBOptions options = make_database_options(mode);
+  const rocksdb::ColumnFamilyOptions family_options = make_family_options(block_cache);
+  std::vector<std::string> family_names;
+  rocksdb::Status status;
+  if (mode != OpenMode::create) status = rocksdb::DB::ListColumnFamilies(options, directory_, &family_names);
+  std::vector<rocksdb::ColumnFamilyDescriptor> families{{rocksdb::kDefaultColumnFamilyName, family_options}};
+  if (std::ranges::count(family_names, kLegacyMetadataName) > 0)
+    families.emplace_back(kLegacyMetadataName, family_options);
+  std::vector<rocksdb::ColumnFamilyHandle*> handles;
+  rocksdb::DB* database = nullptr;
+  if (status.ok()) {
+    status = mode == OpenMode::read_only
+                 ? rocksdb::DB::OpenForReadOnly(options, directory_, families, &handles, &database)
+                 : rocksdb::DB::Open(options, directory_, families, &handles, &database);
+  }
+  database_.reset(database);
+  const std::vector<std::unique_ptr<rocksdb::ColumnFamilyHandle>> owned_handles(handles.begin(),
+                                                                                handles.end());
+  // The options are constant, so it is the files that RocksDB refuses.
+  if (mode != OpenMode::create && (status.IsInvalidArgument() || status.IsNotSupported()))
+    status = rocksdb::Status::Corruption(status.ToString());
+  SEQLINK_RETURN_IF_ERROR(check_status(status, "open"));
+  return handles.size() > 1 ? migrate_metadata(*handles.back(), mode) : Result<void>{};
+}
+
+// The family is dropped last, so a crash repeats the migration.
+Result<void> RocksDatabase::migrate_metadata(rocksdb::ColumnFamilyHandle& family, OpenMode mode) {
+  std::string metadata;
+  const rocksdb::Status status = database_->Get({}, &family, kLegacyMetadataName, &metadata);
+  if (!status.IsNotFound()) SEQLINK_RETURN_IF_ERROR(check_status(status, "read"));
+  if (mode == OpenMode::read_only) {
+    if (status.ok()) unmigrated_metadata_ = std::move(metadata);
+    return {};
+  }
+  if (status.ok()) {
+    SEQLINK_RETURN_IF_ERROR(
+        check_status(database_->Put(make_write_options(), kMetadataKey, metadata), "write"));
+    SEQLINK_RETURN_IF_ERROR(sync_writes());
+  }
+  return check_status(database_->DropColumnFamily(&family), "upgrade");
+}
+
+// Otherwise the log would be replayed from its start onto the records.
+Result<void> RocksDatabase::verify_metadata_exists() {
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator({}));
+  iterator->SeekToFirst();
+  if (unmigrated_metadata_ || !iterator->Valid() || iterator->key() == kMetadataKey)
+    return check_status(iterator->status(), "read");
+  return make_error(ErrorCode::corrupt_data,
+                    fmt::format("{} has records, but no metadata record", directory_.string()));
 }
 
 RocksDatabase::~RocksDatabase() {
   garbage_collector_.reset();
-  for (rocksdb::ColumnFamilyHandle* family : families_) {
-    database_->DestroyColumnFamilyHandle(family).PermitUncheckedError();
-  }
   database_.reset();
   // A directory that remains after an error is unreferenced, and the next recovery deletes it.
   if (std::error_code error; is_marked_for_removal_) std::filesystem::remove_all(directory_, error);
@@ -294,12 +342,9 @@ Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability dura
     SEQLINK_RETURN_IF_ERROR(
         check_status(value ? native_batch.Put(key, *value) : native_batch.Delete(key), "write"));
   }
-  SEQLINK_RETURN_IF_ERROR(
-      check_status(native_batch.Put(families_[1], kMetadataName, batch.metadata), "write"));
-  rocksdb::WriteOptions options;
-  options.disableWAL = true;
+  SEQLINK_RETURN_IF_ERROR(check_status(native_batch.Put(kMetadataKey, batch.metadata), "write"));
   write_cache_.add_batch(batch, database_->GetLatestSequenceNumber() + 1);
-  const rocksdb::Status status = database_->Write(options, &native_batch);
+  const rocksdb::Status status = database_->Write(make_write_options(), &native_batch);
   if (!status.ok()) write_cache_.remove_batch(batch);
   SEQLINK_RETURN_IF_ERROR(check_status(status, "write"));
   SEQLINK_RETURN_IF_ERROR(last_batch_file_.record_batch(batch.metadata));
@@ -307,7 +352,7 @@ Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability dura
   return durability == Durability::synced ? sync_writes() : Result<void>{};
 }
 
-Result<void> RocksDatabase::sync_writes() { return check_status(database_->Flush({}, families_), "sync"); }
+Result<void> RocksDatabase::sync_writes() { return check_status(database_->Flush({}), "sync"); }
 
 Result<void> RocksDatabase::verify_checksums() { return check_status(database_->VerifyChecksum(), "verify"); }
 

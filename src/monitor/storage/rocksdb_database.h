@@ -1,5 +1,7 @@
-// One RocksDB instance as a Database. Records are in the default column family. The metadata record has a
-// column family of its own, so that every key remains free for the records.
+// One RocksDB instance as a Database, without a write-ahead log: the replicated log is one.
+//
+// The metadata record has the empty key, in the same column family as the records. A memtable holds whole
+// batches, so every flush saves both at the same batch, whatever has started it.
 #pragma once
 
 #include <rocksdb/db.h>
@@ -18,7 +20,8 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
  public:
   [[nodiscard]] static Result<std::shared_ptr<RocksDatabase>> open(
       const std::filesystem::path& directory, OpenMode mode,
-      const std::shared_ptr<rocksdb::Cache>& block_cache);
+      const std::shared_ptr<rocksdb::Cache>& block_cache,
+      std::uint64_t garbage_slack_bytes = GarbageCollector::kDefaultSlackBytes);
   ~RocksDatabase() override;
 
   // Makes the destructor delete the directory.
@@ -35,11 +38,14 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   class RocksSnapshot;
   class TableLoader;
 
+  [[nodiscard]] Result<void> open_instance(OpenMode mode, const std::shared_ptr<rocksdb::Cache>& block_cache);
+  [[nodiscard]] Result<void> migrate_metadata(rocksdb::ColumnFamilyHandle& family, OpenMode mode);
+  [[nodiscard]] Result<void> verify_metadata_exists();
   [[nodiscard]] Result<void> check_status(const rocksdb::Status& status, std::string_view operation) const;
 
   std::filesystem::path directory_;
   std::unique_ptr<rocksdb::DB> database_;
-  std::vector<rocksdb::ColumnFamilyHandle*> families_;  // Records, then metadata.
+  std::optional<std::string> unmigrated_metadata_;  // Of a read-only store of format 2 or 3.
   WriteCache write_cache_;
   std::optional<GarbageCollector> garbage_collector_;
   LastBatchFile last_batch_file_;

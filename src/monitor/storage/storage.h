@@ -25,7 +25,7 @@ using DatabaseId = Counter<struct DatabaseIdTag>;
 // Applied atomically. A crash keeps a prefix of the batches that includes every synced one.
 struct WriteBatch {
   struct Mutation {
-    std::string key;
+    std::string key;                   // Not empty.
     std::optional<std::string> value;  // Empty to delete the key.
   };
 

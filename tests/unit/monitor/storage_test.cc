@@ -171,10 +171,14 @@ TEST_F(RocksDiskTest, FlippedByteInStoreFailsTheRead) {
 }
 
 TEST_F(RocksDiskTest, FlippedByteInASmallValueFailsTheRead) {
-  apply_request(*volume->get_store(), make_write(1, "key", std::string(3000, 'v')));
+  // These fill the first block, which holds the metadata and is read at the start.
+  apply_request(*volume->get_store(), make_write(1, "a", std::string(3900, 'a')));
+  apply_request(*volume->get_store(), make_write(2, "b", std::string(3900, 'b')));
+  apply_request(*volume->get_store(), make_write(3, "key", std::string(3000, 'v')));
   require_value(volume->get_store()->sync_writes());
   volume.reset();
-  flip_byte(find_largest_file("db-2", ".sst"), 1500);
+  const fs::path table = find_largest_file("db-2", ".sst");
+  flip_byte(table, require_value(read_file(table)).find("vvvv") + 1500);
   require_value(reopen_volume());
   EXPECT_EQ(get_error_code(volume->get_store()->create_snapshot()->read_value("kkey")),
             ErrorCode::corrupt_data);
