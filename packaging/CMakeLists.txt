@@ -39,7 +39,7 @@ function(seqlink_install_component component)
 endfunction()
 
 # Needed only to compile against the libraries or to import the Python module.
-set(development_packages libexpected-dev libfmt-dev libisal-dev libprotobuf-dev libspdlog-dev libssl-dev nettle-dev
+set(development_packages libexpected-dev libfmt-dev libisal-dev libprotobuf-dev libspdlog-dev libssl-dev
                          libtomlplusplus-dev pkg-config prometheus-cpp-dev python3)
 set(messenger_link_flags -pthread)
 # IPsec-MB exists only on x86-64, and has no pkg-config file.
@@ -51,7 +51,7 @@ endif()
 
 set(installed_libraries "")
 seqlink_install_component(messenger LIBRARIES seqlink::messenger
-                          REQUIRES "libssl libcrypto libisal nettle spdlog fmt" LINK_FLAGS "${messenger_link_flags}")
+                          REQUIRES "libssl libcrypto libisal spdlog fmt" LINK_FLAGS "${messenger_link_flags}")
 if(SEQLINK_BUILD_MONITOR)
   seqlink_install_component(cluster LIBRARIES seqlink::client seqlink::cluster seqlink::metrics
                             REQUIRES "seqlink-messenger protobuf-lite prometheus-cpp-core tomlplusplus")

@@ -1,13 +1,12 @@
 find_package(OpenSSL 3.0 REQUIRED)
 pkg_check_modules(ISAL REQUIRED libisal)
-pkg_check_modules(NETTLE REQUIRED nettle)
 
 seqlink_add_library(transport
   SOURCES aes_gcm_ipsec_mb.cc aes_gcm_openssl.cc authenticator.cc connection.cc connection_setup.cc connector.cc
           credentials.cc handshake_workers.cc listeners.cc openssl.cc poller.cc record_codec.cc resumption.cc
-          secret.cc socket.cc socket_limits.cc tls.cc tls_context.cc tls_provider.cc
+          secret.cc secure_memory.cc socket.cc socket_limits.cc tls.cc tls_context.cc tls_provider.cc
   PUBLIC seqlink::wire
-  PRIVATE OpenSSL::SSL OpenSSL::Crypto ${ISAL_LIBRARIES} ${NETTLE_LIBRARIES})
+  PRIVATE OpenSSL::SSL OpenSSL::Crypto ${ISAL_LIBRARIES})
 
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   target_link_libraries(seqlink_transport PRIVATE IPSec_MB)

@@ -5,7 +5,7 @@
 #ifdef __x86_64__
 
 #include <intel-ipsec-mb.h>
-#include <nettle/memops.h>
+#include <openssl/crypto.h>
 
 #include <optional>
 
@@ -49,7 +49,7 @@ class IpsecMbAesGcm final : public AesGcm {
   bool decrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes,
                      Tag tag) override {
     const Tag computed = transform_bytes(functions_.decrypt, nonce, associated_data, bytes);
-    return memeql_sec(computed.data(), tag.data(), tag.size()) != 0;
+    return CRYPTO_memcmp(computed.data(), tag.data(), tag.size()) == 0;
   }
 
  private:

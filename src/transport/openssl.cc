@@ -1,13 +1,14 @@
 #include "transport/openssl.h"
 
 #include <fmt/format.h>
-#include <nettle/sha2.h>
 #include <pthread.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <thread>
+
+#include "transport/tls_provider.h"
 
 namespace seqlink::transport {
 namespace {
@@ -48,13 +49,11 @@ std::string compute_key_fingerprint(const X509* certificate) {
   unsigned char* encoded_key = nullptr;
   const int size = i2d_X509_PUBKEY(X509_get_X509_PUBKEY(certificate), &encoded_key);
   if (size <= 0) return {};
-  sha256_ctx hash;
-  sha256_init(&hash);
-  sha256_update(&hash, static_cast<std::size_t>(size), encoded_key);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  const int status = EVP_Digest(encoded_key, static_cast<std::size_t>(size), digest.data(), nullptr,
+                                get_sha256_digest(), nullptr);
   OPENSSL_free(encoded_key);
-  std::array<std::uint8_t, SHA256_DIGEST_SIZE> digest{};
-  sha256_digest(&hash, digest.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest, ""));
+  return status == 1 ? fmt::format("{:02x}", fmt::join(digest, "")) : "";
 }
 
 }  // namespace

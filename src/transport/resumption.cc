@@ -1,6 +1,6 @@
 #include "transport/resumption.h"
 
-#include <nettle/memops.h>
+#include <openssl/crypto.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,7 +19,7 @@ ReplyKeys derive_reply_keys(const AcceptorReply& reply, const Secret& reply_secr
                                 get_object_bytes(reply).first(offsetof(AcceptorReply, tag)));
 }
 
-// The chains alone never repeat a key. This also covers a process that is restored from a memory snapshot.
+// The chains alone never repeat a key. This also covers the new connections of a restored memory snapshot.
 HandshakeRandom draw_handshake_random() {
   HandshakeRandom random{};
   const int status = ::getentropy(random.data(), random.size());
@@ -28,7 +28,7 @@ HandshakeRandom draw_handshake_random() {
 }
 
 bool is_same_tag(const HandshakeTag& first, const HandshakeTag& second) {
-  return memeql_sec(first.data(), second.data(), first.size()) != 0;
+  return CRYPTO_memcmp(first.data(), second.data(), first.size()) == 0;
 }
 
 }  // namespace

@@ -1,27 +1,49 @@
 #include "transport/secret.h"
 
-#include <nettle/hkdf.h>
-#include <nettle/hmac.h>
-#include <nettle/nettle-meta.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
+#include <memory>
+#include <new>
+
+#include "transport/tls_provider.h"
 
 namespace seqlink::transport {
+namespace {
 
+// With fixed algorithms and sizes, only an allocation can fail.
+void check_allocation(bool has_succeeded) {
+  if (!has_succeeded) throw std::bad_alloc();
+}
+
+void add_input(EVP_MAC_CTX* hmac, wire::Bytes bytes) {
+  check_allocation(EVP_MAC_update(hmac, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size()) ==
+                   1);
+}
+
+}  // namespace
+
+// OpenSSL's own HKDF looks its algorithms up by name in each call, which needs the state that exit() frees.
 void expand_secret(const Secret& secret, std::string_view label, wire::Bytes context,
                    wire::MutableBytes output) {
-  std::array<std::byte, 96> info{};
-  const std::size_t info_size = label.size() + context.size();
-  SEQLINK_ASSERT(info_size <= info.size(), "info_size {}", info_size);
-  std::ranges::copy(context, std::ranges::copy(std::as_bytes(std::span(label)), info.begin()).out);
-
-  hmac_sha256_ctx hmac;
-  hmac_sha256_set_key(&hmac, secret.size(), secret.data());
-  hkdf_expand(&hmac, nettle_hmac_sha256.update, nettle_hmac_sha256.digest, SHA256_DIGEST_SIZE, info_size,
-              reinterpret_cast<const std::uint8_t*>(info.data()), output.size(),
-              reinterpret_cast<std::uint8_t*>(output.data()));
-  // Overwrites the key in `hmac`, and the padded copy that the first call left on the stack.
-  hmac_sha256_set_key(&hmac, 0, secret.data());
+  // Freeing it erases the key.
+  const std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> hmac(EVP_MAC_CTX_dup(get_hmac_template()),
+                                                                       &EVP_MAC_CTX_free);
+  check_allocation(hmac != nullptr);
+  Secret block{};
+  for (std::uint8_t block_number = 1; !output.empty(); ++block_number) {
+    const bool is_first = block_number == 1;
+    check_allocation(EVP_MAC_init(hmac.get(), is_first ? secret.data() : nullptr, secret.size(), nullptr) ==
+                     1);
+    if (!is_first) add_input(hmac.get(), get_object_bytes(block));
+    for (const wire::Bytes input : {std::as_bytes(std::span(label)), context, get_object_bytes(block_number)})
+      add_input(hmac.get(), input);
+    std::size_t size = 0;
+    check_allocation(EVP_MAC_final(hmac.get(), block.data(), &size, block.size()) == 1);
+    size = std::min(size, output.size());
+    std::memcpy(output.data(), block.data(), size);
+    output = output.subspan(size);
+  }
 }
 
 }  // namespace seqlink::transport

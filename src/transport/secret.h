@@ -1,4 +1,4 @@
-// Key material and its derivation. Stateless, and usable at any time during the exit of the process.
+// Key material and its derivation. Usable at any time during the exit of the process.
 #pragma once
 
 #include <array>
@@ -21,8 +21,7 @@ template <typename T>
   return std::as_bytes(std::span(&object, 1));
 }
 
-// HKDF-Expand (RFC 5869) with SHA-256. Its `info` is `label` followed by `context`, at most 96 bytes
-// together.
+// HKDF-Expand (RFC 5869) with SHA-256. Its `info` is `label` followed by `context`. Throws std::bad_alloc.
 void expand_secret(const Secret& secret, std::string_view label, wire::Bytes context,
                    wire::MutableBytes output);
 

@@ -1,6 +1,7 @@
 #include "transport/tls_provider.h"
 
 #include <openssl/core_dispatch.h>
+#include <openssl/core_names.h>
 #include <openssl/provider.h>
 
 #include <algorithm>
@@ -82,7 +83,21 @@ int initialize_provider(const OSSL_CORE_HANDLE* /*handle*/, const OSSL_DISPATCH*
 struct LibraryContext {
   OSSL_LIB_CTX* context;
   const EVP_CIPHER* aes_gcm_cipher;
+  const EVP_MD* sha256_digest;
+  const EVP_MAC_CTX* hmac_template;
 };
+
+const EVP_MAC_CTX* create_hmac_template(OSSL_LIB_CTX* context) {
+  EVP_MAC_CTX* hmac = EVP_MAC_CTX_new(EVP_MAC_fetch(context, "HMAC", nullptr));
+  std::string digest_name = "SHA2-256";
+  const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
+                              OSSL_PARAM_construct_end()};
+  // Only a context with a key can be copied.
+  const unsigned char key = 0;
+  const bool has_succeeded = hmac != nullptr && EVP_MAC_init(hmac, &key, 1, parameters.data()) == 1;
+  SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
+  return hmac;
+}
 
 const LibraryContext& get_library_context() {
   static const LibraryContext library_context = [] {
@@ -92,7 +107,8 @@ const LibraryContext& get_library_context() {
                                OSSL_PROVIDER_add_builtin(created, "seqlink", &initialize_provider) == 1 &&
                                OSSL_PROVIDER_load(created, "seqlink") != nullptr;
     SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
-    return LibraryContext{created, EVP_CIPHER_fetch(created, "AES-128-GCM", nullptr)};
+    return LibraryContext{created, EVP_CIPHER_fetch(created, "AES-128-GCM", nullptr),
+                          EVP_MD_fetch(created, "SHA2-256", nullptr), create_hmac_template(created)};
   }();
   return library_context;
 }
@@ -102,5 +118,9 @@ const LibraryContext& get_library_context() {
 OSSL_LIB_CTX* get_tls_library_context() { return get_library_context().context; }
 
 const EVP_CIPHER* get_aes_gcm_cipher() { return get_library_context().aes_gcm_cipher; }
+
+const EVP_MD* get_sha256_digest() { return get_library_context().sha256_digest; }
+
+const EVP_MAC_CTX* get_hmac_template() { return get_library_context().hmac_template; }
 
 }  // namespace seqlink::transport

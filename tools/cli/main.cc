@@ -8,6 +8,7 @@
 
 #include "cli/command_line.h"
 #include "cli/output.h"
+#include "seqlink/secure_memory.h"
 #include "seqlink/version.h"
 
 namespace seqlink::cli {
@@ -72,4 +73,7 @@ CommandRegistration::CommandRegistration(void (*add_command)(CLI::App&, int&)) {
 
 }  // namespace seqlink::cli
 
-int main(int argc, char** argv) { return seqlink::cli::run_command(argc, argv); }
+int main(int argc, char** argv) {
+  seqlink::enable_openssl_memory_erasure();
+  return seqlink::cli::run_command(argc, argv);
+}

@@ -16,6 +16,7 @@
 #include "monitor/offline/offline.h"
 #include "monitor/server/server.h"
 #include "monitor/storage/rocksdb_disk.h"
+#include "seqlink/secure_memory.h"
 #include "seqlink/version.h"
 #include "transport/socket_limits.h"
 
@@ -234,6 +235,7 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
 }  // namespace seqlink::monitor
 
 int main(int argc, char** argv) {
+  seqlink::enable_openssl_memory_erasure();
   // A write past RLIMIT_FSIZE then fails with an error that can be reported, as on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
   ::umask(0077);  // RocksDB creates its files with mode 0644.

@@ -1,2 +1,3 @@
 seqlink_add_pytest(test_deployment.py integration)
 seqlink_add_pytest(test_host_names.py integration)
+seqlink_add_pytest(test_secret_erasure.py integration)

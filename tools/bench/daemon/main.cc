@@ -6,8 +6,10 @@
 #include "bench/daemon/load_daemon.h"
 #include "bench/daemon/messenger_transport.h"
 #include "cli/command_line.h"
+#include "seqlink/secure_memory.h"
 
 int main(int argc, char** argv) {
+  seqlink::enable_openssl_memory_erasure();
   using namespace seqlink::bench;
   CLI::App app("The load daemon that `seqlink bench` and `seqlink cluster up` start.", "seqlink-load");
   BackgroundLoadOptions options;
