@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 
 #include "consensus/membership.h"
 
@@ -14,6 +15,9 @@ struct Config {
   Membership configured_membership;
   // At most a minority of the voters takes effect.
   std::uint32_t max_stale_disks = kMaxMonitors / 2;
+
+  // Whether the leader may make a learner that has caught up a voter. It must not call the replica.
+  std::function<bool(const Member&)> may_promote_learner = [](const Member&) { return true; };
 
   // Also the interval of probes and of other retries.
   Duration heartbeat_interval = std::chrono::milliseconds(100);
@@ -42,6 +46,8 @@ struct Config {
   std::uint64_t retained_log_bytes = std::uint64_t{128} << 20;
   std::uint64_t max_retained_log_bytes = std::uint64_t{4} << 30;
 
+  // A leader that no majority has answered for this long is isolated.
+  [[nodiscard]] Duration get_isolation_timeout() const { return election_timeout / 2; }
   // A peer that has not answered for this long counts as silent.
   [[nodiscard]] Duration get_silence_timeout() const { return 5 * election_timeout / 2; }
 };

@@ -43,7 +43,8 @@ class Confirmation {
   explicit Confirmation(State& state) : state_(state) {}
 
   // Sends Confirm to the peers in `recipients` and counts this monitor.
-  Round& start_round(const Replies& replies, const std::vector<MonitorId>& recipients);
+  Round& start_round(const Replies& replies, const std::vector<MonitorId>& recipients,
+                     bool is_isolated = false);
   // Returns the round that `answer` belongs to, or nullptr if it has been discarded.
   [[nodiscard]] Round* record_answer(MonitorId sender, const PeerMessage& answer);
   void discard_rounds_through(std::uint64_t number);

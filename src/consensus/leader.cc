@@ -61,6 +61,7 @@ void Leader::promote_learner() {
   for (const auto& [id, member] : state_.get_membership().members) {
     // A new voter can be needed for the next commit, so its lag would be a pause.
     if (member.is_voter || !has_lag_below(id, 3 * state_.config.heartbeat_interval)) continue;
+    if (!state_.config.may_promote_learner(member)) continue;
     Membership promoted = state_.get_membership();
     promoted.members.at(id).is_voter = true;
     append_membership(std::move(promoted));
@@ -88,10 +89,9 @@ LogIndex Leader::get_match_index(MonitorId peer) const {
   return found != acknowledgements_.end() ? found->second.position.index : LogIndex{};
 }
 
-bool Leader::has_quorum_contact() const {
-  return state_.get_membership().has_majority([this](MonitorId id) {
-    return id == state_.config.id ||
-           state_.now - followers_.at(id).contact_time < 2 * state_.config.get_silence_timeout();
+bool Leader::has_quorum_contact(Duration timeout) const {
+  return state_.get_membership().has_majority([&](MonitorId id) {
+    return id == state_.config.id || state_.now - followers_.at(id).contact_time < timeout;
   });
 }
 
@@ -222,7 +222,7 @@ void Leader::start_round(bool is_heartbeat) {
   state_.for_each_peer([&](MonitorId peer) {
     if (is_heartbeat || is_active(peer)) recipients.push_back(peer);
   });
-  Round& round = confirmation_.start_round(acknowledgements_, recipients);
+  Round& round = confirmation_.start_round(acknowledgements_, recipients, is_isolated());
   round_index_ = quorum_index;
   if (can_serve_reads) {
     round.reads = {last_read_id_, state_.get_commit_index()};
@@ -255,6 +255,7 @@ void Leader::advance_replication() {
   if (is_heartbeat) heartbeat_time_ = state_.now + state_.config.heartbeat_interval;
   if (is_heartbeat) promote_learner();
   start_round(is_heartbeat);
+  if (is_isolated()) return;
   state_.for_each_peer([&](MonitorId peer) { replicate_to(peer, is_heartbeat); });
 }
 

@@ -30,8 +30,13 @@ class Leader {
   // Sends appends and heartbeats, and starts at most one round. Call once after each batch of inputs.
   void advance_replication();
 
-  // Whether a majority has answered as voters within twice the silence timeout.
-  [[nodiscard]] bool has_quorum_contact() const;
+  // Whether a majority has answered as voters within `timeout`.
+  [[nodiscard]] bool has_quorum_contact(Duration timeout) const;
+  // An isolated leader sends only rounds, which do not count as contact. Followers that still receive them
+  // therefore replace it as soon as a silent one, but followers that were merely paused answer in time.
+  [[nodiscard]] bool is_isolated() const {
+    return !has_quorum_contact(state_.config.get_isolation_timeout());
+  }
   [[nodiscard]] std::vector<FollowerStatus> get_followers() const;
   // The lowest match index of an active follower, or else the last index.
   [[nodiscard]] LogIndex get_lowest_active_match() const;

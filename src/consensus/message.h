@@ -42,9 +42,10 @@ struct PeerMessage {
   bool is_accepted = false;  // In a confirm_reply: the sender's disk is not stalled.
   bool is_initialized = false;
   bool is_recovering = false;
-  bool is_disk_current = false;     // The sender has recovered, or its write marker matched.
-  bool is_reply_requested = false;  // An append without entries is acknowledged only if this is set.
-  bool is_trimmed = false;          // The sender's log starts at `position`, after what the receiver needs.
+  bool is_disk_current = false;  // The sender has recovered, or its write marker matched.
+  // An append without entries is acknowledged only if this is set. In a confirm: the leader is isolated.
+  bool is_reply_requested = false;
+  bool is_trimmed = false;  // The sender's log starts at `position`, after what the receiver needs.
   Term term;
   RunId run_id{};
   RunId echoed_run_id{};    // Zero in a request.

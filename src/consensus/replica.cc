@@ -71,7 +71,8 @@ class RaftReplica final : public Replica {
     if (leader_) state_.probe_disk_if_idle();
     if (const auto* leader = std::get_if<Leader>(&role_)) {
       const bool is_disk_stalled = state_.get_write_age() >= state_.config.disk_stall_timeout;
-      if (is_disk_stalled || !leader->has_quorum_contact()) resign_leadership(state_.config.id);
+      const bool has_quorum = leader->has_quorum_contact(2 * state_.config.get_silence_timeout());
+      if (is_disk_stalled || !has_quorum) resign_leadership(state_.config.id);
     } else if (leader_) {
       if (state_.now - leader_contact_time_ >= state_.config.election_timeout)
         suspect_leader(*leader_, *leader_);
@@ -193,6 +194,7 @@ class RaftReplica final : public Replica {
   }
 
   [[nodiscard]] ReplicaStatus get_status() const override {
+    const auto* leader = std::get_if<Leader>(&role_);
     return {.role = get_role(),
             .term = state_.get_term(),
             .voted_for = state_.get_metadata().voted_for,
@@ -201,6 +203,7 @@ class RaftReplica final : public Replica {
             .is_disk_current = state_.is_disk_current(),
             .is_fenced = is_fenced_,
             .is_syncing = state_.is_syncing(),
+            .is_isolated = leader != nullptr && leader->is_isolated(),
             .copy_provider = get_copy_provider(),
             .base = state_.log.get_base(),
             .last_position = state_.log.get_last_position(),
@@ -334,7 +337,11 @@ class RaftReplica final : public Replica {
         return answer_copy(state_, sender, message, can_provide_copy());
       case MessageType::confirm:
         // The leader's appends may be waiting behind a large entry.
-        if (sender == leader_ && message.run_id == leader_run_id_) leader_contact_time_ = state_.now;
+        if (sender == leader_ && message.run_id == leader_run_id_) {
+          const TimePoint isolation_time = state_.now - state_.config.get_isolation_timeout();
+          leader_contact_time_ =
+              message.is_reply_requested ? std::min(leader_contact_time_, isolation_time) : state_.now;
+        }
         return answer_confirm(sender, message);
       case MessageType::confirm_reply:
         return std::visit(

@@ -72,6 +72,7 @@ struct ReplicaStatus {
   bool is_disk_current = false;  // It has recovered, or its write marker matched.
   bool is_fenced = false;        // Another process has replaced it. It stays recovering and sends nothing.
   bool is_syncing = false;
+  bool is_isolated = false;  // It leads, but no majority has answered within the isolation timeout.
   std::optional<MonitorId> copy_provider;  // The peer whose log a recovering monitor is copying.
   Position base;
   Position last_position;

@@ -99,6 +99,12 @@ void ClientService::handle_message(const std::string& client_name, const Message
 }
 
 void ClientService::answer_probe(const std::string& client_name, Request request) {
+  // The others may be electing a successor, which the client finds only if it leaves this monitor.
+  if (replica_.get_status().is_isolated) {
+    return send_response(client_name, client::make_error_response(
+                                          request, {ErrorCode::unavailable,
+                                                    "it leads, but no majority of the monitors answers it"}));
+  }
   const client::proto::WritePosition& seen = request.find_leader().seen_position();
   const bool is_verified = seen.index() == 0 || (seen.leadership_id() == last_write_position_.leadership_id &&
                                                  seen.index() <= last_write_position_.index.value);

@@ -33,6 +33,37 @@ TEST_F(SlowLeaderScenarioTest, PausedLeaderIsReplacedWithinASecond) {
   }
 }
 
+TEST_F(SlowLeaderScenarioTest, LeaderThatIsCutOffInEitherDirectionIsReplacedWithinASecond) {
+  for (std::uint64_t seed = 1; seed <= 90; ++seed) {
+    start_cluster(seed);
+    cluster->scheduler.run_for(cluster->scheduler.draw_duration(200ms));
+    for (const MonitorId follower : std::span(ids).subspan(1)) {
+      cluster->network.set_link(ids[0], follower, seed % 3 == 1);
+      cluster->network.set_link(follower, ids[0], seed % 3 == 2);
+    }
+    const consensus::LogIndex index = cluster->checker.get_commit_index();
+    wait_until([&] { return cluster->checker.get_commit_index() > index; }, 1s);
+
+    std::optional<client::proto::Response> response;
+    workload->intercept_response = [&](const auto& received) { response = received; };
+    client::proto::Request probe;
+    probe.mutable_find_leader();
+    get_node(ids[0]).handle_client_message("admin.client0",
+                                           client::encode_message(client::MessageType::request, probe));
+    wait_until([&] { return response.has_value(); }, 10ms);
+    EXPECT_EQ(response->code(), client::proto::NOT_LEADER);
+    EXPECT_NE(response->leader_name(), get_node(ids[0]).get_status().name());
+  }
+}
+
+TEST_F(SlowLeaderScenarioTest, PauseOfAllFollowersBeyondTheElectionTimeoutCausesNoElection) {
+  start_cluster();
+  for (const MonitorId follower : std::span(ids).subspan(1)) cluster->pause_monitor(follower);
+  cluster->scheduler.run_for(1s);
+  for (const MonitorId follower : std::span(ids).subspan(1)) cluster->resume_monitor(follower);
+  expect_no_further_election(1);
+}
+
 TEST_F(SlowLeaderScenarioTest, LeaderWithAHungLogOrStoreIsReplaced) {
   for (const monitor::Lane lane : {monitor::Lane::log, monitor::Lane::apply, monitor::Lane::read}) {
     start_cluster();

@@ -54,6 +54,7 @@ TEST_F(TrimTest, LeaderRetainsTheLogOnlyForActiveFollowers) {
   EXPECT_EQ(disk.entries.size(), 30);
   advance_time(config.get_silence_timeout());
   EXPECT_EQ(disk.entries.size(), 10);
+  answer_request({1, 2}, {.type = MessageType::confirm_reply, .term = {1}});
   answer_request({3}, {.type = MessageType::append_reply, .term = {1}, .index = {30}});
   EXPECT_TRUE(get_last_sent(3, MessageType::append).is_trimmed);
   EXPECT_EQ(get_last_sent(3, MessageType::append).position, make_position(1, 20));
