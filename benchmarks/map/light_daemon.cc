@@ -71,7 +71,7 @@ void LightDaemon::send_to_monitor(const std::string& monitor_name, const Message
   session::Peer& peer = links_.try_emplace(monitor_name, context_, monitor_name, monitors_.at(monitor_name))
                             .first->second.get_peer();
   const auto session = peer.open_session(Clock::now());
-  const SessionStatus status = peer.get_status(*session);
+  const SessionStatus status = peer.get_status(*session, Clock::now());
   if (status.connection.state != ConnectionState::disconnected || status.queued_messages == 0)
     std::ignore = peer.send_message(*session, message);
 }

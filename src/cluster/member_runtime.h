@@ -49,7 +49,11 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   [[nodiscard]] TimePoint run_timers(TimePoint now) override;
 
   [[nodiscard]] std::vector<SessionStatus> list_sessions() const override {
-    return messenger_->list_sessions(/*include_round_trip_time=*/false);
+    std::vector<SessionStatus> sessions = messenger_->list_sessions(/*include_round_trip_time=*/false);
+    for (const SessionStatus& session : sessions) {
+      if (!session.is_closely_observed) messenger_->set_closely_observed(session.peer_name, true);
+    }
+    return sessions;
   }
   [[nodiscard]] MessengerMetrics get_metrics() const override { return messenger_->get_metrics(); }
   void update_peer(const std::string& name, const PeerInfo& info) override {

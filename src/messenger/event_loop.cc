@@ -87,6 +87,7 @@ void EventLoop::join_threads() {
   if (dispatch_thread_.joinable()) dispatch_thread_.join();
   if (standby_thread_.joinable()) standby_thread_.join();
   transmit_queue_.stop_threads();
+  deadline_queue_.clear_links();
   // Links and tasks may own the runtime, so they go now, and outside the lock.
   mutex_.lock();
   const auto released =
@@ -96,12 +97,14 @@ void EventLoop::join_threads() {
 }
 
 void EventLoop::add_link(std::shared_ptr<PeerLink> link) {
+  deadline_queue_.add_link(link);
   const MutexLock lock(mutex_);
   links_.push_back(std::move(link));
   links_snapshot_.reset();
 }
 
 void EventLoop::remove_link(const PeerLink* link) {
+  deadline_queue_.remove_link(link);
   const MutexLock lock(mutex_);
   std::erase_if(links_, [link](const auto& candidate) { return candidate.get() == link; });
   links_snapshot_.reset();
@@ -285,7 +288,9 @@ void EventLoop::handle_socket_events(std::span<const epoll_event> events, TimePo
 void EventLoop::handle_timers(TimePoint now) {
   next_tick_at_ = now + tick_interval_;
   const Duration dispatch_stall = get_dispatch_stall(now);
-  visit_links(*get_links(), [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
+  visit_links(deadline_queue_.list_due_links(now),
+              [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
+  last_tick_at_ = now;
 }
 
 template <typename Function>

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "common/mutex.h"
+#include "messenger/deadline_queue.h"
 #include "messenger/stall_timer.h"
 #include "messenger/task_queue.h"
 #include "messenger/transmit_queue.h"
@@ -68,6 +69,9 @@ class EventLoop {
   bool cancel_task(TaskKey key);
 
   [[nodiscard]] const transport::Poller& get_poller() const { return poller_; }
+  [[nodiscard]] DeadlineQueue& get_deadline_queue() { return deadline_queue_; }
+  // The links have been told of any pause of this process before that time.
+  [[nodiscard]] TimePoint get_last_tick_time() const { return last_tick_at_; }
   [[nodiscard]] bool is_standby_active() const { return is_standby_active_.load(std::memory_order_relaxed); }
   [[nodiscard]] Duration get_dispatch_stall(TimePoint now) const;
   [[nodiscard]] TimePoint get_last_pause_end() const { return last_pause_end_; }
@@ -108,10 +112,12 @@ class EventLoop {
   std::atomic<std::uint64_t> stalled_serial_ = 0;
   std::atomic<TimePoint> stalled_since_{};
   std::atomic<TimePoint> last_pause_end_{};
+  std::atomic<TimePoint> last_tick_at_{};
   std::atomic<bool> is_standby_active_ = false;
   std::atomic<bool> is_stopping_ = false;
   StallTimer stall_timer_;
   TransmitQueue transmit_queue_;
+  DeadlineQueue deadline_queue_;
 
   // Owned by the dispatch thread.
   std::size_t iteration_work_ = 0;  // For TransmitQueue::flush_links.

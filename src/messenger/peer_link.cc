@@ -46,7 +46,7 @@ std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
   const MutexLock lock(mutex_);
   const session::SessionState* state = session != nullptr ? session : peer_.get_current_session();
   if (state == nullptr) return std::nullopt;
-  SessionStatus status = peer_.get_status(*state);
+  SessionStatus status = peer_.get_status(*state, loop_.get_last_tick_time());
   status.peer_address = address_;
   if (active_ != nullptr && include_round_trip_time)
     status.round_trip_time = transport::get_round_trip_time(active_->connection->get_socket());
@@ -98,7 +98,13 @@ std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
   return event;
 }
 
+void PeerLink::set_deadline(TimePoint deadline) {
+  if (deadline != deadline_)
+    loop_.get_deadline_queue().move_deadline(this, std::exchange(deadline_, deadline), deadline);
+}
+
 void PeerLink::queue_events(bool wakes_waiters) {
+  if (deadline_ != TimePoint::min()) set_deadline(std::min(deadline_, peer_.get_next_deadline()));
   if (!is_dispatch_queued_ && peer_.has_event()) {
     is_dispatch_queued_ = true;
     loop_.queue_dispatch(shared_from_this());

@@ -112,6 +112,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   [[nodiscard]] bool wait_for_change(const std::function<bool()>& condition, TimePoint deadline)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_events(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void set_deadline(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_transmit(EventLoop& calling_loop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void receive_frames(LinkConnection& connection, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void transmit_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -139,6 +140,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   bool is_shutting_down_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<const std::function<bool()>*> wakeup_conditions_
       ABSL_GUARDED_BY(mutex_);  // One for each waiter.
+  // In the loop's DeadlineQueue. Only a tick postpones it, so that a message rarely moves it.
+  TimePoint deadline_ ABSL_GUARDED_BY(mutex_) = DeadlineQueue::kInitialDeadline;
   std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   session::Peer peer_ ABSL_GUARDED_BY(mutex_);
 

@@ -81,7 +81,8 @@ void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
     const MutexLock lock(mutex_);
     if (active_ != nullptr && peer_.is_keepalive_expected(now)) receive_frames(*active_, now);
     peer_.handle_tick(now, dispatch_stall);
-    if (peer_.has_output()) transmit_frames();  // An idle tick must not load the connection's state.
+    if (peer_.has_output()) transmit_frames();
+    set_deadline(peer_.get_next_deadline());
     queue_events();
     if (!peer_.is_removable() || is_dispatch_queued_) return;
   }

@@ -6,6 +6,7 @@ seqlink_add_library(session
     memory_budget.cc
     peer_application.cc
     peer_connection.cc
+    peer_keepalive.cc
     peer_memory.cc
     peer_stream.cc
     peer_timers.cc

@@ -75,7 +75,8 @@ class Peer {
                        ReleasedBy released_by = ReleasedBy::handler);
   // The oldest received message that is not released, or 0.
   [[nodiscard]] static SequenceNumber get_oldest_held_sequence(const SessionState& session, Channel channel);
-  [[nodiscard]] SessionStatus get_status(const SessionState& session) const;
+  // Precondition: handle_local_pause has reported any pause before `now`.
+  [[nodiscard]] SessionStatus get_status(const SessionState& session, TimePoint now) const;
   void add_metrics(MessengerMetrics& metrics) const;
   [[nodiscard]] const std::string& get_name() const { return peer_name_; }
   [[nodiscard]] SessionState* get_current_session() const { return current_.get(); }
@@ -120,16 +121,21 @@ class Peer {
     return ((settings_.frame_types & peer_parameters_.frame_types) >> wire::kFrameType<FrameType> & 1U) != 0;
   }
 
-  // Timers (peer_timers.cc).
+  // Timers (peer_timers.cc, peer_keepalive.cc).
+
+  static constexpr Duration kMaxTickInterval = std::chrono::milliseconds(250);
 
   void set_closely_observed(bool is_observed) { is_closely_observed_ = is_observed; }
-  // The host calls this every get_tick_interval(), after it has read its sockets.
+  // The host ticks every get_tick_interval(). It calls handle_tick at its first tick at or after this time,
+  // after it has read its sockets. Any call on the Peer can change the result.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  // An early call is harmless.
   void handle_tick(TimePoint now, Duration dispatch_stall);
   // Takes the memory or the replay batch that has been granted to this Peer, or starts a session on a spare.
   void handle_wakeup(TimePoint now);
   // Whether the peer's next keepalive may have arrived. If not, a tick needs no read of the active
   // connection.
-  [[nodiscard]] bool is_keepalive_expected(TimePoint now) const;
+  [[nodiscard]] bool is_keepalive_expected(TimePoint now) const { return now >= get_keepalive_read_time(); }
   // The process did not run for `duration`, which therefore does not count as the peer's silence.
   void handle_local_pause(Duration duration, TimePoint now);
   [[nodiscard]] static Duration get_tick_interval(const PeerSettings& settings);
@@ -161,6 +167,8 @@ class Peer {
       awaiting_resume,
       streaming,
     };
+    // A keepalive that is due gets a record of its own.
+    enum class Keepalive : std::uint8_t { none, piggybacked, due, due_while_idle };
 
     ConnectionId id;
     State state = State::none;
@@ -171,14 +179,16 @@ class Peer {
     bool is_early = false;     // This side has dialed it, and activated it without a request.
     bool is_reopened = false;  // The controller has activated a spare without a Hello.
     bool is_adopted = false;   // The peer is known to treat it as active.
-    bool has_written_since_tick = false;
-    bool is_keepalive_pending = false;  // It is piggybacked on the next record.
-    bool is_keepalive_urgent = false;
+    Keepalive keepalive = Keepalive::none;
+    bool is_idle = false;              // The last record was a keepalive for which the peer did not wait.
+    bool is_observing = false;         // As of the last Observe that this side sent.
+    bool is_observed_by_peer = false;  // As of the last one that it received.
     bool is_ping_pending = false;
     std::optional<wire::Ping> unanswered_ping;
     std::unique_ptr<ReplayPacer> pacer;
     TimePoint started_at;
     TimePoint requested_at;  // When this side sent the frame that the peer's Resume answers.
+    TimePoint last_written_at;
     std::optional<wire::Keepalive> sent_keepalive;
   };
 
@@ -237,7 +247,7 @@ class Peer {
   [[nodiscard]] Result<void> handle_session_frame(const wire::Frame& frame, TimePoint now);
   [[nodiscard]] Result<void> handle_control_frame(const wire::Frame& frame, TimePoint now);
   [[nodiscard]] Result<void> handle_resume(const wire::Resume& resume, TimePoint now);
-  void record_arrivals(std::uint64_t fragment_count);
+  void record_arrivals(std::uint64_t fragment_count, TimePoint now);
   void write_control_frames(wire::FrameWriter& writer, TimePoint now);
   void request_ping() { active_.is_ping_pending |= !timers_.is_running(Timer::pong); }
   void write_ping(wire::FrameWriter& writer, TimePoint now);
@@ -253,8 +263,20 @@ class Peer {
   void handle_memory_tick(Duration elapsed, TimePoint now);
   void handle_credit_tick(TimePoint now);
 
-  // peer_timers.cc
+  // peer_keepalive.cc
   void apply_peer_parameters();
+  [[nodiscard]] bool needs_observation() const;
+  [[nodiscard]] bool is_waiting_for_peer() const;
+  [[nodiscard]] bool is_peer_waiting() const;
+  [[nodiscard]] TimePoint get_silence_start() const;
+  [[nodiscard]] TimePoint get_keepalive_send_time() const;
+  [[nodiscard]] TimePoint get_keepalive_read_time() const;
+  void update_silence(TimePoint now);
+  void update_keepalive(TimePoint now);
+  void write_keepalive_frames(wire::FrameWriter& writer, TimePoint now);
+
+  // peer_timers.cc
+  [[nodiscard]] bool needs_memory_tick() const;
   void handle_connection_tick(TimePoint now);
   void start_pong_timer(TimePoint now);
   [[nodiscard]] bool has_recent_outage(TimePoint now) const;
@@ -264,6 +286,7 @@ class Peer {
   std::shared_ptr<SessionState> current_;           // The open session or the unbound handle.
   RingQueue<std::shared_ptr<SessionState>> ended_;  // Their events come before those of current_.
   TimePoint last_heard_at_;
+  TimePoint waiting_since_ = TimePoint::max();          // The maximum unless is_waiting_for_peer().
   wire::MessageLimits send_limits_ = settings_.limits;  // Includes the peer's, once they are known.
   ActiveConnection active_;
   Counters counters_;
@@ -291,14 +314,19 @@ class Peer {
   // From the peer's last handshake or keepalive.
   wire::Parameters peer_parameters_;
   Duration connection_timeout_ = settings_.connection_timeout;
-  Duration keepalive_interval_{};
+  Duration keepalive_interval_ = settings_.connection_timeout / 3;
+  Duration idle_interval_ = keepalive_interval_;
+  // Random, so that sessions that were used together do not send keepalives together.
+  Duration first_idle_interval_{};
   std::size_t peer_standing_credit_bytes_ = 0;
   Duration peer_dispatch_stall_{};
   std::optional<Duration> min_round_trip_time_;
 
+  const Duration tick_interval_ = get_tick_interval(settings_);
   TimePoint last_tick_at_;
+  TimePoint probe_started_at_;                   // The probe is unanswered if this is after last_heard_at_.
   TimePoint long_outage_at_ = TimePoint::min();  // When one was last seen.
-  Duration silence_{};                           // As of the last tick, like the next member.
+  Duration silence_{};                           // From get_silence_start() to the last tick.
   Duration dispatch_stall_{};
   std::optional<ResetReason> last_reset_reason_;
   std::string last_connection_error_;

@@ -64,7 +64,7 @@ std::shared_ptr<SessionState> Peer::open_session(TimePoint now) {
 void Peer::create_current_session(TimePoint now) {
   current_ = host_.create_session();
   use_channel(*current_, 0);
-  current_->connection.changed_at = last_heard_at_ = last_tick_at_ = now;
+  current_->connection.changed_at = last_heard_at_ = waiting_since_ = last_tick_at_ = now;
   silence_ = peer_dispatch_stall_ = {};
   send_limits_ = settings_.limits;
 
@@ -186,7 +186,7 @@ bool Peer::is_removable() const {
   return is_peer_client_ && !current_ && ended_.empty() && candidates_.empty();
 }
 
-SessionStatus Peer::get_status(const SessionState& session) const {
+SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const {
   SessionStatus status{
       .peer_name = peer_name_,
       .peer_incarnation = session.peer_incarnation,
@@ -194,10 +194,12 @@ SessionStatus Peer::get_status(const SessionState& session) const {
           session.connection.connection_count > 0 ? peer_parameters_.software_version : "",
       .connection = session.connection,
       .is_closely_observed = is_closely_observed_,
-      .silence = silence_,
-      .unanswered_probe_age = std::max(Duration::zero(), silence_ - connection_timeout_ / 3),
+      .silence = std::max(Duration::zero(), now - last_heard_at_),
+      .unanswered_probe_age = probe_started_at_ > last_heard_at_
+                                  ? std::max(Duration::zero(), now - probe_started_at_)
+                                  : Duration::zero(),
       .peer_dispatch_stall = peer_dispatch_stall_,
-      .transmit_stall = session.has_data_in_flight() ? session.transmit_stall : Duration::zero(),
+      .transmit_stall = session.has_data_in_flight() ? session.get_transmit_stall(now) : Duration::zero(),
       .last_reset_reason = last_reset_reason_,
       .last_connection_error = last_connection_error_};
   status.messages_accepted = counters_.messages_accepted;

@@ -146,7 +146,7 @@ void Peer::send_pending_resume(TimePoint now) {
     wire::FrameWriter writer(buffer);
     write_resume(writer, false, now);
     // After an outage the path may be congested, or may drop large packets.
-    if (has_output() && !has_recent_outage(now) && current_->transmit_stall < keepalive_interval_)
+    if (has_output() && !has_recent_outage(now) && current_->get_transmit_stall(now) < keepalive_interval_)
       write_frames(writer, now);
     host_.send_frames(active_.id, writer.get_written_bytes());
   }
@@ -311,7 +311,7 @@ void Peer::activate_connection(ConnectionId connection, ActiveConnection::State 
   }
   active_ = {.id = connection,
              .state = state,
-             .has_written_since_tick = true,
+
              .started_at = candidate.started_at,
              .requested_at = candidate.requested_at};
   timers_.start_timer(Timer::resume, candidate.started_at + settings_.handshake_timeout);

@@ -73,7 +73,7 @@ Result<void> Peer::handle_session_frame(const wire::Frame& frame, TimePoint now)
   }
   if (const auto* ack = std::get_if<wire::Ack>(&frame)) {
     SendChannel& sender = use_channel(*current_, ack->channel).sender;
-    if (ack->delivered > sender.get_confirmed()) current_->transmit_stall = {};
+    if (ack->delivered > sender.get_confirmed()) current_->record_transmit_progress(now);
     SEQLINK_RETURN_IF_ERROR(sender.handle_ack(*ack));
     update_sender(sender, now);
     return {};
@@ -90,7 +90,9 @@ Result<void> Peer::handle_control_frame(const wire::Frame& frame, TimePoint now)
   if (const auto* keepalive = std::get_if<wire::Keepalive>(&frame)) {
     peer_dispatch_stall_ = std::chrono::milliseconds(keepalive->dispatch_stall_ms);
     peer_standing_credit_bytes_ = keepalive->standing_credit_bytes;
-    record_arrivals(keepalive->fragment_count);
+    record_arrivals(keepalive->fragment_count, now);
+  } else if (const auto* observe = std::get_if<wire::Observe>(&frame)) {
+    active_.is_observed_by_peer = observe->is_observing != 0;
   } else if (const auto* ack = std::get_if<wire::SelectiveAck>(&frame)) {
     SendChannel& sender = use_channel(*current_, ack->channel).sender;
     SEQLINK_RETURN_IF_ERROR(sender.handle_selective_ack(*ack));
@@ -130,7 +132,8 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
     backlog_bytes += sender.get_account().get_used_bytes();
   }
   active_.state = ActiveConnection::State::streaming;
-  record_arrivals(resume.fragment_count);
+  active_.last_written_at = now;
+  record_arrivals(resume.fragment_count, now);
   current_->written_fragment_count = resume.fragment_count;
   peer_standing_credit_bytes_ = resume.standing_credit_bytes;
   if (settings_.is_client) peer_record_token_ = resume.record_token;
@@ -139,7 +142,7 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   liveness_.set_silent(false);
   liveness_.set_responsive(true);
   timers_.stop_timer(Timer::resume);
-  for (const Timer timer : {Timer::keepalive, Timer::credit_return}) timers_.start_timer(timer, now);
+  timers_.start_timer(Timer::credit_return, now);
   // A dial of the controller that has not been answered yet could only displace this connection.
   if (handshake_.is_controller() && !needs_replacement_) close_candidates({Candidate::State::requested});
 
@@ -161,9 +164,9 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   return {};
 }
 
-void Peer::record_arrivals(std::uint64_t fragment_count) {
+void Peer::record_arrivals(std::uint64_t fragment_count, TimePoint now) {
   if (std::exchange(current_->arrived_fragment_count, fragment_count) < fragment_count)
-    current_->transmit_stall = {};
+    current_->record_transmit_progress(now);
 }
 
 }  // namespace seqlink::session

@@ -24,7 +24,9 @@ void Peer::update_pacer() {
 
 bool Peer::has_output() const {
   if (!is_streaming()) return false;
-  if (active_.is_keepalive_urgent || active_.is_ping_pending || active_.unanswered_ping) return true;
+  if (active_.keepalive >= ActiveConnection::Keepalive::due || active_.is_observing != needs_observation() ||
+      active_.is_ping_pending || active_.unanswered_ping)
+    return true;
   if (active_.pacer && active_.pacer->needs_ping()) return true;
   const bool may_write = !active_.pacer || active_.pacer->may_write();
   return current_->channels.has_channel([&](const ChannelState& channel) {
@@ -36,7 +38,6 @@ bool Peer::has_output() const {
 
 void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
   ChannelList& channels = current_->channels;
-  active_.has_written_since_tick = true;
   write_control_frames(writer, now);
   if (may_send_frame<wire::SelectiveAck>()) {
     for (ChannelState& channel : channels) channel.receiver.write_selective_acks(writer);
@@ -45,10 +46,10 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
          (!active_.pacer || active_.pacer->may_write())) {
     ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
     if (channel == nullptr) break;
+    current_->record_fragment_write(now);
     const auto [cost, is_replay] =
         channel->sender.write_fragment(writer, now, may_send_frame<wire::CallData>());
     channels.charge_channel(Resource::connection, *channel, cost, settings_.channel_weights[channel->index]);
-    ++current_->written_fragment_count;
     if (is_replay) ++counters_.messages_replayed;
     if (active_.pacer) active_.pacer->add_written_bytes(cost);
   }
@@ -69,17 +70,7 @@ void Peer::write_control_frames(wire::FrameWriter& writer, TimePoint now) {
     channel.receiver.write_ack(writer);
     channel.sender.write_requests(writer);
   }
-  if (active_.is_keepalive_pending) {
-    const wire::Keepalive keepalive{
-        static_cast<std::uint32_t>(dispatch_stall_ / std::chrono::milliseconds(1)),
-        settings_.inbox_budget->get_share_bytes(0), current_->received_fragment_count};
-    if (std::exchange(active_.sent_keepalive, keepalive) == keepalive) {
-      writer.write_frame(wire::Idle{});
-    } else {
-      writer.write_frame(keepalive);
-    }
-    active_.is_keepalive_pending = active_.is_keepalive_urgent = false;
-  }
+  write_keepalive_frames(writer, now);
   if (active_.is_ping_pending) write_ping(writer, now);
   if (active_.unanswered_ping) {
     writer.write_frame(wire::Pong{std::exchange(active_.unanswered_ping, std::nullopt)->identifier,

@@ -73,6 +73,10 @@ class ReceiveChannel {
   void close_channel(TimePoint now);
 
   [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // Whether the sender waits for an ack or for credit.
+  [[nodiscard]] bool has_waiting_sender() const {
+    return acked_ < get_received() || partial_ || needed_bytes_ > 0;
+  }
   // The oldest message that is received and not released, or 0.
   [[nodiscard]] SequenceNumber get_oldest_held() const {
     return get_message_count() == 0 ? SequenceNumber{} : held_.get_delivered().get_next();

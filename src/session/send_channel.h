@@ -80,6 +80,7 @@ class SendChannel {
   // Whether a message that was queued before this connection is still unwritten.
   [[nodiscard]] bool is_replaying() const { return cursor_.written < cursor_.replay_end; }
   [[nodiscard]] std::size_t get_credit_bytes() const { return cursor_.credit_bytes; }
+  [[nodiscard]] bool has_credit_return() const { return cursor_.credit_return_bytes > 0; }
   [[nodiscard]] bool has_refusal() const { return quota_.has_refusal(); }
   [[nodiscard]] const MemoryAccount& get_account() const { return quota_.get_account(); }
 

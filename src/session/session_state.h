@@ -111,6 +111,20 @@ class SessionState {
   [[nodiscard]] bool is_replaying() const {
     return channels.has_channel([](const ChannelState& channel) { return channel.sender.is_replaying(); });
   }
+  void record_transmit_progress(TimePoint now) {
+    transmit_progress_at = now;
+    has_written_since_progress = false;
+  }
+  // Call it before the fragment is written.
+  void record_fragment_write(TimePoint now) {
+    if (!std::exchange(has_written_since_progress, true) && !has_data_in_flight()) transmit_progress_at = now;
+    ++written_fragment_count;
+  }
+  [[nodiscard]] Duration get_transmit_stall(TimePoint now) const {
+    return has_written_since_progress || has_data_in_flight()
+               ? std::max(Duration::zero(), now - transmit_progress_at)
+               : Duration::zero();
+  }
   [[nodiscard]] bool has_data_in_flight() const {
     return written_fragment_count > arrived_fragment_count &&
            channels.has_channel(
@@ -128,9 +142,10 @@ class SessionState {
   std::uint64_t received_fragment_count = 0;
   std::uint64_t written_fragment_count = 0;
   std::uint64_t arrived_fragment_count = 0;
-  // Time with data in flight since the last arrival or ack. Handshakes and keepalives do not clear it,
-  // because they pass on a path that drops large packets.
-  Duration transmit_stall{};
+  // The last arrival or ack, or the first write after it. Handshakes and keepalives do not count, because
+  // they pass on a path that drops large packets.
+  TimePoint transmit_progress_at;
+  bool has_written_since_progress = false;
   ChannelList channels;
 };
 

@@ -10,8 +10,6 @@ namespace seqlink::session {
 enum class Timer {
   resume,         // Closes an active connection on which the peer's Resume has not arrived.
   session,        // Resets a session that has no connection.
-  keepalive,      // Adds a Keepalive to the next record.
-  idle,           // Sends a Keepalive in a record of its own.
   pong,           // Marks the peer as unresponsive.
   credit_return,  // Returns the credit that has stayed unused since the last expiry.
 };

@@ -215,10 +215,17 @@ struct Close {
   void visit_fields(auto&& visit) { visit(cause); }
 };
 
+// Asks for a frame in every keepalive interval, also while the session is idle, or ends that request. A
+// connection starts without it. A peer that does not decode it always sends and expects such frames.
+struct Observe {
+  std::uint8_t is_observing = 0;
+  void visit_fields(auto&& visit) { visit(is_observing); }
+};
+
 // A frame's type byte is its index here. Those before Resume belong to the handshake.
 using Frame = std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
                            Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping,
-                           Pong, Close, CallData, SelectiveAck>;
+                           Pong, Close, CallData, SelectiveAck, Observe>;
 
 template <typename FrameType>
 inline constexpr auto kFrameType = static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index());

@@ -64,6 +64,7 @@ void Statistics::add_statistics(const Statistics& other) {
   never_sent_messages += other.never_sent_messages;
   maybe_delivered_messages += other.maybe_delivered_messages;
   for (const auto& [reason, count] : other.notices) notices[reason] += count;
+  link_ticks += other.link_ticks;
   steps += other.steps;
 }
 

@@ -85,6 +85,7 @@ struct Statistics {
   std::uint64_t never_sent_messages = 0;
   std::uint64_t maybe_delivered_messages = 0;
   std::map<ResetReason, std::uint64_t> notices;
+  std::uint64_t link_ticks = 0;
   std::uint64_t steps = 0;
 
   void add_statistics(const Statistics& other);

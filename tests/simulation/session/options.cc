@@ -105,6 +105,8 @@ Options draw_options(std::uint64_t seed) {
     draw_stuck_daemons(random, options);
   }
   if (random.draw_percent(20)) draw_channel_maxima(random, options);
+  options.has_old_daemon = random.draw_percent(15);
+  options.observed_percent = random.draw_from({0, 30});
   return options;
 }
 

@@ -55,6 +55,9 @@ struct Options {
   std::vector<std::size_t> channel_max_message_bytes;  // Each is at most max_message_bytes.
   bool has_smaller_receiver = false;                   // The first daemon has half of max_message_bytes.
 
+  bool has_old_daemon = false;    // The first daemon has only the frames of release 0.2.0.
+  unsigned observed_percent = 0;  // Peers that a process observes closely.
+
   Duration latency = 1ms;
   std::size_t record_bytes = 4096;
   std::size_t socket_buffer_bytes = 1 << 16;

@@ -27,9 +27,10 @@ std::string format_field(const Field& field) {
 
 std::string format_frames(wire::Bytes frames) {
   static constexpr std::array<std::string_view, std::variant_size_v<wire::Frame>> kNames = {
-      "Identify",  "HelloRequest", "Hello",        "Accept", "Reject",     "RecordGone",    "Restart",
-      "Resume",    "Data",         "Continuation", "Ack",    "AckRequest", "CreditRequest", "CreditReturn",
-      "Keepalive", "Idle",         "Ping",         "Pong",   "Close",      "CallData",      "SelectiveAck"};
+      "Identify",      "HelloRequest", "Hello",        "Accept",       "Reject", "RecordGone",
+      "Restart",       "Resume",       "Data",         "Continuation", "Ack",    "AckRequest",
+      "CreditRequest", "CreditReturn", "Keepalive",    "Idle",         "Ping",   "Pong",
+      "Close",         "CallData",     "SelectiveAck", "Observe"};
   std::string text;
   while (!frames.empty()) {
     wire::Frame frame = wire::decode_frame(frames).value();
@@ -86,7 +87,8 @@ void Link::write_output() {
 
 void Link::check_unused_credit() {
   std::size_t credit_bytes = 0;  // Above the shares.
-  if (current_session != nullptr && peer.get_status(*current_session).send_credit_bytes > 0) {
+  if (current_session != nullptr &&
+      peer.get_status(*current_session, owner.world.scheduler.get_time()).send_credit_bytes > 0) {
     for (const ChannelState& channel : current_session->channels) {
       const std::size_t share_bytes = get_channel_share(max_share_bytes_, channel.index);
       credit_bytes += std::max(channel.sender.get_credit_bytes(), share_bytes) - share_bytes;
@@ -265,7 +267,10 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                .session_timeout = world.options.session_timeout,
                .send_budget = &send_budget,
                .inbox_budget = &inbox_budget,
-               .channel_weights = world.options.channel_weights},
+               .channel_weights = world.options.channel_weights,
+               .frame_types = node_index == 0 && world.options.has_old_daemon
+                                  ? wire::kRequiredFrameTypes
+                                  : wire::Parameters().frame_types},
       stored_incarnation(incarnation),
       node_index_(node_index) {
   world.checker.record_identity(*this);
@@ -287,6 +292,7 @@ Link& Process::get_link(const std::string& peer_name) {
   link = &link_storage_.emplace_back(*this, peer_name);
   if (is_stopped)
     link->peer.change_identity(std::nullopt, ResetReason::superseded, world.scheduler.get_time());
+  link->peer.set_closely_observed(world.scheduler.draw_percent(world.options.observed_percent));
   link->update_dial_enabled();
   return *link;
 }
@@ -315,7 +321,10 @@ void Process::handle_tick() {
   const Duration stall = application.get_dispatch_stall();
   for (Link* link : list_links()) {
     link->check_unused_credit();
-    link->update_peer([&](Peer& peer) { peer.handle_tick(world.scheduler.get_time(), stall); });
+    if (link->peer.get_next_deadline() <= world.scheduler.get_time()) {
+      ++world.checker.statistics.link_ticks;
+      link->update_peer([&](Peer& peer) { peer.handle_tick(world.scheduler.get_time(), stall); });
+    }
     link->check_unused_credit();
   }
   schedule_step(Peer::get_tick_interval(settings), [this] { handle_tick(); });
@@ -399,6 +408,11 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
   if (!is_alive) return;
   if (world.scheduler.is_tracing()) {
     world.scheduler.write_trace("{} reads connection {}:{}", label, socket.id.value, format_frames(frames));
+  }
+  for (wire::Bytes rest = frames; settings.frame_types == wire::kRequiredFrameTypes && !rest.empty();) {
+    const std::size_t type = wire::decode_frame(rest).value().index();
+    check_that(type <= wire::kFrameType<wire::Close>, "protocol: the old {} gets a frame of type {}", label,
+               type);
   }
   const auto entry = socket_links.find(socket.id);
   if (entry == socket_links.end()) return accept_connection(socket, frames);

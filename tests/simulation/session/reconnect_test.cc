@@ -28,7 +28,7 @@ class SessionReconnectTest : public testing::TestWithParam<std::size_t> {
   }
   [[nodiscard]] static SessionStatus get_status(Process& process, const Process& peer) {
     const Link& link = process.get_link(peer.name);
-    return link.peer.get_status(*link.current_session);
+    return link.peer.get_status(*link.current_session, process.world.scheduler.get_time());
   }
   // Only the sender notices, and only the sender can dial.
   void break_connection() const {
@@ -70,6 +70,7 @@ TEST_P(SessionReconnectTest, AcceptorsFirstRecordCarriesItsMessage) {
   connect_daemons();
   break_connection();
   send_message(*receiver, *sender);
+  receiver->get_link(sender->name).write_output();  // On the broken connection, before the count starts.
   EXPECT_LE(count_records_until_receipt(*sender, *receiver), 2U);
   EXPECT_THAT(simulation->finish_run().notices, IsEmpty());
 }

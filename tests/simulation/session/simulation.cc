@@ -6,6 +6,7 @@ namespace seqlink::session::simulation {
 namespace {
 
 constexpr Duration kReconnectBound = 10s;
+constexpr Duration kIdleInterval = 20s;
 
 }  // namespace
 
@@ -245,20 +246,34 @@ bool Simulation::is_connected(const Link& link) {
   return !socket.is_severed && !socket.remote->is_severed && !socket.remote->is_closed;
 }
 
-// Returns when every session that can connect has done so.
-void Simulation::wait_for_connections() {
+bool Simulation::is_idle(const Link& link) {
+  const SessionStatus status = link.peer.get_status(*link.current_session, world_.scheduler.get_time());
+  const bool is_between_daemons =
+      !link.owner.is_client && get_certificate_name(link.peer_name) == link.peer_name;
+  const bool has_old_daemon = world_.options.has_old_daemon &&
+                              (link.owner.get_node_index() == 0 || link.peer_name == world_.daemon_names[0]);
+  return is_between_daemons && !has_old_daemon && world_.options.session_timeout > kIdleInterval &&
+         status.connection.state != ConnectionState::disconnected && status.queued_messages == 0 &&
+         !status.is_closely_observed && status.silence < kIdleInterval;
+}
+
+// Returns when every session that can connect has done so. The bound starts when a session is no longer idle.
+void Simulation::wait_for_connections(bool includes_idle_sessions) {
   const TimePoint start = world_.scheduler.get_time();
+  std::map<const Link*, TimePoint> last_idle_times;
   for (bool is_waiting = true; is_waiting; run_for(250ms)) {
     is_waiting = false;
     for (const Link* link : list_links_with_sessions()) {
       const SessionRecord& session = *link->current_session;
       if (!has_live_peer(*link) || is_connected(*link)) continue;
-      is_waiting = true;
       const TimePoint now = world_.scheduler.get_time();
-      check_that(
-          now - std::max(start, session.created_at) < kReconnectBound && now - start < 3 * kReconnectBound,
-          "P3: session {} of {} with {} has no working connection after 10 s", session.id, link->owner.label,
-          link->peer_name);
+      TimePoint& last_idle_time = last_idle_times.try_emplace(link, start).first->second;
+      if (is_idle(*link)) last_idle_time = now;
+      is_waiting |= includes_idle_sessions || !is_idle(*link);
+      check_that(now - std::max(last_idle_time, session.created_at) < kReconnectBound &&
+                     now - last_idle_time < 3 * kReconnectBound && last_idle_time - start <= kIdleInterval,
+                 "P3: session {} of {} with {} has no working connection after 10 s", session.id,
+                 link->owner.label, link->peer_name);
     }
   }
 }
@@ -301,7 +316,8 @@ void Simulation::check_idle_state() {
 Statistics Simulation::finish_run() {
   stop_faults();
   const TimePoint handshake_deadline = world_.scheduler.get_time() + kReconnectBound;
-  wait_for_connections();
+  // In the other runs, the messages below are sent into the idle connections that are dead.
+  wait_for_connections(/*includes_idle_sessions=*/world_.scheduler.draw_percent(50));
   wait_for_drained_queues();
   // Every pair has to be able to start or continue a session, whatever the faults have left in its records.
   for (Process* process : nodes_) process->application.send_to_all_daemons();
@@ -313,7 +329,7 @@ Statistics Simulation::finish_run() {
 
   // An idle cluster keeps its connections for longer than connection_timeout, and returns what it borrowed.
   const std::uint64_t activations = get_statistics().activations;
-  run_for(7s);
+  run_for(world_.scheduler.draw_percent(20) ? kIdleInterval + 7s : 7s);
   check_that(get_statistics().activations == activations,
              "P3: an idle cluster without faults replaces a connection");
   check_idle_state();

@@ -41,7 +41,9 @@ class Simulation {
   [[nodiscard]] bool has_live_peer(const Link& link);
   [[nodiscard]] bool is_connected(const Link& link);
   void wait_for_deliveries(std::size_t daemon_count, Duration max_gap);
-  void wait_for_connections();
+  // Whether only an idle keepalive can show the link that its connection is dead.
+  [[nodiscard]] bool is_idle(const Link& link);
+  void wait_for_connections(bool includes_idle_sessions = true);
   void wait_for_drained_queues();
   void check_idle_state();
 

@@ -9,21 +9,21 @@ namespace {
 
 TEST(TimerTableTest, TimerExpiresOnceAtItsDeadlineUnlessItIsStopped) {
   TimerTable timers;
-  timers.start_timer(Timer::idle, kStartTime);
+  timers.start_timer(Timer::credit_return, kStartTime);
   timers.start_timer(Timer::pong, kStartTime);
   timers.stop_timer(Timer::pong);
-  EXPECT_FALSE(timers.take_expired(Timer::idle, kStartTime - 1ns));
-  EXPECT_TRUE(timers.take_expired(Timer::idle, kStartTime));
-  EXPECT_FALSE(timers.take_expired(Timer::idle, kStartTime));
+  EXPECT_FALSE(timers.take_expired(Timer::credit_return, kStartTime - 1ns));
+  EXPECT_TRUE(timers.take_expired(Timer::credit_return, kStartTime));
+  EXPECT_FALSE(timers.take_expired(Timer::credit_return, kStartTime));
   EXPECT_FALSE(timers.take_expired(Timer::pong, kStartTime));
 }
 
-TEST(TimerTableTest, LocalPausePostponesTimeoutsButNotKeepalives) {
+TEST(TimerTableTest, LocalPausePostponesTimeoutsButNotPeriodicWork) {
   TimerTable timers;
   timers.start_timer(Timer::session, kStartTime);
-  timers.start_timer(Timer::idle, kStartTime);
+  timers.start_timer(Timer::credit_return, kStartTime);
   timers.postpone_timeouts(30s);
-  EXPECT_TRUE(timers.take_expired(Timer::idle, kStartTime));
+  EXPECT_TRUE(timers.take_expired(Timer::credit_return, kStartTime));
   EXPECT_FALSE(timers.take_expired(Timer::session, kStartTime + 29s));
   EXPECT_TRUE(timers.take_expired(Timer::session, kStartTime + 30s));
   EXPECT_FALSE(timers.is_running(Timer::resume));

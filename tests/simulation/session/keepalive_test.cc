@@ -1,0 +1,134 @@
+// What an idle session costs, and how soon it notices a dead connection.
+#include <gmock/gmock.h>
+
+#include "simulation/session/simulation.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+// Daemons that have exchanged one message with each other, and are idle since.
+class KeepaliveTest : public testing::Test {
+ protected:
+  void connect_daemons(Options options = {}) {
+    options.send_interval = 1'000'000h;
+    simulation = std::make_unique<Simulation>(1, options);
+    for (std::size_t index = 0; index < options.daemon_count; ++index)
+      simulation->get_process(index).application.send_to_all_daemons();
+    link = &simulation->get_process(0).get_link("daemon.1");
+    simulation->run_for(30s);
+  }
+  [[nodiscard]] SessionStatus get_status() const {
+    return link->peer.get_status(*link->current_session, link->owner.world.scheduler.get_time());
+  }
+  [[nodiscard]] std::size_t get_record_count() const { return link->owner.world.network.get_record_count(); }
+  // Returns the longest silence of the second daemon, as the first one sees it.
+  [[nodiscard]] Duration measure_max_silence() const {
+    Duration max_silence{};
+    for (Duration time{}; time < 60s; time += 50ms) {
+      simulation->run_for(50ms);
+      max_silence = std::max(max_silence, get_status().silence);
+      EXPECT_EQ(get_status().unanswered_probe_age, 0s);
+    }
+    return max_silence;
+  }
+  void set_observed(bool is_observed) const {
+    link->update_peer([&](Peer& peer) { peer.set_closely_observed(is_observed); });
+  }
+  void sever_connection() const {
+    Socket& socket = link->owner.world.network.get_socket(link->peer.get_active_connection());
+    socket.is_severed = socket.remote->is_severed = true;
+  }
+
+  std::unique_ptr<Simulation> simulation;
+  Link* link = nullptr;
+};
+
+TEST_F(KeepaliveTest, IdleSessionsSendOnceIn20SecondsAtDifferentTimes) {
+  constexpr std::size_t kDaemonCount = 15;
+  constexpr std::size_t kLinkCount = kDaemonCount * (kDaemonCount - 1);
+  connect_daemons({.daemon_count = kDaemonCount});
+  const Statistics first_statistics = simulation->get_statistics();
+  const std::size_t first_record_count = get_record_count();
+  for (int second = 0; second < 100; ++second) {
+    const std::size_t record_count = get_record_count();
+    simulation->run_for(1s);
+    EXPECT_LT(get_record_count() - record_count, kLinkCount / 5) << "second " << second;
+  }
+  EXPECT_LT(get_record_count() - first_record_count, kLinkCount * 11 / 2);
+  // Of 400 ticks.
+  EXPECT_LT(simulation->get_statistics().link_ticks - first_statistics.link_ticks, kLinkCount * 20);
+  EXPECT_EQ(simulation->get_statistics().activations, first_statistics.activations);
+}
+
+TEST_F(KeepaliveTest, ObservationSetsTheIntervalAndOutlastsAReconnect) {
+  connect_daemons();
+  set_observed(true);
+  simulation->run_for(1s);
+  EXPECT_LT(measure_max_silence(), 2s);
+  simulation->cut_all_connections();
+  simulation->run_for(3s);
+  EXPECT_LT(measure_max_silence(), 2s);
+  set_observed(false);
+  EXPECT_THAT(measure_max_silence(), testing::AllOf(testing::Gt(19s), testing::Lt(20s)));
+}
+
+TEST_F(KeepaliveTest, OldPeerKeepsTheShortInterval) {
+  connect_daemons({.has_old_daemon = true});
+  EXPECT_LT(measure_max_silence(), 2s);
+}
+
+TEST_F(KeepaliveTest, ShortSessionTimeoutKeepsTheShortInterval) {
+  connect_daemons({.session_timeout = 30s});
+  EXPECT_LT(measure_max_silence(), 2s);
+}
+
+TEST_F(KeepaliveTest, ReceiverThatHoldsAMessageKeepsTheShortInterval) {
+  connect_daemons();
+  Process& receiver = simulation->get_process(1);
+  receiver.application.pause_delivery(receiver.get_link("daemon.0"), 1h);
+  link->owner.application.send_message(*link, 0, 100);
+  simulation->run_for(2s);
+  EXPECT_LT(measure_max_silence(), 2s);
+}
+
+TEST_F(KeepaliveTest, MessageOnAnIdleSessionIsConfirmedWithinAKeepaliveInterval) {
+  connect_daemons();
+  for (Duration idle_time = 100ms; idle_time < 30s; idle_time *= 2) {
+    simulation->run_for(idle_time);
+    link->owner.application.send_message(*link, 0, 100);
+    simulation->run_for(2s);
+    EXPECT_EQ(get_status().queued_messages, 0U) << idle_time / 1ms << " ms";
+  }
+}
+
+TEST_F(KeepaliveTest, MessageIntoADeadIdleConnectionIsDeliveredAfterTheParallelDial) {
+  connect_daemons();
+  for (Duration idle_time = 3s; idle_time < 30s; idle_time += 3s) {
+    simulation->run_for(idle_time);
+    sever_connection();
+    const std::uint64_t delivery_count = simulation->get_statistics().deliveries;
+    link->owner.application.send_message(*link, 0, 100);
+    simulation->run_for(5s);
+    EXPECT_EQ(simulation->get_statistics().deliveries, delivery_count + 1) << idle_time / 1s << " s";
+  }
+}
+
+TEST_F(KeepaliveTest, ProbeAgeOfAnObservedPeerContinuesAcrossReconnectsAndExcludesLocalPauses) {
+  connect_daemons();
+  set_observed(true);
+  simulation->run_for(5s);
+  simulation->set_isolated(1, true);
+  simulation->run_for(12s);
+  const Duration age = get_status().unanswered_probe_age;
+  EXPECT_THAT(age, testing::AllOf(testing::Gt(9500ms), testing::Lt(12s)));
+  link->owner.pause_process();
+  simulation->run_for(20s);
+  link->owner.resume_process();
+  EXPECT_EQ(get_status().unanswered_probe_age, age);
+  simulation->set_isolated(1, false);
+  simulation->run_for(8s);
+  EXPECT_EQ(get_status().unanswered_probe_age, 0s);
+}
+
+}  // namespace
+}  // namespace seqlink::session::simulation
