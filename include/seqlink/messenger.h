@@ -32,16 +32,38 @@ class PendingDelivery;
 class EventLoop;
 class Runtime;
 class SessionHandle;
+enum class CallFailure : std::uint8_t { unanswered, never_sent, rejected };
 }  // namespace detail
 
+class CallResult;
 class Delivery;
 class Messenger;
 
 using SendResult = Expected<SequenceNumber, ErrorCode>;
 
-// The reply, or timed_out or session_reset. After either error, the peer may still execute the request.
-using CallResult = Expected<Delivery, ErrorCode>;
 using CallCallback = std::function<void(CallResult&)>;
+
+// How long a thread waits for memory in send_or_defer, call_or_defer and reply.
+inline constexpr Duration kDefaultMaxWait = std::chrono::seconds(30);
+
+// Whether a call has started, and a copyable handle to it. Destroying it does not cancel the call. It may
+// outlive its Messenger.
+class CallHandle : public Expected<void, ErrorCode> {
+ public:
+  CallHandle() = default;
+  CallHandle(tl::unexpected<ErrorCode> error) : Expected(error) {}
+  CallHandle(std::weak_ptr<detail::SessionHandle> session, std::uint64_t id)
+      : session_(std::move(session)), id_(id) {}
+
+  // Ends the call with `cancelled`. The callback runs soon, as a handler. A deferred request is withdrawn. An
+  // accepted one is still delivered, and its reply is dropped. Returns false if the call had ended or never
+  // started. Does not wait.
+  bool cancel() const;
+
+ private:
+  std::weak_ptr<detail::SessionHandle> session_;
+  std::uint64_t id_ = 0;
+};
 
 // A copyable handle to one session. After that session's reset, send fails with session_reset for good.
 // Destroying a handle does not close the session. A handle may outlive its Messenger. On a
@@ -60,14 +82,13 @@ class Session {
   // Like send, but waits for queue space. Adds the errors timed_out and called_in_handler.
   [[nodiscard]] SendResult send_wait(const Message& message, Duration timeout) const;
 
-  // Sends `request`, which the peer answers with Delivery::reply. If this succeeds, `callback` runs exactly
+  // Sends `request`, which the peer answers with reply or reject. If this succeeds, `callback` runs exactly
   // once, as a handler of this session; otherwise it never runs. A reply after `timeout` is dropped.
   // In on_message or a callback for a message on a lower channel, this is that delivery's call_or_defer.
   // Elsewhere it has the errors of send.
-  [[nodiscard]] Expected<void, ErrorCode> call(const Message& request, Duration timeout,
-                                               CallCallback callback) const;
+  [[nodiscard]] CallHandle call(const Message& request, Duration timeout, CallCallback callback) const;
 
-  // Waits until every message accepted or deferred before the call is confirmed.
+  // Waits until every message accepted or deferred before the call is confirmed or withdrawn.
   // Errors: timed_out, session_reset, shutting_down, called_in_handler.
   [[nodiscard]] Expected<void, ErrorCode> flush(Duration timeout) const;
 
@@ -108,24 +129,44 @@ class Session {
   std::shared_ptr<detail::SessionHandle> handle_;
 };
 
-// Sends on behalf of one received message. These functions never block and never fail with would_block.
+// Sends on behalf of one received message. These functions never fail with would_block.
+//
+// Deferred messages count against send_queue_limit_bytes. When that limit is reached:
+// - The handler of a message can still defer, and no further message of a lower channel is dispatched.
+// - Other code on a dispatch thread, such as a task, gets resource_exhausted.
+// - Any other thread waits, and gets timed_out after `max_wait`. It should hold no lock that a handler needs.
 class DeliveryContext {
  public:
   // Sends `message` now, or keeps it until `target` has space. Meanwhile, the received message stays
   // unconfirmed and its channel is paused. Call it once for each target of a fan-out. Messages for one
-  // channel of `target` keep their order. If `target` is reset first, its notice lists `message` as
-  // never_sent. Errors: invalid_argument (message.channel is not above the received message's),
-  // session_reset, message_too_large, shutting_down.
-  [[nodiscard]] Expected<void, ErrorCode> send_or_defer(const Session& target, const Message& message) const;
+  // channel of `target` keep their order. After a success, `message` is delivered, or `target`'s reset notice
+  // lists it. Errors: invalid_argument (message.channel is not above the received message's), unavailable
+  // (memory is short and `target` is stuck), session_reset, message_too_large, shutting_down.
+  [[nodiscard]] Expected<void, ErrorCode> send_or_defer(const Session& target, const Message& message,
+                                                        Duration max_wait = kDefaultMaxWait) const;
 
-  // Session::call, with the sending and the errors of send_or_defer. `timeout` includes the deferral.
-  [[nodiscard]] Expected<void, ErrorCode> call_or_defer(const Session& target, const Message& request,
-                                                        Duration timeout, CallCallback callback) const;
+  // Session::call, with the sending and the errors of send_or_defer, except that `callback` gets unavailable.
+  // `timeout` includes the deferral. A call that is still deferred is withdrawn by unavailable, by its
+  // timeout, by cancel, and by the reset of the session that carried the received message (cancelled). Once
+  // `target` is stuck, it no longer pauses the received message's channel.
+  [[nodiscard]] CallHandle call_or_defer(const Session& target, const Message& request, Duration timeout,
+                                         CallCallback callback, Duration max_wait = kDefaultMaxWait) const;
 
   // send_or_defer to the session that carried the received message, so a reply cannot cross a reset. The
   // reply goes to the peer's callback if is_call(), and otherwise to its on_message. Adds the error
-  // already_exists (the call has a reply).
-  [[nodiscard]] Expected<void, ErrorCode> reply(const Message& message) const;
+  // already_exists (the call has a reply or a rejection).
+  [[nodiscard]] Expected<void, ErrorCode> reply(const Message& message,
+                                                Duration max_wait = kDefaultMaxWait) const;
+
+  // Answers a call with `error`, which the caller's callback gets, and confirms it. Never waits. The
+  // rejection is a message on the highest channel. A caller of release 0.2.0 gets a reset with
+  // delivery_abandoned instead. Errors: invalid_argument (not a call) and already_exists, which have no
+  // effect; session_reset, shutting_down.
+  Expected<void, ErrorCode> reject(ErrorCode error) const;
+
+  // When the caller's timeout expires, on this process's clock: later by the request's time in transit.
+  // TimePoint::max() for a plain message, a call without a timeout, or a caller of release 0.2.0.
+  [[nodiscard]] TimePoint get_deadline() const;
 
   // Whether the peer sent the message with call.
   [[nodiscard]] bool is_call() const;
@@ -142,10 +183,10 @@ class DeliveryContext {
   std::shared_ptr<detail::PendingDelivery> state_;
 };
 
-// The obligation to confirm one message. Until confirm, the sender gets neither confirmation nor credit for
-// it or for later messages on its channel. Copies share the obligation. If the last copy is destroyed without
-// confirm, the session is reset with delivery_abandoned, and the sender gets its messages back.
-// It does not delay a reset, and may outlive its Messenger. On an empty one, only operator bool may be
+// The obligation to confirm one message. Until confirm, the message holds its memory and credit, and no later
+// plain message of its channel counts as confirmed. Copies share the obligation. If the last copy is
+// destroyed without confirm, the session is reset with delivery_abandoned, and the sender gets its messages
+// back. It does not delay a reset, and may outlive its Messenger. On an empty one, only operator bool may be
 // called.
 class DeferredConfirmation : public DeliveryContext {
  public:
@@ -175,6 +216,29 @@ class Delivery : public DeliveryContext {
   Incarnation peer_incarnation;
   SequenceNumber sequence;
   Message message;
+};
+
+// The reply to a call, or an error. After timed_out, cancelled or session_reset, the peer may still execute
+// the request, unless is_never_sent(). It exists only during its callback.
+class CallResult : public Expected<Delivery, ErrorCode> {
+ public:
+  using Expected::Expected;
+  CallResult(ErrorCode error, detail::CallFailure failure, std::shared_ptr<const void> hold)
+      : Expected(tl::unexpect, error), failure_(failure), hold_(std::move(hold)) {}
+
+  // The peer never gets the request. Unless the session was reset, the call was withdrawn, and the peer will
+  // get the later messages of its channel without it. None of those is sent before the callback has returned,
+  // so the callback can still close the session, or record that the peer needs a repair.
+  [[nodiscard]] bool is_never_sent() const { return failure_ == detail::CallFailure::never_sent; }
+  // The error is the one that the peer passed to reject.
+  [[nodiscard]] bool is_rejected() const { return failure_ == detail::CallFailure::rejected; }
+  // For a callback that passes a withdrawal to another thread: the later messages, and the timeouts of those
+  // that are calls, also wait until every copy of the result is destroyed. Null unless is_never_sent().
+  [[nodiscard]] std::shared_ptr<const void> hold_later_messages() const { return hold_; }
+
+ private:
+  detail::CallFailure failure_ = detail::CallFailure::unanswered;
+  std::shared_ptr<const void> hold_;
 };
 
 // Each handler is optional.

@@ -1,16 +1,21 @@
 // The public Delivery and DeferredConfirmation, and their shared state.
 #include "common/result.h"
+#include "messenger/event_dispatch.h"
 #include "messenger/peer_link.h"
 #include "messenger/pending_delivery.h"
 
 namespace seqlink {
 namespace detail {
 
+using session::ReleasedBy;
+
 PendingDelivery::PendingDelivery(std::shared_ptr<SessionHandle> session_handle,
                                  SequenceNumber message_sequence, const Message& message)
     : handle(std::move(session_handle)),
       sequence(message_sequence),
-      call_id(session::is_reply_tag(message.call_tag) ? CallId{} : session::get_call_id(message.call_tag)),
+      call_id(session::is_request_tag(message.call_tag) ? session::get_call_id(message.call_tag)
+                                                        : session::CallId{}),
+      deadline(message.call_tag.deadline),
       channel(message.channel) {}
 
 PendingDelivery::~PendingDelivery() {
@@ -23,30 +28,21 @@ PendingDelivery::~PendingDelivery() {
 
 void PendingDelivery::confirm_message() {
   if (handle->fork_detector.is_in_child()) return;
+  const ReleasedBy released_by = get_running_delivery() == this ? ReleasedBy::handler : ReleasedBy::worker;
   handle->link->update_peer([&](session::Peer& peer) {
     is_confirmed_ = true;
-    release_if_finished(peer);
+    release_if_finished(peer, released_by);
   });
 }
 
-void PendingDelivery::begin_deferral() {
-  handle->link->update_peer([&](session::Peer& peer) {
-    ++deferral_count_;
-    handle->add_deferrals(peer, channel, 1);
-  });
+void PendingDelivery::end_deferral(session::Peer& peer) {
+  --deferral_count_;
+  release_if_finished(peer, ReleasedBy::worker);
 }
 
-void PendingDelivery::end_deferral() {
-  handle->link->update_peer([&](session::Peer& peer) {
-    --deferral_count_;
-    handle->add_deferrals(peer, channel, -1);
-    release_if_finished(peer);
-  });
-}
-
-void PendingDelivery::release_if_finished(session::Peer& peer) {
+void PendingDelivery::release_if_finished(session::Peer& peer, ReleasedBy released_by) {
   if (is_confirmed_ && deferral_count_ == 0 && !std::exchange(is_released_, true))
-    peer.release_message(*handle, channel, sequence, session::ReleasedBy::worker);
+    peer.release_message(*handle, channel, sequence, released_by);
 }
 
 }  // namespace detail
@@ -61,32 +57,64 @@ Expected<void, ErrorCode> check_send(const detail::PendingDelivery& source,
   return {};
 }
 
+// A call has at most one answer, which is a reply or a rejection.
+Expected<void, ErrorCode> send_answer(detail::PendingDelivery& call, const Message& answer,
+                                      Duration max_wait) {
+  if (call.has_answer.exchange(true)) return tl::unexpected(ErrorCode::already_exists);
+  const auto result = call.handle->send_or_defer(answer, call, max_wait);
+  if (!result) call.has_answer = false;
+  return result;
+}
+
 }  // namespace
 
-Expected<void, ErrorCode> DeliveryContext::send_or_defer(const Session& target,
-                                                         const Message& message) const {
+Expected<void, ErrorCode> DeliveryContext::send_or_defer(const Session& target, const Message& message,
+                                                         Duration max_wait) const {
   SEQLINK_RETURN_IF_ERROR(check_send(*state_, target.handle_.get(), message.channel));
-  return target.handle_->send_or_defer(message, *state_);
+  return target.handle_->send_or_defer(message, *state_, max_wait);
 }
 
-Expected<void, ErrorCode> DeliveryContext::call_or_defer(const Session& target, const Message& request,
-                                                         Duration timeout, CallCallback callback) const {
+CallHandle DeliveryContext::call_or_defer(const Session& target, const Message& request, Duration timeout,
+                                          CallCallback callback, Duration max_wait) const {
   SEQLINK_RETURN_IF_ERROR(check_send(*state_, target.handle_.get(), request.channel));
-  return target.handle_->start_call(request, timeout, std::move(callback), state_.get());
+  return target.handle_->start_call(request, timeout, std::move(callback), state_.get(), max_wait);
 }
 
-Expected<void, ErrorCode> DeliveryContext::reply(const Message& message) const {
+Expected<void, ErrorCode> DeliveryContext::reply(const Message& message, Duration max_wait) const {
   SEQLINK_RETURN_IF_ERROR(check_send(*state_, state_->handle.get(), message.channel));
-  if (!is_call()) return state_->handle->send_or_defer(message, *state_);
-  if (state_->has_reply.exchange(true)) return tl::unexpected(ErrorCode::already_exists);
+  if (!is_call()) {
+    state_->handle->record_reply(state_->channel);
+    return state_->handle->send_or_defer(message, *state_, max_wait);
+  }
   Message tagged_message = message;
   tagged_message.call_tag = session::make_reply_tag(state_->call_id);
-  const auto result = state_->handle->send_or_defer(tagged_message, *state_);
-  if (!result) state_->has_reply = false;
+  return send_answer(*state_, tagged_message, max_wait);
+}
+
+Expected<void, ErrorCode> DeliveryContext::reject(ErrorCode error) const {
+  if (!is_call()) return tl::unexpected(ErrorCode::invalid_argument);
+  const Message rejection = session::make_rejection(state_->call_id, error);
+  detail::SessionHandle& handle = *state_->handle;
+  SEQLINK_RETURN_IF_ERROR(check_send(*state_, &handle, rejection.channel));
+  Expected<void, ErrorCode> result;
+  if (handle.link->inspect_peer(
+          [](const session::Peer& peer) { return peer.may_send_frame<wire::CallData>(); })) {
+    result = send_answer(*state_, rejection, {});
+  } else if (state_->has_answer.exchange(true)) {
+    result = tl::unexpected(ErrorCode::already_exists);
+  } else {
+    // A reset is the only failure that the callback of a 0.2.0 caller can get before its timeout.
+    handle.link->update_peer([&](session::Peer& peer) {
+      peer.close_session(handle, ResetReason::delivery_abandoned, Clock::now());
+    });
+  }
+  if (result || result.error() != ErrorCode::already_exists) state_->confirm_message();
   return result;
 }
 
 bool DeliveryContext::is_call() const { return state_->call_id.value != 0; }
+
+TimePoint DeliveryContext::get_deadline() const { return state_->deadline; }
 
 void DeferredConfirmation::confirm() const { state_->confirm_message(); }
 

@@ -1,5 +1,6 @@
 #include "messenger/event_dispatch.h"
 
+#include "messenger/peer_link.h"
 #include "messenger/pending_delivery.h"
 
 namespace seqlink::detail {
@@ -7,36 +8,74 @@ namespace {
 
 thread_local PendingDelivery* running_delivery = nullptr;
 
-void dispatch_message(const Handlers& handlers, std::shared_ptr<SessionHandle> handle,
-                      SequenceNumber sequence, Message&& message) {
-  const auto state = std::make_shared<PendingDelivery>(std::move(handle), sequence, message);
-  const CallTag call_tag = message.call_tag;
-  if (!session::is_reply_tag(call_tag) && !handlers.on_message)
-    return;  // The destructor of `state` resets the session.
-  {
-    // The payload is freed before the confirmation returns its credit.
-    CallResult delivery(tl::in_place, state, std::move(message));
-    running_delivery = state.get();
-    if (!session::is_reply_tag(call_tag)) {
-      handlers.on_message(*delivery);
-    } else if (const CallCallback callback = state->handle->take_callback(session::get_call_id(call_tag))) {
-      callback(delivery);
-    }
-    running_delivery = nullptr;
+// Stops the messages that follow a withdrawn call, for as long as it exists.
+class WithdrawalHold {
+ public:
+  WithdrawalHold(std::shared_ptr<SessionHandle> handle, session::CallId call_id)
+      : handle_(std::move(handle)), call_id_(call_id) {}
+  WithdrawalHold(const WithdrawalHold&) = delete;
+  WithdrawalHold& operator=(const WithdrawalHold&) = delete;
+  ~WithdrawalHold() {
+    if (handle_->fork_detector.is_in_child()) return;
+    handle_->link->update_peer(
+        [&](session::Peer& peer) { peer.finish_withdrawal(*handle_, call_id_, Clock::now()); });
   }
+
+ private:
+  const std::shared_ptr<SessionHandle> handle_;
+  const session::CallId call_id_;
+};
+
+void run_message_handler(const Handlers& handlers, const std::shared_ptr<PendingDelivery>& state,
+                         session::Event& event) {
+  const CallTag call_tag = event.message.call_tag;
+  if (session::is_rejection_tag(call_tag)) {
+    CallResult result(session::get_rejection_error(event.message), CallFailure::rejected, nullptr);
+    if (event.callback) event.callback(result);
+    return;
+  }
+  // The payload is freed before the confirmation returns its credit.
+  CallResult delivery(tl::in_place, state, std::move(event.message));
+  if (!session::is_reply_tag(call_tag)) {
+    handlers.on_message(*delivery);
+  } else if (event.callback) {
+    event.callback(delivery);
+  }
+}
+
+void dispatch_message(const Handlers& handlers, std::shared_ptr<SessionHandle> handle,
+                      session::Event& event) {
+  const auto state = std::make_shared<PendingDelivery>(std::move(handle), event.sequence, event.message);
+  if (!session::is_reply_tag(event.message.call_tag) && !handlers.on_message)
+    return;  // The destructor of `state` resets the session.
+  running_delivery = state.get();
+  run_message_handler(handlers, state, event);
   if (!state->is_confirmation_deferred) state->confirm_message();
+  running_delivery = nullptr;
+  event.callback = nullptr;
+}
+
+void dispatch_completions(const std::shared_ptr<SessionHandle>& handle,
+                          std::unique_ptr<session::Completions> completions) {
+  if (!completions) return;
+  for (session::FailedCall& call : completions->failed_calls) {
+    CallResult result(call.error, call.is_never_sent ? CallFailure::never_sent : CallFailure::unanswered,
+                      call.is_never_sent ? std::make_shared<WithdrawalHold>(handle, call.id) : nullptr);
+    std::exchange(call.callback, nullptr)(result);
+  }
 }
 
 void dispatch_reset(const Handlers& handlers, const std::shared_ptr<SessionHandle>& handle,
                     ResetNotice& notice) {
-  handle->return_deferred_messages(notice);
-  // A message that the application sends again must not match a call of the next session.
+  handle->handle_reset();
   for (ResetNotice::ChannelNotice& channel : notice.channels) {
+    std::erase_if(channel.unconfirmed, [](const UnconfirmedMessage& unconfirmed) {
+      return session::is_rejection_tag(unconfirmed.message.call_tag);
+    });
+    // A message that the application sends again must not match a call of the next session.
     for (UnconfirmedMessage& unconfirmed : channel.unconfirmed) unconfirmed.message.call_tag = {};
   }
-  // on_reset is first, so that the application knows of the gap before a callback retries.
   if (handlers.on_reset) handlers.on_reset(Session(handle), notice);
-  handle->fail_calls(TimePoint::max(), ErrorCode::session_reset);
 }
 
 }  // namespace
@@ -48,13 +87,16 @@ void dispatch_event(const Handlers& handlers, session::Event& event) {
   auto handle = std::static_pointer_cast<SessionHandle>(std::move(event.session));
   switch (event.kind) {
     case Kind::message:
-      dispatch_message(handlers, std::move(handle), event.sequence, std::move(event.message));
+      dispatch_message(handlers, std::move(handle), event);
       break;
     case Kind::reset:
+      // on_reset is first, so that the application knows of the gap before a callback retries.
       dispatch_reset(handlers, handle, *event.notice);
+      [[fallthrough]];
+    case Kind::completions:
+      dispatch_completions(handle, std::move(event.completions));
       break;
     case Kind::writable:
-      handle->send_deferred_messages();
       if (handlers.on_writable) handlers.on_writable(Session(std::move(handle)));
       break;
     case Kind::connection_change:

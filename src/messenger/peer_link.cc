@@ -12,24 +12,46 @@ PeerLink::PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::strin
       loop_(loop),
       peer_(runtime_->get_peer_settings(loop), *this, std::move(peer_name), identity, draw_random_number()) {}
 
+Expected<void, ErrorCode> PeerLink::retry_until_writable(
+    SessionHandle& session, TimePoint deadline,
+    const std::function<Expected<void, ErrorCode>(session::Peer&)>& attempt) {
+  const MutexLock lock(mutex_);
+  while (!is_shutting_down_) {
+    const Expected<void, ErrorCode> result = attempt(peer_);
+    const bool is_refused = !result && result.error() == ErrorCode::would_block;
+    finish_update(/*wakes_waiters=*/!is_refused);
+    if (!is_refused) return result;
+    const auto is_writable = [&] { return session.has_writable_event || session.reset_reason; };
+    if (!wait_for_change(is_writable, deadline)) return tl::unexpected(ErrorCode::timed_out);
+  }
+  return tl::unexpected(ErrorCode::shutting_down);
+}
+
 tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, TimePoint deadline) {
   const MutexLock lock(mutex_);
+  const auto wait_for = [&](const auto& is_done) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (!session.reset_reason) session::Peer::request_confirmation(session);
+    finish_update();
+    const auto is_finished = [&] { return is_done() || session.reset_reason; };
+    while (!is_finished() && !is_shutting_down_ && wait_for_change(is_finished, deadline)) {
+    }
+    return is_done();
+  };
+  // A deferred message has no sequence number, because an earlier one can be withdrawn.
+  const std::uint64_t last_ticket = session.last_deferral_ticket;
+  const auto is_accepted = [&] { return !session.has_deferred_message(last_ticket); };
   std::array<SequenceNumber, kChannelCount> targets;
-  for (Channel channel = 0; channel < kChannelCount; ++channel) {
-    targets[channel] = {session.get_last_accepted(channel).value + session.get_deferred_count(channel)};
-  }
   const auto is_confirmed = [&] {
     for (Channel channel = 0; channel < kChannelCount; ++channel) {
       if (session.get_confirmed(channel) < targets[channel]) return false;
     }
     return true;
   };
-  if (!session.reset_reason) session::Peer::request_confirmation(session);
-  finish_update();
-  const auto is_finished = [&] { return is_confirmed() || session.reset_reason; };
-  while (!is_finished() && !is_shutting_down_ && wait_for_change(is_finished, deadline)) {
+  if (is_accepted() || wait_for(is_accepted)) {
+    for (Channel channel = 0; channel < kChannelCount; ++channel)
+      targets[channel] = session.get_last_accepted(channel);
+    if (wait_for(is_confirmed) && !session.has_lost_messages) return {};
   }
-  if (is_confirmed() && !session.has_lost_messages) return {};
   if (is_shutting_down_) return tl::unexpected(ErrorCode::shutting_down);
   return tl::unexpected(session.reset_reason ? ErrorCode::session_reset : ErrorCode::timed_out);
 }

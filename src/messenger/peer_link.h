@@ -57,6 +57,10 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // For Session. Without a deadline, send_message does not wait.
   [[nodiscard]] SendResult send_message(SessionHandle& session, const Message& message,
                                         std::optional<TimePoint> deadline);
+  // Runs `attempt` like update_peer, and again after each writable event for as long as it gets would_block.
+  [[nodiscard]] Expected<void, ErrorCode> retry_until_writable(
+      SessionHandle& session, TimePoint deadline,
+      const std::function<Expected<void, ErrorCode>(session::Peer&)>& attempt);
   [[nodiscard]] tl::expected<void, ErrorCode> flush_session(SessionHandle& session, TimePoint deadline);
   void close_session(SessionHandle& session);
   // Aborts the active connection, if `session` is null or has not ended.

@@ -47,7 +47,7 @@ SendResult PeerLink::send_message(SessionHandle& session, const Message& message
   const BurstScope burst_scope(message.payload.size());
   const MutexLock lock(mutex_);
   while (!is_shutting_down_) {
-    const SendResult result = session.try_send(peer_, message);
+    const SendResult result = peer_.send_in_order(session, message);
     if (BurstScope::is_in_burst() && active_ != nullptr && !is_transmit_queued_ && peer_.has_output())
       set_polling_write(*active_, true);
     // A refusal frees no space. If it woke the other waiters, two of them would wake each other in a busy

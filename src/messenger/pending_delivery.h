@@ -21,19 +21,21 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
   ~PendingDelivery();
 
   void confirm_message();
-  // Each deferred message of this delivery pauses the channel, and delays the release if that is pending.
-  void begin_deferral();
-  void end_deferral();
+  // Each deferred message of this delivery delays the release, if that is pending. These need the link's
+  // mutex.
+  void begin_deferral() { ++deferral_count_; }
+  void end_deferral(session::Peer& peer);
 
   const std::shared_ptr<SessionHandle> handle;
   const SequenceNumber sequence;
-  const CallId call_id;  // 0 unless the message is a call's request.
+  const session::CallId call_id;  // 0 unless the message is a call's request.
+  const TimePoint deadline;
   const Channel channel;
   bool is_confirmation_deferred = false;  // Used only during the handler.
-  std::atomic<bool> has_reply = false;
+  std::atomic<bool> has_answer = false;
 
  private:
-  void release_if_finished(session::Peer& peer);
+  void release_if_finished(session::Peer& peer, session::ReleasedBy released_by);
 
   // Guarded by the link's mutex.
   bool is_confirmed_ = false;

@@ -24,12 +24,20 @@ SendResult Session::send_wait(const Message& message, Duration timeout) const {
   return handle_->link->send_message(*handle_, message, make_deadline(timeout));
 }
 
-Expected<void, ErrorCode> Session::call(const Message& request, Duration timeout,
-                                        CallCallback callback) const {
+CallHandle Session::call(const Message& request, Duration timeout, CallCallback callback) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   detail::PendingDelivery* source = detail::get_running_delivery();
   if (source != nullptr && request.channel <= source->channel) source = nullptr;
-  return handle_->start_call(request, timeout, std::move(callback), source);
+  return handle_->start_call(request, timeout, std::move(callback), source, {});
+}
+
+bool CallHandle::cancel() const {
+  const std::shared_ptr<detail::SessionHandle> handle = session_.lock();
+  if (!handle || is_in_child(handle)) return false;
+  bool is_cancelled = false;
+  handle->link->update_peer(
+      [&](session::Peer& peer) { is_cancelled = peer.end_call(*handle, {id_}, ErrorCode::cancelled); });
+  return is_cancelled;
 }
 
 Expected<void, ErrorCode> Session::flush(Duration timeout) const {

@@ -1,24 +1,28 @@
 #include "messenger/session_handle.h"
 
 #include "common/deadline.h"
+#include "messenger/event_dispatch.h"
 #include "messenger/pending_delivery.h"
 #include "messenger/runtime.h"
 
 namespace seqlink::detail {
+namespace {
+
+using session::Overdraft;
+
+bool is_refusal(ErrorCode error) {
+  return error == ErrorCode::would_block || error == ErrorCode::unavailable;
+}
+
+Overdraft get_overdraft_of_thread() {
+  if (EventLoop::get_current() == nullptr) return Overdraft::none;
+  return get_running_delivery() != nullptr ? Overdraft::unlimited : Overdraft::one_message;
+}
+
+}  // namespace
 
 SessionHandle::~SessionHandle() {
   if (fork_detector.is_in_child()) leak_object(std::move(link));
-}
-
-SendResult SessionHandle::try_send(session::Peer& peer, const Message& message) {
-  if (message.channel < kChannelCount && get_deferred_count(message.channel) > 0 && !reset_reason) {
-    // The first deferred message was refused, so a writable event follows for this message too.
-    const bool is_too_large =
-        message.payload.size() > link->get_runtime().get_max_message_bytes(message.channel) ||
-        message.metadata.size() > kMaxMetadataBytes;
-    return tl::unexpected(is_too_large ? ErrorCode::message_too_large : ErrorCode::would_block);
-  }
-  return peer.send_message(*this, message);
 }
 
 void SessionHandle::set_application_pause(session::Peer& peer, Channel channel, bool is_paused) {
@@ -43,113 +47,79 @@ std::string_view SessionHandle::describe_stall_cause(Channel channel) const {
   return "the application has not confirmed it";
 }
 
-Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, PendingDelivery& source) {
+Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, PendingDelivery& source,
+                                                       Duration max_wait) {
   const SendResult result = link->send_message(*this, message, std::nullopt);
   if (result) return {};
-  if (result.error() != ErrorCode::would_block) return tl::unexpected(result.error());
-  Message deferred_message = message;
-  return submit_message(deferred_message, &source, nullptr);
+  if (!is_refusal(result.error())) return tl::unexpected(result.error());
+  // The holds begin first, because the dispatch thread may end them as soon as the message is queued.
+  const session::DeferralHolds holds{std::make_shared<PauseHold>(source),
+                                     ConfirmationHold::create(source, shared_from_this())};
+  const Overdraft overdraft =
+      session::is_rejection_tag(message.call_tag) ? Overdraft::unlimited : get_overdraft_of_thread();
+  return link->retry_until_writable(*this, make_deadline(max_wait), [&](session::Peer& peer) {
+    return peer.send_or_defer(*this, message, holds, overdraft);
+  });
 }
 
-Expected<void, ErrorCode> SessionHandle::start_call(Message request, Duration timeout, CallCallback callback,
-                                                    PendingDelivery* source) {
+CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCallback callback,
+                                     PendingDelivery* source, Duration max_wait) {
   if (!callback) return tl::unexpected(ErrorCode::invalid_argument);
-  // The reply needs a higher channel.
-  if (request.channel >= kChannelCount - 1) return tl::unexpected(ErrorCode::invalid_argument);
-  NewCall call{make_deadline(timeout), std::move(callback)};
-  const auto result = submit_message(request, nullptr, &call);
-  if (result || result.error() != ErrorCode::would_block || source == nullptr) return result;
-  return submit_message(request, source, &call);
-}
-
-Expected<void, ErrorCode> SessionHandle::submit_message(Message& message, PendingDelivery* source,
-                                                        NewCall* call) {
-  // The deferral begins first, because the dispatch thread may end it as soon as the message is queued.
-  if (source != nullptr) source->begin_deferral();
-  SendResult result;
-  bool is_deferred = false;
-  link->update_peer([&](session::Peer& peer) {
-    if (call != nullptr) message.call_tag = session::make_request_tag(calls_.allocate_id(), call->deadline);
-    result = try_send(peer, message);
-    is_deferred = source != nullptr && !result && result.error() == ErrorCode::would_block;
-    if (is_deferred) {
-      if (!deferred_queues_) deferred_queues_ = std::make_unique<DeferredQueues>();
-      (*deferred_queues_)[message.channel].push_back({message, source->shared_from_this()});
-    }
-    if (call != nullptr && (result || is_deferred)) {
-      calls_.add_call(session::get_call_id(message.call_tag), call->deadline, std::move(call->callback));
-      update_call_timer();
-    }
-  });
-  if (is_deferred) return {};
-  if (source != nullptr) source->end_deferral();
-  if (!result) return tl::unexpected(result.error());
-  return {};
-}
-
-void SessionHandle::send_deferred_messages() {
-  std::vector<std::shared_ptr<PendingDelivery>> sources;
-  link->update_peer([&](session::Peer& peer) {
-    if (!deferred_queues_) return;
-    // Higher channels first: their messages complete work that is already in progress.
-    for (auto queue = deferred_queues_->rbegin(); queue != deferred_queues_->rend(); ++queue) {
-      while (!queue->empty()) {
-        const SendResult result = peer.send_message(*this, (*queue)[0].message);
-        // The peer's limit is unknown until the session first connects.
-        if (!result && result.error() == ErrorCode::message_too_large)
-          peer.close_session(*this, ResetReason::message_too_large, Clock::now());
-        if (!result) break;  // A writable event or the reset follows.
-        sources.push_back(queue->pop_front().source);
-        has_writable_event |= queue->empty();  // Wakes a send_wait that the queue has blocked.
-      }
-    }
-    if (!sources.empty()) session::Peer::request_confirmation(*this);  // A flush may wait for them.
-  });
-  for (const auto& source : sources) source->end_deferral();
-}
-
-void SessionHandle::return_deferred_messages(ResetNotice& notice) {
-  const auto queues = link->inspect_peer([&](const session::Peer&) {
-    for (Channel channel = 0; channel < kChannelCount; ++channel)
-      has_lost_messages |= get_deferred_count(channel) > 0;
-    return std::move(deferred_queues_);
-  });
-  if (!queues) return;
-  for (Channel channel = 0; channel < kChannelCount; ++channel) {
-    auto& [last_confirmed, unconfirmed] = notice.channels[channel];
-    while (!(*queues)[channel].empty()) {
-      DeferredMessage deferred = (*queues)[channel].pop_front();
-      const SequenceNumber sequence{last_confirmed.value + unconfirmed.size() + 1};
-      unconfirmed.push_back({sequence, DeliveryState::never_sent, std::move(deferred.message)});
-      deferred.source->end_deferral();
-    }
-  }
-}
-
-CallCallback SessionHandle::take_callback(CallId call_id) {
-  return link->inspect_peer([&](const session::Peer&) { return calls_.take_callback(call_id); });
-}
-
-void SessionHandle::fail_calls(TimePoint max_deadline, ErrorCode error) {
-  std::vector<CallCallback> callbacks = link->inspect_peer([&](const session::Peer&) {
-    auto expired_callbacks = calls_.take_expired_callbacks(max_deadline);
-    link->get_loop().cancel_task(std::exchange(call_timer_, {.time = TimePoint::max()}));
+  const TimePoint deadline = timeout < kMaxTimeout ? make_deadline(timeout) : TimePoint::max();
+  Expected<session::CallId, ErrorCode> call_id;
+  const auto try_start = [&](session::Peer& peer, const session::DeferralHolds* holds, Overdraft overdraft) {
+    call_id = peer.start_call(*this, request, deadline, callback, holds, overdraft);
     update_call_timer();
-    return expired_callbacks;
-  });
-  for (CallCallback& callback : callbacks) {
-    CallResult result(tl::unexpect, error);
-    std::exchange(callback, nullptr)(result);
+  };
+  link->update_peer([&](session::Peer& peer) { try_start(peer, nullptr, Overdraft::none); });
+  if (!call_id && is_refusal(call_id.error()) && source != nullptr) {
+    const auto confirmation_hold = ConfirmationHold::create(*source, shared_from_this());
+    const session::DeferralHolds holds{std::make_shared<PauseHold>(*source), confirmation_hold};
+    const auto result = link->retry_until_writable(
+        *this, std::min(deadline, make_deadline(max_wait)), [&](session::Peer& peer) {
+          try_start(peer, &holds, get_overdraft_of_thread());
+          return call_id.map(
+              [&](session::CallId started_id) { confirmation_hold->set_call(peer, started_id); });
+        });
+    if (!result) return tl::unexpected(result.error());
   }
+  if (!call_id) return tl::unexpected(call_id.error());
+  return {weak_from_this(), call_id->value};
+}
+
+void SessionHandle::record_reply(Channel channel) {
+  const auto bit = static_cast<std::uint8_t>(1U << channel);
+  if ((replied_channels_.load(std::memory_order_relaxed) & bit) != 0) return;
+  replied_channels_.fetch_or(bit, std::memory_order_relaxed);
+  link->update_peer([&](session::Peer& peer) { peer.record_reply(*this, channel); });
+}
+
+void SessionHandle::handle_reset() {
+  const ConfirmationHold::List holds = link->inspect_peer([&](const session::Peer&) {
+    cancel_call_timer();
+    return confirmation_holds;
+  });
+  for (const auto& weak_hold : holds) {
+    if (const auto hold = weak_hold.lock()) hold->handle_source_reset();
+  }
+}
+
+void SessionHandle::cancel_call_timer() {
+  link->get_loop().cancel_task(std::exchange(call_timer_, {.time = TimePoint::max()}));
 }
 
 void SessionHandle::update_call_timer() {
-  const TimePoint deadline = calls_.get_next_deadline();
+  const TimePoint deadline = calls.get_next_deadline();
   if (deadline >= call_timer_.time) return;
-  EventLoop& loop = link->get_loop();
-  loop.cancel_task(call_timer_);
-  call_timer_ = loop.schedule_task(deadline, [weak_handle = weak_from_this()] {
-    if (const auto handle = weak_handle.lock()) handle->fail_calls(Clock::now(), ErrorCode::timed_out);
+  cancel_call_timer();
+  call_timer_ = link->get_loop().schedule_task(deadline, [weak_handle = weak_from_this()] {
+    const auto handle = weak_handle.lock();
+    if (!handle) return;
+    handle->link->update_peer([&](session::Peer& peer) {
+      peer.expire_calls(*handle, Clock::now());
+      handle->cancel_call_timer();
+      handle->update_call_timer();
+    });
   });
 }
 

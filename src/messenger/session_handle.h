@@ -1,5 +1,5 @@
-// The state that the public Session refers to: the protocol's state, and on top of it the deferred messages,
-// the calls and the pauses. The link's mutex guards it.
+// The state that the public Session refers to: the protocol's state, and on top of it the pauses and the
+// timer of the calls. The link's mutex guards it.
 //
 // A deferred message connects two sessions: it waits in its target's queue, and holds a delivery of its
 // source. No function holds both links' mutexes. Callbacks and deliveries are destroyed with no mutex held.
@@ -7,11 +7,9 @@
 
 #include <array>
 #include <memory>
-#include <vector>
 
 #include "common/fork.h"
-#include "common/ring_queue.h"
-#include "messenger/call_table.h"
+#include "messenger/deferral_holds.h"
 #include "messenger/task_queue.h"
 #include "seqlink/messenger.h"
 #include "session/peer.h"
@@ -27,65 +25,43 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
 
   // These need the link's mutex.
 
-  // One attempt of Session::send or Session::send_wait. A message does not overtake deferred ones.
-  [[nodiscard]] SendResult try_send(session::Peer& peer, const Message& message);
   // A channel is paused while the application has paused it or its deferral count is not 0.
   void set_application_pause(session::Peer& peer, Channel channel, bool is_paused);
   void add_deferrals(session::Peer& peer, Channel channel, int count_change);
-  // Deferred messages take the next sequence numbers of their channel.
-  [[nodiscard]] std::size_t get_deferred_count(Channel channel) const {
-    return deferred_queues_ ? (*deferred_queues_)[channel].size() : 0;
-  }
   // Says what the oldest received message of `channel` waits for.
   [[nodiscard]] std::string_view describe_stall_cause(Channel channel) const;
 
-  // These take the link's mutex.
+  // These take the link's mutex. Only a thread that is not a dispatch thread waits, for up to `max_wait`.
 
-  [[nodiscard]] Expected<void, ErrorCode> send_or_defer(const Message& message, PendingDelivery& source);
+  [[nodiscard]] Expected<void, ErrorCode> send_or_defer(const Message& message, PendingDelivery& source,
+                                                        Duration max_wait);
   // Without `source`, the request is not deferred.
-  [[nodiscard]] Expected<void, ErrorCode> start_call(Message request, Duration timeout, CallCallback callback,
-                                                     PendingDelivery* source);
-
-  // These take the link's mutex, and run on its dispatch thread.
-
-  void send_deferred_messages();
-  // Appends the deferred messages to the notice of this session's reset.
-  void return_deferred_messages(ResetNotice& notice);
-  [[nodiscard]] CallCallback take_callback(CallId call_id);
-  // Runs the callbacks whose deadline is at most `max_deadline`.
-  void fail_calls(TimePoint max_deadline, ErrorCode error);
+  [[nodiscard]] CallHandle start_call(Message request, Duration timeout, CallCallback callback,
+                                      PendingDelivery* source, Duration max_wait);
+  // Plain messages of `channel` count as requests from now on.
+  void record_reply(Channel channel);
+  // Runs on the dispatch thread, at this session's reset.
+  void handle_reset();
 
   std::shared_ptr<PeerLink> link;
   std::uint64_t id = 0;
   const ForkDetector fork_detector;
+  ConfirmationHold::List confirmation_holds;  // Of the messages that this session has received.
 
  private:
-  struct DeferredMessage {
-    Message message;
-    std::shared_ptr<PendingDelivery> source;
-  };
   struct PauseState {
     int deferral_count = 0;
     bool is_paused_by_application = false;
   };
-  struct NewCall {
-    TimePoint deadline;
-    CallCallback callback;
-  };
-  using DeferredQueues = std::array<RingQueue<DeferredMessage>, kChannelCount>;
-
-  // Sends `message`, or defers it if there is a `source`. On success, it also registers `call`, atomically.
-  [[nodiscard]] Expected<void, ErrorCode> submit_message(Message& message, PendingDelivery* source,
-                                                         NewCall* call);
 
   // These need the link's mutex.
   void update_pause(session::Peer& peer, Channel channel);
   void update_call_timer();
+  void cancel_call_timer();
 
-  std::unique_ptr<DeferredQueues> deferred_queues_;  // Null until the first deferral, and after the reset.
   std::array<PauseState, kChannelCount> pause_states_;
-  CallTable calls_;
-  // Due no later than the first deadline in calls_. A reply does not reschedule it, so a call costs no task.
+  std::atomic<std::uint8_t> replied_channels_ = 0;  // Bit c: record_reply has run for channel c.
+  // Due no later than the first deadline of a call. A reply does not reschedule it, so a call costs no task.
   TaskKey call_timer_{.time = TimePoint::max()};
 };
 

@@ -5,6 +5,7 @@ seqlink_add_library(session
     held_messages.cc
     memory_budget.cc
     peer_application.cc
+    peer_calls.cc
     peer_connection.cc
     peer_keepalive.cc
     peer_memory.cc

@@ -63,7 +63,7 @@ void HeldMessages::remove_released_entries() {
 }
 
 void HeldMessages::add_stall_time(Duration elapsed) {
-  stall_time_ += elapsed;
+  stall_time_ += std::min(elapsed, kStallTimeout / 2);  // The first tick can follow a long idle time.
   if (stall_time_ < kStallTimeout) return;
   stall_time_ = {};
   last_exempt_ = get_dispatched();

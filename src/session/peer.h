@@ -38,14 +38,16 @@ struct PeerSettings {
 };
 
 struct Event {
-  enum class Kind { message, reset, writable, connection_change };
+  enum class Kind { message, reset, writable, connection_change, completions };
 
   Kind kind = Kind::message;
   std::shared_ptr<SessionState> session;
-  SequenceNumber sequence;              // message
-  Message message;                      // message
-  std::unique_ptr<ResetNotice> notice;  // reset
-  ConnectionChange connection;          // connection_change
+  SequenceNumber sequence;                   // message
+  Message message;                           // message
+  CallCallback callback;                     // message: that of the call which it answers
+  std::unique_ptr<ResetNotice> notice;       // reset
+  std::unique_ptr<Completions> completions;  // completions, and possibly reset
+  ConnectionChange connection;               // connection_change
 };
 
 class Peer {
@@ -63,6 +65,11 @@ class Peer {
   [[nodiscard]] std::shared_ptr<SessionState> open_session(TimePoint now);
   // A writable event or a reset follows would_block. The retry can be refused again.
   [[nodiscard]] SendResult send_message(SessionState& session, const Message& message);
+  [[nodiscard]] bool try_charge_deferred(SessionState& session, const Message& message,
+                                         bool may_exceed_limit);
+  void release_deferred(SessionState& session, const Message& message);
+  [[nodiscard]] static bool is_stuck(const SessionState& session, Channel channel);
+  [[nodiscard]] ErrorCode get_refusal_code(const SessionState& session, Channel channel) const;
   static void request_confirmation(SessionState& session);
   void set_paused(SessionState& session, Channel channel, bool is_paused);
   // `reason` is local_close or delivery_abandoned.
@@ -82,6 +89,30 @@ class Peer {
   [[nodiscard]] SessionState* get_current_session() const { return current_.get(); }
   // Whether this is a client instance of which nothing remains, so that the host drops the record.
   [[nodiscard]] bool is_removable() const;
+
+  // Sends, calls and deferred messages (peer_calls.cc).
+
+  // A writable event or a reset follows would_block. The retry can be refused again.
+  [[nodiscard]] SendResult send_in_order(SessionState& session, const Message& message);
+  // Copies `holds` if it defers the message. would_block says that the limit is reached.
+  [[nodiscard]] Expected<void, ErrorCode> send_or_defer(SessionState& session, const Message& message,
+                                                        const DeferralHolds& holds, Overdraft overdraft);
+  // Tags `request`, and defers it only with `holds`. On success, exactly one event returns `callback`.
+  [[nodiscard]] Expected<CallId, ErrorCode> start_call(SessionState& session, Message& request,
+                                                       TimePoint deadline, CallCallback& callback,
+                                                       const DeferralHolds* holds, Overdraft overdraft);
+  // Fails the call, by a withdrawal if it is deferred. Returns false if it has ended.
+  bool end_call(SessionState& session, CallId id, ErrorCode error);
+  // Returns false, and has no effect, unless the call is deferred.
+  bool withdraw_call(SessionState& session, CallId id, ErrorCode error);
+  // The application has been told that the call was never sent.
+  void finish_withdrawal(SessionState& session, CallId id, TimePoint now);
+  // The host calls this at session.calls.get_next_deadline().
+  void expire_calls(SessionState& session, TimePoint now);
+  // The application has replied to a plain message of `channel`.
+  void record_reply(SessionState& session, Channel channel) {
+    use_channel(session, channel).receiver.record_reply();
+  }
 
   // Connections and incarnations (peer_connection.cc).
 
@@ -199,6 +230,7 @@ class Peer {
     std::uint64_t payload_bytes_delivered = 0;
     std::uint64_t messages_replayed = 0;
     std::uint64_t would_block_count = 0;
+    std::uint64_t calls_withdrawn = 0;
     std::uint64_t session_resets = 0;
     std::uint64_t handshakes = 0;
     std::uint64_t failed_handshakes = 0;
@@ -213,11 +245,25 @@ class Peer {
   // peer_application.cc
   void create_current_session(TimePoint now);
   void end_current_session(ResetReason reason, TimePoint now);
+  [[nodiscard]] std::unique_ptr<ResetNotice> make_reset_notice(SessionState& session);
   void set_connection_state(ConnectionState state, TimePoint now);
   ChannelState& use_channel(SessionState& session, Channel channel) const {
     return session.channels.use_channel(channel, *settings_.send_budget, *settings_.inbox_budget,
                                         settings_.max_requests_in_progress);
   }
+
+  // peer_calls.cc
+  [[nodiscard]] bool is_within_send_limits(const Message& message) const {
+    return send_limits_.allows_message(message.channel, message.payload.size(), message.metadata.size());
+  }
+  [[nodiscard]] static CallCallback take_reply_callback(SessionState& session, CallTag reply_tag);
+  void update_deferrals(TimePoint now);
+  // Returns false if the next message exceeds the peer's maximum, and cannot be withdrawn.
+  [[nodiscard]] bool try_accept_deferred_messages(SessionState& session, Channel channel);
+  void update_stuck_calls(SessionState& session, Channel channel);
+  void return_deferred_messages(SessionState& session, Channel channel, SequenceNumber last_accepted,
+                                std::vector<UnconfirmedMessage>& unconfirmed);
+  static void end_calls(SessionState& session, const ResetNotice& notice);
 
   // peer_connection.cc
   [[nodiscard]] Candidate* find_candidate(ConnectionId connection);

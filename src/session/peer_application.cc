@@ -9,15 +9,6 @@ namespace {
 
 constexpr auto can_dispatch = [](const ChannelState& channel) { return channel.receiver.can_dispatch(); };
 
-std::unique_ptr<ResetNotice> make_reset_notice(SessionState& session) {
-  auto notice = std::make_unique<ResetNotice>(ResetNotice{.reason = *session.reset_reason});
-  for (ChannelState& channel : session.channels) {
-    channel.receiver.discard_undispatched();  // What remains is paused.
-    notice->channels[channel.index] = channel.sender.take_unconfirmed();
-  }
-  return notice;
-}
-
 std::size_t count_unconfirmed_messages(const SessionState& session) {
   std::size_t count = 0;
   for (const ChannelState& channel : session.channels) count += channel.sender.get_queued_count();
@@ -105,7 +96,7 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
     if (reason == ResetReason::shutdown) channel.receiver.discard_undispatched();
   }
   const std::size_t unconfirmed_count = count_unconfirmed_messages(*session);
-  session->has_lost_messages = unconfirmed_count > 0;
+  session->has_lost_messages = unconfirmed_count + session->get_deferred_count() > 0;
   const bool is_requested = reason == ResetReason::local_close || reason == ResetReason::shutdown ||
                             reason == ResetReason::peer_closed;
   const auto describe_reset = [&] {
@@ -139,10 +130,23 @@ void Peer::set_connection_state(ConnectionState state, TimePoint now) {
   current_->has_connection_event = true;
 }
 
+std::unique_ptr<ResetNotice> Peer::make_reset_notice(SessionState& session) {
+  auto notice = std::make_unique<ResetNotice>(ResetNotice{.reason = *session.reset_reason});
+  for (ChannelState& channel : session.channels) {
+    channel.receiver.discard_undispatched();  // What remains is paused or limited.
+    const SequenceNumber last_accepted = channel.sender.get_last_accepted();
+    notice->channels[channel.index] = channel.sender.take_unconfirmed();
+    return_deferred_messages(session, channel.index, last_accepted,
+                             notice->channels[channel.index].unconfirmed);
+  }
+  end_calls(session, *notice);
+  return notice;
+}
+
 bool Peer::has_event() const {
   if (!ended_.empty()) return true;
   return current_ && (current_->has_connection_event || current_->has_writable_event ||
-                      current_->channels.has_channel(can_dispatch));
+                      current_->completions || current_->channels.has_channel(can_dispatch));
 }
 
 Event Peer::take_event() {
@@ -150,13 +154,18 @@ Event Peer::take_event() {
   Event event{.session = has_ended ? ended_[0] : current_};
   SessionState& session = *event.session;
   session.is_observed = true;
-  if (!has_ended && std::exchange(session.has_connection_event, false)) {
+  if (session.completions) {
+    event.kind = Event::Kind::completions;
+    event.completions = std::move(session.completions);
+  } else if (!has_ended && std::exchange(session.has_connection_event, false)) {
     event.kind = Event::Kind::connection_change;
     event.connection = session.connection;
   } else if (!has_ended && std::exchange(session.has_writable_event, false)) {
     event.kind = Event::Kind::writable;
   } else if (ChannelState* channel = session.channels.select_channel(Resource::dispatch, can_dispatch)) {
     event.sequence = channel->receiver.take_message(event.message);
+    if (is_reply_tag(event.message.call_tag))
+      event.callback = take_reply_callback(session, event.message.call_tag);
     session.channels.charge_channel(Resource::dispatch, *channel, 1,
                                     settings_.channel_weights[channel->index]);
     ++counters_.messages_delivered;
@@ -165,6 +174,7 @@ Event Peer::take_event() {
     SEQLINK_ASSERT(has_ended, "peer {} has no event", peer_name_);
     event.kind = Event::Kind::reset;
     event.notice = make_reset_notice(session);
+    event.completions = std::move(session.completions);
     ended_.pop_front();
   }
   return event;
@@ -204,6 +214,7 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
       .last_connection_error = last_connection_error_};
   status.messages_accepted = counters_.messages_accepted;
   status.payload_bytes_accepted = counters_.payload_bytes_accepted;
+  status.deferred_messages = session.get_deferred_count();
   status.queued_messages = count_unconfirmed_messages(session);
   for (const ChannelState& channel : session.channels) {
     status.is_paused |= channel.receiver.is_paused();
@@ -223,6 +234,7 @@ void Peer::add_metrics(MessengerMetrics& metrics) const {
   metrics.payload_bytes_accepted += counters_.payload_bytes_accepted;
   metrics.payload_bytes_delivered += counters_.payload_bytes_delivered;
   metrics.would_block_count += counters_.would_block_count;
+  metrics.calls_withdrawn += counters_.calls_withdrawn;
   metrics.session_resets += counters_.session_resets;
   metrics.handshakes += counters_.handshakes;
   metrics.failed_handshakes += counters_.failed_handshakes;

@@ -45,6 +45,7 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
       close_connection(connection, result.error(), now);
     }
   }
+  update_deferrals(now);
   if (active_.pacer) update_pacer();
   if (was_streaming && connection == active_.id && !active_.is_resume_pending) return;
   send_pending_resume(now);

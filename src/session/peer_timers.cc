@@ -34,7 +34,7 @@ TimePoint Peer::get_next_deadline() const {
   if (!candidates_.empty()) return kNextTick;
   if (!current_) return is_peer_client_ ? kNextTick : TimePoint::max();
   if (!is_streaming() || liveness_.is_silent() || active_.pacer || dispatch_stall_ > Duration::zero() ||
-      timers_.is_running(Timer::pong) || needs_memory_tick())
+      timers_.is_running(Timer::pong) || current_->deferrals || needs_memory_tick())
     return kNextTick;
   return std::min(get_keepalive_send_time(), get_keepalive_read_time());
 }
@@ -87,6 +87,7 @@ void Peer::handle_wakeup(TimePoint now) {
   if (!current_) return;
   if (active_.id.value == 0) use_spare_connection(now);
   update_channels(now);
+  update_deferrals(now);
   if (!active_.pacer) return;
   active_.pacer->handle_wakeup(now);
   update_pacer();

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "session/deferral.h"
 #include "session/receive_channel.h"
 #include "session/send_channel.h"
 
@@ -104,6 +105,18 @@ class SessionState {
     const ChannelState* channel = channels.find_channel(index);
     return channel != nullptr ? channel->sender.get_last_accepted() : SequenceNumber{};
   }
+  // Whether a message up to that value of last_deferral_ticket is still deferred.
+  [[nodiscard]] bool has_deferred_message(std::uint64_t max_ticket) const {
+    return deferrals && std::ranges::any_of(deferrals->queues, [&](const DeferredQueue& queue) {
+             return !queue.messages.empty() && queue.messages.front().ticket <= max_ticket;
+           });
+  }
+  [[nodiscard]] std::size_t get_deferred_count() const {
+    if (!deferrals) return 0;
+    std::size_t count = 0;
+    for (const DeferredQueue& queue : deferrals->queues) count += queue.messages.size();
+    return count - deferrals->withdrawn_count;
+  }
   [[nodiscard]] bool is_paused(Channel index) const {
     const ChannelState* channel = channels.find_channel(index);
     return channel != nullptr && channel->receiver.is_paused();
@@ -146,6 +159,10 @@ class SessionState {
   // they pass on a path that drops large packets.
   TimePoint transmit_progress_at;
   bool has_written_since_progress = false;
+  std::unique_ptr<Completions> completions;  // Null unless an event is pending.
+  std::unique_ptr<Deferrals> deferrals;      // Null unless a message is deferred.
+  std::uint64_t last_deferral_ticket = 0;
+  CallTable calls;
   ChannelList channels;
 };
 

@@ -1,5 +1,5 @@
 seqlink_add_test(messenger_test LABEL integration
-                 SOURCES api_test.cc cycle_test.cc delivery_test.cc process_test.cc progress_test.cc
+                 SOURCES api_test.cc call_test.cc cycle_test.cc delivery_test.cc process_test.cc progress_test.cc
                          handler_test.cc incarnation_test.cc memory_test.cc peer_group_test.cc reconnect_test.cc
                          security_test.cc
                  LIBRARIES seqlink::messenger_test_support)

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "integration/messenger/fixture.h"
+#include "support/messenger/shared_list.h"
 
 namespace seqlink::test {
 namespace {
@@ -10,29 +11,6 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 static_assert(!std::is_move_constructible_v<Delivery>, "a Delivery must not leave its handler");
-
-// Values that handlers append and the test reads.
-template <typename T>
-class SharedList {
- public:
-  void append_value(T value) {
-    const std::lock_guard lock(mutex_);
-    values_.push_back(std::move(value));
-  }
-  // Waits for `count` values, and removes all values.
-  std::vector<T> take_values(std::size_t count) {
-    EXPECT_TRUE(wait_until([&] {
-      const std::lock_guard lock(mutex_);
-      return values_.size() >= count;
-    }));
-    const std::lock_guard lock(mutex_);
-    return std::exchange(values_, {});
-  }
-
- private:
-  std::mutex mutex_;
-  std::vector<T> values_;
-};
 
 class DeliveryTest : public MessengerTest {
  protected:

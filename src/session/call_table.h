@@ -1,0 +1,61 @@
+// The calls of one session that wait for a reply. Guarded like its Peer.
+//
+// A callback leaves the table exactly once. No function destroys one, because its destructor is application
+// code and the owner holds a lock.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "seqlink/messenger.h"
+#include "session/call_tag.h"
+
+namespace seqlink::session {
+
+class CallTable {
+ public:
+  [[nodiscard]] CallId allocate_id() { return last_id_ = last_id_.get_next(); }
+
+  // Moves from `callback`, unless it throws std::bad_alloc.
+  void add_call(CallId id, TimePoint deadline, CallCallback& callback) {
+    deadlines_.emplace_hint(deadlines_.end(), deadline, id);
+    calls_.emplace_hint(calls_.end(), id, Call{deadline, nullptr})->second.callback = std::move(callback);
+  }
+
+  [[nodiscard]] bool has_call(CallId id) const { return calls_.contains(id); }
+
+  // Removes the call. Returns an empty function if it has already ended.
+  [[nodiscard]] CallCallback take_callback(CallId id) {
+    auto node = calls_.extract(id);
+    if (!node) return nullptr;
+    deadlines_.erase({node.mapped().deadline, id});
+    return std::move(node.mapped().callback);
+  }
+
+  // Removes the earliest deadline, if it is at most `now`. Its call stays in the table.
+  [[nodiscard]] std::optional<CallId> take_expired_call(TimePoint now) {
+    if (deadlines_.empty() || get_next_deadline() > now) return std::nullopt;
+    return deadlines_.extract(deadlines_.begin()).value().second;
+  }
+
+  [[nodiscard]] std::optional<CallId> get_oldest_call() const {
+    return calls_.empty() ? std::nullopt : std::optional(calls_.begin()->first);
+  }
+
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return deadlines_.empty() ? TimePoint::max() : deadlines_.begin()->first;
+  }
+
+ private:
+  struct Call {
+    TimePoint deadline;
+    CallCallback callback;
+  };
+
+  std::map<CallId, Call> calls_;
+  std::set<std::pair<TimePoint, CallId>> deadlines_;
+  CallId last_id_;
+};
+
+}  // namespace seqlink::session

@@ -1,0 +1,64 @@
+// The messages of one session that wait for space in their channel's queue, and what ends with them. Guarded
+// like its Peer, whose rules are in peer_calls.cc.
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "session/call_table.h"
+
+namespace seqlink::session {
+
+// What a deferred message holds of the received message for which it was sent, which belongs to another Peer.
+// A Peer never destroys a hold. It returns each one in an event, and the host ends it without a lock.
+struct DeferralHolds {
+  std::shared_ptr<void> pause;         // Of that message's channel.
+  std::shared_ptr<void> confirmation;  // Delays that message's release.
+};
+
+// How far a deferred message may take the send queues beyond their limit. Only a thread that cannot wait
+// needs to.
+enum class Overdraft : std::uint8_t {
+  none,
+  one_message,
+  unlimited,  // For the handler of a message, because dispatch then stops.
+};
+
+struct DeferredMessage {
+  Message message;
+  DeferralHolds holds;
+  std::uint64_t ticket = 0;  // Grows within a session.
+  // The call has left only this entry, which stops later messages until the application has been told.
+  bool is_withdrawn = false;
+};
+
+struct DeferredQueue {
+  std::list<DeferredMessage> messages;
+  std::size_t call_count = 0;         // Calls that are not withdrawn.
+  std::size_t new_call_count = 0;     // Calls that were deferred since the peer was last found stuck.
+  std::vector<CallId> overdue_calls;  // Their deadline passed while a withdrawn call was first.
+
+  [[nodiscard]] bool is_first_withdrawn() const { return !messages.empty() && messages.front().is_withdrawn; }
+};
+
+struct Deferrals {
+  std::array<DeferredQueue, kChannelCount> queues;
+  std::map<CallId, std::list<DeferredMessage>::iterator> calls;
+  std::size_t withdrawn_count = 0;  // Entries with is_withdrawn.
+};
+
+// A call that has ended without an answer.
+struct FailedCall {
+  CallId id;
+  CallCallback callback;
+  ErrorCode error = ErrorCode::timed_out;
+  bool is_never_sent = false;  // The host then calls Peer::finish_withdrawal after the callback.
+};
+
+// The host runs the callbacks in order, and then ends the holds.
+struct Completions {
+  std::vector<FailedCall> failed_calls;
+  std::vector<std::shared_ptr<void>> holds;
+};
+
+}  // namespace seqlink::session

@@ -1,0 +1,248 @@
+// A Peer's calls and deferred messages. See docs/internals/sessions.md#calls.
+//
+// No silent gap: a channel accepts messages in the order in which send_in_order, send_or_defer and start_call
+// succeeded. Only a call can leave that order, by a withdrawal. Its entry then stays in the queue, and stops
+// every later message, until the host reports that the callback has run.
+#include <algorithm>
+
+#include "session/peer.h"
+
+namespace seqlink::session {
+namespace {
+
+Completions& use_completions(SessionState& session) {
+  if (!session.completions) session.completions = std::make_unique<Completions>();
+  return *session.completions;
+}
+
+void return_hold(SessionState& session, std::shared_ptr<void>& hold) {
+  if (hold) use_completions(session).holds.push_back(std::move(hold));
+}
+
+void return_holds(SessionState& session, DeferralHolds& holds) {
+  return_hold(session, holds.pause);
+  return_hold(session, holds.confirmation);
+}
+
+void fail_call(SessionState& session, CallId id, ErrorCode error, bool is_never_sent) {
+  if (!session.calls.has_call(id)) return;
+  FailedCall& call =
+      use_completions(session).failed_calls.emplace_back(FailedCall{id, nullptr, error, is_never_sent});
+  call.callback = session.calls.take_callback(id);
+}
+
+// Returns null unless the call is deferred or withdrawn.
+DeferredMessage* find_deferred_call(const SessionState& session, CallId id) {
+  if (!session.deferrals) return nullptr;
+  const auto found = session.deferrals->calls.find(id);
+  return found != session.deferrals->calls.end() ? &*found->second : nullptr;
+}
+
+bool is_deferred_call(const DeferredMessage& entry) {
+  return is_request_tag(entry.message.call_tag) && !entry.is_withdrawn;
+}
+
+}  // namespace
+
+// The budget does not count deferred messages yet, and no peer counts as stuck.
+bool Peer::try_charge_deferred(SessionState& /*session*/, const Message& /*message*/,
+                               bool /*may_exceed_limit*/) {
+  return true;
+}
+void Peer::release_deferred(SessionState& /*session*/, const Message& /*message*/) {}
+bool Peer::is_stuck(const SessionState& /*session*/, Channel /*channel*/) { return false; }
+ErrorCode Peer::get_refusal_code(const SessionState& /*session*/, Channel /*channel*/) const {
+  return ErrorCode::would_block;
+}
+
+SendResult Peer::send_in_order(SessionState& session, const Message& message) {
+  if (session.reset_reason) {
+    const bool is_shutdown = session.reset_reason == ResetReason::shutdown;
+    return tl::unexpected(is_shutdown ? ErrorCode::shutting_down : ErrorCode::session_reset);
+  }
+  if (message.channel >= kChannelCount) return tl::unexpected(ErrorCode::invalid_argument);
+  if (!is_within_send_limits(message)) return tl::unexpected(ErrorCode::message_too_large);
+  // A writable event follows when the queue of deferred messages becomes empty.
+  if (session.deferrals && !session.deferrals->queues[message.channel].messages.empty())
+    return tl::unexpected(get_refusal_code(session, message.channel));
+  return send_message(session, message);
+}
+
+Expected<void, ErrorCode> Peer::send_or_defer(SessionState& session, const Message& message,
+                                              const DeferralHolds& holds, Overdraft overdraft) {
+  const SendResult result = send_in_order(session, message);
+  if (result) return {};
+  const bool is_call = is_request_tag(message.call_tag);
+  // A call reports unavailable to its callback, and a rejection is what frees its request's memory.
+  const bool is_unavailable = result.error() == ErrorCode::unavailable;
+  if (is_unavailable ? !is_call && !is_rejection_tag(message.call_tag)
+                     : result.error() != ErrorCode::would_block)
+    return tl::unexpected(result.error());
+
+  if (!try_charge_deferred(session, message, overdraft != Overdraft::none || is_unavailable))
+    return tl::unexpected(ErrorCode::would_block);
+  if (!session.deferrals) session.deferrals = std::make_unique<Deferrals>();
+  DeferredQueue& queue = session.deferrals->queues[message.channel];
+  queue.messages.push_back({message, holds, ++session.last_deferral_ticket});
+  if (is_call) {
+    session.deferrals->calls.emplace(get_call_id(message.call_tag), std::prev(queue.messages.end()));
+    ++queue.call_count;
+    ++queue.new_call_count;
+    update_stuck_calls(session, message.channel);
+  }
+  return {};
+}
+
+Expected<CallId, ErrorCode> Peer::start_call(SessionState& session, Message& request, TimePoint deadline,
+                                             CallCallback& callback, const DeferralHolds* holds,
+                                             Overdraft overdraft) {
+  // The reply needs a higher channel.
+  if (request.channel >= kChannelCount - 1) return tl::unexpected(ErrorCode::invalid_argument);
+  const CallId id = session.calls.allocate_id();
+  request.call_tag = make_request_tag(id, deadline);
+  session.calls.add_call(id, deadline, callback);
+  const auto result =
+      holds != nullptr
+          ? send_or_defer(session, request, *holds, overdraft)
+          : Expected<void, ErrorCode>(send_in_order(session, request).map([](SequenceNumber) {}));
+  if (result) return id;
+  callback = session.calls.take_callback(id);
+  return tl::unexpected(result.error());
+}
+
+bool Peer::withdraw_call(SessionState& session, CallId id, ErrorCode error) {
+  DeferredMessage* entry = find_deferred_call(session, id);
+  if (entry == nullptr || entry->is_withdrawn) return false;
+  fail_call(session, id, error, /*is_never_sent=*/true);
+  return_holds(session, entry->holds);
+  release_deferred(session, entry->message);
+  entry->message.payload = entry->message.metadata = {};
+  entry->is_withdrawn = true;
+  --session.deferrals->queues[entry->message.channel].call_count;
+  ++session.deferrals->withdrawn_count;
+  ++counters_.calls_withdrawn;
+  return true;
+}
+
+void Peer::finish_withdrawal(SessionState& session, CallId id, TimePoint now) {
+  if (find_deferred_call(session, id) == nullptr) return;  // The reset has removed it.
+  Deferrals& deferrals = *session.deferrals;
+  const auto entry = deferrals.calls.extract(id).mapped();
+  deferrals.queues[entry->message.channel].messages.erase(entry);
+  --deferrals.withdrawn_count;
+  session.has_writable_event = true;
+  if (!session.reset_reason) update_deferrals(now);
+}
+
+bool Peer::end_call(SessionState& session, CallId id, ErrorCode error) {
+  if (!session.calls.has_call(id)) return false;
+  if (!withdraw_call(session, id, error)) fail_call(session, id, error, /*is_never_sent=*/false);
+  return true;
+}
+
+void Peer::expire_calls(SessionState& session, TimePoint now) {
+  // Otherwise, under a steady load, each withdrawal could stop the channel until the next call's deadline,
+  // and no call would ever be sent again.
+  std::array<bool, kChannelCount> is_postponed{};
+  for (Channel channel = 0; channel < kChannelCount && session.deferrals; ++channel)
+    is_postponed[channel] = session.deferrals->queues[channel].is_first_withdrawn();
+  while (const std::optional<CallId> id = session.calls.take_expired_call(now)) {
+    const DeferredMessage* entry = find_deferred_call(session, *id);
+    if (entry != nullptr && is_postponed[entry->message.channel]) {
+      session.deferrals->queues[entry->message.channel].overdue_calls.push_back(*id);
+    } else {
+      end_call(session, *id, ErrorCode::timed_out);
+    }
+  }
+}
+
+CallCallback Peer::take_reply_callback(SessionState& session, CallTag reply_tag) {
+  // A correct peer does not answer a call that it has not received.
+  if (find_deferred_call(session, get_call_id(reply_tag)) != nullptr) return nullptr;
+  return session.calls.take_callback(get_call_id(reply_tag));
+}
+
+void Peer::update_deferrals(TimePoint now) {
+  if (!current_ || !current_->deferrals) return;
+  SessionState& session = *current_;
+  // Higher channels first: their messages complete work that is already in progress.
+  for (Channel channel = kChannelCount; channel-- > 0;) {
+    if (!try_accept_deferred_messages(session, channel))
+      return close_session(session, ResetReason::message_too_large, now);
+    DeferredQueue& queue = session.deferrals->queues[channel];
+    if (!queue.is_first_withdrawn()) {
+      for (const CallId id : std::exchange(queue.overdue_calls, {}))
+        end_call(session, id, ErrorCode::timed_out);
+    }
+    update_stuck_calls(session, channel);
+  }
+  if (std::ranges::all_of(session.deferrals->queues,
+                          [](const DeferredQueue& queue) { return queue.messages.empty(); }))
+    session.deferrals.reset();
+}
+
+bool Peer::try_accept_deferred_messages(SessionState& session, Channel channel) {
+  DeferredQueue& queue = session.deferrals->queues[channel];
+  if (queue.messages.empty()) return true;
+  if (use_channel(session, channel).sender.has_refusal() && !session.has_writable_event) return true;
+  while (!queue.messages.empty() && !queue.is_first_withdrawn()) {
+    DeferredMessage& entry = queue.messages.front();
+    const CallId id = is_deferred_call(entry) ? get_call_id(entry.message.call_tag) : CallId{};
+    // The peer's limit is unknown until the session first connects.
+    if (!is_within_send_limits(entry.message))
+      return withdraw_call(session, id, ErrorCode::message_too_large);
+    if (!send_message(session, entry.message)) break;
+    release_deferred(session, entry.message);
+    return_holds(session, entry.holds);
+    queue.call_count -= session.deferrals->calls.erase(id);
+    queue.messages.pop_front();
+    session.has_writable_event |= queue.messages.empty();
+  }
+  return true;
+}
+
+// The source's later requests may be for healthy peers, so a call for a stuck one does not keep them paused.
+void Peer::update_stuck_calls(SessionState& session, Channel channel) {
+  DeferredQueue& queue = session.deferrals->queues[channel];
+  if (queue.call_count == 0 || !is_stuck(session, channel)) return;
+  const bool is_unavailable = get_refusal_code(session, channel) == ErrorCode::unavailable;
+  // The calls that still have a pause are the newest ones.
+  auto entry = queue.messages.end();
+  for (std::size_t count = is_unavailable ? queue.call_count
+                                          : std::min(queue.call_count, queue.new_call_count);
+       count > 0;)
+    count -= is_deferred_call(*--entry) ? 1 : 0;
+  queue.new_call_count = 0;
+  for (; entry != queue.messages.end(); ++entry) {
+    if (!is_deferred_call(*entry)) continue;
+    return_hold(session, entry->holds.pause);
+    if (is_unavailable) withdraw_call(session, get_call_id(entry->message.call_tag), ErrorCode::unavailable);
+  }
+}
+
+void Peer::return_deferred_messages(SessionState& session, Channel channel, SequenceNumber last_accepted,
+                                    std::vector<UnconfirmedMessage>& unconfirmed) {
+  if (!session.deferrals) return;
+  for (DeferredMessage& entry : session.deferrals->queues[channel].messages) {
+    if (entry.is_withdrawn) continue;
+    release_deferred(session, entry.message);
+    return_holds(session, entry.holds);
+    last_accepted = last_accepted.get_next();
+    unconfirmed.push_back({last_accepted, DeliveryState::never_sent, std::move(entry.message)});
+  }
+}
+
+void Peer::end_calls(SessionState& session, const ResetNotice& notice) {
+  session.deferrals.reset();
+  for (const ResetNotice::ChannelNotice& channel : notice.channels) {
+    for (const auto& [sequence, state, message] : channel.unconfirmed) {
+      if (state == DeliveryState::never_sent && is_request_tag(message.call_tag))
+        fail_call(session, get_call_id(message.call_tag), ErrorCode::session_reset, /*is_never_sent=*/true);
+    }
+  }
+  while (const std::optional<CallId> id = session.calls.get_oldest_call())
+    fail_call(session, *id, ErrorCode::session_reset, /*is_never_sent=*/false);
+  if (session.completions) std::ranges::sort(session.completions->failed_calls, {}, &FailedCall::id);
+}
+
+}  // namespace seqlink::session
