@@ -4,9 +4,12 @@
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include <mutex>
+
 #include "common/file.h"
 #include "common/result.h"
 #include "seqlink/types.h"
+#include "transport/credentials_issuer.h"
 #include "transport/openssl.h"
 
 namespace seqlink {
@@ -99,21 +102,32 @@ Result<CertificateAuthority> create_certificate_authority(std::string_view clust
   return create_certificate(cluster_name, validity, nullptr, nullptr);
 }
 
-Result<Credentials> issue_credentials(const CertificateAuthority& authority, std::string_view name,
-                                      CertificateValidity validity) {
-  const transport::OpenSslScope scope;
+Result<transport::CredentialsIssuer> transport::create_credentials_issuer(
+    const CertificateAuthority& authority) {
+  const OpenSslScope scope;
   SEQLINK_RETURN_IF_ERROR(scope);
-  const auto issuer =
-      transport::read_certificate(transport::make_memory_bio(authority.certificate_pem).get());
-  const auto issuer_key = transport::parse_private_key(authority.private_key_pem);
+  const std::shared_ptr<X509> issuer = read_certificate(make_memory_bio(authority.certificate_pem).get());
+  const std::shared_ptr<EVP_PKEY> issuer_key = parse_private_key(authority.private_key_pem);
   if (!issuer || !issuer_key || X509_check_private_key(issuer.get(), issuer_key.get()) != 1) {
     return make_error(ErrorCode::invalid_argument,
-                      "the authority's certificate or key is invalid: " + transport::take_openssl_error());
+                      "the authority's certificate or key is invalid: " + take_openssl_error());
   }
-  auto issued = create_certificate(name, validity, issuer.get(), issuer_key.get());
-  SEQLINK_RETURN_IF_ERROR(issued);
-  return Credentials{authority.certificate_pem, std::move(issued->certificate_pem),
-                     std::move(issued->private_key_pem)};
+  return [issuer, issuer_key, authority_pem = authority.certificate_pem,
+          mutex = std::make_shared<std::mutex>()](std::string_view name,
+                                                  CertificateValidity validity) -> Result<Credentials> {
+    // OpenSSL 3.0 encodes keys under global locks: concurrent calls are no faster, and take more CPU time.
+    const std::lock_guard lock(*mutex);
+    auto issued = create_certificate(name, validity, issuer.get(), issuer_key.get());
+    SEQLINK_RETURN_IF_ERROR(issued);
+    return Credentials{authority_pem, std::move(issued->certificate_pem), std::move(issued->private_key_pem)};
+  };
+}
+
+Result<Credentials> issue_credentials(const CertificateAuthority& authority, std::string_view name,
+                                      CertificateValidity validity) {
+  const auto issuer = transport::create_credentials_issuer(authority);
+  SEQLINK_RETURN_IF_ERROR(issuer);
+  return (*issuer)(name, validity);
 }
 
 Result<std::vector<CertificateInfo>> describe_certificates(std::string_view pem) {

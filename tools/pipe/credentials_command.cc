@@ -6,6 +6,7 @@
 #include "common/result.h"
 #include "seqlink/credentials.h"
 #include "seqlink/types.h"
+#include "transport/credentials_issuer.h"
 
 namespace seqlink::pipe {
 namespace {
@@ -33,10 +34,11 @@ Result<void> write_credentials(const CredentialsOptions& options) {
     if (name == "ca")
       return make_error(ErrorCode::invalid_argument, "name 'ca' is reserved for the authority");
   }
-  const Result<CertificateAuthority> authority = load_or_create_authority(options.directory);
-  SEQLINK_RETURN_IF_ERROR(authority);
+  const auto issuer =
+      load_or_create_authority(options.directory).and_then(transport::create_credentials_issuer);
+  SEQLINK_RETURN_IF_ERROR(issuer);
   for (const std::string& name : options.names) {
-    const Result<Credentials> credentials = issue_credentials(*authority, name);
+    const Result<Credentials> credentials = (*issuer)(name, {});
     SEQLINK_RETURN_IF_ERROR(credentials);
     SEQLINK_RETURN_IF_ERROR(save_credentials(options.directory, name, *credentials));
     fmt::print("wrote {0}.crt and {0}.key\n", (std::filesystem::path(options.directory) / name).string());

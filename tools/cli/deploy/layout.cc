@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
-#include <mutex>
 #include <random>
 #include <sstream>
 
@@ -17,6 +16,7 @@
 #include "config/config_loader.h"
 #include "consensus/types.h"
 #include "map/map_message.h"
+#include "transport/credentials_issuer.h"
 
 namespace seqlink::deploy {
 namespace {
@@ -28,7 +28,7 @@ struct SharedSettings {
   std::string cluster_id;
   Security security;
   std::map<std::string, Address> monitors;
-  CertificateAuthority authority;
+  transport::CredentialsIssuer issuer;
 };
 
 bool is_wildcard(const Address& address) { return address.ip == "0.0.0.0" || address.ip == "::"; }
@@ -62,13 +62,9 @@ std::string format_config(const SharedSettings& settings, const ProcessSpec& pro
   return text;
 }
 
-Result<void> write_credentials(const ClusterLayout& layout, const CertificateAuthority& authority,
+Result<void> write_credentials(const ClusterLayout& layout, const transport::CredentialsIssuer& issuer,
                                std::string_view name, CertificateValidity validity) {
-  // OpenSSL 3.0 parses keys under global locks: concurrent calls are no faster, and take 15 times the CPU.
-  static std::mutex issue_mutex;
-  std::unique_lock lock(issue_mutex);
-  const auto credentials = issue_credentials(authority, name, validity);
-  lock.unlock();
+  const auto credentials = issuer(name, validity);
   SEQLINK_RETURN_IF_ERROR(credentials);
   return save_credentials(layout.get_credentials_directory(name), name, *credentials);
 }
@@ -81,7 +77,7 @@ Result<void> write_process(const ClusterLayout& layout, const SharedSettings& se
   if (std::error_code error; fs::exists(path, error)) {
     return make_error(ErrorCode::already_exists, fmt::format("{} already exists", path.string()));
   }
-  SEQLINK_RETURN_IF_ERROR(write_credentials(layout, settings.authority, process.name, {}));
+  SEQLINK_RETURN_IF_ERROR(write_credentials(layout, settings.issuer, process.name, {}));
   return write_file_atomically(path, format_config(settings, process));
 }
 
@@ -134,8 +130,10 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
   for (const ProcessSpec& monitor : spec.monitors) settings.monitors[monitor.name] = monitor.address;
   auto authority = create_certificate_authority(settings.cluster_id);
   SEQLINK_RETURN_IF_ERROR(authority);
-  settings.authority = std::move(*authority);
-  SEQLINK_RETURN_IF_ERROR(save_certificate_authority(layout.get_authority_directory(), settings.authority));
+  auto issuer = transport::create_credentials_issuer(*authority);
+  SEQLINK_RETURN_IF_ERROR(issuer);
+  settings.issuer = std::move(*issuer);
+  SEQLINK_RETURN_IF_ERROR(save_certificate_authority(layout.get_authority_directory(), *authority));
   const std::int64_t time_us =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   std::map<std::string, ChildProcess> initializations;
@@ -161,10 +159,11 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
 Result<SharedSettings> load_shared_settings(const ClusterLayout& layout) {
   const auto config = config::read_process_config(layout.get_config_path(kAdminName));
   SEQLINK_RETURN_IF_ERROR(config);
-  const auto authority = load_certificate_authority(layout.get_authority_directory());
-  SEQLINK_RETURN_IF_ERROR(authority);
+  const auto issuer = load_certificate_authority(layout.get_authority_directory())
+                          .and_then(transport::create_credentials_issuer);
+  SEQLINK_RETURN_IF_ERROR(issuer);
   return SharedSettings{config->cluster_id, config->messenger.security, config->messenger.peer_addresses,
-                        *authority};
+                        *issuer};
 }
 
 }  // namespace
@@ -255,14 +254,15 @@ Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process
 
 Result<void> renew_certificates(const ClusterLayout& layout, const std::vector<std::string>& names,
                                 CertificateValidity validity) {
-  const auto authority = load_certificate_authority(layout.get_authority_directory());
-  SEQLINK_RETURN_IF_ERROR(authority);
+  const auto issuer = load_certificate_authority(layout.get_authority_directory())
+                          .and_then(transport::create_credentials_issuer);
+  SEQLINK_RETURN_IF_ERROR(issuer);
   // Two threads must not write one process's files.
   std::vector<std::string> distinct_names = names;
   std::ranges::sort(distinct_names);
   distinct_names.erase(std::ranges::unique(distinct_names).begin(), distinct_names.end());
   return run_in_parallel(distinct_names.size(), [&](std::size_t index) {
-    return write_credentials(layout, *authority, distinct_names[index], validity);
+    return write_credentials(layout, *issuer, distinct_names[index], validity);
   });
 }
 
