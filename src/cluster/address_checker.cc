@@ -7,75 +7,84 @@
 namespace seqlink::cluster {
 namespace {
 
-// In each status interval, besides one probe of an address that has not failed.
-constexpr std::size_t kMaxRetryCount = 8;
+// In one status interval.
+constexpr std::size_t kMaxProbeCount = map::kObservedPeerCount;
+// Each address is probed once in this many status intervals.
+constexpr std::size_t kIntervalsPerRound = 8;
+// A success is reported for this long. It must not outlast the query that a later failure starts.
+constexpr Duration kSuccessLifetime = map::kAddressQueryTime;
+// Lets each success be renewed before it expires.
+constexpr Duration kMinSuccessAge = map::kStatusInterval * 3 / 2;
 
 }  // namespace
 
-void AddressChecker::check_peers(const std::vector<ConnectedPeer>& peers, TimePoint now,
-                                 map::proto::DaemonStatus& status) {
-  for (const ConnectedPeer& peer : peers) {
-    PeerState& state = peers_[peer.entry];
-    if (state.address != peer.entry->address) state = {.address = peer.entry->address};
-    // A new connection can end an outage, whose failed probes must not mark the peer down afterward.
-    if (!is_checked(peer) && peer.entry->state == DaemonState::up) {
-      state.first_failure_time.reset();
-      state.is_reported = false;
+void AddressChecker::set_peers(const std::vector<ObservedPeer>& peers, TimePoint now) {
+  std::map<TargetKey, Target> previous_targets = std::exchange(targets_, {});
+  const auto add_target = [&](const ObservedPeer& peer, const Address& address, bool is_client_address) {
+    const TargetKey key{peer.entry->name, is_client_address};
+    targets_.insert(previous_targets.extract(key));
+    Target& target = targets_[key];
+    // A new connection can end an outage, whose failed probes say nothing about the address.
+    const bool has_reconnected =
+        target.peer.connection_count != peer.connection_count && peer.entry->state == DaemonState::up;
+    if (target.address != address || target.incarnation != peer.entry->incarnation ||
+        (has_reconnected && (target.has_failed || target.is_probing))) {
+      target = {.address = address, .incarnation = peer.entry->incarnation};
     }
-    if (state.is_reported) status.add_unreachable_peers(peer.entry->name);
-  }
-  if (now >= next_probe_time_) schedule_probes(peers, now);
-}
-
-bool AddressChecker::is_checked(const ConnectedPeer& peer) const {
-  const PeerState& state = peers_.at(peer.entry);
-  return state.probed_incarnation == peer.entry->incarnation &&
-         state.probed_connection_count == peer.connection_count;
-}
-
-void AddressChecker::schedule_probes(const std::vector<ConnectedPeer>& peers, TimePoint now) {
-  next_probe_time_ = now + map::kStatusInterval;
-  const auto get_rank = [&](const ConnectedPeer& peer) {
-    return std::pair(is_checked(peer), peers_[peer.entry].probe_time);
+    target.peer = peer;
   };
-  const ConnectedPeer* next_peer = nullptr;
-  std::vector<ConnectedPeer> failed_peers;
-  for (std::size_t offset = 0; offset < peers.size(); ++offset) {
-    const ConnectedPeer& peer = peers[(first_peer_index_ + offset) % peers.size()];
-    const PeerState& state = peers_[peer.entry];
-    if (state.is_probing) continue;
-    if (state.first_failure_time) {
-      failed_peers.push_back(peer);
-    } else if (next_peer == nullptr || get_rank(peer) < get_rank(*next_peer)) {
-      next_peer = &peer;
-    }
+  for (const ObservedPeer& peer : peers) {
+    add_target(peer, peer.entry->address, false);
+    if (peer.entry->client_address) add_target(peer, *peer.entry->client_address, true);
   }
-  if (next_peer != nullptr && (!is_checked(*next_peer) || !failed_peers.empty()))
-    start_probe(*next_peer, now);
-  std::ranges::stable_sort(failed_peers, {},
-                           [&](const ConnectedPeer& peer) { return peers_[peer.entry].probe_time; });
-  failed_peers.resize(std::min(failed_peers.size(), kMaxRetryCount));
-  for (const ConnectedPeer& peer : failed_peers) start_probe(peer, now);
+  schedule_probes(now);
 }
 
-void AddressChecker::start_probe(const ConnectedPeer& peer, TimePoint now) {
-  PeerState& state = peers_[peer.entry];
-  state.is_probing = true;
-  state.probe_time = now;
-  state.probed_incarnation = peer.entry->incarnation;
-  state.probed_connection_count = peer.connection_count;
-  probes_.push_back({peer.entry->name, state.address});
+void AddressChecker::schedule_probes(TimePoint now) {
+  std::vector<std::pair<const TargetKey, Target>*> candidates;
+  bool has_failure = false;
+  for (auto& item : targets_) {
+    const auto& [key, target] = item;
+    has_failure |= target.has_failed;
+    if (target.peer.is_heard && !target.is_probing && now - target.success_time >= kMinSuccessAge)
+      candidates.push_back(&item);
+  }
+  std::ranges::stable_sort(candidates, {}, [](const auto* item) { return item->second.probe_time; });
+  std::size_t probe_count = 0;
+  for (auto* item : candidates) {
+    auto& [key, target] = *item;
+    if (probe_count * kIntervalsPerRound >= targets_.size() && !has_failure && !target.peer.is_queried)
+      continue;
+    target.is_probing = true;
+    target.probe_time = now;
+    probes_.push_back({key.first, target.address, key.second});
+    if (++probe_count == kMaxProbeCount) break;
+  }
 }
 
 void AddressChecker::handle_probe_result(const AddressProbe& probe, bool is_reachable) {
-  PeerState& state = peers_[map_.find_entry(probe.peer_name)];
-  if (state.address != probe.address) return;
-  state.is_probing = false;
-  if (is_reachable) last_success_time_ = std::max(last_success_time_, state.probe_time);
-  state.is_reported =
-      !is_reachable && state.first_failure_time && *state.first_failure_time < last_success_time_;
-  state.first_failure_time =
-      is_reachable ? std::nullopt : std::optional(state.first_failure_time.value_or(state.probe_time));
+  const auto found = targets_.find({probe.peer_name, probe.is_client_address});
+  if (found == targets_.end()) return;
+  Target& target = found->second;
+  if (target.address != probe.address || !std::exchange(target.is_probing, false)) return;
+  has_reached_client_network_ |= probe.is_client_address && is_reachable;
+  target.has_failed = !is_reachable && (!probe.is_client_address || has_reached_client_network_);
+  target.success_time = is_reachable ? target.probe_time : TimePoint();
+}
+
+map::PathFlags AddressChecker::get_flags(const std::string& peer_name, TimePoint now) const {
+  map::PathFlags flags = 0;
+  for (auto item = targets_.lower_bound({peer_name, false});
+       item != targets_.end() && item->first.first == peer_name; ++item) {
+    const bool is_client_address = item->first.second;
+    const Target& target = item->second;
+    if (target.has_failed && target.peer.is_heard) {
+      flags |= is_client_address ? map::kClientUnreachable : map::kUnreachable;
+    } else if (now - target.success_time < kSuccessLifetime) {
+      flags |= is_client_address ? map::kClientReachable : map::kReachable;
+    }
+  }
+  return flags;
 }
 
 }  // namespace seqlink::cluster

@@ -1,67 +1,69 @@
-// Decides which peers' addresses to probe with a TCP connect, and which to report as unreachable.
+// Decides when to open a new connection to each address of the observed peers, and keeps the results.
 //
-// A session works as long as one side can dial, so it does not show that the peer's advertised address is
-// right. Each address is therefore probed once after it changes and once after a reconnect, at a constant
-// rate. An address is reported only if a probe of another peer succeeds between two of its failures, which
-// rules out this host's own firewall and routes. Sans-I/O, and owned by the agent's thread.
+// A session works as long as one side can dial, or an old connection lasts, so it does not show that an
+// advertised address works. The addresses are probed in turn. While a probe fails, all are probed in
+// each status interval, and so are those that the leader asks about. Sans-I/O, and owned by the agent's
+// thread.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
-#include <unordered_map>
 #include <utility>
 #include <vector>
 
 #include "map/daemon_map.h"
+#include "map/path_report.h"
 
 namespace seqlink::cluster {
+
+// Includes one retransmission of the SYN.
+inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
 
 struct AddressProbe {
   std::string peer_name;
   Address address;
+  bool is_client_address = false;
 };
 
 class AddressChecker {
  public:
-  struct ConnectedPeer {
-    const map::MapEntry* entry;
-    std::uint64_t connection_count;
+  struct ObservedPeer {
+    const map::MapEntry* entry = nullptr;
+    std::uint64_t connection_count = 0;
+    bool is_heard = false;  // A probe of a silent peer would add nothing.
+    bool is_queried = false;
   };
 
-  // `map` must outlive the checker. Different values of `first_peer_index` spread the daemons' probes.
-  AddressChecker(const map::DaemonMap& map, std::uint32_t first_peer_index)
-      : map_(map), first_peer_index_(first_peer_index) {}
-
-  // Schedules the probes that are due, and fills in unreachable_peers.
-  void check_peers(const std::vector<ConnectedPeer>& peers, TimePoint now, map::proto::DaemonStatus& status);
+  // Drops the results of any other peer, and schedules the probes that are due. Call it once a status
+  // interval.
+  void set_peers(const std::vector<ObservedPeer>& peers, TimePoint now);
+  [[nodiscard]] map::PathFlags get_flags(const std::string& peer_name, TimePoint now) const;
 
   // The owner runs each probe, and passes its result to handle_probe_result.
   [[nodiscard]] std::vector<AddressProbe> take_probes() { return std::exchange(probes_, {}); }
   void handle_probe_result(const AddressProbe& probe, bool is_reachable);
-  void clear_results() { peers_.clear(); }
+  void clear_results() { targets_.clear(); }
 
  private:
-  struct PeerState {
+  struct Target {
     Address address;
-    std::uint64_t probed_connection_count = 0;
-    Incarnation probed_incarnation;
+    Incarnation incarnation;
+    ObservedPeer peer;
     bool is_probing = false;
+    bool has_failed = false;
     // Each is the start of a probe.
     TimePoint probe_time;
-    std::optional<TimePoint> first_failure_time;  // Since the last success.
-    bool is_reported = false;
+    TimePoint success_time;
   };
+  using TargetKey = std::pair<std::string, bool>;  // The peer's name, and AddressProbe::is_client_address.
 
-  [[nodiscard]] bool is_checked(const ConnectedPeer& peer) const;
-  void start_probe(const ConnectedPeer& peer, TimePoint now);
-  void schedule_probes(const std::vector<ConnectedPeer>& peers, TimePoint now);
+  void schedule_probes(TimePoint now);
 
-  const map::DaemonMap& map_;
-  std::uint32_t first_peer_index_;
-  std::unordered_map<const map::MapEntry*, PeerState> peers_;  // Never iterated.
+  std::map<TargetKey, Target> targets_;
   std::vector<AddressProbe> probes_;
-  TimePoint next_probe_time_;
-  TimePoint last_success_time_;  // The start of the latest successful probe of any peer.
+  // Until then, this host may have no route to the clients' network, which is no fault.
+  bool has_reached_client_network_ = false;
 };
 
 }  // namespace seqlink::cluster

@@ -3,23 +3,19 @@
 #include "transport/socket.h"
 
 namespace seqlink::cluster {
-namespace {
-
-// Includes one retransmission of the SYN.
-constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
-
-}  // namespace
 
 void AddressProber::run_probes(AddressChecker& checker, TimePoint now) {
   std::erase_if(probes_, [&](const RunningProbe& running) {
     const bool has_ended = transport::has_connect_ended(running.socket.get());
     if (!has_ended && now < running.deadline) return false;
-    checker.handle_probe_result(running.probe,
-                                has_ended && transport::get_connect_result(running.socket.get()));
+    // A proxy without a backend accepts the connection and closes it.
+    checker.handle_probe_result(running.probe, has_ended &&
+                                                   transport::get_connect_result(running.socket.get()) &&
+                                                   !transport::is_closed_by_peer(running.socket.get()));
     return true;
   });
   for (AddressProbe& probe : checker.take_probes()) {
-    auto socket = transport::start_connect(source_ip_, probe.address);
+    auto socket = transport::start_connect(probe.is_client_address ? "0.0.0.0" : source_ip_, probe.address);
     if (!socket) {
       checker.handle_probe_result(probe, false);
       continue;

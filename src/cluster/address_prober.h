@@ -11,7 +11,8 @@ namespace seqlink::cluster {
 
 class AddressProber {
  public:
-  // `source_ip` is that of the messenger's dials, so that the same routes and firewall rules apply.
+  // `source_ip` is that of the messenger's dials, so that the same routes and firewall rules apply. The
+  // probes of client addresses take the source address of their route.
   explicit AddressProber(std::string source_ip) : source_ip_(std::move(source_ip)) {}
 
   // Reports the probes that have ended, and starts those that `checker` has scheduled.

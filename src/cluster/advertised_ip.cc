@@ -1,10 +1,13 @@
 #include "cluster/advertised_ip.h"
 
 #include <fmt/core.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -39,7 +42,34 @@ bool is_on_other_machine(const Address& address) {
   return source_ip && *source_ip != address.ip && !is_loopback_ip(*source_ip);
 }
 
+// The name of the interface of each local IP address.
+std::map<std::string, std::string> list_interfaces() {
+  ifaddrs* first = nullptr;
+  if (::getifaddrs(&first) != 0) return {};
+  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(first, &::freeifaddrs);
+  std::map<std::string, std::string> interfaces;
+  for (const ifaddrs* item = first; item != nullptr; item = item->ifa_next) {
+    std::array<char, NI_MAXHOST> ip{};
+    if (item->ifa_addr == nullptr || ::getnameinfo(item->ifa_addr, sizeof(sockaddr_in6), ip.data(), ip.size(),
+                                                   nullptr, 0, NI_NUMERICHOST) != 0)
+      continue;
+    const std::string_view label = item->ifa_name;  // That of an alias has a suffix, as in "eth0:1".
+    interfaces[ip.data()] = label.substr(0, label.find(':'));
+  }
+  return interfaces;
+}
+
 }  // namespace
+
+std::string choose_monitor_source_ip(const std::string& listen_ip, const std::vector<Address>& monitors) {
+  if (transport::is_wildcard_ip(listen_ip) || is_loopback_ip(listen_ip)) return listen_ip;
+  std::map<std::string, std::string> interfaces = list_interfaces();
+  const auto is_on_listening_interface = [&](const Address& monitor) {
+    const auto source_ip = find_source_ip(monitor);
+    return source_ip && interfaces.contains(listen_ip) && interfaces[*source_ip] == interfaces[listen_ip];
+  };
+  return std::ranges::any_of(monitors, is_on_listening_interface) ? listen_ip : "0.0.0.0";
+}
 
 Result<std::string> choose_advertised_ip(const std::string& configured_ip, const std::string& current_ip,
                                          const std::vector<Address>& monitors) {

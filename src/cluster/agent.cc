@@ -21,7 +21,8 @@ constexpr Duration kMinReachPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxReachPollInterval = std::chrono::milliseconds(250);
 
 DaemonInfo describe_self(const AgentConfig& config) {
-  return {.host = config.host,
+  return {.name = config.name,
+          .host = config.host,
           .version = std::string(kVersion),
           .labels = config.labels,
           .client_address = config.client_address};
@@ -33,21 +34,20 @@ Agent::Agent(AgentConfig config, AgentHost& host, TimePoint now)
     : config_(std::move(config)),
       host_(host),
       map_(host.get_map()),
-      observer_(map_, describe_self(config_), static_cast<std::uint32_t>(config_.boot_nonce)),
+      observer_(map_, describe_self(config_), config_.stall_threshold),
       subscriber_(config_.name, config_.cluster_id, config_.monitor_names, config_.boot_nonce, host),
       next_status_time_(now) {}
 
 void Agent::handle_message(const std::string& monitor_name, const Message& message, TimePoint now) {
   const MapSubscriber::Event event = subscriber_.handle_message(monitor_name, message, now);
   if (event.changes) handle_map_changes(*event.changes, now);
-  if (event.heartbeat) observer_.set_unheard_daemons(*event.heartbeat);
+  if (event.heartbeat) observer_.set_queried_daemons(*event.heartbeat);
   if (event.history_error && state_ != MemberState::retired)
     end_incarnation(StateCause::history_lost, *event.history_error + ", so it can join only after a restart",
                     now);
 }
 
 void Agent::handle_map_changes(const MapChanges& changes, TimePoint now) {
-  observer_.record_epoch(now);
   // This precedes mark_joined, so that the first handshake already refuses a peer's old incarnations.
   for (const map::MapEntry* entry : changes) {
     if (entry->name != config_.name) {
@@ -78,7 +78,7 @@ void Agent::follow_own_entry(TimePoint now) {
   } else if (entry->state == DaemonState::retired) {
     end_incarnation(entry->cause, fmt::format("retired, cause {}", to_string(entry->cause)), now);
   } else if (entry->state == DaemonState::up) {
-    if (recovery_ && recovery_->is_suspected) observer_.record_join(now);
+    if (recovery_ && recovery_->is_suspected) observer_.discard_evidence();
     recovery_.reset();
     set_state(MemberState::up);
   } else if (is_shutting_down_) {
@@ -93,7 +93,7 @@ void Agent::continue_boot(bool is_committed, TimePoint now) {
   if (is_committed) {
     SEQLINK_LOG(info, "{} joined with incarnation {} at map epoch {}", config_.name,
                 config_.incarnation.value, map_.get_epoch().value);
-    observer_.record_join(now);
+    observer_.discard_evidence();
     host_.mark_joined();
     set_state(map_.find_entry(config_.name)->state == DaemonState::up ? MemberState::up : MemberState::down);
     host_.report_join(config_.incarnation);
@@ -115,7 +115,6 @@ void Agent::end_incarnation(StateCause cause, std::string_view explanation, Time
               config_.name, map_.get_epoch().value, explanation,
               notice.is_booting_again ? "booting again" : "waiting for the application");
   recovery_.reset();
-  network_fault_time_.reset();
   // This resets every session, and the messenger connects to no daemon until the next boot is committed.
   advance_incarnation(now);
   should_boot_again_ = notice.is_booting_again && is_incarnation_ended_;
@@ -161,7 +160,7 @@ void Agent::start_recovery(const map::MapEntry& entry, TimePoint now) {
 
 void Agent::continue_recovery(TimePoint now) {
   recovery_->has_reached_peers =
-      observer_.has_reached_peers(host_.list_sessions(), host_.get_metrics().last_pause_end, now);
+      observer_.has_reached_peers(host_.list_sessions(), host_.get_thread_metrics().last_pause_end, now);
   if (recovery_->has_reached_peers) next_status_time_ = now;
   recovery_->next_step_time = now + recovery_->poll_interval;
   recovery_->poll_interval = std::min(recovery_->poll_interval * 5 / 4, kMaxReachPollInterval);
@@ -187,22 +186,49 @@ void Agent::announce_shutdown(TimePoint now) {
   next_status_time_ = now;
 }
 
-void Agent::handle_peer_change(TimePoint now) {
-  next_observation_time_ =
-      std::min(next_observation_time_, std::max(now, last_observation_time_ + map::kUrgentStatusInterval));
+// The monitors take a closed connection as a sign of a crash until the next status arrives.
+void Agent::handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now) {
+  if (is_connected) {
+    connected_monitors_.insert(monitor_name);
+  } else if (connected_monitors_.erase(monitor_name) > 0) {
+    schedule_urgent_status({}, now + 2 * map::kLateDeliveryInterval);
+  }
+  subscriber_.handle_connection_change(monitor_name, is_connected, now);
+}
+
+void Agent::handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation, TimePoint now) {
+  if (observer_.handle_refused_dial(peer_name, peer_incarnation))
+    schedule_urgent_status(map::kRefusalStatusInterval, now);
+}
+
+void Agent::handle_peer_connection(std::string_view peer_name, TimePoint now) {
+  if (observer_.handle_connection(peer_name)) schedule_urgent_status(map::kRecoveryStatusInterval, now);
+}
+
+void Agent::schedule_urgent_status(Duration min_interval, TimePoint now) {
+  urgent_status_time_ = std::min(urgent_status_time_, std::max(now, last_urgent_status_time_ + min_interval));
 }
 
 void Agent::handle_timeout(TimePoint now) {
+  const Duration lateness = now - next_status_time_;
   if (subscriber_.poll_monitor_change(now)) next_status_time_ = now;
   if (recovery_ && !recovery_->has_reached_peers && now >= recovery_->next_step_time) continue_recovery(now);
-  const bool is_status_due = now >= next_status_time_;
-  if (is_status_due) follow_own_entry(now);
-  if (is_status_due || now >= next_observation_time_) send_status(is_status_due, now);
+  const bool is_urgent = now >= urgent_status_time_;
+  // An urgent status leaves the schedule alone. One crash would otherwise synchronize the statuses of all
+  // daemons.
+  if (now >= next_status_time_) {
+    follow_own_entry(now);
+    next_status_time_ = now + map::kStatusInterval;
+    if (state_ == MemberState::up || state_ == MemberState::down) measure_health(lateness, now);
+  } else if (!is_urgent) {
+    return;
+  }
+  send_status(is_urgent, now);
 }
 
 TimePoint Agent::get_next_deadline() const {
   const TimePoint deadline =
-      std::min({next_status_time_, next_observation_time_, subscriber_.get_next_deadline()});
+      std::min({next_status_time_, urgent_status_time_, subscriber_.get_next_deadline()});
   return recovery_ && !recovery_->has_reached_peers ? std::min(deadline, recovery_->next_step_time)
                                                     : deadline;
 }
@@ -214,40 +240,38 @@ DaemonStatus::Request Agent::get_request() const {
   return recovery_ && recovery_->has_reached_peers ? DaemonStatus::MARK_UP : DaemonStatus::NONE;
 }
 
-void Agent::add_observations(DaemonStatus& status, TimePoint now) {
-  const MessengerMetrics metrics = host_.get_metrics();
+void Agent::measure_health(Duration lateness, TimePoint now) {
+  const MessengerMetrics metrics = host_.get_thread_metrics();
   const std::vector<SessionStatus> sessions = host_.list_sessions();
-  const PeerObserver::Findings findings =
-      observer_.add_reports(sessions, metrics.last_pause_end, now, status);
-  status.set_is_urgent(findings.has_urgent_change);
-  has_unheard_down_peer_ = findings.has_unheard_down_peer;
-  network_fault_time_ =
-      findings.has_network_fault ? std::optional(network_fault_time_.value_or(now)) : std::nullopt;
+  for (const auto& [peer, is_observed] : observer_.measure_paths(sessions, metrics.last_pause_end, now))
+    host_.set_closely_observed(peer->name, is_observed);
+  overload_detector_.record_status(lateness, metrics.last_pause_end, now);
 
   const auto is_delivery_stalled = [&](const SessionStatus& session) {
     return session.delivery_stall >= config_.stall_threshold;
   };
+  stall_cause_.reset();
   if (metrics.dispatch_stall >= config_.stall_threshold) {
-    status.set_stall_cause(map::proto::HANDLER);
+    stall_cause_ = map::proto::HANDLER;
   } else if (std::ranges::any_of(sessions, is_delivery_stalled)) {
-    status.set_stall_cause(map::proto::DELIVERY);
-  } else if (network_fault_time_ && now - *network_fault_time_ >= config_.stall_threshold) {
-    status.set_stall_cause(map::proto::NETWORK);
-  } else {
-    return;
+    stall_cause_ = map::proto::DELIVERY;
   }
-  status.set_is_stalled(true);
 }
 
-// A status that is not due is sent only for an urgent change, so repeated dials of one peer cause one report.
-void Agent::send_status(bool is_due, TimePoint now) {
+void Agent::send_status(bool is_urgent, TimePoint now) {
   map::proto::MapMessage body;
   DaemonStatus& status = *body.mutable_status();
-  last_observation_time_ = now;
-  next_observation_time_ = TimePoint::max();
-  if (state_ == MemberState::up || state_ == MemberState::down) add_observations(status, now);
-  if (!is_due && !status.is_urgent()) return;
-
+  if (is_urgent) {
+    last_urgent_status_time_ = now;
+    urgent_status_time_ = TimePoint::max();
+  }
+  if (state_ == MemberState::up || state_ == MemberState::down) {
+    observer_.add_reports(status, now);
+    status.set_is_overloaded(overload_detector_.is_overloaded(now));
+    status.set_is_stalled(stall_cause_.has_value());
+    status.set_stall_cause(stall_cause_.value_or(map::proto::HANDLER));
+  }
+  status.set_is_urgent(is_urgent);
   status.set_name(config_.name);
   status.set_incarnation(config_.incarnation.value);
   status.set_boot_nonce(config_.boot_nonce);
@@ -264,9 +288,6 @@ void Agent::send_status(bool is_due, TimePoint now) {
     status.set_ip(config_.address.ip);
     status.set_port(config_.address.port);
   }
-  // An urgent status leaves the schedule alone. One crash would otherwise synchronize the statuses of all
-  // daemons.
-  if (is_due) next_status_time_ = now + map::kStatusInterval;
   subscriber_.send_message(std::move(body), now);
 }
 

@@ -8,10 +8,12 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "cluster/map_subscriber.h"
+#include "cluster/overload_detector.h"
 #include "cluster/peer_observer.h"
 #include "seqlink/cluster.h"
 
@@ -21,7 +23,8 @@ class AgentHost : public virtual SubscriberHost {
  public:
   // These are the application's Messenger.
   [[nodiscard]] virtual std::vector<SessionStatus> list_sessions() const = 0;
-  [[nodiscard]] virtual MessengerMetrics get_metrics() const = 0;
+  [[nodiscard]] virtual MessengerMetrics get_thread_metrics() const = 0;
+  virtual void set_closely_observed(const std::string& name, bool is_observed) = 0;
   virtual void update_peer(const std::string& name, const PeerInfo& info) = 0;
   virtual void mark_joined() = 0;
   // Resets every session, also if it fails.
@@ -56,11 +59,11 @@ class Agent {
   // Takes a message for which map::is_map_message holds.
   void handle_message(const std::string& monitor_name, const Message& message, TimePoint now);
   // Also call it with is_connected = false when the session resets.
-  void handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now) {
-    subscriber_.handle_connection_change(monitor_name, is_connected, now);
-  }
-  // Call it when a peer's port has refused a dial and, if has_unheard_down_peer(), when a peer has connected.
-  void handle_peer_change(TimePoint now);
+  void handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now);
+  // The port of a peer, whose session is with `peer_incarnation`, has refused a dial.
+  void handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation, TimePoint now);
+  // Needed only while has_silent_down_peer().
+  void handle_peer_connection(std::string_view peer_name, TimePoint now);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
@@ -71,7 +74,7 @@ class Agent {
   void announce_shutdown(TimePoint now);
 
   [[nodiscard]] MemberState get_state() const { return state_; }
-  [[nodiscard]] bool has_unheard_down_peer() const { return has_unheard_down_peer_; }
+  [[nodiscard]] bool has_silent_down_peer() const { return observer_.has_silent_down_peer(); }
   [[nodiscard]] AddressChecker& get_address_checker() { return observer_.get_address_checker(); }
   [[nodiscard]] MapSubscriber& get_subscriber() { return subscriber_; }
 
@@ -94,8 +97,9 @@ class Agent {
   void continue_recovery(TimePoint now);
   void set_state(MemberState state);
   [[nodiscard]] map::proto::DaemonStatus::Request get_request() const;
-  void add_observations(map::proto::DaemonStatus& status, TimePoint now);
-  void send_status(bool is_due, TimePoint now);
+  void schedule_urgent_status(Duration min_interval, TimePoint now);
+  void measure_health(Duration lateness, TimePoint now);
+  void send_status(bool is_urgent, TimePoint now);
 
   AgentConfig config_;  // `address` and `incarnation` are the current ones.
   AgentHost& host_;
@@ -111,10 +115,11 @@ class Agent {
 
   TimePoint next_status_time_;
   std::uint64_t status_sequence_ = 0;
-  TimePoint last_observation_time_;
-  TimePoint next_observation_time_ = TimePoint::max();  // Of one that handle_peer_change has requested.
-  bool has_unheard_down_peer_ = false;
-  std::optional<TimePoint> network_fault_time_;
+  TimePoint last_urgent_status_time_;
+  TimePoint urgent_status_time_ = TimePoint::max();
+  std::optional<map::proto::StallCause> stall_cause_;  // As of the last measure_health.
+  std::set<std::string, std::less<>> connected_monitors_;
+  OverloadDetector overload_detector_;
 
   std::optional<Recovery> recovery_;
   Duration recovery_backoff_{};

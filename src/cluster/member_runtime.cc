@@ -139,21 +139,42 @@ Handlers MemberRuntime::wrap_application_handlers(Handlers handlers) {
   hide_admin_sessions(handlers.on_writable);
   handlers.on_connection_change = [this, inner = std::move(handlers.on_connection_change)](
                                       const Session& session, const ConnectionChange& change) {
-    handle_peer_connection(change);
+    handle_peer_connection(session, change);
     if (inner && !is_admin_session(session)) inner(session, change);
   };
   return handlers;
 }
 
-// An ordinary reconnect does not wake the agent.
-void MemberRuntime::handle_peer_connection(const ConnectionChange& change) {
+// An ordinary reconnect does not wake the agent, nor does the refusal of a peer that is already down.
+void MemberRuntime::handle_peer_connection(const Session& session, const ConnectionChange& change) {
   const bool is_relevant =
-      change.is_dial_refused || (change.state != ConnectionState::disconnected && has_unheard_down_peer_);
-  if (!is_relevant || !is_started_ || is_peer_change_posted_.exchange(true)) return;
-  post_protocol_task([this] {
-    is_peer_change_posted_ = false;
-    agent_->handle_peer_change(Clock::now());
-  });
+      change.is_dial_refused || (change.state != ConnectionState::disconnected && has_silent_down_peer_);
+  if (!is_relevant || !is_started_) return;
+  PeerEvent event{session.get_peer_name(),
+                  change.is_dial_refused ? session.get_status().peer_incarnation : Incarnation(),
+                  change.is_dial_refused};
+  {
+    const std::lock_guard lock(mutex_);
+    const map::MapEntry* peer = get_map().find_entry(event.peer_name);
+    if (peer == nullptr || (peer->state == DaemonState::up) != event.is_dial_refused) return;
+    peer_events_.push_back(std::move(event));
+    if (peer_events_.size() > 1) return;
+  }
+  post_protocol_task([this] { pass_peer_events(); });
+}
+
+void MemberRuntime::pass_peer_events() {
+  std::unique_lock lock(mutex_);
+  const std::vector<PeerEvent> events = std::exchange(peer_events_, {});
+  lock.unlock();
+  const TimePoint now = Clock::now();
+  for (const PeerEvent& event : events) {
+    if (event.is_dial_refused) {
+      agent_->handle_refused_dial(event.peer_name, event.peer_incarnation, now);
+    } else {
+      agent_->handle_peer_connection(event.peer_name, now);
+    }
+  }
 }
 
 void MemberRuntime::answer_session_query(const Delivery& delivery) const {
@@ -211,7 +232,7 @@ TimePoint MemberRuntime::run_timers(TimePoint now) {
   prober_.run_probes(agent_->get_address_checker(), now);
   if (now >= agent_->get_next_deadline()) {
     agent_->handle_timeout(now);
-    has_unheard_down_peer_ = agent_->has_unheard_down_peer();
+    has_silent_down_peer_ = agent_->has_silent_down_peer();
     prober_.run_probes(agent_->get_address_checker(), now);
   }
   return agent_->get_next_deadline();

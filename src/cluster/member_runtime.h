@@ -29,8 +29,14 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   void shutdown();
 
  private:
+  struct PeerEvent {
+    std::string peer_name;
+    Incarnation peer_incarnation;
+    bool is_dial_refused = false;  // Otherwise it has connected.
+  };
+
   [[nodiscard]] Handlers wrap_application_handlers(Handlers handlers);
-  void handle_peer_connection(const ConnectionChange& change);
+  void handle_peer_connection(const Session& session, const ConnectionChange& change);
   void answer_session_query(const Delivery& delivery) const;
   [[nodiscard]] std::vector<metrics::Metric> collect_metrics() const;
   // Returns the new port.
@@ -38,6 +44,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
 
   // On the protocol's thread.
   void update_address(TimePoint now);
+  void pass_peer_events();
   template <typename Handler, typename Argument>
   void post_notice(const Handler& handler, const Argument& argument);
 
@@ -49,13 +56,14 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   [[nodiscard]] TimePoint run_timers(TimePoint now) override;
 
   [[nodiscard]] std::vector<SessionStatus> list_sessions() const override {
-    std::vector<SessionStatus> sessions = messenger_->list_sessions(/*include_round_trip_time=*/false);
-    for (const SessionStatus& session : sessions) {
-      if (!session.is_closely_observed) messenger_->set_closely_observed(session.peer_name, true);
-    }
-    return sessions;
+    return messenger_->list_sessions(/*include_round_trip_time=*/false);
   }
-  [[nodiscard]] MessengerMetrics get_metrics() const override { return messenger_->get_metrics(); }
+  [[nodiscard]] MessengerMetrics get_thread_metrics() const override {
+    return messenger_->get_thread_metrics();
+  }
+  void set_closely_observed(const std::string& name, bool is_observed) override {
+    messenger_->set_closely_observed(name, is_observed);
+  }
   void update_peer(const std::string& name, const PeerInfo& info) override {
     messenger_->update_peer(name, info);
   }
@@ -73,13 +81,13 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   std::atomic<bool> is_started_ = false;
   std::atomic<std::uint64_t> mark_down_count_ = 0;
   std::atomic<std::uint64_t> retirement_count_ = 0;
-  std::atomic<bool> has_unheard_down_peer_ = false;
-  std::atomic<bool> is_peer_change_posted_ = false;
+  std::atomic<bool> has_silent_down_peer_ = false;
 
   // Guarded by mutex_.
   MemberState state_ = MemberState::booting;
   bool is_shutting_down_ = false;
-  std::string advertised_ip_;  // Empty until it is known. The protocol's thread alone writes it.
+  std::vector<PeerEvent> peer_events_;  // While there is one, a call of pass_peer_events is posted.
+  std::string advertised_ip_;           // Empty until it is known. The protocol's thread alone writes it.
 
   // Owned by the protocol's thread.
   std::optional<Agent> agent_;

@@ -4,18 +4,22 @@
 #include <set>
 #include <string_view>
 
+#include "cluster/observer_selection.h"
 #include "map/daemon_requests.h"
+#include "map/name_hash.h"
 #include "map/timing.h"
 
 namespace seqlink::cluster {
 namespace {
 
+using map::PathFlags;
+
 // After a pause, the peers may have closed their connections, and the new ones take a moment.
 constexpr Duration kPauseDiscountInterval = std::chrono::seconds(3);
-// Above the longest interval between two keepalives, which also carry the peer's progress.
-constexpr Duration kKeepaliveBound = std::chrono::seconds(3);
-// Data that cannot pass also blocks the keepalives behind it, so the peer is heard only at each reconnect.
-constexpr Duration kMaxReconnectInterval = std::chrono::seconds(15);
+// A probe starts when a keepalive is overdue. The timeouts count from the last frame.
+constexpr Duration kKeepaliveInterval = std::chrono::seconds(2);
+// A path that drops large packets can still pass smaller messages.
+constexpr std::int64_t kMultiPacketMessageBytes = 2048;
 
 // An unconnected session also has a short silence when it has just been opened.
 bool is_heard(const SessionStatus& session) {
@@ -35,109 +39,195 @@ bool may_recover(const map::MapEntry& peer) {
 
 }  // namespace
 
-void PeerObserver::record_epoch(TimePoint now) {
-  epoch_times_.push_back({map_.get_epoch(), now});
-  const Duration lifetime =
-      std::max(map_.get_settings().report_timeout, map_.get_settings().first_connection_timeout);
-  while (epoch_times_.size() > 1 && now - epoch_times_[1].time > lifetime) epoch_times_.pop_front();
+void PeerObserver::discard_evidence() {
+  peers_.clear();
+  address_checker_.clear_results();
 }
 
-void PeerObserver::set_unheard_daemons(const map::proto::Heartbeat& heartbeat) {
-  unheard_daemons_.assign(heartbeat.unheard_daemons().begin(), heartbeat.unheard_daemons().end());
-  std::ranges::sort(unheard_daemons_);
+void PeerObserver::set_queried_daemons(const map::proto::Heartbeat& heartbeat) {
+  queried_daemons_.assign(heartbeat.queried_daemons().begin(), heartbeat.queried_daemons().end());
+  std::ranges::sort(queried_daemons_);
 }
 
-bool PeerObserver::is_silent(const SessionStatus& session, const map::MapEntry& peer, TimePoint now) const {
+bool PeerObserver::match_sessions(const std::vector<SessionStatus>& sessions) {
+  for (auto& [name, peer] : peers_) peer.session = nullptr;
+  const std::size_t previous_count = peers_.size();
+  auto next = peers_.begin();  // A messenger lists its sessions by name, so this is usually the match.
+  for (const SessionStatus& session : sessions) {
+    if (next == peers_.end() || next->first != session.peer_name) {
+      const map::MapEntry* entry = map_.find_entry(session.peer_name);
+      if (entry == nullptr) continue;
+      next = peers_.try_emplace(entry->name, PeerState{.entry = entry}).first;
+    }
+    next++->second.session = &session;
+  }
+  const bool has_new_peer = peers_.size() != previous_count;
+  return std::erase_if(peers_, [](const auto& item) { return item.second.session == nullptr; }) > 0 ||
+         has_new_peer;
+}
+
+void PeerObserver::select_peers(const std::vector<SessionStatus>& sessions) {
+  selection_epoch_ = map_.get_epoch();
+  selection_session_count_ = sessions.size();
+  std::vector<const map::MapEntry*> entries;
+  for (auto& [name, peer] : peers_) {
+    peer.is_selected = false;
+    entries.push_back(peer.entry);
+  }
+  for (const map::MapEntry* entry : select_observed_peers(self_, entries))
+    peers_.at(entry->name).is_selected = true;
+
+  // A session can wait for a daemon that is not in the map yet.
+  std::vector<std::uint64_t> hashes{map::hash_name(self_.name)};
+  for (const SessionStatus& session : sessions) {
+    if (get_peer_role(session.peer_name) == PeerRole::daemon)
+      hashes.push_back(map::hash_name(session.peer_name));
+  }
+  peer_filter_.assign(hashes.size() * map::kFilterBytesPerName, '\0');
+  for (const std::uint64_t hash : hashes) map::add_to_filter(peer_filter_, hash);
+}
+
+PathFlags PeerObserver::find_faults(const PeerState& peer, TimePoint now) const {
+  const SessionStatus& session = *peer.session;
   const ClusterSettings& settings = map_.get_settings();
-  const Duration threshold = session.connection.connection_count == 0
-                                 ? std::max(settings.report_timeout, settings.first_connection_timeout)
-                                 : settings.report_timeout;
-  if (session.silence < threshold || now - join_time_ < threshold) return false;
-  const auto seen = std::ranges::lower_bound(epoch_times_, peer.state_epoch, {}, &EpochTime::epoch);
-  return seen != epoch_times_.end() && now - seen->time >= threshold;
-}
-
-// Data also stalls toward a dead or paused peer, and for a moment after that peer returns. So the timeout
-// runs between two frames of the peer.
-bool PeerObserver::check_progress_timeout(const SessionStatus& session, const map::MapEntry& peer,
-                                          TimePoint last_pause_end, TimePoint now,
-                                          ReportState& next_state) const {
-  if (session.transmit_stall - session.silence < kKeepaliveBound || session.silence > kMaxReconnectInterval)
-    return false;
-  const TimePoint heard_time = now - session.silence;
-  const auto previous = state_.stall_heard_times.find(&peer);
-  const TimePoint first_time = previous == state_.stall_heard_times.end() ? heard_time : previous->second;
-  next_state.stall_heard_times[&peer] = first_time;
-  return heard_time - std::max(first_time, last_pause_end) >= map_.get_settings().progress_timeout;
-}
-
-PeerObserver::Findings PeerObserver::add_reports(const std::vector<SessionStatus>& sessions,
-                                                 TimePoint last_pause_end, TimePoint now,
-                                                 map::proto::DaemonStatus& status) {
-  Findings findings;
-  ReportState next_state;
-  std::vector<AddressChecker::ConnectedPeer> connected_peers;
-  bool has_silent_up_peer = false;
-  for (const SessionStatus& session : sessions) {
-    const map::MapEntry* peer = map_.find_entry(session.peer_name);
-    if (peer == nullptr) continue;
-    const bool is_current_incarnation = session.peer_incarnation == peer->incarnation;
-    const bool is_queried =
-        peer->state == DaemonState::down || std::ranges::binary_search(unheard_daemons_, peer->name);
-    if (is_heard_since_pause(session, last_pause_end, now) && is_current_incarnation) {
-      if (is_queried) status.add_heard_peers(peer->name);
-      if (peer->host != self_.host) connected_peers.push_back({peer, session.connection.connection_count});
-    }
-    if (check_progress_timeout(session, *peer, last_pause_end, now, next_state)) {
-      status.add_no_progress_peers(peer->name);
-      findings.has_network_fault |= peer->state == DaemonState::up;
-    }
-    if (may_recover(*peer) && !is_heard(session)) {
-      status.add_silent_peers(peer->name);
-      next_state.unheard_down_peers.push_back(peer);
-    } else if (may_recover(*peer)) {
-      findings.has_urgent_change |= std::ranges::binary_search(state_.unheard_down_peers, peer);
-    }
-    if (peer->state != DaemonState::up) continue;
-
-    status.set_peer_count(status.peer_count() + 1);
-    if (is_silent(session, *peer, now)) {
-      status.add_silent_peers(peer->name);
-      has_silent_up_peer = true;
-    }
-    if (session.connection.is_dial_refused && is_current_incarnation) {
-      status.add_refusing_peers(peer->name);
-      next_state.refusing_peers.push_back(peer);
-      findings.has_urgent_change |= !std::ranges::binary_search(state_.refusing_peers, peer);
-    }
+  const Duration probe_age = session.unanswered_probe_age + kKeepaliveInterval;
+  const Duration evidence_age = now - peer.evidence_start_time;
+  // Data also stalls toward a dead or paused peer, so this counts only up to the peer's last frame.
+  const Duration data_age = session.transmit_stall - session.silence;
+  PathFlags flags = 0;
+  if (peer.entry->state != DaemonState::up) {
+    if (!may_recover(*peer.entry)) return 0;
+    if (session.connection.state == ConnectionState::disconnected || probe_age >= map::kHeardThreshold)
+      flags |= map::kSilent;
+    if (data_age >= settings.progress_timeout) flags |= map::kNoProgress;
+    return flags;
   }
-  address_checker_.check_peers(connected_peers, now, status);
-  std::ranges::sort(next_state.refusing_peers);
-  std::ranges::sort(next_state.unheard_down_peers);
-  state_ = std::move(next_state);
-  findings.has_unheard_down_peer = !state_.unheard_down_peers.empty();
-
-  if (status.silent_peers_size() + status.refusing_peers_size() + status.unreachable_peers_size() == 0)
-    return findings;
-  const bool is_isolated = is_missing_most_hosts(sessions);
-  status.set_is_discounted(is_isolated || now - last_pause_end < kPauseDiscountInterval);
-  findings.has_network_fault |= is_isolated && has_silent_up_peer;
-  return findings;
+  const Duration silence_timeout = session.connection.connection_count == 0
+                                       ? std::max(settings.report_timeout, settings.first_connection_timeout)
+                                       : settings.report_timeout;
+  if (std::min(probe_age, evidence_age) >= silence_timeout) flags |= map::kSilent;
+  if (std::min(data_age, evidence_age) >= settings.progress_timeout) flags |= map::kNoProgress;
+  const bool is_peer_at_fault = peer.entry->is_stalled && peer.entry->stall_cause != StallCause::network;
+  if (!is_peer_at_fault && std::min(session.unconfirmed_age, evidence_age) >=
+                               std::max(stall_threshold_, settings.report_timeout)) {
+    flags |= map::kSlow;
+  }
+  if (session.connection.is_dial_refused && session.peer_incarnation == peer.entry->incarnation)
+    flags |= map::kRefusing;
+  if (flags == 0 && std::max(probe_age, session.transmit_stall) >= map::kHeardThreshold)
+    flags |= map::kOverdue;
+  return flags;
 }
 
-// Hosts are counted, not daemons, so that the loss of one large host does not discount all of its peers. The
-// threshold is below that of a report: peers that are cut off together fall silent up to a keepalive interval
-// apart, and the first report must already be discounted.
-bool PeerObserver::is_missing_most_hosts(const std::vector<SessionStatus>& sessions) const {
-  std::set<std::string_view> up_hosts;
-  std::set<std::string_view> heard_hosts;
-  for (const SessionStatus& session : sessions) {
-    const map::MapEntry* peer = map_.find_entry(session.peer_name);
-    if (peer == nullptr || peer->state != DaemonState::up || peer->host == self_.host) continue;
-    up_hosts.insert(peer->host);
-    if (is_heard(session) && session.silence < kKeepaliveBound) heard_hosts.insert(peer->host);
+void PeerObserver::record_confirmations(PeerState& peer, TimePoint now) {
+  const SessionStatus& session = *peer.session;
+  const auto take_increase = [](std::int64_t& total, std::uint64_t accepted, std::uint64_t queued) {
+    const std::int64_t confirmed = static_cast<std::int64_t>(accepted) - static_cast<std::int64_t>(queued);
+    return confirmed - std::exchange(total, confirmed);
+  };
+  const std::int64_t message_count =
+      take_increase(peer.confirmed_messages, session.messages_accepted, session.queued_messages);
+  const std::int64_t byte_count =
+      take_increase(peer.confirmed_bytes, session.payload_bytes_accepted, session.queued_bytes);
+  // A reset also empties the queue.
+  const std::uint64_t connection_count = session.connection.connection_count;
+  if (std::exchange(peer.connection_count, connection_count) == connection_count && connection_count > 0 &&
+      message_count > 0 && byte_count >= message_count * kMultiPacketMessageBytes) {
+    peer.confirmation_time = now;
   }
-  return 2 * heard_hosts.size() < up_hosts.size();
+}
+
+std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
+    const std::vector<SessionStatus>& sessions, TimePoint last_pause_end, TimePoint now) {
+  if (match_sessions(sessions) || selection_epoch_ != map_.get_epoch() ||
+      selection_session_count_ != sessions.size())
+    select_peers(sessions);
+  std::vector<ObservationChange> changes;
+  std::vector<AddressChecker::ObservedPeer> probed_peers;
+  std::size_t added_count = 0;
+  std::size_t confirming_count = 0;
+  up_peer_count_ = 0;
+  has_silent_down_peer_ = false;
+  for (auto& [name, peer] : peers_) {
+    const SessionStatus& session = *peer.session;
+    const map::MapEntry& entry = *peer.entry;
+    if (std::exchange(peer.state_epoch, entry.state_epoch) != entry.state_epoch)
+      peer.evidence_start_time = now;
+    const bool is_queried = std::ranges::binary_search(queried_daemons_, name);
+    // The leader must learn of any working session before a mark-down for silence, or a retirement.
+    const bool is_staying_down =
+        entry.state == DaemonState::down && now - peer.evidence_start_time >= map::kHeardThreshold;
+    const bool is_needed =
+        (is_queried || is_staying_down) && session.connection.state != ConnectionState::disconnected;
+    const bool is_observed = peer.is_selected || (is_needed && ++added_count <= map::kObservedPeerCount);
+    if (is_observed != session.is_closely_observed) changes.push_back({&entry, is_observed});
+
+    peer.flags = find_faults(peer, now);
+    record_confirmations(peer, now);
+    if (peer.flags == 0 && now - peer.confirmation_time < map::kHeardThreshold &&
+        ++confirming_count <= map::kObservedPeerCount) {
+      peer.flags |= map::kConfirming;
+    }
+    const bool is_peer_heard =
+        is_heard_since_pause(session, last_pause_end, now) && session.peer_incarnation == entry.incarnation;
+    if (is_peer_heard && (is_observed || is_queried || entry.state == DaemonState::down))
+      peer.flags |= map::kHeard;
+    if (is_observed && entry.host != self_.host)
+      probed_peers.push_back({&entry, session.connection.connection_count, is_peer_heard, is_queried});
+    up_peer_count_ += entry.state == DaemonState::up ? 1 : 0;
+    has_silent_down_peer_ |= entry.state != DaemonState::up && (peer.flags & map::kSilent) != 0;
+  }
+  address_checker_.set_peers(probed_peers, now);
+  for (const AddressChecker::ObservedPeer& peer : probed_peers)
+    peers_.at(peer.entry->name).flags |= address_checker_.get_flags(peer.entry->name, now);
+
+  discount_end_time_ = std::max(discount_end_time_, last_pause_end + kPauseDiscountInterval);
+  if (is_missing_most_hosts()) discount_end_time_ = now + map::kWitnessHoldTime;
+  return changes;
+}
+
+// Hosts are counted, not daemons, so that the loss of one large host does not discount all of its peers.
+// Overdue paths count: peers that are cut off together fall silent up to a keepalive interval apart, and the
+// first report must already be discounted.
+bool PeerObserver::is_missing_most_hosts() const {
+  std::set<std::string_view> hosts;
+  std::set<std::string_view> good_hosts;
+  for (const auto& [name, peer] : peers_) {
+    if (!peer.is_selected || peer.entry->state != DaemonState::up || peer.entry->host == self_.host) continue;
+    hosts.insert(peer.entry->host);
+    if ((peer.flags & map::kImpairedFlags & ~map::kClientUnreachable) == 0)
+      good_hosts.insert(peer.entry->host);
+  }
+  return 2 * good_hosts.size() < hosts.size();
+}
+
+bool PeerObserver::handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation) {
+  const auto found = peers_.find(peer_name);
+  if (found == peers_.end()) return false;
+  PeerState& peer = found->second;
+  if (peer.entry->state != DaemonState::up || peer.entry->incarnation != peer_incarnation) return false;
+  return (std::exchange(peer.flags, (peer.flags & map::kBadFlags) | map::kRefusing) & map::kRefusing) == 0;
+}
+
+bool PeerObserver::handle_connection(std::string_view peer_name) {
+  const auto found = peers_.find(peer_name);
+  if (found == peers_.end()) return false;
+  PeerState& peer = found->second;
+  if (peer.entry->state == DaemonState::up || (peer.flags & map::kSilent) == 0) return false;
+  peer.flags ^= map::kSilent;
+  return true;
+}
+
+void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) const {
+  status.set_peer_count(up_peer_count_);
+  status.set_peer_filter(peer_filter_);
+  status.set_is_discounted(now < discount_end_time_);
+  for (const auto& [name, peer] : peers_) {
+    // The status carries the current epoch, and the flags are about the state that was measured.
+    if (peer.flags != 0 &&
+        (peer.entry->state != DaemonState::up || peer.state_epoch == peer.entry->state_epoch))
+      map::add_path_report(status, peer.entry->name, peer.flags);
+  }
 }
 
 bool PeerObserver::has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end,

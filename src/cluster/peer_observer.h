@@ -1,10 +1,10 @@
-// Derives a daemon's failure reports from its sessions and the map. Sans-I/O, and owned by the agent's
+// Measures a daemon's paths to its peers, from its sessions and its address probes. It does not judge which
+// end of a bad path is faulty: only the leader has the evidence for that. Sans-I/O, and owned by the agent's
 // thread.
 #pragma once
 
-#include <deque>
+#include <map>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "cluster/address_checker.h"
@@ -15,33 +15,31 @@ namespace seqlink::cluster {
 
 class PeerObserver {
  public:
-  // What add_reports found, besides the reports.
-  struct Findings {
-    // A peer that is up has begun to refuse dials, or a report that keeps a peer down has been withdrawn.
-    bool has_urgent_change = false;
-    bool has_unheard_down_peer = false;
-    // It misses most of its peers' hosts, or the path to a peer that is up passes no data.
-    bool has_network_fault = false;
+  struct ObservationChange {
+    const map::MapEntry* peer;
+    bool is_observed;
   };
 
-  // `map` must outlive the observer. `self` has this daemon's host and labels.
-  PeerObserver(const map::DaemonMap& map, DaemonInfo self, std::uint32_t random_number)
-      : map_(map), self_(std::move(self)), address_checker_(map, random_number) {}
+  // `map` must outlive the observer. `self` has this daemon's name, host and labels.
+  PeerObserver(const map::DaemonMap& map, DaemonInfo self, Duration stall_threshold)
+      : map_(map), self_(std::move(self)), stall_threshold_(stall_threshold) {}
 
-  // Call when the map has advanced. A peer's silence counts only from when this daemon saw it come up.
-  void record_epoch(TimePoint now);
-  // Call when the boot is committed, and at a recovery from a fault. Earlier silence says nothing about a
+  // Call when the boot is committed, and at a recovery from a fault. Earlier evidence says nothing about a
   // peer.
-  void record_join(TimePoint now) {
-    join_time_ = now;
-    address_checker_.clear_results();
-  }
-  void set_unheard_daemons(const map::proto::Heartbeat& heartbeat);
+  void discard_evidence();
+  void set_queried_daemons(const map::proto::Heartbeat& heartbeat);
 
-  // Fills in peer_count, the failure reports, is_discounted and heard_peers.
-  Findings add_reports(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end, TimePoint now,
-                       map::proto::DaemonStatus& status);
+  // Call once in each status interval. The owner passes the result to Messenger::set_closely_observed.
+  [[nodiscard]] std::vector<ObservationChange> measure_paths(const std::vector<SessionStatus>& sessions,
+                                                             TimePoint last_pause_end, TimePoint now);
+  // Each amends the last measurement, and returns whether the leader should know at once.
+  [[nodiscard]] bool handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation);
+  [[nodiscard]] bool handle_connection(std::string_view peer_name);
+  // Fills in peer_count, peer_filter, the path reports and is_discounted.
+  void add_reports(map::proto::DaemonStatus& status, TimePoint now) const;
 
+  // Whether handle_connection can return true.
+  [[nodiscard]] bool has_silent_down_peer() const { return has_silent_down_peer_; }
   // Whether it hears peers that are up on several hosts outside its failure domain, or on all such hosts.
   [[nodiscard]] bool has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end,
                                        TimePoint now) const;
@@ -49,32 +47,39 @@ class PeerObserver {
   [[nodiscard]] AddressChecker& get_address_checker() { return address_checker_; }
 
  private:
-  struct EpochTime {
-    MapEpoch epoch;
-    TimePoint time;
+  struct PeerState {
+    const map::MapEntry* entry = nullptr;
+    const SessionStatus* session = nullptr;  // During measure_paths only.
+    MapEpoch state_epoch;
+    TimePoint evidence_start_time;  // When this daemon first saw the peer at state_epoch.
+    bool is_selected = false;       // By select_observed_peers.
+    map::PathFlags flags = 0;
+    // The session's totals at the last measurement.
+    std::uint64_t connection_count = 0;
+    std::int64_t confirmed_messages = 0;
+    std::int64_t confirmed_bytes = 0;
+    TimePoint confirmation_time;  // When it last confirmed messages of several packets.
   };
 
-  // What one call of add_reports leaves for the next.
-  struct ReportState {
-    std::vector<const map::MapEntry*> refusing_peers;      // Sorted.
-    std::vector<const map::MapEntry*> unheard_down_peers;  // Sorted.
-    // When each peer was first heard during its session's current transmit stall. Never iterated.
-    std::unordered_map<const map::MapEntry*, TimePoint> stall_heard_times;
-  };
-
-  [[nodiscard]] bool is_silent(const SessionStatus& session, const map::MapEntry& peer, TimePoint now) const;
-  [[nodiscard]] bool check_progress_timeout(const SessionStatus& session, const map::MapEntry& peer,
-                                            TimePoint last_pause_end, TimePoint now,
-                                            ReportState& next_state) const;
-  [[nodiscard]] bool is_missing_most_hosts(const std::vector<SessionStatus>& sessions) const;
+  // Returns whether the set of peers has changed.
+  bool match_sessions(const std::vector<SessionStatus>& sessions);
+  void select_peers(const std::vector<SessionStatus>& sessions);
+  [[nodiscard]] map::PathFlags find_faults(const PeerState& peer, TimePoint now) const;
+  static void record_confirmations(PeerState& peer, TimePoint now);
+  [[nodiscard]] bool is_missing_most_hosts() const;
 
   const map::DaemonMap& map_;
-  DaemonInfo self_;
+  const DaemonInfo self_;
+  const Duration stall_threshold_;
   AddressChecker address_checker_;
-  TimePoint join_time_;
-  std::deque<EpochTime> epoch_times_;         // Ascending. The first is the only one that may be old.
-  std::vector<std::string> unheard_daemons_;  // Sorted.
-  ReportState state_;
+  std::vector<std::string> queried_daemons_;     // Sorted.
+  std::map<std::string_view, PeerState> peers_;  // Those in the map. The key refers to the entry's name.
+  MapEpoch selection_epoch_;
+  std::size_t selection_session_count_ = 0;
+  std::string peer_filter_;
+  std::uint32_t up_peer_count_ = 0;
+  bool has_silent_down_peer_ = false;
+  TimePoint discount_end_time_;
 };
 
 }  // namespace seqlink::cluster

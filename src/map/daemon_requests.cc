@@ -62,6 +62,7 @@ MapEntry change_state(MapEntry entry, DaemonState state, StateCause cause, MapEp
   entry.cause = cause;
   entry.is_stalled = false;
   entry.stall_cause = {};
+  entry.stalled_peers.clear();
   entry.changed_epoch = epoch;
   return entry;
 }
@@ -86,10 +87,7 @@ std::optional<MapEntry> make_requested_entry(const DaemonMap& map, const DaemonS
 
   MapEntry entry = *current;
   if (!status.ip().empty()) entry.address = get_address(status);
-  if (is_up) {
-    entry.is_stalled = status.is_stalled();
-    entry.stall_cause = static_cast<StallCause>(status.stall_cause());
-  } else if (status.request() == DaemonStatus::MARK_UP && !is_suspected(entry) && !entry.is_held) {
+  if (!is_up && status.request() == DaemonStatus::MARK_UP && !is_suspected(entry) && !entry.is_held) {
     return change_state(entry, DaemonState::up, StateCause::recovery, epoch);
   }
   if (entry == *current) return std::nullopt;

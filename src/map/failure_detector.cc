@@ -1,8 +1,10 @@
+// A FailureDetector's verdicts. See docs/concepts/failure-detection.md.
 #include "map/failure_detector.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "map/daemon_requests.h"
 #include "map/timing.h"
@@ -10,253 +12,197 @@
 namespace seqlink::map {
 namespace {
 
-// A longer gap between two calls is a pause of this monitor, during which it could not have heard anyone.
-constexpr Duration kMaxClockStep = 2 * kEvaluationInterval;
 // Bounds the heartbeat that every daemon receives each second. Further daemons wait for a free entry.
-constexpr std::size_t kMaxUnheardDaemons = 1000;
-// A daemon that the leader hears is marked down only if at least 1 in this many of its peers report it.
-constexpr std::size_t kMarkDownShareDivisor = 3;
-// It stays down while 1 in this many do. The gap keeps a daemon near the threshold from alternating.
-constexpr std::size_t kStayDownShareDivisor = 4;
+constexpr std::size_t kMaxQueriedDaemons = 1000;
+// Refusals from this many hosts, or from most of a daemon's peers' hosts, need no kCrashConfirmationTime.
+constexpr std::size_t kImmediateCrashHostCount = 5;
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-bool has_several_hosts(const Reporters& reporters) { return reporters.hosts.size() >= kRequiredHostCount; }
+// Returns how long the condition has held.
+Duration track_condition(std::optional<Duration>& start_time, bool holds, Duration clock) {
+  start_time = holds ? std::optional(start_time.value_or(clock)) : std::nullopt;
+  return clock - start_time.value_or(clock);
+}
 
 }  // namespace
 
-void FailureDetector::advance_clock(TimePoint now) {
-  clock_ += std::clamp(now - last_call_time_, Duration::zero(), kMaxClockStep);
-  if (now - last_call_time_ > kStatusInterval) resume_time_ = clock_;
-  last_call_time_ = now;
-}
-
-FailureDetector::Observation& FailureDetector::get_observation(const MapEntry& entry) {
-  Observation& observation = observations_[&entry];
-  if (observation.state_epoch != entry.state_epoch) {
-    const bool is_same_process = observation.status && is_status_of_entry(*observation.status, entry);
-    observation = {.state_epoch = entry.state_epoch,
-                   .state_time = clock_,
-                   .status_time = clock_,
-                   .contact_time = observation.contact_time,
-                   .map_progress_time = clock_,
-                   .status = is_same_process ? std::move(observation.status) : std::nullopt,
-                   .is_disconnected = is_same_process && observation.is_disconnected,
-                   .report_expiry = observation.report_expiry,
-                   .attribution_time = observation.attribution_time};
-  }
-  return observation;
-}
-
-bool FailureDetector::is_unheard(const Observation& observation) const {
-  return clock_ - observation.status_time >= map_.get_settings().status_timeout;
-}
-
-void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint now) {
-  advance_clock(now);
-  const MapEntry* sender = map_.find_entry(status.name());
-  if (sender == nullptr || !is_status_of_entry(status, *sender)) return;
-  Observation& observation = get_observation(*sender);
-  // The daemon has changed its monitor, and the previous one passed this on late.
-  if (observation.status && status.sequence() < observation.status->sequence()) return;
-  observation.is_disconnected = status.is_disconnected();
-  if (status.is_disconnected()) return;
-  if (!observation.status || status.map_epoch() != observation.status->map_epoch() ||
-      status.map_epoch() >= map_.get_epoch().value || clock_ - observation.contact_time > kMaxStatusGap) {
-    observation.map_progress_time = clock_;
-  }
-  observation.status = status;
-  observation.status_time = clock_;
-  observation.contact_time = clock_;
-  observation.report_expiry = now + kReportLifetime;
-
-  for (const std::string& name : status.heard_peers()) {
-    const MapEntry* peer = map_.find_entry(name);
-    if (peer == nullptr || peer == sender) continue;
-    Observation& peer_observation = get_observation(*peer);
-    peer_observation.peer_heard_time = clock_;
-    if (peer->host != sender->host) peer_observation.remote_peer_heard_time = clock_;
-  }
-}
-
-ReportTally FailureDetector::tally_reports() {
-  ReportTally tally(map_);
-  for (const auto& [name, reporter] : map_.get_entries()) {
-    const Observation& observation = get_observation(reporter);
-    if (observation.status && last_call_time_ <= observation.report_expiry)
-      tally.add_status(reporter, *observation.status);
-  }
-  tally.attribute_failed_paths();
-  return tally;
-}
-
-FailureDetector::ClusterCondition FailureDetector::assess_cluster(const ReportTally& tally) {
-  const ClusterSettings& settings = map_.get_settings();
-  std::size_t heard_up_count = 0;
-  std::size_t unheard_up_count = 0;
-  std::size_t heard_other_count = 0;
-  std::size_t reported_count = 0;
-  std::set<std::string_view> domains;
-  for (const auto& [name, entry] : map_.get_entries()) {
-    const Observation& observation = get_observation(entry);
-    if (entry.state != DaemonState::retired && domains.size() <= kRequiredHostCount)
-      domains.insert(get_failure_domain(entry));
-    if (entry.state != DaemonState::up) {
-      if (clock_ - observation.contact_time < settings.status_timeout) ++heard_other_count;
-    } else if (is_unheard(observation)) {
-      ++unheard_up_count;
-    } else {
-      ++heard_up_count;
-      const DaemonReports& reports = tally.get_reports(entry);
-      if (has_several_hosts(reports.silent_or_unreachable) || has_several_hosts(reports.no_progress))
-        ++reported_count;
-    }
-  }
-  // After a partition, the daemons return one by one, and none has seen the peer query yet.
-  if (heard_up_count + heard_other_count < unheard_up_count) isolation_time_ = clock_;
-  return {.is_hearing_most = clock_ - isolation_time_ >= settings.peer_query_timeout,
-          .are_most_reported = 2 * reported_count > heard_up_count,
-          .required_domain_count = std::max<std::size_t>(domains.size(), 1) - 1};
-}
-
 std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
   advance_clock(now);
-  const ReportTally tally = tally_reports();
-  const ClusterCondition cluster = assess_cluster(tally);
-  unheard_daemons_.clear();
-
+  const Evaluation evaluation = collect_evidence();
+  queried_daemons_.clear();
   std::vector<Verdict> verdicts;
-  for (const auto& [name, entry] : map_.get_entries()) {
-    if (entry.state == DaemonState::retired) continue;
-    Observation& observation = get_observation(entry);
-    const DaemonReports& reports = tally.get_reports(entry);
-    observation.attribution_time = has_several_hosts(reports.no_progress)
-                                       ? std::optional(observation.attribution_time.value_or(clock_))
-                                       : std::nullopt;
-    std::optional<Verdict> verdict = check_reports(entry, observation, reports, cluster);
-    if (entry.state == DaemonState::up) {
-      update_peer_query(entry, observation);
-      if (!verdict)
-        verdict =
-            check_silence(entry, observation, cluster.is_hearing_most || reports.has_any_silence_report);
-      if (!verdict) verdict = check_map_progress(entry, observation);
-    } else if (!verdict) {
-      verdict = check_recovery(entry, observation);
-    } else if (entry.cause != StateCause::peer_reports || verdict->cause == entry.cause) {
-      // Data that cannot pass also blocks keepalives, so silence can precede the evidence of the specific
-      // cause. Only that refinement changes the cause of a daemon that stays down.
-      verdict.reset();
+  for (DaemonIndex index = 0; index < observations_.size(); ++index) {
+    Observation& observation = observations_[index];
+    std::optional<Verdict> verdict;
+    if (observation.entry->state == DaemonState::up) {
+      verdict = check_up_daemon(index, evaluation);
+    } else if (observation.entry->state == DaemonState::down) {
+      if (!evaluation.findings[index].blame) verdict = check_recovery(observation);
+      if (!verdict) verdict = check_retirement(observation);
     }
-    if (!verdict && entry.state == DaemonState::down) verdict = check_retirement(entry, observation);
     if (verdict) verdicts.push_back(std::move(*verdict));
   }
   return verdicts;
 }
 
-void FailureDetector::update_peer_query(const MapEntry& entry, Observation& observation) {
-  if (!is_unheard(observation) || unheard_daemons_.size() >= kMaxUnheardDaemons) {
-    observation.query_time.reset();
-    return;
-  }
-  if (!observation.query_time) observation.query_time = clock_;
-  unheard_daemons_.push_back(entry.name);
+std::optional<Verdict> FailureDetector::check_up_daemon(DaemonIndex index, const Evaluation& evaluation) {
+  Observation& observation = observations_[index];
+  const Finding& finding = evaluation.findings[index];
+  update_query(observation, evaluation.has_address_report[index]);
+  const Duration blame_duration =
+      track_condition(observation.timers.blame_time, finding.blame.has_value(), clock_);
+  if (auto verdict = check_crash(index, evaluation)) return verdict;
+  if (auto verdict = check_silence(index, evaluation)) return verdict;
+  if (finding.blame && blame_duration >= kAttributionTime) return make_mark_down(observation, *finding.blame);
+  return check_stall(observation, finding);
 }
 
-std::optional<Verdict> FailureDetector::check_reports(const MapEntry& entry, const Observation& observation,
-                                                      const DaemonReports& reports,
-                                                      const ClusterCondition& cluster) const {
-  const std::size_t peer_count = observation.status ? observation.status->peer_count() : 0;
-  const std::size_t divisor = entry.state == DaemonState::up ? kMarkDownShareDivisor : kStayDownShareDivisor;
-  const auto has_share = [&](const Reporters& reporters) { return reporters.count * divisor >= peer_count; };
-  // Against the monitors' own view, reports must also exclude a fault of one rack or of the whole cluster.
-  const auto outweighs_status = [&](const Reporters& reporters) {
-    return has_several_hosts(reporters) &&
-           reporters.failure_domains.size() >= cluster.required_domain_count && observation.status &&
-           !cluster.are_most_reported;
-  };
-  const auto make_verdict = [&](StateCause cause, const Reporters& reporters, std::string_view finding) {
-    return Verdict{
-        entry.name, map_.get_epoch(), DaemonState::down, cause,
-        fmt::format("in {} reports, peers on hosts including {} {}; its last status is {:.1f} s old",
-                    reporters.count, fmt::join(reporters.hosts, " and "), finding,
-                    to_seconds(clock_ - observation.status_time))};
-  };
-
-  if (has_several_hosts(reports.refusing) &&
-      (is_unheard(observation) || (observation.is_disconnected && has_share(reports.refusing)))) {
-    return make_verdict(StateCause::crash, reports.refusing, "have their dials refused");
-  }
-  if (has_several_hosts(reports.silent) && is_unheard(observation))
-    return make_verdict(StateCause::peer_reports, reports.silent, "do not hear it");
-  if (outweighs_status(reports.no_progress) &&
-      clock_ - observation.attribution_time.value_or(clock_) >= kAttributionTime) {
-    return make_verdict(
-        StateCause::no_progress, reports.no_progress,
-        "exchange handshakes with it but no message data, as on a path whose MTU is too small");
-  }
-  const Reporters& reporters = reports.silent_or_unreachable;
-  if (!outweighs_status(reporters) || !has_share(reporters)) return std::nullopt;
-  return 2 * reports.unreachable.count > reporters.count
-             ? make_verdict(StateCause::unreachable_address, reporters, "cannot connect to its address")
-             : make_verdict(StateCause::peer_reports, reporters, "do not hear it");
+void FailureDetector::update_query(Observation& observation, bool has_address_report) {
+  const bool is_queried =
+      (is_unheard(observation) || has_address_report) && queried_daemons_.size() < kMaxQueriedDaemons;
+  if (is_queried) queried_daemons_.push_back(observation.entry->name);
+  track_condition(observation.timers.query_time, is_queried, clock_);
+  track_condition(observation.timers.silence_query_time, is_queried && is_unheard(observation), clock_);
 }
 
-std::optional<Verdict> FailureDetector::check_silence(const MapEntry& entry, const Observation& observation,
-                                                      bool is_corroborated) const {
-  if (!observation.query_time || clock_ - observation.peer_heard_time < kHeardLifetime) return std::nullopt;
+Verdict FailureDetector::make_mark_down(const Observation& observation, const Blame& blame) const {
+  return {observation.entry->name, map_.get_epoch(), DaemonState::down, blame.cause,
+          fmt::format("peers on {} hosts, such as {}, {}; its last status is {:.1f} s old",
+                      blame.witnesses.size(), observations_[blame.witnesses.front()].entry->name,
+                      blame.symptom, to_seconds(clock_ - observation.timers.status_time))};
+}
+
+// Against a daemon that the monitors have lost, they are a witness themselves, so fewer peers are needed.
+std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Evaluation& evaluation) const {
+  const Observation& observation = observations_[index];
+  const DaemonNode& daemon = evaluation.graph.daemons[index];
+  if (daemon.is_heard) return std::nullopt;
+  const auto is_refused = [&](const Path& path) {
+    return (path.incoming & kRefusing) != 0 && !evaluation.findings[path.peer].is_suspect;
+  };
+  Blame blame{StateCause::crash, "have their dials refused",
+              list_peers_by_host(evaluation.graph, daemon, is_refused)};
+  const std::size_t other_host_count = evaluation.count_other_up_hosts(daemon.host);
+  if (const auto local = std::ranges::find_if(daemon.paths, is_refused);
+      other_host_count == 0 && local != daemon.paths.end()) {
+    blame.witnesses = {local->peer};
+  }
+  const std::size_t peer_host_count = list_peers_by_host(evaluation.graph, daemon, [&](const Path& path) {
+                                        return evaluation.graph.daemons[path.peer].is_active();
+                                      }).size();
+  const bool is_confirmed = is_unheard(observation) ||
+                            clock_ - observation.disconnect_time.value_or(clock_) >= kCrashConfirmationTime;
+  const std::size_t required_count =
+      is_confirmed ? std::clamp<std::size_t>(other_host_count, 1, kRequiredHostCount)
+                   : std::clamp(peer_host_count / 2 + 1, kRequiredHostCount, kImmediateCrashHostCount);
+  if (blame.witnesses.size() < required_count) return std::nullopt;
+  return make_mark_down(observation, blame);
+}
+
+std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const Evaluation& evaluation) const {
+  const Observation& observation = observations_[index];
+  const DaemonNode& daemon = evaluation.graph.daemons[index];
+  const Duration status_age = clock_ - observation.timers.status_time;
+  if (!is_unheard(observation) || (daemon.is_overloaded && status_age < kOverloadTimeout))
+    return std::nullopt;
+
+  const auto is_reported = [](const Path& path) { return (path.incoming & kSilent) != 0; };
+  const Blame blame{StateCause::peer_reports, "do not hear it",
+                    list_peers_by_host(evaluation.graph, daemon, [&](const Path& path) {
+                      return is_reported(path) && !evaluation.findings[path.peer].is_suspect &&
+                             !evaluation.graph.daemons[path.peer].is_discounted;
+                    })};
+  if (blame.witnesses.size() >=
+      std::clamp<std::size_t>(evaluation.count_other_up_hosts(daemon.host), 1, kRequiredHostCount)) {
+    return make_mark_down(observation, blame);
+  }
+
+  const StateTimers& timers = observation.timers;
+  if (!timers.silence_query_time || clock_ - timers.peer_heard_time < kHeardLifetime) return std::nullopt;
   // A leader that is cut off from the daemons would otherwise mark all of them down and then retire them,
   // which ends sessions that are working. A daemon without peers has no such sessions.
-  const bool has_no_peers = observation.status && observation.status->peer_count() == 0;
+  const bool is_corroborated = evaluation.is_hearing_most || std::ranges::any_of(daemon.paths, is_reported) ||
+                               (observation.status && !observation.status->has_peers);
   const ClusterSettings& settings = map_.get_settings();
-  const Duration timeout = is_corroborated || has_no_peers
+  const Duration timeout = is_corroborated
                                ? settings.peer_query_timeout
                                : std::max(settings.peer_query_timeout, settings.isolated_leader_timeout);
-  if (clock_ - *observation.query_time < timeout) return std::nullopt;
-  return Verdict{entry.name, map_.get_epoch(), DaemonState::down, StateCause::silence,
-                 fmt::format("no status for {:.1f} s, and no peer hears it",
-                             to_seconds(clock_ - observation.status_time))};
+  if (clock_ - *timers.silence_query_time < timeout) return std::nullopt;
+  return Verdict{observation.entry->name, map_.get_epoch(), DaemonState::down, StateCause::silence,
+                 fmt::format("no status for {:.1f} s, and no peer hears it", to_seconds(status_age))};
 }
 
-// The daemon's own status clears the flag, once it has the epoch that set it.
-std::optional<Verdict> FailureDetector::check_map_progress(const MapEntry& entry,
-                                                           const Observation& observation) const {
-  const Duration stall = observation.contact_time - observation.map_progress_time;
-  if (entry.is_stalled || stall < kMapProgressTimeout) return std::nullopt;
-  return Verdict{
-      entry.name,
-      map_.get_epoch(),
-      entry.state,
-      entry.cause,
-      fmt::format("it has sent statuses but received no map update for {:.0f} s", to_seconds(stall)),
-      /*is_stalled=*/true};
+std::optional<Verdict> FailureDetector::check_stall(Observation& observation, const Finding& finding) const {
+  const MapEntry& entry = *observation.entry;
+  StateTimers& timers = observation.timers;
+  const Duration map_delay = observation.contact_time - timers.map_progress_time;
+  const bool has_old_map = map_delay >= kMapProgressTimeout;
+  if (has_old_map || !finding.stalled_peers.empty()) timers.last_stall_time = clock_;
+  const Duration duration = track_condition(timers.stall_time, !finding.stalled_peers.empty(), clock_);
+  const auto make_verdict = [&](std::optional<StallCause> cause) {
+    return Verdict{entry.name, map_.get_epoch(), entry.state, entry.cause, {}, cause};
+  };
+  const bool has_own_cause = entry.is_stalled && entry.stall_cause != StallCause::network;
+  if (has_own_cause && !observation.status) return std::nullopt;
+  if (const auto cause = observation.status ? observation.status->stall_cause : std::nullopt) {
+    if (entry.is_stalled && entry.stall_cause == cause) return std::nullopt;
+    return make_verdict(cause);
+  }
+
+  if (!has_old_map && finding.stalled_peers.empty()) {
+    const bool has_ended =
+        has_own_cause || (entry.is_stalled && clock_ - timers.last_stall_time >= kStallHysteresis);
+    return has_ended ? std::optional(make_verdict({})) : std::nullopt;
+  }
+  if (!entry.is_stalled && !has_old_map && !finding.has_lasting_stall && duration < kStallHysteresis)
+    return std::nullopt;
+  // Each change costs an epoch, so the names stay while one of them is right.
+  const auto is_listed = [&](DaemonIndex peer) {
+    return std::ranges::count(entry.stalled_peers, observations_[peer].entry->name) > 0;
+  };
+  if (entry.is_stalled && !has_own_cause &&
+      (finding.stalled_peers.empty() || std::ranges::any_of(finding.stalled_peers, is_listed)))
+    return std::nullopt;
+
+  std::set<std::string_view> names;
+  for (const DaemonIndex peer : finding.stalled_peers) names.insert(observations_[peer].entry->name);
+  Verdict verdict = make_verdict(StallCause::network);
+  for (const std::string_view name : names) {
+    if (verdict.stalled_peers.size() < kMaxStalledPeers) verdict.stalled_peers.emplace_back(name);
+  }
+  verdict.evidence =
+      names.empty()
+          ? fmt::format("it has sent statuses but received no map update for {:.0f} s", to_seconds(map_delay))
+          : fmt::format("its paths to {} peers are bad, such as {}", names.size(),
+                        fmt::join(verdict.stalled_peers, ", "));
+  return verdict;
 }
 
-std::optional<Verdict> FailureDetector::check_recovery(const MapEntry& entry,
-                                                       const Observation& observation) const {
+std::optional<Verdict> FailureDetector::check_recovery(const Observation& observation) const {
+  const MapEntry& entry = *observation.entry;
   if (!is_suspected(entry) || entry.is_held || clock_ - resume_time_ < kReportCollectionTime)
     return std::nullopt;
-  if (!observation.status || observation.is_disconnected || last_call_time_ > observation.report_expiry)
+  if (!has_current_status(observation) || observation.disconnect_time ||
+      !observation.status->requests_mark_up)
     return std::nullopt;
-  if (observation.status->request() != proto::DaemonStatus::MARK_UP ||
-      observation.status->map_epoch() < entry.state_epoch.value) {
-    return std::nullopt;
-  }
   return Verdict{entry.name, map_.get_epoch(), DaemonState::up,
                  entry.cause == StateCause::boot ? StateCause::boot : StateCause::recovery};
 }
 
-std::optional<Verdict> FailureDetector::check_retirement(const MapEntry& entry,
-                                                         Observation& observation) const {
+std::optional<Verdict> FailureDetector::check_retirement(Observation& observation) const {
+  const MapEntry& entry = *observation.entry;
   const ClusterSettings& settings = map_.get_settings();
+  StateTimers& timers = observation.timers;
   // A running daemon that is held, or that has not been up since its last retirement, would only boot again.
   const bool is_waiting = (entry.is_held || entry.cause == StateCause::boot) &&
                           clock_ - observation.contact_time < settings.status_timeout;
-  if (is_waiting || is_in_maintenance(entry, settings)) observation.state_time = clock_;
-  if (clock_ - observation.state_time < settings.retirement_timeout) return std::nullopt;
-  if (clock_ - observation.remote_peer_heard_time < kRetirementHeardLifetime) return std::nullopt;
+  if (is_waiting || is_in_maintenance(entry, settings)) timers.start_time = clock_;
+  if (clock_ - timers.start_time < settings.retirement_timeout) return std::nullopt;
+  if (clock_ - timers.remote_peer_heard_time < kRetirementHeardLifetime) return std::nullopt;
   return Verdict{entry.name, map_.get_epoch(), DaemonState::retired, StateCause::down_timeout,
                  fmt::format("down for {:.0f} s, and no peer on another host hears it",
-                             to_seconds(clock_ - observation.state_time))};
+                             to_seconds(clock_ - timers.start_time))};
 }
 
 }  // namespace seqlink::map

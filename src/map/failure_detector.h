@@ -1,4 +1,5 @@
-// Decides, on the leader, which daemons to mark down, which suspected ones to mark up, and which to retire.
+// Decides, on the leader, which daemons are down or stalled, which suspected ones to mark up, and which to
+// retire. A FaultLocator judges the reported paths. This class adds what the monitors observe themselves.
 //
 // It holds only what this leader has observed in this term: each daemon repeats its reports every second, so
 // a new leader needs nothing from the old one, and every timeout restarts with it. Its clock does not advance
@@ -6,13 +7,13 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
-#include "map/daemon_map.h"
-#include "map/report_tally.h"
+#include "map/fault_locator.h"
 
 namespace seqlink::map {
 
@@ -21,8 +22,9 @@ struct Verdict {
   MapEpoch map_epoch;  // The verdict is void once the entry or the settings change after it.
   DaemonState state = DaemonState::down;
   StateCause cause = StateCause::peer_reports;
-  std::string evidence;     // For the log.
-  bool is_stalled = false;  // With StallCause::network.
+  std::string evidence;  // For the log.
+  std::optional<StallCause> stall_cause;
+  std::vector<std::string> stalled_peers;
 };
 
 class FailureDetector {
@@ -37,62 +39,106 @@ class FailureDetector {
   [[nodiscard]] std::vector<Verdict> evaluate_daemons(TimePoint now);
 
   // The daemons that the peers should be asked about, as of the last evaluation.
-  [[nodiscard]] const std::vector<std::string>& get_unheard_daemons() const { return unheard_daemons_; }
+  [[nodiscard]] const std::vector<std::string>& get_queried_daemons() const { return queried_daemons_; }
 
  private:
   static constexpr Duration kNever = -std::chrono::days(365);
 
-  // Each Duration is a value of clock_.
-  struct Observation {
-    MapEpoch state_epoch;
-    Duration state_time{};   // When the leader first saw state_epoch, or last saw a reason not to retire it.
-    Duration status_time{};  // Of the last status, or state_time if that is later.
-    Duration contact_time = kNever;  // Of the last status, in any state.
-    Duration map_progress_time{};    // Of the last status whose map_epoch was current or had advanced.
-    std::optional<proto::DaemonStatus> status;
-    bool is_disconnected = false;  // The connection that carried its latest status has closed.
-    TimePoint report_expiry;  // Not a value of clock_: a report also ages during a pause of this monitor.
-    std::optional<Duration> query_time;        // Since when it has been in unheard_daemons_.
-    std::optional<Duration> attribution_time;  // Since when paths without progress are attributed to it.
+  struct Report {
+    DaemonIndex peer = 0;
+    PathFlags flags = 0;
+  };
+
+  // What the leader needs of a daemon's latest status.
+  struct Status {
+    std::uint64_t sequence = 0;
+    MapEpoch map_epoch;
+    bool requests_mark_up = false;
+    bool has_peers = false;
+    bool is_discounted = false;
+    bool is_overloaded = false;
+    std::optional<StallCause> stall_cause;  // Never StallCause::network.
+    std::vector<Report> reports;
+    TimePoint expiry;  // Not a value of clock_: a report also ages during a pause of this monitor.
+  };
+
+  // What restarts when the daemon enters a state. Each Duration is a value of clock_.
+  struct StateTimers {
+    MapEpoch epoch;
+    Duration start_time{};   // When the leader first saw `epoch`, or last saw a reason not to retire it.
+    Duration status_time{};  // Of the last status, or start_time if that is later.
+    Duration map_progress_time{};  // Of the last status whose map_epoch was current or had advanced.
+    // Each is the start of a condition that still holds.
+    std::optional<Duration> query_time;
+    std::optional<Duration> silence_query_time;  // Queried and unheard.
+    std::optional<Duration> blame_time;
+    std::optional<Duration> stall_time;
+    Duration last_stall_time{};  // When it last had a bad path.
     Duration peer_heard_time = kNever;
     Duration remote_peer_heard_time = kNever;  // By a peer on another host.
   };
 
-  // What one evaluation knows about the whole cluster.
-  struct ClusterCondition {
-    bool is_hearing_most = false;
-    // A fault of some daemons or links leaves most daemons unreported. Overload of the whole cluster does
-    // not.
-    bool are_most_reported = false;
-    std::size_t required_domain_count =
-        0;  // The failure domains that must report a daemon that the leader hears.
+  struct Observation {
+    const MapEntry* entry = nullptr;
+    MapEpoch changed_epoch;  // Of `entry`, when the next five members were last compared with it.
+    std::uint64_t boot_nonce = 0;
+    Incarnation incarnation;
+    HostIndex host = 0;
+    Address address;
+    MapEpoch address_epoch;
+    std::optional<Status> status;
+    Duration contact_time = kNever;           // Of the last status, in any state.
+    std::optional<Duration> disconnect_time;  // Of the connection that carried its latest status.
+    StateTimers timers;
   };
 
+  // What one evaluation knows about the whole cluster.
+  struct Evaluation {
+    PathGraph graph;
+    std::vector<Finding> findings;
+    std::vector<bool> has_address_report;  // For each daemon.
+    std::vector<bool> is_host_up;          // It has a daemon that is up, and not disconnected.
+    std::size_t up_host_count = 0;
+    bool is_hearing_most = false;
+
+    [[nodiscard]] std::size_t count_other_up_hosts(HostIndex host) const {
+      return up_host_count - (is_host_up[host] ? 1 : 0);
+    }
+  };
+
+  // failure_evidence.cc
   void advance_clock(TimePoint now);
-  Observation& get_observation(const MapEntry& entry);
+  // Also brings the observation up to date with `entry`.
+  DaemonIndex find_index(const MapEntry& entry);
+  [[nodiscard]] std::vector<Report> read_reports(const proto::DaemonStatus& status, const MapEntry& sender);
   [[nodiscard]] bool is_unheard(const Observation& observation) const;
-  [[nodiscard]] ReportTally tally_reports();
-  [[nodiscard]] ClusterCondition assess_cluster(const ReportTally& tally);
-  void update_peer_query(const MapEntry& entry, Observation& observation);
-  [[nodiscard]] std::optional<Verdict> check_reports(const MapEntry& entry, const Observation& observation,
-                                                     const DaemonReports& reports,
-                                                     const ClusterCondition& cluster) const;
-  [[nodiscard]] std::optional<Verdict> check_silence(const MapEntry& entry, const Observation& observation,
-                                                     bool is_corroborated) const;
-  [[nodiscard]] std::optional<Verdict> check_map_progress(const MapEntry& entry,
-                                                          const Observation& observation) const;
-  [[nodiscard]] std::optional<Verdict> check_recovery(const MapEntry& entry,
-                                                      const Observation& observation) const;
-  [[nodiscard]] std::optional<Verdict> check_retirement(const MapEntry& entry,
-                                                        Observation& observation) const;
+  [[nodiscard]] bool has_current_status(const Observation& observation) const;
+  [[nodiscard]] Evaluation collect_evidence();
+  void add_daemons(Evaluation& evaluation);
+  void mark_overloaded_daemons(PathGraph& graph) const;
+  void add_reports(Evaluation& evaluation) const;
+
+  // failure_detector.cc
+  [[nodiscard]] std::optional<Verdict> check_up_daemon(DaemonIndex index, const Evaluation& evaluation);
+  void update_query(Observation& observation, bool has_address_report);
+  [[nodiscard]] std::optional<Verdict> check_crash(DaemonIndex index, const Evaluation& evaluation) const;
+  [[nodiscard]] std::optional<Verdict> check_silence(DaemonIndex index, const Evaluation& evaluation) const;
+  [[nodiscard]] std::optional<Verdict> check_stall(Observation& observation, const Finding& finding) const;
+  [[nodiscard]] std::optional<Verdict> check_recovery(const Observation& observation) const;
+  [[nodiscard]] std::optional<Verdict> check_retirement(Observation& observation) const;
+  [[nodiscard]] Verdict make_mark_down(const Observation& observation, const Blame& blame) const;
 
   const DaemonMap& map_;
   TimePoint last_call_time_;
   Duration clock_{};
-  Duration isolation_time_ = kNever;  // When the leader last heard fewer than half of the daemons.
-  Duration resume_time_{};            // The end of this monitor's latest pause.
-  std::unordered_map<const MapEntry*, Observation> observations_;  // Never iterated.
-  std::vector<std::string> unheard_daemons_;
+  Duration isolation_time_ = kNever;      // When the leader last heard fewer than half of the daemons.
+  Duration resume_time_{};                // The end of this monitor's latest pause.
+  MapEpoch observed_epoch_;               // observations_ follows every entry of the map at this epoch.
+  std::deque<Observation> observations_;  // By DaemonIndex.
+  std::unordered_map<const MapEntry*, DaemonIndex> indexes_;  // Never iterated.
+  std::unordered_map<std::string, HostIndex> host_indexes_;   // Likewise.
+  FaultLocator locator_;
+  std::vector<std::string> queried_daemons_;
 };
 
 }  // namespace seqlink::map

@@ -14,7 +14,7 @@ constexpr Duration kProposalRetryInterval = std::chrono::seconds(1);
 // Every epoch wakes every daemon, so the sustained interval between epochs grows with the cluster: the whole
 // cluster receives at most 10,000 updates a second. A burst covers one mark-down, its late reports and its
 // recovery.
-constexpr Duration kMinEpochInterval = std::chrono::milliseconds(40);
+constexpr Duration kMinEpochInterval = std::chrono::milliseconds(20);
 constexpr Duration kEpochIntervalPerDaemon = std::chrono::microseconds(100);
 constexpr int kEpochBurstCount = 3;
 // An evaluation takes time linear in the cluster's size, and urgent statuses must not fill the leader's
@@ -104,8 +104,9 @@ void MapLeader::start_proposal(TimePoint now) {
     if (changed_epoch > verdict.map_epoch || proposal.changes.cluster_record) continue;
     if (changes.contains(verdict.name) || admin_names.contains(verdict.name)) continue;
     MapEntry entry = change_state(current, verdict.state, verdict.cause, epoch);
-    entry.is_stalled = verdict.is_stalled;
-    if (entry.is_stalled) entry.stall_cause = StallCause::network;
+    entry.is_stalled = verdict.stall_cause.has_value();
+    entry.stall_cause = verdict.stall_cause.value_or(StallCause{});
+    entry.stalled_peers = std::move(verdict.stalled_peers);
     changes[verdict.name] = {std::move(entry), std::move(verdict.evidence)};
   }
   // An administrator's request that changes nothing is still proposed, with no record. That creates no epoch,

@@ -31,8 +31,8 @@ class MapLeader {
   // Answers every waiting administrator. Call it when the leadership ends.
   void fail_admin_requests();
 
-  [[nodiscard]] const std::vector<std::string>& get_unheard_daemons() const {
-    return detector_.get_unheard_daemons();
+  [[nodiscard]] const std::vector<std::string>& get_queried_daemons() const {
+    return detector_.get_queried_daemons();
   }
 
  private:

@@ -41,6 +41,7 @@ Result<void> validate_record(const proto::DaemonRecord& record) {
   SEQLINK_RETURN_IF_ERROR(validate_host(record.host()));
   SEQLINK_RETURN_IF_ERROR(validate_daemon_address(record.ip(), record.port()));
   SEQLINK_RETURN_IF_ERROR(validate_metadata(record.metadata()));
+  for (const std::string& name : record.stalled_peers()) SEQLINK_RETURN_IF_ERROR(validate_name(name));
   if (proto::DaemonState_IsValid(record.state()) && proto::StateCause_IsValid(record.cause()) &&
       proto::StallCause_IsValid(record.stall_cause())) {
     return {};
@@ -161,6 +162,7 @@ std::string encode_record(const MapEntry& entry) {
   record.set_changed_epoch(entry.changed_epoch.value);
   record.set_stall_cause(static_cast<proto::StallCause>(entry.stall_cause));
   record.set_is_held(entry.is_held);
+  record.mutable_stalled_peers()->Assign(entry.stalled_peers.begin(), entry.stalled_peers.end());
   *record.mutable_metadata() = encode_metadata(entry);
   return record.SerializeAsString();
 }
@@ -183,7 +185,8 @@ Result<MapEntry> decode_record(std::string_view encoded) {
                   .is_stalled = record.is_stalled(),
                   .state_epoch = {record.state_epoch()},
                   .stall_cause = static_cast<StallCause>(record.stall_cause()),
-                  .is_held = record.is_held()},
+                  .is_held = record.is_held(),
+                  .stalled_peers = {record.stalled_peers().begin(), record.stalled_peers().end()}},
                  record.boot_nonce(),
                  MapEpoch{record.changed_epoch()}};
   apply_metadata(record.metadata(), entry);

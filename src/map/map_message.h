@@ -13,6 +13,7 @@
 namespace seqlink::map {
 
 inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::size_t kMaxStalledPeers = 3;
 inline constexpr std::string_view kMonitorPrefix = "monitor.";
 inline constexpr std::string_view kClientPrefix = "client.";
 inline constexpr std::string_view kAdminPrefix = "admin.";

@@ -11,6 +11,7 @@
 #include "map/admin_operations.h"
 #include "map/map_leader.h"
 #include "map/map_store.h"
+#include "map/path_report.h"
 #include "map/subscriptions.h"
 #include "map/timing.h"
 
@@ -18,8 +19,6 @@ namespace seqlink::map {
 namespace {
 
 constexpr std::size_t kMaxStatusBytes = std::size_t{1} << 20;
-// A messenger can report a closed connection before it delivers that connection's last messages.
-constexpr Duration kLateDeliveryInterval = std::chrono::milliseconds(100);
 
 // The coarse resolution lets many daemons share one encoded heartbeat.
 std::uint64_t get_heartbeat_time_ms(TimePoint now) {
@@ -31,10 +30,9 @@ std::uint64_t get_heartbeat_time_ms(TimePoint now) {
 void drop_late_reports(proto::DaemonStatus& status, std::uint64_t echoed_time_ms, TimePoint now) {
   const std::uint64_t age_ms = get_heartbeat_time_ms(now) - echoed_time_ms;  // A future time wraps around.
   if (echoed_time_ms != 0 && std::cmp_less_equal(age_ms, kMaxEchoAge / std::chrono::milliseconds(1))) return;
-  status.clear_silent_peers();
-  status.clear_refusing_peers();
-  status.clear_no_progress_peers();
-  status.clear_unreachable_peers();
+  // A late claim to hear a peer only delays that peer's mark-down.
+  clear_path_reports(status, static_cast<PathFlags>(~kHeard));
+  status.set_is_discounted(true);
 }
 
 Result<void> validate_status(const proto::DaemonStatus& status) {
@@ -81,7 +79,7 @@ class MapService::State {
     leader_contact_time_ = now;
     leader_epoch_ = {};
     leader_time_ms_ = 0;
-    set_unheard_daemons({});
+    set_queried_daemons({});
   }
 
   // A monitor that cannot pass statuses on, or that lags, stays silent, so that its daemons choose another.
@@ -89,8 +87,8 @@ class MapService::State {
     return leader_ || (!leader_name_.empty() && now - leader_contact_time_ < kLeaderContactTimeout);
   }
 
-  void set_unheard_daemons(std::vector<std::string> names) {
-    unheard_daemons_ = std::move(names);
+  void set_queried_daemons(std::vector<std::string> names) {
+    queried_daemons_ = std::move(names);
     heartbeat_.reset();
   }
 
@@ -101,8 +99,8 @@ class MapService::State {
       body.set_cluster_id(cluster_id_);
       body.mutable_heartbeat()->set_epoch(store_.get_map().get_epoch().value);
       body.mutable_heartbeat()->set_time_ms(heartbeat_time_ms_);
-      body.mutable_heartbeat()->mutable_unheard_daemons()->Assign(unheard_daemons_.begin(),
-                                                                  unheard_daemons_.end());
+      body.mutable_heartbeat()->mutable_queried_daemons()->Assign(queried_daemons_.begin(),
+                                                                  queried_daemons_.end());
       heartbeat_ = encode_map_message(std::move(body));
     }
     host_.send_map_message(peer_name, *heartbeat_);
@@ -123,7 +121,7 @@ class MapService::State {
   }
 
   Result<void> serve_subscriber(const std::string& peer_name, MapEpoch epoch, bool has_other_history,
-                                TimePoint now) {
+                                std::string peer_filter, TimePoint now) {
     const MapEpoch own_epoch = store_.get_map().get_epoch();
     if (has_other_history) {
       return refuse_message(
@@ -131,7 +129,7 @@ class MapService::State {
                                  own_epoch.value, epoch.value, get_certificate_name(peer_name)));
     }
     // The history of a subscriber that is ahead cannot be compared yet, so it gets no update.
-    if (epoch <= own_epoch) subscriptions_.renew_subscription(peer_name, epoch, now);
+    if (epoch <= own_epoch) subscriptions_.renew_subscription(peer_name, epoch, std::move(peer_filter), now);
     send_heartbeat(peer_name, now);
     return {};
   }
@@ -153,7 +151,7 @@ class MapService::State {
                         "expected a status or a subscription from a peer that is no member");
     if (!is_serving(now)) return {};
     const MapEpoch epoch{body->subscription().map_epoch()};
-    return serve_subscriber(peer_name, epoch, is_other_history(epoch, body->map_digest()), now);
+    return serve_subscriber(peer_name, epoch, is_other_history(epoch, body->map_digest()), {}, now);
   }
 
   Result<void> handle_status(const std::string& peer_name, proto::DaemonStatus& status,
@@ -173,7 +171,8 @@ class MapService::State {
                                  (entry != nullptr && entry->cause == StateCause::history_lost &&
                                   entry->boot_nonce == status.boot_nonce()));
 
-    auto result = serve_subscriber(peer_name, {status.map_epoch()}, status.has_other_history(), now);
+    auto result = serve_subscriber(peer_name, {status.map_epoch()}, status.has_other_history(),
+                                   std::exchange(*status.mutable_peer_filter(), {}), now);
     pass_status_to_leader(peer_name, std::move(status), now);
     return result;
   }
@@ -199,8 +198,8 @@ class MapService::State {
       if (store_.get_map().get_epoch() >= leader_epoch_) leader_contact_time_ = now;
       leader_epoch_ = {body->heartbeat().epoch()};
       leader_time_ms_ = body->heartbeat().time_ms();
-      const auto& names = body->heartbeat().unheard_daemons();
-      if (!std::ranges::equal(names, unheard_daemons_)) set_unheard_daemons({names.begin(), names.end()});
+      const auto& names = body->heartbeat().queried_daemons();
+      if (!std::ranges::equal(names, queried_daemons_)) set_queried_daemons({names.begin(), names.end()});
     }
     return {};
   }
@@ -232,7 +231,7 @@ class MapService::State {
   MapEpoch leader_epoch_;
   std::uint64_t leader_time_ms_ = 0;
 
-  std::vector<std::string> unheard_daemons_;
+  std::vector<std::string> queried_daemons_;
   std::optional<Message> heartbeat_;
   std::uint64_t heartbeat_time_ms_ = 0;
 };
@@ -313,8 +312,8 @@ void MapService::handle_tick(TimePoint now) {
   State& state = *state_;
   if (state.leader_) {
     state.leader_->handle_tick(now);
-    const auto& unheard_daemons = state.leader_->get_unheard_daemons();
-    if (unheard_daemons != state.unheard_daemons_) state.set_unheard_daemons(unheard_daemons);
+    const auto& queried_daemons = state.leader_->get_queried_daemons();
+    if (queried_daemons != state.queried_daemons_) state.set_queried_daemons(queried_daemons);
   } else if (!state.leader_name_.empty() && now >= state.next_forward_time_) {
     state.forward_statuses(now);
   }

@@ -51,7 +51,7 @@ class MapService {
   void handle_admin_request(std::string_view peer_name, const proto::AdminRequest& request, TimePoint now,
                             AdminCallback callback);
 
-  // Call every 10 ms or so. It takes constant time when nothing is due.
+  // Call every 10 ms or so, and after each batch of other calls. It takes constant time when nothing is due.
   void handle_tick(TimePoint now);
 
   [[nodiscard]] MapSummary get_summary() const;

@@ -1,6 +1,9 @@
 #include "map/subscriptions.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "map/name_hash.h"
 
 namespace seqlink::map {
 namespace {
@@ -11,20 +14,32 @@ constexpr std::size_t kMaxCachedUpdates = 16;
 
 }  // namespace
 
-void Subscriptions::renew_subscription(const std::string& peer_name, MapEpoch known_epoch, TimePoint now) {
+void Subscriptions::renew_subscription(const std::string& peer_name, MapEpoch known_epoch,
+                                       std::string peer_filter, TimePoint now) {
   Subscriber& subscriber = subscribers_[peer_name];
   subscriber.sent_epoch = std::max(subscriber.sent_epoch, known_epoch);
   subscriber.renewal_time = now;
+  subscriber.peer_filter = std::move(peer_filter);
   send_update(peer_name, subscriber);
 }
 
 void Subscriptions::publish_epoch(TimePoint now) {
   if (published_epoch_ == map_.get_epoch()) return;
-  published_epoch_ = map_.get_epoch();
+  const MapEpoch previous_epoch = std::exchange(published_epoch_, map_.get_epoch());
   std::erase_if(subscribers_, [&](const auto& subscriber) {
     return now - subscriber.second.renewal_time > kSubscriptionLifetime;
   });
-  for (auto& [peer_name, subscriber] : subscribers_) send_update(peer_name, subscriber);
+  std::vector<std::uint64_t> changed_hashes;
+  for (const auto& [name, entry] : map_.get_entries()) {
+    if (entry.changed_epoch > previous_epoch) changed_hashes.push_back(hash_name(name));
+  }
+  const bool have_settings_changed = map_.get_cluster_record().changed_epoch > previous_epoch;
+  for (auto& [peer_name, subscriber] : subscribers_) {
+    const std::string& filter = subscriber.peer_filter;
+    const auto is_peer = [&](std::uint64_t hash) { return is_in_filter(filter, hash); };
+    if (filter.empty() || have_settings_changed || std::ranges::any_of(changed_hashes, is_peer))
+      send_update(peer_name, subscriber);
+  }
 }
 
 void Subscriptions::send_update(const std::string& peer_name, Subscriber& subscriber) {

@@ -1,7 +1,9 @@
 // Sends the map to the daemons and clients that follow it through one monitor.
 //
 // A subscriber gets one update from its last epoch to the current one, however many epochs lie between, and
-// subscribers at the same epoch share one encoded payload. Sans-I/O, and owned by the map service's thread.
+// subscribers at the same epoch share one encoded payload. A change that concerns neither a daemon nor one of
+// its peers waits for its next status, so most epochs wake only a part of a large cluster. Sans-I/O, and
+// owned by the map service's thread.
 #pragma once
 
 #include <map>
@@ -18,8 +20,9 @@ class Subscriptions {
   Subscriptions(const MapStore& store, MapHost& host, std::string cluster_id)
       : store_(store), map_(store.get_map()), host_(host), cluster_id_(std::move(cluster_id)) {}
 
-  // Starts or renews the subscription, and sends what the daemon lacks.
-  void renew_subscription(const std::string& peer_name, MapEpoch known_epoch, TimePoint now);
+  // Starts or renews the subscription, and sends what the daemon lacks. See DaemonStatus.peer_filter.
+  void renew_subscription(const std::string& peer_name, MapEpoch known_epoch, std::string peer_filter,
+                          TimePoint now);
   void cancel_subscription(const std::string& peer_name) { subscribers_.erase(peer_name); }
   // Takes constant time unless the map's epoch has changed since the last call.
   void publish_epoch(TimePoint now);
@@ -32,6 +35,7 @@ class Subscriptions {
   struct Subscriber {
     MapEpoch sent_epoch;
     TimePoint renewal_time;
+    std::string peer_filter;
   };
 
   void send_update(const std::string& peer_name, Subscriber& subscriber);

@@ -11,14 +11,24 @@ namespace seqlink::map {
 
 // Daemon.
 inline constexpr Duration kStatusInterval = std::chrono::seconds(1);
-// Reports that must not wait for the next status are merged over this interval.
-inline constexpr Duration kUrgentStatusInterval = std::chrono::milliseconds(50);
-// A peer that has been silent for less counts as heard.
-inline constexpr Duration kHeardThreshold = std::chrono::seconds(4);
+// Reports that must not wait for the next status are merged over these intervals: refused dials, which writes
+// wait for, and the return of a peer that is down.
+inline constexpr Duration kRefusalStatusInterval = std::chrono::milliseconds(10);
+inline constexpr Duration kRecoveryStatusInterval = std::chrono::milliseconds(100);
+// A peer that has been silent for less counts as heard. This exceeds the interval of an observed peer's
+// keepalives, which also carry its progress.
+inline constexpr Duration kHeardThreshold = std::chrono::seconds(3);
+// The peers that a daemon observes closely.
+inline constexpr std::size_t kObservedPeerCount = 16;
+
+// Daemon and leader. After an outage, every session has reconnected within this time.
+inline constexpr Duration kWitnessHoldTime = std::chrono::seconds(10);
 
 // Any monitor. A lossless session can deliver a status minutes late, so failure reports count only if they
 // answer a heartbeat that is at most this old.
 inline constexpr Duration kMaxEchoAge = std::chrono::seconds(3);
+// A messenger can report a closed connection before it delivers that connection's last messages.
+inline constexpr Duration kLateDeliveryInterval = std::chrono::milliseconds(100);
 
 // Follower.
 inline constexpr Duration kForwardInterval = std::chrono::milliseconds(250);
@@ -30,9 +40,17 @@ inline constexpr Duration kEvaluationInterval = std::chrono::milliseconds(250);
 inline constexpr Duration kReportLifetime = std::chrono::seconds(3);
 // A new leader collects reports for this long before it concludes that a daemon is no longer reported.
 inline constexpr Duration kReportCollectionTime = std::chrono::milliseconds(2500);
-// Reports of paths without progress arrive up to a reconnect apart, and outlast a repair by up to a
-// keepalive. They count against a daemon once they have been attributed to it for this long.
-inline constexpr Duration kAttributionTime = std::chrono::seconds(4);
+// Blame must last until every daemon has sent another status, which may contradict it.
+inline constexpr Duration kAttributionTime = std::chrono::milliseconds(1500);
+// A query reaches the observers with a heartbeat, and their probes end within the next two statuses.
+inline constexpr Duration kAddressQueryTime = std::chrono::seconds(4);
+// A live daemon whose connection closes has sent its next status within this time.
+inline constexpr Duration kCrashConfirmationTime = std::chrono::milliseconds(750);
+// A daemon becomes stalled, and ceases to be, once its paths have been bad or good for this long.
+inline constexpr Duration kStallHysteresis = std::chrono::milliseconds(2500);
+// A daemon that shares its CPUs with overloaded ones is not down for silence until its last status is this
+// old.
+inline constexpr Duration kOverloadTimeout = std::chrono::seconds(60);
 // A daemon whose statuses show the same outdated epoch for this long is stalled: its path passes statuses,
 // which are small, but no update. A longer gap than kMaxStatusGap is an ordinary outage, and restarts the
 // timeout.
@@ -46,6 +64,8 @@ inline constexpr Duration kRetirementHeardLifetime = std::chrono::seconds(10);
 // The first status to a monitor has no heartbeat to echo, so the second one carries the reports.
 static_assert(2 * kStatusInterval + kForwardInterval < kReportCollectionTime);
 static_assert(2 * kStatusInterval + kForwardInterval < kReportLifetime);
+static_assert(kStatusInterval + kForwardInterval < kAttributionTime);
+static_assert(2 * kStatusInterval + kForwardInterval < kStallHysteresis);
 
 // The "several hosts" that report a daemon, and that a daemon reaches before it asks to be marked up.
 inline constexpr std::size_t kRequiredHostCount = 2;

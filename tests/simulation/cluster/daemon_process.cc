@@ -6,8 +6,6 @@ namespace seqlink::cluster::simulation {
 namespace {
 
 constexpr Duration kPeerStep = 5 * kStep;
-constexpr Duration kKeepaliveInterval = kConnectionTimeout / 3;
-constexpr Duration kMaxDialBackoff = 1s;
 // Every process starts on the same port, as after a power cycle.
 constexpr std::uint16_t kFirstPort = 7000;
 
@@ -26,7 +24,10 @@ DaemonProcess::DaemonProcess(Environment& environment, MonitorGroup& monitors, s
       port_(kFirstPort),
       peers_(slots.size()),
       agent_(make_agent_config(), *this, get_local_time()) {
-  for (const std::size_t peer_index : slot_.peer_indexes) peers_[peer_index].is_open = true;
+  for (const std::size_t peer_index : slot_.peer_indexes) {
+    peers_[peer_index].is_open = true;
+    reset_session(peer_index);
+  }
 }
 
 // The wall clock has a resolution of a minute here, so that an old disk often reuses a number.
@@ -45,6 +46,8 @@ AgentConfig DaemonProcess::make_agent_config() {
                      .boot_nonce = boot_nonce_,
                      .stall_threshold = 10s,
                      .labels = slot_.labels};
+  if (slot_.has_client_address)
+    config.client_address = {fmt::format("10.1.0.{}", slot_.index % 256), kFirstPort};
   for (Machine index = 0; index < monitors_.get_count(); ++index) {
     const auto offset = static_cast<std::ptrdiff_t>(environment_.draw_index(index + 1));
     config.monitor_names.insert(config.monitor_names.begin() + offset, monitors_.get_monitor(index).name);
@@ -81,12 +84,6 @@ bool DaemonProcess::is_process_of(const map::MapEntry& entry) const {
   return entry.boot_nonce == boot_nonce_ && entry.incarnation == incarnation_;
 }
 
-Duration DaemonProcess::get_connected_duration(std::size_t peer_index, const map::MapEntry& entry) const {
-  const Peer& peer = peers_[peer_index];
-  if (!is_running() || peer.remote == nullptr || !peer.remote->is_process_of(entry)) return {};
-  return environment_.get_time() - std::max(peer.last_failure_time, last_pause_end_ - clock_offset_);
-}
-
 std::vector<Machine> DaemonProcess::list_monitors() const {
   std::vector<Machine> machines;
   machines.reserve(monitor_sessions_.size());
@@ -113,29 +110,6 @@ void DaemonProcess::run_step() {
   run_probes();
 }
 
-void DaemonProcess::run_probes() {
-  AddressChecker& checker = agent_.get_address_checker();
-  for (const AddressProbe& probe : checker.take_probes()) {
-    const std::size_t peer_index = parse_name_index(probe.peer_name);
-    checker.handle_probe_result(probe,
-                                can_reach_host(peer_index) && has_listener(peer_index, probe.address.port));
-  }
-}
-
-bool DaemonProcess::is_dial_rejected(std::size_t peer_index) const {
-  return slot_.dial_rejection_count > 0 && slots_[peer_index].machine != slot_.machine;
-}
-
-bool DaemonProcess::can_reach_host(std::size_t peer_index) const {
-  return !is_dial_rejected(peer_index) && slots_[peer_index].wrong_address_count == 0 &&
-         environment_.can_connect(slot_.machine, slots_[peer_index].machine);
-}
-
-bool DaemonProcess::has_listener(std::size_t peer_index, std::uint16_t port) const {
-  return std::ranges::any_of(slots_[peer_index].processes,
-                             [&](const auto& remote) { return remote->is_alive_ && remote->port_ == port; });
-}
-
 void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& session) {
   const TimePoint now = environment_.get_time();
   SimulatedMonitor& monitor = monitors_.get_monitor(monitor_index);
@@ -155,6 +129,7 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
       return;
     }
     session.is_connected = true;
+    session.next_dial_time = {};  // The first dial after a loss has no backoff.
     monitor.sessions[session.client_name] = monitor_sessions_[monitor_index];
     agent_.handle_connection_change(monitor.name, true, get_local_time());
   }
@@ -175,81 +150,8 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
   }
 }
 
-void DaemonProcess::run_peer_session(std::size_t peer_index) {
-  const TimePoint now = environment_.get_time();
-  Peer& peer = peers_[peer_index];
-  if (peer.remote != nullptr) {
-    const bool can_hear = environment_.can_send(slots_[peer_index].machine, slot_.machine);
-    const bool is_closed =
-        peer.remote->has_closed_sockets_ || peer.remote->peers_[slot_.index].remote != this;
-    const bool is_sending = !is_closed && peer.remote->is_running();
-    if (!is_sending || !environment_.can_connect(slots_[peer_index].machine, slot_.machine)) {
-      peer.last_failure_time = now;
-    }
-    // Data that cannot pass blocks the keepalives behind it.
-    const bool is_blocked = environment_.has_mtu_fault(slots_[peer_index].machine, slot_.machine);
-    if (is_blocked) peer.last_failure_time = now;
-    if (can_hear && is_sending && !is_blocked && now >= peer.next_keepalive_time) {
-      if (peer.last_failure_time != now) peer.progress_time = running_time_;
-      peer.heard_time = running_time_;
-      peer.next_keepalive_time = now + kKeepaliveInterval;
-    }
-    if ((can_hear && is_closed) || running_time_ - peer.heard_time > kConnectionTimeout)
-      peer.remote = nullptr;
-  }
-  if ((peer.remote == nullptr || peer.needs_new_connection) && now >= peer.next_dial_time) {
-    peer.next_dial_time = now + environment_.draw_duration(kStep, kMaxDialBackoff);
-    dial_peer(peer_index);
-  }
-}
-
-void DaemonProcess::dial_peer(std::size_t peer_index) {
-  if (!is_joined_) return;
-  Peer& peer = peers_[peer_index];
-  const auto& processes = slots_[peer_index].processes;
-  const bool has_power =
-      !processes.empty() && (processes.back()->is_alive_ || processes.back()->has_closed_sockets_);
-  const bool is_refused = peer.remote == nullptr &&
-                          (is_dial_rejected(peer_index) ||
-                           (can_reach_host(peer_index) && has_power && !has_listener(peer_index, peer.port)));
-  if (!std::exchange(peer.is_dial_refused, is_refused) && is_refused)
-    agent_.handle_peer_change(get_local_time());
-  if (!can_reach_host(peer_index)) return;
-  for (const auto& remote : slots_[peer_index].processes) {
-    if (!remote->is_running() || !remote->is_joined_ || remote->port_ != peers_[peer_index].port) continue;
-    if (remote->incarnation_ < peers_[peer_index].lowest_accepted) continue;
-    if (incarnation_ < remote->peers_[slot_.index].lowest_accepted) continue;
-    accept_connection(*remote);
-    remote->accept_connection(*this);
-  }
-}
-
-void DaemonProcess::accept_connection(DaemonProcess& remote) {
-  Peer& peer = peers_[remote.slot_.index];
-  if (peer.incarnation != remote.incarnation_) peer.connection_count = 0;
-  if (peer.connection_count == 0) peer.progress_time = running_time_;
-  if (peer.remote != &remote) peer.last_failure_time = environment_.get_time();
-  peer.is_open = true;
-  peer.incarnation = peer.lowest_accepted = remote.incarnation_;
-  peer.remote = &remote;
-  ++peer.connection_count;
-  peer.needs_new_connection = false;
-  peer.is_dial_refused = false;
-  if (agent_.has_unheard_down_peer()) agent_.handle_peer_change(get_local_time());
-  peer.heard_time = running_time_;
-  peer.established_time = get_local_time();
-  peer.next_keepalive_time = environment_.get_time() + environment_.draw_duration(kStep, kKeepaliveInterval);
-}
-
-// The application opens a new session at once.
-void DaemonProcess::reset_session(Peer& peer) {
-  peer = {.port = peer.port,
-          .lowest_accepted = peer.lowest_accepted,
-          .is_open = peer.is_open,
-          .heard_time = running_time_};
-}
-
 void DaemonProcess::send_to_monitor(const std::string& monitor_name, const Message& message) {
+  has_reported_overload_ |= map::decode_map_message(message.payload.get_text())->status().is_overloaded();
   auto& session = monitor_sessions_[parse_name_index(monitor_name)];
   if (!session) {
     session = std::make_shared<MonitorSession>();
@@ -280,37 +182,9 @@ Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& 
   return changes;
 }
 
-std::vector<SessionStatus> DaemonProcess::list_sessions() const {
-  std::vector<SessionStatus> sessions;
-  sessions.reserve(peers_.size());
-  for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
-    const Peer& peer = peers_[peer_index];
-    if (!peer.is_open) continue;
-    sessions.push_back(
-        {.peer_name = slots_[peer_index].name,
-         .peer_incarnation = peer.incarnation,
-         .connection = {.state = peer.remote != nullptr ? ConnectionState::connected
-                                                        : ConnectionState::disconnected,
-                        .established_at = peer.established_time,
-                        .connection_count = peer.connection_count,
-                        .is_dial_refused = peer.is_dial_refused},
-         .silence = running_time_ - peer.heard_time,
-         .transmit_stall = peer.connection_count == 0 ? Duration() : running_time_ - peer.progress_time});
-  }
-  return sessions;
-}
-
-MessengerMetrics DaemonProcess::get_metrics() const {
+MessengerMetrics DaemonProcess::get_thread_metrics() const {
   const TimePoint now = environment_.get_time();
   return {.dispatch_stall = now - handler_start_time_.value_or(now), .last_pause_end = last_pause_end_};
-}
-
-void DaemonProcess::update_peer(const std::string& name, const PeerInfo& info) {
-  Peer& peer = peers_[parse_name_index(name)];
-  if (std::exchange(peer.port, info.address.value().port) != info.address->port) peer.is_dial_refused = false;
-  peer.lowest_accepted =
-      std::max(peer.lowest_accepted, info.is_retired ? info.incarnation.get_next() : info.incarnation);
-  if (peer.connection_count > 0 && peer.incarnation < peer.lowest_accepted) reset_session(peer);
 }
 
 void DaemonProcess::mark_joined() {
@@ -345,7 +219,7 @@ void DaemonProcess::rebind_listener() {
 
 Result<Incarnation> DaemonProcess::advance_incarnation(Incarnation floor) {
   is_joined_ = false;
-  for (Peer& peer : peers_) reset_session(peer);
+  for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) reset_session(peer_index);
   if (slot_.full_disk_count > 0) return make_error(ErrorCode::io_error, "the disk is full");
   incarnation_ = take_incarnation(std::max(floor, incarnation_));
   return incarnation_;

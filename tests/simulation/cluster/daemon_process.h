@@ -1,9 +1,11 @@
-// One daemon process: the production agent, on a model of its two messengers. The model has keepalives,
-// connection timeouts, jittered dials by address, and the handshake's comparison of incarnations.
+// One daemon process: the production agent, on a model of its two messengers. The model has busy and idle
+// sessions, keepalives, connection timeouts, jittered dials by address, and the handshake's comparison of
+// incarnations.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "cluster/agent.h"
@@ -13,20 +15,23 @@ namespace seqlink::cluster::simulation {
 
 class DaemonProcess;
 
+inline constexpr Duration kMaxDialBackoff = 1s;
+
 // What outlives the processes of one name.
 struct DaemonSlot {
   std::size_t index = 0;
   std::string name;
   std::string host;
   Machine machine = 0;
-  std::vector<std::size_t> peer_indexes;  // The daemons that its application opens sessions to.
+  std::vector<std::size_t> peer_indexes;    // The daemons that its application opens sessions to.
+  std::set<std::size_t> idle_peer_indexes;  // It always has large messages for each other peer.
+  bool has_client_address = false;
   Incarnation stored_incarnation;
   Duration wall_clock_offset{};
   DaemonLabels labels;
   // Each counts overlapping faults.
-  int dial_rejection_count = 0;  // Its host's firewall rejects its dials of peers.
-  int wrong_address_count = 0;   // Dials of its advertised address time out.
-  int update_loss_count = 0;     // Its path from the monitors passes handshakes and no map update.
+  int wrong_address_count = 0;  // Dials of its advertised address time out.
+  int update_loss_count = 0;    // Its path from the monitors passes handshakes and no map update.
   int full_disk_count = 0;
   std::vector<std::unique_ptr<DaemonProcess>> processes;  // The dead ones too, oldest first.
 };
@@ -54,6 +59,13 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] bool is_process_of(const map::MapEntry& entry) const;
   // How long it has had a working connection to the process of `entry`.
   [[nodiscard]] Duration get_connected_duration(std::size_t peer_index, const map::MapEntry& entry) const;
+  // How long its oldest message for that peer has waited, not counting the time before this process's last
+  // pause.
+  [[nodiscard]] Duration get_message_wait(std::size_t peer_index) const;
+  [[nodiscard]] bool can_open_connection(std::size_t peer_index, bool is_client_address) const;
+  [[nodiscard]] bool is_observing(std::size_t peer_index) const { return peers_[peer_index].is_observed; }
+  [[nodiscard]] bool has_reached_client_network() const { return has_reached_client_network_; }
+  [[nodiscard]] bool has_reported_overload() const { return has_reported_overload_; }
   [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
   [[nodiscard]] std::size_t get_update_count() const { return update_count_; }
@@ -70,9 +82,13 @@ class DaemonProcess final : public AgentHost {
     DaemonProcess* remote = nullptr;  // Null without a connection.
     std::uint64_t connection_count = 0;
     bool needs_new_connection = false;
-    // In this process's running time, which excludes its pauses.
+    bool is_observed = false;
+    // These three are in this process's running time, which excludes its pauses.
     Duration heard_time{};
-    Duration progress_time{};  // Likewise. The application always has data for each peer.
+    Duration probe_time{};     // When the peer's next frame is overdue.
+    Duration progress_time{};  // When the peer last reported the arrival of data.
+    Duration backlog{};        // Of a path with too little bandwidth.
+    std::uint64_t confirmed_count = 0;
     bool is_dial_refused = false;
     TimePoint established_time;
     TimePoint last_failure_time;
@@ -85,20 +101,29 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] Address get_address() const;
   [[nodiscard]] AgentConfig make_agent_config();
   void run_monitor_session(Machine monitor_index, MonitorSession& session);
+
+  // daemon_sessions.cc
+  [[nodiscard]] bool has_traffic(std::size_t peer_index) const {
+    return !slot_.idle_peer_indexes.contains(peer_index);
+  }
+  [[nodiscard]] Duration get_keepalive_interval(std::size_t peer_index) const;
+  [[nodiscard]] Duration get_unconfirmed_age(std::size_t peer_index) const;
+  void receive_frame(std::size_t peer_index);
+  void run_connection(std::size_t peer_index);
   void run_peer_session(std::size_t peer_index);
   void run_probes();
-  [[nodiscard]] bool is_dial_rejected(std::size_t peer_index) const;
   [[nodiscard]] bool can_reach_host(std::size_t peer_index) const;
   [[nodiscard]] bool has_listener(std::size_t peer_index, std::uint16_t port) const;
   void dial_peer(std::size_t peer_index);
   void accept_connection(DaemonProcess& remote);
-  void reset_session(Peer& peer);
+  void reset_session(std::size_t peer_index);
 
   void send_to_monitor(const std::string& monitor_name, const Message& message) override;
   void close_monitor_session(const std::string& monitor_name) override;
   Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) override;
   [[nodiscard]] std::vector<SessionStatus> list_sessions() const override;
-  [[nodiscard]] MessengerMetrics get_metrics() const override;
+  [[nodiscard]] MessengerMetrics get_thread_metrics() const override;
+  void set_closely_observed(const std::string& name, bool is_observed) override;
   void update_peer(const std::string& name, const PeerInfo& info) override;
   void mark_joined() override;
   Result<Incarnation> advance_incarnation(Incarnation floor) override;
@@ -118,6 +143,8 @@ class DaemonProcess final : public AgentHost {
   bool is_alive_ = true;
   bool has_closed_sockets_ = false;
   bool is_joined_ = false;
+  bool has_reached_client_network_ = false;
+  bool has_reported_overload_ = false;
   int pause_count_ = 0;
   Duration running_time_{};
   TimePoint last_step_time_;
@@ -125,6 +152,7 @@ class DaemonProcess final : public AgentHost {
   TimePoint last_pause_end_;
   std::optional<TimePoint> handler_start_time_;
   std::vector<Peer> peers_;
+  std::multimap<Duration, std::pair<AddressProbe, bool>> probe_results_;  // By running time.
   std::map<Machine, std::shared_ptr<MonitorSession>> monitor_sessions_;
   std::size_t update_count_ = 0;
   std::vector<RetirementNotice> retirements_;

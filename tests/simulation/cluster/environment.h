@@ -1,4 +1,4 @@
-// What all simulated processes share: virtual time, the seeded random generator, the network's cuts and the
+// What all simulated processes share: virtual time, the seeded random generator, the network's faults and the
 // first violation. The simulator is single-threaded.
 #pragma once
 
@@ -21,10 +21,23 @@ inline constexpr Duration kStep = 20ms;
 inline constexpr TimePoint kStartTime = TimePoint(24h);
 inline constexpr Duration kConnectionTimeout = 6s;
 inline constexpr Duration kLivenessBound = 10s;
+inline constexpr Duration kUnhealthyBound = 15s;
 
 // A machine on the network: the monitors come first, then the hosts of daemons.
 using Machine = std::size_t;
 inline constexpr std::size_t kMaxMachines = 32;
+
+// What fails in one direction between two machines. The last two are on the clients' network.
+enum class PathFault {
+  all_packets,
+  large_packets,  // Handshakes and keepalives pass, and message data does not.
+  bandwidth,      // The path carries half of its load.
+  dropped_dials,
+  rejected_dials,
+  client_packets,
+  client_dials,
+};
+inline constexpr std::size_t kPathFaultCount = 7;
 
 class Environment {
  public:
@@ -40,16 +53,18 @@ class Environment {
     return minimum + Duration(draw_index(static_cast<std::size_t>((maximum - minimum).count()) + 1));
   }
 
-  // Cuts may overlap: a path opens when each of its cuts has been healed.
-  void add_cut(Machine from, Machine to, int count) { cut_counts_.at(from).at(to) += count; }
-  [[nodiscard]] bool can_send(Machine from, Machine to) const { return cut_counts_[from][to] == 0; }
+  // Faults may overlap: a path works when each of its faults has ended.
+  void add_fault(PathFault fault, Machine from, Machine to, int count) {
+    fault_counts_.at(static_cast<std::size_t>(fault)).at(from).at(to) += count;
+  }
+  [[nodiscard]] bool has_fault(PathFault fault, Machine from, Machine to) const {
+    return fault_counts_[static_cast<std::size_t>(fault)][from][to] > 0;
+  }
+  [[nodiscard]] bool can_send(Machine from, Machine to) const {
+    return !has_fault(PathFault::all_packets, from, to);
+  }
   [[nodiscard]] bool can_connect(Machine first, Machine second) const {
     return can_send(first, second) && can_send(second, first);
-  }
-  // The machine's port passes handshakes, and drops the large packets of message data.
-  void add_mtu_fault(Machine machine, int count) { mtu_fault_counts_.at(machine) += count; }
-  [[nodiscard]] bool has_mtu_fault(Machine first, Machine second) const {
-    return first != second && mtu_fault_counts_[first] + mtu_fault_counts_[second] > 0;
   }
 
   template <typename... Arguments>
@@ -63,8 +78,7 @@ class Environment {
  private:
   TimePoint now_ = kStartTime;
   std::mt19937_64 random_;
-  std::array<std::array<int, kMaxMachines>, kMaxMachines> cut_counts_{};
-  std::array<int, kMaxMachines> mtu_fault_counts_{};
+  std::array<std::array<std::array<int, kMaxMachines>, kMaxMachines>, kPathFaultCount> fault_counts_{};
   std::optional<std::string> violation_;
 };
 

@@ -22,12 +22,13 @@ TEST_P(ClusterScenarioTest, CrashedDaemonsAreDownWithoutATimeout) {
 
 TEST_P(ClusterScenarioTest, RepeatedRefusalsOfOnePeerCauseOneUrgentReport) {
   start_cluster({.host_count = 1, .daemons_per_host = 30});
+  world->cut_host(0, Scope::monitors, kStep);  // Its monitor does not see the connection close.
   world->kill_daemon(0);
   world->run_for(1s);
   const std::size_t message_count = world->get_monitors().get_monitor_message_count();
-  world->run_for(5s);
+  world->run_for(1s);
   ASSERT_EQ(world->get_entry(0).state, DaemonState::up);
-  EXPECT_LE(world->get_monitors().get_monitor_message_count() - message_count, 4 * 4 * 2 * 5);
+  EXPECT_LE(world->get_monitors().get_monitor_message_count() - message_count, 4 * 4 * 2);
 }
 
 TEST_P(ClusterScenarioTest, RefusedDialsOfOneHostMarkNoDaemonDown) {
@@ -101,7 +102,8 @@ TEST_P(ClusterScenarioTest, ReportsOfOneRackMarkNoDaemonOfAnotherRackDown) {
 TEST_P(ClusterScenarioTest, HostsWhosePathsPassNoDataAreDownUntilTheRepair) {
   for (const std::size_t faulty_host_count : {1, 2}) {
     start_cluster({.host_count = 7, .daemons_per_host = 2});
-    for (std::size_t host = 0; host < faulty_host_count; ++host) world->limit_host_mtu(host, 2min + 5s);
+    for (std::size_t host = 0; host < faulty_host_count; ++host)
+      world->add_host_fault({host, PathFault::large_packets}, 2min + 5s);
     world->run_for(25s);
     const std::vector<std::size_t> faulty_indexes = make_indexes(2 * faulty_host_count);
     for (const std::size_t index : faulty_indexes)
@@ -115,7 +117,7 @@ TEST_P(ClusterScenarioTest, HostsWhosePathsPassNoDataAreDownUntilTheRepair) {
 TEST_P(ClusterScenarioTest, FaultThatCannotBeAttributedShowsBothEndsAsStalled) {
   start_cluster({.host_count = 2, .daemons_per_host = 1});
   if (GetParam() % 2 == 0) {
-    world->limit_host_mtu(0, 40s);
+    world->add_host_fault({0, PathFault::large_packets}, 40s);
   } else {
     world->cut_hosts_apart(0, 1, 40s);
   }

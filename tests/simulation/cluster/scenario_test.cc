@@ -90,9 +90,9 @@ TEST_P(ClusterScenarioTest, HostWhoseDialsAreRefusedMarksNoDaemonDown) {
   // Only host 0 opens its sessions, so no peer's dial makes up for its own.
   for (std::size_t index = 0; index < world->get_daemon_count(); ++index) {
     DaemonSlot& slot = world->get_slot(index);
-    slot.dial_rejection_count = index < 3 ? 1 : 0;
     if (index >= 3) std::erase_if(slot.peer_indexes, [](std::size_t peer_index) { return peer_index < 3; });
   }
+  world->reject_host_dials(0, 1h);
   world->start_all_daemons();
   world->run_for(2min);
   EXPECT_EQ(world->get_process(0).get_connected_duration(5, world->get_entry(5)), Duration::zero());

@@ -2,11 +2,18 @@
 
 #include <algorithm>
 
+#include "map/timing.h"
 #include "seqlink/log.h"
 
 namespace seqlink::cluster::simulation {
 
 using map::MapEntry;
+
+namespace {
+
+bool is_up_and_working(const MapEntry& entry) { return entry.state == DaemonState::up && !entry.is_stalled; }
+
+}  // namespace
 
 World::World(std::uint64_t seed, Topology topology)
     : environment_(seed),
@@ -19,13 +26,18 @@ World::World(std::uint64_t seed, Topology topology)
     slots_.push_back({.index = index,
                       .name = fmt::format("daemon.{}", index),
                       .host = fmt::format("host.{}", host_index),
-                      .machine = topology.monitor_count + host_index});
+                      .machine = topology.monitor_count + host_index,
+                      .has_client_address = topology.has_client_network});
     if (topology.hosts_per_rack != 0)
       slots_.back().labels["rack"] = fmt::format("rack.{}", host_index / topology.hosts_per_rack);
     for (std::size_t peer_index = 0; peer_index < index; ++peer_index) {
       if (environment_.draw_index(100) >= topology.peer_percent) continue;
       slots_[index].peer_indexes.push_back(peer_index);
       slots_[peer_index].peer_indexes.push_back(index);
+      for (const auto& [from, to] : {std::pair(index, peer_index), std::pair(peer_index, index)}) {
+        if (environment_.draw_index(100) >= topology.traffic_percent)
+          slots_[from].idle_peer_indexes.insert(to);
+      }
     }
   }
 }
@@ -114,7 +126,7 @@ std::size_t World::count_changes(StateCause cause) const {
 void World::check_transition(const MapEntry* previous, const MapEntry& entry) {
   ++change_counts_[entry.cause];
   DaemonRecord& record = records_[parse_name_index(entry.name)];
-  if (entry.state == DaemonState::up) record.last_running_time = environment_.get_time();
+  if (entry.state == DaemonState::up) record.up_time = record.last_running_time = environment_.get_time();
   if (entry.state == DaemonState::down) record.down_time = environment_.get_time();
   environment_.require_invariant(!entry.is_held || entry.state != DaemonState::up, "{} is held and up",
                                  entry.name);
@@ -169,11 +181,13 @@ void World::check_retirement(const MapEntry& previous) {
 void World::check_detection() {
   const TimePoint now = environment_.get_time();
   std::size_t running_count = 0;
+  Duration bound = kLivenessBound;
   for (const auto& [name, entry] : get_map().get_entries()) {
     const DaemonProcess* process = find_process(entry);
     if (process == nullptr) continue;
     TimePoint& running_time = records_[parse_name_index(name)].last_running_time;
     running_time = std::max(running_time, process->get_last_step_time());
+    if (process->has_reported_overload()) bound = map::kOverloadTimeout + kLivenessBound;
     if (!process->is_running()) continue;
     // It answers no peer until it learns that its boot is committed.
     if (process->get_state() == MemberState::booting) record_daemon_fault(parse_name_index(name), {});
@@ -186,9 +200,56 @@ void World::check_detection() {
   for (const auto& [name, entry] : get_map().get_entries()) {
     const TimePoint start =
         std::max(records_[parse_name_index(name)].last_running_time, monitor_fault_end_time_);
-    environment_.require_invariant(entry.state != DaemonState::up || now - start <= kLivenessBound,
-                                   "{} is up 10 s after it stopped running", name);
+    environment_.require_invariant(entry.state != DaemonState::up || now - start <= bound,
+                                   "{} is up {} s after it stopped running", name, bound / 1s);
+    const DaemonProcess* process = find_process(entry);
+    if (process == nullptr) continue;
+    const DaemonSlot& slot = slots_[parse_name_index(name)];
+    check_stalled_messages(slot, *process);
+    check_address(slot, false);
+    if (slot.has_client_address) check_address(slot, true);
   }
+}
+
+bool World::is_healthy() const {
+  return std::ranges::all_of(get_map().get_entries(),
+                             [](const auto& item) { return is_up_and_working(item.second); });
+}
+
+// One of the two ends must show it.
+void World::check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& process) {
+  const TimePoint latest_start = environment_.get_time() - kUnhealthyBound;
+  if (std::max(monitor_fault_end_time_, records_[slot.index].up_time) > latest_start) return;
+  for (const std::size_t peer_index : slot.peer_indexes) {
+    if (process.get_message_wait(peer_index) <= kUnhealthyBound ||
+        records_[peer_index].up_time > latest_start)
+      continue;
+    const MapEntry* peer = get_map().find_entry(slots_[peer_index].name);
+    environment_.require_invariant(
+        peer == nullptr || !is_up_and_working(*peer) || !is_up_and_working(get_entry(slot.index)),
+        "a message from {} to {} has waited for 15 s, and both are healthy", slot.name,
+        slots_[peer_index].name);
+  }
+}
+
+// An address can be checked only from another host that has a session with the daemon.
+void World::check_address(const DaemonSlot& slot, bool is_client_address) {
+  const TimePoint now = environment_.get_time();
+  TimePoint& reachable_time = records_[slot.index].reachable_times.at(is_client_address ? 1 : 0);
+  bool has_observer = false;
+  for (const std::size_t peer_index : slot.peer_indexes) {
+    if (slots_[peer_index].host == slot.host || slots_[peer_index].processes.empty()) continue;
+    const DaemonProcess& peer = get_process(peer_index);
+    if (peer.can_open_connection(slot.index, is_client_address)) reachable_time = now;
+    has_observer |= peer.is_observing(slot.index) &&
+                    peer.get_connected_duration(slot.index, get_entry(slot.index)) > 0s &&
+                    (!is_client_address || peer.has_reached_client_network());
+  }
+  if (!has_observer) reachable_time = now;
+  const TimePoint start = std::max({reachable_time, monitor_fault_end_time_, records_[slot.index].up_time});
+  environment_.require_invariant(now - start <= kUnhealthyBound || !is_healthy(),
+                                 "no peer has reached the {} of {} for 15 s, and the cluster is healthy",
+                                 is_client_address ? "client address" : "address", slot.name);
 }
 
 }  // namespace seqlink::cluster::simulation

@@ -2,8 +2,9 @@
 //
 // After each step it checks every new epoch: incarnations only grow, retirement is final and comes only after
 // the timeout and outside maintenance, a held daemon is never up, and no daemon is marked down unless a
-// recent fault hit it. It also checks that a dead or paused daemon is down within 10 s while the monitors are
-// healthy.
+// recent fault hit it. While the monitors are healthy, it also checks that a dead or paused daemon is down
+// within 10 s, and that the cluster is unhealthy within 15 s of a fault that stops messages or new
+// connections.
 #pragma once
 
 #include <functional>
@@ -18,8 +19,10 @@ struct Topology {
   std::size_t monitor_count = 5;
   std::size_t host_count = 5;
   std::size_t daemons_per_host = 3;
-  std::size_t peer_percent = 100;  // The probability of a session between two daemons.
-  std::size_t hosts_per_rack = 0;  // With 0, no daemon has a rack label.
+  std::size_t peer_percent = 100;     // The probability of a session between two daemons.
+  std::size_t hosts_per_rack = 0;     // With 0, no daemon has a rack label.
+  std::size_t traffic_percent = 100;  // The probability that one direction of a session carries messages.
+  bool has_client_network = false;
 };
 
 // The causes of the mark-downs that the failure detector decides.
@@ -28,6 +31,15 @@ inline constexpr std::array kDetectedCauses{StateCause::peer_reports, StateCause
 
 enum class Disk { intact, empty, old };
 enum class Scope { peers, monitors, everyone };
+enum class Direction { outgoing, incoming, both };
+
+// One row or column of the fault matrix.
+struct HostFault {
+  std::size_t host_index = 0;
+  PathFault kind = PathFault::all_packets;
+  Direction direction = Direction::both;
+  std::vector<std::size_t> other_hosts;  // Empty: all.
+};
 
 class World {
  public:
@@ -52,8 +64,8 @@ class World {
   void cut_hosts_apart(std::size_t first_host, std::size_t second_host, Duration duration);
   // Cuts hosts 0 to host_count - 1 from the other hosts, and not from the monitors.
   void cut_host_group(std::size_t host_count, Duration duration);
-  void limit_host_mtu(std::size_t host_index, Duration duration);
-  // Its connections also close, so that it has to dial.
+  void add_host_fault(const HostFault& fault, Duration duration);
+  // Its connections also close, so that it has to dial. This justifies no mark-down.
   void reject_host_dials(std::size_t host_index, Duration duration);
   void make_address_wrong(std::size_t index, Duration duration);
   void fill_disk(std::size_t index, Duration duration);
@@ -77,17 +89,23 @@ class World {
   [[nodiscard]] const map::MapEntry& get_entry(std::size_t index) const;
   // The number of times that any daemon entered a state for `cause`.
   [[nodiscard]] std::size_t count_changes(StateCause cause) const;
+  [[nodiscard]] bool is_healthy() const;
   [[nodiscard]] std::optional<std::string> find_unconverged_daemon() const;
 
  private:
   struct DaemonRecord {
     TimePoint fault_end_time;  // Of the latest fault that justifies a mark-down.
     TimePoint down_time;
-    TimePoint last_running_time;  // Of the process in the map.
+    TimePoint up_time;
+    std::array<TimePoint, 2> reachable_times;  // Of its address and its client address.
+    TimePoint last_running_time;               // Of the process in the map.
   };
 
   void run_step();
+  void add_path_fault(PathFault kind, Machine from, Machine to, Duration duration);
   void cut_machines(Machine machine, Machine first, Machine end, Duration duration, bool is_one_way);
+  void record_host_fault(std::size_t host_index, Duration duration);
+  void record_partial_fault(std::size_t host_index, std::size_t other_host, Duration duration);
   void increment_for(int& fault_count, Duration duration);
   void record_daemon_fault(std::size_t index, Duration duration);
   void record_monitor_fault(Duration duration);
@@ -95,6 +113,8 @@ class World {
   void check_mark_down(const map::MapEntry& entry);
   void check_retirement(const map::MapEntry& previous);
   void check_detection();
+  void check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& process);
+  void check_address(const DaemonSlot& slot, bool is_client_address);
   [[nodiscard]] const DaemonProcess* find_process(const map::MapEntry& entry) const;
 
   Environment environment_;
@@ -106,6 +126,8 @@ class World {
   std::size_t checked_epoch_ = 0;
   TimePoint monitor_fault_end_time_;  // Includes cuts between daemons and monitors.
   TimePoint network_fault_end_time_;
+  // For each host, and each other host with a fault toward only some hosts, including that one.
+  std::map<std::size_t, std::map<std::size_t, TimePoint>> partial_fault_end_times_;
   MonitorGroup monitors_;
 };
 

@@ -44,17 +44,48 @@ void World::pause_daemon(std::size_t index, Duration duration) {
   schedule_action(duration, [process] { process->add_pause(-1); });
 }
 
-void World::cut_machines(Machine machine, Machine first, Machine end, Duration duration, bool is_one_way) {
-  const auto add_cuts = [=, this](int count) {
-    for (Machine other = first; other < end; ++other) {
-      if (other == machine) continue;
-      environment_.add_cut(machine, other, count);
-      if (!is_one_way) environment_.add_cut(other, machine, count);
-    }
-  };
-  add_cuts(1);
-  schedule_action(duration, [add_cuts] { add_cuts(-1); });
+void World::record_host_fault(std::size_t host_index, Duration duration) {
+  for (const DaemonSlot& slot : slots_) {
+    if (slot.machine == topology_.monitor_count + host_index) record_daemon_fault(slot.index, duration);
+  }
+}
+
+// If hosts A and B fail toward C and not toward all hosts, the same matrix describes a fault of C toward A
+// and B. So C is in the injected set, too.
+void World::record_partial_fault(std::size_t host_index, std::size_t other_host, Duration duration) {
+  const TimePoint now = environment_.get_time();
+  std::map<std::size_t, TimePoint>& end_times = partial_fault_end_times_[other_host];
+  end_times[host_index] = std::max(end_times[host_index], now + duration);
+  for (const auto& [third_host, end_time] : end_times) {
+    if (third_host != host_index && end_time >= now)
+      record_host_fault(other_host, std::min(duration, end_time - now));
+  }
+}
+
+void World::add_path_fault(PathFault kind, Machine from, Machine to, Duration duration) {
+  if (from == to) return;
+  environment_.add_fault(kind, from, to, 1);
+  schedule_action(duration, [=, this] { environment_.add_fault(kind, from, to, -1); });
   network_fault_end_time_ = std::max(network_fault_end_time_, environment_.get_time() + duration);
+}
+
+void World::add_host_fault(const HostFault& fault, Duration duration) {
+  const Machine machine = topology_.monitor_count + fault.host_index;
+  for (std::size_t other_host = 0; other_host < topology_.host_count; ++other_host) {
+    if (!fault.other_hosts.empty() && std::ranges::count(fault.other_hosts, other_host) == 0) continue;
+    const Machine other = topology_.monitor_count + other_host;
+    if (fault.direction != Direction::incoming) add_path_fault(fault.kind, machine, other, duration);
+    if (fault.direction != Direction::outgoing) add_path_fault(fault.kind, other, machine, duration);
+    if (!fault.other_hosts.empty()) record_partial_fault(fault.host_index, other_host, duration);
+  }
+  record_host_fault(fault.host_index, duration);
+}
+
+void World::cut_machines(Machine machine, Machine first, Machine end, Duration duration, bool is_one_way) {
+  for (Machine other = first; other < end; ++other) {
+    add_path_fault(PathFault::all_packets, machine, other, duration);
+    if (!is_one_way) add_path_fault(PathFault::all_packets, other, machine, duration);
+  }
 }
 
 void World::cut_host(std::size_t host_index, Scope scope, Duration duration, bool is_one_way) {
@@ -64,19 +95,13 @@ void World::cut_host(std::size_t host_index, Scope scope, Duration duration, boo
     record_monitor_fault(duration);
   }
   if (scope == Scope::monitors) return;
-  cut_machines(machine, topology_.monitor_count, kMaxMachines, duration, is_one_way);
-  for (const DaemonSlot& slot : slots_) {
-    if (slot.machine == machine) record_daemon_fault(slot.index, duration);
-  }
+  add_host_fault({.host_index = host_index, .direction = is_one_way ? Direction::outgoing : Direction::both},
+                 duration);
 }
 
 void World::cut_hosts_apart(std::size_t first_host, std::size_t second_host, Duration duration) {
-  const Machine first = topology_.monitor_count + first_host;
-  const Machine second = topology_.monitor_count + second_host;
-  cut_machines(first, second, second + 1, duration, false);
-  for (const DaemonSlot& slot : slots_) {
-    if (slot.machine == first || slot.machine == second) record_daemon_fault(slot.index, duration);
-  }
+  add_host_fault({.host_index = first_host, .other_hosts = {second_host}}, duration);
+  record_host_fault(second_host, duration);
 }
 
 void World::cut_host_group(std::size_t host_count, Duration duration) {
@@ -93,20 +118,12 @@ void World::increment_for(int& fault_count, Duration duration) {
   schedule_action(duration, [&fault_count] { --fault_count; });
 }
 
-void World::limit_host_mtu(std::size_t host_index, Duration duration) {
-  const Machine machine = topology_.monitor_count + host_index;
-  environment_.add_mtu_fault(machine, 1);
-  schedule_action(duration, [this, machine] { environment_.add_mtu_fault(machine, -1); });
-  network_fault_end_time_ = std::max(network_fault_end_time_, environment_.get_time() + duration);
-  for (const DaemonSlot& slot : slots_) {
-    if (slot.machine == machine) record_daemon_fault(slot.index, duration);
-  }
-}
-
 void World::reject_host_dials(std::size_t host_index, Duration duration) {
-  for (DaemonSlot& slot : slots_) {
-    if (slot.machine != topology_.monitor_count + host_index) continue;
-    increment_for(slot.dial_rejection_count, duration);
+  const Machine machine = topology_.monitor_count + host_index;
+  for (Machine other = topology_.monitor_count; other < kMaxMachines; ++other)
+    add_path_fault(PathFault::rejected_dials, machine, other, duration);
+  for (const DaemonSlot& slot : slots_) {
+    if (slot.machine != machine) continue;
     for (const auto& process : slot.processes) process->abort_connections();
   }
 }

@@ -1,0 +1,51 @@
+#include "cluster/observer_selection.h"
+
+#include <algorithm>
+#include <tuple>
+#include <unordered_map>
+
+#include "map/name_hash.h"
+#include "map/timing.h"
+
+namespace seqlink::cluster {
+
+std::vector<const map::MapEntry*> select_observed_peers(const DaemonInfo& self,
+                                                        const std::vector<const map::MapEntry*>& peers) {
+  struct Candidate {
+    const map::MapEntry* entry;
+    std::uint64_t hash;
+    // The peers that are up and have a lower hash: on its host, and on other hosts of its failure domain.
+    std::size_t host_rank = 0;
+    std::size_t domain_rank = 0;
+  };
+  const std::uint64_t own_hash = map::hash_name(self.name);
+  std::vector<Candidate> candidates;
+  for (const map::MapEntry* peer : peers) {
+    if (peer->state != DaemonState::retired)
+      candidates.push_back({peer, map::mix_bits(own_hash ^ map::hash_name(peer->name))});
+  }
+  std::ranges::sort(candidates, {}, &Candidate::hash);
+  std::unordered_map<std::string_view, std::size_t> host_counts{{self.host, peers.size()}};
+  std::unordered_map<std::string_view, std::size_t> domain_counts;
+  for (Candidate& candidate : candidates) {
+    std::size_t& host_count = host_counts[candidate.entry->host];
+    std::size_t& domain_count = domain_counts[map::get_failure_domain(*candidate.entry)];
+    candidate.host_rank = host_count;
+    candidate.domain_rank = domain_count;
+    if (candidate.entry->state != DaemonState::up) continue;
+    if (host_count++ == 0) ++domain_count;
+  }
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+    return std::tie(candidate.host_rank, candidate.domain_rank, candidate.hash);
+  });
+
+  std::vector<const map::MapEntry*> selected;
+  std::size_t up_count = 0;
+  for (const Candidate& candidate : candidates) {
+    selected.push_back(candidate.entry);
+    if (candidate.entry->state == DaemonState::up && ++up_count == map::kObservedPeerCount) break;
+  }
+  return selected;
+}
+
+}  // namespace seqlink::cluster

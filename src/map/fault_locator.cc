@@ -1,0 +1,262 @@
+#include "map/fault_locator.h"
+
+#include <set>
+
+#include "map/daemon_requests.h"
+#include "map/timing.h"
+
+namespace seqlink::map {
+namespace {
+
+// A daemon is blamed if witnesses are on 1 in this many of its peers' hosts.
+constexpr std::size_t kMarkDownShareDivisor = 3;
+// It stays down while they are on 1 in this many. The gap keeps a daemon near the threshold from alternating.
+constexpr std::size_t kStayDownShareDivisor = 4;
+
+enum class Level : std::uint8_t { daemon, host };
+
+// Who reports the flags of a kind of path: the accused daemon or its peer.
+enum class Reporter : std::uint8_t { accused, peer };
+
+struct PathKind {
+  Reporter reporter;
+  PathFlags bad_flag;
+  PathFlags good_flag;
+  StateCause cause;
+  std::string_view symptom;
+
+  [[nodiscard]] bool has_flag(const Path& path, PathFlags flag) const {
+    return ((reporter == Reporter::accused ? path.outgoing : path.incoming) & flag) != 0;
+  }
+  [[nodiscard]] bool is_address() const { return cause == StateCause::unreachable_address; }
+};
+
+// A host that cannot dial has no entry: its sessions work, because its peers dial it.
+constexpr std::array<PathKind, 5> kPathKinds{{
+    {Reporter::peer, kNoProgress, kConfirming, StateCause::no_progress,
+     "hear it, but their message data does not reach it, as on a path whose MTU is too small"},
+    {Reporter::accused, kNoProgress, kConfirming, StateCause::no_progress,
+     "hear it, but its message data does not reach them, as on a path whose MTU is too small"},
+    {Reporter::peer, kSilent, kHeard, StateCause::peer_reports, "do not hear it"},
+    {Reporter::peer, kUnreachable, kReachable, StateCause::unreachable_address,
+     "cannot connect to its address"},
+    {Reporter::peer, kClientUnreachable, kClientReachable, StateCause::unreachable_address,
+     "cannot connect to its client_address"},
+}};
+
+// Returns whether each vertex is in the cover.
+std::vector<bool> find_vertex_cover(const std::vector<std::vector<std::uint32_t>>& neighbors) {
+  std::vector<bool> is_covered(neighbors.size());
+  std::vector<std::size_t> degrees(neighbors.size());
+  std::ranges::transform(neighbors, degrees.begin(), std::ranges::size);
+  for (std::size_t degree = degrees.empty() ? 0 : std::ranges::max(degrees); degree > 0; --degree) {
+    std::vector<std::size_t> highest;
+    for (std::size_t vertex = 0; vertex < neighbors.size(); ++vertex) {
+      if (!is_covered[vertex] && degrees[vertex] == degree) highest.push_back(vertex);
+    }
+    for (const std::size_t vertex : highest) {
+      is_covered[vertex] = true;
+      for (const std::uint32_t neighbor : neighbors[vertex]) --degrees[neighbor];
+    }
+  }
+  return is_covered;
+}
+
+// Whether the cover's vertices are fewer than the other vertices that they touch.
+bool is_clearly_smallest(const std::vector<std::vector<std::uint32_t>>& neighbors,
+                         const std::vector<bool>& is_covered) {
+  std::ptrdiff_t surplus = 0;
+  for (std::size_t vertex = 0; vertex < neighbors.size(); ++vertex) {
+    const auto is_on_other_side = [&](std::uint32_t other) {
+      return is_covered[other] != is_covered[vertex];
+    };
+    if (std::ranges::any_of(neighbors[vertex], is_on_other_side)) surplus += is_covered[vertex] ? -1 : 1;
+  }
+  return surplus > 0;
+}
+
+// The state of one call of locate_faults.
+class FaultSearch {
+ public:
+  explicit FaultSearch(const PathGraph& graph) : graph_(graph), findings_(graph.daemons.size()) {
+    record_good_paths();
+  }
+
+  void blame_suspects(Level level, std::vector<Duration>& suspect_times, Duration clock);
+  std::vector<Finding> complete_findings();
+
+ private:
+  // Up to two hosts with which one host has a good path of one kind.
+  using GoodHosts = std::array<std::optional<HostIndex>, 2>;
+
+  void record_good_paths();
+  [[nodiscard]] bool is_unexplained(DaemonIndex index, const Path& path, PathFlags flags) const;
+  // Returns whether the suspects are clearly the smallest explanation.
+  bool mark_suspects(Level level);
+  [[nodiscard]] bool has_good_path(std::size_t kind_index, HostIndex host, HostIndex accused_host) const;
+  [[nodiscard]] bool has_several_domains(const std::vector<DaemonIndex>& witnesses) const;
+  [[nodiscard]] std::optional<Blame> find_blame(DaemonIndex index, const std::vector<bool>& is_witness) const;
+  [[nodiscard]] bool is_majority(std::size_t blamed_count) const;
+
+  const PathGraph& graph_;
+  std::vector<Finding> findings_;
+  std::vector<std::array<GoodHosts, kPathKinds.size()>> good_hosts_;  // By the host that would be a witness.
+};
+
+void FaultSearch::record_good_paths() {
+  good_hosts_.resize(graph_.host_count);
+  for (const DaemonNode& daemon : graph_.daemons) {
+    for (const Path& path : daemon.paths) {
+      const HostIndex peer_host = graph_.daemons[path.peer].host;
+      if (peer_host == daemon.host) continue;
+      for (std::size_t kind_index = 0; kind_index < kPathKinds.size(); ++kind_index) {
+        if (!kPathKinds[kind_index].has_flag(path, kPathKinds[kind_index].good_flag)) continue;
+        GoodHosts& hosts = good_hosts_[peer_host][kind_index];
+        hosts[hosts[0].value_or(daemon.host) == daemon.host ? 0 : 1] = daemon.host;
+      }
+    }
+  }
+}
+
+bool FaultSearch::has_good_path(std::size_t kind_index, HostIndex host, HostIndex accused_host) const {
+  return std::ranges::any_of(good_hosts_[host][kind_index], [&](const std::optional<HostIndex>& other) {
+    return other.value_or(accused_host) != accused_host;
+  });
+}
+
+bool FaultSearch::is_unexplained(DaemonIndex index, const Path& path, PathFlags flags) const {
+  const DaemonNode& daemon = graph_.daemons[index];
+  const DaemonNode& peer = graph_.daemons[path.peer];
+  return path.has_flag(flags) && daemon.is_active() && peer.is_active() && daemon.host != peer.host &&
+         !findings_[index].blame && !findings_[path.peer].blame;
+}
+
+bool FaultSearch::mark_suspects(Level level) {
+  const auto get_vertex = [&](DaemonIndex index) {
+    return level == Level::host ? graph_.daemons[index].host : index;
+  };
+  std::vector<std::vector<std::uint32_t>> neighbors(level == Level::host ? graph_.host_count
+                                                                         : graph_.daemons.size());
+  for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
+    for (const Path& path : graph_.daemons[index].paths) {
+      if (is_unexplained(index, path, kImpairedFlags))
+        neighbors[get_vertex(index)].push_back(get_vertex(path.peer));
+    }
+  }
+  for (std::vector<std::uint32_t>& vertices : neighbors) {
+    std::ranges::sort(vertices);
+    vertices.erase(std::ranges::unique(vertices).begin(), vertices.end());
+  }
+  const std::vector<bool> is_covered = find_vertex_cover(neighbors);
+  for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
+    findings_[index].is_suspect =
+        is_covered[get_vertex(index)] || findings_[index].blame || !graph_.daemons[index].is_active();
+  }
+  return is_clearly_smallest(neighbors, is_covered);
+}
+
+// One rack's uplink must not be enough, if there are witnesses to be had in two other racks.
+bool FaultSearch::has_several_domains(const std::vector<DaemonIndex>& witnesses) const {
+  std::set<std::string_view> domains;
+  for (const DaemonIndex witness : witnesses)
+    domains.insert(get_failure_domain(*graph_.daemons[witness].entry));
+  return domains.size() + 1 >= graph_.failure_domain_count;
+}
+
+std::optional<Blame> FaultSearch::find_blame(DaemonIndex index, const std::vector<bool>& is_witness) const {
+  const DaemonNode& daemon = graph_.daemons[index];
+  for (std::size_t kind_index = 0; kind_index < kPathKinds.size(); ++kind_index) {
+    const PathKind& kind = kPathKinds[kind_index];
+    std::vector<DaemonIndex> witnesses = list_peers_by_host(graph_, daemon, [&](const Path& path) {
+      return kind.has_flag(path, kind.bad_flag) && is_witness[path.peer] &&
+             (!daemon.is_up() || has_good_path(kind_index, graph_.daemons[path.peer].host, daemon.host));
+    });
+    if (witnesses.size() < kRequiredHostCount || (daemon.is_up() && !has_several_domains(witnesses)))
+      continue;
+    const auto count_hosts = [&](PathFlags flags) {
+      return list_peers_by_host(graph_, daemon, [&](const Path& path) { return kind.has_flag(path, flags); })
+          .size();
+    };
+    // An address that any host reaches is right, and the sessions work either way.
+    if (kind.is_address() &&
+        (count_hosts(kind.good_flag) > 0 || (daemon.is_up() && !daemon.is_query_complete)))
+      continue;
+    const std::size_t divisor = daemon.is_up() ? kMarkDownShareDivisor : kStayDownShareDivisor;
+    if (witnesses.size() * divisor >= count_hosts(kind.bad_flag | kind.good_flag))
+      return Blame{kind.cause, kind.symptom, std::move(witnesses)};
+  }
+  return std::nullopt;
+}
+
+// Of the running daemons, with those that are already down for a fault of their paths.
+bool FaultSearch::is_majority(std::size_t blamed_count) const {
+  std::size_t running_count = 0;
+  for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
+    const DaemonNode& daemon = graph_.daemons[index];
+    if (daemon.is_up() || (daemon.is_heard && daemon.entry->state == DaemonState::down)) ++running_count;
+    if (findings_[index].blame || (daemon.is_heard && is_suspected(*daemon.entry) && !daemon.entry->is_held))
+      ++blamed_count;
+  }
+  return 2 * blamed_count > running_count;
+}
+
+void FaultSearch::blame_suspects(Level level, std::vector<Duration>& suspect_times, Duration clock) {
+  const bool is_clear = mark_suspects(level);
+  suspect_times.resize(graph_.daemons.size());
+  std::vector<bool> is_witness(graph_.daemons.size());
+  std::vector<bool> has_witness(graph_.host_count);
+  for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
+    const DaemonNode& daemon = graph_.daemons[index];
+    const auto is_bad = [&](const Path& path) { return is_unexplained(index, path, kBadFlags); };
+    if (findings_[index].is_suspect && std::ranges::any_of(daemon.paths, is_bad))
+      suspect_times[index] = clock;
+    is_witness[index] = !findings_[index].is_suspect && !daemon.is_discounted &&
+                        clock - suspect_times[index] >= kWitnessHoldTime;
+    if (is_witness[index]) has_witness[daemon.host] = true;
+  }
+
+  std::vector<std::pair<DaemonIndex, Blame>> blames;
+  for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
+    const DaemonNode& daemon = graph_.daemons[index];
+    if (!daemon.is_up() || !findings_[index].is_suspect || findings_[index].blame || daemon.is_overloaded)
+      continue;
+    // A daemon's fault is its own only if another daemon of its host is free of it.
+    if ((daemon.is_heard && !is_clear) || (level == Level::daemon && !has_witness[daemon.host])) continue;
+    if (auto blame = find_blame(index, is_witness)) blames.emplace_back(index, std::move(*blame));
+  }
+  if (is_majority(blames.size())) return;
+  for (auto& [index, blame] : blames) findings_[index].blame = std::move(blame);
+}
+
+std::vector<Finding> FaultSearch::complete_findings() {
+  std::vector<bool> is_witness(graph_.daemons.size());
+  for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index)
+    is_witness[index] = !findings_[index].is_suspect;
+  for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
+    const DaemonNode& daemon = graph_.daemons[index];
+    Finding& finding = findings_[index];
+    if (daemon.entry->state == DaemonState::down) finding.blame = find_blame(index, is_witness);
+    if (!daemon.is_up()) continue;
+    for (const Path& path : daemon.paths) {
+      const DaemonNode& peer = graph_.daemons[path.peer];
+      const bool is_explained_by_peer = (findings_[path.peer].is_suspect && !finding.is_suspect) ||
+                                        (daemon.is_heard && !peer.is_heard) ||
+                                        (findings_[path.peer].blame && !finding.blame);
+      if (!path.has_flag(kBadFlags) || !peer.is_up() || is_explained_by_peer) continue;
+      finding.stalled_peers.push_back(path.peer);
+      finding.has_lasting_stall |= path.has_flag(kSlow | kClientUnreachable);
+    }
+  }
+  return std::move(findings_);
+}
+
+}  // namespace
+
+std::vector<Finding> FaultLocator::locate_faults(const PathGraph& graph, Duration clock) {
+  FaultSearch search(graph);
+  for (const Level level : {Level::daemon, Level::host})
+    search.blame_suspects(level, suspect_times_.at(static_cast<std::size_t>(level)), clock);
+  return search.complete_findings();
+}
+
+}  // namespace seqlink::map

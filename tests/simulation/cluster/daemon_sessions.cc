@@ -1,0 +1,222 @@
+// A DaemonProcess's model of its sessions with peers, and of its address probes.
+#include <algorithm>
+
+#include "simulation/cluster/daemon_process.h"
+
+namespace seqlink::cluster::simulation {
+namespace {
+
+constexpr Duration kKeepaliveInterval = kConnectionTimeout / 3;
+constexpr Duration kIdleKeepaliveInterval = 20s;
+// At these ages of a probe, the messenger dials a replacement of the connection, and closes it.
+constexpr Duration kReplacementAge = 1500ms;
+constexpr Duration kCloseAge = kConnectionTimeout - kKeepaliveInterval;
+constexpr Duration kMaxIdleDialDelay = 2s;
+constexpr std::uint64_t kMessageBytes = 4096;
+
+}  // namespace
+
+Duration DaemonProcess::get_connected_duration(std::size_t peer_index, const map::MapEntry& entry) const {
+  const Peer& peer = peers_[peer_index];
+  if (!is_running() || peer.remote == nullptr || !peer.remote->is_process_of(entry)) return {};
+  return environment_.get_time() - std::max(peer.last_failure_time, last_pause_end_ - clock_offset_);
+}
+
+Duration DaemonProcess::get_unconfirmed_age(std::size_t peer_index) const {
+  const Peer& peer = peers_[peer_index];
+  return has_traffic(peer_index) ? running_time_ - peer.progress_time + peer.backlog : Duration();
+}
+
+Duration DaemonProcess::get_message_wait(std::size_t peer_index) const {
+  if (!is_running() || !is_joined_) return {};
+  return std::min(get_unconfirmed_age(peer_index), get_local_time() - last_pause_end_);
+}
+
+Duration DaemonProcess::get_keepalive_interval(std::size_t peer_index) const {
+  return peers_[peer_index].is_observed || has_traffic(peer_index) ? kKeepaliveInterval
+                                                                   : kIdleKeepaliveInterval;
+}
+
+void DaemonProcess::set_closely_observed(const std::string& name, bool is_observed) {
+  Peer& peer = peers_[parse_name_index(name)];
+  peer.is_observed = is_observed;
+  if (!is_observed) return;
+  peer.probe_time = std::min(peer.probe_time, running_time_ + kKeepaliveInterval);
+  peer.next_keepalive_time = std::min(peer.next_keepalive_time, environment_.get_time());
+}
+
+bool DaemonProcess::can_reach_host(std::size_t peer_index) const {
+  const Machine machine = slots_[peer_index].machine;
+  return slots_[peer_index].wrong_address_count == 0 && environment_.can_connect(slot_.machine, machine) &&
+         !environment_.has_fault(PathFault::dropped_dials, slot_.machine, machine) &&
+         !environment_.has_fault(PathFault::rejected_dials, slot_.machine, machine);
+}
+
+bool DaemonProcess::has_listener(std::size_t peer_index, std::uint16_t port) const {
+  return std::ranges::any_of(slots_[peer_index].processes,
+                             [&](const auto& remote) { return remote->is_alive_ && remote->port_ == port; });
+}
+
+bool DaemonProcess::can_open_connection(std::size_t peer_index, bool is_client_address) const {
+  if (!is_client_address) return can_reach_host(peer_index);
+  const Machine machine = slots_[peer_index].machine;
+  return !environment_.has_fault(PathFault::client_dials, slot_.machine, machine) &&
+         !environment_.has_fault(PathFault::client_packets, slot_.machine, machine) &&
+         !environment_.has_fault(PathFault::client_packets, machine, slot_.machine);
+}
+
+// A failure takes a timeout.
+void DaemonProcess::run_probes() {
+  AddressChecker& checker = agent_.get_address_checker();
+  for (const AddressProbe& probe : checker.take_probes()) {
+    const std::size_t peer_index = parse_name_index(probe.peer_name);
+    const bool is_reachable =
+        can_open_connection(peer_index, probe.is_client_address) &&
+        (probe.is_client_address ? std::ranges::any_of(slots_[peer_index].processes, &DaemonProcess::is_alive)
+                                 : has_listener(peer_index, probe.address.port));
+    has_reached_client_network_ |= probe.is_client_address && is_reachable;
+    probe_results_.emplace(running_time_ + (is_reachable ? kStep : kProbeTimeout),
+                           std::pair(probe, is_reachable));
+  }
+  while (!probe_results_.empty() && probe_results_.begin()->first <= running_time_) {
+    const auto [probe, is_reachable] = probe_results_.extract(probe_results_.begin()).mapped();
+    checker.handle_probe_result(probe, is_reachable);
+  }
+}
+
+// Each frame also says how much data has arrived.
+void DaemonProcess::receive_frame(std::size_t peer_index) {
+  Peer& peer = peers_[peer_index];
+  const Machine machine = slots_[peer_index].machine;
+  peer.heard_time = running_time_;
+  peer.probe_time = running_time_ + get_keepalive_interval(peer_index);
+  if (!environment_.can_send(slot_.machine, machine) ||
+      environment_.has_fault(PathFault::large_packets, slot_.machine, machine))
+    return;
+  const Duration elapsed = running_time_ - std::exchange(peer.progress_time, running_time_);
+  const bool is_slow = environment_.has_fault(PathFault::bandwidth, slot_.machine, machine);
+  peer.backlog = is_slow ? peer.backlog + elapsed / 2 : Duration();
+  peer.confirmed_count += has_traffic(peer_index) ? 1 : 0;
+}
+
+void DaemonProcess::run_connection(std::size_t peer_index) {
+  const TimePoint now = environment_.get_time();
+  Peer& peer = peers_[peer_index];
+  const Machine machine = slots_[peer_index].machine;
+  const bool can_hear = environment_.can_send(machine, slot_.machine);
+  const bool is_closed = peer.remote->has_closed_sockets_ || peer.remote->peers_[slot_.index].remote != this;
+  // Data that cannot pass blocks the keepalives behind it.
+  const bool is_sending = !is_closed && peer.remote->is_running() &&
+                          !(peer.remote->has_traffic(slot_.index) &&
+                            environment_.has_fault(PathFault::large_packets, machine, slot_.machine));
+  if (!is_sending || !environment_.can_connect(machine, slot_.machine)) peer.last_failure_time = now;
+  if (can_hear && is_sending && (now >= peer.next_keepalive_time || running_time_ >= peer.probe_time)) {
+    receive_frame(peer_index);
+    peer.next_keepalive_time = now + get_keepalive_interval(peer_index);
+  }
+  if (!(can_hear && is_closed) && running_time_ - peer.probe_time <= kCloseAge) return;
+  peer.remote = nullptr;
+  if (get_keepalive_interval(peer_index) == kIdleKeepaliveInterval)
+    peer.next_dial_time = now + environment_.draw_duration({}, kMaxIdleDialDelay);
+}
+
+void DaemonProcess::run_peer_session(std::size_t peer_index) {
+  const TimePoint now = environment_.get_time();
+  Peer& peer = peers_[peer_index];
+  if (peer.remote != nullptr) run_connection(peer_index);
+  const bool needs_dial = peer.remote == nullptr || peer.needs_new_connection ||
+                          running_time_ - peer.probe_time >= kReplacementAge;
+  if (!needs_dial || now < peer.next_dial_time) return;
+  peer.next_dial_time = now + environment_.draw_duration(kStep, kMaxDialBackoff);
+  dial_peer(peer_index);
+}
+
+void DaemonProcess::dial_peer(std::size_t peer_index) {
+  if (!is_joined_) return;
+  Peer& peer = peers_[peer_index];
+  const DaemonSlot& slot = slots_[peer_index];
+  const bool has_power = !slot.processes.empty() &&
+                         (slot.processes.back()->is_alive_ || slot.processes.back()->has_closed_sockets_);
+  const bool is_refused = peer.remote == nullptr &&
+                          (environment_.has_fault(PathFault::rejected_dials, slot_.machine, slot.machine) ||
+                           (can_reach_host(peer_index) && has_power && !has_listener(peer_index, peer.port)));
+  if (!std::exchange(peer.is_dial_refused, is_refused) && is_refused)
+    agent_.handle_refused_dial(slot.name, peer.incarnation, get_local_time());
+  if (!can_reach_host(peer_index)) return;
+  for (const auto& remote : slot.processes) {
+    if (!remote->is_running() || !remote->is_joined_ || remote->port_ != peer.port) continue;
+    if (remote->incarnation_ < peer.lowest_accepted) continue;
+    if (incarnation_ < remote->peers_[slot_.index].lowest_accepted) continue;
+    accept_connection(*remote);
+    remote->accept_connection(*this);
+  }
+}
+
+void DaemonProcess::accept_connection(DaemonProcess& remote) {
+  const std::size_t peer_index = remote.slot_.index;
+  Peer& peer = peers_[peer_index];
+  if (!std::exchange(peer.is_open, true) ||
+      (peer.connection_count > 0 && peer.incarnation != remote.incarnation_))
+    reset_session(peer_index);
+  if (peer.remote != &remote) peer.last_failure_time = environment_.get_time();
+  peer.incarnation = peer.lowest_accepted = remote.incarnation_;
+  peer.remote = &remote;
+  ++peer.connection_count;
+  peer.needs_new_connection = false;
+  peer.is_dial_refused = false;
+  if (agent_.has_silent_down_peer()) agent_.handle_peer_connection(remote.slot_.name, get_local_time());
+  receive_frame(peer_index);
+  peer.established_time = get_local_time();
+  peer.next_keepalive_time =
+      environment_.get_time() + environment_.draw_duration(kStep, get_keepalive_interval(peer_index));
+}
+
+// The application opens a new session at once.
+void DaemonProcess::reset_session(std::size_t peer_index) {
+  Peer& peer = peers_[peer_index];
+  peer = {.port = peer.port,
+          .lowest_accepted = peer.lowest_accepted,
+          .is_open = peer.is_open,
+          .is_observed = peer.is_observed,
+          .heard_time = running_time_,
+          .probe_time = running_time_ + get_keepalive_interval(peer_index),
+          .progress_time = running_time_,
+          .confirmed_count = peer.confirmed_count};
+}
+
+std::vector<SessionStatus> DaemonProcess::list_sessions() const {
+  std::vector<SessionStatus> sessions;
+  sessions.reserve(peers_.size());
+  for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
+    const Peer& peer = peers_[peer_index];
+    if (!peer.is_open) continue;
+    SessionStatus& session = sessions.emplace_back();
+    session.peer_name = slots_[peer_index].name;
+    session.peer_incarnation = peer.incarnation;
+    session.connection = {
+        .state = peer.remote != nullptr ? ConnectionState::connected : ConnectionState::disconnected,
+        .established_at = peer.established_time,
+        .connection_count = peer.connection_count,
+        .is_dial_refused = peer.is_dial_refused};
+    session.is_closely_observed = peer.is_observed;
+    session.messages_accepted = peer.confirmed_count;
+    session.payload_bytes_accepted = peer.confirmed_count * kMessageBytes;
+    session.silence = running_time_ - peer.heard_time;
+    session.unanswered_probe_age = std::max(Duration(), running_time_ - peer.probe_time);
+    session.unconfirmed_age = get_unconfirmed_age(peer_index);
+    if (has_traffic(peer_index) && peer.connection_count > 0)
+      session.transmit_stall = running_time_ - peer.progress_time;
+  }
+  return sessions;
+}
+
+void DaemonProcess::update_peer(const std::string& name, const PeerInfo& info) {
+  const std::size_t peer_index = parse_name_index(name);
+  Peer& peer = peers_[peer_index];
+  if (std::exchange(peer.port, info.address.value().port) != info.address->port) peer.is_dial_refused = false;
+  peer.lowest_accepted =
+      std::max(peer.lowest_accepted, info.is_retired ? info.incarnation.get_next() : info.incarnation);
+  if (peer.connection_count > 0 && peer.incarnation < peer.lowest_accepted) reset_session(peer_index);
+}
+
+}  // namespace seqlink::cluster::simulation
