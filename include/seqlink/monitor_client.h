@@ -85,8 +85,10 @@ class Watch {
   Watch(Watch&&) noexcept = default;
   Watch& operator=(Watch&&) noexcept = default;
 
-  // Returns the next change, or nothing after `timeout`. An error is final, and follows all earlier changes.
-  // Adds the error not_found: the watch fell behind the leader's retained log, and was cancelled.
+  // Returns the next change, or nothing after `timeout`. Errors follow all earlier changes.
+  // unavailable: no quorum has answered for request_timeout, so changes may be outstanding. It replaces the
+  // empty result until one answers, and ends a longer wait. The watch continues; every other error is final.
+  // not_found: the watch fell behind the leader's retained log, and was cancelled.
   [[nodiscard]] Result<std::optional<KeyChange>> wait_for_change(Duration timeout) const;
   // Every change up to this version has been returned, so another watch can continue from it.
   [[nodiscard]] std::uint64_t get_version() const;

@@ -18,6 +18,16 @@ bool is_client_refused(const MonitorLink& link) {
   return status.last_connection_error.find("certificate") != std::string::npos;
 }
 
+std::string_view get_unreachable_leader(const MonitorLinks& links, const MonitorLink& link, TimePoint now) {
+  // The monitors replace a dead or paused leader sooner.
+  constexpr Duration kProbeTimeout = std::chrono::seconds(1);
+  const auto leader = links.find(link.leader_name);
+  if (leader == links.end() || !leader->second.is_probe_outstanding ||
+      now - leader->second.last_probe_time < kProbeTimeout)
+    return "";
+  return link.leader_name;
+}
+
 std::string describe_link(const MonitorLink& link) {
   const SessionStatus status = link.session.get_status();
   if (status.connection.state == ConnectionState::disconnected) {

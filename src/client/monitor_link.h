@@ -16,12 +16,16 @@ struct MonitorLink {
   bool has_verified_position = false;  // It leads, and its history includes all that the client has seen.
   bool is_of_another_cluster = false;
   std::string wait_reason;  // From its latest refusal.
+  std::string leader_name;  // Likewise.
 };
 
 using MonitorLinks = std::map<std::string, MonitorLink>;  // By monitor name.
 
 // Whether the monitor refuses the client's certificate or cluster_id.
 [[nodiscard]] bool is_client_refused(const MonitorLink& link);
+// The leader that `link` has named, if that has left a probe unanswered for a second, and otherwise "".
+[[nodiscard]] std::string_view get_unreachable_leader(const MonitorLinks& links, const MonitorLink& link,
+                                                      TimePoint now);
 // Why the monitor has not completed a request.
 [[nodiscard]] std::string describe_link(const MonitorLink& link);
 [[nodiscard]] std::string describe_links(const MonitorLinks& links);

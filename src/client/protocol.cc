@@ -141,15 +141,19 @@ proto::Code to_response_code(ErrorCode code) {
 
 }  // namespace
 
+Message make_message(MessageType type, Payload payload, Channel channel) {
+  return {
+      .payload = std::move(payload),
+      .header = MessageHeader::copy_from(EnvelopeHeader{kProtocolVersion, static_cast<std::uint8_t>(type)}),
+      .channel = channel};
+}
+
 Message encode_message(MessageType type, const google::protobuf::MessageLite& body, Channel channel) {
   PayloadBuffer buffer(body.ByteSizeLong());
   if (!buffer.get_bytes().empty()) {
     body.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(buffer.get_bytes().data()));
   }
-  return {
-      .payload = std::move(buffer).to_payload(),
-      .header = MessageHeader::copy_from(EnvelopeHeader{kProtocolVersion, static_cast<std::uint8_t>(type)}),
-      .channel = channel};
+  return make_message(type, std::move(buffer).to_payload(), channel);
 }
 
 Result<MessageType> get_message_type(const Message& message) {
@@ -164,7 +168,7 @@ Result<MessageType> get_message_type(const Message& message) {
     return make_error(ErrorCode::protocol_error,
                       fmt::format("client protocol version is {}, expected {}", version, kProtocolVersion));
   }
-  if (type == 0 || type > static_cast<std::uint8_t>(MessageType::directory)) {
+  if (type == 0 || type > static_cast<std::uint8_t>(MessageType::watch_progress)) {
     return make_error(ErrorCode::protocol_error, fmt::format("message type {} is unknown", type));
   }
   return static_cast<MessageType>(type);
@@ -267,7 +271,6 @@ proto::Response make_error_response(const proto::Request& request, const Error& 
 void fit_channels_to_protocol(MessengerConfig& config) {
   constexpr std::size_t kDefaultPayloadDivisor = 16;
   constexpr std::size_t kMaxControlMessageBytes = std::size_t{8} << 20;
-  constexpr std::size_t kMaxReadResponseBytes = kMaxListPageBytes + kMaxValueBytes + (std::size_t{1} << 20);
   const std::size_t limit_bytes = std::min(config.send_queue_limit_bytes, config.inbox_limit_bytes);
   if (!config.channel_max_message_bytes.empty() || config.max_message_bytes < kMaxConsensusMessageBytes ||
       limit_bytes < kMinQueueLimitBytes || limit_bytes / kDefaultPayloadDivisor >= kMaxConsensusMessageBytes)

@@ -19,6 +19,9 @@ inline constexpr std::uint8_t kProtocolVersion = 1;
 inline constexpr std::size_t kClientIdBytes = 16;
 // A list page ends after the entry that takes it past this size.
 inline constexpr std::size_t kMaxListPageBytes = std::size_t{4} << 20;
+inline constexpr std::size_t kMaxReadResponseBytes =
+    kMaxListPageBytes + kMaxValueBytes + (std::size_t{1} << 20);
+inline constexpr Duration kMaxWatchWait = std::chrono::seconds(5);
 // Monitors keep a client's retry records for at least this long after its last write.
 inline constexpr auto kRetryRecordLifetime = 2 * kMaxRequestTimeout;
 
@@ -42,11 +45,13 @@ inline constexpr std::size_t kMinQueueLimitBytes = std::size_t{224} << 20;
 void fit_channels_to_protocol(MessengerConfig& config);
 
 enum class MessageType : std::uint8_t {
-  request = 1,    // proto::Request
-  response = 2,   // proto::Response
-  directory = 3,  // proto::Directory
+  request = 1,         // proto::Request
+  response = 2,        // proto::Response
+  directory = 3,       // proto::Directory
+  watch_progress = 4,  // proto::WatchProgress
 };
 
+[[nodiscard]] Message make_message(MessageType type, Payload payload, Channel channel);
 [[nodiscard]] Message encode_message(MessageType type, const google::protobuf::MessageLite& body,
                                      Channel channel = kControlChannel);
 // Fails with protocol_error on another version or an unknown type.

@@ -107,14 +107,15 @@ void RequestRouter::close_router() {
   });
 }
 
-void RequestRouter::send_to_leader(proto::Request request, Completion completion) {
+void RequestRouter::send_to_leader(proto::Request request, Completion completion, WatchProgress progress) {
   if (const Result<void> checked = fork_detector_.check_process("MonitorClient"); !checked) {
     return completion(tl::make_unexpected(checked.error()));
   }
   run_locked([&] {
     add_request({.request = std::move(request),
                  .deadline = Clock::now() + options_.request_timeout,
-                 .completion = std::move(completion)});
+                 .completion = std::move(completion),
+                 .progress = std::move(progress)});
   });
 }
 
@@ -196,7 +197,9 @@ void RequestRouter::add_request(PendingRequest pending) {
 void RequestRouter::handle_message(const Delivery& delivery) {
   const std::string& name = delivery.session.get_peer_name();
   if (!monitors_.contains(name)) return;
-  if (get_message_type(delivery.message) == MessageType::directory) {
+  const Result<MessageType> type = get_message_type(delivery.message);
+  if (type == MessageType::watch_progress) return handle_watch_progress(delivery.message);
+  if (type == MessageType::directory) {
     const Result<bool> has_changed = directory_.apply_message(delivery.message);
     if (!has_changed) SEQLINK_LOG(warning, "message from {} ignored: {}", name, has_changed.error().message);
     if (has_changed.value_or(false)) apply_directory();
@@ -270,9 +273,21 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   }
 }
 
+// Any monitor's word counts, because it is a fact about committed entries.
+void RequestRouter::handle_watch_progress(const Message& message) {
+  proto::WatchProgress progress;
+  if (!decode_message(message, MessageType::watch_progress, progress)) return;
+  for (const std::uint64_t number : progress.request_numbers()) {
+    const auto entry = leader_requests_.find(number);
+    if (entry == leader_requests_.end() || !entry->second.progress) continue;
+    *entry->second.progress = std::max(entry->second.progress->load(), progress.index());
+  }
+}
+
 void RequestRouter::handle_refusal(const std::string& name, const proto::Response& response) {
   MonitorLink& link = monitors_.at(name);
   link.has_verified_position = false;
+  link.leader_name = response.leader_name();
   link.wait_reason = response.error_message();
   if (link.wait_reason.empty()) {
     link.wait_reason =
@@ -389,7 +404,8 @@ void RequestRouter::advance_requests() {
 }
 
 void RequestRouter::send_unsent_requests(TimePoint now) {
-  const Session& session = monitors_.at(selector_.get_target()).session;
+  const MonitorLink& link = monitors_.at(selector_.get_target());
+  const std::string_view unreachable_leader = get_unreachable_leader(monitors_, link, now);
   while (is_target_leader_ && !unsent_numbers_.empty() && window_.can_send_request(now)) {
     const std::uint64_t number = *unsent_numbers_.begin();
     PendingRequest& pending = leader_requests_.at(number);
@@ -402,7 +418,10 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
       pending.request.set_first_pending_number(*write_numbers_.begin());
       if (pending.unrefused_attempt_count == 0) pending.request.set_first_seen_index(seen_index_);
     }
-    if (!send_attempt(pending, session)) break;
+    if (pending.progress) pending.request.mutable_watch()->set_after_version(*pending.progress);
+    if (pending.request.unreachable_leader() != unreachable_leader)
+      pending.request.set_unreachable_leader(std::string(unreachable_leader));
+    if (!send_attempt(pending, link.session)) break;
     unsent_numbers_.erase(unsent_numbers_.begin());
     if (!pending.request.has_watch() && !std::exchange(pending.is_in_window, true))
       window_.add_request(pending.size_bytes);
@@ -416,6 +435,7 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
   proto::Request probe;
   probe.set_request_number(kProbeNumber);
   probe.set_cluster_id(directory_.get_cluster_id());
+  probe.set_unreachable_leader(std::string(get_unreachable_leader(monitors_, link, now)));
   proto::FindLeader& find_leader = *probe.mutable_find_leader();
   if (!link.has_verified_position) *find_leader.mutable_seen_position() = seen_position_;
   link.last_probe_time = now;

@@ -1,12 +1,13 @@
 // Sends a client's requests to the leader and retries them across failovers until their deadlines.
 //
-// A request is sent only to a monitor that has just said that it leads, so without a quorum a write has no
-// effect. A write's outcome is unknown exactly when some attempt was sent and not refused. Sessions are
-// lossless, so a request is not sent again on the session where it is outstanding.
+// A request is sent only to a monitor that has just said that it leads or forwards to the leader, so without
+// a quorum a write has no effect. A write's outcome is unknown exactly when some attempt was sent and not
+// refused. Sessions are lossless, so a request is not sent again on the session where it is outstanding.
 //
 // Safe from any thread. Completions run with no lock held.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -30,6 +31,7 @@ inline constexpr std::string_view kCertificateRefusal =
 class RequestRouter {
  public:
   using Completion = std::function<void(Result<proto::Response>)>;
+  using WatchProgress = std::shared_ptr<std::atomic<std::uint64_t>>;
 
   [[nodiscard]] static Result<std::unique_ptr<RequestRouter>> create(const ProcessConfig& config,
                                                                      MonitorClientOptions options);
@@ -38,8 +40,9 @@ class RequestRouter {
   // Fails the pending requests and all later ones. Must not run in a completion.
   void close_router();
 
-  // `completion` gets a response with code OK, or an error.
-  void send_to_leader(proto::Request request, Completion completion);
+  // `completion` gets a response with code OK, or an error. While a Watch waits, `progress` rises to the
+  // versions through which it has no change.
+  void send_to_leader(proto::Request request, Completion completion, WatchProgress progress = {});
   // Sends `request`, which has no side effect, to one monitor whatever its state.
   void send_to_monitor(const std::string& name, proto::Request request, Duration timeout,
                        Completion completion);
@@ -56,6 +59,7 @@ class RequestRouter {
     std::size_t size_bytes = 0;
     TimePoint deadline;
     Completion completion;
+    WatchProgress progress;
     std::string monitor_name;  // Empty: the leader.
     Session session;           // Where its latest attempt is outstanding, if anywhere.
     std::uint64_t unrefused_attempt_count = 0;
@@ -72,6 +76,7 @@ class RequestRouter {
   void handle_message(const Delivery& delivery);
   void handle_probe_response(const std::string& name, const proto::Response& response);
   void handle_response(const std::string& name, proto::Response response);
+  void handle_watch_progress(const Message& message);
   void handle_refusal(const std::string& name, const proto::Response& response);
   void handle_reset(const Session& session);
   void handle_tick(TimePoint tick_time);

@@ -2,6 +2,7 @@
 // keep nothing between them, so a failover needs no special case.
 #include <condition_variable>
 #include <deque>
+#include <random>
 
 #include "client/monitor_client_state.h"
 #include "common/deadline.h"
@@ -13,10 +14,17 @@ using client::proto::Request;
 using client::proto::Response;
 
 constexpr std::size_t kMaxBufferedBytes = std::size_t{1} << 20;
-constexpr Duration kMaxPollDuration = std::chrono::seconds(1);
 
 std::size_t get_charged_bytes(const KeyChange& change) {
   return sizeof(change) + change.key.size() + (change.value ? change.value->size() : 0);
+}
+
+// Random, so that the requests of many watches do not arrive together.
+std::uint32_t draw_max_wait_ms(Duration request_timeout) {
+  thread_local std::minstd_rand generator(std::random_device{}());
+  const auto limit_ms = static_cast<std::uint32_t>(std::min(client::kMaxWatchWait, request_timeout / 2) /
+                                                   std::chrono::milliseconds(1));
+  return std::uniform_int_distribution(limit_ms / 2, limit_ms)(generator);
 }
 
 }  // namespace
@@ -35,8 +43,12 @@ class Watch::State : public std::enable_shared_from_this<State> {
         if (!entry.is_deleted()) changes_.back().value = std::move(*entry.mutable_value());
         buffered_bytes_ += get_charged_bytes(changes_.back());
       }
-      received_version_ = response->index();
-    } else if (response.error().code != ErrorCode::unavailable) {
+      *received_version_ = std::max(received_version_->load(), response->index());
+      outage_.reset();
+    } else if (response.error().code == ErrorCode::unavailable) {
+      outage_ = response.error();
+      is_outage_reported_ = false;
+    } else {
       error_ = response.error();
     }
     has_result_.notify_all();
@@ -47,8 +59,13 @@ class Watch::State : public std::enable_shared_from_this<State> {
     SEQLINK_RETURN_IF_ERROR(router_->get_fork_detector().check_process("wait_for_change"));
     SEQLINK_RETURN_IF_ERROR(client::check_may_block());
     std::unique_lock lock(mutex_);
-    has_result_.wait_for(lock, clamp_timeout(timeout), [this] { return !changes_.empty() || error_; });
+    has_result_.wait_for(lock, clamp_timeout(timeout),
+                         [this] { return !changes_.empty() || error_ || (outage_ && !is_outage_reported_); });
     if (changes_.empty() && error_) return make_error(error_->code, error_->message);
+    if (changes_.empty() && outage_) {
+      is_outage_reported_ = true;
+      return make_error(outage_->code, "the watch may be out of date: " + outage_->message);
+    }
     std::optional<KeyChange> change;
     if (changes_.empty()) return change;
     change = std::move(changes_.front());
@@ -60,7 +77,7 @@ class Watch::State : public std::enable_shared_from_this<State> {
 
   [[nodiscard]] std::uint64_t get_version() {
     const std::lock_guard lock(mutex_);
-    return changes_.empty() ? received_version_ : changes_.front().version - 1;
+    return changes_.empty() ? received_version_->load() : changes_.front().version - 1;
   }
 
  private:
@@ -68,26 +85,33 @@ class Watch::State : public std::enable_shared_from_this<State> {
     if (error_ || buffered_bytes_ >= kMaxBufferedBytes || std::exchange(is_polling_, true)) return;
     Request request;
     request.mutable_watch()->set_prefix(prefix_);
-    request.mutable_watch()->set_after_version(received_version_);
-    const Duration max_wait = std::min(kMaxPollDuration, router_->get_options().request_timeout / 2);
-    request.mutable_watch()->set_max_wait_ms(
-        static_cast<std::uint32_t>(max_wait / std::chrono::milliseconds(1)));
+    request.mutable_watch()->set_accepts_progress(true);
+    // After an outage, the answer that ends it must not wait.
+    if (!outage_)
+      request.mutable_watch()->set_max_wait_ms(draw_max_wait_ms(router_->get_options().request_timeout));
     lock.unlock();  // A closed router runs the completion in the call.
-    router_->send_to_leader(std::move(request), [weak_state = weak_from_this()](Result<Response> response) {
-      if (const auto state = weak_state.lock()) state->handle_response(std::move(response));
-    });
+    router_->send_to_leader(
+        std::move(request),
+        [weak_state = weak_from_this()](Result<Response> response) {
+          if (const auto state = weak_state.lock()) state->handle_response(std::move(response));
+        },
+        received_version_);
   }
 
   const std::shared_ptr<client::RequestRouter> router_;
   const std::string prefix_;
+  // Every change through it is in changes_ or was returned. The router raises it while a request is pending.
+  const client::RequestRouter::WatchProgress received_version_ =
+      std::make_shared<std::atomic<std::uint64_t>>(0);
 
   std::mutex mutex_;  // Guards everything below.
   std::condition_variable has_result_;
   std::deque<KeyChange> changes_;
   std::size_t buffered_bytes_ = 0;
-  std::uint64_t received_version_ = 0;
   bool is_polling_ = false;
   std::optional<Error> error_;
+  std::optional<Error> outage_;  // Why the latest request has timed out.
+  bool is_outage_reported_ = false;
 };
 
 Result<std::optional<KeyChange>> Watch::wait_for_change(Duration timeout) const {

@@ -21,7 +21,9 @@ seqlink_add_library(monitor_core
     offline/overlay_database.cc
     service/change_reader.cc
     service/client_service.cc
+    service/forwarding.cc
     service/read_queue.cc
+    service/recent_changes.cc
     service/watch_table.cc
     state/access_policy.cc
     state/retry_records.cc

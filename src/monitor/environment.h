@@ -64,6 +64,15 @@ class Environment {
 
   // The message may be lost, delayed or duplicated.
   virtual void send_to_monitor(const std::string& monitor_name, Message message) = 0;
+  // Returns false, and keeps nothing, if the message's channel has no space.
+  [[nodiscard]] virtual bool try_send_to_monitor(const std::string& monitor_name, Message message) {
+    send_to_monitor(monitor_name, std::move(message));
+    return true;
+  }
+  [[nodiscard]] virtual bool is_monitor_channel_full(const std::string& /*monitor_name*/,
+                                                     Channel /*channel*/) {
+    return false;
+  }
   // Messages arrive in order, or the host calls Node::handle_client_reset.
   virtual void send_to_client(const std::string& client_name, Message message) = 0;
   // Returns false, and keeps nothing, if the client is gone or its send queue has no space.

@@ -79,7 +79,7 @@ Result<void> Node::load_state() {
   replica_->handle_store_durable(state->applied.index);
   directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);
   membership_service_.emplace(config_.consensus.id, *replica_, *directory_, environment_);
-  client_service_.emplace(*replica_, map_service_, *volume_, environment_,
+  client_service_.emplace(config_.watches, *replica_, map_service_, *volume_, environment_,
                           static_cast<ClientServiceHost&>(*this));
   SEQLINK_RETURN_IF_ERROR(client_service_->load_state());
   durable_metadata_ = {metadata->is_initialized, metadata->base};
@@ -87,6 +87,11 @@ Result<void> Node::load_state() {
   store_state_ = *state;
   submitted_index_ = flushed_index_ = state->applied.index;
   cross_check_.record_local_state(*state);
+  const bool was_retaining = handled_status_.log_bytes > 2 * config_.consensus.retained_log_bytes;
+  log_retention_.expect_announcements(
+      directory_->list_contacts(), environment_.get_time() + (was_retaining ? config_.sync.retention_timeout
+                                                                            : config_.sync.progress_timeout));
+  update_log_retention();
   divergence_ = volume_->get_superblock().divergence();
   if (metadata->is_initialized) SEQLINK_RETURN_IF_ERROR(volume_->remove_set_aside_databases());
   next_wait_log_time_ = environment_.get_time() + std::chrono::seconds(1);
@@ -146,6 +151,16 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
       return dispatch_proto<proto::PeerEcho>(message, [&](const auto& body) {
         latency_.record_echo(sender, std::chrono::nanoseconds(body.send_clock_ns()));
       });
+    case PeerMessageKind::forwarded_request:
+      if (!directory_->is_member(name)) return make_error(ErrorCode::permission_denied, "it is not a member");
+      return decode_forwarded_message(message).map([&](const ForwardedMessage& forwarded) {
+        client_service_->handle_message(make_forwarded_name(forwarded.client_name, name), forwarded.message);
+      });
+    case PeerMessageKind::forwarded_response:
+      if (!directory_->is_member(name)) return make_error(ErrorCode::permission_denied, "it is not a member");
+      return decode_forwarded_message(message).map([&](ForwardedMessage forwarded) {
+        client_service_->handle_forwarded_response(name, std::move(forwarded));
+      });
     case PeerMessageKind::sync_request:
       if (!directory_->is_member(name)) return make_error(ErrorCode::permission_denied, "it is not a member");
       return dispatch_proto<proto::SyncRequest>(
@@ -203,6 +218,7 @@ void Node::handle_tick() {
   replica_->handle_tick(environment_.get_time());
   membership_service_->advance_requests(store_state_.applied.index);
   handle_role_change();
+  client_service_->handle_tick();
   probe_peers_if_due();
   start_transfer_if_ready();
   requester_.handle_tick();
@@ -231,7 +247,7 @@ void Node::flush() {
     }
     if (!ready->committed_entries.empty()) apply_committed_entries(std::move(ready->committed_entries));
     if (ready->confirmed_reads) client_service_->handle_confirmed_reads(*ready->confirmed_reads);
-    client_service_->start_reads(store_state_.applied.index);
+    client_service_->start_reads();
     if (ready->sync_request) start_sync(*ready->sync_request);
   } while (has_new_proposal_);
 }
@@ -290,6 +306,12 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
         replica_->handle_applied(store_state_.applied.index);
         client_service_->handle_applied_entries(*applied);
       });
+}
+
+bool Node::can_forward_to(const std::string& leader_name) const {
+  const auto peer = peers_.find(leader_name);
+  return !is_stopped() && peer != peers_.end() && peer->second.announcement.serves_forwarded_requests() &&
+         handled_status_.leader == consensus::get_monitor_id(leader_name);
 }
 
 void Node::handle_membership_request(const std::string& client_name, std::string_view request,

@@ -25,6 +25,7 @@ struct NodeConfig {
   MemberDirectory::Addresses monitor_addresses;  // From the configuration file. Includes `name`.
   consensus::Config consensus;                   // The node sets id and configured_membership.
   SyncConfig sync;
+  WatchConfig watches;
   Duration announcement_interval = std::chrono::milliseconds(200);
   // The store is flushed after each consensus.retained_log_bytes / 2 of entries, so the log can be trimmed,
   // and this often after an eighth of that, so a restart replays little.
@@ -104,6 +105,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] bool is_member_name(std::string_view name) const override {
     return directory_->is_member(std::string(name));
   }
+  [[nodiscard]] bool can_forward_to(const std::string& leader_name) const override;
   void handle_membership_request(const std::string& client_name, std::string_view request,
                                  MembershipService::Responder respond) override;
   [[nodiscard]] Result<void> dispatch_monitor_message(consensus::MonitorId sender, const Message& message);
@@ -123,6 +125,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void start_transfer_if_ready();
   void complete_sync(std::optional<SyncedStore> synced);
   void adopt_synced_store(const StoreState& state);
+  void update_log_retention();
   void send_announcements();
   void handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement);
   void review_cross_check();

@@ -97,17 +97,22 @@ void Node::adopt_synced_store(const StoreState& state) {
     handle_storage_error(loaded.error());
 }
 
+void Node::update_log_retention() {
+  replica_->retain_log(log_retention_.get_needed_index(environment_.get_time()),
+                       config_.sync.extends_log_limit ? store_state_.digest.byte_count : 0);
+}
+
 void Node::send_announcements() {
   if (environment_.get_time() < next_announcement_time_) return;
   next_announcement_time_ = environment_.get_time() + config_.announcement_interval;
-  replica_->retain_log(log_retention_.get_needed_index(environment_.get_time()),
-                       config_.sync.extends_log_limit ? store_state_.digest.byte_count : 0);
+  update_log_retention();
   proto::Announcement announcement;
   announcement.set_is_catching_up(is_catching_up_);
   *announcement.mutable_state() = encode_store_state(store_state_);
   announcement.set_can_provide(!get_refusal_reason());
   announcement.set_origin(replica_->get_metadata().initial_membership.compute_fingerprint());
   announcement.set_is_leader(is_leader());
+  announcement.set_serves_forwarded_requests(true);
   const Message message = make_peer_message(config_.cluster_id, PeerMessageKind::announcement, announcement);
   for (const std::string& name : directory_->list_contacts()) environment_.send_to_monitor(name, message);
 }

@@ -19,9 +19,10 @@ Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind, Pay
   append_integer(header, compute_checksum(cluster_id));
   return {.payload = std::move(payload),
           .header = MessageHeader(std::as_bytes(std::span(header))),
-          .channel = kind >= PeerMessageKind::peer_probe     ? kHeartbeatChannel
-                     : kind >= PeerMessageKind::sync_request ? kSyncChannel
-                                                             : Channel{0}};
+          .channel = kind >= PeerMessageKind::forwarded_request ? kForwardingChannel
+                     : kind >= PeerMessageKind::peer_probe      ? kHeartbeatChannel
+                     : kind >= PeerMessageKind::sync_request    ? kSyncChannel
+                                                                : Channel{0}};
 }
 
 Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind,

@@ -22,12 +22,15 @@ enum class PeerMessageKind : std::uint8_t {
   sync_release = 7,  // A SyncEnd from the requester.
   peer_probe = 8,
   peer_echo = 9,
+  forwarded_request = 10,  // See service/forwarding.h.
+  forwarded_response = 11,
 };
 
 // Sync messages have their own channel, so that a consensus message waits for one fragment at most.
 inline constexpr Channel kSyncChannel = 1;
 // Confirmation rounds and peer probes overtake a large entry, which can take longer than election_timeout.
 inline constexpr Channel kHeartbeatChannel = 2;
+inline constexpr Channel kForwardingChannel = 3;
 
 [[nodiscard]] Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind, Payload payload);
 [[nodiscard]] Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind,

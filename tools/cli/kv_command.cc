@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/client_command.h"
+#include "common/log.h"
 #include "common/result.h"
 #include "config/limited_file.h"
 
@@ -128,6 +129,10 @@ Result<Report> run_watch(const ClientContext& context, const KeyValueArguments& 
   SEQLINK_RETURN_IF_ERROR(watch);
   for (std::uint64_t change_count = 0; change_count < arguments.max_entries;) {
     auto change = watch->wait_for_change(context.timeout);
+    if (!change && change.error().code == ErrorCode::unavailable) {
+      SEQLINK_LOG(warning, "{}", change.error().message);
+      continue;
+    }
     SEQLINK_RETURN_IF_ERROR(change);
     if (!*change) continue;
     SEQLINK_RETURN_IF_ERROR(write_standard_output(format_change(std::move(**change), context.is_json)));

@@ -25,7 +25,7 @@ constexpr std::array<const char*, kLaneCount> kLaneNames = {
     "monitor-log", "monitor-apply", "monitor-read", "monitor-provide", "monitor-stage", "monitor-maint"};
 // Log lines that share this many leading characters share a rate limit.
 constexpr std::size_t kLogTopicLength = 8;
-constexpr std::size_t kMaxSyncBacklogBytes = std::size_t{64} << 20;
+constexpr std::size_t kMaxMonitorBacklogBytes = std::size_t{64} << 20;
 
 class MessengerServer final : public Server, Environment {
  public:
@@ -151,32 +151,41 @@ class MessengerServer final : public Server, Environment {
     };
   }
 
+  // One flush follows all the inputs that are ready on a thread, so that their proposals share a write and a
+  // message. It runs on that thread, which saves a wake-up.
   template <typename Input>
   void run_node_input(const Input& input) {
     const std::lock_guard lock(mutex_);
-    run_locked_input(input);
+    if (is_stopping_) return;
+    input();
+    if (!std::exchange(is_flush_scheduled_[PeerRole::monitor], true))
+      messenger_->post_task([this] { run_flush(PeerRole::monitor); });
   }
 
-  // A flood of client messages must not delay ticks, flushes or the messages of other monitors.
   template <typename Input>
   void run_peer_input(const Session& session, const Input& input) {
     if (is_monitor_peer(session.get_peer_name())) return run_node_input(input);
-    mutex_.lock_with_low_priority();
-    const std::lock_guard lock(mutex_, std::adopt_lock);
-    run_locked_input(input);
-  }
-
-  // One flush follows all the inputs that are ready, so that their proposals share a write and a message.
-  template <typename Input>
-  void run_locked_input(const Input& input) {
+    // A client with a monitor's certificate is in the clients' group.
+    const PeerRole role =
+        session.get_peer_role() == PeerRole::monitor ? PeerRole::client : session.get_peer_role();
+    const std::unique_lock lock = lock_node(role);
     if (is_stopping_) return;
     input();
-    if (std::exchange(is_flush_scheduled_, true)) return;
-    messenger_->post_task([this] {
-      const std::lock_guard flush_lock(mutex_);
-      is_flush_scheduled_ = false;
-      if (!is_stopping_) flush_node();
-    });
+    if (!std::exchange(is_flush_scheduled_[role], true))
+      messenger_->post_task(session, [this, role] { run_flush(role); });
+  }
+
+  // A flood of client messages must not delay ticks, flushes or the messages of other monitors.
+  std::unique_lock<PriorityMutex> lock_node(PeerRole role) {
+    if (role == PeerRole::monitor) return std::unique_lock(mutex_);
+    mutex_.lock_with_low_priority();
+    return {mutex_, std::adopt_lock};
+  }
+
+  void run_flush(PeerRole role) {
+    const std::unique_lock lock = lock_node(role);
+    is_flush_scheduled_[role] = false;
+    if (!is_stopping_) flush_node();
   }
 
   void flush_node() {
@@ -294,21 +303,33 @@ class MessengerServer final : public Server, Environment {
     return write_marker_file_ ? write_marker_file_->store_marker(marker) : Result<void>{};
   }
 
+  Outbox* open_outbox(const std::string& monitor_name) {
+    if (const auto found = monitors_.find(monitor_name); found != monitors_.end()) return &found->second;
+    Result<Session> session = messenger_->open_session(monitor_name);
+    return session ? &monitors_.try_emplace(monitor_name, std::move(*session)).first->second : nullptr;
+  }
+
   void send_to_monitor(const std::string& monitor_name, Message message) override {
-    auto outbox = monitors_.find(monitor_name);
-    if (outbox == monitors_.end()) {
-      Result<Session> session = messenger_->open_session(monitor_name);
-      if (!session) return;
-      outbox = monitors_.try_emplace(monitor_name, std::move(*session)).first;
-    }
-    // Consensus and the map repeat what is lost, so only a sync needs the backlog.
-    if (message.channel == kSyncChannel) {
-      outbox->second.send_message(std::move(message));
-      if (outbox->second.get_backlog_bytes() > kMaxSyncBacklogBytes) outbox->second.close_session();
-    } else if (!outbox->second.try_send_message(message)) {
+    Outbox* outbox = open_outbox(monitor_name);
+    if (outbox == nullptr) return;
+    // Consensus and the map repeat what is lost, so they need no backlog.
+    if (message.channel == kSyncChannel || message.channel == kForwardingChannel) {
+      outbox->send_message(std::move(message));
+      if (outbox->get_backlog_bytes() > kMaxMonitorBacklogBytes) outbox->close_session();
+    } else if (!outbox->try_send_message(message)) {
       SEQLINK_LOG(info, "the send queue of {} is full; a message of {} bytes will be repeated", monitor_name,
                   message.payload.size());
     }
+  }
+
+  bool try_send_to_monitor(const std::string& monitor_name, Message message) override {
+    Outbox* outbox = open_outbox(monitor_name);
+    return outbox != nullptr && outbox->try_send_message(message);
+  }
+
+  bool is_monitor_channel_full(const std::string& monitor_name, Channel channel) override {
+    const auto found = monitors_.find(monitor_name);
+    return found != monitors_.end() && found->second.is_channel_full(channel);
   }
 
   void send_to_client(const std::string& client_name, Message message) override {
@@ -355,7 +376,7 @@ class MessengerServer final : public Server, Environment {
   bool has_replicated_members_ = false;
   std::map<std::string, LogRateLimiter> log_rate_limiters_;
   std::optional<Error> failure_;
-  bool is_flush_scheduled_ = false;
+  std::map<PeerRole, bool> is_flush_scheduled_;  // For the thread of each peer group.
   bool has_joined_ = false;
   bool is_stopping_ = false;
 

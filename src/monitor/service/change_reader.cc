@@ -17,19 +17,13 @@ constexpr std::size_t kMaxScannedBytes = client::kMaxListPageBytes;
 
 }  // namespace
 
-Result<void> ChangeReader::read_changes(const client::proto::Watch& watch, Response& response) {
-  if (watch.after_version() > applied_index_.value) {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("after_version {} is above the store's version {}", watch.after_version(),
-                                  applied_index_.value));
-  }
-  response.set_index(watch.has_after_version() ? watch.after_version() : applied_index_.value);
-  if (response.index() == applied_index_.value) return {};
-  Result<void> scanned = scan_log(watch, response);
+Result<void> ChangeReader::read_changes(const client::proto::Watch& watch, const ChangePlan& plan,
+                                        Response& response) {
+  Result<void> scanned = scan_log(watch.prefix(), plan, response);
   // A trim or a sync during the scan can remove or replace the entries.
   const Result<consensus::LogMetadata> metadata = log_.read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
-  const bool is_trimmed = watch.after_version() < metadata->base.index.value;
+  const bool is_trimmed = plan.ranges.front().first <= metadata->base.index;
   if (!is_trimmed && (scanned || scanned.error().code != ErrorCode::not_found)) return scanned;
   return make_error(
       ErrorCode::not_found,
@@ -38,26 +32,32 @@ Result<void> ChangeReader::read_changes(const client::proto::Watch& watch, Respo
                   watch.after_version()));
 }
 
-Result<void> ChangeReader::scan_log(const client::proto::Watch& watch, Response& response) {
+Result<void> ChangeReader::scan_log(std::string_view prefix, const ChangePlan& plan, Response& response) {
   const Result<consensus::LogMetadata> metadata = log_.read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
-  if (watch.after_version() < metadata->base.index.value) return make_error(ErrorCode::not_found, "trimmed");
-  // Followers can commit an entry before it is durable here.
-  const consensus::LogIndex last = std::min(applied_index_, metadata->last_index);
-  consensus::LogIndex index{watch.after_version() + 1};
-  auto entry = entries_.lower_bound(index);
-  for (std::size_t scanned_bytes = 0; index <= last && scanned_bytes < kMaxScannedBytes;
-       index = index.get_next(), ++entry) {
-    if (entry == entries_.end() || entry->first != index) {
-      SEQLINK_RETURN_IF_ERROR(load_entries(
-          {index, entry == entries_.end() ? last : consensus::LogIndex{entry->first.value - 1}}));
-      entry = entries_.find(index);
+  if (plan.ranges.front().first <= metadata->base.index) return make_error(ErrorCode::not_found, "trimmed");
+  std::size_t scanned_bytes = 0;
+  for (const consensus::IndexRange& range : plan.ranges) {
+    // Followers can commit an entry before it is durable here.
+    const consensus::LogIndex last = std::min(range.last, metadata->last_index);
+    auto entry = entries_.lower_bound(range.first);
+    for (consensus::LogIndex index = range.first; index <= range.last; index = index.get_next(), ++entry) {
+      if (index > last || scanned_bytes >= kMaxScannedBytes) {
+        response.set_index(index.value - 1);
+        return {};
+      }
+      if (entry == entries_.end() || entry->first != index) {
+        SEQLINK_RETURN_IF_ERROR(load_entries(
+            {index,
+             entry == entries_.end() ? last : std::min(last, consensus::LogIndex{entry->first.value - 1})}));
+        entry = entries_.find(index);
+      }
+      const auto& [log_bytes, change] = entry->second;
+      scanned_bytes += log_bytes;
+      if (change && change->key().starts_with(prefix)) *response.add_entries() = *change;
     }
-    const auto& [log_bytes, change] = entry->second;
-    scanned_bytes += log_bytes;
-    if (change && change->key().starts_with(watch.prefix())) *response.add_entries() = *change;
-    response.set_index(index.value);
   }
+  response.set_index(plan.last_index.value);
   return {};
 }
 

@@ -4,19 +4,19 @@
 
 #include <map>
 
+#include "monitor/service/recent_changes.h"
 #include "monitor/state/write_history.h"
 
 namespace seqlink::monitor {
 
 class ChangeReader {
  public:
-  // `snapshot` is the store at `applied_index`. The results are valid only if the monitor leads throughout.
-  ChangeReader(LogStorage& log, const Snapshot& snapshot, consensus::LogIndex applied_index)
-      : log_(log), effects_(snapshot), applied_index_(applied_index) {}
+  // `snapshot` has applied the planned entries. The results are valid only if the monitor leads throughout.
+  ChangeReader(LogStorage& log, const Snapshot& snapshot) : log_(log), effects_(snapshot) {}
 
-  // Sets the entries and the index of `response`. Errors: not_found (the log has been trimmed past
-  // after_version), invalid_argument (after_version is in the future), and those of storage.
-  [[nodiscard]] Result<void> read_changes(const client::proto::Watch& watch,
+  // Sets the entries and the index of `response`. Errors: not_found (the log has been trimmed into the plan),
+  // and those of storage. Precondition: `plan` has a range.
+  [[nodiscard]] Result<void> read_changes(const client::proto::Watch& watch, const ChangePlan& plan,
                                           client::proto::Response& response);
   [[nodiscard]] std::size_t get_cached_bytes() const { return cached_bytes_; }
 
@@ -26,13 +26,13 @@ class ChangeReader {
     std::optional<client::proto::Entry> change;
   };
 
-  [[nodiscard]] Result<void> scan_log(const client::proto::Watch& watch, client::proto::Response& response);
+  [[nodiscard]] Result<void> scan_log(std::string_view prefix, const ChangePlan& plan,
+                                      client::proto::Response& response);
   [[nodiscard]] Result<void> load_entries(consensus::IndexRange range);
   [[nodiscard]] Result<DecodedEntry> decode_entry(const consensus::Entry& entry);
 
   LogStorage& log_;
   WriteEffectReader effects_;
-  consensus::LogIndex applied_index_;
   std::map<consensus::LogIndex, DecodedEntry> entries_;
   std::size_t cached_bytes_ = 0;
 };

@@ -47,7 +47,7 @@ Result<void> ClientService::load_state() {
     SEQLINK_RETURN_IF_ERROR(has_records);
     *policy = make_initial_policy(*has_records || volume_.get_superblock().is_upgraded());
   }
-  cluster_id_ = volume_.get_superblock().cluster_id();
+  reads_.set_applied_index(state->applied.index);
   applied_position_ = state->applied;
   last_write_position_ = *position;
   set_access_policy(std::make_shared<const AccessPolicy>(std::move(**policy)));
@@ -83,6 +83,14 @@ void ClientService::handle_message(const std::string& client_name, const Message
     response.mutable_status()->set_incarnation(environment_.get_incarnation().value);
     return send_response(client_name, response);
   }
+  if (!request.unreachable_leader().empty() && !is_forwarded_name(client_name) &&
+      host_.can_forward_to(request.unreachable_leader())) {
+    const Result<void> forwarded =
+        forwarder_.forward_request(request.unreachable_leader(), client_name, request, message);
+    if (!forwarded) send_error(client_name, request, forwarded.error());
+    return;
+  }
+  request.clear_unreachable_leader();
   if (request.has_membership()) return serve_membership_request(client_name, request);
   if (!host_.is_leader()) return send_error(client_name, request, {ErrorCode::unavailable, ""});
   if (const std::string_view name = get_certificate_name(client_name);
@@ -109,10 +117,22 @@ void ClientService::answer_probe(const std::string& client_name, Request request
   const bool is_verified = seen.index() == 0 || (seen.leadership_id() == last_write_position_.leadership_id &&
                                                  seen.index() <= last_write_position_.index.value);
   if (!is_verified || !has_applied_current_term()) return reads_.add_read(client_name, std::move(request));
+  send_response(client_name, make_applied_response(request));
+}
+
+Response ClientService::make_applied_response(const Request& request) const {
   Response response = client::make_response(request);
   response.set_index(applied_position_.index.value);
   last_write_position_.copy_to(response);
-  send_response(client_name, response);
+  return response;
+}
+
+void ClientService::handle_tick() {
+  reads_.expire_watches();
+  const TimePoint now = environment_.get_time();
+  if (now < next_forwarder_expiry_time_) return;
+  next_forwarder_expiry_time_ = now + RequestForwarder::kResponseTimeout / 10;
+  forwarder_.expire_requests(now);
 }
 
 void ClientService::propose_write(const std::string& client_name, Request request, std::size_t size_bytes) {
@@ -222,12 +242,13 @@ void ClientService::fail_pending_requests() {
                                     "the monitor stopped leading before the write was applied"));
   }
   reads_.fail_pending_reads();
+  forwarder_.expire_requests(TimePoint::max());
 }
 
 void ClientService::send_read_response(const std::string& client_name, const Request& request,
                                        const Response& response) {
-  if (!environment_.try_send_to_client(client_name, client::encode_message(client::MessageType::response,
-                                                                           response, client::kReadChannel))) {
+  if (!output_.try_send_message(client_name, client::encode_message(client::MessageType::response, response,
+                                                                    client::kReadChannel))) {
     send_error(client_name, request, {ErrorCode::would_block, "the client's send queue is full"});
   }
 }
@@ -245,7 +266,7 @@ void ClientService::send_response(const std::string& client_name, const Response
     environment_.write_log(LogLevel::error,
                            fmt::format("rollback reported by {}: {}", client_name, response.error_message()));
   }
-  environment_.send_to_client(client_name, client::encode_message(client::MessageType::response, response));
+  output_.send_message(client_name, client::encode_message(client::MessageType::response, response));
 }
 
 void ClientService::send_error(const std::string& client_name, const Request& request, const Error& error) {

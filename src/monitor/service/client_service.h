@@ -20,6 +20,8 @@ class ClientServiceHost {
 
   [[nodiscard]] virtual bool is_leader() const = 0;
   [[nodiscard]] virtual bool is_member_name(std::string_view name) const = 0;
+  // Whether this monitor follows `leader_name`, and that serves forwarded requests.
+  [[nodiscard]] virtual bool can_forward_to(const std::string& leader_name) const = 0;
   [[nodiscard]] virtual client::proto::MonitorStatus get_status() const = 0;
   virtual void handle_storage_error(const Error& error) = 0;
   // Called in any role. `respond` must run once.
@@ -41,27 +43,31 @@ class ClientService final : ReadQueueHost {
   static constexpr std::size_t kMaxPendingWriteCount = 8192;
   static constexpr std::size_t kMaxPendingWriteBytes = std::size_t{32} << 20;
 
-  ClientService(consensus::Replica& replica, map::MapService& map_service, Volume& volume,
-                Environment& environment, ClientServiceHost& host)
+  ClientService(const WatchConfig& watch_config, consensus::Replica& replica, map::MapService& map_service,
+                Volume& volume, Environment& environment, ClientServiceHost& host)
       : replica_(replica),
         map_service_(map_service),
         volume_(volume),
         environment_(environment),
         host_(host),
-        reads_(replica, volume, environment, *this) {}
+        cluster_id_(volume.get_superblock().cluster_id()),
+        reads_(watch_config, replica, volume, environment, output_, *this) {}
 
   // Call at the start, and after a sync has replaced the store.
   [[nodiscard]] Result<void> load_state();
 
   void handle_message(const std::string& client_name, const Message& message);
+  void handle_forwarded_response(const std::string& leader_name, ForwardedMessage forwarded) {
+    forwarder_.handle_leader_message(leader_name, std::move(forwarded));
+  }
+  void handle_tick();
   void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed) {
     reads_.handle_confirmed_reads(confirmed);
   }
   void handle_applied_entries(const std::vector<AppliedEntry>& entries);
   // Call when the role or the term changes, and when the monitor stops serving.
   void fail_pending_requests();
-  // Starts the confirmed reads that a store at `applied_index` can answer.
-  void start_reads(consensus::LogIndex applied_index) { reads_.start_reads(applied_index); }
+  void start_reads() { reads_.start_reads(); }
 
   // Each change of the policy creates a new object.
   [[nodiscard]] const std::shared_ptr<const client::proto::AccessPolicy>& get_access_policy() const {
@@ -88,6 +94,7 @@ class ClientService final : ReadQueueHost {
                           const client::proto::Response& response);
 
   bool answer_from_memory(const PendingRead& read) override;
+  client::proto::Response make_applied_response(const client::proto::Request& request) const override;
   void send_response(const std::string& client_name, const client::proto::Response& response) override;
   void send_error(const std::string& client_name, const client::proto::Request& request,
                   const Error& error) override;
@@ -99,7 +106,11 @@ class ClientService final : ReadQueueHost {
   Environment& environment_;
   ClientServiceHost& host_;
 
-  std::string cluster_id_;
+  const std::string cluster_id_;
+  ClientOutput output_{cluster_id_, environment_};
+  RequestForwarder forwarder_{cluster_id_, environment_};
+  TimePoint next_forwarder_expiry_time_;
+
   // The store's state at applied_position_.
   consensus::Position applied_position_;
   WritePosition last_write_position_;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/service/change_reader.h"
@@ -15,12 +17,12 @@ using client::proto::Response;
 // Bounds on one background task of reads. Only one runs at a time, which bounds the memory of responses.
 constexpr std::size_t kMaxBatchReadCount = 256;
 constexpr std::size_t kMaxBatchBytes = std::size_t{8} << 20;
+// Bounds the work of one start_reads on the node's thread to about a millisecond. A step is one key
+// comparison.
+constexpr std::size_t kMaxBatchStepCount = 65536;
+constexpr std::size_t kStepsPerRead = 128;
 
-constexpr std::uint32_t kMaxWatchWaitMs = 1000;
 constexpr Duration kWatchExpiryInterval = std::chrono::milliseconds(100);
-// Waiting watches also learn the applied index after this much log, so that they stay within the next
-// leader's.
-constexpr std::uint64_t kWatchProgressBytes = std::uint64_t{8} << 20;
 
 Result<void> verify_seen_position(const Snapshot& snapshot, const client::proto::WritePosition& seen,
                                   Response& response) {
@@ -39,16 +41,35 @@ Result<void> verify_seen_position(const Snapshot& snapshot, const client::proto:
 
 }  // namespace
 
+void ReadQueue::set_applied_index(consensus::LogIndex index) {
+  applied_index_ = index;
+  recent_changes_ = RecentChanges(index, config_.recent_key_bytes);
+}
+
+RequestQuota& ReadQueue::get_quota(const Request& request) {
+  return request.has_watch() ? watch_quota_ : read_quota_;
+}
+
+std::deque<PendingRead>& ReadQueue::get_confirmed_queue(const PendingRead& read) {
+  return read.request.has_watch() ? confirmed_watches_ : confirmed_reads_;
+}
+
 void ReadQueue::add_read(const std::string& client_name, Request request) {
   const std::size_t size_bytes = request.ByteSizeLong();
-  if (!quota_.try_admit_request(client_name, size_bytes)) {
+  if (RequestQuota& quota = get_quota(request); !quota.try_admit_request(client_name, size_bytes)) {
     return host_.send_error(
         client_name, request,
-        {ErrorCode::would_block, fmt::format("{} reads are pending", quota_.get_request_count())});
+        {ErrorCode::would_block, fmt::format("{} {} are pending", quota.get_request_count(),
+                                             request.has_watch() ? "watches" : "reads")});
   }
-  const std::chrono::milliseconds max_wait(std::min(request.watch().max_wait_ms(), kMaxWatchWaitMs));
+  const Duration max_wait =
+      std::min<Duration>(std::chrono::milliseconds(request.watch().max_wait_ms()), client::kMaxWatchWait);
   PendingRead read{.client_name = client_name, .request = std::move(request), .size_bytes = size_bytes};
   if (max_wait.count() > 0) read.wait_deadline = environment_.get_time() + max_wait;
+  request_read_index(std::move(read));
+}
+
+void ReadQueue::request_read_index(PendingRead read) {
   const Result<consensus::ReadId> id = replica_.request_read();
   if (!id) return fail_read(read);
   read.id = *id;
@@ -56,53 +77,122 @@ void ReadQueue::add_read(const std::string& client_name, Request request) {
 }
 
 void ReadQueue::handle_confirmed_reads(const consensus::ConfirmedReads& confirmed) {
-  while (!unconfirmed_reads_.empty() && unconfirmed_reads_.front().id <= confirmed.last_id) {
-    confirmed_reads_.emplace_back(std::move(unconfirmed_reads_.front())).index = confirmed.index;
-    unconfirmed_reads_.pop_front();
+  for (; !unconfirmed_reads_.empty() && unconfirmed_reads_.front().id <= confirmed.last_id;
+       unconfirmed_reads_.pop_front()) {
+    PendingRead& read = unconfirmed_reads_.front();
+    read.index = confirmed.index;
+    get_confirmed_queue(read).push_back(std::move(read));
   }
 }
 
 void ReadQueue::handle_applied_entry(const AppliedEntry& entry) {
-  log_bytes_since_watch_progress_ += entry.log_bytes;
-  if (entry.changed_key.empty()) return;
-  const consensus::LogIndex index = entry.state.applied.index;
-  if (running_batch_) running_batch_->changed_keys.emplace_back(index, entry.changed_key);
-  // A hung read must not let the list grow. Its watches are then answered instead of waiting.
-  if (running_batch_ && running_batch_->changed_keys.size() > kMaxBatchReadCount) {
-    running_batch_->start_index = index;
-    running_batch_->changed_keys.clear();
+  if (!entry.changed_key.empty()) {
+    for (PendingRead& watch : watches_.take_matching_watches(entry.changed_key)) {
+      watch.request.mutable_watch()->set_after_version(applied_index_.value);
+      confirmed_watches_.push_back(std::move(watch));
+    }
   }
-  for (PendingRead& watch : watches_.take_matching_watches(entry.changed_key))
-    resume_watch(std::move(watch), index);
+  applied_index_ = entry.state.applied.index;
+  recent_changes_.add_entry(applied_index_, entry.changed_key, entry.log_bytes);
+  log_bytes_since_watch_progress_ += entry.log_bytes;
 }
 
-void ReadQueue::start_reads(consensus::LogIndex applied_index) {
-  answer_expired_watches(applied_index);
-  if (running_batch_) return;
+void ReadQueue::expire_watches() {
+  const TimePoint now = environment_.get_time();
+  if (now < next_watch_expiry_time_) return;
+  next_watch_expiry_time_ = now + kWatchExpiryInterval;
+  for (PendingRead& watch :
+       watches_.take_watches([&](const PendingRead& each) { return each.wait_deadline <= now; })) {
+    watch.request.mutable_watch()->set_after_version(applied_index_.value);
+    request_read_index(std::move(watch));
+  }
+}
+
+void ReadQueue::send_watch_progress() {
+  log_bytes_since_watch_progress_ = 0;
+  std::unordered_map<std::string, client::proto::WatchProgress> progress_by_client;
+  const auto needs_response = [&](const PendingRead& watch) {
+    if (!watch.request.watch().accepts_progress()) return true;
+    progress_by_client[watch.client_name].add_request_numbers(watch.request.request_number());
+    return false;
+  };
+  for (const PendingRead& watch : watches_.take_watches(needs_response)) {
+    host_.send_response(watch.client_name, host_.make_applied_response(watch.request));
+    release_read(watch);
+  }
+  for (auto& [client_name, progress] : progress_by_client) {
+    progress.set_index(applied_index_.value);
+    // The next message replaces one that does not fit.
+    std::ignore = output_.try_send_message(
+        client_name, client::encode_message(client::MessageType::watch_progress, progress));
+  }
+}
+
+void ReadQueue::start_reads() {
+  if (log_bytes_since_watch_progress_ >= config_.progress_bytes) send_watch_progress();
+  if (batch_state_ != BatchState::none) return;
   for (auto client = blocked_reads_.begin(); client != blocked_reads_.end();) {
-    if (environment_.get_read_channel_state(client->first) == ChannelState::full) {
+    if (output_.get_read_channel_state(client->first) == ChannelState::full) {
       ++client;
       continue;
     }
-    std::ranges::move(client->second, std::back_inserter(confirmed_reads_));
+    for (PendingRead& read : client->second) get_confirmed_queue(read).push_back(std::move(read));
     client = blocked_reads_.erase(client);
   }
-  std::vector<PendingRead> batch;
-  while (!confirmed_reads_.empty() && confirmed_reads_.front().index <= applied_index &&
-         batch.size() < kMaxBatchReadCount) {
-    PendingRead read = std::move(confirmed_reads_.front());
-    confirmed_reads_.pop_front();
-    const ChannelState state = environment_.get_read_channel_state(read.client_name);
-    if (state == ChannelState::full && !read.request.has_find_leader()) {
-      std::vector<PendingRead>& blocked = blocked_reads_[read.client_name];
-      blocked.push_back(std::move(read));
-    } else if (state == ChannelState::closed || host_.answer_from_memory(read)) {
-      quota_.release_request(read.client_name, read.size_bytes);
-    } else {
-      batch.push_back(std::move(read));
+  const auto is_ready = [this](const std::deque<PendingRead>& queue) {
+    return !queue.empty() && queue.front().index <= applied_index_;
+  };
+  Batch batch;
+  while (is_ready(confirmed_reads_) || is_ready(confirmed_watches_)) {
+    // The end of the batch causes the next call, also if it is empty.
+    if (batch.reads.size() >= kMaxBatchReadCount || batch.step_count >= kMaxBatchStepCount)
+      return start_batch(std::move(batch.reads));
+    for (auto* queue : {&confirmed_reads_, &confirmed_watches_}) {
+      if (!is_ready(*queue)) continue;
+      start_read(std::move(queue->front()), batch);
+      queue->pop_front();
     }
   }
-  if (!batch.empty()) start_batch(std::move(batch), applied_index);
+  if (!batch.reads.empty()) start_batch(std::move(batch.reads));
+}
+
+void ReadQueue::start_read(PendingRead read, Batch& batch) {
+  batch.step_count += kStepsPerRead;
+  const ChannelState state = output_.get_read_channel_state(read.client_name);
+  if (state == ChannelState::full && !read.request.has_find_leader()) return block_read(std::move(read));
+  if (state == ChannelState::closed || host_.answer_from_memory(read)) return release_read(read);
+  if (read.request.has_watch()) return start_watch(std::move(read), batch);
+  if (std::optional<Message> message = read_from_cache(read.request))
+    return finish_read(std::move(read), {.message = std::move(message)});
+  batch.reads.push_back(std::move(read));
+}
+
+void ReadQueue::start_watch(PendingRead watch, Batch& batch) {
+  const client::proto::Watch& request = watch.request.watch();
+  const consensus::LogIndex after_index{request.has_after_version() ? request.after_version()
+                                                                    : applied_index_.value};
+  if (after_index > applied_index_) {
+    return fail_read(
+        watch, {ErrorCode::invalid_argument, fmt::format("after_version {} is above the store's version {}",
+                                                         after_index.value, applied_index_.value)});
+  }
+  watch.plan = recent_changes_.plan_read(request.prefix(), after_index);
+  batch.step_count += watch.plan.step_count;
+  if (!watch.plan.ranges.empty()) return batch.reads.push_back(std::move(watch));
+  if (environment_.get_time() < watch.wait_deadline) return watches_.add_watch(std::move(watch));
+  host_.send_response(watch.client_name, host_.make_applied_response(watch.request));
+  release_read(watch);
+}
+
+// Saves a Get of a recently written key two thread wake-ups.
+std::optional<Message> ReadQueue::read_from_cache(const Request& request) const {
+  if (!request.has_get()) return std::nullopt;
+  Response response = host_.make_applied_response(request);
+  // The store runs ahead of handle_applied_entry.
+  if (!execute_cached_get(*volume_.get_store(), request.get(), response) ||
+      response.entries(0).version() > response.index())
+    return std::nullopt;
+  return client::encode_message(client::MessageType::response, response, client::kReadChannel);
 }
 
 Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& volume,
@@ -112,7 +202,7 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
   SEQLINK_RETURN_IF_ERROR(state);
   const Result<WritePosition> position = read_last_write_position(*snapshot);
   SEQLINK_RETURN_IF_ERROR(position);
-  ChangeReader change_reader(volume.get_log(), *snapshot, state->applied.index);
+  ChangeReader change_reader(volume.get_log(), *snapshot);
   std::vector<ExecutedRead> results;
   results.reserve(batch.size());
   std::size_t response_bytes = 0;
@@ -123,13 +213,11 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
     response.set_index(state->applied.index.value);
     position->copy_to(response);
     const Result<void> executed =
-        request.has_watch() ? change_reader.read_changes(request.watch(), response)
+        request.has_watch() ? change_reader.read_changes(request.watch(), read.plan, response)
         : request.has_find_leader()
             ? verify_seen_position(*snapshot, request.find_leader().seen_position(), response)
             : execute_read(*snapshot, request, response);
-    if (!executed && request.has_watch() &&
-        (executed.error().code == ErrorCode::not_found ||
-         executed.error().code == ErrorCode::invalid_argument)) {
+    if (!executed && request.has_watch() && executed.error().code == ErrorCode::not_found) {
       response = client::make_error_response(request, executed.error());
       continue;
     }
@@ -144,9 +232,9 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
   return results;
 }
 
-void ReadQueue::start_batch(std::vector<PendingRead> reads, consensus::LogIndex applied_index) {
+void ReadQueue::start_batch(std::vector<PendingRead> reads) {
   const auto batch = std::make_shared<std::vector<PendingRead>>(std::move(reads));
-  running_batch_ = RunningBatch{.start_index = applied_index};
+  batch_state_ = BatchState::running;
   const auto finish_batch = [this, batch](Result<std::vector<ExecutedRead>> results) {
     const std::size_t served_count = results ? results->size() : 0;
     // If the batch reached its byte limit, the clients that it served go to the end of the queue.
@@ -156,15 +244,15 @@ void ReadQueue::start_batch(std::vector<PendingRead> reads, consensus::LogIndex 
       finish_read(std::move((*batch)[index]), std::move((*results)[index]));
     }
     for (; batch->size() > served_count; batch->pop_back()) {
-      if (running_batch_->has_lost_leadership) {
+      if (batch_state_ == BatchState::running_after_lost_leadership) {
         fail_read(batch->back());
       } else if (served_clients.contains(batch->back().client_name)) {
-        confirmed_reads_.push_back(std::move(batch->back()));
+        get_confirmed_queue(batch->back()).push_back(std::move(batch->back()));
       } else {
-        confirmed_reads_.push_front(std::move(batch->back()));
+        get_confirmed_queue(batch->back()).push_front(std::move(batch->back()));
       }
     }
-    running_batch_.reset();
+    batch_state_ = BatchState::none;
     if (!results) host_.handle_storage_error(results.error());
   };
   environment_.run_task(
@@ -172,69 +260,42 @@ void ReadQueue::start_batch(std::vector<PendingRead> reads, consensus::LogIndex 
 }
 
 void ReadQueue::finish_read(PendingRead read, ExecutedRead result) {
-  const bool may_wait = !running_batch_->has_lost_leadership;
+  const bool may_wait = batch_state_ != BatchState::running_after_lost_leadership;
   // A follower can apply an entry before it has overwritten another with that index in its durable log.
   if (!may_wait && read.request.has_watch()) return fail_read(read);
-  const consensus::LogIndex index{result.response.index()};
-  if (result.message) {
-    if (!environment_.try_send_to_client(read.client_name, std::move(*result.message))) {
-      if (!may_wait) return fail_read(read);
-      std::vector<PendingRead>& blocked = blocked_reads_[read.client_name];
-      return blocked.push_back(std::move(read));
-    }
-  } else if (may_wait && read.request.has_watch() && result.response.code() == client::proto::OK &&
-             index >= running_batch_->start_index && environment_.get_time() < read.wait_deadline) {
-    return wait_for_change(std::move(read), index);
-  } else {
+  if (!result.message) {
     host_.send_response(read.client_name, result.response);
+  } else if (!output_.try_send_message(read.client_name, std::move(*result.message))) {
+    return may_wait ? block_read(std::move(read)) : fail_read(read);
   }
-  quota_.release_request(read.client_name, read.size_bytes);
+  release_read(read);
 }
 
-void ReadQueue::wait_for_change(PendingRead watch, consensus::LogIndex complete_index) {
-  for (const auto& [index, key] : running_batch_->changed_keys) {
-    if (index > complete_index && key.starts_with(watch.request.watch().prefix()))
-      return resume_watch(std::move(watch), index);
-  }
-  watch.request.mutable_watch()->set_after_version(complete_index.value);
-  watches_.add_watch(std::move(watch));
+void ReadQueue::block_read(PendingRead read) {
+  read.plan = {};
+  std::vector<PendingRead>& blocked = blocked_reads_[read.client_name];
+  blocked.push_back(std::move(read));
 }
 
-// The store runs ahead of handle_applied_entry, so after_version can be at or above `change_index`.
-void ReadQueue::resume_watch(PendingRead watch, consensus::LogIndex change_index) {
-  client::proto::Watch& request = *watch.request.mutable_watch();
-  request.set_after_version(std::max(request.after_version(), change_index.value - 1));
-  confirmed_reads_.push_back(std::move(watch));
+void ReadQueue::release_read(const PendingRead& read) {
+  get_quota(read.request).release_request(read.client_name, read.size_bytes);
 }
 
-void ReadQueue::answer_expired_watches(consensus::LogIndex applied_index) {
-  const TimePoint now = environment_.get_time();
-  const bool is_progress_due = log_bytes_since_watch_progress_ >= kWatchProgressBytes;
-  if (!is_progress_due && now < next_watch_expiry_time_) return;
-  next_watch_expiry_time_ = now + kWatchExpiryInterval;
-  if (is_progress_due) log_bytes_since_watch_progress_ = 0;
-  for (const PendingRead& watch : watches_.take_expired_watches(is_progress_due ? TimePoint::max() : now)) {
-    Response response = client::make_response(watch.request);
-    response.set_index(std::max(applied_index.value, watch.request.watch().after_version()));
-    host_.send_response(watch.client_name, response);
-    quota_.release_request(watch.client_name, watch.size_bytes);
-  }
-}
-
-void ReadQueue::fail_read(const PendingRead& read) {
-  host_.send_error(read.client_name, read.request, {ErrorCode::unavailable, ""});
-  quota_.release_request(read.client_name, read.size_bytes);
+void ReadQueue::fail_read(const PendingRead& read, const Error& error) {
+  host_.send_error(read.client_name, read.request, error);
+  release_read(read);
 }
 
 void ReadQueue::fail_pending_reads() {
-  if (running_batch_) running_batch_->has_lost_leadership = true;
-  for (auto* reads : {&confirmed_reads_, &unconfirmed_reads_}) {
+  if (batch_state_ == BatchState::running) batch_state_ = BatchState::running_after_lost_leadership;
+  for (auto* reads : {&confirmed_reads_, &confirmed_watches_, &unconfirmed_reads_}) {
     for (const PendingRead& read : std::exchange(*reads, {})) fail_read(read);
   }
   for (const auto& [client_name, reads] : std::exchange(blocked_reads_, {})) {
     for (const PendingRead& read : reads) fail_read(read);
   }
-  for (const PendingRead& watch : watches_.take_expired_watches(TimePoint::max())) fail_read(watch);
+  for (const PendingRead& watch : watches_.take_watches([](const PendingRead&) { return true; }))
+    fail_read(watch);
 }
 
 }  // namespace seqlink::monitor

@@ -1,5 +1,5 @@
-// The leader's linearizable reads. Each waits for a read index, then for the store to reach it, and then runs
-// in the background. Owned by the node's thread.
+// The leader's linearizable reads. Each waits for a read index, and then for the store to reach it. It is
+// answered at once if memory holds the result, and otherwise in the background. Owned by the node's thread.
 //
 // Invariant: a response is either in the messenger's bounded send queue or does not exist. If that queue has
 // no space, the response is discarded and the request, which is small, runs again later.
@@ -8,8 +8,7 @@
 #include <deque>
 
 #include "consensus/replica.h"
-#include "monitor/environment.h"
-#include "monitor/service/request_quota.h"
+#include "monitor/service/forwarding.h"
 #include "monitor/service/watch_table.h"
 #include "monitor/state/state_machine.h"
 #include "monitor/storage/volume.h"
@@ -22,6 +21,9 @@ class ReadQueueHost {
 
   // Called when the applied state is recent enough for `read`. Returns false if it needs the store.
   [[nodiscard]] virtual bool answer_from_memory(const PendingRead& read) = 0;
+  // An OK response with the index and the position of the applied state.
+  [[nodiscard]] virtual client::proto::Response make_applied_response(
+      const client::proto::Request& request) const = 0;
   // For a response without entries.
   virtual void send_response(const std::string& client_name, const client::proto::Response& response) = 0;
   virtual void send_error(const std::string& client_name, const client::proto::Request& request,
@@ -29,19 +31,36 @@ class ReadQueueHost {
   virtual void handle_storage_error(const Error& error) = 0;
 };
 
+struct WatchConfig {
+  // Waiting watches learn the applied index after this much log, so that they stay within the next leader's.
+  std::uint64_t progress_bytes = std::uint64_t{8} << 20;
+  std::size_t recent_key_bytes = RecentChanges::kDefaultCapacityBytes;
+};
+
 class ReadQueue {
  public:
-  static constexpr std::size_t kMaxPendingCount = 32768;  // Includes waiting watches.
-  static constexpr std::size_t kMaxPendingBytes = std::size_t{16} << 20;
+  static constexpr std::size_t kMaxPendingCount = 32768;
+  static constexpr std::size_t kMaxWatchCount = 65536;
+  static constexpr std::size_t kMaxPendingBytes = std::size_t{16} << 20;  // Of reads, and again of watches.
 
-  ReadQueue(consensus::Replica& replica, Volume& volume, Environment& environment, ReadQueueHost& host)
-      : replica_(replica), volume_(volume), environment_(environment), host_(host) {}
+  ReadQueue(const WatchConfig& config, consensus::Replica& replica, Volume& volume, Environment& environment,
+            ClientOutput& output, ReadQueueHost& host)
+      : config_(config),
+        replica_(replica),
+        volume_(volume),
+        environment_(environment),
+        output_(output),
+        host_(host) {}
 
+  // Call at the start, and after a sync has replaced the store.
+  void set_applied_index(consensus::LogIndex index);
   void add_read(const std::string& client_name, client::proto::Request request);
   void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed);
   void handle_applied_entry(const AppliedEntry& entry);
-  // Starts the confirmed reads that a store at `applied_index` can answer.
-  void start_reads(consensus::LogIndex applied_index);
+  // Requests a read index for the watches whose wait has ended, so that their answer proves a quorum.
+  void expire_watches();
+  // Answers or starts the confirmed reads that the store has reached.
+  void start_reads();
   void fail_pending_reads();
 
  private:
@@ -50,34 +69,49 @@ class ReadQueue {
     std::optional<Message> message;    // The encoded response, if it has entries.
   };
 
+  // The work of one start_reads.
+  struct Batch {
+    std::vector<PendingRead> reads;  // Those that need the background.
+    std::size_t step_count = 0;      // The work done on the node's thread.
+  };
+
+  [[nodiscard]] RequestQuota& get_quota(const client::proto::Request& request);
+  [[nodiscard]] std::deque<PendingRead>& get_confirmed_queue(const PendingRead& read);
+  void request_read_index(PendingRead read);
+  void start_read(PendingRead read, Batch& batch);
+  void start_watch(PendingRead watch, Batch& batch);
+  [[nodiscard]] std::optional<Message> read_from_cache(const client::proto::Request& request) const;
   [[nodiscard]] static Result<std::vector<ExecutedRead>> execute_batch(Volume& volume,
                                                                        const std::vector<PendingRead>& batch);
-  void start_batch(std::vector<PendingRead> reads, consensus::LogIndex applied_index);
+  void start_batch(std::vector<PendingRead> reads);
   void finish_read(PendingRead read, ExecutedRead result);
-  void wait_for_change(PendingRead watch, consensus::LogIndex complete_index);
-  void resume_watch(PendingRead watch, consensus::LogIndex change_index);
-  void answer_expired_watches(consensus::LogIndex applied_index);
-  void fail_read(const PendingRead& read);
+  void block_read(PendingRead read);
+  void send_watch_progress();
+  void release_read(const PendingRead& read);
+  void fail_read(const PendingRead& read, const Error& error = {ErrorCode::unavailable, ""});
 
+  const WatchConfig config_;
   consensus::Replica& replica_;
   Volume& volume_;
   Environment& environment_;
+  ClientOutput& output_;
   ReadQueueHost& host_;
 
-  RequestQuota quota_{kMaxPendingCount, kMaxPendingBytes};
+  consensus::LogIndex applied_index_;
+  // Watches have their own limit and queue, so that thousands of them neither refuse nor delay a read.
+  RequestQuota read_quota_{kMaxPendingCount, kMaxPendingBytes};
+  RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, /*max_count_per_client=*/kMaxWatchCount / 2};
   std::deque<PendingRead> unconfirmed_reads_;
   std::deque<PendingRead> confirmed_reads_;
+  std::deque<PendingRead> confirmed_watches_;
   std::map<std::string, std::vector<PendingRead>> blocked_reads_;  // By the client whose send queue is full.
+  RecentChanges recent_changes_;
   WatchTable watches_;
   TimePoint next_watch_expiry_time_;
   std::uint64_t log_bytes_since_watch_progress_ = 0;
 
-  struct RunningBatch {
-    consensus::LogIndex start_index;  // The applied index when it started.
-    std::vector<std::pair<consensus::LogIndex, std::string>> changed_keys;  // Since then.
-    bool has_lost_leadership = false;
-  };
-  std::optional<RunningBatch> running_batch_;
+  enum class BatchState { none, running, running_after_lost_leadership };
+  BatchState batch_state_ = BatchState::none;
 };
 
 }  // namespace seqlink::monitor

@@ -16,13 +16,15 @@ class RequestQuota {
   static constexpr std::size_t kMaxSmallRequestBytes = std::size_t{64} << 10;
 
   // max_bytes can be exceeded by one request, so that small requests cannot starve a large one.
-  RequestQuota(std::size_t max_count, std::size_t max_bytes) : max_count_(max_count), max_bytes_(max_bytes) {}
+  RequestQuota(std::size_t max_count, std::size_t max_bytes,
+               std::size_t max_count_per_client = kMaxRequestsPerClient)
+      : max_count_(max_count), max_bytes_(max_bytes), max_count_per_client_(max_count_per_client) {}
 
   [[nodiscard]] bool try_admit_request(const std::string& client_name, std::size_t size_bytes) {
     const auto client = counts_by_client_.find(client_name);
     const std::size_t client_count = client == counts_by_client_.end() ? 0 : client->second;
     const std::size_t factor = client_count == 0 && size_bytes <= kMaxSmallRequestBytes ? 2 : 1;
-    if (client_count >= kMaxRequestsPerClient || request_count_ >= factor * max_count_ ||
+    if (client_count >= max_count_per_client_ || request_count_ >= factor * max_count_ ||
         byte_count_ >= factor * max_bytes_) {
       return false;
     }
@@ -45,6 +47,7 @@ class RequestQuota {
  private:
   std::size_t max_count_;
   std::size_t max_bytes_;
+  std::size_t max_count_per_client_;
   std::size_t request_count_ = 0;
   std::size_t byte_count_ = 0;
   std::unordered_map<std::string, std::size_t> counts_by_client_;

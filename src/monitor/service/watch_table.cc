@@ -1,35 +1,46 @@
 #include "monitor/service/watch_table.h"
 
+#include <algorithm>
+
 namespace seqlink::monitor {
 
 void WatchTable::add_watch(PendingRead watch) {
-  std::string prefix = watch.request.watch().prefix();
-  prefix_lengths_.insert(prefix.size());
-  watches_by_prefix_.emplace(std::move(prefix), std::move(watch));
+  const auto [entry, is_new] = watches_by_prefix_.try_emplace(watch.request.watch().prefix());
+  if (is_new) ++prefix_counts_by_length_[entry->first.size()];
+  entry->second.push_back(std::move(watch));
+}
+
+WatchTable::WatchMap::iterator WatchTable::erase_prefix(WatchMap::iterator entry) {
+  const auto count = prefix_counts_by_length_.find(entry->first.size());
+  if (--count->second == 0) prefix_counts_by_length_.erase(count);
+  return watches_by_prefix_.erase(entry);
 }
 
 std::vector<PendingRead> WatchTable::take_matching_watches(std::string_view key) {
   std::vector<PendingRead> watches;
-  for (const std::size_t length : prefix_lengths_) {
-    if (length > key.size()) break;
-    const auto [first, last] = watches_by_prefix_.equal_range(key.substr(0, length));
-    for (auto entry = first; entry != last; entry = watches_by_prefix_.erase(entry)) {
-      watches.push_back(std::move(entry->second));
-    }
+  for (auto count = prefix_counts_by_length_.begin();
+       count != prefix_counts_by_length_.end() && count->first <= key.size();) {
+    // erase_prefix can erase the count.
+    const auto entry = watches_by_prefix_.find(key.substr(0, count++->first));
+    if (entry == watches_by_prefix_.end()) continue;
+    std::ranges::move(entry->second, std::back_inserter(watches));
+    erase_prefix(entry);
   }
   return watches;
 }
 
-std::vector<PendingRead> WatchTable::take_expired_watches(TimePoint time) {
+std::vector<PendingRead> WatchTable::take_watches(
+    const std::function<bool(const PendingRead&)>& should_take) {
   std::vector<PendingRead> watches;
-  prefix_lengths_.clear();
   for (auto entry = watches_by_prefix_.begin(); entry != watches_by_prefix_.end();) {
-    if (entry->second.wait_deadline <= time) {
-      watches.push_back(std::move(entry->second));
-      entry = watches_by_prefix_.erase(entry);
-    } else {
-      prefix_lengths_.insert(entry++->first.size());
+    std::vector<PendingRead>& group = entry->second;
+    for (std::size_t position = group.size(); position-- > 0;) {
+      if (!should_take(group[position])) continue;
+      std::swap(group[position], group.back());
+      watches.push_back(std::move(group.back()));
+      group.pop_back();
     }
+    entry = group.empty() ? erase_prefix(entry) : std::next(entry);
   }
   return watches;
 }

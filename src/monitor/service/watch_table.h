@@ -5,13 +5,14 @@
 // index.
 #pragma once
 
+#include <functional>
 #include <map>
-#include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "client/protocol.pb.h"
-#include "consensus/types.h"
+#include "monitor/service/recent_changes.h"
 
 namespace seqlink::monitor {
 
@@ -20,6 +21,7 @@ struct PendingRead {
   client::proto::Request request;
   std::size_t size_bytes = 0;
   TimePoint wait_deadline;  // Of a Watch.
+  ChangePlan plan;          // Of a Watch, while it is in a batch.
   consensus::ReadId id;
   consensus::LogIndex index;  // Known once the read is confirmed.
 };
@@ -27,13 +29,23 @@ struct PendingRead {
 class WatchTable {
  public:
   void add_watch(PendingRead watch);
-  // These remove and return watches: those whose prefix `key` starts with, and those due by `time`.
+  // Removes and returns the watches whose prefix `key` starts with. Costs one hash lookup for each distinct
+  // length of a prefix.
   [[nodiscard]] std::vector<PendingRead> take_matching_watches(std::string_view key);
-  [[nodiscard]] std::vector<PendingRead> take_expired_watches(TimePoint time);
+  // Calls `should_take` once for each watch, and removes and returns those that it accepts.
+  [[nodiscard]] std::vector<PendingRead> take_watches(
+      const std::function<bool(const PendingRead&)>& should_take);
 
  private:
-  std::multimap<std::string, PendingRead, std::less<>> watches_by_prefix_;
-  std::set<std::size_t> prefix_lengths_;  // Includes those of watches removed since take_expired_watches.
+  struct PrefixHash : std::hash<std::string_view> {
+    using is_transparent = void;
+  };
+  using WatchMap = std::unordered_map<std::string, std::vector<PendingRead>, PrefixHash, std::equal_to<>>;
+
+  WatchMap::iterator erase_prefix(WatchMap::iterator entry);
+
+  WatchMap watches_by_prefix_;
+  std::map<std::size_t, std::size_t> prefix_counts_by_length_;
 };
 
 }  // namespace seqlink::monitor

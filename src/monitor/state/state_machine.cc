@@ -207,4 +207,11 @@ Result<void> execute_read(const Snapshot& snapshot, const Request& request, Resp
   return {};
 }
 
+bool execute_cached_get(const Database& store, const client::proto::Get& get, Response& response) {
+  const std::optional<std::string> stored =
+      store.find_cached_value(make_store_key(Family::key_value, get.key()));
+  if (stored) add_entry(response, get.key(), *stored, /*is_key_only=*/false);
+  return stored.has_value();
+}
+
 }  // namespace seqlink::monitor

@@ -52,5 +52,8 @@ struct VersionedValue {
 // Adds the entries of a Get or a List to `response`.
 [[nodiscard]] Result<void> execute_read(const Snapshot& snapshot, const client::proto::Request& request,
                                         client::proto::Response& response);
+// Adds the key's latest entry to `response`, or returns false if memory does not hold it. Never blocks.
+[[nodiscard]] bool execute_cached_get(const Database& store, const client::proto::Get& get,
+                                      client::proto::Response& response);
 
 }  // namespace seqlink::monitor

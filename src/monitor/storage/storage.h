@@ -88,6 +88,10 @@ class Database {
   virtual ~Database() = default;
 
   [[nodiscard]] virtual std::shared_ptr<const Snapshot> create_snapshot() = 0;
+  // The latest value of `key`, which may be from a batch in progress, if memory holds it. Never blocks.
+  [[nodiscard]] virtual std::optional<std::string> find_cached_value(std::string_view /*key*/) const {
+    return std::nullopt;
+  }
   [[nodiscard]] virtual Result<void> write_batch(const WriteBatch& batch, Durability durability) = 0;
   // Makes every earlier batch durable.
   [[nodiscard]] virtual Result<void> sync_writes() = 0;

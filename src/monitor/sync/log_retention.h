@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "consensus/types.h"
@@ -16,6 +17,11 @@ namespace seqlink::monitor {
 
 class LogRetention {
  public:
+  // Call at the start. Any of these peers may be in a sync for which the previous process retained the log.
+  void expect_announcements(const std::set<std::string>& peer_names, TimePoint expiry_time) {
+    for (const std::string& peer_name : peer_names) requests_[peer_name] = {{}, expiry_time};
+  }
+
   void handle_announcement(const std::string& peer_name, const proto::Announcement& announcement,
                            TimePoint expiry_time) {
     if (announcement.is_catching_up()) {

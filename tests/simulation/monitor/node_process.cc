@@ -87,7 +87,9 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
                                             .window_chunks = settings.sync_window_chunks,
                                             .progress_timeout = settings.consensus.copy_timeout,
                                             .idle_timeout = 4 * settings.consensus.copy_timeout,
-                                            .extends_log_limit = settings.extends_log_limit}};
+                                            .extends_log_limit = settings.extends_log_limit},
+                                   .watches = {.progress_bytes = settings.consensus.retained_log_bytes / 16,
+                                               .recent_key_bytes = settings.consensus.cache_bytes}};
   incarnation_ = incarnation_.get_next();
   auto node = monitor::Node::create(config, disk_, *this);
   if (!node) return write_log(LogLevel::error, node.error().message);

@@ -61,8 +61,40 @@ void NodeWorkload::send_request(Cluster& cluster, std::size_t index) {
   request.set_first_pending_number(first_pending->first + 1);
   if (has_suspended_client(index)) request.set_client_id(make_suspended_client_id(index));
   request.set_attempt(request.has_watch() ? request.watch().after_version() : request.first_seen_index());
-  send_to_any_leader(cluster, fmt::format("{}{}", kClientPrefix, client),
-                     client::encode_message(client::MessageType::request, request));
+  const std::string client_name = fmt::format("{}{}", kClientPrefix, client);
+  // A client repeats an unanswered attempt only on a new session, which has a new name.
+  if (is_client_cut_from_leader && client == kClientCount - 1)
+    return send_through_any_follower(cluster, fmt::format("{}#{}", client_name, ++session_count_),
+                                     std::move(request));
+  send_to_any_leader(cluster, client_name, client::encode_message(client::MessageType::request, request));
+}
+
+void NodeWorkload::send_through_any_follower(Cluster& cluster, const std::string& client_name,
+                                             Request request) {
+  const MonitorId first = cluster.scheduler.draw_below(cluster.get_machine_count());
+  for (MonitorId offset = 0; offset < cluster.get_machine_count(); ++offset) {
+    const MonitorId id = (first + offset) % cluster.get_machine_count();
+    if (!cluster.is_running(id) || cluster.get_status(id).role == consensus::Role::leader ||
+        !cluster.get_status(id).leader)
+      continue;
+    request.set_unreachable_leader(Cluster::make_member(*cluster.get_status(id).leader).name);
+    return cluster.deliver_input(
+        id, [this, id, client_name, message = client::encode_message(client::MessageType::request, request)] {
+          processes_[id]->get_node().handle_client_message(client_name, message);
+        });
+  }
+  send_to_any_leader(cluster, client_name, client::encode_message(client::MessageType::request, request));
+}
+
+// The checker treats it as a response without changes.
+void NodeWorkload::handle_watch_progress(const Message& message) {
+  client::proto::WatchProgress progress;
+  SEQLINK_ASSERT(client::decode_message(message, client::MessageType::watch_progress, progress).has_value());
+  for (const std::uint64_t number : progress.request_numbers()) {
+    Operation operation = history_.operations.at(number - 1);
+    operation.response.emplace().set_index(progress.index());
+    history_.operations.push_back(std::move(operation));
+  }
 }
 
 void NodeWorkload::submit_request(Cluster& cluster, Request request) {
@@ -108,6 +140,8 @@ void NodeWorkload::handle_outdated_request(Cluster& cluster, const Response& res
 }
 
 void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
+  if (client::get_message_type(message) == client::MessageType::watch_progress)
+    return handle_watch_progress(message);
   Response response;
   SEQLINK_ASSERT(client::decode_message(message, client::MessageType::response, response).has_value());
   if (intercept_response) return intercept_response(response);
@@ -120,6 +154,7 @@ void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
   const bool is_write = operation.request.has_write();
   if (operation.request.has_watch() && response.attempt() != operation.request.watch().after_version())
     return;
+  response.clear_attempt();  // A delayed earlier attempt gets the result of the one that was applied.
   if (operation.response) {
     send_times_.erase(index);
     if (!is_write || operation.response->SerializeAsString() == response.SerializeAsString()) return;
@@ -182,6 +217,7 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
     watch.set_prefix(random.draw_chance(500) ? key : "key");
     watch.set_after_version(commit_index -
                             std::min<std::uint64_t>(commit_index, random.draw_choice({0, 0, 20})));
+    watch.set_accepts_progress(random.draw_chance(800));
     watch.set_max_wait_ms(random.draw_choice({0, 50}));
   } else if (choice < 40) {
     request.mutable_get()->set_key(key);

@@ -24,6 +24,8 @@ class NodeWorkload final : public Workload {
   bool wait_for_responses(Cluster& cluster, Duration timeout = std::chrono::seconds(10));
   [[nodiscard]] NodeProcess& get_process(MonitorId id) { return *processes_[id]; }
 
+  // Whether the last client reaches only followers, unless the leader has none.
+  bool is_client_cut_from_leader = true;
   int response_loss_per_mille = 100;
   // If set, receives each response instead of the history.
   std::function<void(const client::proto::Response&)> intercept_response;
@@ -35,6 +37,9 @@ class NodeWorkload final : public Workload {
   void submit_request(Cluster& cluster, client::proto::Request request);
   void send_request(Cluster& cluster, std::size_t index);
   void retry_requests(Cluster& cluster);
+  void send_through_any_follower(Cluster& cluster, const std::string& client_name,
+                                 client::proto::Request request);
+  void handle_watch_progress(const Message& message);
   void send_to_any_leader(Cluster& cluster, const std::string& client_name, const Message& message);
   void expire_retry_record(Cluster& cluster, std::size_t index);
   void handle_outdated_request(Cluster& cluster, const client::proto::Response& response);
@@ -46,6 +51,7 @@ class NodeWorkload final : public Workload {
   std::vector<std::size_t> suspended_indexes_;   // The operations whose retry records expire next.
   std::map<std::string, std::uint64_t> known_versions_;
   std::uint64_t boot_count_ = 0;
+  std::uint64_t session_count_ = 0;
 };
 
 }  // namespace seqlink::monitor_simulation

@@ -21,6 +21,7 @@ class ScenarioTest : public testing::Test {
     cluster.reset();
     workload.emplace();
     workload->response_loss_per_mille = 0;
+    workload->is_client_cut_from_leader = false;
     cluster.emplace(seed, settings, *workload);
     wait_until([this] { return cluster->has_converged({1}); });
     for (MonitorId offset = 0; offset < ids.size(); ++offset) {

@@ -93,6 +93,11 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
     return std::make_shared<MemorySnapshot>(state_->current);
   }
 
+  // Half of the keys count as cached.
+  std::optional<std::string> find_cached_value(std::string_view key) const override {
+    return key.back() % 2 == 0 ? MemorySnapshot(state_->current).read_value(key).value() : std::nullopt;
+  }
+
   Result<void> write_batch(const WriteBatch& batch, Durability durability) override {
     SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
     if (state_->current.use_count() > 1) state_->current = std::make_shared<Contents>(*state_->current);

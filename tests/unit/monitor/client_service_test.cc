@@ -168,7 +168,9 @@ TEST(ClientServiceTest, WaitingWatchOutlivesTheLogButALaggingOneIsCancelled) {
   ASSERT_GT(cluster.get_node(0).get_replica().get_status().base.index.value, start_version);
   ASSERT_TRUE(call_leader(cluster, make_write(1, "a/1", "x")).is_applied());
   EXPECT_THAT(list_changes(cluster.wait_for_response()), ElementsAre("a/1=x"));
-  const Response cancelled = call_leader(cluster, make_watch("a/", start_version));
+  // Only trimmed changes under its own prefix cancel a watch.
+  EXPECT_THAT(list_changes(call_leader(cluster, make_watch("a/", start_version))), ElementsAre("a/1=x"));
+  const Response cancelled = call_leader(cluster, make_watch("key", start_version));
   EXPECT_EQ(cancelled.code(), client::proto::NOT_FOUND);
   EXPECT_THAT(cancelled.error_message(), HasSubstr("the watch is cancelled"));
 }

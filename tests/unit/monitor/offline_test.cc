@@ -216,7 +216,7 @@ TEST_F(KilledDiskTest, DumpDetectsAFlippedBitInEveryTable) {
       EXPECT_EQ(get_error_code(dump_to_string(*disk, DumpDetail::summary)), expected_code) << file;
     }
   }
-  EXPECT_EQ(table_count, 4);
+  EXPECT_EQ(table_count, 2);
 }
 
 }  // namespace
