@@ -15,11 +15,13 @@ constexpr Duration kMinPauseDuration = milliseconds(1000);
 // A peer's time slice is bounded, so that a flood cannot delay the other peers. A bound on its events would
 // starve the busiest peer of a loop that has fallen behind.
 constexpr Duration kTimeSlice = std::chrono::microseconds(500);
+constexpr Duration kMaxQueueDelay = milliseconds(1);
 constexpr std::size_t kEventsPerBulkRead = 8;
 constexpr int kEventsPerClockRead = 8;
 constexpr std::uint32_t kMaxConsecutiveSlices = 16;
 
 thread_local EventLoop* current_loop = nullptr;
+thread_local const EventLoop* polled_loop = nullptr;  // While this thread handles that loop's I/O events.
 
 // The dispatch thread needs one of the CPUs that the process may use.
 std::size_t count_spare_cpus() {
@@ -88,11 +90,12 @@ void EventLoop::join_threads() {
   if (standby_thread_.joinable()) standby_thread_.join();
   transmit_queue_.stop_threads();
   deadline_queue_.clear_links();
+  replay_scheduler_.release_links();
   // Links and tasks may own the runtime, so they go now, and outside the lock.
   mutex_.lock();
-  const auto released =
-      std::make_tuple(std::exchange(links_, {}), std::exchange(links_snapshot_, {}),
-                      std::exchange(ready_, {}), std::exchange(retired_, {}), std::exchange(tasks_, {}));
+  const auto released = std::make_tuple(std::exchange(links_, {}), std::exchange(links_snapshot_, {}),
+                                        std::exchange(ready_, {}), std::exchange(woken_, {}),
+                                        std::exchange(retired_, {}), std::exchange(tasks_, {}));
   mutex_.unlock();
 }
 
@@ -124,6 +127,38 @@ void EventLoop::queue_dispatch(std::shared_ptr<PeerLink> link) {
     if (std::exchange(sleep_deadline_, TimePoint::min()) == TimePoint::min()) return;
   }
   wake_dispatch_thread();
+}
+
+void EventLoop::queue_transmit(std::shared_ptr<Transmitter> link) {
+  const bool was_empty = transmit_queue_.add_link(std::move(link));
+  if (!was_empty || polled_loop == this || (current_loop == this && !is_standby_active())) return;
+  if (!is_standby_active()) {
+    const MutexLock lock(mutex_);
+    if (std::exchange(sleep_deadline_, TimePoint::min()) == TimePoint::min() && !is_standby_active()) return;
+  }
+  poller_.wake_waiter();
+}
+
+bool EventLoop::should_queue_send() {
+  const TimePoint now = Clock::now();
+  const bool is_queue_delayed = dispatch_phase_ % 2 == 1 && !is_standby_active() &&
+                                now - phase_started_at_.load(std::memory_order_relaxed) > kMaxQueueDelay;
+  return transmit_queue_.record_caller_send(now) && !is_queue_delayed;
+}
+
+void EventLoop::queue_wakeup(std::shared_ptr<PeerLink> link) {
+  {
+    const MutexLock lock(mutex_);
+    if (has_dispatch_ended_) return;
+    woken_.push_back(std::move(link));
+    if (woken_.size() > 1) return;
+  }
+  poller_.wake_waiter();
+}
+
+void EventLoop::request_batch(std::shared_ptr<session::PacedLink> link, session::ConnectionId connection) {
+  replay_scheduler_.request_batch(std::move(link), connection);
+  poller_.wake_waiter();
 }
 
 void EventLoop::retire_connection(std::unique_ptr<LinkConnection> connection) {
@@ -166,8 +201,10 @@ void EventLoop::run_dispatch_loop() {
       if (transmit_queue_.has_links()) transmit_queue_.transmit_next_link();
       continue;
     }
+    const TimePoint now = Clock::now();
+    phase_started_at_.store(now, std::memory_order_relaxed);
     ++dispatch_phase_;
-    if (!config_.separate_handler_thread) stall_timer_.begin_phase(Clock::now());
+    if (!config_.separate_handler_thread) stall_timer_.begin_phase(now);
     dispatch_work();
     ++dispatch_phase_;
     if (!config_.separate_handler_thread) stall_timer_.end_phase();
@@ -244,13 +281,17 @@ void EventLoop::collect_work(TimePoint now) {
 }
 
 std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
-  const auto events = poller_.wait_for_events_until(deadline);
+  const auto events =
+      poller_.wait_for_events_until(std::min(deadline, replay_scheduler_.get_next_deadline()));
+  Links woken;
   std::vector<std::unique_ptr<LinkConnection>> retired;  // Destroyed after this batch of events.
   {
     const MutexLock lock(mutex_);
     if (is_dispatch_thread) sleep_deadline_ = TimePoint::min();
     retired.swap(retired_);
+    woken.swap(woken_);
   }
+  polled_loop = this;
   const TimePoint now = Clock::now();
   // One of the two threads polls at least once a tick, so a long gap means that the process did not run.
   if (const Duration gap = now - std::exchange(last_poll_at_, now);
@@ -259,7 +300,10 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
     visit_links(*get_links(), [&](PeerLink& link) { link.handle_local_pause(gap, now); });
   }
   handle_socket_events(events, now);
+  for (const auto& link : woken) link->handle_wakeup(now);
   if (now >= next_tick_at_) handle_timers(now);
+  replay_scheduler_.update_batches(now);
+  polled_loop = nullptr;
   return events.size();
 }
 

@@ -59,8 +59,13 @@ class EventLoop {
   [[nodiscard]] std::shared_ptr<const Links> get_links();
   void queue_dispatch(std::shared_ptr<PeerLink> link);
   // Makes the link send after the running handler or poll, so that its acks and messages share a record.
-  // For the dispatch thread and the polling thread.
-  void queue_transmit(std::shared_ptr<Transmitter> link) { transmit_queue_.add_link(std::move(link)); }
+  void queue_transmit(std::shared_ptr<Transmitter> link);
+  // For a thread that has output for a link of this loop. If it is not behind, it writes by itself, which
+  // wakes no thread. It also does so while a slow handler would delay the queue.
+  [[nodiscard]] bool should_queue_send();
+  // The polling thread runs both of these, so they wait for no handler.
+  void queue_wakeup(std::shared_ptr<PeerLink> link);
+  void request_batch(std::shared_ptr<session::PacedLink> link, session::ConnectionId connection);
   // Destroys a closed connection once no epoll event can refer to it.
   void retire_connection(std::unique_ptr<LinkConnection> connection);
   // A loop that is stopping discards the task.
@@ -113,11 +118,13 @@ class EventLoop {
   std::atomic<TimePoint> stalled_since_{};
   std::atomic<TimePoint> last_pause_end_{};
   std::atomic<TimePoint> last_tick_at_{};
+  std::atomic<TimePoint> phase_started_at_{};  // Of the latest dispatch phase.
   std::atomic<bool> is_standby_active_ = false;
   std::atomic<bool> is_stopping_ = false;
   StallTimer stall_timer_;
   TransmitQueue transmit_queue_;
   DeadlineQueue deadline_queue_;
+  session::ReplayScheduler replay_scheduler_;  // Updated with io_mutex_ held.
 
   // Owned by the dispatch thread.
   std::size_t iteration_work_ = 0;  // For TransmitQueue::flush_links.
@@ -130,6 +137,7 @@ class EventLoop {
   Links links_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const Links> links_snapshot_ ABSL_GUARDED_BY(mutex_);  // Null after a change.
   Links ready_ ABSL_GUARDED_BY(mutex_);
+  Links woken_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::unique_ptr<LinkConnection>> retired_ ABSL_GUARDED_BY(mutex_);
   TaskQueue tasks_ ABSL_GUARDED_BY(mutex_);
   // The minimum while the dispatch thread is awake.

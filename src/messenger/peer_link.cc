@@ -19,7 +19,7 @@ Expected<void, ErrorCode> PeerLink::retry_until_writable(
   while (!is_shutting_down_) {
     const Expected<void, ErrorCode> result = attempt(peer_);
     const bool is_refused = !result && result.error() == ErrorCode::would_block;
-    finish_update(/*wakes_waiters=*/!is_refused);
+    is_refused ? finish_refusal() : finish_update();
     if (!is_refused) return result;
     const auto is_writable = [&] { return session.has_writable_event || session.reset_reason; };
     if (!wait_for_change(is_writable, deadline)) return tl::unexpected(ErrorCode::timed_out);
@@ -127,6 +127,7 @@ void PeerLink::set_deadline(TimePoint deadline) {
 
 void PeerLink::queue_events(bool wakes_waiters) {
   if (deadline_ != TimePoint::min()) set_deadline(std::min(deadline_, peer_.get_next_deadline()));
+  if (peer_.take_budget_request()) loop_.request_batch(shared_from_this(), peer_.get_active_connection());
   if (!is_dispatch_queued_ && peer_.has_event()) {
     is_dispatch_queued_ = true;
     loop_.queue_dispatch(shared_from_this());
@@ -152,11 +153,7 @@ std::shared_ptr<session::SessionState> PeerLink::create_session() {
   return session;
 }
 
-// The caller holds the mutex of any link, so another thread takes this link's.
-void PeerLink::schedule_wakeup() {
-  runtime_->get_connector().post_task([link = shared_from_this()] {
-    link->update_peer([](session::Peer& peer) { peer.handle_wakeup(Clock::now()); });
-  });
-}
+// The caller holds the mutex of any link, so the polling thread takes this link's later.
+void PeerLink::schedule_wakeup() { loop_.queue_wakeup(shared_from_this()); }
 
 }  // namespace seqlink::detail

@@ -3,9 +3,9 @@
 // Any thread can send. No mutex is held while application code runs. Callers keep a shared_ptr to the link
 // for the length of a call.
 //
-// transmit_queued releases mutex_ while it encrypts and sends, so that the dispatch thread can receive and
-// queue messages meanwhile. For that time it holds send_mutex_ and sets is_sending_. Other threads then leave
-// their output to it, or wait on send_mutex_ if they must use the socket.
+// write_records releases mutex_ while it encrypts and sends, so that other threads can receive and queue
+// messages meanwhile. For that time it holds send_mutex_ and sets is_sending_. Other threads then leave their
+// output to it, or wait on send_mutex_ if they must use the socket.
 #pragma once
 
 #include <condition_variable>
@@ -29,11 +29,13 @@ struct LinkConnection {
   bool is_closed = false;
   bool is_polling_write = false;
   bool is_receiving_bulk = false;  // The last read exceeded one full record. Owned by the polling thread.
+  std::uint64_t written_bytes = 0;
   std::unique_ptr<transport::Connection> connection;
 };
 
 class PeerLink final : public std::enable_shared_from_this<PeerLink>,
                        public Transmitter,
+                       public session::PacedLink,
                        private session::PeerHost {
  public:
   PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::string peer_name,
@@ -93,6 +95,9 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // Returns nothing when the link's time slice is over, and queues the link again if events remain.
   [[nodiscard]] std::optional<session::Event> take_event(bool is_slice_over);
   [[nodiscard]] Outcome transmit_queued(bool is_io_thread) override;
+  void handle_wakeup(TimePoint now);
+  [[nodiscard]] std::optional<session::TcpStatus> get_tcp_status(session::ConnectionId id) override;
+  void grant_batch(session::ConnectionId id, std::size_t byte_budget) override;
 
  private:
   std::shared_ptr<session::SessionState> create_session() override;
@@ -110,26 +115,28 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported) override;
 
-  void finish_update(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Can release mutex_ while it writes.
+  void finish_update() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Keeps mutex_, so that a following wait cannot miss the writable event.
+  void finish_refusal() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Waits until an update leaves `condition` true, or until shutdown. It can end spuriously. Returns false at
   // `deadline`.
   [[nodiscard]] bool wait_for_change(const std::function<bool()>& condition, TimePoint deadline)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_events(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_deadline(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void queue_transmit(EventLoop& calling_loop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void queue_transmit(EventLoop& loop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void receive_frames(LinkConnection& connection, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void transmit_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void flush_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  [[nodiscard]] bool write_records(LinkConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Who writes: that decides how much, and who continues if output remains.
+  enum class Writer { loop, io_thread, caller, closing_caller };
+  Outcome write_records(Writer writer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wait_for_running_send() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_polling_write(LinkConnection& connection, bool is_polling) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void update_address(const Address& address) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] LinkConnection* register_connection(std::unique_ptr<transport::Connection> connection)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] LinkConnection* find_connection(session::ConnectionId id) const
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  [[nodiscard]] std::size_t send_without_lock(transport::Connection& connection, std::size_t max_record_count)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::shared_ptr<Runtime> runtime_;

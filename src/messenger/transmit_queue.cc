@@ -5,10 +5,21 @@
 
 namespace seqlink::detail {
 
-void TransmitQueue::add_link(std::shared_ptr<Transmitter> link) {
+bool TransmitQueue::add_link(std::shared_ptr<Transmitter> link) {
   const MutexLock lock(mutex_);
   links_.push_back(std::move(link));
   has_links_.store(true, std::memory_order_relaxed);
+  return links_.size() == 1;
+}
+
+bool TransmitQueue::record_caller_send(TimePoint now) {
+  // About three times the CPU time of a send, so that an application keeps most of its threads' time.
+  constexpr Duration kTimePerSend = std::chrono::microseconds(50);
+  constexpr Duration kMaxBacklog = 8 * kTimePerSend;
+  const TimePoint start =
+      std::clamp(backlog_end_.load(std::memory_order_relaxed), now, now + 2 * kMaxBacklog);
+  backlog_end_.store(start + kTimePerSend, std::memory_order_relaxed);
+  return start >= now + kMaxBacklog;
 }
 
 void TransmitQueue::flush_links(std::size_t& iteration_work) {

@@ -40,7 +40,11 @@ class TransmitQueue {
   explicit TransmitQueue(std::size_t max_thread_count) : max_thread_count_(max_thread_count) {}
   ~TransmitQueue() { stop_threads(); }
 
-  void add_link(std::shared_ptr<Transmitter> link) ABSL_LOCKS_EXCLUDED(mutex_);
+  // Returns true if the queue was empty.
+  bool add_link(std::shared_ptr<Transmitter> link) ABSL_LOCKS_EXCLUDED(mutex_);
+  // Counts a send of another thread than the loop's. Returns true if such sends arrive faster than they could
+  // be written one by one.
+  [[nodiscard]] bool record_caller_send(TimePoint now);
   // Sends on the calling thread until the queue is empty or I/O threads are responsible for it.
   // `iteration_work` accumulates the caller's work; the caller resets it in each iteration of its loop.
   void flush_links(std::size_t& iteration_work) ABSL_LOCKS_EXCLUDED(mutex_);
@@ -62,6 +66,8 @@ class TransmitQueue {
 
   const std::size_t max_thread_count_;
   std::atomic<bool> has_links_ = false;
+  // When the counted sends would have been written. Concurrent updates may lose one of them.
+  std::atomic<TimePoint> backlog_end_{};
   std::condition_variable activation_condition_;
 
   Mutex mutex_;

@@ -13,8 +13,7 @@ seqlink_add_library(session
     peer_timers.cc
     peer_transmit.cc
     receive_channel.cc
-    replay_pacer.cc
-    replay_window.cc
+    replay_scheduler.cc
     send_channel.cc
     send_quota.cc
   PUBLIC seqlink::wire)

@@ -1,5 +1,5 @@
 // Everything that a process knows about one peer name. A Peer routes frames, calls and ticks to its
-// Handshake, channels and pacer, and orders the events for the application. See docs/internals/sessions.md.
+// Handshake and channels, and orders the events for the application. See docs/internals/sessions.md.
 //
 // Sans-I/O: time and randomness are parameters, and sockets are behind PeerHost. The host serializes all
 // calls on one Peer. After any call it writes frames while has_output(), and dispatches while has_event().
@@ -11,7 +11,7 @@
 #include "seqlink/messenger.h"
 #include "session/dial_scheduler.h"
 #include "session/handshake.h"
-#include "session/replay_pacer.h"
+#include "session/replay_scheduler.h"
 #include "session/session_state.h"
 #include "session/timer_table.h"
 
@@ -29,7 +29,6 @@ struct PeerSettings {
   std::size_t payload_alignment_bytes = 1;
   std::array<std::uint32_t, kChannelCount> channel_weights = MessengerConfig().channel_weights;
   std::uint32_t max_requests_in_progress = MessengerConfig().max_requests_in_progress;
-  std::shared_ptr<ReplayWindow> replay_window = std::make_shared<ReplayWindow>();
 
   std::uint64_t frame_types = wire::Parameters().frame_types;  // That the process sends and announces.
 
@@ -137,7 +136,7 @@ class Peer {
   [[nodiscard]] ConnectionId get_active_connection() const { return active_.id; }
   [[nodiscard]] Incarnation get_known_incarnation() const { return handshake_.get_peer_incarnation(); }
 
-  // Frames (peer_stream.cc).
+  // Frames (peer_stream.cc, peer_transmit.cc).
 
   // Takes the frames of whole records. An invalid frame closes that connection and keeps the session.
   void handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now);
@@ -145,6 +144,13 @@ class Peer {
   [[nodiscard]] bool has_output() const;
   // Fills one record for the active connection. Precondition: has_output(), and at least 1 KiB of space.
   void write_frames(wire::FrameWriter& writer, TimePoint now);
+  // After a long outage, messages are written only within a byte budget. Returns true once when a message
+  // waits for one, and the host then asks its ReplayScheduler. The host calls this after any other call.
+  [[nodiscard]] bool take_budget_request();
+  void set_byte_budget(std::size_t bytes);
+  [[nodiscard]] Duration get_min_round_trip_time() const {
+    return min_round_trip_time_.value_or(Duration::zero());
+  }
 
   // As of the last handshake.
   template <typename FrameType>
@@ -162,7 +168,7 @@ class Peer {
   [[nodiscard]] TimePoint get_next_deadline() const;
   // An early call is harmless.
   void handle_tick(TimePoint now, Duration dispatch_stall);
-  // Takes the memory or the replay batch that has been granted to this Peer, or starts a session on a spare.
+  // Takes the memory that has been granted to this Peer, or starts a session on a spare.
   void handle_wakeup(TimePoint now);
   // Whether the peer's next keepalive may have arrived. If not, a tick needs no read of the active
   // connection.
@@ -216,7 +222,8 @@ class Peer {
     bool is_observed_by_peer = false;  // As of the last one that it received.
     bool is_ping_pending = false;
     std::optional<wire::Ping> unanswered_ping;
-    std::unique_ptr<ReplayPacer> pacer;
+    bool has_requested_budget = false;
+    std::size_t byte_budget = ReplayScheduler::kUnlimitedBytes;  // For messages. Other frames never wait.
     TimePoint started_at;
     TimePoint requested_at;  // When this side sent the frame that the peer's Resume answers.
     TimePoint last_written_at;
@@ -297,7 +304,7 @@ class Peer {
   void write_control_frames(wire::FrameWriter& writer, TimePoint now);
   void request_ping() { active_.is_ping_pending |= !timers_.is_running(Timer::pong); }
   void write_ping(wire::FrameWriter& writer, TimePoint now);
-  void update_pacer();
+  [[nodiscard]] bool is_paced() const { return active_.byte_budget != ReplayScheduler::kUnlimitedBytes; }
   [[nodiscard]] bool is_streaming() const { return active_.state == ActiveConnection::State::streaming; }
 
   // peer_memory.cc

@@ -46,7 +46,6 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
     }
   }
   update_deferrals(now);
-  if (active_.pacer) update_pacer();
   if (was_streaming && connection == active_.id && !active_.is_resume_pending) return;
   send_pending_resume(now);
   update_dial();
@@ -111,7 +110,6 @@ Result<void> Peer::handle_control_frame(const wire::Frame& frame, TimePoint now)
     if (!liveness_.handle_pong(*pong))
       return wire::make_protocol_error("PONG {} answers no PING", pong->identifier);
     timers_.stop_timer(Timer::pong);
-    if (active_.pacer) active_.pacer->handle_pong(*pong, now);
     handle_wakeup(now);
   } else if (const auto* close = std::get_if<wire::Close>(&frame)) {
     reset_session(get_reset_reason(*close), Disposal::keep_as_spare, now);
@@ -156,11 +154,7 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   current_->connection.established_at = now;
   set_connection_state(current_->is_replaying() ? ConnectionState::replaying : ConnectionState::connected,
                        now);
-  if (backlog_bytes > ReplayWindow::kMinBatchBytes && has_recent_outage(now)) {
-    active_.pacer = std::make_unique<ReplayPacer>(*settings_.replay_window, host_,
-                                                  min_round_trip_time_.value_or(Duration::zero()),
-                                                  get_tick_interval(settings_), resume.clock_ns, now);
-  }
+  if (backlog_bytes > ReplayScheduler::kInitialBatchBytes && has_recent_outage(now)) active_.byte_budget = 0;
   handle_wakeup(now);
   return {};
 }

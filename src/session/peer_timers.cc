@@ -33,7 +33,7 @@ TimePoint Peer::get_next_deadline() const {
   constexpr TimePoint kNextTick = TimePoint::min();
   if (!candidates_.empty()) return kNextTick;
   if (!current_) return is_peer_client_ ? kNextTick : TimePoint::max();
-  if (!is_streaming() || liveness_.is_silent() || active_.pacer || dispatch_stall_ > Duration::zero() ||
+  if (!is_streaming() || liveness_.is_silent() || dispatch_stall_ > Duration::zero() ||
       timers_.is_running(Timer::pong) || current_->deferrals || needs_memory_tick())
     return kNextTick;
   return std::min(get_keepalive_send_time(), get_keepalive_read_time());
@@ -51,7 +51,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   const bool was_silent = liveness_.is_silent();
   update_silence(now);
   // If a paced connection fails, the next one is paced too.
-  if (liveness_.is_silent() || active_.pacer) long_outage_at_ = now;
+  if (liveness_.is_silent() || is_paced()) long_outage_at_ = now;
   if (timers_.take_expired(Timer::pong, now)) liveness_.set_responsive(false);
 
   if (timers_.take_expired(Timer::resume, now)) {
@@ -73,7 +73,6 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
 
 void Peer::handle_connection_tick(TimePoint now) {
   update_keepalive(now);
-  if (active_.pacer) active_.pacer->handle_tick(now);
   handle_credit_tick(now);
 }
 
@@ -88,9 +87,6 @@ void Peer::handle_wakeup(TimePoint now) {
   if (active_.id.value == 0) use_spare_connection(now);
   update_channels(now);
   update_deferrals(now);
-  if (!active_.pacer) return;
-  active_.pacer->handle_wakeup(now);
-  update_pacer();
 }
 
 }  // namespace seqlink::session

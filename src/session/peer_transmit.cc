@@ -5,21 +5,23 @@
 namespace seqlink::session {
 namespace {
 
+constexpr auto has_unwritten_message = [](const ChannelState& channel) {
+  return channel.sender.has_unwritten_message();
+};
 constexpr auto has_credited_message = [](const ChannelState& channel) {
   return channel.sender.has_credited_message();
 };
 
 }  // namespace
 
-void Peer::update_pacer() {
-  using Backlog = ReplayPacer::Backlog;
-  const ChannelList& channels = current_->channels;
-  Backlog backlog = Backlog::empty;
-  if (channels.has_channel(
-          [](const ChannelState& channel) { return channel.sender.has_unwritten_message(); }))
-    backlog = channels.has_channel(has_credited_message) ? Backlog::writable : Backlog::without_credit;
-  active_.pacer->update_backlog(backlog);
-  if (active_.pacer->is_finished()) active_.pacer.reset();
+bool Peer::take_budget_request() {
+  return active_.byte_budget == 0 && current_->channels.has_channel(has_credited_message) &&
+         !std::exchange(active_.has_requested_budget, true);
+}
+
+void Peer::set_byte_budget(std::size_t bytes) {
+  active_.byte_budget = bytes;
+  active_.has_requested_budget = false;
 }
 
 bool Peer::has_output() const {
@@ -27,8 +29,7 @@ bool Peer::has_output() const {
   if (active_.keepalive >= ActiveConnection::Keepalive::due || active_.is_observing != needs_observation() ||
       active_.is_ping_pending || active_.unanswered_ping)
     return true;
-  if (active_.pacer && active_.pacer->needs_ping()) return true;
-  const bool may_write = !active_.pacer || active_.pacer->may_write();
+  const bool may_write = active_.byte_budget > 0;
   return current_->channels.has_channel([&](const ChannelState& channel) {
     return (may_write && channel.sender.has_credited_message()) || channel.sender.has_request() ||
            channel.receiver.is_ack_urgent() ||
@@ -42,8 +43,8 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
   if (may_send_frame<wire::SelectiveAck>()) {
     for (ChannelState& channel : channels) channel.receiver.write_selective_acks(writer);
   }
-  while (writer.get_free_size() >= SendChannel::kMinWriteBytes &&
-         (!active_.pacer || active_.pacer->may_write())) {
+  if (is_paced()) writer.limit_free_size(active_.byte_budget + SendChannel::kMinWriteBytes);
+  while (writer.get_free_size() >= SendChannel::kMinWriteBytes && active_.byte_budget > 0) {
     ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
     if (channel == nullptr) break;
     current_->record_fragment_write(now);
@@ -51,15 +52,15 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
         channel->sender.write_fragment(writer, now, may_send_frame<wire::CallData>());
     channels.charge_channel(Resource::connection, *channel, cost, settings_.channel_weights[channel->index]);
     if (is_replay) ++counters_.messages_replayed;
-    if (active_.pacer) active_.pacer->add_written_bytes(cost);
+    if (is_paced()) active_.byte_budget -= std::min(active_.byte_budget, cost);
   }
-  if (active_.pacer) update_pacer();
+  if (is_paced() && !channels.has_channel(has_unwritten_message))
+    set_byte_budget(ReplayScheduler::kUnlimitedBytes);
   // The frames that these messages have caused share their record if they fit.
   if (writer.get_free_size() >= SendChannel::kMinWriteBytes) {
     for (ChannelState& channel : channels) {
       if (channel.sender.has_request()) channel.sender.write_requests(writer);
     }
-    if (active_.pacer && active_.pacer->needs_ping()) write_ping(writer, now);
   }
   if (current_->connection.state == ConnectionState::replaying && !current_->is_replaying())
     set_connection_state(ConnectionState::connected, now);
@@ -82,7 +83,6 @@ void Peer::write_ping(wire::FrameWriter& writer, TimePoint now) {
   const wire::Ping ping = liveness_.make_ping(now);
   writer.write_frame(ping);
   active_.is_ping_pending = false;
-  if (active_.pacer) active_.pacer->handle_ping_written(ping.identifier);
   start_pong_timer(now);
 }
 

@@ -36,13 +36,19 @@ Duration Network::draw_latency() {
   return options_.latency / 4 + scheduler_.draw_duration(options_.latency);
 }
 
+TimePoint* Network::find_link_idle_time(std::size_t source_index, std::size_t target_index) {
+  if (!has_faults_) return nullptr;
+  if (source_index == 0) return options_.uplink_bytes_per_second > 0 ? &uplink_idle_at_ : nullptr;
+  return target_index == 0 && options_.downlink_bytes_per_second > 0 ? &downlink_idle_at_ : nullptr;
+}
+
 Duration Network::enqueue_on_link(std::size_t source_index, std::size_t target_index, std::size_t bytes) {
-  const bool is_uplink = source_index == 0;
+  TimePoint* const idle_time = find_link_idle_time(source_index, target_index);
+  if (idle_time == nullptr) return {};
   const std::size_t bytes_per_second =
-      is_uplink ? options_.uplink_bytes_per_second : options_.downlink_bytes_per_second;
-  if (!has_faults_ || bytes_per_second == 0 || (!is_uplink && target_index != 0)) return {};
+      source_index == 0 ? options_.uplink_bytes_per_second : options_.downlink_bytes_per_second;
   constexpr std::size_t kPacketOverheadBytes = 64;
-  TimePoint& idle_at = is_uplink ? uplink_idle_at_ : downlink_idle_at_;
+  TimePoint& idle_at = *idle_time;
   idle_at = std::max(idle_at, scheduler_.get_time()) +
             Duration(1s) * static_cast<Duration::rep>(bytes + kPacketOverheadBytes) /
                 static_cast<Duration::rep>(bytes_per_second);
@@ -69,14 +75,57 @@ void Network::close_socket(Socket& socket) {
 }
 
 void Network::enqueue_record(Socket& target, wire::Bytes frames) {
+  const std::uint64_t end_offset = target.remote->written_bytes += std::max<std::size_t>(frames.size(), 1);
   if (target.is_severed) return;
-  const Duration latency = draw_latency() + enqueue_on_link(target.remote->owner->get_node_index(),
-                                                            target.owner->get_node_index(), frames.size());
-  target.inbound.push_back({scheduler_.get_time() + latency, {frames.begin(), frames.end()}});
+  target.inbound.push_back({TimePoint::max(), {frames.begin(), frames.end()}, end_offset});
+  transmit_record(target, end_offset, 200ms);
+}
+
+void Network::transmit_record(Socket& target, std::uint64_t end_offset, Duration retransmission_timeout) {
+  const auto record = std::ranges::lower_bound(target.inbound, end_offset, {}, &Socket::Record::end_offset);
+  if (record == target.inbound.end() || record->end_offset != end_offset) return;
+  const std::size_t source_index = target.remote->owner->get_node_index();
+  const std::size_t target_index = target.owner->get_node_index();
+  const TimePoint now = scheduler_.get_time();
+  if (const TimePoint* idle_at = find_link_idle_time(source_index, target_index);
+      idle_at != nullptr && *idle_at - now > options_.max_link_delay) {
+    ++drop_count_;
+    return scheduler_.schedule_step(retransmission_timeout, [=, this, &target] {
+      ++target.remote->retransmission_count;
+      transmit_record(target, end_offset, 2 * retransmission_timeout);
+    });
+  }
+  const Duration latency =
+      draw_latency() + enqueue_on_link(source_index, target_index, record->frames.size());
+  record->arrival_time = now + latency;
   scheduler_.schedule_step(latency, [this, &target] { deliver_records(target); });
 }
 
+void Network::acknowledge_records(Socket& target) {
+  const std::size_t source_index = target.remote->owner->get_node_index();
+  const std::size_t target_index = target.owner->get_node_index();
+  if (!is_reachable(source_index, target_index) || !is_reachable(target_index, source_index)) return;
+  const TimePoint now = scheduler_.get_time();
+  const TimePoint* idle_at = find_link_idle_time(target_index, source_index);
+  const TimePoint ack_time = std::max(now, idle_at != nullptr ? *idle_at : now) + options_.latency / 2;
+  for (const Socket::Record& record : target.inbound) {
+    if (record.arrival_time > now) break;
+    target.received_bytes = record.end_offset;
+  }
+  if (target.acks.empty() ? target.received_bytes > target.remote->acked_bytes
+                          : target.received_bytes > target.acks.back().end_offset)
+    target.acks.push_back({ack_time, target.received_bytes});
+  update_acked_bytes(*target.remote);
+}
+
+void Network::update_acked_bytes(Socket& socket) const {
+  for (auto& acks = socket.remote->acks; !acks.empty() && acks.front().arrival_time <= scheduler_.get_time();
+       acks.pop_front())
+    socket.acked_bytes = acks.front().end_offset;
+}
+
 void Network::deliver_records(Socket& socket) {
+  acknowledge_records(socket);
   while (!socket.inbound.empty() && socket.inbound.front().arrival_time <= scheduler_.get_time() &&
          !socket.owner->is_paused() &&
          is_reachable(socket.remote->owner->get_node_index(), socket.owner->get_node_index())) {

@@ -29,6 +29,12 @@ struct Socket {
   struct Record {
     TimePoint arrival_time;
     std::vector<std::byte> frames;  // Empty for the end of the stream.
+    std::uint64_t end_offset = 0;
+  };
+
+  struct Ack {
+    TimePoint arrival_time;
+    std::uint64_t end_offset = 0;
   };
 
   ConnectionId id;
@@ -38,6 +44,12 @@ struct Socket {
   bool is_severed = false;  // Nothing more is added to `inbound`.
   std::deque<Record> inbound;
   std::size_t inbound_bytes = 0;
+  // The sending half of TCP. Its acknowledgements need no running process, and wait in the reverse queue.
+  std::uint64_t written_bytes = 0;
+  std::uint64_t acked_bytes = 0;
+  std::uint64_t retransmission_count = 0;
+  std::uint64_t received_bytes = 0;
+  std::deque<Ack> acks;                 // On their way to the remote end.
   std::size_t records_until_fault = 0;  // Counts the records that this end writes. 0 means never.
 };
 
@@ -58,9 +70,11 @@ class Network {
   [[nodiscard]] Duration enqueue_on_link(std::size_t source_index, std::size_t target_index,
                                          std::size_t bytes);
   [[nodiscard]] Duration get_max_link_delay() const { return max_link_delay_; }
+  [[nodiscard]] std::size_t get_drop_count() const { return drop_count_; }
 
   void send_record(Socket& socket, wire::Bytes frames);
   void close_socket(Socket& socket);
+  void update_acked_bytes(Socket& socket) const;
   // Delivers every record that a pause or a partition has held back.
   void deliver_all_records();
 
@@ -74,7 +88,11 @@ class Network {
   void stop_faults();
 
  private:
+  // Returns when the limited link is next idle, or null if the path does not cross it.
+  [[nodiscard]] TimePoint* find_link_idle_time(std::size_t source_index, std::size_t target_index);
   void enqueue_record(Socket& target, wire::Bytes frames);
+  void transmit_record(Socket& target, std::uint64_t end_offset, Duration retransmission_timeout);
+  void acknowledge_records(Socket& target);
   void deliver_records(Socket& socket);
 
   Scheduler& scheduler_;
@@ -86,6 +104,7 @@ class Network {
   Duration max_link_delay_{};
   std::size_t max_record_bytes_ = wire::kMaxRecordFrameBytes;
   std::size_t record_count_ = 0;
+  std::size_t drop_count_ = 0;
   bool has_faults_ = true;
 };
 

@@ -61,11 +61,12 @@ struct Options {
   Duration latency = 1ms;
   std::size_t record_bytes = 4096;
   std::size_t socket_buffer_bytes = 1 << 16;
-  // The capacity of the first daemon's link, whose queues have no limit. 0 is unlimited.
+  // The capacity of the first daemon's link. 0 is unlimited.
   std::size_t uplink_bytes_per_second = 0;
   std::size_t downlink_bytes_per_second = 0;
-  unsigned delayed_record_percent = 0;     // Records that take up to 8 s.
-  unsigned faulty_connection_percent = 0;  // Connections that fail after a few records.
+  Duration max_link_delay = Duration::max();  // A fuller queue drops a record, and TCP retransmits it.
+  unsigned delayed_record_percent = 0;        // Records that take up to 8 s.
+  unsigned faulty_connection_percent = 0;     // Connections that fail after a few records.
 
   unsigned lost_secret_percent = 0;  // Dials whose acceptor cannot read the first flight.
   Duration max_join_delay = 0s;      // After a new incarnation, a process waits this long before it connects.

@@ -62,6 +62,7 @@ void Link::finish_step() {
   owner.check_budgets();
   if (peer.has_event()) owner.application.schedule_dispatch();
   if (peer.is_removable()) owner.remove_link(*this);
+  request_batch();
   if (is_write_scheduled_ || !peer.has_output()) return;
   // A handler's sends are written when it returns, so other steps can come first.
   if (world.scheduler.draw_percent(70)) return write_output();
@@ -82,7 +83,25 @@ void Link::write_output() {
 
     send_frames(peer.get_active_connection(), writer.get_written_bytes());
   }
+  request_batch();
   if (peer.has_event()) owner.application.schedule_dispatch();
+}
+
+void Link::request_batch() {
+  if (peer.take_budget_request()) owner.request_batch(*this, peer.get_active_connection());
+}
+
+std::optional<TcpStatus> Link::get_tcp_status(ConnectionId connection) {
+  if (connection != peer.get_active_connection()) return std::nullopt;
+  Socket& socket = owner.world.network.get_socket(connection);
+  owner.world.network.update_acked_bytes(socket);
+  return TcpStatus{peer.has_output(), socket.written_bytes, socket.written_bytes - socket.acked_bytes,
+                   socket.retransmission_count, peer.get_min_round_trip_time()};
+}
+
+void Link::grant_batch(ConnectionId connection, std::size_t byte_budget) {
+  if (connection == peer.get_active_connection())
+    update_peer([&](Peer&) { peer.set_byte_budget(byte_budget); });
 }
 
 void Link::check_unused_credit() {
@@ -328,6 +347,21 @@ void Process::handle_tick() {
     link->check_unused_credit();
   }
   schedule_step(Peer::get_tick_interval(settings), [this] { handle_tick(); });
+}
+
+void Process::request_batch(Link& link, ConnectionId connection) {
+  // The process owns its links until the run ends.
+  replay_scheduler_.request_batch({std::shared_ptr<void>(), &link}, connection);
+  schedule_step({}, [this] { update_batches(); });
+}
+
+void Process::update_batches() {
+  const TimePoint now = world.scheduler.get_time();
+  replay_scheduler_.update_batches(now);
+  if (replay_scheduler_.get_next_deadline() == TimePoint::max()) return;
+  schedule_step(replay_scheduler_.get_next_deadline() - now, [this, count = ++batch_update_count_] {
+    if (count == batch_update_count_) update_batches();
+  });
 }
 
 void Process::pause_process() {

@@ -31,7 +31,7 @@ struct World {
 };
 
 // A process's Peer for one name, and its host.
-class Link final : public PeerHost, public LinkRecord {
+class Link final : public PeerHost, public PacedLink, public LinkRecord {
  public:
   Link(Process& host_process, const std::string& name);
 
@@ -58,12 +58,16 @@ class Link final : public PeerHost, public LinkRecord {
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported) override;
 
+  [[nodiscard]] std::optional<TcpStatus> get_tcp_status(ConnectionId connection) override;
+  void grant_batch(ConnectionId connection, std::size_t byte_budget) override;
+
   Process& owner;
   Peer peer;
   std::vector<ConnectionId> connections;  // Those that are open on this side.
 
  private:
   void finish_step();
+  void request_batch();
   void begin_dial();
   // `flight_count` packets of the TCP and TLS handshakes remain, in alternating directions.
   void continue_dial(Process* target, TimePoint started_at, int flight_count);
@@ -94,6 +98,7 @@ class Process final : public SocketOwner, public ProcessRecord {
   [[nodiscard]] std::vector<Link*> list_links() const;
   void remove_link(const Link& link);
   void check_budgets() const;
+  void request_batch(Link& link, ConnectionId connection);
 
   void pause_process();
   void resume_process();
@@ -123,12 +128,15 @@ class Process final : public SocketOwner, public ProcessRecord {
 
  private:
   void handle_tick();
+  void update_batches();
   void change_identity(std::optional<Incarnation> incarnation, ResetReason reason);
   void accept_connection(Socket& socket, wire::Bytes frames);
 
   const std::size_t node_index_;
   std::deque<Link> link_storage_;
   std::map<std::string, Link*> links_;
+  ReplayScheduler replay_scheduler_;
+  std::uint64_t batch_update_count_ = 0;
   std::optional<TimePoint> paused_at_;
   std::vector<std::function<void()>> deferred_steps_;
 };

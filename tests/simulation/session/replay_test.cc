@@ -74,6 +74,46 @@ INSTANTIATE_TEST_SUITE_P(Link, ReplayTest,
                                           testing::Values(Outage::partition, Outage::pause),
                                           testing::Values<std::uint64_t>(1, 2)));
 
+// The queue holds three batches, and there are 23 connections.
+TEST(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
+  Options options = make_options(Direction::uplink);
+  options.max_link_delay = 80ms;
+  options.payload_bytes /= 4;
+  options.send_interval /= 4;
+  Simulation simulation(1, options);
+  Process& limited = simulation.get_process(0);
+  simulation.set_isolated(0, true);
+  simulation.run_for(kOutageDuration);
+  const std::size_t backlog_bytes = sum_backlog_bytes(simulation);
+  simulation.set_isolated(0, false);
+  simulation.run_for(MessengerConfig().handshake_timeout);
+  const std::uint64_t activation_count = simulation.get_statistics().activations;
+  simulation.run_for(35s);
+  EXPECT_EQ(simulation.get_statistics().activations, activation_count);
+  EXPECT_LT(limited.queued_bytes, backlog_bytes / 10);
+  EXPECT_THAT(limited.world.network.get_drop_count(), testing::AllOf(testing::Gt(0), testing::Lt(2500)));
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+}
+
+TEST(ReplayProgressTest, ReceiverThatWaitsForACpuDoesNotSlowTheReplay) {
+  Options options = make_options(Direction::none);
+  options.daemon_count = 2;
+  options.send_interval = 1'000'000h;
+  Simulation simulation(1, options);
+  Process& sender = simulation.get_process(0);
+  Process& receiver = simulation.get_process(1);
+  Link& link = sender.get_link(receiver.name);
+  simulation.set_isolated(0, true);
+  for (int count = 0; count < 20; ++count) sender.application.send_message(link, 0, 10'000);
+  simulation.run_for(kOutageDuration);
+  simulation.set_isolated(0, false);
+  while (link.current_session->connection.state != ConnectionState::replaying) simulation.run_for(100us);
+  receiver.pause_process();
+  simulation.run_for(50ms);
+  EXPECT_EQ(link.current_session->connection.state, ConnectionState::connected);
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+}
+
 TEST(ReplayProgressTest, PeersThatStopDuringTheirBatchesDoNotHoldTheWindow) {
   Options options = make_options(Direction::none);
   options.latency = 10ms;

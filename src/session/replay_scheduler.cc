@@ -1,0 +1,138 @@
+#include "session/replay_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace seqlink::session {
+namespace {
+
+constexpr std::size_t kMinBatchBytes = 4 << 10;
+// A path that passes a larger batch in time needs no pacing.
+constexpr std::size_t kMaxBatchBytes = 1 << 20;
+// A batch is late after this and two round trips. It is Linux's shortest retransmission timeout.
+constexpr Duration kBatchTimeout = std::chrono::milliseconds(200);
+// Every connection makes progress, however small the window is.
+constexpr Duration kMaxBatchWait = std::chrono::seconds(2);
+// The kernel has no event for an acknowledgement, so a batch is polled at an eighth of its age.
+constexpr Duration kMinCheckInterval = std::chrono::milliseconds(1);
+constexpr int kCheckIntervalDivisor = 8;
+constexpr std::size_t kBatchGrowthDivisor = 8;
+// The window is stable when about 3% of the batches lose a packet. At 11%, some connection loses the same
+// packet often enough to time out.
+constexpr std::size_t kWindowGrowthDivisor = 32;
+
+}  // namespace
+
+void ReplayScheduler::request_batch(std::shared_ptr<PacedLink> link, ConnectionId connection) {
+  const MutexLock lock(mutex_);
+  requests_.push_back({std::move(link), connection});
+  has_requests_ = true;
+}
+
+void ReplayScheduler::update_batches(TimePoint now) {
+  if (now < next_deadline_ && !has_requests_) return;
+  // What an earlier replay measured is outdated.
+  if (now - std::exchange(last_update_at_, now) > kMaxBatchWait && sending_.empty()) {
+    window_bytes_ = kInitialWindowBytes;
+    is_in_slow_start_ = true;
+  }
+  std::vector<Request> requests;
+  {
+    const MutexLock lock(mutex_);
+    requests.swap(requests_);
+    has_requests_ = false;
+  }
+  for (const Request& request : requests) handle_request(request, now);
+  std::erase_if(sending_, [&](const LinkPointer& link) {
+    if (now < link->flow_.batch->next_check_at || !check_batch(*link, now)) return false;
+    end_batch(link, now);
+    return true;
+  });
+  while (!queued_.empty() &&
+         (used_window_bytes_ < window_bytes_ || now >= queued_.front()->flow_.queued_at + kMaxBatchWait)) {
+    start_batch(queued_.front(), now);
+    queued_.pop_front();
+  }
+  is_window_full_ = used_window_bytes_ >= window_bytes_;
+  next_deadline_ = queued_.empty() ? TimePoint::max() : queued_.front()->flow_.queued_at + kMaxBatchWait;
+  for (const LinkPointer& link : sending_)
+    next_deadline_ = std::min(next_deadline_, link->flow_.batch->next_check_at);
+}
+
+void ReplayScheduler::handle_request(const Request& request, TimePoint now) {
+  PacedLink::Flow& flow = request.link->flow_;
+  if (flow.connection != request.connection) {
+    flow.has_request = false;
+    if (flow.batch) end_batch(request.link, now);
+    std::erase(sending_, request.link);
+    std::erase(queued_, request.link);
+    flow = {.connection = request.connection, .next_batch_bytes = kInitialBatchBytes};
+  }
+  flow.has_request = true;
+  flow.queued_at = now;
+  if (!flow.batch) queued_.push_back(request.link);
+}
+
+bool ReplayScheduler::check_batch(PacedLink& link, TimePoint now) {
+  PacedLink::Flow& flow = link.flow_;
+  PacedLink::Batch& batch = *flow.batch;
+  const std::optional<TcpStatus> status = link.get_tcp_status(flow.connection);
+  if (!status) return true;
+  // The age starts here and is judged only while bytes are unacknowledged, so a delay of this thread does not
+  // count.
+  if (!batch.first_check_at) {
+    batch.first_check_at = now;
+    batch.first_retransmission_count = status->retransmission_count;
+  }
+  if (!batch.end_offset && !status->has_output) batch.end_offset = status->written_bytes;
+  if (batch.end_offset && status->written_bytes - *batch.end_offset >= status->unacked_bytes) {
+    if (batch.is_late || !flow.has_request) return true;
+    flow.next_batch_bytes = batch.bytes + batch.bytes / (flow.is_in_slow_start ? 1 : kBatchGrowthDivisor);
+    if (is_window_full_) window_bytes_ += batch.bytes / (is_in_slow_start_ ? 1 : kWindowGrowthDivisor);
+    return true;
+  }
+  const Duration age = now - *batch.first_check_at;
+  batch.next_check_at = now + std::max(kMinCheckInterval, age / kCheckIntervalDivisor);
+  if (age < kBatchTimeout + 2 * status->min_round_trip_time) return false;
+  // It leaves the window, so that a dead path does not stop the replay on the others.
+  if (!std::exchange(batch.is_late, true)) {
+    used_window_bytes_ -= batch.bytes;
+    flow.next_batch_bytes = std::max(kMinBatchBytes, batch.bytes / 2);
+    flow.is_in_slow_start = false;
+  }
+  if (status->retransmission_count != batch.first_retransmission_count &&
+      !std::exchange(batch.is_lost, true)) {
+    window_bytes_ = std::max(window_bytes_, kInitialBatchBytes + batch.bytes) - batch.bytes;
+    is_in_slow_start_ = false;
+  }
+  return false;
+}
+
+void ReplayScheduler::end_batch(const LinkPointer& link, TimePoint now) {
+  PacedLink::Flow& flow = link->flow_;
+  if (!flow.batch->is_late) used_window_bytes_ -= flow.batch->bytes;
+  flow.batch.reset();
+  flow.queued_at = now;
+  if (flow.has_request) queued_.push_back(link);
+}
+
+void ReplayScheduler::start_batch(const LinkPointer& link, TimePoint now) {
+  PacedLink::Flow& flow = link->flow_;
+  flow.has_request = false;
+  const std::size_t bytes = std::min(flow.next_batch_bytes, window_bytes_);
+  if (bytes > kMaxBatchBytes) return link->grant_batch(flow.connection, kUnlimitedBytes);
+  flow.batch = {.bytes = bytes, .next_check_at = now + kMinCheckInterval};
+  used_window_bytes_ += bytes;
+  sending_.push_back(link);
+  link->grant_batch(flow.connection, bytes);
+}
+
+void ReplayScheduler::release_links() {
+  queued_.clear();
+  sending_.clear();
+  std::vector<Request> requests;  // Destroyed after the lock is released.
+  const MutexLock lock(mutex_);
+  requests.swap(requests_);
+}
+
+}  // namespace seqlink::session
