@@ -34,6 +34,7 @@ void Application::send_burst() {
   process_.schedule_step(scheduler.draw_duration(2 * world.options.send_interval), [this] { send_burst(); });
   SessionRecord* session = open_session(draw_link());
   if (session == nullptr) return;
+  if (world.options.has_calls) return calls_.send_burst(*session);
   for (std::size_t count = 1 + scheduler.draw_below(world.options.burst_count); count > 0; --count) {
     const auto channel = static_cast<Channel>(scheduler.draw_below(world.options.channel_count));
 
@@ -127,11 +128,13 @@ SessionRecord* Application::open_session(Link& link) {
 }
 
 void Application::close_session(Link& link, ResetReason reason) {
-  SessionRecord* session = open_session(link);
-  if (session == nullptr) return;
-  if (!session->requested_reason) session->requested_reason = reason;
-  link.update_peer(
-      [&](Peer& peer) { peer.close_session(*session, reason, process_.world.scheduler.get_time()); });
+  if (SessionRecord* session = open_session(link)) close_session(*session, reason);
+}
+
+void Application::close_session(SessionRecord& session, ResetReason reason) {
+  if (!session.requested_reason) session.requested_reason = reason;
+  get_link(session).update_peer(
+      [&](Peer& peer) { peer.close_session(session, reason, process_.world.scheduler.get_time()); });
 }
 
 void Application::pause_delivery(Link& link, Duration duration) {
@@ -164,11 +167,12 @@ void Application::change_pause_count(SessionRecord& session, Channel channel, in
 
 bool Application::try_send(const Send& send) {
   World& world = process_.world;
-  const Message message = Checker::make_message(*send.session, send.channel, send.payload_bytes,
-                                                send.metadata_bytes, send.remaining_hops);
+  Message message = Checker::make_message(*send.session, send.channel, send.payload_bytes,
+                                          send.metadata_bytes, send.remaining_hops);
+  if (world.options.has_calls) message.call_tag = {};
   SendResult result;
   get_link(*send.session).update_peer([&](Peer& peer) {
-    result = peer.send_message(*send.session, message);
+    result = peer.send_in_order(*send.session, message);
     world.checker.record_send(*send.session, message, result, process_.send_budget);
   });
   if (!result && result.error() == ErrorCode::would_block) return false;
@@ -256,7 +260,12 @@ bool Application::dispatch_event() {
     if (event.kind == Event::Kind::reset) world.checker.record_notice(session, *event.notice);
   });
   auto& session = static_cast<SessionRecord&>(*event.session);
-  if (event.kind == Event::Kind::message) handle_message(session, event);
+  if (event.kind == Event::Kind::message &&
+      (!world.options.has_calls || is_plain_tag(event.message.call_tag))) {
+    handle_message(session, event);
+  } else {
+    calls_.handle_event(session, event);
+  }
   if (event.kind == Event::Kind::writable || event.kind == Event::Kind::reset) retry_refused_sends(session);
   if (event.kind == Event::Kind::reset) try_send({&session, 0, 0, 0});
   return true;
@@ -291,10 +300,10 @@ void Application::handle_message(SessionRecord& session, const Event& event) {
   }
 }
 
-void Application::release_token(const Token& token) {
+void Application::release_token(const Token& token, ReleasedBy released_by) {
   process_.world.checker.record_release(token.tag, token.channel);
   get_link(*token.session).update_peer([&](Peer& peer) {
-    peer.release_message(*token.session, token.channel, {token.tag.index + 1});
+    peer.release_message(*token.session, token.channel, {token.tag.index + 1}, released_by);
   });
 }
 

@@ -5,7 +5,7 @@
 
 #include <list>
 
-#include "simulation/session/checker.h"
+#include "simulation/session/call_workload.h"
 
 namespace seqlink::session::simulation {
 
@@ -35,7 +35,12 @@ class Application {
 
   [[nodiscard]] bool has_refused_send(const SessionRecord& session, Channel channel) const;
 
+  [[nodiscard]] CallWorkload& get_calls() { return calls_; }
+  [[nodiscard]] bool has_work() const { return has_refused_send() || calls_.has_work(); }
+
  private:
+  friend class CallWorkload;
+
   struct Token {
     SessionRecord* session;
     Channel channel;
@@ -52,6 +57,7 @@ class Application {
   };
 
   void send_burst();
+  void close_session(SessionRecord& session, ResetReason reason);
   void fill_absent_peer_queues();
   void send_beside_ring(Channel channel);
   [[nodiscard]] std::size_t draw_payload_bytes();
@@ -67,13 +73,14 @@ class Application {
   void dispatch_events();
   bool dispatch_event();
   void handle_message(SessionRecord& session, const Event& event);
-  void release_token(const Token& token);
+  void release_token(const Token& token, ReleasedBy released_by = ReleasedBy::worker);
   void pause_channel(SessionRecord& session, Channel channel, Duration duration);
   void change_pause_count(SessionRecord& session, Channel channel, int change);
   // Runs `action` after `delay`, or when faults stop.
   void defer_action(Duration delay, std::function<void()> action);
 
   Process& process_;
+  CallWorkload calls_{process_};
   std::vector<std::string> peer_names_;  // The daemons to which new work and forwards go.
   std::list<Send> refused_sends_;
   std::map<std::pair<std::uint32_t, Channel>, int> pause_counts_;

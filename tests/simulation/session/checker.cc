@@ -25,15 +25,55 @@ MessageTag get_tag(const Message& message) {
   return tag;
 }
 
-void check_payload(const SessionRecord& sender, const Message& message) {
+void check_payload(const SessionRecord& sender, std::size_t index, const Message& message) {
   const MessageTag tag = get_tag(message);
-  const SessionRecord::SentMessage& sent = sender.streams[message.channel].messages.at(tag.index);
+  const SessionRecord::SentMessage& sent = sender.streams[message.channel].messages.at(index);
+  check_that(tag.index == sent.serial,
+             "P1: session {} skips or repeats a message: {} is at the position of {}", sender.id, tag.index,
+             sent.serial);
   const Message expected =
       make_expected_message(tag, message.channel, sent.payload_bytes, sent.metadata_bytes);
   check_that(message.payload.get_text() == expected.payload.get_text() &&
                  message.metadata.get_text() == expected.metadata.get_text() &&
-                 message.call_tag.value == expected.call_tag.value,
+                 message.call_tag.value == sent.call_tag.value,
              "P1: message {} of session {} has a wrong payload, metadata or call tag", tag.index, sender.id);
+}
+
+// A deadline is never early, and it travels between two peers that know the frame.
+void check_deadline(const SessionRecord& receiver, TimePoint sent_deadline, TimePoint deadline) {
+  const bool is_expected = sent_deadline != TimePoint::max() && receiver.link->has_call_frames;
+  check_that(deadline >= sent_deadline && is_expected == (deadline != TimePoint::max()),
+             "calls: a request in session {} has a wrong deadline", receiver.id);
+}
+
+void submit_message(SessionRecord& session, const Message& message) {
+  SessionRecord::Stream& stream = session.streams[message.channel];
+  stream.deferred.push_back(
+      {message.payload.size(), message.metadata.size(), message.call_tag, stream.submitted_count++});
+  session.max_payload_bytes = std::max(session.max_payload_bytes, message.payload.size());
+}
+
+void accept_next_message(SessionRecord& session, Channel channel) {
+  SessionRecord::Stream& stream = session.streams[channel];
+  check_that(!stream.deferred.empty() && !stream.deferred.front().is_withdrawn,
+             "P1: session {} sends a message on channel {} before it has reported an earlier withdrawal",
+             session.id, channel);
+  const SessionRecord::SentMessage& sent = stream.messages.emplace_back(stream.deferred.front());
+  stream.deferred.pop_front();
+  const std::size_t cost = get_message_cost(sent.payload_bytes + sent.metadata_bytes);
+  ++stream.queued_count;
+  stream.queued_bytes += cost;
+  session.link->queued_bytes[channel] += cost;
+  session.link->process->queued_bytes += cost;
+}
+
+void accept_deferred_messages(SessionRecord& session, Channel channel) {
+  while (session.streams[channel].messages.size() < session.get_last_accepted(channel).value)
+    accept_next_message(session, channel);
+}
+
+bool is_call(const SessionRecord::SentMessage& sent, CallId id) {
+  return is_request_tag(sent.call_tag) && get_call_id(sent.call_tag) == id;
 }
 
 void settle_message(SessionRecord& session, Channel channel, std::size_t index) {
@@ -63,6 +103,11 @@ void Statistics::add_statistics(const Statistics& other) {
   selectively_acked_messages += other.selectively_acked_messages;
   never_sent_messages += other.never_sent_messages;
   maybe_delivered_messages += other.maybe_delivered_messages;
+  replied_calls += other.replied_calls;
+  rejected_calls += other.rejected_calls;
+  deferred_messages += other.deferred_messages;
+  worker_waits += other.worker_waits;
+  for (const auto& [error, count] : other.withdrawals) withdrawals[error] += count;
   for (const auto& [reason, count] : other.notices) notices[reason] += count;
   link_ticks += other.link_ticks;
   steps += other.steps;
@@ -168,6 +213,7 @@ void Checker::check_link(LinkRecord& link) {
 void Checker::settle_confirmed_messages(SessionRecord& session) {
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     SessionRecord::Stream& stream = session.streams[channel];
+    accept_deferred_messages(session, channel);
     while (stream.settled_count < session.get_confirmed(channel).value) {
       check_that(stream.messages.at(stream.settled_count).is_released,
                  "P1: message {} on channel {} of session {} is confirmed but not delivered",
@@ -246,8 +292,7 @@ void Checker::record_handle(SessionRecord& session) {
 
 Message Checker::make_message(const SessionRecord& session, Channel channel, std::size_t payload_bytes,
                               std::size_t metadata_bytes, std::uint32_t remaining_hops) {
-  const MessageTag tag{session.id, static_cast<std::uint32_t>(session.streams[channel].messages.size()),
-                       remaining_hops};
+  const MessageTag tag{session.id, session.streams[channel].submitted_count, remaining_hops};
   return make_expected_message(tag, channel, payload_bytes, metadata_bytes);
 }
 
@@ -263,37 +308,72 @@ void Checker::record_send(SessionRecord& session, const Message& message, const 
     check_that(!result && result.error() != ErrorCode::would_block,
                "P1: session {} takes a send after its reset", session.id);
   } else if (result) {
-    auto& messages = stream.messages;
-    messages.push_back({message.payload.size(), message.metadata.size(), message.call_tag});
-    ++stream.queued_count;
-    stream.queued_bytes += cost;
-    check_that(result->value == messages.size(), "P1: send returns sequence {}, expected {}", result->value,
-               messages.size());
-    session.max_payload_bytes = std::max(session.max_payload_bytes, message.payload.size());
-    link.queued_bytes[message.channel] += cost;
-    link.process->queued_bytes += cost;
+    check_that(stream.deferred.empty(), "P1: a send overtakes a deferred message of session {}", session.id);
+    submit_message(session, message);
+    accept_next_message(session, message.channel);
+    check_that(result->value == stream.messages.size(), "P1: send returns sequence {}, expected {}",
+               result->value, stream.messages.size());
   } else if (result.error() == ErrorCode::message_too_large) {
     check_that(message.payload.size() > link.peer_max_message_bytes, "P4: a payload of {} bytes is too large",
                message.payload.size());
   } else {
     ++statistics.refusals;
     check_that(result.error() == ErrorCode::would_block, "P4: send fails with {}", to_string(result.error()));
-    check_that(stream.queued_bytes + cost > budget.get_share_bytes(message.channel),
-               "P3: session {} is refused within its guaranteed share", session.id);
+    check_that(
+        !stream.deferred.empty() || stream.queued_bytes + cost > budget.get_share_bytes(message.channel),
+        "P3: session {} is refused within its guaranteed share", session.id);
   }
 }
 
+void Checker::record_submission(SessionRecord& session, const Message& message) {
+  check_that(!session.reset_reason, "P1: session {} takes a send after its reset", session.id);
+  submit_message(session, message);
+  accept_deferred_messages(session, message.channel);
+  const bool is_deferred = !session.streams[message.channel].deferred.empty();
+  statistics.deferred_messages += is_deferred ? 1 : 0;
+  scheduler_.write_trace("{} sends {} bytes with tag {} on channel {} of session {}: {}",
+                         session.link->process->label, message.payload.size(), message.call_tag.value,
+                         message.channel, session.id, is_deferred ? "deferred" : "accepted");
+}
+
+// No silent gap: a call that the peer will never get fails with is_never_sent, and no other one does.
+void Checker::record_call_failure(SessionRecord& session, const FailedCall& failure) {
+  const auto is_failed_call = [&](const SessionRecord::SentMessage& sent) {
+    return is_call(sent, failure.id);
+  };
+  bool is_never_sent = false;
+  for (SessionRecord::Stream& stream : session.streams) {
+    if (const auto call = std::ranges::find_if(stream.deferred, is_failed_call);
+        call != stream.deferred.end()) {
+      is_never_sent = call->is_withdrawn = true;
+      ++statistics.withdrawals[failure.error];
+    }
+    if (const auto call = std::ranges::find_if(stream.messages, is_failed_call);
+        call != stream.messages.end())
+      is_never_sent = call->is_reported_never_sent;
+  }
+  check_that(failure.is_never_sent == is_never_sent, "P1: call {} of session {} fails with is_never_sent {}",
+             failure.id.value, session.id, failure.is_never_sent);
+}
+
+void Checker::finish_withdrawal(SessionRecord& session, CallId id) {
+  for (SessionRecord::Stream& stream : session.streams)
+    stream.deferred.remove_if([&](const SessionRecord::SentMessage& sent) { return is_call(sent, id); });
+}
+
 MessageTag Checker::record_delivery(SessionRecord& session, SequenceNumber sequence, const Message& message) {
-  const MessageTag tag = get_tag(message);
+  MessageTag tag = get_tag(message);
   SessionRecord& sender = *sessions_.at(tag.session_id);
   SessionRecord::Stream& stream = sender.streams[message.channel];
   scheduler_.write_trace("{} delivers message {} on channel {} of session {} in session {}",
                          session.link->process->label, tag.index, message.channel, sender.id, session.id);
   ++statistics.deliveries;
-  check_that(tag.index == stream.dispatched_count && sequence.value == tag.index + 1,
+  check_that(sequence.value == stream.dispatched_count + 1,
              "P1: message {} of session {} is delivered with sequence {}, expected message {}", tag.index,
              sender.id, sequence.value, stream.dispatched_count);
-  check_payload(sender, message);
+  tag.index = stream.dispatched_count;
+  check_payload(sender, tag.index, message);
+  check_deadline(session, stream.messages[tag.index].call_tag.deadline, message.call_tag.deadline);
   check_that(!stream.messages[stream.dispatched_count++].is_reported_never_sent,
              "P1: message {} of session {} is delivered after a notice marked it never_sent", tag.index,
              sender.id);
@@ -326,6 +406,8 @@ void Checker::record_notice(SessionRecord& session, const ResetNotice& notice) {
              session.id);
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     SessionRecord::Stream& stream = session.streams[channel];
+    stream.deferred.remove_if([](const SessionRecord::SentMessage& sent) { return sent.is_withdrawn; });
+    while (!stream.deferred.empty()) accept_next_message(session, channel);
     const auto& [last_confirmed, unconfirmed] = notice.channels[channel];
     check_that(last_confirmed.value == stream.settled_count && unconfirmed.size() == stream.queued_count,
                "P1: the notice of session {} has {} confirmed and {} unconfirmed of {} messages", session.id,
@@ -333,9 +415,9 @@ void Checker::record_notice(SessionRecord& session, const ResetNotice& notice) {
     for (const UnconfirmedMessage& entry : unconfirmed) {
       while (stream.messages[stream.settled_count].is_settled) ++stream.settled_count;
       const std::size_t index = stream.settled_count;
-      check_that(entry.sequence.value == index + 1 && get_tag(entry.message).index == index,
-                 "P1: the notice of session {} lacks message {}", session.id, index);
-      check_payload(session, entry.message);
+      check_that(entry.sequence.value == index + 1, "P1: the notice of session {} lacks message {}",
+                 session.id, index);
+      check_payload(session, index, entry.message);
       const bool is_never_sent = entry.state == DeliveryState::never_sent;
       check_that(is_never_sent == (index >= stream.written_count),
                  "P1: message {} of session {} has the wrong delivery state", index, session.id);

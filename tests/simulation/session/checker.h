@@ -2,6 +2,7 @@
 // at the first step that breaks a promise.
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 
@@ -27,6 +28,7 @@ struct LinkRecord {
   ProcessRecord* process = nullptr;
   std::string peer_name;
   std::size_t peer_max_message_bytes = 0;
+  bool has_call_frames = true;  // Neither side is of release 0.2.0.
   SessionRecord* current_session = nullptr;
   std::map<std::uint32_t, const SessionRecord*>
       handles;  // By id: those that the application has, until the notice.
@@ -40,12 +42,16 @@ struct SessionRecord : SessionState {
     std::size_t payload_bytes = 0;
     std::size_t metadata_bytes = 0;
     CallTag call_tag;
+    std::uint32_t serial = 0;  // The index in its header. Withdrawals make it differ from its position.
+    bool is_withdrawn = false;
     bool is_settled = false;   // Confirmed, or returned in the notice.
     bool is_released = false;  // By the receiving application.
     bool is_reported_never_sent = false;
   };
   struct Stream {
     std::vector<SentMessage> messages;
+    std::list<SentMessage> deferred;  // A withdrawn call stays until the application has been told.
+    std::uint32_t submitted_count = 0;
     std::size_t written_count = 0;  // Messages that have started on any connection.
     std::size_t dispatched_count = 0;
     std::size_t queued_bytes = 0;
@@ -84,6 +90,11 @@ struct Statistics {
   std::uint64_t selectively_acked_messages = 0;
   std::uint64_t never_sent_messages = 0;
   std::uint64_t maybe_delivered_messages = 0;
+  std::uint64_t replied_calls = 0;
+  std::uint64_t rejected_calls = 0;
+  std::uint64_t deferred_messages = 0;
+  std::uint64_t worker_waits = 0;
+  std::map<ErrorCode, std::uint64_t> withdrawals;
   std::map<ResetReason, std::uint64_t> notices;
   std::uint64_t link_ticks = 0;
   std::uint64_t steps = 0;
@@ -117,6 +128,11 @@ class Checker {
                                             std::uint32_t remaining_hops);
   void record_send(SessionRecord& session, const Message& message, const SendResult& result,
                    const MemoryBudget& budget);
+  // send_or_defer or start_call has succeeded.
+  void record_submission(SessionRecord& session, const Message& message);
+  void record_call_failure(SessionRecord& session, const FailedCall& failure);
+  static void finish_withdrawal(SessionRecord& session, CallId id);
+  // The index of the result is the message's position in its stream.
   MessageTag record_delivery(SessionRecord& session, SequenceNumber sequence, const Message& message);
   void record_release(const MessageTag& tag, Channel channel);
   void record_notice(SessionRecord& session, const ResetNotice& notice);

@@ -29,6 +29,11 @@ int main(int argc, char** argv) {
       "never_sent={} maybe_delivered={}\n",
       total.steps, total.deliveries, total.refusals, total.activations, total.reused_connections,
       total.early_messages, total.replays, total.never_sent_messages, total.maybe_delivered_messages);
+  fmt::print("replied_calls={} rejected_calls={} deferred_messages={} worker_waits={} selectively_acked={}\n",
+             total.replied_calls, total.rejected_calls, total.deferred_messages, total.worker_waits,
+             total.selectively_acked_messages);
+  for (const auto& [error, count] : total.withdrawals)
+    fmt::print("withdrawn_{}={}\n", to_string(error), count);
   for (const auto& [reason, count] : total.notices) fmt::print("{}={}\n", to_string(reason), count);
   return exit_status;
 }

@@ -52,6 +52,15 @@ void draw_stuck_daemons(Random& random, Options& options) {
       options.give_up_percent = 0;
 }
 
+void draw_calls(Random& random, Options& options) {
+  if (random.draw_percent(70)) draw_overload(random, options);
+  options.has_calls = true;
+  options.call_failure_percent = random.draw_from({0, 30, 100});
+  options.worker_percent = random.draw_from({0, 50, 100});
+  options.worker_time = random.draw_from<Duration>({100us, 20ms});
+  options.max_requests_in_progress = random.draw_from({1U, 4U, 64U});
+}
+
 }  // namespace
 
 Options draw_options(std::uint64_t seed) {
@@ -103,6 +112,8 @@ Options draw_options(std::uint64_t seed) {
     draw_overloaded_cycles(random, options, random.draw_from({Forwarding::any_peer, Forwarding::ring}));
   } else if (random.draw_percent(5)) {
     draw_stuck_daemons(random, options);
+  } else if (random.draw_percent(20)) {
+    draw_calls(random, options);
   }
   if (random.draw_percent(20)) draw_channel_maxima(random, options);
   options.has_old_daemon = random.draw_percent(15);

@@ -86,6 +86,13 @@ struct Options {
   unsigned token_percent = 0;
   unsigned blocked_handler_percent = 0;
 
+  bool has_calls =
+      false;  // CallWorkload replaces the messages above. token_percent of its requests are rejected late.
+  unsigned call_failure_percent = 0;  // Calls with a timeout. Some of the same part are cancelled.
+  unsigned worker_percent = 0;        // Requests that a FIFO worker answers.
+  Duration worker_time = 1ms;         // Its mean time for a request.
+  std::uint32_t max_requests_in_progress = MessengerConfig().max_requests_in_progress;
+
   Duration fault_phase = 0s;
   Duration fault_interval = 1s;
   std::vector<Fault> faults;          // Drawn with equal probability.

@@ -51,7 +51,10 @@ Link::Link(Process& host_process, const std::string& name)
     : LinkRecord{.process = &host_process,
                  .peer_name = name,
                  .peer_max_message_bytes = get_max_message_bytes(
-                     host_process.world.options, name == host_process.world.daemon_names[0] ? 0 : 1)},
+                     host_process.world.options, name == host_process.world.daemon_names[0] ? 0 : 1),
+                 .has_call_frames =
+                     !host_process.world.options.has_old_daemon ||
+                     (host_process.get_node_index() != 0 && name != host_process.world.daemon_names[0])},
       owner(host_process),
       peer(owner.settings, *this, name, owner.identity, owner.world.scheduler.draw_number()),
       max_share_bytes_(MemoryBudget(owner.world.options.limit_bytes, 0).get_share_bytes(0)) {}
@@ -287,6 +290,7 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                .send_budget = &send_budget,
                .inbox_budget = &inbox_budget,
                .channel_weights = world.options.channel_weights,
+               .max_requests_in_progress = world.options.max_requests_in_progress,
                .frame_types = node_index == 0 && world.options.has_old_daemon
                                   ? wire::kRequiredFrameTypes
                                   : wire::Parameters().frame_types},

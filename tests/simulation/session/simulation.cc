@@ -280,7 +280,7 @@ void Simulation::wait_for_connections(bool includes_idle_sessions) {
 
 void Simulation::wait_for_drained_queues() {
   const auto is_drained = [](const Process* process) {
-    return process->queued_bytes == 0 && !process->application.has_refused_send();
+    return process->queued_bytes == 0 && !process->application.has_work();
   };
   TimePoint progress_time = world_.scheduler.get_time();
   while (!std::ranges::all_of(nodes_, is_drained)) {
