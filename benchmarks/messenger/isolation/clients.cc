@@ -92,8 +92,7 @@ class Client {
       const auto callback = [this, header, slot = unsent_slots_.front(),
                              call_session = session_](CallResult& reply) {
         if (is_stopped_) return;
-        reply && !reply->message.header.get_bytes().empty() ? handle_reply(slot, header, reply->message)
-                                                            : handle_failure(slot, call_session);
+        reply ? handle_reply(slot, header, reply->message) : handle_failure(slot, call_session);
       };
       if (!session_.call(request, spec_.timeout, callback)) return;
       ++last_request_index_;

@@ -124,7 +124,7 @@ class Server {
                                 : Payload();
     if (const auto result = request.reply({payload, MessageHeader::copy_from(header), kClientReplyChannel});
         !result)
-      return;
+      request.reject(result.error());
   }
 
   void replicate_write(Delivery& delivery, const Header& header) {
@@ -140,9 +140,9 @@ class Server {
         if (reply && parse_header(reply->message).index != replica_header.index)
           state_.report_violation(
               fmt::format("write {} got the reply to another write", replica_header.index));
+        if (reply.is_never_sent()) flags |= ReplicaState::kReportedNeverSent;
         if (!reply) {
-          std::ignore = request.reply({.channel = kClientReplyChannel});
-          request.confirm();
+          request.reject(reply.error());
         } else if (++*reply_count == header.replica_count) {
           send_reply(request, header);
           request.confirm();
@@ -155,8 +155,7 @@ class Server {
           kReplicationTimeout, handle_reply);
       if (!call) {
         flags |= ReplicaState::kReportedNeverSent;
-        std::ignore = request.reply({.channel = kClientReplyChannel});
-        request.confirm();
+        request.reject(call.error());
         --pending_call_count_;
       }
     }
