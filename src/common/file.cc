@@ -6,9 +6,31 @@
 #include <unistd.h>
 
 #include <array>
+#include <chrono>
 #include <system_error>
 
 namespace seqlink {
+namespace {
+
+Result<void> write_and_rename(const FileDescriptor& file, const std::string& temporary_path,
+                              const std::filesystem::path& path, std::string_view contents) {
+  if (struct stat replaced{}; ::geteuid() == 0 && ::stat(path.c_str(), &replaced) == 0 &&
+                              replaced.st_uid != 0 &&
+                              ::fchown(file.get(), replaced.st_uid, replaced.st_gid) != 0) {
+    return make_system_error("chown " + temporary_path);
+  }
+  while (!contents.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
+    if (size < 0) return make_system_error("write " + temporary_path);
+    contents.remove_prefix(static_cast<std::size_t>(size));
+  }
+  if (::fsync(file.get()) != 0) return make_system_error("fsync " + temporary_path);
+  if (::rename(temporary_path.c_str(), path.c_str()) != 0)
+    return make_system_error("replace " + path.string());
+  return {};
+}
+
+}  // namespace
 
 void FileDescriptor::close() {
   if (descriptor_ < 0) return;
@@ -41,25 +63,15 @@ Result<void> write_file_atomically(const std::filesystem::path& path, std::strin
   std::filesystem::create_directories(directory, error);
   if (error) return make_system_error("create directory " + directory.string(), error.value());
 
-  const std::string temporary_path = path.string() + ".tmp";
-  // A leftover file would keep its mode, its owner and its readers.
-  ::unlink(temporary_path.c_str());
+  // Concurrent writers must not share a file, or one would rename what another is still writing.
+  const std::string temporary_path = fmt::format("{}.{}-{:x}.tmp", path.string(), ::gettid(),
+                                                 std::chrono::system_clock::now().time_since_epoch().count());
   const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file) return make_system_error("create " + temporary_path);
-  if (struct stat replaced{}; ::geteuid() == 0 && ::stat(path.c_str(), &replaced) == 0 &&
-                              replaced.st_uid != 0 &&
-                              ::fchown(file.get(), replaced.st_uid, replaced.st_gid) != 0) {
-    return make_system_error("chown " + temporary_path);
-  }
-  while (!contents.empty()) {
-    const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
-    if (size < 0) return make_system_error("write " + temporary_path);
-    contents.remove_prefix(static_cast<std::size_t>(size));
-  }
-  if (::fsync(file.get()) != 0) return make_system_error("fsync " + temporary_path);
-  if (::rename(temporary_path.c_str(), path.c_str()) != 0)
-    return make_system_error("rename " + temporary_path);
-  return sync_directory(directory);
+  Result<void> replaced = write_and_rename(file, temporary_path, path, contents);
+  if (replaced) return sync_directory(directory);
+  ::unlink(temporary_path.c_str());
+  return replaced;
 }
 
 Result<void> sync_directory(const std::filesystem::path& directory) {

@@ -52,6 +52,7 @@ class FileDescriptor {
 [[nodiscard]] Result<std::string> read_file(const std::filesystem::path& path);
 
 // Creates the parent directories and replaces `path` durably. A crash leaves the old or the new contents.
+// Of concurrent writers, the last to finish wins.
 [[nodiscard]] Result<void> write_file_atomically(const std::filesystem::path& path, std::string_view contents,
                                                  mode_t mode = 0644);
 

@@ -88,7 +88,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
     SEQLINK_RETURN_IF_ERROR(address);
     listen_address_ = std::move(*address);
   }
-  schedule_stall_check();
+  for (const auto& group : groups_) schedule_stall_check(*group);
   release_idle_memory();
   if (handlers_.on_start) handlers_.on_start(messenger);
   // The loops of a peer group start with their first link.
@@ -102,11 +102,16 @@ void Runtime::release_idle_memory() {
                                  [this] { release_idle_memory(); });
 }
 
-void Runtime::schedule_stall_check() {
-  get_first_loop().schedule_task(Clock::now() + ChannelStallDetector::kCheckInterval, [this] {
-    channel_stall_detector_.check_links(config_.name, get_links());
-    schedule_stall_check();
-  });
+// On the group's own thread, so that the number of its peers delays no other group.
+void Runtime::schedule_stall_check(PeerGroupState& group) {
+  loops_[group.first_loop_index]->schedule_task(
+      Clock::now() + ChannelStallDetector::kCheckInterval, [this, &group] {
+        EventLoop::Links links;
+        for (const auto& loop : std::span(loops_).subspan(group.first_loop_index, config_.dispatch_threads))
+          std::ranges::copy(*loop->get_links(), std::back_inserter(links));
+        group.stall_detector.check_links(config_.name, links);
+        schedule_stall_check(group);
+      });
 }
 
 TaskHandle Runtime::schedule_task(EventLoop& loop, TimePoint time, Task task) {
@@ -338,10 +343,11 @@ MessengerMetrics Runtime::get_metrics() const {
   for (const auto& loop : loops_)
     visit_links(*loop->get_links(), [&](const PeerLink& link) { link.add_metrics(metrics); });
   connector_->add_metrics(metrics);
-  metrics.stalled_channels = channel_stall_detector_.get_stalled_channels();
   metrics.protocol_errors += protocol_error_count_;
   metrics.accept_errors += refused_peer_count_;
   for (const auto& group : groups_) {
+    std::ranges::move(group->stall_detector.get_stalled_channels(),
+                      std::back_inserter(metrics.stalled_channels));
     metrics.send_queue_bytes += group->send_budget.get_used_bytes();
     metrics.peak_send_queue_bytes += group->send_budget.get_peak_bytes();
     metrics.inbox_bytes += group->inbox_budget.get_used_bytes();

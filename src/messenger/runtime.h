@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "common/fork.h"
-#include "messenger/channel_stall_detector.h"
 #include "messenger/incarnation_file.h"
 #include "messenger/peer_group_state.h"
 #include "messenger/peer_link.h"
@@ -76,7 +75,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] bool may_supersede(std::string_view reporter_name) const;
   [[nodiscard]] Incarnation get_known_incarnation(std::string_view peer_name) const;
   // These two reschedule themselves until shutdown.
-  void schedule_stall_check();
+  void schedule_stall_check(PeerGroupState& group);
   void release_idle_memory();
   // Precondition: info.address, if set, is no host name.
   void update_resolved_peer(std::string_view peer_name, const PeerInfo& info);
@@ -97,7 +96,6 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::unique_ptr<transport::Connector> connector_;
   std::atomic<bool> has_joined_ = false;
   std::atomic<std::uint64_t> protocol_error_count_ = 0;
-  ChannelStallDetector channel_stall_detector_;
 
   Mutex peer_update_mutex_;  // Serializes update_peer. Before the mutex of resolver_.
   Mutex shutdown_mutex_;     // Held while the threads are joined.

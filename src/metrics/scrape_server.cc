@@ -6,6 +6,7 @@
 
 #include "common/result.h"
 #include "common/thread.h"
+#include "transport/socket.h"
 
 namespace seqlink::metrics {
 namespace {
@@ -49,27 +50,35 @@ ScrapeServer::~ScrapeServer() {
 void ScrapeServer::run_loop() {
   constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(10);
   while (!is_stopping_) {
-    TimePoint deadline = accept_connections() ? TimePoint::max() : Clock::now() + kAcceptRetryInterval;
-    // There are few connections, so any event makes the server try each of them.
-    std::size_t remaining_count = connections_.size();
-    connections_.remove_if([&](Connection& connection) {
-      const bool is_evicted = remaining_count-- > kMaxConnectionCount;
-      if (serve_connection(connection) && !is_evicted && Clock::now() < connection.deadline) return false;
-      poller_.remove_descriptor(connection.socket.get());
-      return true;
-    });
-    if (!connections_.empty()) deadline = std::min(deadline, connections_.front().deadline);
+    const bool is_backlog_empty = accept_connections();
+    serve_connections();
+    TimePoint deadline = connections_.empty() ? TimePoint::max() : connections_.front().deadline;
+    if (!is_backlog_empty) deadline = std::min(deadline, Clock::now() + kAcceptRetryInterval);
     std::ignore = poller_.wait_for_events_until(deadline);
   }
 }
 
+// There are few connections, so any event makes the server try each of them.
+void ScrapeServer::serve_connections() {
+  const bool is_full = connections_.size() == kMaxConnectionCount;
+  connections_.remove_if([&](Connection& connection) {
+    const TimePoint now = Clock::now();
+    if (serve_connection(connection) && now < connection.deadline &&
+        (!is_full || now - connection.idle_since < kEvictionAge))
+      return false;
+    poller_.remove_descriptor(connection.socket.get());
+    return true;
+  });
+}
+
 bool ScrapeServer::accept_connections() {
-  for (std::size_t count = 0; count < kMaxConnectionCount / 2; ++count) {
+  while (connections_.size() < kMaxConnectionCount) {
     FileDescriptor socket = FileDescriptor::create_close_on_fork(
         [&] { return ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
     if (!socket) return errno == EAGAIN;
     if (!poller_.add_descriptor(socket.get(), EPOLLIN, this)) return false;
-    connections_.push_back({std::move(socket), Clock::now() + kConnectionTimeout});
+    const TimePoint idle_since = Clock::now() - transport::get_receive_idle_time(socket.get());
+    connections_.push_back({std::move(socket), Clock::now() + kConnectionTimeout, idle_since});
   }
   return false;
 }
@@ -91,6 +100,7 @@ bool ScrapeServer::serve_connection(Connection& connection) const {
   }
   const ssize_t size = ::send(socket, buffer.data(), buffer.size(), MSG_NOSIGNAL);
   if (size < 0) return errno == EAGAIN;
+  connection.idle_since = Clock::now();
   return !buffer.erase(0, static_cast<std::size_t>(size)).empty();
 }
 

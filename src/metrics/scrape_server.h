@@ -18,7 +18,9 @@ namespace seqlink::metrics {
 class ScrapeServer {
  public:
   static constexpr std::size_t kMaxRequestBytes = std::size_t{16} << 10;
-  static constexpr std::size_t kMaxConnectionCount = 16;  // Another one closes the oldest.
+  // Further connections wait in the listener's backlog, until one ends or has been idle for kEvictionAge.
+  static constexpr std::size_t kMaxConnectionCount = 16;
+  static constexpr Duration kEvictionAge = std::chrono::seconds(2);
   static constexpr Duration kConnectionTimeout = std::chrono::seconds(10);
 
   // `format_metrics` returns Prometheus text, and runs on the server's thread.
@@ -30,6 +32,7 @@ class ScrapeServer {
   struct Connection {
     FileDescriptor socket;
     TimePoint deadline;
+    TimePoint idle_since;  // The request's time in the backlog counts. So does a request that arrives slowly.
     bool is_responding = false;
     std::string buffer;  // The request so far, then the unsent part of the response.
   };
@@ -38,6 +41,7 @@ class ScrapeServer {
                std::function<std::string()> format_metrics);
 
   void run_loop();
+  void serve_connections();
   // Returns false if connections may remain in the backlog.
   [[nodiscard]] bool accept_connections();
   // Returns false if the connection must be closed.

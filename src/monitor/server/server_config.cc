@@ -26,8 +26,6 @@ void read_monitor_table(const config::TomlTable& table, NodeConfig& config) {
   read_milliseconds("heartbeat_interval_ms", 10, consensus.heartbeat_interval);
   consensus.election_timeout = std::max(consensus.election_timeout, 3 * consensus.heartbeat_interval);
   read_milliseconds("election_timeout_ms", 50, consensus.election_timeout);
-  // Files of release 0.1.0 may set it. Recovery has no timing condition.
-  std::ignore = table.get_integer("strict_recovery_timeout_ms", 0, 600'000);
   read_mebibytes("retained_log_mib", consensus.retained_log_bytes);
   read_mebibytes("max_retained_log_mib", consensus.max_retained_log_bytes);
   read_mebibytes("sync_rate_limit_mib_per_s", config.sync.max_bytes_per_second);

@@ -133,7 +133,8 @@ TEST_F(ClusterMemberTest, RetirementTakesEffectAlthoughNoIncarnationCanBeStored)
   start_cluster({.monitor_count = 1, .daemon_count = 2});
   start_mesh(2, 2);
   const std::filesystem::path directory = load_config(0).messenger.data_directory;
-  std::filesystem::create_directory(directory / "incarnation.tmp");  // Fails every write of the file.
+  std::filesystem::remove(directory / "incarnation");
+  std::filesystem::create_directory(directory / "incarnation");  // Fails every write of the file.
   unwrap_result(get_client().retire_daemons({"daemon.0"}));
   wait_until("the notices",
              [&] { return observers[0]->retirement_count == 1 && observers[0]->reset_count == 1; });

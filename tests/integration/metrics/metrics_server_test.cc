@@ -5,6 +5,7 @@
 #include <csignal>
 #include <regex>
 #include <set>
+#include <thread>
 
 #include "common/file.h"
 #include "seqlink/metrics.h"
@@ -133,6 +134,19 @@ TEST_F(MetricsServerTest, SendsALargeResponseBesideSilentConnections) {
   for (auto& socket : sockets) socket = test::TcpSocket::connect_to(server->get_listen_address());
   EXPECT_TRUE(scrape_metrics(server->get_listen_address()).ends_with(value + "\"} 0\n"));
   EXPECT_TRUE(sockets.front().is_closed_by_peer());
+}
+
+TEST_F(MetricsServerTest, AnswersEveryOneOfManySimultaneousScrapes) {
+  const auto server = start_server();
+  std::vector<test::TcpSocket> sockets(40);
+  for (auto& socket : sockets) socket = test::TcpSocket::connect_to(server->get_listen_address());
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));  // The server sees them all without a request.
+  for (auto& socket : sockets) ASSERT_TRUE(socket.write_all("HEAD /metrics HTTP/1.1\r\n\r\n"));
+  for (auto& socket : sockets) {
+    std::string response(1024, 0);
+    ASSERT_GT(::recv(socket.get_descriptor(), response.data(), response.size(), MSG_WAITALL), 0);
+    EXPECT_THAT(response, HasSubstr("200 OK"));
+  }
 }
 
 // The first group of each match.

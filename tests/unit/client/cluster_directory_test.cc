@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "common/file.h"
 #include "support/temporary_directory.h"
 
@@ -34,6 +36,22 @@ TEST_F(ClusterDirectoryTest, KeepsTheLatestMembersAndAllRevocationsAcrossRestart
   const ClusterDirectory directory(config);
   EXPECT_THAT(directory.list_monitor_names(), ElementsAre("monitor.5"));
   EXPECT_THAT(directory.get_revoked_keys(), ElementsAre("a", "b"));
+}
+
+TEST_F(ClusterDirectoryTest, ConcurrentWritersAllSucceedAndLeaveOneWholeFile) {
+  const std::filesystem::path path = temporary_directory.get_path() / ClusterDirectory::kFileName;
+  std::vector<std::jthread> writers;
+  for (char letter = 'a'; letter < 'a' + 8; ++letter) {
+    writers.emplace_back([&, letter] {
+      for (int round = 0; round < 10; ++round) {
+        EXPECT_TRUE(write_file_atomically(path, std::string(10'000, letter)));
+        const std::string contents = read_file(path).value();
+        EXPECT_TRUE(contents == std::string(10'000, contents.at(0)));
+      }
+    });
+  }
+  writers.clear();
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(temporary_directory.get_path()), {}), 1);
 }
 
 TEST_F(ClusterDirectoryTest, ConfiguredListOfAMonitorRemovesNoMonitor) {
