@@ -28,6 +28,8 @@ void fill_session_row(const SessionStatus& session, map::proto::SessionRow& row)
   row.set_peer_dispatch_stall_us(to_microseconds(session.peer_dispatch_stall));
   row.set_transmit_stall_us(to_microseconds(session.transmit_stall));
   row.set_delivery_stall_us(to_microseconds(session.delivery_stall));
+  row.set_unconfirmed_age_us(to_microseconds(session.unconfirmed_age));
+  row.set_unanswered_probe_age_us(to_microseconds(session.unanswered_probe_age));
   if (session.last_reset_reason)
     row.set_last_reset_reason(std::string(to_string(*session.last_reset_reason)));
   row.set_last_connection_error(session.last_connection_error);

@@ -138,7 +138,7 @@ std::optional<Verdict> FailureDetector::check_stall(Observation& observation, co
   StateTimers& timers = observation.timers;
   const Duration map_delay = observation.contact_time - timers.map_progress_time;
   const bool has_old_map = map_delay >= kMapProgressTimeout;
-  if (has_old_map || !finding.stalled_peers.empty()) timers.last_stall_time = clock_;
+  if (has_old_map || finding.has_impaired_path) timers.last_stall_time = clock_;
   const Duration duration = track_condition(timers.stall_time, !finding.stalled_peers.empty(), clock_);
   const auto make_verdict = [&](std::optional<StallCause> cause) {
     return Verdict{entry.name, map_.get_epoch(), entry.state, entry.cause, {}, cause};

@@ -73,7 +73,7 @@ class FailureDetector {
     std::optional<Duration> silence_query_time;  // Queried and unheard.
     std::optional<Duration> blame_time;
     std::optional<Duration> stall_time;
-    Duration last_stall_time{};  // When it last had a bad path.
+    Duration last_stall_time{};  // When it last had an impaired path.
     Duration peer_heard_time = kNever;
     Duration remote_peer_heard_time = kNever;  // By a peer on another host.
   };

@@ -242,7 +242,9 @@ std::vector<Finding> FaultSearch::complete_findings() {
       const bool is_explained_by_peer = (findings_[path.peer].is_suspect && !finding.is_suspect) ||
                                         (daemon.is_heard && !peer.is_heard) ||
                                         (findings_[path.peer].blame && !finding.blame);
-      if (!path.has_flag(kBadFlags) || !peer.is_up() || is_explained_by_peer) continue;
+      if (!path.has_flag(kImpairedFlags) || !peer.is_up() || is_explained_by_peer) continue;
+      finding.has_impaired_path = true;
+      if (!path.has_flag(kBadFlags)) continue;
       finding.stalled_peers.push_back(path.peer);
       finding.has_lasting_stall |= path.has_flag(kSlow | kClientUnreachable);
     }

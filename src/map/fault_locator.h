@@ -40,6 +40,7 @@ struct Finding {
   // The other ends of the bad paths that it may be responsible for, if both ends are up.
   std::vector<DaemonIndex> stalled_peers;
   bool has_lasting_stall = false;  // One of those paths has been bad for long before its report.
+  bool has_impaired_path = false;  // Such a path, or one that is not bad yet.
 };
 
 class FaultLocator {

@@ -54,12 +54,14 @@ std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
       make_gauge("peak_inbox_bytes", "Maximum of seqlink_inbox_bytes.", values.peak_inbox_bytes),
       make_duration_gauge("dispatch_stall", "Elapsed time of the longest running handler.",
                           values.dispatch_stall),
+      make_duration_gauge("max_unconfirmed_age", "Age of the oldest message that a peer has not confirmed.",
+                          values.max_unconfirmed_age),
       make_gauge("stalled_channels", "Channels whose oldest received message is unconfirmed for 5 s or more.",
                  values.stalled_channels.size()),
   };
   for (const StalledChannel& stalled : values.stalled_channels) {
-    metrics.push_back(make_duration_gauge("channel_stall", "How long a stalled channel has made no progress.",
-                                          stalled.duration));
+    metrics.push_back(make_duration_gauge(
+        "channel_stall", "Age of a stalled channel's oldest unconfirmed delivery.", stalled.duration));
     metrics.back().labels = {{"peer", stalled.peer_name}, {"channel", std::to_string(stalled.channel)}};
   }
   return metrics;

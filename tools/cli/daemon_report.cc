@@ -14,6 +14,8 @@ using map::is_in_maintenance;
 
 std::string describe_details(const DaemonInfo& daemon, const ClusterSettings& settings) {
   std::vector<std::string> parts;
+  if (!daemon.stalled_peers.empty())
+    parts.push_back(fmt::format("bad paths to {}", fmt::join(daemon.stalled_peers, " ")));
   if (daemon.is_held) parts.emplace_back("held");
   if (is_in_maintenance(daemon, settings)) parts.emplace_back("maintenance");
   if (daemon.client_address) parts.push_back("clients at " + to_string(*daemon.client_address));
@@ -77,6 +79,7 @@ Report make_daemon_report(DaemonList list) {
          {"incarnation", daemon.incarnation.value},
          {"state", get_display_state(daemon)},
          {"cause", get_display_cause(daemon)},
+         {"stalled_peers", daemon.stalled_peers},
          {"state_epoch", daemon.state_epoch.value},
          {"version", daemon.version.empty() ? Json() : Json(daemon.version)},
          {"client_address", daemon.client_address ? Json(to_string(*daemon.client_address)) : Json()},

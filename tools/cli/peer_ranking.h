@@ -12,6 +12,9 @@
 
 namespace seqlink::cli {
 
+// The age of the session's oldest unconfirmed message or unanswered probe, and at least its round-trip time.
+[[nodiscard]] std::uint64_t get_delay_us(const map::proto::SessionRow& row);
+
 class PeerRanking {
  public:
   // `report` is the answer of the daemon `name`.

@@ -33,6 +33,8 @@ Json to_json(const SessionRow& row) {
           {"peer_stall_ms", to_milliseconds(row.peer_dispatch_stall_us())},
           {"transmit_stall_ms", to_milliseconds(row.transmit_stall_us())},
           {"delivery_stall_ms", to_milliseconds(row.delivery_stall_us())},
+          {"unconfirmed_age_ms", to_milliseconds(row.unconfirmed_age_us())},
+          {"probe_age_ms", to_milliseconds(row.unanswered_probe_age_us())},
           {"reconnects", std::max<std::uint64_t>(row.connection_count(), 1) - 1},
           {"last_reset_reason", row.last_reset_reason()},
           {"last_connection_error", row.last_connection_error()}};
@@ -42,9 +44,8 @@ Report make_sessions_report(SessionReport& source) {
   auto& sessions = *source.mutable_sessions();
   // The peer to investigate comes first.
   std::ranges::stable_sort(sessions, std::greater(), [](const SessionRow& row) {
-    return std::tuple(row.connection_state() != "connected",
-                      std::max(row.peer_dispatch_stall_us(), row.delivery_stall_us()) / 1'000'000,
-                      row.queued_bytes());
+    return std::tuple(std::max(get_delay_us(row), row.delivery_stall_us()) / 1'000'000,
+                      row.connection_state() != "connected", row.queued_bytes());
   });
   Report report{.json = {{"name", source.name()},
                          {"incarnation", source.incarnation()},
@@ -53,19 +54,20 @@ Report make_sessions_report(SessionReport& source) {
                          {"sessions", Json::array()},
                          {"metrics", Json::object()}}};
   for (const auto& metric : source.metrics()) report.json["metrics"][metric.name()] = metric.value();
-  std::vector<std::vector<std::string>> rows{{"PEER", "STATE", "QUEUED_BYTES", "INBOX_BYTES", "CREDIT_BYTES",
-                                              "RTT_MS", "SILENCE_MS", "PEER_STALL_MS", "SEND_STALL_MS",
-                                              "DELIVERY_STALL_MS", "RECONNECTS", "LAST_RESET", "LAST_ERROR"}};
+  std::vector<std::vector<std::string>> rows{
+      {"PEER", "STATE", "QUEUED_BYTES", "INBOX_BYTES", "CREDIT_BYTES", "RTT_MS", "UNCONFIRMED_MS", "PROBE_MS",
+       "PEER_STALL_MS", "SEND_STALL_MS", "DELIVERY_STALL_MS", "RECONNECTS", "LAST_RESET", "LAST_ERROR"}};
   for (const SessionRow& row : sessions) {
     const Json& json = report.json["sessions"].emplace_back(to_json(row));
     rows.push_back(
         {row.peer_name(), row.connection_state() + (row.is_paused() ? ",paused" : ""),
          std::to_string(row.queued_bytes()), std::to_string(row.inbox_bytes()),
          std::to_string(row.send_credit_bytes()), fmt::format("{:.2f}", to_milliseconds(row.round_trip_us())),
-         std::to_string(row.silence_us() / 1000), std::to_string(row.peer_dispatch_stall_us() / 1000),
-         std::to_string(row.transmit_stall_us() / 1000), std::to_string(row.delivery_stall_us() / 1000),
-         json["reconnects"].dump(), row.last_reset_reason().empty() ? "-" : row.last_reset_reason(),
-         row.last_connection_error()});
+         std::to_string(row.unconfirmed_age_us() / 1000),
+         std::to_string(row.unanswered_probe_age_us() / 1000),
+         std::to_string(row.peer_dispatch_stall_us() / 1000), std::to_string(row.transmit_stall_us() / 1000),
+         std::to_string(row.delivery_stall_us() / 1000), json["reconnects"].dump(),
+         row.last_reset_reason().empty() ? "-" : row.last_reset_reason(), row.last_connection_error()});
   }
   report.text = escape_text(fmt::format("{}: {}, incarnation {}, map epoch {}, {} sessions", source.name(),
                                         source.member_state(), source.incarnation(), source.map_epoch(),

@@ -100,6 +100,10 @@ void DaemonProcess::run_step() {
       if (peers_[peer_index].is_open) run_peer_session(peer_index);
     }
   }
+  while (!delayed_statuses_.empty() && delayed_statuses_.begin()->first <= environment_.get_time()) {
+    const auto [monitor_name, message] = delayed_statuses_.extract(delayed_statuses_.begin()).mapped();
+    queue_status(monitor_name, message);
+  }
   for (Machine index = 0; index < monitors_.get_count(); ++index) {
     const auto found = monitor_sessions_.find(index);
     if (found == monitor_sessions_.end()) continue;
@@ -152,6 +156,11 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
 
 void DaemonProcess::send_to_monitor(const std::string& monitor_name, const Message& message) {
   has_reported_overload_ |= map::decode_map_message(message.payload.get_text())->status().is_overloaded();
+  if (slot_.status_delay == Duration::zero()) return queue_status(monitor_name, message);
+  delayed_statuses_.emplace(environment_.get_time() + slot_.status_delay, std::pair(monitor_name, message));
+}
+
+void DaemonProcess::queue_status(const std::string& monitor_name, const Message& message) {
   auto& session = monitor_sessions_[parse_name_index(monitor_name)];
   if (!session) {
     session = std::make_shared<MonitorSession>();

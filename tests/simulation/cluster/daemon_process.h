@@ -29,6 +29,7 @@ struct DaemonSlot {
   Incarnation stored_incarnation;
   Duration wall_clock_offset{};
   DaemonLabels labels;
+  Duration status_delay{};  // Of its messages to the monitors.
   // Each counts overlapping faults.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
   int update_loss_count = 0;    // Its path from the monitors passes handshakes and no map update.
@@ -100,6 +101,7 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] Incarnation take_incarnation(Incarnation floor);
   [[nodiscard]] Address get_address() const;
   [[nodiscard]] AgentConfig make_agent_config();
+  void queue_status(const std::string& monitor_name, const Message& message);
   void run_monitor_session(Machine monitor_index, MonitorSession& session);
 
   // daemon_sessions.cc
@@ -154,6 +156,7 @@ class DaemonProcess final : public AgentHost {
   std::vector<Peer> peers_;
   std::multimap<Duration, std::pair<AddressProbe, bool>> probe_results_;  // By running time.
   std::map<Machine, std::shared_ptr<MonitorSession>> monitor_sessions_;
+  std::multimap<TimePoint, std::pair<std::string, Message>> delayed_statuses_;
   std::size_t update_count_ = 0;
   std::vector<RetirementNotice> retirements_;
   map::DaemonMap map_;

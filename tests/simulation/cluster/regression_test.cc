@@ -1,0 +1,142 @@
+// The scenario of each random seed that found a bug, or that alone detected the removal of a rule. A seed
+// draws other faults whenever the generator changes, and a script does not. The numbers are those of
+// journal/bugs-cluster.md, journal/cluster-map.md and journal/failure-evidence.md.
+#include "simulation/cluster/scenario_fixture.h"
+
+namespace seqlink::cluster::simulation {
+namespace {
+
+using map::proto::AdminRequest;
+
+// Seed 2142.
+TEST_P(ClusterScenarioTest, ReportsThatArriveLateDoNotCount) {
+  start_cluster({.host_count = 5, .daemons_per_host = 1});
+  for (const std::size_t index : {0, 1}) world->get_slot(index).status_delay = 20s;
+  world->run_for(30s);
+  for (const std::size_t host : {0, 1}) world->cut_hosts_apart(host, 4, 9s);
+  world->run_for(15s);
+  world->cut_host(4, Scope::monitors, 30s);
+  world->run_for(30s);
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
+// Seeds 2585 and 3036.
+TEST_P(ClusterScenarioTest, DaemonRecoversAlthoughItsClockStepsBackAfterARebind) {
+  start_cluster();
+  world->send_admin_request(AdminRequest::MARK_DOWN, {0});
+  ASSERT_TRUE(wait_until_state(0, DaemonState::down));
+  world->get_process(0).rebind_listener();
+  world->get_process(0).step_clock_back(500ms);
+  world->require_convergence();
+}
+
+// Seed 2892. The World checks each answer against the epoch that it names.
+TEST_P(ClusterScenarioTest, EarlierLeadersCommandDoesNotConfirmARequestToTheNewLeader) {
+  start_cluster();
+  MonitorGroup& monitors = world->get_monitors();
+  for (std::size_t index = 1; index < world->get_daemon_count(); ++index) {
+    world->send_admin_request(AdminRequest::MARK_DOWN, {0});
+    world->run_for(kStep);
+    world->restart_monitor(monitors.get_leader().value(), 1s);
+    ASSERT_TRUE(world->run_until([&] { return monitors.get_leader().has_value(); }, kLivenessBound));
+    world->send_admin_request(AdminRequest::RETIRE, {index});
+    ASSERT_TRUE(wait_until_state(index, DaemonState::retired));
+    world->run_for(3s);
+  }
+}
+
+// Seeds 856 and 4890.
+TEST_P(ClusterScenarioTest, LeaderThatHearsOnlyDownDaemonsIsNotIsolated) {
+  create_world({.host_count = 5, .daemons_per_host = 1, .peer_percent = 0});
+  world->get_slot(0).peer_indexes = {1};
+  world->start_all_daemons();
+  world->require_convergence();
+  world->run_for(3s);
+  for (const std::size_t index : {0, 1}) world->kill_daemon(index, true);
+  world->run_for(4s);
+  world->send_admin_request(AdminRequest::HOLD, {2, 3, 4});
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down, 5s));
+}
+
+// Seed 6835.
+TEST_P(ClusterScenarioTest, FrameFromBeforeTheReportersPauseDoesNotKeepADeadPeerUp) {
+  start_cluster({.host_count = 1});
+  world->get_process(1).abort_connections();  // The new connections are heard at once.
+  world->run_for(200ms);
+  world->pause_daemon(1, 5500ms);
+  world->kill_daemon(0, true);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down, 9s));
+}
+
+// Seed 7907.
+TEST_P(ClusterScenarioTest, ReportsAgeWhileTheLeaderIsPaused) {
+  for (Duration delay = 6s; delay <= 9s; delay += 250ms) {
+    start_cluster({.monitor_count = 1, .daemons_per_host = 1});
+    world->run_for(map::kWitnessHoldTime);
+    world->cut_host(0, Scope::peers, delay);
+    world->run_for(delay);
+    world->pause_monitor(0, 40s);
+    world->run_for(45s);
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
+// Seed 12693.
+TEST_P(ClusterScenarioTest, IsolatedReportersDoNotConfirmThatAnUnheardDaemonIsSilent) {
+  start_cluster({.host_count = 5, .daemons_per_host = 1});
+  for (const std::size_t host : {2, 3, 4}) world->cut_host(host, Scope::monitors, 30s);
+  world->cut_host_group(2, 7s);
+  world->run_for(30s);
+  EXPECT_EQ(world->count_changes(StateCause::peer_reports), 0);
+}
+
+// Seed 207324.
+TEST_P(ClusterScenarioTest, DaemonsThatReturnLastFromAPartitionFromTheMonitorsStayUp) {
+  start_cluster();
+  for (std::size_t host = 0; host < 5; ++host) world->cut_host(host, Scope::monitors, host < 3 ? 60s : 63s);
+  world->run_for(80s);
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
+// Seeds 133 and 344: the stalled data and the failed probes of a cut outlast it.
+TEST_P(ClusterScenarioTest, CutThatEndsBeforeTheTimeoutMarksNoDaemonDownAfterward) {
+  start_cluster();
+  for (Duration duration = 1s; duration <= 4s; duration += 500ms) {
+    world->run_for(20s);
+    world->cut_host(0, Scope::peers, duration, GetParam() % 2 == 0);
+  }
+  world->run_for(20s);
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
+// Seed 6145.
+TEST_P(ClusterScenarioTest, FailedProbesDoNotOutliveTheReportersIncarnation) {
+  start_cluster({.host_count = 3, .daemons_per_host = 1});
+  world->make_address_wrong(0, 3s);
+  world->run_for(3s);
+  world->send_admin_request(AdminRequest::RETIRE, {1, 2});
+  world->run_for(30s);
+  for (const std::size_t index : {1, 2}) world->get_process(index).boot_again();
+  world->require_convergence();
+  EXPECT_FALSE(world->run_until([&] { return !world->is_healthy(); }, 20s));
+}
+
+// Seed 602.
+TEST_P(ClusterScenarioTest, TwoHostsWithASmallMtuDoNotMarkTheirCommonPeerDown) {
+  for (const bool is_idle_between_them : {false, true}) {
+    create_world({.host_count = 3, .daemons_per_host = 1});
+    if (is_idle_between_them) {
+      world->get_slot(0).idle_peer_indexes = {1};
+      world->get_slot(1).idle_peer_indexes = {0};
+    }
+    world->start_all_daemons();
+    world->run_for(15s);
+    for (const std::size_t host : {0, 1}) world->add_host_fault({host, PathFault::large_packets}, 1min);
+    world->run_for(1min);
+    EXPECT_EQ(count_mark_downs(), 0);
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace seqlink::cluster::simulation

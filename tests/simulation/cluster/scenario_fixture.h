@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "map/timing.h"
 #include "simulation/cluster/world.h"
 
 namespace seqlink::cluster::simulation {
@@ -30,6 +31,14 @@ class ClusterScenarioTest : public testing::TestWithParam<std::uint64_t> {
     std::vector<std::size_t> indexes;
     for (std::size_t index = 0; index < world->get_daemon_count(); ++index) {
       if (world->get_entry(index).state != DaemonState::up) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  std::vector<std::size_t> list_stalled_daemons() {
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < world->get_daemon_count(); ++index) {
+      if (world->get_entry(index).is_stalled) indexes.push_back(index);
     }
     return indexes;
   }

@@ -241,6 +241,7 @@ void World::check_address(const DaemonSlot& slot, bool is_client_address) {
     if (slots_[peer_index].host == slot.host || slots_[peer_index].processes.empty()) continue;
     const DaemonProcess& peer = get_process(peer_index);
     if (peer.can_open_connection(slot.index, is_client_address)) reachable_time = now;
+    reachable_time = std::max(reachable_time, records_[peer_index].up_time);  // Its evidence restarts.
     has_observer |= peer.is_observing(slot.index) &&
                     peer.get_connected_duration(slot.index, get_entry(slot.index)) > 0s &&
                     (!is_client_address || peer.has_reached_client_network());
