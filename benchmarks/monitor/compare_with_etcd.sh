@@ -14,5 +14,6 @@ for value_bytes in 64 1024 262144; do
   run_comparison --scenario throughput --duration 2 --value-bytes "$value_bytes"
 done
 run_comparison --scenario throughput --duration 2 --keys 200000 --in-flight 256
+run_comparison --scenario watches --system seqlink
 run_comparison --scenario failover
 run_comparison --scenario sync

@@ -12,8 +12,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-const std::map<std::string, decltype(&measure_sync)> kScenarios{
-    {"throughput", measure_throughput}, {"failover", measure_failover}, {"sync", measure_sync}};
+const std::map<std::string, decltype(&measure_sync)> kScenarios{{"throughput", measure_throughput},
+                                                                {"failover", measure_failover},
+                                                                {"sync", measure_sync},
+                                                                {"watches", measure_watches}};
 const std::map<std::string, decltype(&create_etcd_cluster)> kSystems{{"seqlink", create_seqlink_cluster},
                                                                      {"etcd", create_etcd_cluster}};
 
@@ -88,6 +90,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 4096));
   app.add_option("--kills", arguments.options.kill_count, "Leader kills in a failover run")
       ->check(CLI::PositiveNumber);
+  app.add_option("--watches", arguments.options.watch_count,
+                 "For --scenario watches, which needs --system seqlink");
   app.add_option("--store-mib", arguments.options.store_mib, "Size of the store to sync")
       ->check(CLI::Range(1, 1 << 20));
   app.add_option("--preload-value-bytes", arguments.options.preload_value_bytes)

@@ -229,6 +229,24 @@ Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options
   return figures;
 }
 
+Figures measure_watches(StoreCluster& cluster, const ScenarioOptions& options) {
+  start_members(cluster);
+  const Operation write = make_write_operation(cluster, "key", kKeyCount, kValueBytes);
+  run_operation_count(write, 256, 10 * kKeyCount);
+  const auto measure_rate = [&](std::size_t watch_count) {
+    cluster.set_watch_count(watch_count);
+    const TimePoint start_time = Clock::now();
+    const auto latencies_ms = ClosedLoop().run_operations(write, 256, UINT64_MAX, options.duration_s);
+    return static_cast<double>(latencies_ms.size()) / get_seconds_since(start_time);
+  };
+  const double rate_before = measure_rate(0);
+  const double rate_with_watches = measure_rate(options.watch_count);
+  const double rate_without_watches = (rate_before + measure_rate(0)) / 2;
+  return {{"writes_with_watches_per_s", rate_with_watches},
+          {"writes_without_watches_per_s", rate_without_watches},
+          {"writes_with_watches_percent", 100 * rate_with_watches / rate_without_watches}};
+}
+
 Figures measure_failover(StoreCluster& cluster, const ScenarioOptions& options) {
   start_members(cluster);
   std::mt19937 generator(std::random_device{}());

@@ -19,10 +19,13 @@ struct ScenarioOptions {
   std::size_t store_mib = 4096;
   std::size_t preload_value_bytes = 65536;
   std::size_t kill_count = 5;
+  std::size_t watch_count = 10000;
 };
 
 // Closed-loop writes and reads of value_bytes, at each of the concurrencies.
 Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options);
+// The write rate at 256 in flight beside watch_count watches on other prefixes, and before and after them.
+Figures measure_watches(StoreCluster& cluster, const ScenarioOptions& options);
 // From SIGKILL of the leader until a write that was issued afterwards commits.
 Figures measure_failover(StoreCluster& cluster, const ScenarioOptions& options);
 // From the start of an empty member until it has caught up, under 1,000 writes a second.

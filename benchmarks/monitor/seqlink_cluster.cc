@@ -18,9 +18,7 @@ class SeqlinkCluster : public StoreCluster {
   explicit SeqlinkCluster(const std::filesystem::path& directory)
       : layout_(unwrap_result(deploy::create_cluster_layout(
             directory, unwrap_result(deploy::make_local_cluster_spec(kMemberCount, 0))))),
-        client_(unwrap_result(MonitorClient::create(
-            unwrap_result(load_process_config(layout_.get_config_path(deploy::kAdminName))),
-            {.request_timeout = std::chrono::seconds(60)}))) {}
+        client_(create_client()) {}
 
   void put_value(std::string key, std::string value, std::function<void(bool)> callback) override {
     client_->put_value_async(
@@ -32,6 +30,17 @@ class SeqlinkCluster : public StoreCluster {
     client_->get_value_async(std::move(key), [callback = std::move(callback)](Result<GetResult> result) {
       callback(result && result->entry ? std::optional(std::move(result->entry->value)) : std::nullopt);
     });
+  }
+
+  void set_watch_count(std::size_t watch_count) override {
+    constexpr std::size_t kClientCount = 10;
+    for (const Watch& watch : std::exchange(watches_, {})) unwrap_result(watch.wait_for_change({}));
+    watch_clients_.clear();
+    for (std::size_t index = 0; index < watch_count; ++index) {
+      if (index < kClientCount) watch_clients_.push_back(create_client());
+      watches_.push_back(unwrap_result(
+          watch_clients_[index % kClientCount]->watch_prefix(fmt::format("watched/{}/", index))));
+    }
   }
 
   void select_member(std::size_t) override {}
@@ -59,8 +68,16 @@ class SeqlinkCluster : public StoreCluster {
   }
 
  private:
+  [[nodiscard]] std::unique_ptr<MonitorClient> create_client() const {
+    return unwrap_result(
+        MonitorClient::create(unwrap_result(load_process_config(layout_.get_config_path(deploy::kAdminName))),
+                              {.request_timeout = std::chrono::seconds(60)}));
+  }
+
   deploy::ClusterLayout layout_;
   std::unique_ptr<MonitorClient> client_;
+  std::vector<std::unique_ptr<MonitorClient>> watch_clients_;
+  std::vector<Watch> watches_;
 };
 
 }  // namespace

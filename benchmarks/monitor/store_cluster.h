@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,11 @@ class StoreCluster {
                          std::function<void(bool is_committed)> callback) = 0;
   // A linearizable read. The callback gets nothing on an error or a missing key.
   virtual void get_value(std::string key, std::function<void(std::optional<std::string>)> callback) = 0;
+  // Replaces the watches, which other clients hold on distinct prefixes that no write touches. Throws if one
+  // has failed.
+  virtual void set_watch_count(std::size_t /*watch_count*/) {
+    throw std::runtime_error("only seqlink has a watch client");
+  }
   // Sends later requests to this member, if the client does not find the leader by itself.
   virtual void select_member(std::size_t index) = 0;
   // Nothing for a member that does not serve.
