@@ -39,15 +39,19 @@ class FuzzedHost final : public PeerHost {
 
  private:
   void run_step() {
-    const std::size_t step = reader_.read_index(20);
+    const std::size_t step = reader_.read_index(24);
     if (step == 0) {
       peer_.add_accepted_connection(connection_ = connection_.get_next(), {}, now_);
     } else if (step == 1) {
       peer_.handle_tick(now_ += 1s, {});
     } else if (step == 2 && peer_.has_event()) {
-      const Event event = peer_.take_event();
-      if (event.kind == Event::Kind::message)
-        peer_.release_message(*event.session, event.message.channel, event.sequence);
+      Event& event = held_events_.emplace_back(peer_.take_event());
+      if (reader_.read_bool()) finish_event(event);
+    } else if (step == 10 && !held_events_.empty()) {
+      finish_event(held_events_[reader_.read_index(held_events_.size())]);
+    } else if (step == 11 && peer_.get_current_session() != nullptr) {
+      peer_.end_call(*peer_.get_current_session(), {reader_.read_index(8)}, ErrorCode::cancelled);
+      peer_.expire_calls(*peer_.get_current_session(), now_);
     } else if (step == 3 || step == 4) {
       const auto session = peer_.open_session(now_);
       if (!session) return;
@@ -55,7 +59,7 @@ class FuzzedHost final : public PeerHost {
       Message message{Payload::adopt_string(std::string(reader_.read_integer<std::uint16_t>(), 'x'))};
       if (reader_.read_bool()) message.metadata = Payload::copy_from("metadata");
       fill_field(message.channel);
-      std::ignore = peer_.send_message(*session, message);
+      send_message(*session, message);
     } else if (step == 5) {
       peer_.handle_wakeup(now_);
     } else if (step == 6) {
@@ -73,6 +77,27 @@ class FuzzedHost final : public PeerHost {
       for (std::size_t count = 1 + reader_.read_index(4); count > 0; --count)
         write_frame(writer, std::make_index_sequence<std::variant_size_v<wire::Frame>>());
       peer_.handle_frames({connection_.value - reader_.read_index(2)}, writer.get_written_bytes(), now_);
+    }
+  }
+
+  void send_message(SessionState& session, Message& message) {
+    const DeferralHolds holds;
+    CallCallback callback = [](CallResult&) {};
+    const std::size_t kind = reader_.read_index(3);
+    if (kind == 0) std::ignore = peer_.send_in_order(session, message);
+    if (kind == 1) std::ignore = peer_.send_or_defer(session, message, holds, Overdraft::none);
+    if (kind == 2)
+      std::ignore = peer_.start_call(session, message, now_ + 2s, callback, &holds, Overdraft::none);
+  }
+
+  // Releases the event's message or withdrawals, once.
+  void finish_event(Event& held_event) {
+    const Event event = std::exchange(held_event, {});
+    if (event.session && event.kind == Event::Kind::message)
+      peer_.release_message(*event.session, event.message.channel, event.sequence, ReleasedBy::worker);
+    if (!event.completions) return;
+    for (const FailedCall& call : event.completions->failed_calls) {
+      if (call.is_never_sent) peer_.finish_withdrawal(*event.session, call.id, now_);
     }
   }
 
@@ -120,6 +145,7 @@ class FuzzedHost final : public PeerHost {
   const PeerSettings settings_{"daemon.2", reader_.read_bool(), 5s, 6s, 20s, &send_budget_, &inbox_budget_};
   Peer peer_{
       settings_, *this, reader_.choose_from({"daemon.1", "daemon.3", "admin.a#1", "zone.a#1"}), {{5}, 7}, 1};
+  std::vector<Event> held_events_;
   ConnectionId connection_{2};
   TimePoint now_{1h};
   Incarnation incarnation_{5};

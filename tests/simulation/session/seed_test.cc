@@ -18,9 +18,11 @@ TEST_P(SessionSeedTest, KeepsEveryPromise) {
   }
   // The faults have to reach every outcome.
   EXPECT_GT(total.deliveries, 10 * kSeedsPerCase);
-  EXPECT_GT(std::min({total.refusals, total.reused_connections, total.early_messages, total.replays,
-                      total.never_sent_messages, total.maybe_delivered_messages}),
-            100U);
+  EXPECT_GT(
+      std::min({total.refusals, total.reused_connections, total.early_messages, total.replays,
+                total.never_sent_messages, total.maybe_delivered_messages, total.selectively_acked_messages,
+                total.rejected_calls, total.withdrawals[ErrorCode::timed_out]}),
+      100U);
   EXPECT_EQ(total.notices.size(), static_cast<std::size_t>(ResetReason::delivery_abandoned) + 1);
 }
 
