@@ -6,7 +6,7 @@ find_package(pybind11 REQUIRED)
 # The extension is the package's __init__, so PYTHONPATH=build/release/python makes `import seqlink` work.
 Python_add_library(seqlink_python MODULE WITH_SOABI
   bind_credentials.cc bind_messenger.cc bind_monitor_client.cc bind_session.cc event_queue.cc
-  module.cc queue_messenger.cc support.cc)
+  module.cc queue_messenger.cc sending.cc support.cc)
 seqlink_set_compile_options(seqlink_python)
 target_link_libraries(seqlink_python PRIVATE seqlink::client seqlink::messenger pybind11::headers)
 target_link_options(seqlink_python PRIVATE LINKER:--exclude-libs,ALL)

@@ -22,7 +22,8 @@ std::unique_ptr<QueueMessenger> create_messenger(
     bool confirm_on_receive, std::size_t send_queue_limit_bytes, std::size_t inbox_limit_bytes,
     std::size_t max_message_bytes, double session_timeout, bool limit_wakeups,
     const std::optional<std::map<int, std::uint32_t>>& channel_weights, std::size_t payload_alignment_bytes,
-    std::vector<std::size_t> channel_max_message_bytes, std::optional<double> flush_timeout) {
+    std::vector<std::size_t> channel_max_message_bytes, std::optional<double> flush_timeout,
+    std::size_t max_requests_in_progress) {
   if (security != "encrypted" && security != "crc") {
     raise_error(
         {ErrorCode::invalid_argument, fmt::format("security '{}' is not 'encrypted' or 'crc'", security)});
@@ -38,6 +39,7 @@ std::unique_ptr<QueueMessenger> create_messenger(
                          .max_message_bytes = max_message_bytes,
                          .session_timeout = convert_seconds("session_timeout", session_timeout)};
   config.limit_wakeups = limit_wakeups;
+  config.max_requests_in_progress = max_requests_in_progress;
   config.payload_alignment_bytes = payload_alignment_bytes;
   config.channel_max_message_bytes = std::move(channel_max_message_bytes);
   if (channel_weights) {
@@ -62,6 +64,18 @@ std::unique_ptr<QueueMessenger> create_messenger(
 void bind_messenger(py::module_& module) {
   bind_session(module);
 
+  py::class_<QueueMetrics>(module, "Metrics")
+      .def_readonly("messages_accepted", &QueueMetrics::messages_accepted)
+      .def_readonly("messages_delivered", &QueueMetrics::messages_delivered)
+      .def_readonly("session_resets", &QueueMetrics::session_resets)
+      .def_readonly("calls_withdrawn", &QueueMetrics::calls_withdrawn)
+      .def_readonly("send_queue_bytes", &QueueMetrics::send_queue_bytes)
+      .def_readonly("peak_send_queue_bytes", &QueueMetrics::peak_send_queue_bytes)
+      .def_readonly("deferred_bytes", &QueueMetrics::deferred_bytes)
+      .def_readonly("inbox_bytes", &QueueMetrics::inbox_bytes)
+      .def_readonly("peak_inbox_bytes", &QueueMetrics::peak_inbox_bytes)
+      .def_readonly("returned_bytes", &QueueMetrics::returned_bytes);
+
   using Self = QueueMessenger&;
   const MessengerConfig defaults;
   py::class_<QueueMessenger> messenger(module, "Messenger");
@@ -75,7 +89,10 @@ void bind_messenger(py::module_& module) {
            "session_timeout"_a = std::chrono::duration<double>(defaults.session_timeout).count(),
            "limit_wakeups"_a = defaults.limit_wakeups, "channel_weights"_a = py::none(),
            "payload_alignment_bytes"_a = defaults.payload_alignment_bytes,
-           "channel_max_message_bytes"_a = py::tuple(), "flush_timeout"_a = kDefaultFlushTimeoutSeconds)
+           "channel_max_message_bytes"_a = py::tuple(), "flush_timeout"_a = kDefaultFlushTimeoutSeconds,
+           "max_requests_in_progress"_a = defaults.max_requests_in_progress)
+      .def("cancel_call", &QueueMessenger::cancel_call, "call_id"_a)
+      .def("get_metrics", &QueueMessenger::get_metrics)
       .def("start_timer", &QueueMessenger::start_timer, "delay"_a)
       .def(
           "get_max_message_bytes",

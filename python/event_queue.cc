@@ -2,9 +2,40 @@
 
 #include <sys/eventfd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <ranges>
 
 namespace seqlink::python {
+namespace {
+
+std::atomic<std::uint64_t> last_call_id = 0;
+
+// Returns null for another kind of event.
+template <typename T>
+T* get_event_if(const Event& event) {
+  const auto* pointer = std::get_if<std::shared_ptr<T>>(&event);
+  return pointer != nullptr ? pointer->get() : nullptr;
+}
+
+bool is_withdrawal(const Event& event) {
+  const auto* result = get_event_if<QueuedCallResult>(event);
+  return result != nullptr && result->later_messages_hold;
+}
+
+bool has_peer_name(const Event& event, const std::string& peer_name) {
+  return std::visit(
+      [&](const auto& pointer) {
+        if constexpr (requires { pointer->session; }) return pointer->session.get_peer_name() == peer_name;
+        return false;
+      },
+      event);
+}
+
+}  // namespace
+
+QueuedCallResult::QueuedCallResult(QueueSession target, Channel request_channel)
+    : call_id(++last_call_id), session(std::move(target)), channel(request_channel) {}
 
 QueuedDelivery::QueuedDelivery(Delivery& delivery, std::weak_ptr<EventQueue> queue)
     : session{std::move(delivery.session), std::move(queue)},
@@ -20,17 +51,30 @@ std::size_t SessionReset::count_messages() const {
   return message_count;
 }
 
-CallCallback make_call_callback(std::uint64_t call_id, const QueueSession& session,
+std::size_t SessionReset::count_bytes() const {
+  std::size_t byte_count = 0;
+  for (const ResetNotice::ChannelNotice& channel : notice.channels) {
+    for (const UnconfirmedMessage& unconfirmed : channel.unconfirmed)
+      byte_count +=
+          unconfirmed.message.payload.size() + unconfirmed.message.metadata.size() + kMessageOverheadBytes;
+  }
+  return byte_count;
+}
+
+CallCallback make_call_callback(std::shared_ptr<QueuedCallResult> result,
                                 std::weak_ptr<EventQueue> result_queue, bool confirms_reply) {
-  return [=, result_queue = std::move(result_queue)](CallResult& result) {
-    auto event = std::make_shared<QueuedCallResult>(QueuedCallResult{call_id, session});
-    if (result) {
-      event->reply = std::make_shared<QueuedDelivery>(*result, session.queue);
-      if (confirms_reply) event->reply->confirmation.confirm();
+  return [result = std::move(result), result_queue = std::move(result_queue),
+          confirms_reply](CallResult& reply) {
+    if (reply) {
+      result->reply = std::make_shared<QueuedDelivery>(*reply, result->session.queue);
+      if (confirms_reply) result->reply->confirmation.confirm();
     } else {
-      event->error = result.error();
+      result->error = reply.error();
+      result->is_never_sent = reply.is_never_sent();
+      result->is_rejected = reply.is_rejected();
+      result->later_messages_hold = reply.hold_later_messages();
     }
-    if (const auto queue = result_queue.lock()) queue->push_event(std::move(event));
+    if (const auto queue = result_queue.lock()) queue->push_event(result);
   };
 }
 
@@ -38,9 +82,48 @@ void EventQueue::push_event(Event event) {
   {
     const std::lock_guard lock(mutex_);
     events_.push_back(std::move(event));
+    if (auto* result = get_event_if<QueuedCallResult>(events_.back())) {
+      result->is_finished = true;
+      unfinished_calls_.erase(result->call_id);
+    } else if (const auto* reset = get_event_if<SessionReset>(events_.back());
+               reset != nullptr && reset->notice.reason != ResetReason::shutdown &&
+               reset->count_messages() > 0) {
+      std::ranges::stable_partition(
+          events_, [&](const Event& other) { return has_peer_name(other, reset->session.get_peer_name()); });
+    }
     signal_wakeup_descriptors();
   }
   event_available_.notify_all();
+}
+
+void EventQueue::add_call(const QueuedCallResult& result, CallHandle call) {
+  const std::lock_guard lock(mutex_);
+  if (!result.is_finished) unfinished_calls_.emplace(result.call_id, std::move(call));
+}
+
+bool EventQueue::cancel_call(std::uint64_t call_id) {
+  std::unique_lock lock(mutex_);
+  const auto node = unfinished_calls_.extract(call_id);
+  lock.unlock();
+  return node && node.mapped().cancel();
+}
+
+void EventQueue::release_received_withdrawal(const Session* session) {
+  std::shared_ptr<const void> hold;  // Destroyed after the lock.
+  const std::lock_guard lock(mutex_);
+  const auto result = received_withdrawal_.lock();
+  if (result && (session == nullptr || result->session == *session))
+    hold = std::move(result->later_messages_hold);
+}
+
+bool EventQueue::is_blocked_by_withdrawal(const Session& session, std::optional<Channel> channel) {
+  const std::lock_guard lock(mutex_);
+  return receiving_thread_ == std::this_thread::get_id() &&
+         std::ranges::any_of(events_, [&](const Event& event) {
+           const auto* result = get_event_if<QueuedCallResult>(event);
+           return is_withdrawal(event) && result->session == session &&
+                  result->channel == channel.value_or(result->channel);
+         });
 }
 
 void EventQueue::record_writable() {
@@ -67,28 +150,41 @@ void EventQueue::close() {
 }
 
 bool EventQueue::pop_events(std::vector<Event>& events, std::size_t max_count) {
+  std::shared_ptr<const void> hold;  // Destroyed after the lock.
   const std::lock_guard lock(mutex_);
+  if (const auto result = std::exchange(received_withdrawal_, {}).lock())
+    hold = std::move(result->later_messages_hold);
+  receiving_thread_ = std::this_thread::get_id();
   if (!is_receivable()) return false;
 
+  if (!events_.empty() && is_withdrawal(events_.front())) {
+    received_withdrawal_ = std::get<std::shared_ptr<QueuedCallResult>>(events_.front());
+    max_count = 1;
+  }
   events.reserve(std::min(max_count, events_.size()));
-  for (; events.size() < max_count && !events_.empty(); events_.pop_front()) {
-    if (const auto* delivery = std::get_if<std::shared_ptr<QueuedDelivery>>(&events_.front())) {
-      known_sessions_.try_emplace((*delivery)->session.get_peer_name(), (*delivery)->session);
-    } else if (const auto* reset = std::get_if<std::shared_ptr<SessionReset>>(&events_.front())) {
-      const Session& session = (*reset)->session;
-      const auto entry = known_sessions_.find(session.get_peer_name());
-      if (entry != known_sessions_.end() && entry->second == session) known_sessions_.erase(entry);
-    }
-    events.push_back(std::move(events_.front()));
+  while (events.size() < max_count && !events_.empty() &&
+         (events.empty() || !is_withdrawal(events_.front()))) {
+    record_popped_event(events.emplace_back(std::move(events_.front())));
+    events_.pop_front();
   }
   return true;
 }
 
+void EventQueue::record_popped_event(const Event& event) {
+  if (const auto* delivery = get_event_if<QueuedDelivery>(event)) {
+    known_sessions_.try_emplace(delivery->session.get_peer_name(), delivery->session);
+  } else if (const auto* reset = get_event_if<SessionReset>(event)) {
+    const auto entry = known_sessions_.find(reset->session.get_peer_name());
+    if (entry != known_sessions_.end() && entry->second == reset->session) known_sessions_.erase(entry);
+  }
+}
+
 void EventQueue::restore_events(std::vector<Event> events) {
   const std::lock_guard lock(mutex_);
+  received_withdrawal_.reset();
   for (Event& event : events | std::views::reverse) {
-    if (const auto* reset = std::get_if<std::shared_ptr<SessionReset>>(&event))
-      known_sessions_.insert_or_assign((*reset)->session.get_peer_name(), (*reset)->session);
+    if (const auto* reset = get_event_if<SessionReset>(event))
+      known_sessions_.insert_or_assign(reset->session.get_peer_name(), reset->session);
     events_.push_front(std::move(event));
   }
   signal_wakeup_descriptors();

@@ -1,12 +1,14 @@
 // Carries events, in order, from a messenger's dispatch threads to Python threads.
 //
 // A queued delivery is unconfirmed, so the inbox limit bounds the queue and the sender gets no confirmation
-// before Python has the message. Safe from any thread. Touches no Python object.
+// before Python has the message. The messages that a reset returns count against no limit, so that notice and
+// its peer's earlier events go to the front. Safe from any thread. Touches no Python object.
 #pragma once
 
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <thread>
 #include <unordered_map>
 #include <variant>
 #include <vector>
@@ -35,16 +37,27 @@ struct QueuedDelivery {
 
 struct SessionReset {
   [[nodiscard]] std::size_t count_messages() const;
+  [[nodiscard]] std::size_t count_bytes() const;
 
   QueueSession session;
   ResetNotice notice;
 };
 
+// Created with its call, and filled by the callback.
 struct QueuedCallResult {
-  std::uint64_t call_id;
-  QueueSession session;
+  QueuedCallResult(QueueSession target, Channel request_channel);
+
+  const std::uint64_t call_id;
+  const QueueSession session;
+  const Channel channel;
   std::shared_ptr<QueuedDelivery> reply;
-  ErrorCode error;  // Valid if there is no reply.
+  ErrorCode error{};  // Valid if there is no reply.
+  bool is_never_sent = false;
+  bool is_rejected = false;
+
+  // Guarded by the queue's mutex.
+  bool is_finished = false;
+  std::shared_ptr<const void> later_messages_hold;  // See CallResult::hold_later_messages.
 };
 
 struct Timer {
@@ -61,7 +74,9 @@ class EventQueue {
   // Ends all waiting. The queued events remain available.
   void close();
 
-  // Moves up to max_count events to `events`. Returns false if the queue is empty and not closed.
+  // Moves up to max_count events to `events`. Returns false if the queue is empty and not closed. The result
+  // of a withdrawn call is popped alone, and holds the later messages of its channel until the next
+  // pop_events, release_received_withdrawal or its destruction.
   bool pop_events(std::vector<Event>& events, std::size_t max_count);
   // Undoes pop_events.
   void restore_events(std::vector<Event> events);
@@ -70,6 +85,15 @@ class EventQueue {
   // Writes to the eventfd `descriptor` once, as soon as pop_events would return true.
   void add_wakeup_descriptor(int descriptor);
   void remove_wakeup_descriptor(int descriptor);
+
+  // Has no effect if `session` is not null, and is not that of the withdrawn call.
+  void release_received_withdrawal(const Session* session);
+  // Whether this thread is the one that receives, and a queued result holds `channel` (by default, any).
+  [[nodiscard]] bool is_blocked_by_withdrawal(const Session& session, std::optional<Channel> channel);
+
+  void add_call(const QueuedCallResult& result, CallHandle call);
+  // Returns false if the call has ended.
+  bool cancel_call(std::uint64_t call_id);
 
   // The sessions that the application has a handle to, and has received no reset notice for.
   [[nodiscard]] std::vector<Session> list_known_sessions();
@@ -90,19 +114,23 @@ class EventQueue {
  private:
   [[nodiscard]] bool is_receivable() const { return is_closed_ || !events_.empty(); }
   void signal_wakeup_descriptors();
+  void record_popped_event(const Event& event);
 
   std::mutex mutex_;  // Guards every member below.
   std::condition_variable event_available_;
   std::condition_variable session_writable_;
   std::deque<Event> events_;
   std::vector<int> wakeup_descriptors_;
+  std::unordered_map<std::uint64_t, CallHandle> unfinished_calls_;  // By call_id.
+  std::weak_ptr<QueuedCallResult> received_withdrawal_;
+  std::thread::id receiving_thread_;
   std::unordered_map<std::string, Session> known_sessions_;  // By peer name. See open_session.
   std::uint64_t writable_count_ = 0;
   bool is_closed_ = false;
 };
 
-// Returns a callback that pushes a QueuedCallResult with `call_id` to `result_queue`.
-[[nodiscard]] CallCallback make_call_callback(std::uint64_t call_id, const QueueSession& session,
+// Returns a callback that fills `result`, and pushes it to `result_queue`.
+[[nodiscard]] CallCallback make_call_callback(std::shared_ptr<QueuedCallResult> result,
                                               std::weak_ptr<EventQueue> result_queue, bool confirms_reply);
 
 }  // namespace seqlink::python

@@ -9,8 +9,9 @@ PYBIND11_MODULE(seqlink, module) {
   seqlink::python::bind_credentials(module);
   seqlink::python::bind_messenger(module);
   seqlink::python::bind_monitor_client(module);
-  for (const char* name : {"CallResult", "DaemonInfo", "Delivery", "KeyValue", "ListPage", "MonitorStatus",
-                           "ResetNotice", "Session", "SessionStatus", "UnconfirmedMessage", "WriteResult"}) {
+  for (const char* name :
+       {"CallResult", "DaemonInfo", "Delivery", "KeyValue", "ListPage", "Metrics", "MonitorStatus",
+        "ResetNotice", "Session", "SessionStatus", "UnconfirmedMessage", "WriteResult"}) {
     seqlink::python::add_representation(module.attr(name));
   }
 }

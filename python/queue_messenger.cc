@@ -77,6 +77,19 @@ std::shared_ptr<Timer> QueueMessenger::start_timer(double delay) {
   return timer;
 }
 
+bool QueueMessenger::cancel_call(std::uint64_t call_id) {
+  get_value_or_raise(fork_detector_.check_process("cancel_call"));
+  return queue_->cancel_call(call_id);
+}
+
+QueueMetrics QueueMessenger::get_metrics() const {
+  get_value_or_raise(fork_detector_.check_process("get_metrics"));
+  QueueMetrics metrics{messenger_->get_metrics()};
+  for (const auto& reset : queue_->list_resets_with_messages())
+    metrics.returned_bytes += reset->count_bytes();
+  return metrics;
+}
+
 py::object QueueMessenger::receive_event(std::optional<double> timeout) {
   const py::list events = receive_events(1, timeout);
   if (events.empty()) return py::none();
@@ -133,6 +146,7 @@ void QueueMessenger::close() {
 
 // A session that fails to flush returns its messages in a reset notice, at the latest in close.
 void QueueMessenger::flush_sessions() {
+  queue_->release_received_withdrawal(nullptr);
   std::vector<Session> sessions = queue_->list_known_sessions();
   for (const Session& session : sessions) session.request_confirmation();
   retry_until_timeout(flush_timeout_seconds_, [&](Duration wait_timeout) {

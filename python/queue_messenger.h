@@ -10,6 +10,10 @@
 
 namespace seqlink::python {
 
+struct QueueMetrics : MessengerMetrics {
+  std::uint64_t returned_bytes = 0;  // Of the messages in queued reset notices.
+};
+
 class QueueMessenger {
  public:
   QueueMessenger(MessengerConfig config, bool confirm_on_receive,
@@ -21,6 +25,8 @@ class QueueMessenger {
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
   [[nodiscard]] QueueSession open_session(const std::string& peer_name);
   std::shared_ptr<Timer> start_timer(double delay);
+  bool cancel_call(std::uint64_t call_id);
+  [[nodiscard]] QueueMetrics get_metrics() const;
 
   // Each returns None or an empty list after `timeout`.
   py::object receive_event(std::optional<double> timeout);

@@ -10,6 +10,8 @@ namespace {
 
 // The module owns these references, and lives until the interpreter exits.
 PyObject* base_error_type = nullptr;
+PyObject* peer_stuck_error_type = nullptr;
+PyObject* rejected_error_type = nullptr;
 PyObject* unconfirmed_messages_error_type = nullptr;
 std::map<ErrorCode, PyObject*> error_types;
 
@@ -60,6 +62,10 @@ void bind_errors(py::module_& module) {
        add_error_type(module, "InvalidArgumentError", add_builtin_base(PyExc_ValueError))},
   };
   error_types[ErrorCode::message_too_large] = error_types[ErrorCode::invalid_argument];
+  peer_stuck_error_type = add_error_type(module, "PeerStuckError",
+                                         py::make_tuple(py::handle(error_types[ErrorCode::unavailable]),
+                                                        py::handle(error_types[ErrorCode::would_block])));
+  rejected_error_type = add_error_type(module, "RejectedError", base);
   unconfirmed_messages_error_type =
       add_error_type(module, "UnconfirmedMessagesError", error_types[ErrorCode::session_reset]);
 }
@@ -67,6 +73,14 @@ void bind_errors(py::module_& module) {
 void raise_error(const Error& error) {
   const auto entry = error_types.find(error.code);
   raise_exception(create_exception(entry == error_types.end() ? base_error_type : entry->second, error));
+}
+
+void raise_peer_stuck_error(const Error& error) {
+  raise_exception(create_exception(peer_stuck_error_type, error));
+}
+
+void raise_rejected_error(const Error& error) {
+  raise_exception(create_exception(rejected_error_type, error));
 }
 
 void raise_unconfirmed_messages_error(const std::string& message, const py::object& notices) {

@@ -26,6 +26,8 @@ void bind_messenger(py::module_& module);
 void bind_monitor_client(py::module_& module);
 
 [[noreturn]] void raise_error(const Error& error);
+[[noreturn]] void raise_peer_stuck_error(const Error& error);
+[[noreturn]] void raise_rejected_error(const Error& error);
 [[noreturn]] void raise_unconfirmed_messages_error(const std::string& message, const py::object& notices);
 
 // Throws what a pending signal's handler raises, such as KeyboardInterrupt.

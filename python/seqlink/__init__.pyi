@@ -21,7 +21,7 @@ class Error(Exception):
     code: str  # The name of the C++ ErrorCode, such as "permission_denied".
 
 class WouldBlockError(Error):
-    """The send queue is full, and timeout was 0."""
+    """The send queue is full and timeout was 0, or a CallResult must be received first."""
 
 class SessionResetError(Error):
     """The session has ended. Receive its ResetNotice, then open a new one."""
@@ -36,6 +36,12 @@ class ClosedError(Error):
 
 class UnavailableError(Error):
     """The request could not be served, and had no effect."""
+
+class PeerStuckError(UnavailableError, WouldBlockError):
+    """The message was not accepted, because memory is short and the peer has made no progress for 1 s."""
+
+class RejectedError(Error):
+    """The peer answered Session.call with Delivery.reject. `code` is the error that it gave."""
 
 class OutcomeUnknownError(Error):
     """A write may or may not have been applied."""
@@ -68,10 +74,24 @@ class SessionStatus:
     connection_count: int
     queued_messages: int
     queued_bytes: int
+    deferred_messages: int
+    deferred_bytes: int
     inbox_bytes: int
     send_credit_bytes: int
     round_trip_seconds: float
     last_connection_error: str
+
+class Metrics:
+    messages_accepted: int
+    messages_delivered: int
+    session_resets: int
+    calls_withdrawn: int
+    send_queue_bytes: int
+    peak_send_queue_bytes: int
+    deferred_bytes: int  # Part of send_queue_bytes.
+    inbox_bytes: int  # Includes the deliveries and replies that wait for receive.
+    peak_inbox_bytes: int
+    returned_bytes: int  # Of the messages in the reset notices that wait for receive.
 
 class Session:
     """A handle to one session. Handles of one session are equal, and hashable."""
@@ -101,7 +121,10 @@ class Session:
         channel: int = 0,
         timeout: float,
     ) -> Delivery:
-        """Sends a request and returns its confirmed reply. Raises TimedOutError or SessionResetError."""
+        """Sends a request and returns its confirmed reply.
+
+        Raises RejectedError, TimedOutError, SessionResetError or PeerStuckError.
+        """
     def start_call(
         self,
         payload: _Payload,
@@ -132,6 +155,7 @@ class Delivery(_Message):
     session: Session  # The session that carried the message, so a reply cannot cross a reset.
     peer_incarnation: int
     is_call: bool  # The peer waits for a reply.
+    deadline: float | None  # The time.monotonic() at which the call's timeout has expired.
     def confirm(self) -> None:
         """Required with confirm_on_receive=False: destroying an unconfirmed Delivery resets its session."""
     def send_or_defer(
@@ -142,10 +166,12 @@ class Delivery(_Message):
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
         channel: int | None = None,
+        timeout: float | None = None,
     ) -> None:
-        """Sends now, or pauses this delivery's channel until `target` has space. Never waits.
+        """Sends now, or pauses this delivery's channel until `target` has space.
 
-        `channel` must be above this delivery's. The default is the next one.
+        Waits, for up to `timeout`, only while send_queue_limit_bytes is reached. `channel` must be above this
+        delivery's. The default is the next one. Raises PeerStuckError.
         """
     def call_or_defer(
         self,
@@ -157,7 +183,11 @@ class Delivery(_Message):
         channel: int | None = None,
         timeout: float,
     ) -> int:
-        """Session.start_call, sent as by send_or_defer."""
+        """Session.start_call, sent as by send_or_defer.
+
+        While it is deferred, it is withdrawn by its timeout, by Messenger.cancel_call, by the reset of this
+        delivery's session, or with "unavailable" if `target` is stuck.
+        """
     def reply(
         self,
         payload: _Payload,
@@ -165,8 +195,18 @@ class Delivery(_Message):
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
         channel: int | None = None,
-    ) -> None:
-        """send_or_defer to `session`. If is_call, it completes the peer's call."""
+        timeout: float | None = None,
+    ) -> bool:
+        """send_or_defer to `session`. If is_call, it completes the peer's call.
+
+        Returns False if the session is reset during the wait, or if a caller is stuck while memory is short,
+        which rejects its call. Raises SessionResetError if the session had ended before.
+        """
+    def reject(self, error: str = "unavailable") -> bool:
+        """Answers a call with the name of a C++ ErrorCode, and confirms it.
+
+        Returns False if the call already has an answer, or its session has ended.
+        """
     def __buffer__(self, flags: int, /) -> memoryview:
         """memoryview(delivery) is the payload without a copy, aligned to payload_alignment_bytes."""
 
@@ -174,7 +214,13 @@ class CallResult:
     call_id: int
     session: Session
     reply: Delivery | None
-    error: Literal["timed_out", "session_reset"] | None  # The peer may still execute the request.
+    # "timed_out", "cancelled", "session_reset", "unavailable", or the peer's error if is_rejected. Without
+    # either flag, the peer may still execute the request.
+    error: str | None
+    is_rejected: bool
+    # The peer has a gap in that channel. Later messages wait until you have received this result, and then
+    # call receive again, or send, call or flush on that session.
+    is_never_sent: bool
 
 class Timer:
     def cancel(self) -> bool:
@@ -211,6 +257,7 @@ class Messenger:
         payload_alignment_bytes: int = 1,
         channel_max_message_bytes: Sequence[int] = (),
         flush_timeout: float | None = 30.0,
+        max_requests_in_progress: int = 64,
     ) -> None:
         """Without a `data_directory` the messenger is a client: it only dials, and may share its name."""
     def open_session(self, peer_name: str) -> Session:
@@ -229,6 +276,9 @@ class Messenger:
     ) -> list[Delivery | ResetNotice | CallResult | Timer]: ...
     def start_timer(self, delay: float) -> Timer:
         """Returns a Timer, which receive returns after `delay`."""
+    def cancel_call(self, call_id: int) -> bool:
+        """Ends the call with "cancelled". Returns False if it had ended. A sent request is delivered."""
+    def get_metrics(self) -> Metrics: ...
     def get_max_message_bytes(self, channel: int = 0) -> int: ...
     def list_sessions(self) -> list[SessionStatus]: ...
     def replace_credentials(self, credentials: Credentials) -> None: ...

@@ -1,0 +1,239 @@
+#include "sending.h"
+
+#include <fmt/core.h>
+
+namespace seqlink::python {
+namespace {
+
+// From this size, a copy takes longer than releasing the GIL and taking it again.
+constexpr std::size_t kMinUnlockedCopyBytes = std::size_t{1} << 20;
+
+Error describe_error(const char* operation, const Session& session, ErrorCode code) {
+  return {code,
+          fmt::format("{} on the session with {}: {}", operation, session.get_peer_name(), to_string(code))};
+}
+
+void raise_if_error(const char* operation, const Session& session, const auto& result) {
+  if (result) return;
+  const Error error = describe_error(operation, session, result.error());
+  if (error.code == ErrorCode::unavailable) raise_peer_stuck_error(error);
+  raise_error(error);
+}
+
+bool has_error(const auto& result, ErrorCode code) { return !result && result.error() == code; }
+
+void check_size(const char* parameter, const BufferView& view, std::size_t max_bytes) {
+  if (view.get_bytes().size() <= max_bytes) return;
+  raise_error({ErrorCode::invalid_argument, fmt::format("{} of {} bytes exceeds {} bytes", parameter,
+                                                        view.get_bytes().size(), max_bytes)});
+}
+
+Payload make_payload(py::handle object) {
+  if (!PyBytes_CheckExact(object.ptr()) && py::isinstance<QueuedDelivery>(object))
+    return object.cast<const QueuedDelivery&>().message.payload;
+  const BufferView view(object);
+  const auto copy_bytes = [&] { return Payload::copy_from(view.get_bytes()); };
+  return view.get_bytes().size() < kMinUnlockedCopyBytes ? copy_bytes() : call_without_gil(copy_bytes);
+}
+
+// The messages behind a withdrawn call wait until the application has handled its CallResult. A thread that
+// is about to wait on the session has handled the one that receive returned last.
+void prepare_wait(const QueueSession& session) {
+  if (const auto queue = session.queue.lock()) queue->release_received_withdrawal(&session);
+}
+
+// Calls try_operation(timeout) until its result is not timed_out.
+auto wait_for_result(const char* operation, const QueueSession& session, std::optional<Channel> channel,
+                     std::optional<double> timeout, const auto& try_operation) {
+  decltype(try_operation(Duration{})) result;
+  retry_until_timeout(
+      timeout, [&](Duration wait_timeout) { result = try_operation(wait_timeout); },
+      [&] {
+        if (!has_error(result, ErrorCode::timed_out)) return true;
+        if (const auto queue = session.queue.lock();
+            queue && queue->is_blocked_by_withdrawal(session, channel)) {
+          raise_error({ErrorCode::would_block, fmt::format("{} on the session with {} waits for this thread "
+                                                           "to receive the CallResult of a withdrawn call",
+                                                           operation, session.get_peer_name())});
+        }
+        return false;
+      });
+  return result;
+}
+
+// Calls try_operation(0) with the GIL, and waits without it only if the send limit is reached.
+auto wait_for_memory(std::optional<double> timeout, const auto& try_operation) {
+  auto result = try_operation(Duration::zero());
+  if (!has_error(result, ErrorCode::timed_out)) return result;
+  retry_until_timeout(timeout, [&](Duration wait_timeout) {
+    result = try_operation(wait_timeout);
+    return !has_error(result, ErrorCode::timed_out);
+  });
+  return result;
+}
+
+// Repeats try_operation() after each writable event, while it is refused with `refusal`. Then returns
+// timed_out.
+auto retry_when_writable(const QueueSession& session, ErrorCode refusal, Duration timeout,
+                         const auto& try_operation) {
+  const auto queue = session.queue.lock();
+  // Without a queue the messenger has shut down, so the first attempt is final.
+  const std::uint64_t writable_count = queue ? queue->get_writable_count() : 0;
+  auto result = try_operation();
+  if (!queue || !has_error(result, refusal)) return result;
+  queue->wait_for_writable(writable_count, timeout);
+  return decltype(result)(tl::unexpected(ErrorCode::timed_out));
+}
+
+// `timeout` covers the wait for queue space, and then the wait for the reply.
+CallHandle send_request(const QueueSession& session, const Message& request, double timeout,
+                        const CallCallback& callback) {
+  const TimePoint deadline = Clock::now() + convert_seconds("timeout", timeout);
+  const auto try_call = [&] { return session.call(request, deadline - Clock::now(), callback); };
+  CallHandle call = try_call();
+  if (has_error(call, ErrorCode::would_block)) {
+    prepare_wait(session);
+    call = wait_for_result("call", session, request.channel, timeout, [&](Duration wait_timeout) {
+      return retry_when_writable(session, ErrorCode::would_block, wait_timeout, try_call);
+    });
+  }
+  raise_if_error("call", session, call);
+  return call;
+}
+
+// Runs start_request(callback), which returns a successful handle or raises. Returns the call's identifier.
+std::uint64_t start_queued_call(const QueueSession& session, Channel channel, const auto& start_request) {
+  const auto result = std::make_shared<QueuedCallResult>(session, channel);
+  CallHandle call = start_request(make_call_callback(result, session.queue, /*confirms_reply=*/false));
+  if (const auto queue = session.queue.lock()) queue->add_call(*result, std::move(call));
+  return result->call_id;
+}
+
+ErrorCode parse_error_code(std::string_view name) {
+  for (int value = 0; value <= static_cast<int>(ErrorCode::cancelled); ++value) {
+    if (to_string(static_cast<ErrorCode>(value)) == name) return static_cast<ErrorCode>(value);
+  }
+  raise_error({ErrorCode::invalid_argument, fmt::format("error '{}' is not the name of an ErrorCode", name)});
+}
+
+}  // namespace
+
+Channel convert_channel(int channel) {
+  if (channel < 0 || channel >= kChannelCount) {
+    raise_error(
+        {ErrorCode::invalid_argument, fmt::format("channel {} is not in 0..{}", channel, kChannelCount - 1)});
+  }
+  return static_cast<Channel>(channel);
+}
+
+Message make_message(py::handle payload, py::handle header, py::handle metadata, int channel) {
+  const BufferView header_view(header);
+  const BufferView metadata_view(metadata);
+  check_size("header", header_view, MessageHeader::kMaxBytes);
+  check_size("metadata", metadata_view, kMaxMetadataBytes);
+  return {make_payload(payload), MessageHeader(header_view.get_bytes()), convert_channel(channel),
+          Payload::copy_from(metadata_view.get_bytes())};
+}
+
+int get_higher_channel(const QueuedDelivery& delivery, std::optional<int> channel) {
+  if (channel && *channel <= delivery.message.channel) {
+    raise_error({ErrorCode::invalid_argument, fmt::format("channel {} is not above the delivery's channel {}",
+                                                          *channel, delivery.message.channel)});
+  }
+  return channel.value_or(delivery.message.channel + 1);
+}
+
+std::uint64_t send_message(const QueueSession& session, const Message& message,
+                           std::optional<double> timeout) {
+  SendResult result = session.send(message);
+  if (has_error(result, ErrorCode::would_block)) {
+    prepare_wait(session);
+    if (timeout != 0.0) {
+      result = wait_for_result("send", session, message.channel, timeout, [&](Duration wait_timeout) {
+        return session.send_wait(message, wait_timeout);
+      });
+    }
+  }
+  raise_if_error("send", session, result);
+  return result->value;
+}
+
+void flush_session(const QueueSession& session, std::optional<double> timeout) {
+  if (!session.is_reset()) prepare_wait(session);
+  raise_if_error("flush", session,
+                 wait_for_result("flush", session, std::nullopt, timeout,
+                                 [&](Duration wait_timeout) { return session.flush(wait_timeout); }));
+}
+
+std::uint64_t start_call(const QueueSession& session, const Message& request, double timeout) {
+  return start_queued_call(session, request.channel, [&](const CallCallback& callback) {
+    return send_request(session, request, timeout, callback);
+  });
+}
+
+std::shared_ptr<QueuedDelivery> run_call(const QueueSession& session, const Message& request,
+                                         double timeout) {
+  // The reply is confirmed on arrival, so that a call that KeyboardInterrupt ends does not reset the session.
+  const auto result_queue = std::make_shared<EventQueue>();
+  const auto result = std::make_shared<QueuedCallResult>(session, request.channel);
+  send_request(session, request, timeout, make_call_callback(result, result_queue, /*confirms_reply=*/true));
+  std::vector<Event> events;
+  retry_until_timeout(
+      std::nullopt, [&](Duration wait_timeout) { result_queue->wait_for_event(wait_timeout); },
+      [&] { return result_queue->pop_events(events, 1); });
+  if (result->reply) return result->reply;
+  const Error error = describe_error("call", session, result->error);
+  if (result->is_rejected) raise_rejected_error({error.code, error.message + " (rejected by the peer)"});
+  raise_error(error);
+}
+
+void send_or_defer(const QueuedDelivery& delivery, const QueueSession& target, const Message& message,
+                   std::optional<double> timeout) {
+  raise_if_error("send_or_defer", target, wait_for_memory(timeout, [&](Duration max_wait) {
+                   return delivery.confirmation.send_or_defer(target, message, max_wait);
+                 }));
+}
+
+std::uint64_t call_or_defer(const QueuedDelivery& delivery, const QueueSession& target,
+                            const Message& request, double timeout) {
+  const TimePoint deadline = Clock::now() + convert_seconds("timeout", timeout);
+  return start_queued_call(target, request.channel, [&](const CallCallback& callback) {
+    CallHandle call = wait_for_memory(timeout, [&](Duration max_wait) {
+      return delivery.confirmation.call_or_defer(target, request, deadline - Clock::now(), callback,
+                                                 max_wait);
+    });
+    raise_if_error("call_or_defer", target, call);
+    return call;
+  });
+}
+
+// A requester that gets stuck or is reset during the wait raises nothing, so that it cannot end a server's
+// loop.
+bool send_reply(const QueuedDelivery& delivery, py::handle payload, py::handle header, py::handle metadata,
+                std::optional<int> channel, std::optional<double> timeout) {
+  const DeferredConfirmation& request = delivery.confirmation;
+  const bool was_reset = delivery.session.is_reset();
+  const Message message = make_message(payload, header, metadata, get_higher_channel(delivery, channel));
+  const auto result = wait_for_memory(timeout, [&](Duration max_wait) {
+    const auto try_reply = [&] { return request.reply(message, max_wait); };
+    // Only a call can be told that it gets no reply.
+    if (was_reset || request.is_call()) return try_reply();
+    return retry_when_writable(delivery.session, ErrorCode::unavailable, max_wait, try_reply);
+  });
+  if (has_error(result, ErrorCode::unavailable)) {
+    request.reject(ErrorCode::unavailable);
+  } else if (was_reset || !has_error(result, ErrorCode::session_reset)) {
+    raise_if_error("reply", delivery.session, result);
+  }
+  return result.has_value();
+}
+
+bool reject_call(const QueuedDelivery& delivery, std::string_view error_name) {
+  const auto result = delivery.confirmation.reject(parse_error_code(error_name));
+  if (has_error(result, ErrorCode::already_exists) || has_error(result, ErrorCode::session_reset))
+    return false;
+  raise_if_error("reject", delivery.session, result);
+  return true;
+}
+
+}  // namespace seqlink::python

@@ -1,0 +1,159 @@
+"""Rejection, cancellation, deadlines and bounded memory through the Python module."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+import pytest
+import seqlink
+from processes import TIMEOUT_SECONDS, wait_until
+
+AUTHORITY = seqlink.CertificateAuthority("test")
+QUEUE_LIMIT_BYTES = 16 << 20
+Event = TypeVar("Event")
+
+
+class Network:
+    """Creates messengers that know the address of each earlier server."""
+
+    def __init__(self, directory: Path, exit_stack: contextlib.ExitStack) -> None:
+        self.directory = directory
+        self.exit_stack = exit_stack
+        self.addresses: dict[str, str] = {}
+
+    def create_messenger(self, name: str, **options: Any) -> seqlink.Messenger:
+        if not name.startswith("client"):
+            options |= {"data_directory": self.directory / name, "listen_address": "127.0.0.1:0"}
+        messenger = seqlink.Messenger(
+            name,
+            AUTHORITY.issue_credentials(name),
+            peer_addresses=self.addresses,
+            send_queue_limit_bytes=QUEUE_LIMIT_BYTES,
+            inbox_limit_bytes=QUEUE_LIMIT_BYTES,
+            flush_timeout=0,
+            **options,
+        )
+        if not name.startswith("client"):
+            self.addresses[name] = messenger.listen_address
+        self.exit_stack.enter_context(contextlib.suppress(seqlink.UnconfirmedMessagesError))
+        return self.exit_stack.enter_context(messenger)
+
+
+@pytest.fixture
+def network(tmp_path: Path) -> Iterator[Network]:
+    with contextlib.ExitStack() as exit_stack:
+        yield Network(tmp_path, exit_stack)
+
+
+def receive_event(messenger: seqlink.Messenger, expected_type: type[Event]) -> Event:
+    event = messenger.receive(TIMEOUT_SECONDS)
+    assert isinstance(event, expected_type)
+    return event
+
+
+@pytest.mark.parametrize("confirm_on_receive", [False, True])
+def test_rejection_reaches_the_caller_and_keeps_the_session(
+    network: Network, confirm_on_receive: bool
+) -> None:
+    server = network.create_messenger("server", confirm_on_receive=confirm_on_receive)
+    client = network.create_messenger("client")
+    session = client.open_session("server")
+    call_id = session.start_call(b"", timeout=TIMEOUT_SECONDS)
+    request = receive_event(server, seqlink.Delivery)
+    with pytest.raises(ValueError, match="error 'busy'"):
+        request.reject("busy")
+    assert request.reject()
+    assert not request.reject()
+    del request
+    result = receive_event(client, seqlink.CallResult)
+    assert (result.call_id, result.error, result.is_rejected, result.is_never_sent) == (
+        call_id,
+        "unavailable",
+        True,
+        False,
+    )
+
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(session.call, b"", timeout=TIMEOUT_SECONDS)
+        receive_event(server, seqlink.Delivery).reject("not_found")
+        error = future.exception()
+    assert isinstance(error, seqlink.RejectedError) and error.code == "not_found"
+    session.flush(TIMEOUT_SECONDS)
+
+
+def test_cancelled_call_is_delivered_with_its_deadline(network: Network) -> None:
+    server = network.create_messenger("server")
+    client = network.create_messenger("client")
+    session = client.open_session("server")
+    session.send(b"plain")
+    assert receive_event(server, seqlink.Delivery).deadline is None
+    start_time = time.monotonic()
+    call_id = session.start_call(b"call", timeout=1000)
+    assert client.cancel_call(call_id)
+    assert not client.cancel_call(call_id)
+    result = receive_event(client, seqlink.CallResult)
+    assert (result.error, result.is_never_sent) == ("cancelled", False)
+    request = receive_event(server, seqlink.Delivery)
+    assert request.deadline is not None and start_time + 1000 <= request.deadline <= time.monotonic() + 1001
+
+
+def test_withdrawn_call_holds_later_messages_until_it_is_handled(network: Network) -> None:
+    replica = network.create_messenger("replica")
+    primary = network.create_messenger("primary", confirm_on_receive=False)
+    network.create_messenger("client").open_session("primary").send(b"")
+    request = receive_event(primary, seqlink.Delivery)
+    target = primary.open_session("replica")
+    accepted_count = 0
+    with contextlib.suppress(seqlink.WouldBlockError):
+        while True:
+            target.send(bytes(100_000), channel=1, timeout=0)
+            accepted_count += 1
+    call_id = request.call_or_defer(target, bytes(100_000), timeout=TIMEOUT_SECONDS)
+    assert target.get_status().deferred_messages == 1 or primary.get_metrics().calls_withdrawn == 1
+    primary.cancel_call(call_id)  # On a slow machine, the stuck replica has withdrawn it first.
+    for _ in range(accepted_count):
+        receive_event(replica, seqlink.Delivery)
+
+    with pytest.raises(seqlink.WouldBlockError, match="withdrawn call"):
+        target.send(b"before the result", channel=1, timeout=TIMEOUT_SECONDS)
+    result = receive_event(primary, seqlink.CallResult)
+    assert result.is_never_sent
+    request.send_or_defer(target, b"deferred")
+    assert replica.receive(0.2) is None
+    target.send(b"repair", channel=1, timeout=TIMEOUT_SECONDS)
+    assert [receive_event(replica, seqlink.Delivery).payload for _ in range(2)] == [b"deferred", b"repair"]
+    request.confirm()
+
+
+def test_requests_in_progress_are_limited_for_each_session(network: Network) -> None:
+    server = network.create_messenger("server", max_requests_in_progress=4)
+    busy_session = network.create_messenger("client.busy").open_session("server")
+    for _ in range(1000):
+        busy_session.start_call(b"", timeout=TIMEOUT_SECONDS)
+    wait_until(lambda: server.get_metrics().inbox_bytes >= 1000 * 256)
+    network.create_messenger("client.other").open_session("server").send(b"other")
+    wait_until(lambda: sum(status.inbox_bytes > 0 for status in server.list_sessions()) == 2)
+    earlier_count = 0
+    while receive_event(server, seqlink.Delivery).payload != b"other":
+        earlier_count += 1
+    assert earlier_count < 1000  # The limit doubles for each 500 ms in which nothing is received.
+
+
+def test_notice_with_returned_messages_precedes_the_requests_of_other_peers(network: Network) -> None:
+    server = network.create_messenger("server")
+    departing_client = network.create_messenger("client.departing")
+    for _ in range(2):
+        departing_client.open_session("server").send(b"departing")
+    receive_event(server, seqlink.Delivery).reply(bytes(100_000))
+    network.create_messenger("client.other").open_session("server").send(b"other")
+    wait_until(lambda: server.get_metrics().messages_delivered == 3)
+    departing_client.close()
+    wait_until(lambda: server.get_metrics().returned_bytes > 100_000)
+    request = receive_event(server, seqlink.Delivery)
+    with pytest.raises(seqlink.SessionResetError):
+        request.reply(b"")
+    assert len(receive_event(server, seqlink.ResetNotice).unconfirmed) == 1
+    assert receive_event(server, seqlink.Delivery).payload == b"other"
