@@ -1,4 +1,4 @@
-// Two processes exchange a message and a reply.
+// Two processes exchange a request and a reply.
 //
 //   seqlink credentials keys server client
 //   hello server keys 127.0.0.1:7000 data &
@@ -12,6 +12,9 @@
 #include <string>
 
 namespace {
+
+constexpr seqlink::Channel kRequestChannel = 0;
+constexpr seqlink::Channel kReplyChannel = 1;
 
 template <typename T>
 T get_value_or_exit(seqlink::Result<T> result) {
@@ -27,9 +30,10 @@ int run_server(seqlink::MessengerConfig config) {
   seqlink::Handlers handlers;
   handlers.on_message = [](seqlink::Delivery& delivery) {
     const std::string reply = "hello, " + std::string(delivery.message.payload.get_text());
-    if (const auto sent = delivery.session.send({seqlink::Payload::copy_from(reply)}); !sent) {
-      std::cerr << "reply refused: " << to_string(sent.error()) << '\n';
-    }
+    // A reply takes a higher channel than its request. Unlike send, it never fails with would_block.
+    const auto sent =
+        delivery.reply({.payload = seqlink::Payload::copy_from(reply), .channel = kReplyChannel});
+    if (!sent) delivery.reject(sent.error());
   };
   handlers.on_reset = [&](const seqlink::Session&, seqlink::ResetNotice&) {
     std::call_once(first_reset, [&] { session_ended.set_value(); });
@@ -41,23 +45,23 @@ int run_server(seqlink::MessengerConfig config) {
 }
 
 int run_client(seqlink::MessengerConfig config) {
-  std::promise<std::string> reply;
-  seqlink::Handlers handlers;
-  handlers.on_message = [&](seqlink::Delivery& delivery) {
-    reply.set_value(std::string(delivery.message.payload.get_text()));
-  };
-  const auto messenger = get_value_or_exit(seqlink::Messenger::create(std::move(config), handlers));
-
-  // The message waits in the session's queue until the server is reachable.
+  std::promise<int> exit_status;
+  const auto messenger = get_value_or_exit(seqlink::Messenger::create(std::move(config), {}));
   const seqlink::Session session = get_value_or_exit(messenger->open_session("server"));
-  auto future_reply = reply.get_future();
-  if (!session.send({seqlink::Payload::copy_from("world")}) ||
-      future_reply.wait_for(std::chrono::seconds(30)) != std::future_status::ready) {
-    std::cerr << "no reply: " << session.get_status().last_connection_error << '\n';
+  const auto report_error = [session](seqlink::ErrorCode error) {
+    std::cerr << "no reply: " << to_string(error) << ' ' << session.get_status().last_connection_error
+              << '\n';
     return 1;
-  }
-  std::cout << future_reply.get() << '\n';
-  return 0;
+  };
+
+  // The request waits in the session's queue until the server is reachable. The callback runs exactly once.
+  const auto call =
+      session.call({.payload = seqlink::Payload::copy_from("world"), .channel = kRequestChannel},
+                   std::chrono::seconds(30), [&exit_status, report_error](seqlink::CallResult& reply) {
+                     if (reply) std::cout << reply->message.payload.get_text() << '\n';
+                     exit_status.set_value(reply ? 0 : report_error(reply.error()));
+                   });
+  return call ? exit_status.get_future().get() : report_error(call.error());
 }
 
 }  // namespace

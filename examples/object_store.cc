@@ -3,20 +3,23 @@
 //   object_store serve daemon.0/seqlink.toml daemon.0 daemon.1 daemon.2    (likewise for the other two)
 //   object_store verify client.0/seqlink.toml daemon.0 daemon.1 daemon.2   (writes until its input ends)
 //
-// A write is acknowledged once it is on every daemon's disk. An object has one writer, which numbers its
-// versions, and a daemon keeps the highest. A write can therefore be repeated after a reset or a timeout.
+// A write is acknowledged once it is on the disks of a majority, so one of three daemons may be down. A
+// daemon that missed a write is repaired in the background. An object has one writer, which numbers its
+// versions, and a daemon keeps the highest. A write can therefore be repeated after any error.
 #include <fcntl.h>
 #include <seqlink/cluster.h>
 #include <seqlink/cluster_client.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <condition_variable>
 #include <deque>
 #include <fstream>
 #include <future>
 #include <iostream>
 #include <random>
+#include <set>
 #include <syncstream>
 #include <thread>
 
@@ -31,20 +34,23 @@ constexpr seqlink::Channel kReplication = 1;
 constexpr seqlink::Channel kReplicaReply = 2;
 constexpr seqlink::Channel kClientReply = 3;
 
-constexpr auto kCallTimeout = 10s;
+constexpr auto kCallTimeout = 5s;
 constexpr auto kRetryDelay = 100ms;
 constexpr std::size_t kMaxNameBytes = 200;
+constexpr int kMaxDaemonCount = 64;
 
-enum class Kind : std::uint64_t { write, read, get_version, succeeded, failed };
+enum class Kind : std::uint64_t { write, read, get_version };
 
 struct Header {
-  Kind kind = Kind::failed;
+  Kind kind = Kind::read;
   std::uint64_t version = 0;  // 0: the object does not exist.
+  std::uint64_t holder_mask = 0;
 };
 
 struct Object {
   std::uint64_t version = 0;
   seqlink::Payload data;
+  std::uint64_t holder_mask = 0;  // In the reply to a write: bit i says that daemon i has stored it.
 };
 
 void exit_unless(bool condition, const std::string& error) {
@@ -63,19 +69,19 @@ T get_value_or_exit(seqlink::Result<T> result) {
 seqlink::Message make_message(seqlink::Channel channel, Kind kind, const std::string& name,
                               const Object& object = {}) {
   return {.payload = object.data,
-          .header = seqlink::MessageHeader::copy_from(Header{kind, object.version}),
+          .header = seqlink::MessageHeader::copy_from(Header{kind, object.version, object.holder_mask}),
           .channel = channel,
           .metadata = seqlink::Payload::copy_from(name)};
 }
 
-// Returns nothing if the call or the request failed.
+// Returns nothing if the call failed.
 std::optional<Object> parse_reply(const seqlink::CallResult& reply) {
   Header header;
-  if (!reply || !reply->message.header.copy_to(header) || header.kind != Kind::succeeded) return std::nullopt;
-  return Object{header.version, reply->message.payload};
+  if (!reply || !reply->message.header.copy_to(header)) return std::nullopt;
+  return Object{header.version, reply->message.payload, header.holder_mask};
 }
 
-// One file for each object: its version, then its data. One thread at a time uses it.
+// One file for each object: its version, then its data. One thread writes, and any may read.
 class ObjectFiles {
  public:
   explicit ObjectFiles(const fs::path& data_directory)
@@ -93,9 +99,12 @@ class ObjectFiles {
   [[nodiscard]] Object read_object(const std::string& name, bool include_data) const {
     Object object;
     if (!fs::exists(directory_ / name)) return object;
-    std::string data(include_data ? fs::file_size(directory_ / name) - sizeof(object.version) : 0, '\0');
-    std::ifstream file(directory_ / name, std::ios::binary);
-    file.read(reinterpret_cast<char*>(&object.version), sizeof(object.version))
+    std::ifstream file(directory_ / name, std::ios::binary | std::ios::ate);
+    exit_unless(file.tellg() >= std::streamoff{sizeof(object.version)}, "cannot read object " + name);
+    std::string data(include_data ? static_cast<std::size_t>(file.tellg()) - sizeof(object.version) : 0,
+                     '\0');
+    file.seekg(0)
+        .read(reinterpret_cast<char*>(&object.version), sizeof(object.version))
         .read(data.data(), std::ssize(data));
     exit_unless(file.good(), "cannot read object " + name);
     object.data = seqlink::Payload::adopt_string(std::move(data));
@@ -125,9 +134,9 @@ class ObjectFiles {
   fs::path temporary_path_;
 };
 
-// Runs tasks in order, so that no handler waits for the disk. The queue needs no limit: its messages are
-// unconfirmed, so they count against the messenger's inbox_limit_bytes.
-class DiskThread {
+// Runs tasks in order, so that no handler waits for the disk. The queue needs no limit: its requests are
+// unconfirmed, so the messenger counts their bytes and limits how many each session has in progress.
+class WorkerThread {
  public:
   void start_thread() {
     thread_ = std::jthread([this](const std::stop_token& stop_token) {
@@ -154,30 +163,48 @@ class DiskThread {
   std::jthread thread_;
 };
 
+bool is_majority(std::uint64_t daemon_mask, std::size_t daemon_count) {
+  return 2 * static_cast<std::size_t>(std::popcount(daemon_mask)) > daemon_count;
+}
+
 // Any daemon is the primary of the writes that it gets from a client.
 class Daemon {
  public:
-  Daemon(seqlink::ClusterConfig config, std::vector<std::string> daemon_names)
-      : files_(config.messenger.data_directory), replica_names_(std::move(daemon_names)) {
-    std::erase(replica_names_, config.messenger.name);
+  Daemon(seqlink::ClusterConfig config, const std::vector<std::string>& daemon_names)
+      : files_(config.messenger.data_directory) {
+    for (std::size_t index = 0; index < daemon_names.size(); ++index) {
+      if (daemon_names[index] == config.messenger.name) {
+        own_mask_ = std::uint64_t{1} << index;
+      } else {
+        replicas_.push_back({daemon_names[index], std::uint64_t{1} << index});
+      }
+    }
+    exit_unless(own_mask_ != 0, config.messenger.name + " is not among the daemons");
     seqlink::Handlers handlers;
     handlers.on_message = [this](seqlink::Delivery& delivery) { handle_message(delivery); };
     handlers.on_reset = [this](const seqlink::Session& session, seqlink::ResetNotice&) {
-      if (std::ranges::count(replica_names_, session.get_peer_name()) > 0)
-        start_repair(session.get_peer_name());
+      if (session.get_peer_role() == seqlink::PeerRole::daemon) start_full_repair();
     };
     member_ = get_value_or_exit(seqlink::ClusterMember::create(std::move(config), handlers));
-    for (const std::string& name : replica_names_) start_repair(name);
-    disk_thread_.start_thread();
+    start_full_repair();
+    write_thread_.start_thread();
+    read_thread_.start_thread();
   }
 
  private:
-  // A write and the copies that it still waits for. Only the disk thread changes it.
+  // Only the write thread changes a Replica or a Write.
+  struct Replica {
+    const std::string name;
+    const std::uint64_t mask;
+    std::set<std::string> unchecked_names{};  // The objects that it may have missed.
+    bool is_repair_running = false;
+  };
+
   struct Write {
-    seqlink::DeferredConfirmation request;
-    seqlink::Channel reply_channel = 0;
-    std::size_t missing_copy_count = 0;
-    bool has_failed = false;
+    seqlink::DeferredConfirmation request;  // Empty once it is answered.
+    std::vector<seqlink::CallHandle> calls{};
+    std::uint64_t holder_mask = 0;
+    std::size_t result_count = 0;
   };
 
   void handle_message(seqlink::Delivery& delivery) {
@@ -185,114 +212,180 @@ class Daemon {
     const seqlink::Channel reply_channel = is_from_daemon ? kReplicaReply : kClientReply;
     const std::string name(delivery.message.metadata.get_text());
     Header header;
+    if (!delivery.is_call()) return delivery.session.close();
     if (delivery.message.channel != (is_from_daemon ? kReplication : kClientRequest) ||
         !delivery.message.header.copy_to(header) || name.empty() || name.size() > kMaxNameBytes ||
         !std::ranges::all_of(name,
                              [](unsigned char letter) { return std::isalnum(letter) || letter == '-'; })) {
-      return delivery.session.close();
+      delivery.reject(seqlink::ErrorCode::invalid_argument);
+      return;
     }
     const seqlink::DeferredConfirmation request = delivery.defer_confirmation();
     if (header.kind != Kind::write) {
-      return disk_thread_.post_task([=, this] {
-        const Object object = files_.read_object(name, header.kind == Kind::read);
-        finish_request(request, make_message(reply_channel, Kind::succeeded, name, object));
+      // A large reply may wait for memory, so reads have a thread of their own.
+      return read_thread_.post_task([=, this] {
+        if (seqlink::Clock::now() < request.get_deadline()) {
+          finish_request(request, reply_channel, files_.read_object(name, header.kind == Kind::read));
+        } else {
+          request.reject(seqlink::ErrorCode::timed_out);
+        }
       });
     }
+    // A write is stored even after its deadline, because a primary relies on each one that was sent.
     const Object object{header.version, delivery.message.payload};
-    const auto write = std::make_shared<Write>(
-        Write{request, reply_channel, 1 + (is_from_daemon ? 0 : replica_names_.size())});
-    disk_thread_.post_task([=, this] {
+    write_thread_.post_task([=, this] {
       files_.write_object(name, object);
-      count_copy(*write, true);
+      if (is_from_daemon) finish_request(request, kReplicaReply, {});
     });
-    if (is_from_daemon) return;
-    const auto count_replica = [=, this](bool is_stored) {
-      disk_thread_.post_task([=] { count_copy(*write, is_stored); });
-    };
-    for (const std::string& replica_name : replica_names_) {
-      const auto session = delivery.session.get_messenger().open_session(replica_name);
-      const bool is_sent =
-          session && delivery.call_or_defer(
-                         *session, make_message(kReplication, Kind::write, name, object), kCallTimeout,
-                         [=](seqlink::CallResult& reply) { count_replica(parse_reply(reply).has_value()); });
-      if (!is_sent) count_replica(false);
+    if (!is_from_daemon) replicate_write(delivery.session.get_messenger(), request, name, object);
+  }
+
+  void replicate_write(seqlink::Messenger& messenger, const seqlink::DeferredConfirmation& request,
+                       const std::string& name, const Object& object) {
+    const auto write = std::make_shared<Write>(Write{request});
+    std::vector<seqlink::CallHandle> calls;
+    for (Replica& replica : replicas_) {
+      const auto post_result = [=, this, &replica](bool is_stored, bool is_never_sent) {
+        write_thread_.post_task([=, this, &replica] {
+          if (is_never_sent) start_repair(replica, {name});
+          count_result(*write, is_stored ? replica.mask : 0);
+        });
+      };
+      const auto session = messenger.open_session(replica.name);
+      if (session) {
+        calls.push_back(request.call_or_defer(
+            *session, make_message(kReplication, Kind::write, name, object), kCallTimeout,
+            [=](seqlink::CallResult& reply) { post_result(reply.has_value(), reply.is_never_sent()); }));
+      }
+      if (!session || !calls.back()) post_result(false, true);
+    }
+    write_thread_.post_task([=, this] {
+      write->calls = calls;
+      count_result(*write, own_mask_);
+    });
+  }
+
+  void count_result(Write& write, std::uint64_t holder_mask) {
+    write.holder_mask |= holder_mask;
+    ++write.result_count;
+    if (!write.request || (write.holder_mask & own_mask_) == 0) return;
+    if (is_majority(write.holder_mask, replicas_.size() + 1)) {
+      // A copy that still waits for a slow replica would hold the request's memory. The repair sends it
+      // later.
+      for (const seqlink::CallHandle& call : write.calls) call.cancel();
+      finish_request(std::exchange(write.request, {}), kClientReply, {.holder_mask = write.holder_mask});
+    } else if (write.result_count > replicas_.size()) {
+      write.request.reject(seqlink::ErrorCode::outcome_unknown);
     }
   }
 
-  static void count_copy(Write& write, bool is_stored) {
-    write.has_failed |= !is_stored;
-    if (--write.missing_copy_count > 0) return;
-    finish_request(write.request,
-                   make_message(write.reply_channel, write.has_failed ? Kind::failed : Kind::succeeded, ""));
-  }
-
-  static void finish_request(const seqlink::DeferredConfirmation& request, const seqlink::Message& reply) {
-    std::ignore = request.reply(reply);  // After a reset, the caller gets session_reset instead.
+  static void finish_request(const seqlink::DeferredConfirmation& request, seqlink::Channel channel,
+                             const Object& object) {
+    if (const auto result = request.reply(make_message(channel, Kind::read, "", object)); !result)
+      request.reject(result.error());
     request.confirm();
   }
 
-  // After a reset or a restart, the replica may have missed any write, or lost its disk.
-  void start_repair(const std::string& replica_name) {
-    disk_thread_.post_task([=, this] {
-      const auto session = member_->get_messenger().open_session(replica_name);
-      if (session)
-        repair_next_object(*session, std::make_shared<std::vector<std::string>>(files_.list_names()),
-                           Kind::get_version);
+  // A daemon that restarted may have lost its disk, or the writes that it had not yet sent to any other.
+  void start_full_repair() {
+    write_thread_.post_task([this] {
+      const std::vector<std::string> names = files_.list_names();
+      for (Replica& replica : replicas_) {
+        std::ignore = member_->get_messenger().open_session(replica.name);  // For its on_reset.
+        start_repair(replica, names);
+      }
     });
   }
 
-  // Asks for the replica's version of names->back(), and writes the object if that is lower.
-  void repair_next_object(const seqlink::Session& session,
-                          const std::shared_ptr<std::vector<std::string>>& names, Kind kind) {
-    if (names->empty() || session.is_reset()) return;  // on_reset starts another repair.
-    const Object object = files_.read_object(names->back(), kind == Kind::write);
-    const auto continue_repair = [=, this](Kind next_kind, seqlink::Duration delay) {
-      session.get_messenger().schedule_task(seqlink::Clock::now() + delay, [=, this] {
-        disk_thread_.post_task([=, this] { repair_next_object(session, names, next_kind); });
+  void start_repair(Replica& replica, const std::vector<std::string>& names) {
+    replica.unchecked_names.insert(names.begin(), names.end());
+    if (!replica.is_repair_running) repair_next_object(replica);
+  }
+
+  void repair_next_object(Replica& replica) {
+    replica.is_repair_running = !replica.unchecked_names.empty();
+    if (replica.is_repair_running)
+      repair_object(replica, replica.unchecked_names.extract(replica.unchecked_names.begin()).value(),
+                    Kind::get_version);
+  }
+
+  // Asks for the replica's version of the object, and writes the object if that is lower.
+  void repair_object(Replica& replica, const std::string& name, Kind kind) {
+    seqlink::Messenger& messenger = member_->get_messenger();
+    const Object object = files_.read_object(name, kind == Kind::write);
+    const auto retry_later = [=, this, &replica, &messenger] {
+      messenger.schedule_task(seqlink::Clock::now() + kRetryDelay, [=, this, &replica] {
+        write_thread_.post_task([=, this, &replica] { repair_object(replica, name, Kind::get_version); });
       });
     };
-    const auto handle_reply = [=, version = object.version](seqlink::CallResult& reply) {
+    const auto handle_reply = [=, this, &replica, version = object.version](seqlink::CallResult& reply) {
       const std::optional<Object> replica_object = parse_reply(reply);
-      if (!replica_object) return continue_repair(kind, kRetryDelay);
-      if (kind == Kind::get_version && replica_object->version < version)
-        return continue_repair(Kind::write, {});
-      if (kind == Kind::write)
-        std::cerr << "repaired " + names->back() + " on " + session.get_peer_name() + '\n';
-      names->pop_back();
-      continue_repair(Kind::get_version, {});
+      if (!replica_object) return retry_later();
+      write_thread_.post_task([=, this, &replica, is_outdated = replica_object->version < version] {
+        if (kind == Kind::get_version && is_outdated) return repair_object(replica, name, Kind::write);
+        if (kind == Kind::write) std::cerr << "repaired " + name + " on " + replica.name + '\n';
+        repair_next_object(replica);
+      });
     };
-    if (!session.call(make_message(kReplication, kind, names->back(), object), kCallTimeout, handle_reply))
-      continue_repair(kind, kRetryDelay);
+    const auto session = messenger.open_session(replica.name);
+    if (!session ||
+        !session->call(make_message(kReplication, kind, name, object), kCallTimeout, handle_reply))
+      retry_later();
   }
 
   ObjectFiles files_;
-  std::vector<std::string> replica_names_;
-  DiskThread disk_thread_;
+  std::uint64_t own_mask_ = 0;
+  std::vector<Replica> replicas_;
+  WorkerThread write_thread_;
+  WorkerThread read_thread_;
   std::unique_ptr<seqlink::ClusterMember> member_;
 };
 
 // Writes one object through changing primaries, and checks what each daemon then holds.
 class ObjectVerifier {
  public:
-  ObjectVerifier(seqlink::Messenger& messenger, std::vector<std::string> daemon_names, std::string name)
-      : messenger_(messenger), daemon_names_(std::move(daemon_names)), name_(std::move(name)) {
-    for (const std::string& daemon_name : daemon_names_)
-      version_ = std::max(version_, call_until_succeeded(daemon_name, Kind::get_version).version);
+  ObjectVerifier(const seqlink::ClusterClient& client, std::vector<std::string> daemon_names,
+                 std::string name)
+      : client_(client), daemon_names_(std::move(daemon_names)), name_(std::move(name)) {
+    std::uint64_t answered_mask = 0;
+    retry_until_succeeded("no majority answers for " + name_, [&] {
+      for (std::size_t index = 0; index < daemon_names_.size(); ++index) {
+        if (const std::optional<Object> object = call_daemon(index, Kind::get_version)) {
+          version_ = std::max(version_, object->version);
+          answered_mask |= std::uint64_t{1} << index;
+        }
+      }
+      return is_majority(answered_mask, daemon_names_.size());
+    });
   }
 
   void write_and_verify() {
-    ++version_;
-    call_until_succeeded(daemon_names_[version_ % daemon_names_.size()], Kind::write,
-                         {version_, make_data(version_)});
+    std::size_t primary_index = ++version_;
+    std::optional<Object> reply;
+    retry_until_succeeded("writes of " + name_ + " keep failing", [&] {
+      for (std::size_t count = 0; !reply && count < daemon_names_.size(); ++count)
+        reply =
+            call_daemon(primary_index++ % daemon_names_.size(), Kind::write, {version_, make_data(version_)});
+      return reply.has_value();
+    });
+    const std::uint64_t holder_mask = reply.value_or(Object{}).holder_mask;
+    const std::string description = "acknowledged version " + std::to_string(version_) + " of " + name_;
+    exit_unless(is_majority(holder_mask, daemon_names_.size()), "no majority has " + description);
     // One daemon may have lost its disk since, and wait for its repair.
-    exit_unless(count_outdated_copies() <= 1,
-                "acknowledged version " + std::to_string(version_) + " of " + name_ + " is lost");
+    int loss_count = 0;
+    for (std::size_t index = 0; index < daemon_names_.size(); ++index) {
+      if ((holder_mask >> index & 1) == 0 || read_version(index).value_or(version_) == version_) continue;
+      std::cerr << daemon_names_[index] + " has lost " + description + '\n';
+      exit_unless(++loss_count <= 1, description + " is lost");
+    }
     std::osyncstream(std::cout) << name_ << ' ' << version_ << '\n' << std::flush;
   }
 
-  void wait_until_repaired() {
-    const seqlink::TimePoint deadline = seqlink::Clock::now() + kRetryTimeout;
-    while (count_outdated_copies() > 0) wait_before_retry(deadline, name_ + " is not repaired");
+  void wait_until_repaired() const {
+    for (std::size_t index = 0; index < daemon_names_.size(); ++index) {
+      retry_until_succeeded(name_ + " is not repaired on " + daemon_names_[index],
+                            [&] { return read_version(index) == version_; });
+    }
   }
 
  private:
@@ -305,36 +398,37 @@ class ObjectVerifier {
     return seqlink::Payload::adopt_string(std::move(data));
   }
 
-  std::size_t count_outdated_copies() {
-    return std::ranges::count_if(daemon_names_, [&](const std::string& daemon_name) {
-      const Object object = call_until_succeeded(daemon_name, Kind::read);
-      exit_unless(
-          object.version <= version_ && object.data.get_text() == make_data(object.version).get_text(),
-          daemon_name + " holds a value of " + name_ + " that was never written");
-      return object.version < version_;
-    });
+  // Also checks the data.
+  [[nodiscard]] std::optional<std::uint64_t> read_version(std::size_t daemon_index) const {
+    const std::optional<Object> object = call_daemon(daemon_index, Kind::read);
+    if (!object) return std::nullopt;
+    exit_unless(
+        object->version <= version_ && object->data.get_text() == make_data(object->version).get_text(),
+        daemon_names_[daemon_index] + " holds a value of " + name_ + " that was never written");
+    return object->version;
   }
 
-  Object call_until_succeeded(const std::string& daemon_name, Kind kind, const Object& object = {}) {
-    const seqlink::TimePoint deadline = seqlink::Clock::now() + kRetryTimeout;
-    while (true) {
-      const auto promise = std::make_shared<std::promise<std::optional<Object>>>();
-      auto future = promise->get_future();
-      const auto session = get_value_or_exit(messenger_.open_session(daemon_name));
-      if (session.call(make_message(kClientRequest, kind, name_, object), kCallTimeout,
-                       [promise](seqlink::CallResult& reply) { promise->set_value(parse_reply(reply)); })) {
-        if (std::optional<Object> reply = future.get()) return *reply;
-      }
-      wait_before_retry(deadline, "requests to " + daemon_name + " keep failing");
-    }
+  // Returns nothing if the daemon is not up, or the call failed.
+  [[nodiscard]] std::optional<Object> call_daemon(std::size_t daemon_index, Kind kind,
+                                                  const Object& object = {}) const {
+    const std::optional<seqlink::DaemonInfo> daemon = client_.find_daemon(daemon_names_[daemon_index]);
+    if (!daemon || daemon->state != seqlink::DaemonState::up) return std::nullopt;
+    const auto promise = std::make_shared<std::promise<std::optional<Object>>>();
+    auto future = promise->get_future();
+    const auto session = get_value_or_exit(client_.get_messenger().open_session(daemon->name));
+    const auto call =
+        session.call(make_message(kClientRequest, kind, name_, object), kCallTimeout,
+                     [promise](seqlink::CallResult& reply) { promise->set_value(parse_reply(reply)); });
+    return call ? future.get() : std::nullopt;
   }
 
-  static void wait_before_retry(seqlink::TimePoint deadline, const std::string& error) {
-    exit_unless(seqlink::Clock::now() < deadline, error);
-    std::this_thread::sleep_for(kRetryDelay);
+  static void retry_until_succeeded(const std::string& error, const std::function<bool()>& try_operation) {
+    for (const auto deadline = seqlink::Clock::now() + kRetryTimeout; !try_operation();
+         std::this_thread::sleep_for(kRetryDelay))
+      exit_unless(seqlink::Clock::now() < deadline, error);
   }
 
-  seqlink::Messenger& messenger_;
+  const seqlink::ClusterClient& client_;
   std::vector<std::string> daemon_names_;
   std::string name_;
   std::uint64_t version_ = 0;
@@ -352,7 +446,7 @@ void run_client(const fs::path& config_path, const std::vector<std::string>& dae
       std::deque<ObjectVerifier> verifiers;
       for (int count = 0; !stop_token.stop_requested(); ++count) {
         if (count % kWritesPerObject == 0) {
-          verifiers.emplace_back(client->get_messenger(), daemon_names,
+          verifiers.emplace_back(*client, daemon_names,
                                  "object-" + std::to_string(index) + "-" + std::to_string(verifiers.size()));
         }
         verifiers.back().write_and_verify();
@@ -371,6 +465,7 @@ int main(int argc, char** argv) {
   const std::string mode = argc > 3 ? argv[1] : "";
   exit_unless(mode == "serve" || mode == "verify", "usage: object_store serve|verify CONFIG_FILE DAEMON...");
   const std::vector<std::string> daemon_names(argv + 3, argv + argc);
+  exit_unless(daemon_names.size() <= kMaxDaemonCount, "more than 64 daemons");
   if (mode == "verify") {
     run_client(argv[2], daemon_names);
     std::cerr << "every daemon holds every acknowledged write\n";

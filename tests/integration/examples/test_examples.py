@@ -1,5 +1,6 @@
 """The programs in examples/, as real processes."""
 
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -66,6 +67,7 @@ def test_object_store_keeps_acknowledged_writes_under_faults(
 
     daemons[0].child.send_signal(signal.SIGSTOP)
     wait_until(lambda: " down " in run_program(SEQLINK, "daemon", "list", "-d", cluster_directory))
+    wait_for_writes()
     daemons[0].child.send_signal(signal.SIGCONT)
     wait_for_writes()
 
@@ -74,7 +76,14 @@ def test_object_store_keeps_acknowledged_writes_under_faults(
     daemons = [start_process("serve", name) for name in names]
     wait_for_writes()
 
+    daemons[1].kill_process()
+    wait_for_writes()
+    daemons[1] = start_process("serve", names[1])
+    wait_for_writes()
+    assert " has lost " not in client.read_errors()
+
     daemons[2].kill_process()
+    wiped_daemon = daemons[2]
     (objects_directory,) = (cluster_directory / names[2]).rglob("objects")
     shutil.rmtree(objects_directory.parent)
     daemons[2] = start_process("serve", names[2])
@@ -82,5 +91,7 @@ def test_object_store_keeps_acknowledged_writes_under_faults(
 
     client.close_input()
     client.assert_exit_status(0)
+    assert not re.search(r"daemon\.[01] has lost ", client.read_errors())
+    assert "on daemon.1" in daemons[0].read_errors() + daemons[2].read_errors() + wiped_daemon.read_errors()
     assert "on daemon.2" in daemons[0].read_errors() + daemons[1].read_errors()
     assert all(daemon.child.poll() is None for daemon in daemons)
