@@ -160,6 +160,7 @@ struct MonitorStatus {
   std::uint64_t last_log_index = 0;
   bool is_rollback_reported =
       false;  // In the last 5 minutes, a client had seen writes that the cluster lacks.
+  bool needs_list_confirmation = false;  // No disk stores a member list, so it waits for an operator.
 };
 
 struct MonitorClientOptions {

@@ -1,5 +1,9 @@
 #include "client/cluster_directory.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
 #include "common/address.h"
 #include "common/file.h"
 #include "common/log.h"
@@ -113,10 +117,32 @@ Result<void> ClusterDirectory::load_file(const std::filesystem::path& path) {
   return {};
 }
 
-Result<bool> ClusterDirectory::apply_message(const Message& message) {
+Result<bool> ClusterDirectory::apply_message(const std::string& monitor_name, const Message& message) {
   proto::Directory update;
   SEQLINK_RETURN_IF_ERROR(decode_message(message, MessageType::directory, update));
-  return apply_update(update);
+  conflicts_.erase(monitor_name);
+  if (update.cluster_id() != cluster_id_ || !is_separate_cluster(update)) return apply_update(update);
+  std::set<std::string> names;
+  for (const auto& [name, address] : update.addresses()) names.insert(name);
+  conflicts_[monitor_name] = fmt::format(
+      "it belongs to a separately formed cluster [{}], and this process knows the monitors [{}]; if that "
+      "cluster is "
+      "the right one, list only its members in [[monitors]]",
+      fmt::join(names, ", "), fmt::join(list_monitor_names(), ", "));
+  return make_error(ErrorCode::permission_denied, conflicts_[monitor_name]);
+}
+
+bool ClusterDirectory::is_separate_cluster(const proto::Directory& update) const {
+  if (origin_ != 0 && update.origin() != 0) return update.origin() != origin_;
+  // Any later list may have replaced the known monitors.
+  const auto is_listed = [&](const auto& monitor) { return update.addresses().contains(monitor.first); };
+  return update.member_list_version() == 1 &&
+         2 * std::ranges::count_if(monitors_, is_listed) < std::ssize(monitors_);
+}
+
+const std::string* ClusterDirectory::find_conflict(const std::string& monitor_name) const {
+  const auto found = conflicts_.find(monitor_name);
+  return found != conflicts_.end() ? &found->second : nullptr;
 }
 
 Result<bool> ClusterDirectory::apply_update(const proto::Directory& update) {
@@ -146,6 +172,7 @@ Result<bool> ClusterDirectory::merge_update(const proto::Directory& update) {
     for (const auto& monitor : *addresses) has_changed |= monitors_.insert(monitor).second;
   } else if (!addresses->empty() && update.member_list_version() >= member_list_version_) {
     member_list_version_ = update.member_list_version();
+    if (update.origin() != 0) origin_ = update.origin();
     has_changed = has_changed || monitors_ != *addresses;
     monitors_ = std::move(*addresses);
   }
@@ -157,7 +184,7 @@ void ClusterDirectory::apply_configured_monitors(const std::map<std::string, Add
     const auto previous = configured_monitors_.find(name);
     if (previous == configured_monitors_.end() || previous->second != address) monitors_[name] = address;
   }
-  configured_monitors_ = addresses;
+  if (std::exchange(configured_monitors_, addresses) != addresses) origin_ = 0;
 }
 
 void ClusterDirectory::configure_messenger(Messenger& messenger) const {
@@ -176,6 +203,7 @@ proto::Directory ClusterDirectory::encode_directory() const {
   proto::Directory directory;
   directory.set_cluster_id(cluster_id_);
   directory.set_member_list_version(member_list_version_);
+  directory.set_origin(origin_);
   encode_addresses(monitors_, *directory.mutable_addresses());
   directory.mutable_revoked_keys()->Add(revoked_keys_.begin(), revoked_keys_.end());
   return directory;

@@ -5,6 +5,9 @@
 // which may be wrong, so it only adds monitors. Revocations only accumulate, so a monitor that lags cannot
 // undo one.
 //
+// A monitor of a separately formed cluster is refused: its origin differs from the known one, or its initial
+// list omits most of the known monitors. An edit of the configured monitors clears the known origin.
+//
 // The owner serializes all calls. Only the constructor and the destructor wait for the disk.
 #pragma once
 
@@ -29,11 +32,14 @@ class ClusterDirectory {
   ~ClusterDirectory();
 
   // Both return whether the monitors or the revocations changed.
-  // Errors: permission_denied (another cluster_id), protocol_error, invalid_argument (a name or an address).
-  [[nodiscard]] Result<bool> apply_message(const Message& message);
+  // Errors: permission_denied (another cluster), protocol_error, invalid_argument (a name or an address).
+  [[nodiscard]] Result<bool> apply_message(const std::string& monitor_name, const Message& message);
   [[nodiscard]] Result<bool> apply_update(const proto::Directory& update);
   // Applies an edit of the [[monitors]] tables: each added or changed entry overrides what was learned.
   void apply_configured_monitors(const std::map<std::string, Address>& addresses);
+
+  // Why the last directory of `monitor_name` was refused, or nullptr. Such a monitor must serve nothing.
+  [[nodiscard]] const std::string* find_conflict(const std::string& monitor_name) const;
 
   // Installs the addresses and the revocations.
   void configure_messenger(Messenger& messenger) const;
@@ -47,6 +53,7 @@ class ClusterDirectory {
  private:
   class FileWriter;
 
+  [[nodiscard]] bool is_separate_cluster(const proto::Directory& update) const;
   [[nodiscard]] Result<bool> merge_update(const proto::Directory& update);
   [[nodiscard]] Result<void> load_file(const std::filesystem::path& path);
 
@@ -54,6 +61,8 @@ class ClusterDirectory {
   std::map<std::string, Address> configured_monitors_;
   std::map<std::string, Address> monitors_;
   std::uint64_t member_list_version_ = 0;
+  std::uint64_t origin_ = 0;
+  std::map<std::string, std::string> conflicts_;  // By monitor name.
   std::set<std::string> revoked_keys_;
   std::unique_ptr<FileWriter> file_writer_;  // Null if nothing is saved.
 };

@@ -69,7 +69,8 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .is_disk_initialized = status.is_disk_initialized(),
           .last_log_term = status.last_log_term(),
           .last_log_index = status.last_log_index(),
-          .is_rollback_reported = status.is_rollback_reported()};
+          .is_rollback_reported = status.is_rollback_reported(),
+          .needs_list_confirmation = status.needs_list_confirmation()};
 }
 
 template <typename T, typename Converter>

@@ -200,7 +200,7 @@ void RequestRouter::handle_message(const Delivery& delivery) {
   const Result<MessageType> type = get_message_type(delivery.message);
   if (type == MessageType::watch_progress) return handle_watch_progress(delivery.message);
   if (type == MessageType::directory) {
-    const Result<bool> has_changed = directory_.apply_message(delivery.message);
+    const Result<bool> has_changed = directory_.apply_message(name, delivery.message);
     if (!has_changed) SEQLINK_LOG(warning, "message from {} ignored: {}", name, has_changed.error().message);
     if (has_changed.value_or(false)) apply_directory();
     return;
@@ -210,6 +210,10 @@ void RequestRouter::handle_message(const Delivery& delivery) {
     SEQLINK_LOG(warning, "message from {} ignored: {}", name, decoded.error().message);
     monitors_.at(name).wait_reason = decoded.error().message;
   } else if (response.request_number() == kProbeNumber) {
+    if (const std::string* conflict = directory_.find_conflict(name)) {
+      response.set_code(proto::NOT_LEADER);
+      response.set_error_message(*conflict);
+    }
     handle_probe_response(name, response);
   } else {
     handle_response(name, std::move(response));

@@ -146,11 +146,11 @@ void MapRuntime::post_protocol_task(std::function<void()> task) {
 }
 
 void MapRuntime::handle_monitor_message(const Delivery& delivery) {
+  const std::string& name = delivery.session.get_peer_name();
   if (map::is_map_message(delivery.message)) {
-    handle_map_message(delivery.session.get_peer_name(), delivery.message);
-  } else if (const auto result = directory_.apply_message(delivery.message); !result) {
-    SEQLINK_LOG(warning, "ignoring a message from {}: {}", delivery.session.get_peer_name(),
-                result.error().message);
+    if (directory_.find_conflict(name) == nullptr) handle_map_message(name, delivery.message);
+  } else if (const auto result = directory_.apply_message(name, delivery.message); !result) {
+    SEQLINK_LOG(warning, "ignoring a message from {}: {}", name, result.error().message);
   } else if (*result) {
     apply_directory();
   }

@@ -60,9 +60,9 @@ void MapSubscriber::handle_heartbeat(const std::string& monitor_name, const map:
   const std::uint64_t epoch = host_.get_map().get_epoch().value;
   behind_since_ = heartbeat.epoch() < epoch ? std::optional(behind_since_.value_or(now)) : std::nullopt;
   if (now - behind_since_.value_or(now) > kMaxMonitorLag) {
-    SEQLINK_LOG(error,
-                "{} has seen map epoch {}, but {} is at epoch {}: the monitors may have lost committed data",
-                name_, epoch, monitor_name, heartbeat.epoch());
+    // A slow monitor looks the same as one that was rolled back. Only a Refusal proves a loss.
+    SEQLINK_LOG(warning, "{} has map epoch {}, and {} still reports epoch {}", name_, epoch, monitor_name,
+                heartbeat.epoch());
   }
   contacted_monitors_[monitor_name].heartbeat_time_ms = heartbeat.time_ms();
   selector_.handle_reply(monitor_name, false, now);

@@ -32,9 +32,6 @@ struct Config {
   Duration disk_probe_interval = std::chrono::seconds(2);
   // A recovering monitor probes again after this long without a sign that the requested entries are arriving.
   Duration copy_timeout = std::chrono::seconds(5);
-  // Disks with entries but no member list adopt configured_membership no earlier than this after the start,
-  // so that a monitor which it omits can make contact.
-  Duration adoption_delay = std::chrono::seconds(3);
 
   // A message or a batch holds at least one entry, so each limit can be exceeded by one entry.
   std::size_t max_message_bytes = std::size_t{1} << 20;

@@ -25,7 +25,16 @@ Leader::Leader(State& state)
       confirmation_(state),
       heartbeat_time_(state.now) {
   update_followers();
-  append_entry({});
+  const Position parent = state_.log.get_last_position();
+  if (get_history_id(parent.term) == get_history_id(state_.get_term())) {
+    append_entry({});
+    return;
+  }
+  // The members stay the same, so this list need not wait for the previous one.
+  Membership membership = state_.get_membership();
+  if (membership.forks.size() == kMaxForkCount) membership.forks.erase(membership.forks.begin());
+  membership.forks.push_back({parent, state_.get_term()});
+  append_membership(std::move(membership));
 }
 
 void Leader::update_followers() {

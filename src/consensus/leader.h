@@ -15,7 +15,7 @@ namespace seqlink::consensus {
 
 class Leader {
  public:
-  // Appends the term's first entry.
+  // Appends the term's first entry, which is a Fork if the log ends in an earlier history.
   explicit Leader(State& state);
 
   Position append_entry(Payload data);

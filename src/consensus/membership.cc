@@ -67,6 +67,12 @@ std::string encode_membership(const Membership& membership) {
     item.set_address(member.address);
     item.set_is_voter(member.is_voter);
   }
+  for (const Fork& fork : membership.forks) {
+    proto::Fork& item = *record.add_forks();
+    item.set_parent_term(fork.parent.term.value);
+    item.set_parent_index(fork.parent.index.value);
+    item.set_term(fork.term.value);
+  }
   return kMembershipTag + record.SerializeAsString();
 }
 
@@ -74,7 +80,8 @@ std::optional<Membership> decode_membership(std::string_view encoded) {
   proto::Membership record;
   if (!encoded.starts_with(kMembershipTag) ||
       !record.ParseFromArray(encoded.data() + 1, static_cast<int>(encoded.size() - 1)) ||
-      record.members_size() > static_cast<int>(kMaxMonitors)) {
+      record.members_size() > static_cast<int>(kMaxMonitors) ||
+      record.forks_size() > static_cast<int>(kMaxForkCount)) {
     return std::nullopt;
   }
   Membership membership{.index = {record.index()}};
@@ -82,6 +89,9 @@ std::optional<Membership> decode_membership(std::string_view encoded) {
     const Member member{item.name(), item.address(), item.is_voter()};
     if (!membership.members.emplace(get_monitor_id(member.name), member).second) return std::nullopt;
   }
+  for (const proto::Fork& item : record.forks())
+    membership.forks.push_back({{{item.parent_term()}, {item.parent_index()}}, {item.term()}});
+  if (!std::ranges::is_sorted(membership.forks, {}, &Fork::term)) return std::nullopt;
   return membership;
 }
 

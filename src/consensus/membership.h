@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "consensus/types.h"
+#include "consensus/history.h"
 
 namespace seqlink::consensus {
 
@@ -28,6 +28,7 @@ struct Member {
 struct Membership {
   LogIndex index;  // Of its entry. 0 for the list with which the cluster was formed.
   std::map<MonitorId, Member> members;
+  Forks forks;  // The forced recoveries up to its entry.
 
   [[nodiscard]] bool has_voter(MonitorId id) const;
   [[nodiscard]] std::size_t count_voters() const;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -11,6 +12,10 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
 
 constexpr std::uint8_t kWireVersion = 2;
+// A u64 count and that many Forks follow the header. Release 0.2.0 refuses it, as it must: it would compute
+// other versions.
+constexpr std::uint8_t kForkedWireVersion = 3;
+static_assert(sizeof(Fork) == 24);
 // Leaves room for arithmetic on a peer's terms and indexes.
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
 
@@ -68,16 +73,30 @@ tl::unexpected<Error> make_decode_error(const std::string& reason) {
   return make_error(ErrorCode::protocol_error, "consensus message: " + reason);
 }
 
+// Returns the offset of the registrations.
+Result<std::size_t> decode_forks(const Payload& payload, const WireHeader& header, Forks& forks) {
+  if (header.version != kForkedWireVersion) return sizeof(header);
+  std::uint64_t count = 0;
+  const std::size_t offset = sizeof(header) + sizeof(count);
+  if (payload.size() >= offset) std::memcpy(&count, payload.data() + sizeof(header), sizeof(count));
+  if (count == 0 || count > kMaxForkCount || payload.size() < offset + count * sizeof(Fork))
+    return make_decode_error(fmt::format("fork count {} is invalid for size {}", count, payload.size()));
+  forks.resize(count);
+  std::memcpy(forks.data(), payload.data() + offset, count * sizeof(Fork));
+  if (!std::ranges::is_sorted(forks, {}, &Fork::term)) return make_decode_error("the forks are out of order");
+  return offset + count * sizeof(Fork);
+}
+
 // Decodes the registrations and the member lists, and returns the offset of the first entry.
-Result<std::size_t> decode_member_state(const Payload& payload, const WireHeader& header,
-                                        PeerMessage& message) {
-  const std::size_t lists_offset = sizeof(header) + header.registration_count * sizeof(WireRegistration);
+Result<std::size_t> decode_member_state(const Payload& payload, std::size_t start_offset,
+                                        const WireHeader& header, PeerMessage& message) {
+  const std::size_t lists_offset = start_offset + header.registration_count * sizeof(WireRegistration);
   const std::size_t end_offset = lists_offset + header.initial_list_bytes + header.latest_list_bytes;
   if (payload.size() < end_offset) {
     return make_decode_error(
         fmt::format("size {} is below the {} bytes that precede the entries", payload.size(), end_offset));
   }
-  for (std::size_t offset = sizeof(header); offset < lists_offset; offset += sizeof(WireRegistration)) {
+  for (std::size_t offset = start_offset; offset < lists_offset; offset += sizeof(WireRegistration)) {
     WireRegistration item{};
     std::memcpy(&item, payload.data() + offset, sizeof(item));
     if (item.generation.value > kMaxCounter) {
@@ -133,6 +152,8 @@ Payload encode_message(const PeerMessage& message) {
   const std::string latest_list = message.lists ? encode_membership(message.lists->latest) : "";
   std::size_t size = sizeof(WireHeader) + message.registrations.size() * sizeof(WireRegistration) +
                      initial_list.size() + latest_list.size();
+  const std::uint64_t fork_count = message.forks.size();
+  if (fork_count > 0) size += sizeof(fork_count) + fork_count * sizeof(Fork);
   for (const Entry& entry : message.entries) size += sizeof(WireEntryHeader) + entry.data.size();
   PayloadBuffer buffer(size);
   std::byte* output = buffer.get_bytes().data();
@@ -140,7 +161,7 @@ Payload encode_message(const PeerMessage& message) {
     std::memcpy(output, bytes, byte_count);
     output += byte_count;
   };
-  const WireHeader header{kWireVersion,
+  const WireHeader header{fork_count > 0 ? kForkedWireVersion : kWireVersion,
                           static_cast<std::uint8_t>(message.type),
                           encode_flags(message),
                           static_cast<std::uint32_t>(message.entries.size()),
@@ -156,6 +177,10 @@ Payload encode_message(const PeerMessage& message) {
                           static_cast<std::uint16_t>(initial_list.size()),
                           static_cast<std::uint16_t>(latest_list.size())};
   append_bytes(&header, sizeof(header));
+  if (fork_count > 0) {
+    append_bytes(&fork_count, sizeof(fork_count));
+    append_bytes(message.forks.data(), fork_count * sizeof(Fork));
+  }
   for (const auto& [id, registration] : message.registrations) {
     const WireRegistration item{id, registration.is_confirmed, registration.generation};
     append_bytes(&item, sizeof(item));
@@ -177,8 +202,9 @@ Result<PeerMessage> decode_message(const Payload& payload) {
         fmt::format("size {} is below the header size {}", payload.size(), sizeof(header)));
   }
   std::memcpy(&header, payload.data(), sizeof(header));
-  if (header.version != kWireVersion) {
-    return make_decode_error(fmt::format("version {} is not the supported {}", header.version, kWireVersion));
+  if (header.version != kWireVersion && header.version != kForkedWireVersion) {
+    return make_decode_error(fmt::format("version {} is not the supported {} or {}", header.version,
+                                         kWireVersion, kForkedWireVersion));
   }
   if (header.type >= kTypeNames.size()) return make_decode_error(fmt::format("unknown type {}", header.type));
   if (header.flags >> kFlags.size() != 0) {
@@ -202,7 +228,8 @@ Result<PeerMessage> decode_message(const Payload& payload) {
                       .generation = header.generation,
                       .origin = header.origin};
   for (std::size_t bit = 0; bit < kFlags.size(); ++bit) message.*kFlags[bit] = (header.flags >> bit & 1) != 0;
-  return decode_member_state(payload, header, message)
+  return decode_forks(payload, header, message.forks)
+      .and_then([&](std::size_t offset) { return decode_member_state(payload, offset, header, message); })
       .and_then(
           [&](std::size_t offset) { return decode_entries(payload, offset, header.entry_count, message); })
       .map([&message] { return std::move(message); });

@@ -55,6 +55,7 @@ struct PeerMessage {
   Generation generation;        // The sender's.
   std::uint64_t origin = 0;     // The fingerprint of the sender's stored initial member list, or 0.
   Registrations registrations;  // In every message that is not Raft's.
+  Forks forks;                  // The committed ones. In an append, all in the sender's log.
   std::shared_ptr<const MemberLists> lists;  // Set in exactly the probe replies.
   std::vector<Entry> entries;                // They follow `position`.
 };

@@ -2,15 +2,18 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 #include <set>
 #include <utility>
 
 namespace seqlink::consensus {
 namespace {
 
-// A missing monitor may have led a few later terms. A forced recovery skips them, so that two different
-// entries never share a position.
-constexpr std::uint64_t kForcedTermIncrement = 1000;
+// Whether clients have written to a disk that stores no member list. The log of a restore starts at its time.
+bool is_used_without_list(const Reply& reply) {
+  return reply.position != Position{} &&
+         std::cmp_less(reply.position.index.value, kEarliestWallTime.time_since_epoch().count());
+}
 
 Reply describe_monitor(const State& state) {
   const LogMetadata& metadata = state.get_metadata();
@@ -61,6 +64,8 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
     reply.position = request.position;
     reply.index = state.get_commit_index();
     reply.entries = state.read_message_entries(request.position.index);
+  } else if (can_provide_copy && request.position.index <= state.log.get_last_index()) {
+    reply.position = state.log.get_position(request.position.index);  // See State::find_conflict.
   }
   state.send_when_durable(sender, std::move(reply));
 }
@@ -68,7 +73,7 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
 Recovery::Recovery(State& state, Duration delay)
     : state_(state),
       broadcast_time_(state.now + delay),
-      adoption_time_(state.now + state.config.adoption_delay),
+
       confirmation_(state) {}
 
 std::optional<MonitorId> Recovery::get_copy_provider() const {
@@ -102,8 +107,11 @@ std::vector<MonitorId> Recovery::list_peers() const {
 
 bool Recovery::is_adoption_blocked(const Replies& replies) const {
   if (std::ranges::any_of(replies, [](const auto& item) { return item.second.origin != 0; })) return false;
-  const auto has_entries = [](const auto& item) { return item.second.position != Position{}; };
-  return has_omitted_monitor_ || (state_.now < adoption_time_ && std::ranges::any_of(replies, has_entries));
+  const bool is_confirmed =
+      !forced_monitors_.empty() &&
+      std::ranges::all_of(forced_monitors_, [&](MonitorId id) { return replies.contains(id); });
+  return has_omitted_monitor_ ||
+         (!is_confirmed && std::ranges::any_of(replies | std::views::values, is_used_without_list));
 }
 
 void Recovery::handle_probe(MonitorId sender) {
@@ -156,7 +164,7 @@ void Recovery::evaluate_round(const Round& round) {
     // The most recent reachable log wins, even if the operator could not reach it.
     const auto is_more_recent = [&](const auto& item) { return item.second.position > copy.target; };
     if (std::ranges::any_of(replies_, is_more_recent)) return;
-    copy.term.value += kForcedTermIncrement;
+    copy.term = get_next_history_term(copy.term, forced_time_);
   }
   state_.set_initial_membership(select_member_lists(round.counted, state_.config.id)->initial);
   state_.confirm_generation();
@@ -192,7 +200,7 @@ void Recovery::handle_copy_reply(MonitorId sender, const PeerMessage& reply) {
   if (reply.is_trimmed) {
     copy_->staged_entries.clear();
     if (state_.log.contains_position(reply.position)) return state_.raise_commit_index(reply.position.index);
-    return state_.request_sync({sender, reply.position.index});
+    return state_.request_sync(sender, reply);
   }
   // A log that ends below the target was rolled back after the probe.
   if (reply.position != get_copy_end() || reply.entries.empty()) return restart_probing();
@@ -257,6 +265,15 @@ void Recovery::evaluate_replies() {
     return evaluate_recovery_quorum(replies, config, forced_monitors_) != RecoveryQuorum::none &&
            !is_adoption_blocked(replies);
   };
+  const auto has_stored_list = [](const auto& item) { return item.second.origin != 0; };
+  if (state_.get_origin() == 0 && std::ranges::any_of(replies_, has_stored_list)) {
+    if (!is_sufficient(replies_)) return;
+    // The generations in these replies were not recorded, so they must be requested again.
+    state_.set_initial_membership(select_member_lists(replies_, config.id)->initial);
+    replies_.clear();
+    confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
+    return broadcast_request();
+  }
   if (state_.get_metadata().generation == Generation{}) {
     // A claim displaces any other process of this name, so it waits until this one can take its place.
     if (!is_sufficient(replies_)) return;

@@ -33,7 +33,10 @@ class Recovery {
   // Abandons any copy and probes again after heartbeat_interval.
   void restart_probing();
   // See Replica::force_recovery.
-  void force_recovery(std::vector<MonitorId> monitors) { forced_monitors_ = std::move(monitors); }
+  void force_recovery(std::vector<MonitorId> monitors, WallTime time) {
+    forced_monitors_ = std::move(monitors);
+    forced_time_ = time;
+  }
   // Sends what is due. Call once after each batch of inputs.
   void advance_recovery();
 
@@ -43,6 +46,9 @@ class Recovery {
   }
   [[nodiscard]] std::optional<MonitorId> get_copy_provider() const;
   [[nodiscard]] std::vector<MonitorId> get_awaited_monitors() const;
+  [[nodiscard]] bool needs_list_confirmation() const {
+    return !has_omitted_monitor_ && is_adoption_blocked(replies_);
+  }
 
  private:
   struct Copy {
@@ -72,8 +78,8 @@ class Recovery {
 
   State& state_;
   std::vector<MonitorId> forced_monitors_;
+  WallTime forced_time_;
   TimePoint broadcast_time_;
-  TimePoint adoption_time_;
   std::set<MonitorId> probe_senders_;  // Recorded only while this disk stores no member list.
   // A monitor outside the configured list has replied from an initialized disk without a member list. It
   // stays set, because the operator may stop that monitor first.

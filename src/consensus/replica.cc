@@ -39,12 +39,19 @@ class RaftReplica final : public Replica {
 
   void handle_message(MonitorId sender, const PeerMessage& message, TimePoint now) override {
     advance_time(now);
-    if (sender == state_.config.id || is_fenced_) return;
+    if (sender == state_.config.id || is_halted()) return;
     if (message.origin != 0 && state_.get_origin() != 0 && message.origin != state_.get_origin()) return;
     if (message.echoed_run_id != RunId{} && message.echoed_run_id != state_.get_run_id()) return;
     // Without a leader, this monitor's list may be outdated, so the sender may be a member that it needs.
     if (leader_ && sender != leader_ && !state_.get_membership().members.contains(sender)) {
       if (message.type == MessageType::probe) answer_probe(state_, sender, message);
+      return;
+    }
+    if (const Fork* fork = state_.find_conflict(message)) return handle_conflict(*fork);
+    // The sender's generations may be those of a separate cluster, until this monitor has adopted its list.
+    if (message.origin != 0 && state_.get_origin() == 0) {
+      if (message.type <= MessageType::probe_reply || message.type == MessageType::confirm)
+        handle_restart_message(sender, message);
       return;
     }
     state_.merge_registrations(sender, message);
@@ -126,8 +133,8 @@ class RaftReplica final : public Replica {
     retention_.retain_for_host(index, extra_bytes);
   }
 
-  void force_recovery(std::vector<MonitorId> monitors) override {
-    if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->force_recovery(std::move(monitors));
+  void force_recovery(std::vector<MonitorId> monitors, WallTime time) override {
+    if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->force_recovery(std::move(monitors), time);
   }
 
   void resign_leadership(MonitorId successor) override {
@@ -181,7 +188,7 @@ class RaftReplica final : public Replica {
 
   Result<Ready> take_ready(TimePoint now) override {
     advance_time(now);
-    if (!is_fenced_) advance_role();
+    if (!is_halted()) advance_role();
     if (const auto& error = state_.get_read_error()) return tl::make_unexpected(*error);
     SEQLINK_RETURN_IF_ERROR(collect_committed_entries());
     trim_log();
@@ -190,10 +197,12 @@ class RaftReplica final : public Replica {
   }
 
   [[nodiscard]] bool can_provide_copy() const override {
-    return state_.get_metadata().is_initialized && !state_.is_syncing() && !get_copy_provider();
+    return state_.get_metadata().is_initialized && !excluding_fork_ && !state_.is_syncing() &&
+           !get_copy_provider();
   }
 
   [[nodiscard]] ReplicaStatus get_status() const override {
+    const auto* recovery = std::get_if<Recovery>(&role_);
     const auto* leader = std::get_if<Leader>(&role_);
     return {.role = get_role(),
             .term = state_.get_term(),
@@ -202,6 +211,8 @@ class RaftReplica final : public Replica {
             .is_initialized = state_.get_metadata().is_initialized,
             .is_disk_current = state_.is_disk_current(),
             .is_fenced = is_fenced_,
+            .excluding_fork = excluding_fork_,
+            .needs_list_confirmation = recovery != nullptr && recovery->needs_list_confirmation(),
             .is_syncing = state_.is_syncing(),
             .is_isolated = leader != nullptr && leader->is_isolated(),
             .copy_provider = get_copy_provider(),
@@ -234,6 +245,8 @@ class RaftReplica final : public Replica {
     state_.now += std::clamp(now - host_time_, Duration::zero(), state_.config.heartbeat_interval);
     host_time_ = now;
   }
+
+  [[nodiscard]] bool is_halted() const { return is_fenced_ || excluding_fork_; }
 
   [[nodiscard]] Role get_role() const {
     if (const auto* election = std::get_if<Election>(&role_)) {
@@ -289,6 +302,12 @@ class RaftReplica final : public Replica {
                                : state_.config.election_timeout;
     state_.release_generation();
     role_.emplace<Recovery>(state_, delay);
+    leader_.reset();
+  }
+
+  void handle_conflict(const Fork& fork) {
+    excluding_fork_ = fork;
+    role_.emplace<Recovery>(state_, Duration{});
     leader_.reset();
   }
 
@@ -435,7 +454,7 @@ class RaftReplica final : public Replica {
   void reject_append(MonitorId sender, const PeerMessage& request) {
     const Position previous = request.position;
     if (request.is_trimmed && previous.index > state_.get_commit_index()) {
-      state_.request_sync({sender, previous.index});
+      state_.request_sync(sender, request);
     }
     send_reply(sender, request,
                {.type = MessageType::append_reply,
@@ -467,6 +486,7 @@ class RaftReplica final : public Replica {
   std::variant<Follower, Recovery, Election, Leader> role_;
   TimePoint host_time_;
   bool is_fenced_ = false;
+  std::optional<Fork> excluding_fork_;
 
   std::optional<MonitorId> leader_;
   RunId leader_run_id_{};

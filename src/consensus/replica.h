@@ -36,6 +36,14 @@ struct ConfirmedReads {
 struct SyncRequest {
   MonitorId provider = 0;  // Has a recent enough store: the leader, or the peer that recovery chose.
   LogIndex minimum_index;  // A store below this index leads to another request.
+  Term term;               // This monitor's, which is not below the provider's.
+  Forks forks;             // The provider's.
+
+  // Whether the store of `source` at `applied` belongs to the provider's history. Install no other.
+  [[nodiscard]] bool accepts_store(MonitorId source, Position applied) const {
+    return find_excluding_fork(forks, applied) == nullptr &&
+           (source == provider || get_history_id(applied.term) >= get_history_id(term));
+  }
 };
 
 // What the host's store has applied.
@@ -71,6 +79,9 @@ struct ReplicaStatus {
   bool is_initialized = false;
   bool is_disk_current = false;  // It has recovered, or its write marker matched.
   bool is_fenced = false;        // Another process has replaced it. It stays recovering and sends nothing.
+  // This fork gave up an entry that this monitor has committed. It stays recovering and sends nothing.
+  std::optional<Fork> excluding_fork;
+  bool needs_list_confirmation = false;  // Recovery waits for force_recovery, because no disk stores a list.
   bool is_syncing = false;
   bool is_isolated = false;  // It leads, but no majority has answered within the isolation timeout.
   std::optional<MonitorId> copy_provider;  // The peer whose log a recovering monitor is copying.
@@ -117,8 +128,9 @@ class Replica {
   // Until the next call, keeps the log after `index`, up to max_retained_log_bytes + `extra_bytes`.
   virtual void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) = 0;
   // The operator's command: lets the current recovery finish from the most recent log among the replies, once
-  // all of `monitors` and a majority have answered. A write that only other monitors hold is lost.
-  virtual void force_recovery(std::vector<MonitorId> monitors) = 0;
+  // all of `monitors` and a majority have answered. A write that only other monitors hold is lost, so a
+  // new history starts at `time`. The command also confirms the configured list for disks that store none.
+  virtual void force_recovery(std::vector<MonitorId> monitors, WallTime time) = 0;
   // If this is the leader, it steps down and the voters start an election at once, `successor` first.
   virtual void resign_leadership(MonitorId successor) = 0;
 

@@ -54,6 +54,27 @@ void State::set_initial_membership(const Membership& membership) {
   origin_ = membership.compute_fingerprint();
 }
 
+const Fork* State::find_conflict(const PeerMessage& message) const {
+  // Neither an abandoned history nor the uncommitted fork of a deposed leader is evidence.
+  if (message.forks.empty() || get_history_id(message.forks.back().term) < get_history_id(get_term()))
+    return nullptr;
+  if (message.type == MessageType::append && message.term < get_term()) return nullptr;
+  const Position committed = log.get_position(commit_index_);
+  if (const Fork* fork = find_excluding_fork(message.forks, committed)) return fork;
+  // A kept entry that was not committed before the fork can differ from a committed one with a lower term.
+  if (message.type != MessageType::append && message.type != MessageType::copy_reply) return nullptr;
+  const auto contradicts_log = [this](Position position) {
+    return position.index >= log.get_base().index && position.index <= commit_index_ &&
+           !log.contains_position(position);
+  };
+  const auto fork = std::ranges::upper_bound(message.forks, committed.term, {}, &Fork::term);
+  if (fork == message.forks.end()) return nullptr;
+  return contradicts_log(message.position) ||
+                 std::ranges::any_of(message.entries, contradicts_log, &Entry::get_position)
+             ? &*fork
+             : nullptr;
+}
+
 void State::merge_registration(MonitorId id, Registration registration) {
   if (registration > get_registration(id)) metadata_.registrations[id] = registration;
 }
@@ -135,15 +156,17 @@ std::vector<Entry> State::read_message_entries(LogIndex previous) {
   return {};
 }
 
-void State::request_sync(const SyncRequest& request) {
+void State::request_sync(MonitorId provider, const PeerMessage& message) {
   is_syncing_ = true;
-  ready.sync_request = request;
+  ready.sync_request = {provider, message.position.index, get_term(), message.forks};
 }
 
 void State::describe_sender(PeerMessage& message) const {
   message.run_id = run_id_;
   message.generation = metadata_.generation;
   message.origin = origin_;
+  message.forks =
+      get_membership_at(message.type == MessageType::append ? log.get_last_index() : commit_index_).forks;
   if (message.type < MessageType::pre_vote) message.registrations = metadata_.registrations;
 }
 

@@ -42,6 +42,9 @@ class State {
   void set_initial_membership(const Membership& membership);
   [[nodiscard]] std::uint64_t get_origin() const { return origin_; }
 
+  // The fork in `message` that gave up an entry which this monitor has committed, or nullptr.
+  [[nodiscard]] const Fork* find_conflict(const PeerMessage& message) const;
+
   // Records the generations that a message from `sender` reports.
   void merge_registrations(MonitorId sender, const PeerMessage& message);
   [[nodiscard]] Registration get_registration(MonitorId id) const;
@@ -80,7 +83,8 @@ class State {
   [[nodiscard]] const std::optional<Error>& get_read_error() const { return read_error_; }
 
   [[nodiscard]] bool is_syncing() const { return is_syncing_; }
-  void request_sync(const SyncRequest& request);
+  // `message` shows that the log of `provider` starts after message.position.
+  void request_sync(MonitorId provider, const PeerMessage& message);
   void end_sync() { is_syncing_ = false; }
 
   // For messages that make no promise about the disk. Sets the fields that describe the sender.

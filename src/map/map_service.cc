@@ -117,7 +117,7 @@ class MapService::State {
 
   [[nodiscard]] bool is_other_history(MapEpoch epoch, std::uint64_t digest) const {
     const std::uint64_t own_digest = store_.get_digest(epoch);
-    return digest != 0 && own_digest != 0 && digest != own_digest;
+    return (digest != 0 && own_digest != 0 && digest != own_digest) || store_.is_skipped_epoch(epoch);
   }
 
   Result<void> serve_subscriber(const std::string& peer_name, MapEpoch epoch, bool has_other_history,
@@ -319,6 +319,12 @@ void MapService::handle_tick(TimePoint now) {
   }
   if (!state.leader_name_.empty()) state.subscriptions_.publish_epoch(now);
 }
+
+std::string MapService::make_history_command(MapEpoch first_epoch) const {
+  return state_->store_.make_history_command(first_epoch);
+}
+
+MapEpoch MapService::get_epoch() const { return state_->store_.get_map().get_epoch(); }
 
 MapSummary MapService::get_summary() const {
   const DaemonMap& map = state_->store_.get_map();

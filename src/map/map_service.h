@@ -54,6 +54,11 @@ class MapService {
   // Call every 10 ms or so, and after each batch of other calls. It takes constant time when nothing is due.
   void handle_tick(TimePoint now);
 
+  // The command that continues the map at `first_epoch` after a forced recovery. Later boots exceed every
+  // incarnation of the old history, and a subscriber that has seen one of the skipped epochs is refused.
+  [[nodiscard]] std::string make_history_command(MapEpoch first_epoch) const;
+
+  [[nodiscard]] MapEpoch get_epoch() const;
   [[nodiscard]] MapSummary get_summary() const;
 
  private:

@@ -11,7 +11,7 @@ namespace {
 constexpr std::string_view kDaemonKeyPrefix = "daemon/";
 constexpr std::string_view kClusterKey = "cluster";
 // Incarnations follow the wall clock in microseconds, so this covers clocks that are up to 8 years ahead.
-constexpr std::uint64_t kRestoreIncarnationMargin = std::uint64_t{1} << 48;
+constexpr std::uint64_t kIncarnationMargin = std::uint64_t{1} << 48;
 
 // FNV-1a, which is the same in every release and on every platform. Never 0.
 std::uint64_t compute_digest(std::string_view command) {
@@ -23,11 +23,24 @@ std::uint64_t compute_digest(std::string_view command) {
 
 std::string make_epoch_key(MapEpoch epoch) { return fmt::format("epoch/{:020}", epoch.value); }
 
+std::string make_skip_key(MapEpoch epoch) { return fmt::format("skip/{:020}", epoch.value); }
+
+// The record with which a history starts at `epoch`.
+ClusterRecord make_first_cluster_record(const DaemonMap& map, MapEpoch epoch, Incarnation min_incarnation) {
+  ClusterRecord cluster = map.get_cluster_record();
+  Incarnation highest = std::max(min_incarnation, cluster.incarnation_floor);
+  for (const auto& [name, entry] : map.get_entries()) highest = std::max(highest, entry.incarnation);
+  cluster.incarnation_floor = {highest.value + kIncarnationMargin};
+  cluster.changed_epoch = epoch;
+  return cluster;
+}
+
 }  // namespace
 
 Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   proto::MapUpdate whole_map;
   std::map<MapEpoch, std::string> commands;
+  std::map<MapEpoch, MapEpoch> skips;
   std::optional<std::string> invalid_key;
   SEQLINK_RETURN_IF_ERROR(scan_store([&](std::string_view key, std::string_view value) {
     if (key.starts_with(kDaemonKeyPrefix)) {
@@ -37,6 +50,8 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
     } else if (const auto body = decode_map_message(value);
                body && key == make_epoch_key({body->update().epoch()})) {
       commands[{body->update().epoch()}] = value;
+    } else if (body && key == make_skip_key({body->update().epoch()})) {
+      skips[{body->update().epoch()}] = {body->update().base_epoch()};
     } else {
       invalid_key = key;
     }
@@ -55,6 +70,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   }
   map_ = std::move(map);
   commands_ = std::move(commands);
+  skips_ = std::move(skips);
   digests_.clear();
   for (const auto& [epoch, command] : commands_) digests_[epoch] = compute_digest(command);
   return {};
@@ -67,8 +83,10 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
     return {};
   }
   const proto::MapUpdate& update = body->update();
-  const MapEpoch epoch = map_.get_epoch().get_next();
-  if (update.base_epoch() != map_.get_epoch().value || update.epoch() != epoch.value ||
+  const MapEpoch epoch{update.epoch()};
+  const bool starts_history = epoch > map_.get_epoch().get_next() && update.records().empty();
+  if (update.base_epoch() != map_.get_epoch().value ||
+      (epoch != map_.get_epoch().get_next() && !starts_history) ||
       (update.records().empty() && update.cluster_record().empty())) {
     return {};
   }
@@ -86,6 +104,10 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
     writes.push_back({std::string(kDaemonKeyPrefix) + entry->name, update.records(record_index++)});
   }
   if (!update.cluster_record().empty()) writes.push_back({std::string(kClusterKey), update.cluster_record()});
+  if (starts_history) {
+    skips_[epoch] = {update.base_epoch()};
+    writes.push_back({make_skip_key(epoch), std::string(command)});
+  }
   digests_[epoch] = compute_digest(command);
   writes.push_back({make_epoch_key(epoch), commands_[epoch] = command});
   if (commands_.size() > kRetainedEpochCount) {
@@ -117,17 +139,28 @@ std::uint64_t MapStore::get_digest(MapEpoch epoch) const {
   return found == digests_.end() ? 0 : found->second;
 }
 
+bool MapStore::is_skipped_epoch(MapEpoch epoch) const {
+  const auto skip = skips_.upper_bound(epoch);
+  return skip != skips_.end() && epoch > skip->second;
+}
+
+std::string MapStore::make_history_command(MapEpoch first_epoch) const {
+  proto::MapMessage body;
+  proto::MapUpdate& update = *body.mutable_update();
+  update.set_base_epoch(map_.get_epoch().value);
+  update.set_epoch(first_epoch.value);
+  update.set_cluster_record(
+      encode_cluster_record(make_first_cluster_record(map_, first_epoch, {first_epoch.value})));
+  return std::string(encode_map_message(std::move(body)).payload.get_text());
+}
+
 Result<std::vector<StoreWrite>> make_restored_map(const StoreScanner& scan_store, std::uint64_t min_epoch,
                                                   Incarnation min_incarnation) {
   MapStore store;
   SEQLINK_RETURN_IF_ERROR(store.load_map(scan_store));
   const DaemonMap& map = store.get_map();
   const MapEpoch epoch = std::max(map.get_epoch(), MapEpoch{min_epoch}).get_next();
-  ClusterRecord cluster = map.get_cluster_record();
-  Incarnation highest = std::max(min_incarnation, cluster.incarnation_floor);
-  for (const auto& [name, entry] : map.get_entries()) highest = std::max(highest, entry.incarnation);
-  cluster.incarnation_floor = {highest.value + kRestoreIncarnationMargin};
-  cluster.changed_epoch = epoch;
+  const ClusterRecord cluster = make_first_cluster_record(map, epoch, min_incarnation);
 
   proto::MapMessage body;
   proto::MapUpdate& update = *body.mutable_update();

@@ -3,6 +3,7 @@
 //   cluster       a proto::ClusterRecord, once it has changed
 //   daemon/NAME   a proto::DaemonRecord
 //   epoch/NUMBER  the command that created the epoch, for the last kRetainedEpochCount; NUMBER has 20 digits
+//   skip/NUMBER   the same, permanently, if the command started a history and so skipped epochs
 //
 // Stored values are bytes of the committed command and are never re-encoded, so the stores of monitors with
 // different protobuf versions have equal digests. Sans-I/O, and owned by the map service's thread.
@@ -32,12 +33,18 @@ class MapStore {
   // Identifies the command that created `epoch`. 0 unless the epoch is retained.
   [[nodiscard]] std::uint64_t get_digest(MapEpoch epoch) const;
 
+  // Whether only a history that was given up can have had `epoch`.
+  [[nodiscard]] bool is_skipped_epoch(MapEpoch epoch) const;
+  // See MapService::make_history_command.
+  [[nodiscard]] std::string make_history_command(MapEpoch first_epoch) const;
+
   [[nodiscard]] const DaemonMap& get_map() const { return map_; }
 
  private:
   DaemonMap map_;
   std::map<MapEpoch, std::string> commands_;
   std::map<MapEpoch, std::uint64_t> digests_;  // Has the keys of commands_.
+  std::map<MapEpoch, MapEpoch> skips_;         // From the first epoch of a history to the epoch before it.
 };
 
 // Returns the whole key family of a cluster that is restored from the store of `scan_store`. Its epoch is

@@ -8,6 +8,7 @@ seqlink_add_library(monitor_core
     cross_check.cc
     latency_tracker.cc
     node.cc
+    node_history.cc
     node_maintenance.cc
     node_peers.cc
     node_status.cc

@@ -14,6 +14,7 @@
 #include <string_view>
 #include <type_traits>
 
+#include "consensus/history.h"
 #include "seqlink/error.h"
 #include "seqlink/log.h"
 #include "seqlink/message.h"
@@ -35,6 +36,7 @@ inline constexpr std::size_t kLaneCount = 6;
 struct MemberAddresses {
   std::uint64_t version = 0;                     // The list's log index plus 1. A configured list has 0.
   std::map<std::string, std::string> addresses;  // Name to HOST:PORT.
+  std::uint64_t origin = 0;                      // The fingerprint of the initial list.
 
   friend bool operator==(const MemberAddresses&, const MemberAddresses&) = default;
 };
@@ -46,6 +48,8 @@ class Environment {
   virtual ~Environment() = default;
 
   [[nodiscard]] virtual TimePoint get_time() = 0;
+  // Only names the history that a forced recovery starts.
+  [[nodiscard]] virtual consensus::WallTime get_wall_time() { return {}; }
   [[nodiscard]] virtual std::uint64_t draw_random() = 0;
   // Only reported in the status.
   [[nodiscard]] virtual Incarnation get_incarnation() { return {}; }

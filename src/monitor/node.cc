@@ -93,6 +93,8 @@ Result<void> Node::load_state() {
                                                                             : config_.sync.progress_timeout));
   update_log_retention();
   divergence_ = volume_->get_superblock().divergence();
+  // This reason is not stored, because a corrected configuration file removes it.
+  if (divergence_.empty()) divergence_ = directory_->describe_wrong_initialization();
   if (metadata->is_initialized) SEQLINK_RETURN_IF_ERROR(volume_->remove_set_aside_databases());
   next_wait_log_time_ = environment_.get_time() + std::chrono::seconds(1);
   environment_.write_log(
@@ -219,6 +221,7 @@ void Node::handle_tick() {
   membership_service_->advance_requests(store_state_.applied.index);
   handle_role_change();
   client_service_->handle_tick();
+  start_map_history_if_due();
   probe_peers_if_due();
   start_transfer_if_ready();
   requester_.handle_tick();
@@ -249,6 +252,7 @@ void Node::flush() {
     if (ready->confirmed_reads) client_service_->handle_confirmed_reads(*ready->confirmed_reads);
     client_service_->start_reads();
     if (ready->sync_request) start_sync(*ready->sync_request);
+    map_service_.handle_tick(environment_.get_time());
   } while (has_new_proposal_);
 }
 

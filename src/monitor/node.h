@@ -2,7 +2,7 @@
 // service and sync.
 //
 // Sans-I/O: time, randomness, messages and threads come from an Environment, and storage from a Disk. One
-// thread at a time calls it. After a storage error, a failed cross-check or its replacement by another
+// thread at a time calls it. After a storage error, a conflict of histories or its replacement by another
 // process, it neither votes nor serves.
 #pragma once
 
@@ -130,6 +130,12 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement);
   void review_cross_check();
 
+  // Conflicting and new histories (node_history.cc).
+  void stop_for_conflict(std::string reason);
+  void stop_if_given_up(const consensus::ReplicaStatus& status);
+  [[nodiscard]] bool has_current_map() const;
+  void start_map_history_if_due();
+
   // Periodic work (node_maintenance.cc).
   void flush_store_if_due();
   void expire_retry_records_if_due();
@@ -167,7 +173,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   CrossCheck cross_check_;
 
   std::optional<Error> failure_;
-  std::string divergence_;  // Empty unless a cross-check has failed on this disk.
+  std::string divergence_;  // Empty unless this disk's history conflicts with another.
   StoreState store_state_;
   consensus::LogIndex submitted_index_;  // The last entry given to Lane::apply.
   DurableLog durable_metadata_;
@@ -176,6 +182,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::optional<TimePoint> sync_start_time_;
   std::optional<consensus::SyncRequest> waiting_sync_request_;  // Until the providers are chosen.
   bool has_new_proposal_ = false;
+  consensus::Term map_history_term_;  // The last term in which start_map_history_if_due proposed.
 
   consensus::LogIndex flushed_index_;
   std::uint64_t unflushed_bytes_ = 0;

@@ -43,7 +43,7 @@ void Node::expire_retry_records_if_due() {
   auto& samples = applied_index_samples_;
   if (!samples.empty() && now - samples.back().first < config_.retry_record_lifetime / kSamplesPerLifetime)
     return;
-  samples.emplace_back(now, store_state_.applied.index);
+  samples.emplace_back(now, consensus::LogIndex{store_state_.get_version()});
   if (samples.size() <= kSamplesPerLifetime) return;
   const consensus::LogIndex idle_index = samples.front().second;
   samples.pop_front();

@@ -45,6 +45,8 @@ void Node::probe_peers_if_due() {
 void Node::handle_peer_probe(consensus::MonitorId sender, const proto::PeerProbe& probe) {
   const std::string& name = directory_->get_name(sender);
   directory_->record_peer_lists(name, probe);
+  if (std::string reason = directory_->describe_second_cluster(); !reason.empty())
+    return stop_for_conflict(std::move(reason));
   latency_.record_offer(sender,
                         probe.has_latency_estimate_ms()
                             ? std::optional<Duration>(std::chrono::milliseconds(probe.latency_estimate_ms()))

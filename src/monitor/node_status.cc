@@ -28,14 +28,14 @@ void Node::handle_role_change() {
   if (has_changed) log_role_change(status);
   const bool was_fenced = std::exchange(handled_status_, status).is_fenced;
   if (status.is_fenced && !was_fenced) environment_.write_log(LogLevel::error, describe_wait(status));
+  stop_if_given_up(status);
   if (has_changed) {
     membership_service_->fail_pending_requests();
     client_service_->fail_pending_requests();
     if (status.role == Role::leader) ++counters_.won_election_count;
   }
-  // A new leader's map is current only once an entry of its own term is applied.
-  const bool has_current_map = status.role != Role::leader || store_state_.applied.term == status.term;
-  const bool is_serving = status.leader && has_current_map && !status.is_syncing && !is_stopped();
+  const bool is_serving = status.leader && (status.role != Role::leader || has_current_map()) &&
+                          !status.is_syncing && !is_stopped();
   map_service_.set_leader(is_serving ? std::string_view(directory_->get_name(*status.leader)) : "",
                           status.term.value, environment_.get_time());
 }
@@ -87,10 +87,7 @@ std::vector<std::string> Node::list_awaited_monitors(const consensus::ReplicaSta
 
 std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
   if (failure_) return "storage error: " + failure_->message;
-  if (!divergence_.empty()) {
-    return fmt::format("the cross-check failed: {}; delete the data directory of the monitor that is wrong",
-                       divergence_);
-  }
+  if (!divergence_.empty()) return divergence_ + "; delete the data directory of the monitor that is wrong";
   if (status.is_fenced)
     return fmt::format("another process has replaced this one as {}; stop this one", config_.name);
   if (describe_state(status) == "nonmember") return directory_->describe_exclusion();
@@ -108,6 +105,10 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
   const std::vector<std::string> awaited = list_awaited_monitors(status);
   const std::string names = awaited.empty() ? "" : fmt::format("; waiting for {}", fmt::join(awaited, ", "));
   if (status.role != Role::recovering) return "no leader is elected" + names;
+  if (status.needs_list_confirmation) {
+    return fmt::format("no disk stores a member list, so an operator must confirm [{}]{}",
+                       fmt::join(replica_->get_membership().list_names(), ", "), names);
+  }
   return fmt::format("recovery needs replies from enough monitors with initialized disks{}{}",
                      status.is_initialized ? "" : " (this monitor's disk is empty)", names);
 }
@@ -147,6 +148,7 @@ client::proto::MonitorStatus Node::get_status() const {
   const std::string conflict = directory_->describe_peer_conflict();
   status.set_member_list_mismatch(conflict.empty() ? directory_->describe_configuration_mismatch()
                                                    : conflict);
+  status.set_needs_list_confirmation(replica.needs_list_confirmation);
   status.set_is_disk_initialized(replica.is_initialized);
   status.set_is_rollback_reported(environment_.get_time() < rollback_expiry_time_);
   status.set_last_log_term(replica.last_position.term.value);

@@ -54,8 +54,7 @@ void Node::start_transfer_if_ready() {
   const bool has_follower =
       has_recent_announcement(providers.front()) && !peers_.at(providers.front()).announcement.is_leader();
   if (!has_follower && environment_.get_time() - *sync_start_time_ <= config_.announcement_interval) return;
-  requester_.start_sync(std::move(providers),
-                        std::exchange(waiting_sync_request_, std::nullopt)->minimum_index);
+  requester_.start_sync(std::move(providers), *std::exchange(waiting_sync_request_, std::nullopt));
 }
 
 void Node::complete_sync(std::optional<SyncedStore> synced) {
@@ -142,13 +141,8 @@ bool Node::has_recent_announcement(const std::string& monitor_name) const {
 }
 
 void Node::review_cross_check() {
-  if (!cross_check_.get_mismatch() || is_stopped()) return;
-  // The disk is kept, not set aside: the leader's store may be the wrong one.
-  divergence_ = *cross_check_.get_mismatch();
-  environment_.write_log(LogLevel::error,
-                         "the cross-check failed, so this monitor stops serving: " + divergence_);
-  run_maintenance([&volume = *volume_, reason = divergence_] { return volume.mark_diverged(reason); });
-  stop_serving();
+  if (cross_check_.get_mismatch())
+    stop_for_conflict("the cross-check failed: " + *cross_check_.get_mismatch());
 }
 
 }  // namespace seqlink::monitor

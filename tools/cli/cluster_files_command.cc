@@ -24,6 +24,7 @@ struct FileArguments {
   std::vector<std::string> daemon_addresses;
   std::string security = "encrypted";
   std::filesystem::path backup_file;
+  std::uint64_t min_version = 0;
   std::string name;
   std::string role;
   std::vector<std::string> names;
@@ -78,15 +79,23 @@ Result<Report> run_init(const FileArguments& arguments) {
   SEQLINK_RETURN_IF_ERROR(spec);
   spec->security = arguments.security == "crc" ? Security::crc : Security::encrypted;
   spec->backup_file = arguments.backup_file;
+  spec->min_version = arguments.min_version;
   const auto lock = lock_cluster_directory(arguments.directory);
   SEQLINK_RETURN_IF_ERROR(lock);
   const auto stop = StopSignal::create();
   SEQLINK_RETURN_IF_ERROR(stop);
   const auto layout = create_cluster(arguments.directory, *spec, arguments.creation, *stop);
   SEQLINK_RETURN_IF_ERROR(layout);
-  return make_files_report(*layout, layout->list_names(""),
-                           fmt::format("created {} monitors, {} daemons and {}", spec->monitors.size(),
-                                       spec->daemons.size(), deploy::kAdminName));
+  Report report =
+      make_files_report(*layout, layout->list_names(""),
+                        fmt::format("created {} monitors, {} daemons and {}", spec->monitors.size(),
+                                    spec->daemons.size(), deploy::kAdminName));
+  if (spec->backup_file.empty()) return report;
+  const std::string line = layout->read_last_log_line(spec->monitors.front().name);
+  const std::uint64_t first_version = std::strtoull(line.substr(line.rfind(' ') + 1).c_str(), nullptr, 10);
+  report.json["first_version"] = first_version;
+  report.text += fmt::format("the restored store starts at version {}\n", first_version);
+  return report;
 }
 
 // The role is a function of the name. A name without a prefix is a daemon's, which must not happen by
@@ -210,6 +219,9 @@ void add_cluster_file_commands(CLI::App& parent, int& exit_status) {
       ->check(CLI::IsMember({"encrypted", "crc"}));
   init.add_option("--restore", arguments->backup_file, "Fill the store from a `seqlink-monitor backup` file")
       ->check(CLI::ExistingFile);
+  init.add_option("--min-version", arguments->min_version,
+                  "The lowest version at which the restored store continues")
+      ->needs("--restore");
 
   CLI::App& issue =
       add_command("issue", "Add a daemon.*, client.*, admin.* or monitor.* to the directory", run_issue);

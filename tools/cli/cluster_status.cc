@@ -78,7 +78,12 @@ std::string describe_monitor(const MonitorStatus& monitor, bool is_following) {
 }
 
 bool is_waiting_for_disks(const MonitorStatus& monitor) {
-  return monitor.state == "recovering" && !monitor.waiting_for.empty();
+  return monitor.state == "recovering" && (!monitor.waiting_for.empty() || monitor.needs_list_confirmation);
+}
+
+// Such a monitor cannot follow the history that a recovery starts.
+bool has_release_without_histories(const MonitorStatus& monitor) {
+  return monitor.version.starts_with("0.2.");
 }
 
 void append_recovery_advice(Report& report, const ClusterStatus& status) {
@@ -86,8 +91,7 @@ void append_recovery_advice(Report& report, const ClusterStatus& status) {
   constexpr std::string_view kCommand = "seqlink monitor recover --yes";
   const Result<RecoveryPlan> plan = plan_recovery(status);
   if (plan) report.json["recovery_command"] = kCommand;
-  report.text += plan ? fmt::format("If the missing monitors or disks cannot return, run: {}\n{}\n", kCommand,
-                                    plan->description)
+  report.text += plan ? fmt::format("If {}, run: {}\n{}\n", plan->condition, kCommand, plan->description)
                       : plan.error().message + '\n';
 }
 
@@ -140,7 +144,22 @@ Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
     return make_error(ErrorCode::unavailable, "no monitor waits for a missing disk");
   }
   plan.source_name = source->name;
-  plan.description = fmt::format(
+  if (std::ranges::any_of(status.monitors, &MonitorStatus::needs_list_confirmation)) {
+    plan.description = fmt::format(
+        "No disk stores a member list. The list becomes [{}]; confirmed writes are lost if it omits a "
+        "monitor.",
+        fmt::join(source->member_names, ", "));
+    plan.condition = "this member list is complete";
+    if (missing_names.empty()) return plan;
+    plan.description += ' ';
+  }
+  if (const auto old = std::ranges::find_if(status.monitors, has_release_without_histories);
+      old != status.monitors.end() && !missing_names.empty()) {
+    return make_error(ErrorCode::unavailable, fmt::format("{} runs release {}; upgrade it before a recovery",
+                                                          old->name, old->version));
+  }
+  plan.condition = "the missing monitors or disks cannot return";
+  plan.description += fmt::format(
       "The most recent log is that of {}, at term {} and index {}. A confirmed write is lost if only {}, or "
       "a disk that was rolled back, held it.",
       source->name, source->last_log_term, source->last_log_index, fmt::join(missing_names, ", "));

@@ -30,6 +30,7 @@ struct ClusterStatus {
 struct RecoveryPlan {
   std::vector<std::string> reachable_names;
   std::string source_name;  // Has the most recent log among them.
+  std::string condition;    // Under which the operator should recover.
   std::string description;  // States what could be lost.
 };
 

@@ -38,6 +38,7 @@ struct Arguments {
   std::string uncommitted;
   std::int64_t restore_time_us =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  std::uint64_t min_version = 0;
   std::vector<std::string> monitors;
   DiskOwner owner;
   bool should_hash_values = false;
@@ -173,8 +174,12 @@ Result<void> run_restore(const Arguments& arguments) {
   SEQLINK_RETURN_IF_ERROR(membership);
   return open_rocksdb_disk(arguments.data_directory, OpenMode::create).and_then([&](const auto& disk) {
     return restore_backup(*disk, arguments.owner, arguments.backup_path,
-                          RestoreTime(std::chrono::microseconds(arguments.restore_time_us)), *membership)
-        .map(print_store_state);
+                          {consensus::WallTime(std::chrono::microseconds(arguments.restore_time_us)),
+                           arguments.min_version, *membership})
+        .map([](const StoreState& state) {
+          print_store_state(state);
+          fmt::print("first_version {}\n", state.get_version());
+        });
   });
 }
 
@@ -190,8 +195,8 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
   CLI::App* init = add_command(
       "init", "Initialize a disk of a new cluster; never use it to replace a lost disk", run_init);
   CLI::App* dump = add_command("dump", "Print and verify the store of a stopped monitor", run_dump);
-  CLI::App* trust = add_command("trust-disk", "Clear a failed cross-check, so that the monitor serves again",
-                                run_trust_disk);
+  CLI::App* trust = add_command(
+      "trust-disk", "Clear a conflict of histories, so that the monitor serves again", run_trust_disk);
   CLI::App* backup = add_command("backup", "Write the store of a stopped monitor to a file", run_backup);
   CLI::App* restore = add_command("restore", "Initialize a disk of a new cluster from a backup", run_restore);
   CLI::App* reinstate =
@@ -226,6 +231,9 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
       ->add_option("--time-us", arguments.restore_time_us,
                    "The time of the restore, from `date +%s%6N` (default: now). Monitors with different "
                    "times sync at their first start")
+      ->transform(cli::make_decimal_validator())
+      ->check(cli::make_range_validator(0, kMaxRestoreTimeUs));
+  restore->add_option("--min-version", arguments.min_version, "The lowest version at which to continue")
       ->transform(cli::make_decimal_validator())
       ->check(cli::make_range_validator(0, kMaxRestoreTimeUs));
   restore->add_option("--input", arguments.backup_path, "The backup file to read")->required();

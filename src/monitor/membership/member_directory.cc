@@ -94,7 +94,8 @@ void MemberDirectory::publish_changes() {
     }
   }
   const bool is_configuration_new = !std::exchange(published_, committed);
-  MemberAddresses members{.version = committed.index.value + 1};
+  MemberAddresses members{.version = committed.index.value + 1,
+                          .origin = get_initial_membership().compute_fingerprint()};
   for (const auto& [id, member] : committed.members)
     members.addresses[member.name] = addresses_.at(member.name);
   if (committed.members.contains(own_id_)) environment_.announce_members(members);
@@ -165,6 +166,32 @@ std::string MemberDirectory::describe_peer_conflict() const {
                        format_names(get_initial_membership()));
   }
   return "";
+}
+
+std::string MemberDirectory::describe_second_cluster() const {
+  // The other cluster's monitors ignore this one, so only the side with the shorter list stops.
+  for (const auto& [name, peer] : peer_lists_) {
+    if (!peer.is_stored || !peer.has_entries || !is_conflicting(peer) || !peer.committed.has_voter(own_id_) ||
+        replica_.get_membership().members.contains(consensus::get_monitor_id(name))) {
+      continue;
+    }
+    return fmt::format(
+        "this disk forms a separate cluster {}, but {} reports that {} votes in the cluster {}",
+        format_names(replica_.get_membership()), name, own_name_, format_names(peer.committed));
+  }
+  return "";
+}
+
+std::string MemberDirectory::describe_wrong_initialization() const {
+  const Membership& initial = get_initial_membership();
+  const auto is_listed = [&](const auto& item) { return initial.members.contains(item.first); };
+  const bool is_first_start = replica_.get_metadata().write_id == 0;
+  if (!is_first_start ||
+      2 * std::ranges::count_if(configured_.members, is_listed) >= std::ssize(configured_.members))
+    return "";
+  return fmt::format(
+      "this disk was initialized for a separate cluster {}, which omits most of the configured monitors {}",
+      format_names(initial), format_names(configured_));
 }
 
 std::string MemberDirectory::describe_configuration_mismatch() const {

@@ -46,6 +46,10 @@ class MemberDirectory {
   [[nodiscard]] std::string describe_exclusion() const;  // The most recent known list lacks this monitor.
   [[nodiscard]] std::string describe_peer_conflict() const;
   [[nodiscard]] std::string describe_configuration_mismatch() const;
+  // This monitor's cluster omits a peer that counts it as a voter of a separately formed one.
+  [[nodiscard]] std::string describe_second_cluster() const;
+  // The list of a disk that has never run omits a majority of the configured one.
+  [[nodiscard]] std::string describe_wrong_initialization() const;
 
  private:
   struct PeerLists {

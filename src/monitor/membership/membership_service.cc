@@ -91,7 +91,7 @@ Result<void> MembershipService::force_recovery(const PendingRequest& pending) {
   environment_.write_log(LogLevel::warning, fmt::format("{} forces a recovery from the most recent log of {}",
                                                         pending.client_name,
                                                         fmt::join(pending.request.reachable_names(), ", ")));
-  replica_.force_recovery(std::move(ids));
+  replica_.force_recovery(std::move(ids), environment_.get_wall_time());
   pending.respond(std::string());
   return {};
 }

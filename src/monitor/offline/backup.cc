@@ -9,6 +9,7 @@
 #include "common/file.h"
 #include "common/result.h"
 #include "map/map_store.h"
+#include "monitor/state/first_version.h"
 #include "monitor/storage/encoding.h"
 #include "monitor/sync/record_stream.h"
 
@@ -17,8 +18,6 @@ namespace {
 
 constexpr std::string_view kBackupMagic = "seqlink-backup 2\n";
 constexpr std::string_view kVersion1Magic = "seqlink-backup 1\n";  // The same layout, without grants.
-// A clock that shows an earlier day was never set.
-constexpr std::chrono::sys_days kEarliestRestoreDay = std::chrono::year(2025) / 1 / 1;
 constexpr std::size_t kBackupChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxBackupBlockBytes = std::size_t{64} << 20;
 
@@ -154,8 +153,7 @@ Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& back
 }
 
 Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
-                                  const std::filesystem::path& backup_path, RestoreTime time,
-                                  const consensus::Membership& membership) {
+                                  const std::filesystem::path& backup_path, const RestoreOptions& options) {
   std::ifstream input(backup_path, std::ios::binary);
   if (!input) return make_system_error("open " + backup_path.string());
   std::string magic(kBackupMagic.size(), '\0');
@@ -173,14 +171,18 @@ Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
         fmt::format("the backup is from cluster {}; restore it into a new cluster_id", owner.cluster_id));
   }
   const StoreState backup = decode_store_state(manifest->state());
-  const consensus::Position position{backup.applied.term.get_next(),
-                                     {static_cast<std::uint64_t>(time.time_since_epoch().count())}};
-  if (time < kEarliestRestoreDay || position.index <= backup.applied.index) {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("the time of the restore, {} microseconds since 1970, precedes the backup; "
-                                  "set this machine's clock",
-                                  time.time_since_epoch().count()));
+  const std::int64_t time_us = options.time.time_since_epoch().count();
+  if (options.time < consensus::kEarliestWallTime) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format(
+            "the time of the restore, {} microseconds since 1970, is before 2025; set this machine's clock",
+            time_us));
   }
+  const consensus::Position position{
+      backup.applied.term.get_next(),
+      {std::max(options.min_version,
+                compute_first_version(backup.get_version(), static_cast<std::uint64_t>(time_us)))}};
   StoreState state;
   const auto initialize = [&](const std::shared_ptr<Database>& store) {
     return StoreRestorer(store, position)
@@ -191,7 +193,7 @@ Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
                                         .term = position.term,
                                         .base = position,
                                         .last_index = position.index,
-                                        .initial_membership = membership};
+                                        .initial_membership = options.membership};
         });
   };
   // With new directory names, a copy onto the old cluster's data directory cannot mix the two clusters'

@@ -17,16 +17,18 @@ struct BackupSummary {
 [[nodiscard]] Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
                                                  std::optional<ReplayLimit> limit = std::nullopt);
 
-using RestoreTime = std::chrono::sys_time<std::chrono::microseconds>;
+struct RestoreOptions {
+  consensus::WallTime time = std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now());
+  std::uint64_t min_version = 0;
+  consensus::Membership membership;  // See initialize_disk.
+};
 
-// Like initialize_disk, with the store of a backup. The log index and the map epoch continue from `time` in
-// microseconds. No cluster commits a million entries a second, so they exceed those of every cluster that was
-// created or restored earlier. Equal arguments give equal stores.
-// Errors: already_exists, corrupt_data, invalid_argument (`time` is too early, or the backup is from
+// Like initialize_disk, with the store of a backup. The log index and the map epoch continue from
+// compute_first_version at options.time, or from options.min_version. Equal arguments give equal stores.
+// Errors: already_exists, corrupt_data, invalid_argument (the clock was never set, or the backup is from
 // owner.cluster_id, whose monitors could take the old store for a current one).
-[[nodiscard]] Result<StoreState> restore_backup(
-    Disk& disk, const DiskOwner& owner, const std::filesystem::path& backup_path,
-    RestoreTime time = std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now()),
-    const consensus::Membership& membership = {});
+[[nodiscard]] Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
+                                                const std::filesystem::path& backup_path,
+                                                const RestoreOptions& options = {});
 
 }  // namespace seqlink::monitor

@@ -108,13 +108,13 @@ Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner) {
   SEQLINK_RETURN_IF_ERROR(source);
   const std::string divergence = source->volume->get_superblock().divergence();
   if (divergence.empty()) {
-    return make_error(
-        ErrorCode::not_found,
-        "no cross-check has failed on this disk. To recover from the loss of other monitors, start this one "
-        "and run the `seqlink monitor recover` command that `seqlink status` prints");
+    return make_error(ErrorCode::not_found,
+                      "this disk has met no conflicting history. To recover from the loss of other monitors, "
+                      "start this one "
+                      "and run the `seqlink monitor recover` command that `seqlink status` prints");
   }
   return fmt::format(
-      "The cross-check of {} failed: {}\n"
+      "{} has stopped: {}\n"
       "Once its disk is trusted, it votes and serves again. If its store is the wrong one, clients can read "
       "wrong values.\n",
       owner.monitor_name, divergence);

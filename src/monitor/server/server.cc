@@ -255,6 +255,7 @@ class MessengerServer final : public Server, Environment {
   void publish_directory() {
     client::proto::Directory directory = saved_directory_.encode_directory();
     directory.set_member_list_version(members_.version);
+    directory.set_origin(members_.origin);
     *directory.mutable_addresses() = {members_.addresses.begin(), members_.addresses.end()};
     clients_.publish_directory(client::encode_message(client::MessageType::directory, directory));
   }
@@ -291,6 +292,9 @@ class MessengerServer final : public Server, Environment {
   }
 
   TimePoint get_time() override { return Clock::now(); }
+  consensus::WallTime get_wall_time() override {
+    return std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now());
+  }
   std::uint64_t draw_random() override {
     return std::uniform_int_distribution<std::uint64_t>()(random_device_);
   }

@@ -43,7 +43,7 @@ Result<void> ChangeReader::scan_log(std::string_view prefix, const ChangePlan& p
     auto entry = entries_.lower_bound(range.first);
     for (consensus::LogIndex index = range.first; index <= range.last; index = index.get_next(), ++entry) {
       if (index > last || scanned_bytes >= kMaxScannedBytes) {
-        response.set_index(index.value - 1);
+        response.set_index(index.value - 1 + version_offset_);
         return {};
       }
       if (entry == entries_.end() || entry->first != index) {
@@ -57,7 +57,7 @@ Result<void> ChangeReader::scan_log(std::string_view prefix, const ChangePlan& p
       if (change && change->key().starts_with(prefix)) *response.add_entries() = *change;
     }
   }
-  response.set_index(plan.last_index.value);
+  response.set_index(plan.last_index.value + version_offset_);
   return {};
 }
 
@@ -80,12 +80,13 @@ Result<ChangeReader::DecodedEntry> ChangeReader::decode_entry(const consensus::E
   std::optional<client::proto::Request> request = parse_proto<client::proto::Request>(*body);
   if (!request || !request->has_proposal())
     return make_error(ErrorCode::not_found, "its effect was not recorded");
-  const Result<bool> has_changed_key = effects_.has_changed_key(entry.index);
+  const std::uint64_t version = entry.index.value + version_offset_;
+  const Result<bool> has_changed_key = effects_.has_changed_key({version});
   SEQLINK_RETURN_IF_ERROR(has_changed_key);
   if (!*has_changed_key) return decoded;
   client::proto::Write& write = *request->mutable_write();
   client::proto::Entry& change = decoded.change.emplace();
-  change.set_version(entry.index.value);
+  change.set_version(version);
   change.set_is_deleted(!write.has_value());
   change.set_key(std::move(*write.mutable_key()));
   change.set_value(std::move(*write.mutable_value()));

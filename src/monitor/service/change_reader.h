@@ -12,7 +12,8 @@ namespace seqlink::monitor {
 class ChangeReader {
  public:
   // `snapshot` has applied the planned entries. The results are valid only if the monitor leads throughout.
-  ChangeReader(LogStorage& log, const Snapshot& snapshot) : log_(log), effects_(snapshot) {}
+  ChangeReader(LogStorage& log, const Snapshot& snapshot, std::uint64_t version_offset)
+      : log_(log), effects_(snapshot), version_offset_(version_offset) {}
 
   // Sets the entries and the index of `response`. Errors: not_found (the log has been trimmed into the plan),
   // and those of storage. Precondition: `plan` has a range.
@@ -33,6 +34,7 @@ class ChangeReader {
 
   LogStorage& log_;
   WriteEffectReader effects_;
+  std::uint64_t version_offset_;  // See StoreState.
   std::map<consensus::LogIndex, DecodedEntry> entries_;
   std::size_t cached_bytes_ = 0;
 };

@@ -47,8 +47,8 @@ Result<void> ClientService::load_state() {
     SEQLINK_RETURN_IF_ERROR(has_records);
     *policy = make_initial_policy(*has_records || volume_.get_superblock().is_upgraded());
   }
-  reads_.set_applied_index(state->applied.index);
-  applied_position_ = state->applied;
+  reads_.set_store_state(*state);
+  store_state_ = *state;
   last_write_position_ = *position;
   set_access_policy(std::make_shared<const AccessPolicy>(std::move(**policy)));
   return {};
@@ -61,7 +61,7 @@ void ClientService::set_access_policy(std::shared_ptr<const AccessPolicy> policy
 
 // Until then, a new leader's state can lack changes that its predecessor confirmed.
 bool ClientService::has_applied_current_term() const {
-  return applied_position_.term == replica_.get_status().term;
+  return store_state_.applied.term == replica_.get_status().term;
 }
 
 void ClientService::handle_message(const std::string& client_name, const Message& message) {
@@ -122,7 +122,7 @@ void ClientService::answer_probe(const std::string& client_name, Request request
 
 Response ClientService::make_applied_response(const Request& request) const {
   Response response = client::make_response(request);
-  response.set_index(applied_position_.index.value);
+  response.set_index(store_state_.get_version());
   last_write_position_.copy_to(response);
   return response;
 }
@@ -167,11 +167,11 @@ void ClientService::propose_write(const std::string& client_name, Request reques
 
 void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entries) {
   for (const AppliedEntry& entry : entries) {
-    applied_position_ = entry.state.applied;
-    if (entry.leadership_id) last_write_position_ = {*entry.leadership_id, applied_position_.index};
+    store_state_ = entry.state;
+    if (entry.leadership_id) last_write_position_ = {*entry.leadership_id, {store_state_.get_version()}};
     if (entry.access_policy) set_access_policy(entry.access_policy);
     reads_.handle_applied_entry(entry);
-    if (writes_.empty() || writes_.front().position != applied_position_) continue;
+    if (writes_.empty() || writes_.front().position != store_state_.applied) continue;
     confirm_write(writes_.front(), entry.result);
     writes_.pop_front();
   }

@@ -111,8 +111,8 @@ class ClientService final : ReadQueueHost {
   RequestForwarder forwarder_{cluster_id_, environment_};
   TimePoint next_forwarder_expiry_time_;
 
-  // The store's state at applied_position_.
-  consensus::Position applied_position_;
+  // These four describe the store after the same entry.
+  StoreState store_state_;
   WritePosition last_write_position_;
   std::shared_ptr<const client::proto::AccessPolicy> policy_;
   GrantTable grants_;

@@ -32,18 +32,17 @@ Result<void> verify_seen_position(const Snapshot& snapshot, const client::proto:
   response.set_code(client::proto::CLUSTER_BEHIND);
   response.set_error_message(
       fmt::format("the cluster has lost confirmed writes: its history, now at index {}, lacks the write that "
-                  "the client saw "
-                  "at index {}, so a majority of the monitors' disks was rolled back; restart the client to "
-                  "accept the loss",
+                  "the client saw at index {}, so a majority of the monitors' disks was rolled back or given "
+                  "up; restart the client to accept the loss",
                   response.index(), seen.index()));
   return {};
 }
 
 }  // namespace
 
-void ReadQueue::set_applied_index(consensus::LogIndex index) {
-  applied_index_ = index;
-  recent_changes_ = RecentChanges(index, config_.recent_key_bytes);
+void ReadQueue::set_store_state(const StoreState& state) {
+  store_state_ = state;
+  recent_changes_ = RecentChanges(state.applied.index, config_.recent_key_bytes);
 }
 
 RequestQuota& ReadQueue::get_quota(const Request& request) {
@@ -88,12 +87,12 @@ void ReadQueue::handle_confirmed_reads(const consensus::ConfirmedReads& confirme
 void ReadQueue::handle_applied_entry(const AppliedEntry& entry) {
   if (!entry.changed_key.empty()) {
     for (PendingRead& watch : watches_.take_matching_watches(entry.changed_key)) {
-      watch.request.mutable_watch()->set_after_version(applied_index_.value);
+      watch.request.mutable_watch()->set_after_version(store_state_.get_version());
       confirmed_watches_.push_back(std::move(watch));
     }
   }
-  applied_index_ = entry.state.applied.index;
-  recent_changes_.add_entry(applied_index_, entry.changed_key, entry.log_bytes);
+  store_state_ = entry.state;
+  recent_changes_.add_entry(store_state_.applied.index, entry.changed_key, entry.log_bytes);
   log_bytes_since_watch_progress_ += entry.log_bytes;
 }
 
@@ -103,7 +102,7 @@ void ReadQueue::expire_watches() {
   next_watch_expiry_time_ = now + kWatchExpiryInterval;
   for (PendingRead& watch :
        watches_.take_watches([&](const PendingRead& each) { return each.wait_deadline <= now; })) {
-    watch.request.mutable_watch()->set_after_version(applied_index_.value);
+    watch.request.mutable_watch()->set_after_version(store_state_.get_version());
     request_read_index(std::move(watch));
   }
 }
@@ -121,7 +120,7 @@ void ReadQueue::send_watch_progress() {
     release_read(watch);
   }
   for (auto& [client_name, progress] : progress_by_client) {
-    progress.set_index(applied_index_.value);
+    progress.set_index(store_state_.get_version());
     // The next message replaces one that does not fit.
     std::ignore = output_.try_send_message(
         client_name, client::encode_message(client::MessageType::watch_progress, progress));
@@ -140,7 +139,7 @@ void ReadQueue::start_reads() {
     client = blocked_reads_.erase(client);
   }
   const auto is_ready = [this](const std::deque<PendingRead>& queue) {
-    return !queue.empty() && queue.front().index <= applied_index_;
+    return !queue.empty() && queue.front().index <= store_state_.applied.index;
   };
   Batch batch;
   while (is_ready(confirmed_reads_) || is_ready(confirmed_watches_)) {
@@ -169,14 +168,22 @@ void ReadQueue::start_read(PendingRead read, Batch& batch) {
 
 void ReadQueue::start_watch(PendingRead watch, Batch& batch) {
   const client::proto::Watch& request = watch.request.watch();
-  const consensus::LogIndex after_index{request.has_after_version() ? request.after_version()
-                                                                    : applied_index_.value};
-  if (after_index > applied_index_) {
+  const std::uint64_t after_version =
+      request.has_after_version() ? request.after_version() : store_state_.get_version();
+  if (after_version < store_state_.first_version) {
+    return fail_read(
+        watch,
+        {ErrorCode::not_found,
+         fmt::format("the watch is cancelled: version {} precedes the forced recovery at version {}, which "
+                     "may have given up changes; list the keys again, and watch from the list's index",
+                     after_version, store_state_.first_version)});
+  }
+  if (after_version > store_state_.get_version()) {
     return fail_read(
         watch, {ErrorCode::invalid_argument, fmt::format("after_version {} is above the store's version {}",
-                                                         after_index.value, applied_index_.value)});
+                                                         after_version, store_state_.get_version())});
   }
-  watch.plan = recent_changes_.plan_read(request.prefix(), after_index);
+  watch.plan = recent_changes_.plan_read(request.prefix(), {after_version - store_state_.version_offset});
   batch.step_count += watch.plan.step_count;
   if (!watch.plan.ranges.empty()) return batch.reads.push_back(std::move(watch));
   if (environment_.get_time() < watch.wait_deadline) return watches_.add_watch(std::move(watch));
@@ -202,7 +209,7 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
   SEQLINK_RETURN_IF_ERROR(state);
   const Result<WritePosition> position = read_last_write_position(*snapshot);
   SEQLINK_RETURN_IF_ERROR(position);
-  ChangeReader change_reader(volume.get_log(), *snapshot);
+  ChangeReader change_reader(volume.get_log(), *snapshot, state->version_offset);
   std::vector<ExecutedRead> results;
   results.reserve(batch.size());
   std::size_t response_bytes = 0;
@@ -210,7 +217,7 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
     const Request& request = read.request;
     auto& [response, message] =
         results.emplace_back(ExecutedRead{.response = client::make_response(request)});
-    response.set_index(state->applied.index.value);
+    response.set_index(state->get_version());
     position->copy_to(response);
     const Result<void> executed =
         request.has_watch() ? change_reader.read_changes(request.watch(), read.plan, response)

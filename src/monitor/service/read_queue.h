@@ -53,7 +53,7 @@ class ReadQueue {
         host_(host) {}
 
   // Call at the start, and after a sync has replaced the store.
-  void set_applied_index(consensus::LogIndex index);
+  void set_store_state(const StoreState& state);
   void add_read(const std::string& client_name, client::proto::Request request);
   void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed);
   void handle_applied_entry(const AppliedEntry& entry);
@@ -97,7 +97,7 @@ class ReadQueue {
   ClientOutput& output_;
   ReadQueueHost& host_;
 
-  consensus::LogIndex applied_index_;
+  StoreState store_state_;
   // Watches have their own limit and queue, so that thousands of them neither refuse nor delay a read.
   RequestQuota read_quota_{kMaxPendingCount, kMaxPendingBytes};
   RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, /*max_count_per_client=*/kMaxWatchCount / 2};

@@ -5,6 +5,7 @@
 #include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/state/access_policy.h"
+#include "monitor/state/first_version.h"
 #include "monitor/state/write_history.h"
 #include "monitor/storage/encoding.h"
 
@@ -92,7 +93,12 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
                                 Request& request, AppliedEntry& applied) {
   const consensus::Entry& entry = committed.entry;
   if (entry.data.empty()) return {};
+  const std::uint64_t last_version = transaction.get_state().get_version();
   if (is_membership_entry(entry)) {
+    const consensus::Forks forks =
+        consensus::decode_membership(entry.data.get_text()).value_or(consensus::Membership{}).forks;
+    if (!forks.empty() && forks.back().parent == transaction.get_state().applied)
+      transaction.start_history(compute_first_version(last_version, entry.term.value));
     SEQLINK_RETURN_IF_ERROR(
         transaction.write_value(Family::membership, "", std::string(entry.data.get_text())));
     return {};
@@ -118,7 +124,7 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
     return make_error(ErrorCode::protocol_error,
                       fmt::format("log entry {} is not a command of this version", entry.index.value));
   }
-  return apply_request(transaction, request, entry.index, applied);
+  return apply_request(transaction, request, {last_version + 1}, applied);
 }
 
 void add_entry(Response& response, std::string_view key, std::string_view stored, bool is_key_only) {

@@ -35,12 +35,16 @@ proto::StoreState encode_store_state(const StoreState& state) {
   record.set_byte_count(state.digest.byte_count);
   record.set_digest_high(state.digest.high);
   record.set_digest_low(state.digest.low);
+  record.set_first_version(state.first_version);
+  record.set_version_offset(state.version_offset);
   return record;
 }
 
 StoreState decode_store_state(const proto::StoreState& record) {
   return {.applied = {{record.applied_term()}, {record.applied_index()}},
-          .digest = {record.digest_high(), record.digest_low(), record.key_count(), record.byte_count()}};
+          .digest = {record.digest_high(), record.digest_low(), record.key_count(), record.byte_count()},
+          .first_version = record.first_version(),
+          .version_offset = record.version_offset()};
 }
 
 Result<StoreState> read_store_state(const Snapshot& snapshot) {

@@ -34,6 +34,11 @@ enum class Family : char {
 struct StoreState {
   consensus::Position applied;
   Digest digest;
+  // Clients see versions, which are log indexes until a fork makes them skip ahead to first_version.
+  std::uint64_t first_version = 0;
+  std::uint64_t version_offset = 0;
+
+  [[nodiscard]] std::uint64_t get_version() const { return applied.index.value + version_offset; }
 
   friend bool operator==(const StoreState&, const StoreState&) = default;
 };
@@ -55,6 +60,11 @@ class StoreTransaction {
   [[nodiscard]] Result<void> write_value(Family family, std::string_view key,
                                          std::optional<std::string> value);
 
+  // The next entry has `first_version`.
+  void start_history(std::uint64_t first_version) {
+    state_.first_version = first_version;
+    state_.version_offset = first_version - state_.applied.index.get_next().value;
+  }
   void set_applied(consensus::Position position) { state_.applied = position; }
   [[nodiscard]] const StoreState& get_state() const { return state_; }
   [[nodiscard]] Result<void> commit() &&;

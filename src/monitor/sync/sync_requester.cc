@@ -50,11 +50,11 @@ struct SyncRequester::Staging {
   }
 };
 
-void SyncRequester::start_sync(std::deque<std::string> providers, consensus::LogIndex minimum_index) {
+void SyncRequester::start_sync(std::deque<std::string> providers, consensus::SyncRequest request) {
   SEQLINK_ASSERT(!is_active_);
   is_active_ = true;
   providers_ = std::move(providers);
-  minimum_index_ = minimum_index;
+  request_ = std::move(request);
 }
 
 void SyncRequester::handle_tick() {
@@ -107,7 +107,7 @@ void SyncRequester::send_request(bool needs_retransmission) {
   attempt_->last_request_time = environment_.get_time();
   proto::SyncRequest request;
   request.set_transfer_id(attempt_->id);
-  request.set_minimum_index(minimum_index_.value);
+  request.set_minimum_index(request_.minimum_index.value);
   request.set_chunk_limit(attempt_->requested_count);
   request.set_received_count(attempt_->received_count);
   request.set_needs_retransmission(needs_retransmission);
@@ -134,9 +134,14 @@ void SyncRequester::handle_manifest(const std::string& provider, const proto::Sy
     return abandon_attempt(
         fmt::format("its cluster_id is {}, expected {}", manifest.cluster_id(), cluster_id_));
   }
-  if (state.applied.index < minimum_index_) {
+  if (state.applied.index < request_.minimum_index) {
     return abandon_attempt(fmt::format("its applied_index {} is below minimum_index {}",
-                                       state.applied.index.value, minimum_index_.value));
+                                       state.applied.index.value, request_.minimum_index.value));
+  }
+  if (!request_.accepts_store(consensus::get_monitor_id(provider), state.applied)) {
+    return abandon_attempt(fmt::format("its store, at term {} index {}, may be outside history {}",
+                                       state.applied.term.value, state.applied.index.value,
+                                       consensus::get_history_id(request_.term)));
   }
   attempt_->manifest = state;
   attempt_->silence = {};

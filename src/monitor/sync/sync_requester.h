@@ -1,7 +1,7 @@
 // Copies a peer's store into a staging database. Owned by the node's thread.
 //
 // Invariant (P5): it never writes to the live store, and hands over only a staging store that is durable, is
-// at or above minimum_index, and has the digest of its manifest.
+// at or above minimum_index, belongs to the requested history, and has the digest of its manifest.
 #pragma once
 
 #include <deque>
@@ -39,7 +39,7 @@ class SyncRequester {
         complete_(std::move(complete)) {}
 
   // Tries each of `providers` once, in order. Precondition: the previous sync has completed.
-  void start_sync(std::deque<std::string> providers, consensus::LogIndex minimum_index);
+  void start_sync(std::deque<std::string> providers, consensus::SyncRequest request);
 
   void handle_manifest(const std::string& provider, const proto::SyncManifest& manifest);
   void handle_chunk(const std::string& provider, SyncChunk chunk);
@@ -94,7 +94,7 @@ class SyncRequester {
 
   bool is_active_ = false;
   std::deque<std::string> providers_;
-  consensus::LogIndex minimum_index_;
+  consensus::SyncRequest request_;
   std::optional<Attempt> attempt_;
   TimePoint next_attempt_time_;
   TimePoint last_tick_time_;

@@ -1,4 +1,4 @@
-"""The monitor disks and the backup that release 0.1.0 wrote open whole. See write_fixtures.sh."""
+"""The monitor disks and the backups that earlier releases wrote open whole. See write_fixtures.sh."""
 
 import json
 import operator
@@ -6,18 +6,22 @@ import re
 import shutil
 import subprocess
 import tarfile
-import time
 from pathlib import Path
 
 import pytest
-from processes import BINARY_DIRECTORY, SEQLINK, run_program
+from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
 
 
+@pytest.fixture(params=["0.1.0", "0.2.0"])
+def release(request):
+    return request.param
+
+
 @pytest.fixture
-def fixture_directory(tmp_path):
-    with tarfile.open(Path(__file__).parent / "fixtures/0.1.0.tar.xz") as archive:
+def fixture_directory(tmp_path, release):
+    with tarfile.open(Path(__file__).parent / f"fixtures/{release}.tar.xz") as archive:
         archive.extractall(tmp_path / "fixtures")
     return tmp_path / "fixtures"
 
@@ -26,11 +30,26 @@ def run_json(cluster_directory, *arguments):
     return json.loads(run_program(SEQLINK, *arguments, "--json", "--directory", cluster_directory))
 
 
-def start_monitors(process_group, cluster_directory):
+def run_command(cluster_directory, *arguments):
+    return subprocess.run([SEQLINK, *arguments, "-d", cluster_directory], capture_output=True, text=True)
+
+
+def confirm_member_list(cluster_directory, names):
+    """Runs the command that `seqlink status` prints, once every monitor of `names` waits for it."""
+    expected_text = f"an operator must confirm [{', '.join(names)}]\n"
+    wait_until(lambda: run_command(cluster_directory, "status").stdout.count(expected_text) == len(names))
+    assert "seqlink monitor recover --yes" in run_command(cluster_directory, "status").stdout
+    assert f"[{', '.join(names)}]" in run_command(cluster_directory, "monitor", "recover").stderr
+    run_json(cluster_directory, "monitor", "recover", "--yes")
+
+
+def start_monitors(process_group, cluster_directory, needs_confirmation=False):
     monitors = [
         process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
         for config_path in cluster_directory.glob("monitor.*/seqlink.toml")
     ]
+    if needs_confirmation:
+        confirm_member_list(cluster_directory, ["monitor.0", "monitor.1", "monitor.2"])
     run_json(cluster_directory, "status", "--wait", "100")
     return monitors
 
@@ -39,19 +58,20 @@ def decode_field(entry, name):
     return entry[name].encode() if name in entry else bytes.fromhex(entry[f"{name}_hex"])
 
 
-def assert_store_equals(cluster_directory, expected_directory, is_restored=False):
+def assert_store_equals(cluster_directory, expected_directory, release, is_restored=False):
     entries = [
         [decode_field(entry, "key").hex(), entry["version"], decode_field(entry, "value").hex()]
         for entry in run_json(cluster_directory, "kv", "list")["entries"]
     ]
     assert entries == json.loads((expected_directory / "expected.json").read_text())
-    # Every certificate keeps its earlier access.
     client_config = cluster_directory / "client.0/seqlink.toml"
     if not client_config.exists():
         run_json(cluster_directory, "cluster", "issue", "client.0")
-    assert (
-        run_program(SEQLINK, "kv", "get", "overwritten", "--config", client_config) == expected_directory.name
+    # Every certificate keeps its earlier access. Release 0.1.0 had no grants.
+    result = subprocess.run(
+        [SEQLINK, "kv", "get", "overwritten", "--config", client_config], capture_output=True, text=True
     )
+    assert result.stdout == (expected_directory.name if release == "0.1.0" else "")
     fields = ("name", "host", "address", "state", "cause")
     daemons = run_json(cluster_directory, "daemon", "list")["daemons"]
     expected_daemons = json.loads((expected_directory / "daemons.json").read_text())["daemons"]
@@ -74,15 +94,15 @@ def create_released_cluster(cluster_directory, fixture_directory, fixture_name):
 
 
 @pytest.mark.parametrize("fixture_name", ["clean", "killed"])
-def test_cluster_starts_on_released_disks(process_group, tmp_path, fixture_directory, fixture_name):
+def test_cluster_starts_on_released_disks(process_group, tmp_path, release, fixture_directory, fixture_name):
     cluster_directory = tmp_path / "cluster"
     create_released_cluster(cluster_directory, fixture_directory, fixture_name)
 
     # The second start reads what the first one migrated.
-    for _ in range(2):
-        monitors = start_monitors(process_group, cluster_directory)
-        assert_store_equals(cluster_directory, fixture_directory / fixture_name)
-        run_json(cluster_directory, "kv", "put", "new", "value")
+    for needs_confirmation in (release == "0.1.0", False):
+        monitors = start_monitors(process_group, cluster_directory, needs_confirmation)
+        assert_store_equals(cluster_directory, fixture_directory / fixture_name, release)
+        assert run_json(cluster_directory, "kv", "put", "new", "value")["index"] < 1000
         run_json(cluster_directory, "kv", "delete", "new")
         for monitor in monitors:
             monitor.child.terminate()
@@ -104,16 +124,10 @@ def start_monitor(process_group, cluster_directory, index):
 
 
 def wait_for_log_text(monitor, text):
-    deadline = time.monotonic() + 60
-    while text not in monitor.read_errors():
-        assert time.monotonic() < deadline, monitor.read_errors()
-        time.sleep(0.05)
+    wait_until(lambda: text in monitor.read_errors())
 
 
-def run_command(cluster_directory, *arguments):
-    return subprocess.run([SEQLINK, *arguments, "-d", cluster_directory], capture_output=True, text=True)
-
-
+@pytest.mark.parametrize("release", ["0.1.0"])
 def test_released_disks_refuse_a_list_that_omits_a_running_monitor(
     process_group, tmp_path, fixture_directory
 ):
@@ -126,6 +140,7 @@ def test_released_disks_refuse_a_list_that_omits_a_running_monitor(
     for index in (0, 1):
         monitors.append(start_monitor(process_group, cluster_directory, index))
         wait_for_log_text(monitors[-1], "[monitor.0, monitor.1] omits monitor.2")
+    run_command(cluster_directory, "monitor", "recover", "--yes")
     assert run_command(cluster_directory, "kv", "put", "key", "value", "--timeout=6").returncode == 3
 
     for monitor in monitors:
@@ -133,16 +148,20 @@ def test_released_disks_refuse_a_list_that_omits_a_running_monitor(
         monitor.assert_exit_status(0)
     for path, text in original_texts.items():
         path.write_text(text)
-    start_monitors(process_group, cluster_directory)
-    assert_store_equals(cluster_directory, fixture_directory / "killed")
+    start_monitors(process_group, cluster_directory, needs_confirmation=True)
+    assert_store_equals(cluster_directory, fixture_directory / "killed", "0.1.0")
 
 
+@pytest.mark.parametrize("release", ["0.1.0"])
 def test_status_is_unhealthy_when_an_omitted_monitor_starts_late(process_group, tmp_path, fixture_directory):
     cluster_directory = tmp_path / "cluster"
     create_released_cluster(cluster_directory, fixture_directory, "killed")
     for index in (0, 1):
         omit_monitor(cluster_directory / f"monitor.{index}/seqlink.toml", "monitor.2")
         monitor = start_monitor(process_group, cluster_directory, index)
+    assert run_command(cluster_directory, "kv", "put", "key", "value", "--timeout=6").returncode == 3
+    omit_monitor(cluster_directory / "admin.0/seqlink.toml", "monitor.2")
+    confirm_member_list(cluster_directory, ["monitor.0", "monitor.1"])
     run_json(cluster_directory, "status", "--wait", "100")
     start_monitor(process_group, cluster_directory, 2)
     wait_for_log_text(monitor, "omits monitor.2")
@@ -151,12 +170,16 @@ def test_status_is_unhealthy_when_an_omitted_monitor_starts_late(process_group, 
     assert "[monitor.0, monitor.1] omits monitor.2" in result.stdout
 
 
-def test_released_backup_restores(process_group, tmp_path, fixture_directory):
+def test_released_backup_restores(process_group, tmp_path, release, fixture_directory):
     cluster_directory = tmp_path / "cluster"
     backup_path = fixture_directory / "store.backup"
-    run_json(cluster_directory, "cluster", "init", "--monitors=3", "--daemons=0", "--restore", backup_path)
+    options = ["--monitors=3", "--daemons=0", "--restore", backup_path, f"--min-version={2**52}"]
+    assert run_json(cluster_directory, "cluster", "init", *options)["first_version"] == 2**52
     start_monitors(process_group, cluster_directory)
-    assert_store_equals(cluster_directory, fixture_directory / "clean", is_restored=True)
+    assert_store_equals(cluster_directory, fixture_directory / "clean", release, is_restored=True)
+    assert run_json(cluster_directory, "kv", "put", "new", "value")["index"] > 2**52
+    if release != "0.1.0":
+        return
 
     upgrade_grant = {"name": "*", "access": "write", "prefix": ""}
     assert run_json(cluster_directory, "auth", "list")["grants"] == [upgrade_grant]

@@ -36,7 +36,9 @@ void Checker::observe_start(MonitorId id, Damage damage) {
   MonitorView& monitor = monitors_[id];
   monitor = {.damage = damage == Damage::none ? monitor.damage : damage,
              .committed_at_start = committed_,
-             .is_in_use = true};
+             .proven_generation = damage == Damage::none ? monitor.proven_generation : std::nullopt,
+             .is_in_use = true,
+             .may_hold_given_up_entries = damage == Damage::none && monitor.may_hold_given_up_entries};
 }
 
 Damage Checker::get_budget_damage(MonitorId monitor_id) const {
@@ -51,10 +53,13 @@ Damage Checker::get_budget_damage(MonitorId monitor_id) const {
 void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSummary store,
                            const MemberSets& members, consensus::Generation generation) {
   MonitorView& monitor = monitors_[id];
-  monitor.generation = generation;
+
   claims_[id % name_count_] = std::max(claims_[id % name_count_], generation);
   const MemberSets previous_members = std::exchange(monitor.members, members);
   const std::optional<ReplicaStatus> previous = std::exchange(monitor.status, status);
+  if (is_proven(id) && !status.is_disk_current) {
+    scheduler_.report_violation(fmt::format("lost_proof: monitor {} does not count its disk as current", id));
+  }
   if (!previous) {
     check_store(id, store);
     return check_majorities();
@@ -68,6 +73,7 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
   if (status.commit_index != previous->commit_index) check_commit(id, status, previous_members.voters);
   if (status.role == Role::leader) check_promotion(id, previous_members);
   if (status.is_fenced && !previous->is_fenced) ++coverage.fenced_count;
+  if (status.excluding_fork && !previous->excluding_fork) check_conflict(id, status);
   check_store(id, store);
   if (previous->role == Role::recovering && status.role != Role::recovering) check_recovery(id, generation);
   if (previous->is_syncing && !status.is_syncing && status.base > previous->base) ++coverage.sync_count;
@@ -88,6 +94,7 @@ void Checker::check_election(MonitorId id, Term term, Position parent) {
   }
   for (auto earlier = terms_.begin(); earlier != record; ++earlier) {
     if (contains_position(parent, earlier->second.committed)) continue;
+    if (is_loss_allowed_ && get_history_id(term) > get_history_id(earlier->first)) continue;
     scheduler_.report_violation(fmt::format("lost_entry: leader {} of term {} lacks committed entry {}", id,
                                             term.value, format_position(earlier->second.committed)));
   }
@@ -106,7 +113,20 @@ void Checker::check_promotion(MonitorId id, const MemberSets& previous) {
 
 void Checker::check_commit(MonitorId id, const ReplicaStatus& status, MonitorSet previous_voters) {
   const Position position = find_ancestor(status.last_position, status.commit_index);
-  if (contains_position(committed_, position)) return;
+  if (contains_position(committed_, position) || is_permitted_given_up_position(id, position)) return;
+  if (is_loss_allowed_ && get_history_id(position.term) > get_history_id(committed_.term)) {
+    is_loss_allowed_ = false;
+    if (!contains_position(position, committed_)) given_up_ = committed_;
+    while (!contains_position(position, committed_)) {
+      digests_.erase(committed_.index);
+      committed_ = find_ancestor(committed_, {committed_.index.value - 1});
+    }
+    for (auto& [term, record] : terms_) record.committed = {};
+    for (MonitorView& monitor : monitors_) {
+      monitor.committed_at_start = {};
+      monitor.may_hold_given_up_entries = true;
+    }
+  }
   if (status.role != Role::leader || !contains_position(position, committed_)) {
     return scheduler_.report_violation(fmt::format("lost_entry: {} {} commits {}, but the history ends at {}",
                                                    to_string(status.role), id, format_position(position),
@@ -120,18 +140,45 @@ void Checker::check_commit(MonitorId id, const ReplicaStatus& status, MonitorSet
     ++coverage.membership_change_count;
   }
   coverage.commit_count = position.index.value;
+  record_forks(position);
   terms_[status.term].committed = committed_ = position;
   for (auto later = terms_.upper_bound(status.term); later != terms_.end(); ++later) {
     if (contains_position(later->second.parent, position)) continue;
+    if (is_loss_allowed_ && get_history_id(later->first) > get_history_id(status.term)) continue;
     scheduler_.report_violation(
         fmt::format("lost_entry: monitor {} commits {}, which the leader of term {} lacks", id,
                     format_position(position), later->first.value));
   }
 }
 
+void Checker::record_forks(Position committed) {
+  if (get_history_id(committed.term) == get_history_id(committed_.term)) return;
+  const Position parent = terms_.at(committed.term).parent;
+  record_forks(parent);
+  if (get_history_id(parent.term) == get_history_id(committed.term)) return;
+  forks_.push_back({parent, committed.term});
+  ++coverage.fork_count;
+}
+
+bool Checker::is_permitted_given_up_position(MonitorId id, Position position) const {
+  return given_up_ && monitors_[id].may_hold_given_up_entries && contains_position(*given_up_, position) &&
+         !contains_position(committed_, position);
+}
+
+void Checker::check_conflict(MonitorId id, const ReplicaStatus& status) {
+  ++coverage.conflict_count;
+  const Position committed = find_ancestor(status.last_position, status.commit_index);
+  const auto is_lacking = [&](const auto& item) {
+    return item.first > committed.term && !contains_position(item.second.parent, committed);
+  };
+  if (std::ranges::any_of(terms_, is_lacking)) return;
+  scheduler_.report_violation(fmt::format("false_conflict: monitor {} stops, but every leader has {}", id,
+                                          format_position(committed)));
+}
+
 void Checker::check_store(MonitorId id, StoreSummary store) {
   const std::optional<Position> previous = std::exchange(monitors_[id].applied, store.applied);
-  if (previous == store.applied) return;
+  if (previous == store.applied || is_permitted_given_up_position(id, store.applied)) return;
   if (previous && store.applied.index < previous->index) {
     scheduler_.report_violation(fmt::format("store_regression: monitor {} went from {} to {}", id,
                                             format_position(*previous), format_position(store.applied)));
@@ -148,13 +195,15 @@ void Checker::check_recovery(MonitorId id, consensus::Generation generation) {
   if (std::exchange(monitor.damage, Damage::none) != Damage::none) ++coverage.damaged_recovery_count;
   const MonitorId monitor_id = id % name_count_;
   joined_.set(monitor_id);
+  monitor.proven_generation = generation;
   // Of the machines of one monitor, only the one with the highest generation has a current disk.
   const bool is_highest = generation >= generations_[monitor_id];
   if (is_highest) generations_[monitor_id] = generation;
   for (MonitorId machine = monitor_id; machine < monitors_.size(); machine += name_count_) {
     if ((machine == id) != is_highest) monitors_[machine].damage = Damage::stale;
   }
-  if (contains_position(monitor.status->last_position, monitor.committed_at_start)) return;
+  if (is_loss_allowed_ || contains_position(monitor.status->last_position, monitor.committed_at_start))
+    return;
   scheduler_.report_violation(fmt::format("voter_behind: monitor {} lacks {}, committed before it started",
                                           id, format_position(monitor.committed_at_start)));
 }
@@ -162,7 +211,7 @@ void Checker::check_recovery(MonitorId id, consensus::Generation generation) {
 // Each member of the majority behind the last commit, and behind the last election, is damaged or remembers.
 // No log that could win an election against the last committed entry lacks it.
 void Checker::check_majorities() {
-  if (terms_.empty()) return;
+  if (terms_.empty() || is_loss_allowed_) return;
   const auto& [term, record] = *terms_.rbegin();
   MonitorSet lacking_entry;
   MonitorSet lacking_vote;

@@ -23,6 +23,8 @@ struct Coverage {
   std::uint64_t failed_write_count = 0;
   std::uint64_t membership_change_count = 0;
   std::uint64_t fenced_count = 0;
+  std::uint64_t fork_count = 0;
+  std::uint64_t conflict_count = 0;
 
   Coverage& operator+=(const Coverage& other) {
     commit_count += other.commit_count;
@@ -33,6 +35,8 @@ struct Coverage {
     failed_write_count += other.failed_write_count;
     membership_change_count += other.membership_change_count;
     fenced_count += other.fenced_count;
+    fork_count += other.fork_count;
+    conflict_count += other.conflict_count;
     return *this;
   }
 };
@@ -56,8 +60,16 @@ class Checker {
   void observe_start(MonitorId id, Damage damage);
   void observe_step(MonitorId id, const consensus::ReplicaStatus& status, StoreSummary store,
                     const MemberSets& members, consensus::Generation generation = {});
+  void observe_reboot(MonitorId id) { monitors_[id].proven_generation.reset(); }
   void observe_retirement(MonitorId id) { monitors_[id].is_in_use = false; }
 
+  // The operator accepts that the next history lacks committed entries. Until it commits, the properties that
+  // protect them are suspended.
+  void allow_loss() { is_loss_allowed_ = true; }
+
+  [[nodiscard]] std::uint64_t get_committed_history_id() const { return get_history_id(committed_.term); }
+  [[nodiscard]] bool has_given_up_entries() const { return given_up_.has_value(); }
+  [[nodiscard]] const consensus::Forks& get_committed_forks() const { return forks_; }
   [[nodiscard]] Damage get_damage(MonitorId id) const { return monitors_[id].damage; }
   // The damage that monitor `monitor_id` counts against the fault budget. A spare counts once it has
   // recovered.
@@ -65,9 +77,10 @@ class Checker {
   [[nodiscard]] bool contains_committed_entries(consensus::Position last) const {
     return contains_position(last, committed_);
   }
-  // Whether another process has ever claimed a higher generation of the same monitor.
-  [[nodiscard]] bool is_superseded(MonitorId id) const {
-    return monitors_[id].generation < claims_[id % name_count_];
+  // Whether the monitor has recovered on this disk and in this boot, and no process has since claimed a
+  // higher generation of it. The availability rule then requires the disk to count as current.
+  [[nodiscard]] bool is_proven(MonitorId id) const {
+    return monitors_[id].proven_generation >= claims_[id % name_count_];
   }
   [[nodiscard]] const MemberSets& get_members() const { return members_; }  // The last committed list.
   [[nodiscard]] consensus::LogIndex get_commit_index() const { return committed_.index; }
@@ -81,8 +94,9 @@ class Checker {
     consensus::Position committed_at_start;
     std::optional<consensus::Position> applied;
     MemberSets members;
-    consensus::Generation generation;
+    std::optional<consensus::Generation> proven_generation;
     bool is_in_use = false;
+    bool may_hold_given_up_entries = false;  // Its disk precedes the fork that gave them up.
   };
 
   struct TermRecord {
@@ -97,6 +111,9 @@ class Checker {
   [[nodiscard]] bool contains_position(consensus::Position last, consensus::Position position) const;
   void check_election(MonitorId id, consensus::Term term, consensus::Position parent);
   void check_commit(MonitorId id, const consensus::ReplicaStatus& status, MonitorSet previous_voters);
+  void record_forks(consensus::Position committed);
+  [[nodiscard]] bool is_permitted_given_up_position(MonitorId id, consensus::Position position) const;
+  void check_conflict(MonitorId id, const consensus::ReplicaStatus& status);
   void check_promotion(MonitorId id, const MemberSets& previous);
   void check_store(MonitorId id, StoreSummary store);
   void check_recovery(MonitorId id, consensus::Generation generation);
@@ -114,6 +131,9 @@ class Checker {
   std::array<MonitorView, consensus::kMaxMonitors> monitors_;
   std::map<consensus::Term, TermRecord> terms_;
   consensus::Position committed_;
+  consensus::Forks forks_;  // Those up to committed_.
+  bool is_loss_allowed_ = false;
+  std::optional<consensus::Position> given_up_;  // The last committed entry of the history that was given up.
   std::map<consensus::LogIndex, std::uint64_t> digests_;
 };
 

@@ -140,12 +140,12 @@ void Cluster::deliver_packet(const Packet& packet) {
 }
 
 void Cluster::run_in_background(MonitorId id, std::size_t lane_number, std::function<void()> work,
-                                std::function<void()> done) {
+                                std::function<void()> done, int latency_divisor) {
   Machine& machine = machines_[id];
   Lane& lane = machine.lanes.at(lane_number);
-  const auto draw_latency = [this] {
+  const auto draw_latency = [this, latency_divisor] {
     const int factor = scheduler.draw_chance(settings.disk_stall_per_mille) ? 50 : 1;
-    return scheduler.draw_duration(factor * settings.max_disk_latency / 2);
+    return scheduler.draw_duration(factor * settings.max_disk_latency / 2 / latency_divisor);
   };
   // A crash can fall before the write, or between the write and the report of it.
   lane.work_time = std::max(lane.work_time, scheduler.get_time()) + lane.delay + draw_latency();
@@ -197,6 +197,7 @@ void Cluster::reboot_machine(MonitorId id) {
   kill_monitor(id);
   if (scheduler.trace) scheduler.trace(fmt::format("machine {} reboots", id));
   get_process(id).write_marker = 0;
+  checker.observe_reboot(id);
 }
 
 void Cluster::start_on_copied_disk(MonitorId id, MonitorId source) {
@@ -232,8 +233,11 @@ void Cluster::start_monitor(MonitorId id, Damage damage) {
   machine.is_in_use = machine.is_running = true;
   machine.was_disk_full = machine.is_disk_full;
   machine.process->set_disk_full(machine.is_disk_full);
-  machine.process->start_process(
-      make_membership(has_edited_list(id) ? machine.edited_list : select_first(get_name_count())));
+  // A new disk refuses a configured list of which it omits a majority.
+  const bool omits_spares =
+      get_monitor_id(id) < settings.monitor_count && settings.spare_count > settings.monitor_count;
+  const MonitorSet correct_list = select_first(omits_spares ? settings.monitor_count : get_name_count());
+  machine.process->start_process(make_membership(has_edited_list(id) ? machine.edited_list : correct_list));
   schedule_tick(id);
   if (!machine.process->has_failed()) observe_step(id);
   finish_step(id);

@@ -24,7 +24,9 @@ struct ClusterSettings {
   int disk_stall_per_mille = 0;  // A stalled task takes up to 50 times longer.
   std::size_t sync_chunk_bytes = 256;
   std::uint64_t sync_window_chunks = 4;
+  int sync_latency_divisor = 1;    // Shortens the disk tasks of a transfer.
   bool extends_log_limit = false;  // See SyncConfig.
+  consensus::WallTime wall_start_time = consensus::kEarliestWallTime;
 };
 
 class Cluster {
@@ -49,6 +51,10 @@ class Cluster {
   [[nodiscard]] MonitorId get_monitor_id(MonitorId machine) const { return machine % get_name_count(); }
   [[nodiscard]] static consensus::Member make_member(MonitorId id, bool is_voter = true);
   [[nodiscard]] static consensus::Membership make_membership(MonitorSet ids);
+  [[nodiscard]] consensus::WallTime get_wall_time() const {
+    return settings.wall_start_time +
+           std::chrono::floor<std::chrono::microseconds>(scheduler.get_time().time_since_epoch());
+  }
   [[nodiscard]] bool is_in_use(MonitorId id) const { return machines_[id].is_in_use; }
   [[nodiscard]] bool has_started(MonitorId id) const { return machines_[id].run_number > 0; }
   [[nodiscard]] bool is_foreign(MonitorId id) const { return machines_[id].is_foreign; }
@@ -67,7 +73,7 @@ class Cluster {
   // Sends `packet` to each machine in use whose monitor is packet.recipient.
   void send_to_monitor(Packet packet);
   void run_in_background(MonitorId id, std::size_t lane, std::function<void()> work,
-                         std::function<void()> done);
+                         std::function<void()> done, int latency_divisor = 1);
 
   // Faults. Peers learn of a kill only through report_disconnect.
   void kill_monitor(MonitorId id);

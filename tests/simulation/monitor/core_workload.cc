@@ -72,7 +72,7 @@ class CoreProcess final : public Process {
                                            {.payload = Payload::copy_from(store_.membership),
                                             .header = MessageHeader::copy_from(store_.summary)}});
     }
-    if (packet.kind == kSyncChunkKind) return install_store(packet.message);
+    if (packet.kind == kSyncChunkKind) return install_store(packet);
     const auto message = consensus::decode_message(packet.message.payload);
     if (!message) return cluster_.scheduler.report_violation("malformed_message: " + message.error().message);
     replica_->handle_message(cluster_.get_monitor_id(packet.sender), *message, get_time());
@@ -95,7 +95,7 @@ class CoreProcess final : public Process {
   }
 
   void force_recovery(const std::vector<MonitorId>& reachable_ids) override {
-    replica_->force_recovery(reachable_ids);
+    replica_->force_recovery(reachable_ids, cluster_.get_wall_time());
   }
 
   void flush_output() override {
@@ -109,8 +109,13 @@ class CoreProcess final : public Process {
     if (!ready->committed_entries.empty()) apply_entries(std::move(ready->committed_entries));
     if (ready->confirmed_reads) check_reads(*ready->confirmed_reads);
     if (ready->sync_request) {
-      sync_ = {ready->sync_request->minimum_index, get_time() + cluster_.settings.consensus.copy_timeout};
-      cluster_.send_to_monitor({id_, ready->sync_request->provider, kSyncRequestKind, {}});
+      sync_ = {*ready->sync_request, get_time() + cluster_.settings.consensus.copy_timeout};
+      // After a fork, any monitor may answer, as any that announces a store does in a node.
+      for (MonitorId peer = 0; peer < cluster_.get_name_count(); ++peer) {
+        if (peer == sync_->request.provider ||
+            (get_history_id(sync_->request.term) > 0 && peer != cluster_.get_monitor_id(id_)))
+          cluster_.send_to_monitor({id_, peer, kSyncRequestKind, {}});
+      }
     }
   }
 
@@ -124,7 +129,8 @@ class CoreProcess final : public Process {
 
   void request_read() {
     if (const auto id = replica_->request_read()) {
-      reads_.push_back({*id, replica_->get_status().term, cluster_.checker.get_commit_index()});
+      reads_.push_back({*id, replica_->get_status().term, cluster_.checker.get_commit_index(),
+                        cluster_.checker.get_committed_history_id()});
     }
   }
 
@@ -132,11 +138,12 @@ class CoreProcess final : public Process {
   struct Read {
     consensus::ReadId id;
     consensus::Term term;
-    LogIndex minimum_index;  // Committed when the read began.
+    LogIndex minimum_index;    // Committed when the read began.
+    std::uint64_t history_id;  // Of that entry.
   };
 
   struct Sync {
-    LogIndex minimum_index;
+    consensus::SyncRequest request;
     TimePoint deadline;
   };
 
@@ -178,16 +185,20 @@ class CoreProcess final : public Process {
       const Read& read = reads_.front();
       if (read.term != replica_->get_status().term) continue;
       ++cluster_.checker.coverage.read_count;
-      if (confirmed.index >= read.minimum_index) continue;
+      const bool is_given_up =
+          cluster_.checker.has_given_up_entries() && read.history_id != get_history_id(read.term);
+      if (confirmed.index >= read.minimum_index || is_given_up) continue;
       cluster_.scheduler.report_violation(fmt::format("stale_read: monitor {} reads at index {}, below {}",
                                                       id_, confirmed.index.value, read.minimum_index.value));
     }
   }
 
-  void install_store(const Message& message) {
+  void install_store(const Packet& packet) {
+    const Message& message = packet.message;
     CoreStore store{.membership = std::string(message.payload.get_text())};
     if (sync_ && message.header.copy_to(store.summary) &&
-        store.summary.applied.index >= sync_->minimum_index) {
+        store.summary.applied.index >= sync_->request.minimum_index &&
+        sync_->request.accepts_store(cluster_.get_monitor_id(packet.sender), store.summary.applied)) {
       end_sync(true, store);
     }
   }

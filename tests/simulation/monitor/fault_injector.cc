@@ -19,6 +19,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
     loses_majority_ = random_.draw_chance(500);
     if (!loses_majority_) damaged_limit_ = machine_count_;
     stale_limit_ = 0;
+  } else if (has_fixed_members_ && tolerated_count_ > 0) {
+    gives_up_history_ = random_.draw_chance(150);
   }
 }
 
@@ -52,6 +54,7 @@ bool FaultInjector::end_faults() {
   for (MonitorId id = 0; id < machine_count_; ++id) {
     if (full_disks_[id] && cluster_.is_in_use(id)) cluster_.restart_monitor(id);
   }
+  if (gives_up_history_ && stabilize_cluster()) return give_up_history();
   if (loses_majority_) {
     const MonitorSet wiped = extend_group({}, tolerated_count_ + 1);
     for (MonitorId id = 0; id < machine_count_; ++id) {
@@ -95,7 +98,7 @@ bool FaultInjector::is_progress_expected(MonitorSet down) const {
   std::size_t unproven_count = 0;
   for (MonitorId id = 0; id < machine_count_; ++id) {
     if (down[id] || !cluster_.is_running(id)) continue;
-    if (cluster_.get_status(id).is_disk_current && !cluster_.checker.is_superseded(id)) continue;
+    if (cluster_.checker.is_proven(id)) continue;
     ++(cluster_.get_status(id).is_initialized ? unproven_count : empty_count);
   }
   if (down.none()) return empty_count <= tolerated_count_;

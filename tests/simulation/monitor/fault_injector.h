@@ -55,6 +55,14 @@ class FaultInjector {
   void change_membership();
   // Returns false, and does nothing, if the command would lose a committed entry.
   bool force_recovery();
+  // Destroys or cuts off a majority that alone holds the last writes, forces a recovery, and brings the
+  // cut-off monitors back. Returns whether progress is then expected.
+  bool give_up_history();
+  void submit_operations(int count, Duration interval);
+  // The command reaches each machine at a different time.
+  void force_recovery_of(MonitorSet reachable);
+  [[nodiscard]] bool have_recovered(MonitorSet machines) const;
+  void erase_conflicting_disks();
   void start_duplicate(MonitorId source, MonitorId target);
   void resolve_duplicate(MonitorId second);
   void replace_running_monitor();
@@ -86,6 +94,7 @@ class FaultInjector {
   std::optional<Packet> trigger_;  // The packet that ended the last phase.
   MonitorSet full_disks_;
   bool loses_majority_ = false;  // At the end, too many disks are wiped for a recovery without the operator.
+  bool gives_up_history_ = false;
   bool has_ended_ = false;
 };
 

@@ -94,7 +94,34 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
   auto node = monitor::Node::create(config, disk_, *this);
   if (!node) return write_log(LogLevel::error, node.error().message);
   node_ = std::move(*node);
+  is_stopped_at_start_ = node_->is_stopped();
+  if (cluster_.is_foreign(id_) && configured.members.size() > 2 && !node_->is_stopped())
+    cluster_.scheduler.report_violation(
+        fmt::format("second_cluster: machine {} ignores its configured list", id_));
   sample_store();
+}
+
+// Any other stop, such as a failed cross-check, is a failure.
+bool NodeProcess::has_conflict() const {
+  if (!node_ || !node_->is_stopped() || node_->get_failure()) return false;
+  const bool has_wrong_list = cluster_.has_edited_list(id_) && get_replica().get_metadata().write_id == 0;
+  return get_replica().get_status().excluding_fork || cluster_.is_foreign(id_) || has_wrong_list ||
+         (is_stopped_at_start_ && cluster_.checker.coverage.conflict_count > 0);
+}
+
+// A separate cluster must stop once another monitor of a running one reports that its name votes there.
+void NodeProcess::check_foreign_monitor(const Packet& packet) {
+  if (node_->is_stopped() || names_[packet.sender] == names_[id_] || cluster_.is_foreign(packet.sender) ||
+      map::is_map_message(packet.message) ||
+      monitor::decode_peer_header(kClusterId, packet.message) != PeerMessageKind::peer_probe) {
+    return;
+  }
+  const auto probe =
+      monitor::parse_proto<monitor::proto::PeerProbe>(packet.message.payload.get_text()).value();
+  const auto initial = consensus::decode_membership(probe.initial_membership()).value();
+  const auto committed = consensus::decode_membership(probe.committed_membership()).value();
+  if (probe.has_entries() && initial.members.size() > 1 && committed.has_voter(cluster_.get_monitor_id(id_)))
+    cluster_.scheduler.report_violation(fmt::format("second_cluster: machine {} still serves", id_));
 }
 
 void NodeProcess::kill_process() {
@@ -114,6 +141,7 @@ void NodeProcess::handle_packet(const Packet& packet) {
     permitted_transfers_.insert(get_transfer_id<monitor::proto::SyncRequest>(packet.message));
   }
   node_->handle_monitor_message(names_[packet.sender], packet.message);
+  if (cluster_.is_foreign(id_)) check_foreign_monitor(packet);
 }
 
 void NodeProcess::request_transfer(MonitorId requester) {
@@ -154,7 +182,7 @@ void NodeProcess::sample_store() {
         fmt::format("diverged_store: the records of monitor {} at index {} do not match its digest", id_,
                     state.applied.index.value));
   }
-  KeyValues& sample = history_.store_samples.emplace(state.applied.index.value, KeyValues())->second;
+  KeyValues& sample = history_.store_samples.emplace(state.get_version(), KeyValues())->second;
   const auto add_record = [&sample](std::string_view key, std::string_view stored) {
     const monitor::VersionedValue decoded = monitor::decode_versioned_value(stored);
     sample[std::string(key)] = {decoded.version, std::string(decoded.value)};

@@ -20,8 +20,9 @@ class NodeProcess final : public Process, monitor::Environment {
   void start_process(const consensus::Membership& configured) override;
   void kill_process() override;
   [[nodiscard]] bool has_failed() const override {
-    return !node_ || (node_->is_stopped() && !get_replica().get_status().is_fenced);
+    return !node_ || (node_->is_stopped() && !get_replica().get_status().is_fenced && !has_conflict());
   }
+  [[nodiscard]] bool has_conflict() const override;
   void save_disk_image() override { images_.push_back(disk_.get_durable_image()); }
   void restore_disk_image(std::size_t number) override { disk_ = monitor::MemoryDisk(images_.at(number)); }
   void erase_disk() override { disk_ = monitor::MemoryDisk(); }
@@ -52,6 +53,7 @@ class NodeProcess final : public Process, monitor::Environment {
 
  private:
   TimePoint get_time() override { return cluster_.scheduler.get_time(); }
+  consensus::WallTime get_wall_time() override { return cluster_.get_wall_time(); }
   std::uint64_t draw_random() override { return cluster_.scheduler.draw_random(); }
   Incarnation get_incarnation() override { return incarnation_; }
   std::uint64_t load_write_marker() override { return write_marker; }
@@ -73,9 +75,12 @@ class NodeProcess final : public Process, monitor::Environment {
   }
   void run_in_background(monitor::Lane lane, std::function<void()> work,
                          std::function<void()> done) override {
-    cluster_.run_in_background(id_, static_cast<std::size_t>(lane), std::move(work), std::move(done));
+    const bool is_transfer = lane == monitor::Lane::provide || lane == monitor::Lane::stage;
+    cluster_.run_in_background(id_, static_cast<std::size_t>(lane), std::move(work), std::move(done),
+                               is_transfer ? cluster_.settings.sync_latency_divisor : 1);
   }
   void write_log(LogLevel level, std::string_view text) override;
+  void check_foreign_monitor(const Packet& packet);
 
   Cluster& cluster_;
   MonitorId id_;
@@ -89,6 +94,7 @@ class NodeProcess final : public Process, monitor::Environment {
   std::unique_ptr<monitor::Node> node_;
   std::set<std::uint64_t> permitted_transfers_;  // Requested in this run while the monitor was complete.
   std::uint64_t sampled_sync_count_ = 0;
+  bool is_stopped_at_start_ = false;
 };
 
 }  // namespace seqlink::monitor_simulation

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/assert.h"
+#include "monitor/state/first_version.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor_simulation {
@@ -24,6 +25,21 @@ bool has_suspended_client(std::size_t index) { return index % 16 == 15; }
 
 std::string make_suspended_client_id(std::size_t index) {
   return fmt::format("{:0{}}", index, client::kClientIdBytes);
+}
+
+// Returns the first version of the committed history, or 0 before any fork, and what it adds to an index.
+std::pair<std::uint64_t, std::uint64_t> compute_versions(const Cluster& cluster) {
+  std::uint64_t first_version = 0;
+  std::uint64_t offset = 0;
+  for (const auto& [parent, term] : cluster.checker.get_committed_forks()) {
+    first_version = monitor::compute_first_version(parent.index.value + offset, term.value);
+    offset = first_version - parent.index.get_next().value;
+  }
+  return {first_version, offset};
+}
+
+std::uint64_t get_commit_version(const Cluster& cluster) {
+  return cluster.checker.get_commit_index().value + compute_versions(cluster).second;
 }
 
 }  // namespace
@@ -98,8 +114,8 @@ void NodeWorkload::handle_watch_progress(const Message& message) {
 }
 
 void NodeWorkload::submit_request(Cluster& cluster, Request request) {
-  request.set_first_seen_index(cluster.checker.get_commit_index().value);
-  history_.operations.push_back({std::move(request), cluster.checker.get_commit_index().value});
+  request.set_first_seen_index(get_commit_version(cluster));
+  history_.operations.push_back({std::move(request), get_commit_version(cluster)});
   send_request(cluster, history_.operations.size() - 1);
 }
 
@@ -129,13 +145,33 @@ void NodeWorkload::expire_retry_record(Cluster& cluster, std::size_t index) {
 void NodeWorkload::handle_outdated_request(Cluster& cluster, const Response& response) {
   const std::size_t index = response.request_number() - 1;
   Operation& operation = history_.operations.at(index);
-  const std::uint64_t commit_index = cluster.checker.get_commit_index().value;
+  const std::uint64_t commit_index = get_commit_version(cluster);
   if (operation.response) {
     send_times_.erase(index);
   } else if (operation.request.has_watch()) {
     operation.request.mutable_watch()->set_after_version(commit_index);
   } else if (response.attempt() == operation.request.first_seen_index()) {
     operation.request.set_first_seen_index(commit_index);
+  }
+}
+
+// These properties also hold if the operator has given up entries.
+void NodeWorkload::check_versions(Cluster& cluster, std::size_t index, const Response& response) {
+  const Request& request = history_.operations[index].request;
+  // A deposed leader's entry keeps its version, also if a lost one was committed at its index.
+  const bool is_kept_entry =
+      cluster.checker.has_given_up_entries() &&
+      response.index() <= cluster.checker.get_committed_forks().front().parent.index.value;
+  if (request.has_write() && !is_kept_entry &&
+      version_owners_.try_emplace(response.index(), index).first->second != index)
+    cluster.scheduler.report_violation(
+        fmt::format("reused_version: two writes have version {}", response.index()));
+  const std::uint64_t first_version = compute_versions(cluster).first;
+  if (request.has_watch() && request.watch().after_version() < first_version &&
+      response.index() >= first_version) {
+    cluster.scheduler.report_violation(
+        fmt::format("wrong_changes: a watch continues from version {} into a new history",
+                    request.watch().after_version()));
   }
 }
 
@@ -155,9 +191,12 @@ void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
   if (operation.request.has_watch() && response.attempt() != operation.request.watch().after_version())
     return;
   response.clear_attempt();  // A delayed earlier attempt gets the result of the one that was applied.
+  check_versions(cluster, index, response);
   if (operation.response) {
     send_times_.erase(index);
-    if (!is_write || operation.response->SerializeAsString() == response.SerializeAsString()) return;
+    if (!is_write || cluster.checker.has_given_up_entries() ||
+        operation.response->SerializeAsString() == response.SerializeAsString())
+      return;
     return cluster.scheduler.report_violation(fmt::format("applied_twice: request {} got indexes {} and {}",
                                                           index + 1, operation.response->index(),
                                                           response.index()));
@@ -165,7 +204,7 @@ void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
   if (is_write && response.is_applied()) known_versions_[operation.request.write().key()] = response.index();
   if (!is_write) ++cluster.checker.coverage.read_count;
   operation.response = std::move(response);
-  operation.commit_index_at_end = cluster.checker.get_commit_index().value;
+  operation.commit_index_at_end = get_commit_version(cluster);
   if (is_write && has_suspended_client(index)) {
     send_times_[index] = cluster.scheduler.get_time();
     suspended_indexes_.push_back(index);
@@ -212,7 +251,7 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
   if (choice < 15) {
     request.mutable_list();
   } else if (choice < 23) {
-    const std::uint64_t commit_index = cluster.checker.get_commit_index().value;
+    const std::uint64_t commit_index = get_commit_version(cluster);
     client::proto::Watch& watch = *request.mutable_watch();
     watch.set_prefix(random.draw_chance(500) ? key : "key");
     watch.set_after_version(commit_index -
@@ -243,6 +282,13 @@ void NodeWorkload::verify_history(Cluster& cluster) {
   Scheduler& scheduler = cluster.scheduler;
   response_loss_per_mille = 0;
   if (!wait_for_responses(cluster)) return scheduler.report_violation("no_progress: a request got no answer");
+  const auto has_new_epoch = [&] {
+    const std::optional<MonitorId> leader = cluster.find_leader();
+    return leader &&
+           processes_[*leader]->get_node().get_map_summary().epoch.value >= compute_versions(cluster).first;
+  };
+  if (!scheduler.run_until(has_new_epoch, 10s))
+    return scheduler.report_violation("reused_epoch: the map continues the old history");
   // The map in memory runs ahead of the store, so compare the monitors when none has anything to apply.
   if (!scheduler.run_until([&] { return cluster.has_converged(cluster.checker.get_commit_index()); }, 10s)) {
     return scheduler.report_violation("no_progress: the stores did not converge");
@@ -255,7 +301,7 @@ void NodeWorkload::verify_history(Cluster& cluster) {
   }
   if (epochs.size() > 1)
     scheduler.report_violation("diverged_map: equal stores have maps at different epochs");
-  scheduler.report_violation(find_violation(history_));
+  if (!cluster.checker.has_given_up_entries()) scheduler.report_violation(find_violation(history_));
 }
 
 }  // namespace seqlink::monitor_simulation

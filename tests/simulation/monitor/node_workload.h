@@ -43,6 +43,7 @@ class NodeWorkload final : public Workload {
   void send_to_any_leader(Cluster& cluster, const std::string& client_name, const Message& message);
   void expire_retry_record(Cluster& cluster, std::size_t index);
   void handle_outdated_request(Cluster& cluster, const client::proto::Response& response);
+  void check_versions(Cluster& cluster, std::size_t index, const client::proto::Response& response);
   void handle_response(Cluster& cluster, const Message& message);
 
   std::vector<NodeProcess*> processes_;
@@ -50,6 +51,7 @@ class NodeWorkload final : public Workload {
   std::map<std::size_t, TimePoint> send_times_;  // Of the unanswered operations, by index.
   std::vector<std::size_t> suspended_indexes_;   // The operations whose retry records expire next.
   std::map<std::string, std::uint64_t> known_versions_;
+  std::map<std::uint64_t, std::size_t> version_owners_;  // The operation of each confirmed write.
   std::uint64_t boot_count_ = 0;
   std::uint64_t session_count_ = 0;
 };

@@ -1,5 +1,5 @@
-// The operator's actions among a random run's faults: changes of the member list, and second machines that
-// run under a monitor's name.
+// The operator's actions among a random run's faults: changes of the member list, forced recoveries, and
+// second machines that run under a monitor's name.
 #include "simulation/monitor/fault_injector.h"
 
 namespace seqlink::monitor_simulation {
@@ -50,13 +50,97 @@ bool FaultInjector::force_recovery() {
   return true;
 }
 
+void FaultInjector::submit_operations(int count, Duration interval) {
+  for (; count > 0; --count) {
+    workload_.submit_operation(cluster_);
+    random_.run_for(interval);
+  }
+}
+
+void FaultInjector::force_recovery_of(MonitorSet reachable) {
+  std::vector<MonitorId> ids;
+  for (MonitorId machine = 0; machine < machine_count_; ++machine) {
+    if (reachable[machine]) ids.push_back(cluster_.get_monitor_id(machine));
+  }
+  for (MonitorId machine = 0; machine < machine_count_; ++machine) {
+    if (!reachable[machine]) continue;
+    random_.schedule_after(random_.draw_duration(random_.draw_choice({1ms, 300ms})), [this, machine, ids] {
+      cluster_.deliver_input(machine,
+                             [this, machine, ids] { cluster_.get_process(machine).force_recovery(ids); });
+    });
+  }
+}
+
+bool FaultInjector::have_recovered(MonitorSet machines) const {
+  for (MonitorId id = 0; id < machine_count_; ++id) {
+    if (machines[id] && !is_voter(id)) return false;
+  }
+  return true;
+}
+
+void FaultInjector::erase_conflicting_disks() {
+  for (MonitorId id = 0; id < machine_count_; ++id) {
+    if (cluster_.get_process(id).has_conflict()) cluster_.restart_monitor(id, Damage::empty);
+  }
+}
+
+bool FaultInjector::give_up_history() {
+  Network& network = cluster_.network;
+  const MonitorSet voters = get_voting_machines();
+  const MonitorId leader = *cluster_.find_leader();
+  // The old leader appends entries that never commit, while the majority commits others at their indexes.
+  const MonitorSet survivors = extend_group(MonitorSet().set(leader, random_.draw_chance(400)),
+                                            1 + random_.draw_below(tolerated_count_));
+  network.partition_monitors(survivors);
+  report_disconnects(~survivors);
+  submit_operations(random_.draw_choice({0, 5, 20}), random_.draw_choice({10ms, 60ms}));
+  MonitorSet returning = voters & ~survivors & MonitorSet(random_.draw_random());
+  for (MonitorId id = 0; returning.count() > tolerated_count_; ++id) returning.reset(id);
+
+  cluster_.checker.allow_loss();
+  network.partition_monitors(returning);
+  for (MonitorId id = 0; id < machine_count_; ++id) {
+    if (!voters[id]) continue;
+    if (!survivors[id] && !returning[id]) {
+      cluster_.restart_monitor(id, Damage::empty);
+    } else if (random_.draw_chance(500)) {
+      cluster_.restart_monitor(id);
+    }
+  }
+  network.drop_held_packets();
+  random_.run_for(random_.draw_choice({50ms, 1000ms}));
+  force_recovery_of(voters & ~returning);
+  const auto has_forked = [this] { return !cluster_.checker.get_committed_forks().empty(); };
+  if (random_.draw_chance(700)) random_.run_until(has_forked, 10s);
+  submit_operations(random_.draw_choice({0, 3, 20}), random_.draw_choice({10ms, 100ms}));
+
+  // A sync, while the monitors that return offer their stores.
+  if (has_forked() && returning.count() < tolerated_count_ && have_recovered(voters & ~returning)) {
+    const MonitorId id = find_next_voter(random_.draw_below(machine_count_));
+    cluster_.restart_monitor(id, Damage::empty);
+  }
+  network.held_kinds.set(get_kind(consensus::MessageType::append), random_.draw_chance(300));
+  network.heal_partitions();
+  network.release_packets();
+  submit_operations(5, 100ms);
+  network.held_kinds.reset();
+  network.release_packets();
+  for (int count = 1; count <= 60; ++count)
+    random_.schedule_after(count * 200ms, [this] { erase_conflicting_disks(); });
+  random_.run_until(has_forked, 5s);
+  return true;
+}
+
 void FaultInjector::start_duplicate(MonitorId source, MonitorId target) {
   // Whichever machine recovers last makes the other's disk stale.
   if (!is_within_budget(source, Damage::stale)) return;
   const std::uint32_t choice = random_.draw_below(100);
   if (choice < 20) return cluster_.restart_monitor(target, Damage::empty);
-  if (choice < 30 && cluster_.settings.is_list_initialized && !cluster_.is_foreign(target))
-    return cluster_.start_foreign_monitor(target);
+  if (choice < 30 && cluster_.settings.is_list_initialized && !cluster_.is_foreign(target)) {
+    cluster_.edit_configured_list(target, MonitorSet().set(cluster_.get_monitor_id(target), choice < 27));
+    cluster_.start_foreign_monitor(target);
+    return cluster_.edit_configured_list(target, {});
+  }
   if (random_.draw_chance(600)) cluster_.retire_machine(source);
   // The target's own disk has the write marker of its last run there.
   if (choice < 65 && cluster_.has_started(target) && !cluster_.is_foreign(target))

@@ -58,18 +58,6 @@ TEST_F(OperatorScenarioTest, ShrunkenConfiguredListElectsNoSecondLeader) {
   }
 }
 
-TEST_F(OperatorScenarioTest, SeparatelyFormedClusterIsRefusedWithBothLists) {
-  start_cluster();
-  cluster->retire_machine(ids[1]);
-  cluster->start_foreign_monitor(ids[1]);
-  cluster->scheduler.run_for(3s);
-  put_keys(3);
-  EXPECT_THAT(
-      get_node(ids[0]).get_status().member_list_mismatch(),
-      HasSubstr(fmt::format("list is [monitor.{}], and that of monitor.{} is [monitor.0, ", ids[1], ids[0])));
-  EXPECT_EQ(get_node(ids[0]).count_following_voters(), 4);
-}
-
 TEST_F(OperatorScenarioTest, DisksWithoutAListWaitUntilTheConfiguredListsAgree) {
   settings.is_list_initialized = false;
   workload.emplace();

@@ -25,6 +25,10 @@ class Process {
   virtual void kill_process() = 0;
   // Whether the process has stopped itself, as it must after a failed write.
   [[nodiscard]] virtual bool has_failed() const = 0;
+  // Whether it runs, and serves no one because of a conflicting history.
+  [[nodiscard]] virtual bool has_conflict() const {
+    return !has_failed() && get_replica().get_status().excluding_fork;
+  }
 
   // Images are numbered from 0. The functions that replace the disk need a killed process.
   virtual void save_disk_image() = 0;

@@ -19,9 +19,14 @@ ClusterSettings draw_settings(Scheduler& random) {
   ClusterSettings settings{.tick_interval = 40ms,
                            .max_disk_latency = random.draw_choice({1ms, 3ms, 15ms}),
                            .disk_stall_per_mille = random.draw_choice({0, 0, 10, 50}),
-                           .sync_chunk_bytes = random.draw_choice<std::size_t>({48, 200, 4096}),
+                           .sync_chunk_bytes = random.draw_choice<std::size_t>({1, 200, 4096}),
                            .sync_window_chunks = random.draw_choice<std::uint64_t>({2, 8}),
                            .extends_log_limit = true};
+  // At one byte for each disk task or half round trip, no sync could keep up with the clients' writes.
+  if (settings.sync_chunk_bytes == 1) {
+    settings.sync_latency_divisor = 48;
+    settings.sync_window_chunks *= 48;
+  }
   consensus::Config& config = settings.consensus;
   settings.monitor_count =
       random.draw_chance(10) ? 1 : random.draw_choice<MonitorId>({3, 3, 4, 5, 5, 5, 5, 5});
@@ -35,6 +40,7 @@ ClusterSettings draw_settings(Scheduler& random) {
   }
   settings.second_machine_count =
       std::min(settings.monitor_count, random.draw_choice<MonitorId>({0, 0, 0, 1, 2}));
+  if (random.draw_chance(300)) settings.wall_start_time = {};
   config.election_timeout = 300ms;
   config.copy_timeout = 600ms;
   config.max_message_bytes = random.draw_choice<std::size_t>({1, 3, 100}) * kEntry;

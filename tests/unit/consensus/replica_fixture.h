@@ -42,9 +42,11 @@ class ReplicaFixture : public testing::Test {
   }
 
   void write_log(const std::vector<std::uint64_t>& terms) {
-    disk.apply_write(
-        {.entries = make_entries(0, terms),
-         .metadata = {.is_initialized = true, .term = {terms.back()}, .last_index = {terms.size()}}});
+    disk.apply_write({.entries = make_entries(0, terms),
+                      .metadata = {.is_initialized = true,
+                                   .term = {terms.back()},
+                                   .last_index = {terms.size()},
+                                   .initial_membership = config.configured_membership}});
   }
 
   Result<std::unique_ptr<Replica>> create_replica(Position applied = {}) {
@@ -130,14 +132,15 @@ class ReplicaFixture : public testing::Test {
     }
   }
 
-  // If the replies make the replica claim a generation, every peer that has answered records it and answers
-  // again.
+  // If the replies make the replica adopt a list or claim a generation, every peer that has answered records
+  // it and answers again.
   void answer_probe_with(Peers senders, PeerMessage reply) {
     reply.type = MessageType::probe_reply;
     if (!reply.lists)
       reply.lists = std::make_shared<MemberLists>(MemberLists{make_membership(5), make_membership(5)});
+    if (reply.position != Position{}) reply.origin = reply.lists->initial.compute_fingerprint();
     for (const MonitorId sender : senders) probe_replies[sender] = reply;
-    for (int pass = 0; pass < 2; ++pass) {
+    for (int pass = 0; pass < 3; ++pass) {
       for (auto& [sender, saved] : probe_replies) {
         if (is_generation_recorded)
           saved.registrations[0] = {get_last_sent(sender, MessageType::probe).generation};
@@ -212,7 +215,7 @@ class ReplicaFixture : public testing::Test {
   [[nodiscard]] ReplicaStatus get_status() const { return replica->get_status(); }
   [[nodiscard]] std::uint64_t get_commit_index() const { return get_status().commit_index.value; }
 
-  Config config{.configured_membership = make_membership(5), .adoption_delay = Duration::zero()};
+  Config config{.configured_membership = make_membership(5)};
   std::uint64_t write_marker = 0;
   std::map<MonitorId, PeerMessage> probe_replies;
   bool is_generation_recorded = true;

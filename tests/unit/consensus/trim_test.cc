@@ -94,6 +94,7 @@ TEST_F(TrimTest, KeepsATermAndVoteFromDuringASync) {
 }
 
 TEST_F(TrimTest, AcceptsAnAppendThatStartsBeforeItsBase) {
+  disk.metadata.initial_membership = config.configured_membership;
   start_follower(make_position(1, 5));
   receive_append(1, 1, make_position(1, 3), {1, 1, 1}, 6);
   EXPECT_EQ(disk.metadata.last_index, LogIndex{6});

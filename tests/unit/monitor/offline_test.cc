@@ -74,21 +74,40 @@ TEST_F(OfflineTest, RestoreNeedsNewClusterAndReproducesStore) {
   MemoryDisk restored;
   EXPECT_EQ(get_error_code(restore_backup(restored, kOwner, directory / "backup")),
             ErrorCode::invalid_argument);
-  EXPECT_THAT(restore_backup(restored, kNewOwner, directory / "backup", RestoreTime(std::chrono::hours(1)))
-                  .error()
-                  .message,
-              HasSubstr("clock"));
-  const RestoreTime time(std::chrono::seconds(1'800'000'000));
-  const StoreState state = require_value(restore_backup(restored, kNewOwner, directory / "backup", time));
+  EXPECT_THAT(
+      restore_backup(restored, kNewOwner, directory / "backup", {consensus::WallTime(std::chrono::hours(1))})
+          .error()
+          .message,
+      HasSubstr("clock"));
+  const consensus::WallTime time(std::chrono::seconds(1'800'000'000));
+  const StoreState state = require_value(restore_backup(restored, kNewOwner, directory / "backup", {time}));
   EXPECT_EQ(state.applied.index.value, 1'800'000'000'000'000);
   MemoryDisk other_disk;
-  EXPECT_EQ(require_value(restore_backup(other_disk, kNewOwner, directory / "backup", time)), state);
+  EXPECT_EQ(require_value(restore_backup(other_disk, kNewOwner, directory / "backup", {time})), state);
   restored.crash();
   const auto list_entries_without_map = [](Disk& source) {
     const std::string dump = require_value(dump_to_string(source));
     return std::regex_replace(dump.substr(dump.find("entry ")), std::regex("entry map .*\n"), "");
   };
   EXPECT_EQ(list_entries_without_map(restored), list_entries_without_map(disk));
+}
+
+TEST_F(OfflineTest, RestoresExceedOneWhoseClockWasAhead) {
+  const consensus::WallTime time(std::chrono::seconds(1'800'000'000));
+  const auto restore_version = [&](Disk&& target, const char* name, const RestoreOptions& options) {
+    return require_value(restore_backup(target, {"third-cluster", "monitor.0"}, directory / name, options))
+        .get_version();
+  };
+  require_value(write_backup(disk, directory / "first"));
+  MemoryDisk ahead;
+  const std::uint64_t ahead_version =
+      require_value(restore_backup(ahead, kNewOwner, directory / "first", {time + std::chrono::days(1)}))
+          .get_version();
+  require_value(write_backup(ahead, directory / "second"));
+  const std::uint64_t version = restore_version(MemoryDisk(), "second", {time});
+  EXPECT_GT(version, ahead_version + 1'000'000'000'000);
+  EXPECT_GT(restore_version(MemoryDisk(), "second", {time + std::chrono::seconds(1)}), version);
+  EXPECT_EQ(restore_version(MemoryDisk(), "first", {time, ahead_version + 5}), ahead_version + 5);
 }
 
 TEST_F(OfflineTest, RestoreRefusesEveryTruncationAndFlippedByte) {

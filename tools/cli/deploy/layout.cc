@@ -92,8 +92,10 @@ Result<ChildProcess> start_disk_initialization(const ClusterLayout& layout, cons
                                      name,
                                      "--data-directory",
                                      layout.get_data_directory(name)};
-  if (!spec.backup_file.empty())
-    arguments.insert(arguments.end(), {"--input", spec.backup_file, "--time-us", std::to_string(time_us)});
+  if (!spec.backup_file.empty()) {
+    arguments.insert(arguments.end(), {"--input", spec.backup_file, "--time-us", std::to_string(time_us),
+                                       "--min-version", std::to_string(spec.min_version)});
+  }
   for (const ProcessSpec& monitor : spec.monitors) {
     arguments.insert(arguments.end(), {"--monitor", monitor.name + "=" + to_string(monitor.address)});
   }
@@ -113,7 +115,8 @@ Result<void> wait_for_disk_initialization(const ClusterLayout& layout, const Clu
                                                        name, *exit_status, layout.read_last_log_line(name)));
   }
   std::error_code ignored_error;
-  fs::remove(layout.get_log_path(name), ignored_error);
+  // The log of a restore ends with its first version.
+  if (spec.backup_file.empty()) fs::remove(layout.get_log_path(name), ignored_error);
   return {};
 }
 

@@ -29,6 +29,7 @@ struct ClusterSpec {
   std::vector<ProcessSpec> daemons;
   Security security = Security::encrypted;
   std::filesystem::path backup_file;  // If set, the monitors' disks are restored from it.
+  std::uint64_t min_version = 0;      // Of that restore.
   CancellationCheck check_not_cancelled = never_cancel;
 };
 

@@ -1,0 +1,31 @@
+#include "consensus/history.h"
+
+#include <algorithm>
+
+namespace seqlink::consensus {
+namespace {
+
+// The monitors of one recovery each take a history, so IDs can run some seconds ahead of a correct clock.
+constexpr std::uint64_t kMaxClockLagSeconds = 60;
+// Replaces the age of the current history, if the clock is behind its start.
+constexpr std::uint64_t kAssumedAgeSeconds = std::uint64_t{7} * 24 * 3600;
+
+}  // namespace
+
+Term get_next_history_term(Term term, WallTime now) {
+  const std::uint64_t current_id = get_history_id(term);
+  const std::uint64_t clock_id =
+      get_history_id({static_cast<std::uint64_t>(std::max(now, WallTime{}).time_since_epoch().count())});
+  const bool is_clock_behind = clock_id + kMaxClockLagSeconds < current_id;
+  const std::uint64_t id =
+      is_clock_behind ? current_id + kAssumedAgeSeconds : std::max(current_id, clock_id) + 1;
+  return {id * kTermsPerHistory};
+}
+
+const Fork* find_excluding_fork(const Forks& forks, Position position) {
+  const auto fork = std::ranges::upper_bound(forks, position.term, {}, &Fork::term);
+  if (fork == forks.end()) return nullptr;
+  return position.term > fork->parent.term || position.index > fork->parent.index ? &*fork : nullptr;
+}
+
+}  // namespace seqlink::consensus

@@ -1,0 +1,47 @@
+// The node's part of a change of history: it stops at a conflict, and moves the map into a new history.
+#include <fmt/core.h>
+
+#include "monitor/node.h"
+
+namespace seqlink::monitor {
+
+void Node::stop_for_conflict(std::string reason) {
+  if (is_stopped()) return;
+  // The disk is kept, not quarantined: the other history may be the wrong one.
+  divergence_ = std::move(reason);
+  environment_.write_log(LogLevel::error, "this monitor stops serving: " + divergence_);
+  run_maintenance(
+      [&volume = *volume_, divergence = divergence_] { return volume.mark_diverged(divergence); });
+  stop_serving();
+}
+
+void Node::stop_if_given_up(const consensus::ReplicaStatus& status) {
+  if (!status.excluding_fork) return;
+  const consensus::Fork& fork = *status.excluding_fork;
+  stop_for_conflict(
+      fmt::format("this disk holds committed writes, through index {}, that `seqlink monitor recover` gave "
+                  "up: the cluster "
+                  "started history {} after term {} index {}",
+                  status.commit_index.value, consensus::get_history_id(fork.term), fork.parent.term.value,
+                  fork.parent.index.value));
+}
+
+// A new leader's map is current once an entry of its own term is applied, and the epoch is of this history.
+bool Node::has_current_map() const {
+  return store_state_.applied.term == handled_status_.term &&
+         map_service_.get_epoch().value >= store_state_.first_version;
+}
+
+void Node::start_map_history_if_due() {
+  const consensus::Term term = handled_status_.term;
+  if (!is_leader() || store_state_.applied.term != term || has_current_map() || map_history_term_ == term)
+    return;
+  const std::string command = map_service_.make_history_command({store_state_.first_version});
+  if (!replica_->propose_entry(encode_command(CommandKind::map, command))) return;
+  map_history_term_ = term;
+  environment_.write_log(LogLevel::warning,
+                         fmt::format("history {} starts at version {}", consensus::get_history_id(term),
+                                     store_state_.first_version));
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,138 @@
+// Real monitors, daemons and clients across a forced recovery, and beside a separately formed cluster.
+#include <regex>
+
+#include "common/file.h"
+#include "config/config_loader.h"
+#include "support/cluster/command_test.h"
+
+namespace seqlink::test {
+namespace {
+
+using testing::HasSubstr;
+
+class HistoryTest : public CommandTest {
+ protected:
+  // Precondition: two of three monitors run.
+  void force_recovery() {
+    wait_until("the recovery starts",
+               [&] { return run_seqlink({"monitor", "recover", "--yes"}).exit_status == 0; });
+    run_json({"status", "--wait", "60", "--allow-down", "monitor.0"});
+  }
+
+  // Replaces the disk of monitor.0 by that of a cluster of one.
+  void initialize_separate_cluster() {
+    const std::string address = to_string(get_monitor_status("monitor.0").address);
+    const std::string cluster_id = get_monitor_status("monitor.0").cluster_id;
+    wipe_disk("monitor.0");
+    const auto result = unwrap_result(deploy::run_program(
+        {deploy::get_sibling_program_path("seqlink-monitor"), "init", "--name", "monitor.0", "--cluster-id",
+         cluster_id, "--data-directory", get_layout().get_data_directory("monitor.0"), "--monitor",
+         "monitor.0=" + address}));
+    ASSERT_EQ(result.exit_status, 0) << result.standard_error;
+  }
+
+  void wait_for_failure(const std::string& reason) {
+    wait_until("monitor.0 fails", [&] { return get_monitor_status("monitor.0").state == "failed"; });
+    const deploy::ProgramResult status = run_seqlink({"status", "--timeout", "1"});
+    EXPECT_NE(status.exit_status, 0);
+    EXPECT_THAT(status.standard_output, HasSubstr(reason));
+  }
+};
+
+TEST_F(HistoryTest, ForcedRecoveryReusesNoNumberAndStopsTheMonitorWithGivenUpWrites) {
+  start_cluster({.daemon_count = 1});
+  const std::uint64_t kept_version = run_json({"kv", "put", "key", "kept"}).at("index");
+  wait_for_convergence();
+  kill_process("monitor.2");
+  start_process("daemon.0");
+  wait_until("the boot", [&] {
+    return run_seqlink({"daemon", "list"}).standard_output.find(" up ") != std::string::npos;
+  });
+  const nlohmann::json old_map = run_json({"daemon", "list"});
+  const std::uint64_t old_version = run_json({"kv", "put", "key", "given up"}).at("index");
+  wait_until("monitor.0 applies the write",
+             [&] { return get_monitor_status("monitor.0").applied_index >= old_version; });
+  stop_process("monitor.0");
+  wipe_disk("monitor.1");
+  for (const char* name : {"monitor.1", "monitor.2"}) start_process(name);
+  force_recovery();
+
+  EXPECT_EQ(run_json({"kv", "get", "key"}).at("version"), kept_version);
+  const std::unique_ptr<MonitorClient> client = create_client("admin.0");
+  Watch watch = unwrap_result(client->watch_prefix("key"));
+  for (std::uint64_t count = 0; count < old_version; ++count) {
+    const std::uint64_t version = unwrap_result(client->put_value("key", "new")).index;
+    EXPECT_GT(version, old_version);
+    EXPECT_EQ(unwrap_result(watch.wait_for_change(kTimeout)).value().version, version);
+  }
+  EXPECT_EQ(client->watch_prefix("key", old_version).error().code, ErrorCode::not_found);
+
+  wait_until("the daemon's refusal",
+             [&] { return read_log("daemon.0").find("have lost the epoch") != std::string::npos; });
+  kill_process("daemon.0");
+  start_process("daemon.0");
+  run_json({"status", "--wait", "60", "--daemons", "1", "--allow-down", "monitor.0"});
+  const nlohmann::json new_map = run_json({"daemon", "list"});
+  EXPECT_GT(new_map.at("epoch"), old_version);
+  // A clock that is a year behind would not lower it.
+  constexpr std::uint64_t kYearUs = std::uint64_t{365} * 24 * 3600 * 1'000'000;
+  EXPECT_GT(new_map.at("daemons").at(0).at("incarnation"),
+            old_map.at("daemons").at(0).at("incarnation").get<std::uint64_t>() + kYearUs);
+
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    start_process("monitor.0");
+    wait_for_failure("`seqlink monitor recover` gave up");
+    stop_process("monitor.0");
+  }
+  wipe_disk("monitor.0");
+  start_process("monitor.0");
+  run_json({"status", "--wait", "60"});
+}
+
+TEST_F(HistoryTest, DaemonThatSawNoGivenUpEpochStaysUp) {
+  start_cluster({.daemon_count = 1});
+  start_process("daemon.0");
+  run_json({"status", "--wait", "60", "--daemons", "1"});
+  wait_for_convergence();
+  const nlohmann::json old_map = run_json({"daemon", "list"});
+  for (const char* name : {"monitor.0", "monitor.2"}) stop_process(name);
+  wipe_disk("monitor.1");
+  for (const char* name : {"monitor.1", "monitor.2"}) start_process(name);
+  force_recovery();
+  run_json({"daemon", "down", "daemon.0"});
+  start_process("monitor.0");
+  run_json({"status", "--wait", "60", "--daemons", "1"});
+  EXPECT_EQ(run_json({"daemon", "list"}).at("daemons").at(0).at("incarnation"),
+            old_map.at("daemons").at(0).at("incarnation"));
+}
+
+TEST_F(HistoryTest, DiskThatWasInitializedWithAShortListServesNoOne) {
+  start_cluster();
+  initialize_separate_cluster();
+  start_process("monitor.0");
+  wait_for_failure("omits most of the configured monitors");
+}
+
+TEST_F(HistoryTest, ClientsRefuseASeparateClusterAndItStopsWhenItMeetsTheMembers) {
+  start_cluster();
+  run_json({"kv", "put", "key", "value"});
+  initialize_separate_cluster();
+  const std::filesystem::path path = get_layout().get_config_path("monitor.0");
+  const std::regex other_tables(R"(\[\[monitors\]\]\s+name = .monitor\.[12].\s+address = \S+)");
+  unwrap_result(
+      write_file_atomically(path, std::regex_replace(unwrap_result(read_file(path)), other_tables, "")));
+  for (const char* name : {"monitor.1", "monitor.2"}) stop_process(name);
+  start_process("monitor.0");
+  wait_until("monitor.0 leads", [&] { return get_monitor_status("monitor.0").state == "leader"; });
+  wait_until("the refusal", [&] {
+    const deploy::ProgramResult result = run_seqlink({"kv", "get", "key", "--timeout", "1"});
+    EXPECT_EQ(result.exit_status, 3);
+    return result.standard_error.find("separately formed cluster [monitor.0]") != std::string::npos;
+  });
+  for (const char* name : {"monitor.1", "monitor.2"}) start_process(name);
+  wait_for_failure("reports that monitor.0 votes in the cluster");
+  EXPECT_EQ(run_json({"kv", "get", "key", "--timeout", "60"}).at("value"), "value");
+}
+
+}  // namespace
+}  // namespace seqlink::test

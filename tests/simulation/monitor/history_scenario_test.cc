@@ -1,0 +1,119 @@
+// Scripted forced recoveries and separately formed clusters, with the default timeouts.
+#include <gmock/gmock.h>
+
+#include "simulation/monitor/scenario.h"
+
+namespace seqlink::monitor_simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class HistoryScenarioTest : public ScenarioTest {
+ protected:
+  // Erases the disks of `erased`, and recovers those and `kept`, which excludes every other monitor.
+  void force_recovery(std::vector<MonitorId> kept, const std::vector<MonitorId>& erased) {
+    cluster->checker.allow_loss();
+    for (const MonitorId id : kept) cluster->restart_monitor(id);
+    for (const MonitorId id : erased) cluster->restart_monitor(id, Damage::empty);
+    kept.insert(kept.end(), erased.begin(), erased.end());
+    cluster->network.drop_held_packets();
+    for (const MonitorId id : kept) workload->get_process(id).force_recovery(kept);
+    wait_until([&] { return !cluster->checker.get_committed_forks().empty(); });
+  }
+
+  void wait_for_conflict(MonitorId id, const std::string& reason) {
+    wait_until([&] { return get_node(id).is_stopped(); });
+    EXPECT_EQ(get_node(id).get_status().state(), "failed");
+    EXPECT_THAT(get_node(id).get_status().wait_reason(), HasSubstr(reason));
+  }
+};
+
+TEST_F(HistoryScenarioTest, StoreWithGivenUpWritesIsNeverInstalled) {
+  settings.consensus.retained_log_bytes = 1024;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    start_cluster(seed);
+    for (const MonitorId id : {ids[3], ids[4]}) cluster->kill_monitor(id);
+    put_keys(200);
+    cluster->network.partition_monitors(make_group({ids[0]}));
+    force_recovery({ids[3], ids[4]}, {ids[1], ids[2]});
+    put_keys(20);
+    // Only the monitor that syncs hears the one with the most recent store.
+    cluster->network.set_link(ids[0], ids[1], true);
+    cluster->network.set_link(ids[1], ids[0], true);
+    cluster->network.drop_held_packets();
+    cluster->restart_monitor(ids[1], Damage::empty);
+    wait_until([&] { return get_role(ids[1]) != Role::recovering; });
+    cluster->network.heal_partitions();
+    wait_for_conflict(ids[0], "gave up");
+    cluster->restart_monitor(ids[0], Damage::empty);
+    verify_cluster();
+  }
+}
+
+TEST_F(HistoryScenarioTest, MonitorWithOnlyKeptWritesRejoinsWithoutASync) {
+  start_cluster();
+  put_keys(20);
+  wait_until([&] { return cluster->has_converged(cluster->checker.get_commit_index()); });
+  cluster->network.partition_monitors(make_group({ids[0], ids[1]}));
+  force_recovery({ids[2], ids[3]}, {ids[4]});
+  put_keys(20);
+  cluster->network.heal_partitions();
+  verify_cluster();
+  EXPECT_FALSE(cluster->checker.has_given_up_entries());
+  EXPECT_EQ(get_node(ids[0]).get_counters().sync_count, 0);
+}
+
+// The kept log is longer than the committed one of the monitor that returns, so only the entries differ.
+TEST_F(HistoryScenarioTest, KeptEntriesOfADeposedLeaderConflictWithCommittedOnes) {
+  start_cluster();
+  cluster->network.partition_monitors(make_group({ids[0]}));
+  for (int count = 0; count < 20; ++count) workload->submit_put(*cluster, "key", "value");
+  wait_until([&] { return cluster->checker.coverage.election_count == 2; });
+  wait_until([&] { return get_node(ids[1]).get_store_state().applied.term.value > 1; });
+  cluster->network.partition_monitors(make_group({ids[1]}));
+  force_recovery({ids[0]}, {ids[2], ids[3], ids[4]});
+  cluster->network.heal_partitions();
+  wait_for_conflict(ids[1], "gave up");
+}
+
+TEST_F(HistoryScenarioTest, EmptyMonitorRelaysNoGenerationOfASeparateCluster) {
+  settings.second_machine_count = 1;
+  constexpr MonitorId kSecondMachine = 5;
+  start_cluster();
+  cluster->network.partition_monitors(make_group({1, kSecondMachine}));
+  cluster->edit_configured_list(kSecondMachine, make_group({0}));
+  cluster->start_foreign_monitor(kSecondMachine);
+  // Each unproven start raises its generation.
+  for (int count = 0; count < 3; ++count) {
+    cluster->network.partition_monitors(make_group({kSecondMachine}));
+    wait_until([&] { return get_role(kSecondMachine) == Role::leader; });
+    cluster->reboot_machine(kSecondMachine);
+    cluster->restart_monitor(kSecondMachine);
+  }
+  cluster->network.drop_held_packets();
+  cluster->network.partition_monitors(make_group({1, kSecondMachine}));
+  cluster->restart_monitor(1, Damage::empty);
+  cluster->scheduler.run_for(1s);
+  cluster->retire_machine(kSecondMachine);
+  cluster->network.heal_partitions();
+  verify_cluster();
+  EXPECT_EQ(cluster->checker.coverage.fenced_count, 0);
+}
+
+TEST_F(HistoryScenarioTest, SeparateClusterStopsPermanentlyAndTheMembersContinue) {
+  start_cluster();
+  cluster->retire_machine(ids[1]);
+  cluster->edit_configured_list(ids[1], make_group({ids[1]}));
+  cluster->start_foreign_monitor(ids[1]);
+  wait_for_conflict(ids[1], fmt::format("forms a separate cluster [monitor.{}], but", ids[1]));
+  EXPECT_THAT(get_node(ids[1]).get_status().wait_reason(), HasSubstr("votes in the cluster [monitor.0, "));
+  put_keys(3);
+  cluster->scheduler.run_for(1s);
+  cluster->network.partition_monitors(make_group({ids[1]}));
+  cluster->restart_monitor(ids[1]);
+  EXPECT_TRUE(get_node(ids[1]).is_stopped());
+  EXPECT_EQ(get_node(ids[0]).count_following_voters(), 4);
+}
+
+}  // namespace
+}  // namespace seqlink::monitor_simulation

@@ -1,0 +1,90 @@
+#include "consensus/history.h"
+
+#include "unit/consensus/replica_fixture.h"
+
+namespace seqlink::consensus {
+namespace {
+
+constexpr std::uint64_t kForkTerm = 7 * kTermsPerHistory + 1;
+
+Forks make_forks() { return {{make_position(3, 10), {kForkTerm}}}; }
+
+TEST(HistoryTest, NextHistoryFollowsTheClockAndNeverGoesBack) {
+  const Term first = get_next_history_term({5}, kEarliestWallTime);
+  EXPECT_EQ(first.value, kEarliestWallTime.time_since_epoch().count() + kTermsPerHistory);
+  EXPECT_EQ(get_next_history_term(first, kEarliestWallTime).value, first.value + kTermsPerHistory);
+  EXPECT_GT(get_next_history_term({5}, kEarliestWallTime + 1h),
+            get_next_history_term(first, kEarliestWallTime));
+  EXPECT_GT(get_next_history_term(first, kEarliestWallTime - 1h),
+            get_next_history_term(first, kEarliestWallTime + 24h));
+  EXPECT_EQ(get_history_id(get_next_history_term({5}, WallTime(-1s))), 1);
+}
+
+TEST(HistoryTest, ForkExcludesWhatFollowsItsParentInAnEarlierHistory) {
+  const Forks forks = make_forks();
+  for (const Position kept : {Position{}, make_position(3, 10), make_position(kForkTerm, 11)})
+    EXPECT_EQ(find_excluding_fork(forks, kept), nullptr) << kept.index.value;
+  for (const Position given_up :
+       {make_position(3, 11), make_position(4, 9), make_position(kTermsPerHistory, 5)})
+    EXPECT_EQ(find_excluding_fork(forks, given_up), forks.data()) << given_up.index.value;
+}
+
+TEST(HistoryTest, OnlyTheNamedProviderMaySupplyAStoreFromBeforeTheFork) {
+  const SyncRequest request{.provider = 1, .term = {kForkTerm}, .forks = make_forks()};
+  EXPECT_TRUE(request.accepts_store(1, make_position(3, 10)));
+  EXPECT_FALSE(request.accepts_store(1, make_position(3, 11)));
+  EXPECT_FALSE(request.accepts_store(2, make_position(2, 9)));
+  EXPECT_TRUE(request.accepts_store(2, make_position(kForkTerm, 11)));
+}
+
+TEST(HistoryTest, OnlyAMessageWithForksHasVersion3) {
+  PeerMessage message{.run_id = {1, 1}, .registrations = {{2, {{9}}}}};
+  EXPECT_EQ(encode_message(message).get_text().front(), 2);
+  message.forks = make_forks();
+  const Payload encoded = encode_message(message);
+  EXPECT_EQ(encoded.get_text().front(), 3);
+  EXPECT_EQ(decode_message(encoded).value().forks, message.forks);
+  EXPECT_EQ(decode_message(encoded).value().registrations, message.registrations);
+  for (std::size_t size = 0; size < encoded.size(); ++size)
+    EXPECT_FALSE(decode_message(encoded.make_slice(0, size))) << size;
+}
+
+using HistoryReplicaTest = ReplicaFixture;
+
+TEST_F(HistoryReplicaTest, MonitorWithAGivenUpEntryStops) {
+  write_log(std::vector<std::uint64_t>(11, 3));
+  start_follower(make_position(3, 11));
+  receive_message(1, {.type = MessageType::confirm, .forks = make_forks()});
+  advance_time(1s);
+  EXPECT_EQ(get_status().excluding_fork, make_forks().front());
+  EXPECT_FALSE(replica->can_provide_copy());
+  EXPECT_TRUE(sent.empty());
+}
+
+TEST_F(HistoryReplicaTest, ForkOfAnAbandonedHistoryOrOfADeposedLeaderStopsNoMonitor) {
+  write_log(std::vector<std::uint64_t>(11, 3));
+  start_follower(make_position(3, 11));
+  receive_append(1, kForkTerm + 1, make_position(3, 11));
+  receive_message(2, {.type = MessageType::append, .term = {kForkTerm}, .forks = make_forks()});
+  receive_append(1, kForkTerm + kTermsPerHistory, make_position(3, 11));
+  receive_message(2, {.type = MessageType::confirm, .forks = make_forks()});
+  EXPECT_EQ(get_status().role, Role::follower);
+}
+
+TEST_F(HistoryReplicaTest, UsedDisksWithoutAListWaitForTheOperator) {
+  write_log({1});
+  disk.metadata.initial_membership = {};
+  start_replica();
+  answer_probe({1, 2, 3, 4});
+  EXPECT_TRUE(get_status().needs_list_confirmation);
+  EXPECT_EQ(disk.metadata.generation, Generation{});
+  replica->force_recovery({0, 1, 2, 3, 4}, kEarliestWallTime);
+  advance_time(config.heartbeat_interval);
+  answer_probe({1, 2, 3, 4});
+  answer_confirm({1, 2, 3, 4});
+  EXPECT_EQ(get_status().role, Role::follower);
+  EXPECT_EQ(get_status().term, Term{1});
+}
+
+}  // namespace
+}  // namespace seqlink::consensus
