@@ -1,6 +1,5 @@
 seqlink_add_library(messenger
   SOURCES
-    channel_stall_detector.cc
     deferral_holds.cc
     delivery.cc
     event_dispatch.cc

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "common/deadline.h"
-#include "messenger/channel_stall_detector.h"
 #include "seqlink/config.h"
 #include "session/peer.h"
 
@@ -33,7 +32,6 @@ struct PeerGroupState {
   const session::PeerSettings peer_settings;
   std::size_t link_count = 0;
   std::size_t created_link_count = 0;
-  ChannelStallDetector stall_detector;
 };
 
 }  // namespace seqlink::detail

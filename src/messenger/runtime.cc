@@ -88,7 +88,6 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
     SEQLINK_RETURN_IF_ERROR(address);
     listen_address_ = std::move(*address);
   }
-  for (const auto& group : groups_) schedule_stall_check(*group);
   release_idle_memory();
   if (handlers_.on_start) handlers_.on_start(messenger);
   // The loops of a peer group start with their first link.
@@ -100,18 +99,6 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
 void Runtime::release_idle_memory() {
   get_first_loop().schedule_task(release_idle_payload_memory(Clock::now()),
                                  [this] { release_idle_memory(); });
-}
-
-// On the group's own thread, so that the number of its peers delays no other group.
-void Runtime::schedule_stall_check(PeerGroupState& group) {
-  loops_[group.first_loop_index]->schedule_task(
-      Clock::now() + ChannelStallDetector::kCheckInterval, [this, &group] {
-        EventLoop::Links links;
-        for (const auto& loop : std::span(loops_).subspan(group.first_loop_index, config_.dispatch_threads))
-          std::ranges::copy(*loop->get_links(), std::back_inserter(links));
-        group.stall_detector.check_links(config_.name, links);
-        schedule_stall_check(group);
-      });
 }
 
 TaskHandle Runtime::schedule_task(EventLoop& loop, TimePoint time, Task task) {
@@ -346,8 +333,6 @@ MessengerMetrics Runtime::get_metrics() const {
   metrics.protocol_errors += protocol_error_count_;
   metrics.accept_errors += refused_peer_count_;
   for (const auto& group : groups_) {
-    std::ranges::move(group->stall_detector.get_stalled_channels(),
-                      std::back_inserter(metrics.stalled_channels));
     metrics.send_queue_bytes += group->send_budget.get_used_bytes();
     metrics.peak_send_queue_bytes += group->send_budget.get_peak_bytes();
     metrics.inbox_bytes += group->inbox_budget.get_used_bytes();

@@ -74,8 +74,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] PeerGroupState& get_group(std::string_view peer_name) const;
   [[nodiscard]] bool may_supersede(std::string_view reporter_name) const;
   [[nodiscard]] Incarnation get_known_incarnation(std::string_view peer_name) const;
-  // These two reschedule themselves until shutdown.
-  void schedule_stall_check(PeerGroupState& group);
+  // Reschedules itself until shutdown.
   void release_idle_memory();
   // Precondition: info.address, if set, is no host name.
   void update_resolved_peer(std::string_view peer_name, const PeerInfo& info);

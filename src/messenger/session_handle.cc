@@ -41,12 +41,6 @@ void SessionHandle::update_pause(session::Peer& peer, Channel channel) {
   peer.set_paused(*this, channel, state.is_paused_by_application || state.deferral_count != 0);
 }
 
-std::string_view SessionHandle::describe_stall_cause(Channel channel) const {
-  if (pause_states_[channel].is_paused_by_application) return "pause_delivery is in effect";
-  if (pause_states_[channel].deferral_count != 0) return "a deferred message waits for queue space";
-  return "the application has not confirmed it";
-}
-
 Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, PendingDelivery& source,
                                                        Duration max_wait) {
   const SendResult result = link->send_message(*this, message, std::nullopt);

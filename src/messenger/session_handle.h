@@ -28,8 +28,6 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
   // A channel is paused while the application has paused it or its deferral count is not 0.
   void set_application_pause(session::Peer& peer, Channel channel, bool is_paused);
   void add_deferrals(session::Peer& peer, Channel channel, int count_change);
-  // Says what the oldest received message of `channel` waits for.
-  [[nodiscard]] std::string_view describe_stall_cause(Channel channel) const;
 
   // These take the link's mutex. Only a thread that is not a dispatch thread waits, for up to `max_wait`.
 

@@ -4,6 +4,7 @@ seqlink_add_library(session
     handshake.cc
     held_messages.cc
     memory_budget.cc
+    peer_ages.cc
     peer_application.cc
     peer_calls.cc
     peer_connection.cc

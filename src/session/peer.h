@@ -79,8 +79,6 @@ class Peer {
   // Called once for each message event, when the application has finished with it.
   void release_message(SessionState& session, Channel channel, SequenceNumber sequence,
                        ReleasedBy released_by = ReleasedBy::handler);
-  // The oldest received message that is not released, or 0.
-  [[nodiscard]] static SequenceNumber get_oldest_held_sequence(const SessionState& session, Channel channel);
   // Precondition: handle_local_pause has reported any pause before `now`.
   [[nodiscard]] SessionStatus get_status(const SessionState& session, TimePoint now) const;
   void add_metrics(MessengerMetrics& metrics) const;
@@ -327,6 +325,10 @@ class Peer {
   void update_silence(TimePoint now);
   void update_keepalive(TimePoint now);
   void write_keepalive_frames(wire::FrameWriter& writer, TimePoint now);
+
+  // peer_ages.cc
+  void record_message_ages(TimePoint now);
+  void add_age_metrics(MessengerMetrics& metrics) const;
 
   // peer_timers.cc
   [[nodiscard]] bool needs_memory_tick() const;

@@ -187,11 +187,6 @@ void Peer::release_message(SessionState& session, Channel channel, SequenceNumbe
   if (!session.reset_reason) update_receiver(receiver);
 }
 
-SequenceNumber Peer::get_oldest_held_sequence(const SessionState& session, Channel channel) {
-  const ChannelState* state = session.channels.find_channel(channel);
-  return state != nullptr ? state->receiver.get_oldest_held() : SequenceNumber{};
-}
-
 bool Peer::is_removable() const {
   return is_peer_client_ && !current_ && ended_.empty() && candidates_.empty();
 }
@@ -220,7 +215,9 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
     status.is_paused |= channel.receiver.is_paused();
     status.queued_bytes += channel.sender.get_account().get_used_bytes();
     status.inbox_bytes += channel.receiver.get_account().get_used_bytes();
-    status.delivery_stall = std::max(status.delivery_stall, channel.receiver.get_delivery_stall());
+    status.unconfirmed_age = std::max(status.unconfirmed_age, channel.get_unconfirmed_age(now));
+    if (!channel.receiver.is_paused())
+      status.delivery_stall = std::max(status.delivery_stall, channel.get_delivery_age(now));
     if (!session.reset_reason && is_streaming())
       status.send_credit_bytes += channel.sender.get_credit_bytes();
   }
@@ -243,6 +240,7 @@ void Peer::add_metrics(MessengerMetrics& metrics) const {
   auto& [counts, sum] = metrics.confirmation_latency;
   std::ranges::transform(counts, counters_.confirmation_latency.counts, counts.begin(), std::plus());
   sum += counters_.confirmation_latency.sum;
+  add_age_metrics(metrics);
   metrics.session_count += current_ ? 1 : 0;
   metrics.connected_session_count += is_streaming() ? 1 : 0;
 }

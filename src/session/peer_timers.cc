@@ -17,7 +17,13 @@ void Peer::handle_local_pause(Duration duration, TimePoint now) {
   postpone_time(last_tick_at_);
   if (has_probe) postpone_time(probe_started_at_);
   if (waiting_since_ != TimePoint::max()) postpone_time(waiting_since_);
-  if (current_) postpone_time(current_->transmit_progress_at);
+  if (current_) {
+    postpone_time(current_->transmit_progress_at);
+    for (ChannelState& channel : current_->channels) {
+      channel.send_ages.exclude_pause(duration, now);
+      channel.receive_ages.exclude_pause(duration, now);
+    }
+  }
   postpone_time(active_.started_at);
   for (Candidate& candidate : candidates_) postpone_time(candidate.started_at);
 }
@@ -65,6 +71,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
     return update_dial();
   }
   if (was_silent || liveness_.is_silent()) update_dial();
+  record_message_ages(now);
   handle_memory_tick(elapsed, now);
 
   if (is_streaming()) handle_connection_tick(now);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "session/age_tracker.h"
 #include "session/deferral.h"
 #include "session/receive_channel.h"
 #include "session/send_channel.h"
@@ -19,11 +20,21 @@ struct ChannelState {
                std::uint32_t max_request_count)
       : index(channel), receiver(inbox_budget, channel, max_request_count), sender(send_budget, channel) {}
 
+  [[nodiscard]] Duration get_unconfirmed_age(TimePoint now) const {
+    return send_ages.get_age(sender.get_confirmed().get_next(), now);
+  }
+  [[nodiscard]] Duration get_delivery_age(TimePoint now) const {
+    return receive_ages.get_age(receiver.get_oldest_held(), now);
+  }
+
   const Channel index;
   std::unique_ptr<ChannelState> next;
   std::array<std::uint64_t, 2> virtual_times{};  // For each Resource: the service received, over the weight.
   ReceiveChannel receiver;
   SendChannel sender;
+  AgeTracker send_ages;
+  AgeTracker receive_ages;
+  TimePoint next_warning_at;  // Of a stalled delivery.
 };
 
 // The channels that a session has used. The others take no memory, and no time in a loop.

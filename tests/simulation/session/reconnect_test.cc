@@ -186,6 +186,21 @@ TEST_P(SessionReconnectTest, TransmitStallGrowsAcrossReconnectsThatCarryNoData) 
   EXPECT_EQ(get_status(*sender, *receiver).transmit_stall, 0s);
 }
 
+TEST_P(SessionReconnectTest, ProgressOfEarlierMessagesDoesNotRestartTheUnconfirmedAge) {
+  connect_daemons({.socket_buffer_bytes = 4 << 10,
+                   .uplink_bytes_per_second = 10'000,
+                   .downlink_bytes_per_second = 10'000});
+  for (int count = 0; count < 30; ++count) {
+    send_message(*sender, *receiver, 20'000);
+    simulation->run_for(1s);
+  }
+  EXPECT_GT(get_delivery_count(), 10U);
+  EXPECT_GT(get_status(*sender, *receiver).unconfirmed_age, 12s);
+  EXPECT_LT(get_status(*sender, *receiver).unconfirmed_age, 20s);
+  simulation->run_for(1min);
+  EXPECT_EQ(get_status(*sender, *receiver).unconfirmed_age, 0s);
+}
+
 TEST_P(SessionReconnectTest, SlowLinkAndPausedConsumerAreNoTransmitStall) {
   connect_daemons({.socket_buffer_bytes = 4 << 10,
                    .uplink_bytes_per_second = 10'000,

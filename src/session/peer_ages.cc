@@ -1,0 +1,42 @@
+// How long a Peer's oldest messages have waited, in both directions. These ages are only reported.
+#include "common/log.h"
+#include "session/peer.h"
+
+namespace seqlink::session {
+namespace {
+
+constexpr Duration kMinStallDuration = std::chrono::seconds(5);
+constexpr Duration kWarningInterval = std::chrono::seconds(60);
+
+}  // namespace
+
+void Peer::record_message_ages(TimePoint now) {
+  for (ChannelState& channel : current_->channels) {
+    const SequenceNumber oldest_held = channel.receiver.get_oldest_held();
+    channel.send_ages.record_range(channel.sender.get_confirmed().get_next(),
+                                   channel.sender.get_last_accepted(), now);
+    channel.receive_ages.record_range(oldest_held, oldest_held, now);
+    const Duration age = channel.get_delivery_age(now);
+    if (age < kMinStallDuration || now < channel.next_warning_at) continue;
+    channel.next_warning_at = now + kWarningInterval;
+    SEQLINK_LOG(warning,
+                "{}: channel {} of the session with {} has been stalled at message {} for {} s: {}; work for "
+                "this channel may wait only for higher channels",
+                settings_.local_name, channel.index, peer_name_, oldest_held.value,
+                age / std::chrono::seconds(1),
+                channel.receiver.is_paused() ? "pause_delivery or a deferred message has paused it"
+                                             : "the application has not confirmed it");
+  }
+}
+
+void Peer::add_age_metrics(MessengerMetrics& metrics) const {
+  if (!current_) return;
+  for (const ChannelState& channel : current_->channels) {
+    metrics.max_unconfirmed_age =
+        std::max(metrics.max_unconfirmed_age, channel.get_unconfirmed_age(last_tick_at_));
+    if (const Duration age = channel.get_delivery_age(last_tick_at_); age >= kMinStallDuration)
+      metrics.stalled_channels.push_back({peer_name_, channel.index, age});
+  }
+}
+
+}  // namespace seqlink::session
