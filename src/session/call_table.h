@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "seqlink/messenger.h"
 #include "session/call_tag.h"
@@ -19,8 +20,14 @@ class CallTable {
 
   // Moves from `callback`, unless it throws std::bad_alloc.
   void add_call(CallId id, TimePoint deadline, CallCallback& callback) {
-    deadlines_.emplace_hint(deadlines_.end(), deadline, id);
-    calls_.emplace_hint(calls_.end(), id, Call{deadline, nullptr})->second.callback = std::move(callback);
+    if (!spare_call_) spare_call_ = calls_.extract(calls_.emplace_hint(calls_.end(), id, Call()));
+    if (!spare_deadline_) spare_deadline_ = deadlines_.extract(deadlines_.emplace(deadline, id).first);
+    spare_call_.key() = id;
+    spare_call_.mapped().deadline = deadline;
+    spare_call_.mapped().callback = std::move(callback);
+    spare_deadline_.value() = {deadline, id};
+    calls_.insert(calls_.end(), std::move(spare_call_));
+    deadlines_.insert(deadlines_.end(), std::move(spare_deadline_));
   }
 
   [[nodiscard]] bool has_call(CallId id) const { return calls_.contains(id); }
@@ -29,8 +36,9 @@ class CallTable {
   [[nodiscard]] CallCallback take_callback(CallId id) {
     auto node = calls_.extract(id);
     if (!node) return nullptr;
-    deadlines_.erase({node.mapped().deadline, id});
-    return std::move(node.mapped().callback);
+    spare_deadline_ = deadlines_.extract({node.mapped().deadline, id});
+    spare_call_ = std::move(node);
+    return std::exchange(spare_call_.mapped().callback, nullptr);
   }
 
   // Removes the earliest deadline, if it is at most `now`. Its call stays in the table.
@@ -55,6 +63,9 @@ class CallTable {
 
   std::map<CallId, Call> calls_;
   std::set<std::pair<TimePoint, CallId>> deadlines_;
+  // The nodes of the last call that ended, so that the next one allocates nothing.
+  decltype(calls_)::node_type spare_call_;
+  decltype(deadlines_)::node_type spare_deadline_;
   CallId last_id_;
 };
 
