@@ -1,7 +1,7 @@
 """Times the Python module, `seqlink pipe` and the operator's commands on loopback, with encryption.
 
 Usage: PYTHONPATH=build/release/python /usr/bin/python3 benchmarks/interfaces/measure_interfaces.py
-Prints the median and range of each case.
+Prints the median and range of each case, over RUN_COUNT (5) runs.
 """
 
 import argparse
@@ -20,7 +20,7 @@ from pathlib import Path
 import seqlink
 
 SEQLINK = os.environ.get("SEQLINK_PROGRAM", str(Path(__file__).parents[2] / "build/release/bin/seqlink"))
-RUN_COUNT = 5
+RUN_COUNT = int(os.environ.get("RUN_COUNT", "5"))
 LISTED_KEY_COUNT = 100_000
 
 
@@ -128,7 +128,8 @@ def time_calls(call: Callable[[int], object], call_count: int, thread_count: int
 
 def print_values(name: str, unit: str, values: Sequence[float]) -> None:
     median = statistics.median(values)
-    print(f"{name:40} {median:10,.0f} {unit} ({min(values):,.0f} to {max(values):,.0f})", flush=True)
+    value_range = f" ({min(values):,.0f} to {max(values):,.0f})" if len(values) > 1 else ""
+    print(f"{name:40} {median:10,.0f} {unit}{value_range}", flush=True)
 
 
 def print_case(name: str, unit: str, measure_value: Callable[[], float]) -> None:
@@ -168,6 +169,13 @@ def measure_running_cluster(directory: Path) -> None:
             "Python get_value, 1 KiB",
             "us",
             lambda: time_calls(lambda index: client.get_value(f"list/{index}"), 1000) * 1e6 / 1000,
+        )
+
+        page = client.list_keys("list/")
+        print_case(
+            "Python page.entries[i], 1,000 entries",
+            "ns",
+            lambda: time_calls(lambda index: page.entries[index % 1000], 2000) * 1e9 / 2000,
         )
 
     value_path = directory / "value"

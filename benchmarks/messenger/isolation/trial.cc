@@ -63,7 +63,9 @@ class Trial {
     SEQLINK_ASSERT(pid >= 0, "fork of {}", name);
     if (pid == 0) {
       ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-      ::dup2(::open(log_path_.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644), STDERR_FILENO);
+      const int log_descriptor = ::open(log_path_.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
+      SEQLINK_ASSERT(log_descriptor >= 0, "cannot open the log {}", log_path_.string());
+      ::dup2(log_descriptor, STDERR_FILENO);
       run_program();
       ::_exit(0);
     }
