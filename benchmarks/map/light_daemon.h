@@ -37,7 +37,8 @@ class LightDaemon final : private cluster::AgentHost {
   [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
   [[nodiscard]] Result<cluster::MapChanges> apply_map_update(const map::proto::MapUpdate& update) override;
   [[nodiscard]] std::vector<SessionStatus> list_sessions() const override { return {}; }
-  [[nodiscard]] MessengerMetrics get_metrics() const override { return {}; }
+  [[nodiscard]] MessengerMetrics get_thread_metrics() const override { return {}; }
+  void set_closely_observed(const std::string& /*name*/, bool /*is_observed*/) override {}
   void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}
   void mark_joined() override {}
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor) override {
