@@ -2,7 +2,20 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
+
 namespace seqlink::transport {
+namespace {
+
+// Whether `input` is a proper prefix of a TLS record header, or of a handshake record.
+bool is_partial_tls_record(wire::Bytes input) {
+  if (input.size() < SSL3_RT_HEADER_LENGTH) return true;
+  const auto size = std::to_integer<std::size_t>(input[3]) << 8U | std::to_integer<std::size_t>(input[4]);
+  return input[0] == std::byte{SSL3_RT_HANDSHAKE} && size <= SSL3_RT_MAX_PLAIN_LENGTH &&
+         input.size() < SSL3_RT_HEADER_LENGTH + size;
+}
+
+}  // namespace
 
 ConnectionSetup::ConnectionSetup(std::shared_ptr<Authenticator> authenticator, FileDescriptor socket,
                                  std::string dialed_name, TimePoint started_at)
@@ -30,10 +43,15 @@ Result<ConnectionSetup::State> ConnectionSetup::receive_input() {
   if (size < 0) return make_system_error("receive a handshake");
   has_received_input_ = true;
   input_.insert(input_.end(), buffer.begin(), buffer.begin() + size);
+  if (tls_) return State::needs_tls_step;
   // No TLS record starts with the first byte of a request.
-  if (tls_ || input_.front() != static_cast<std::byte>(ResumeRequest::kMagic.front()))
-    return State::needs_tls_step;
+  if (input_.front() != static_cast<std::byte>(ResumeRequest::kMagic.front()))
+    return is_partial_tls_record(input_) ? State::needs_input : State::needs_tls_step;
   return input_.size() < sizeof(ResumeRequest) ? State::needs_input : accept_request();
+}
+
+bool ConnectionSetup::has_server_marker() const {
+  return !std::ranges::search(input_, std::as_bytes(std::span(kServerMarker))).empty();
 }
 
 Result<ConnectionSetup::State> ConnectionSetup::accept_request() {

@@ -44,6 +44,8 @@ class ConnectionSetup {
 
   [[nodiscard]] const std::string& get_peer_name() const { return result_.certificate_name; }
   [[nodiscard]] bool has_received_input() const { return has_received_input_; }
+  // For an acceptor, before its first TLS step. The dialer has not proved the claim.
+  [[nodiscard]] bool has_server_marker() const;
   [[nodiscard]] bool has_sent_flight() const { return has_sent_flight_; }
   [[nodiscard]] bool is_resumed() const { return is_resumed_; }
 

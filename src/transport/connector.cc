@@ -18,7 +18,8 @@ using State = ConnectionSetup::State;
 // and its position in the peer's queue.
 constexpr Duration kCancelledDialLifetime = milliseconds(250);
 
-// While all accept slots are taken, a dialer that has owed a flight for this long loses its slot.
+// While all accept slots are taken, a dialer that has owed a flight for this long loses its slot to a new
+// one.
 constexpr Duration kEvictionAge = milliseconds(1500);
 constexpr Duration kAcceptRetryDelay = milliseconds(100);
 
@@ -28,7 +29,6 @@ constexpr std::size_t kBatchSize = 8;
 // The wall clock can jump past the expiry of a certificate.
 constexpr Duration kMaxWait = std::chrono::seconds(60);
 
-// Further connections wait in the kernel's backlog.
 std::size_t get_max_accept_count() {
   rlimit descriptors{};
   ::getrlimit(RLIMIT_NOFILE, &descriptors);
@@ -83,12 +83,14 @@ void Connector::stop_thread() {
   }
 }
 
-void Connector::post_task(std::function<void()> task) {
+void Connector::post_task(std::function<void()> task, TimePoint deadline) {
   {
     const MutexLock lock(mutex_);
     if (is_stopping_) return;
     tasks_.push_back(std::move(task));
-    if (tasks_.size() > 1) return;
+    task_deadline_ = std::min(task_deadline_, deadline);
+    if (deadline >= sleep_deadline_) return;
+    sleep_deadline_ = TimePoint::min();
   }
   poller_.wake_waiter();
 }
@@ -99,14 +101,34 @@ void Connector::set_joined(bool is_joined) {
 
 void Connector::start_dial(const std::string& peer_name, const Address& address, Duration delay,
                            bool is_urgent) {
-  post_task([=, this, start_at = Clock::now() + delay] {
+  const TimePoint start_at = Clock::now() + delay;
+  const auto queue_dial = [=, this] {
     if (continue_running_dial(peer_name, address)) return;
-    const DialClass dial_class =
-        authenticator_->has_secret(peer_name)
-            ? (is_urgent ? DialClass::urgent_resumption : DialClass::idle_resumption)
-            : (is_urgent ? DialClass::urgent_certificates : DialClass::idle_certificates);
-    dial_queue_.add_dial({peer_name, address}, dial_class, start_at);
-  });
+    const DialClass certificate_class =
+        is_urgent ? DialClass::urgent_certificates : DialClass::idle_certificates;
+    dial_queue_.add_dial({peer_name, address},
+                         authenticator_->has_secret(peer_name) ? DialClass::resumption : certificate_class,
+                         start_at);
+  };
+  post_task(queue_dial, has_running_dial_ ? TimePoint::min() : start_at);
+}
+
+std::optional<EstablishedConnection> Connector::dial_now(const std::string& peer_name,
+                                                         const Address& address) {
+  if (authenticator_->has_secret(peer_name)) {
+    auto socket = start_connect(source_ip_, address);
+    if (!socket || !is_connected(socket->get())) {
+      post_task([=, this, connecting = std::make_shared<Result<FileDescriptor>>(std::move(socket))] {
+        dial_queue_.remove_dial(peer_name);
+        if (!continue_running_dial(peer_name, address)) add_dial(peer_name, address, std::move(*connecting));
+      });
+      return std::nullopt;
+    }
+    ConnectionSetup setup(authenticator_, std::move(*socket), peer_name, Clock::now());
+    if (setup.begin_dial() == State::established) return setup.take_connection();
+  }
+  start_dial(peer_name, address, {}, true);
+  return std::nullopt;
 }
 
 bool Connector::continue_running_dial(const std::string& peer_name, const Address& address) {
@@ -121,11 +143,13 @@ bool Connector::continue_running_dial(const std::string& peer_name, const Addres
 }
 
 void Connector::cancel_dial(const std::string& peer_name) {
-  post_task([=, this] {
-    dial_queue_.remove_dial(peer_name);
-    if (const auto dial = dials_by_name_.find(peer_name); dial != dials_by_name_.end())
-      dial->second->cancelled_at = Clock::now();
-  });
+  post_task(
+      [=, this] {
+        dial_queue_.remove_dial(peer_name);
+        if (const auto dial = dials_by_name_.find(peer_name); dial != dials_by_name_.end())
+          dial->second->cancelled_at = Clock::now();
+      },
+      has_running_dial_ ? TimePoint::min() : TimePoint::max());
 }
 
 void Connector::add_metrics(MessengerMetrics& metrics) const {
@@ -142,9 +166,12 @@ void Connector::run_loop() {
       const MutexLock lock(mutex_);
       if (is_stopping_) return;
       tasks.swap(tasks_);
+      task_deadline_ = TimePoint::max();
+      sleep_deadline_ = TimePoint::min();
     }
     for (auto& task : tasks) std::exchange(task, nullptr)();
     const TimePoint now = Clock::now();
+    while (accepts_.size() > max_accept_count_) evict_accepted_attempt(now);
     begin_due_dials(now);
     TimePoint deadline =
         std::min({run_tls_steps(), send_deferred_answers(now), close_cancelled_dials(now),
@@ -153,7 +180,7 @@ void Connector::run_loop() {
                   now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
     for (const DialClass dial_class : kDialClasses) deadline = std::min(deadline, get_next_start(dial_class));
     // An event removes only its own attempt, so the other pointers in the batch stay valid.
-    for (const epoll_event& event : poller_.wait_for_events(deadline - Clock::now())) {
+    for (const epoll_event& event : poller_.wait_for_events_until(begin_sleep(deadline))) {
       if (event.data.ptr == &listeners_) {
         accept_connections();
       } else {
@@ -163,13 +190,18 @@ void Connector::run_loop() {
   }
 }
 
+TimePoint Connector::begin_sleep(TimePoint deadline) {
+  const MutexLock lock(mutex_);
+  return sleep_deadline_ = std::min(deadline, task_deadline_);
+}
+
 TimePoint Connector::get_next_start(DialClass dial_class) const {
   const TimePoint start_at = dial_queue_.get_earliest_start(dial_class);
-  if (dial_class == DialClass::urgent_resumption) return start_at;
-  if (dial_class == DialClass::idle_resumption) return dial_pacer_.get_start_time(start_at);
+  if (dial_class == DialClass::resumption) return start_at;
   // Urgent dials have more slots, so that idle ones never make them wait. The peers whose ClientHellos wait
   // in the queue are mostly those that this process would dial.
-  const bool has_waiting_hello = !tls_queue_.empty() && tls_queue_.rbegin()->first.first;
+  const bool has_waiting_hello =
+      !tls_queue_.empty() && tls_queue_.rbegin()->first.first != TlsStep::continuation;
   const std::size_t idle_slot_count = has_waiting_hello ? 1 : dial_window_.get_slot_count();
   const std::size_t slot_count = (dial_class == DialClass::urgent_certificates ? 2 : 1) * idle_slot_count;
   if (certificate_dials_.size() < slot_count) return start_at;
@@ -182,26 +214,27 @@ void Connector::begin_due_dials(TimePoint now) {
   if (certificate_dials_.empty() && dial_queue_.is_empty()) dial_window_.limit_estimate();
   std::size_t dial_count = 0;
   for (const DialClass dial_class : kDialClasses) {
-    for (; dial_count < kBatchSize && get_next_start(dial_class) <= now; ++dial_count) begin_dial(dial_class);
+    for (; dial_count < kBatchSize && get_next_start(dial_class) <= now; ++dial_count) {
+      const auto [peer_name, address] = dial_queue_.take_earliest_dial(dial_class);
+      add_dial(peer_name, address, start_connect(source_ip_, address));
+    }
   }
 }
 
-void Connector::begin_dial(DialClass dial_class) {
-  if (dial_class == DialClass::idle_resumption)
-    dial_pacer_.record_dial(dial_queue_.get_earliest_start(dial_class), Clock::now());
-  const auto [peer_name, address] = dial_queue_.take_earliest_dial(dial_class);
-  auto socket = start_connect(source_ip_, address);
+void Connector::add_dial(const std::string& peer_name, const Address& address,
+                         Result<FileDescriptor> socket) {
   if (!socket) {
     callbacks_.on_dial_failed(peer_name,
                               {socket.error().code, to_string(address) + ": " + socket.error().message});
     return;
   }
   Attempt& attempt =
-      add_attempt(dial_class < DialClass::urgent_certificates ? resumption_dials_ : certificate_dials_,
+      add_attempt(authenticator_->has_secret(peer_name) ? resumption_dials_ : certificate_dials_,
                   std::move(*socket), peer_name);
   attempt.address = address;
   attempt.stage = Stage::connecting;
   dials_by_name_[peer_name] = &attempt;
+  has_running_dial_ = true;
   // A connect within one host ends inside its system call.
   if (has_connect_ended(attempt.socket)) {
     handle_socket_event(attempt);
@@ -212,8 +245,7 @@ void Connector::begin_dial(DialClass dial_class) {
 
 void Connector::accept_connections() {
   std::vector<FileDescriptor> sockets;
-  const std::size_t max_count = std::min(kBatchSize, max_accept_count_ - accepts_.size());
-  if (const auto result = listeners_.accept_connections(max_count, sockets); !result) {
+  if (const auto result = listeners_.accept_connections(kBatchSize, sockets); !result) {
     ++accept_error_count_;
     accept_retry_at_ = Clock::now() + kAcceptRetryDelay;
     SEQLINK_LOG(warning, "{}", result.error().message);
@@ -223,6 +255,24 @@ void Connector::accept_connections() {
     attempt.awaited_since = attempt.connected_at = attempt.started_at - get_receive_idle_time(attempt.socket);
     handle_socket_event(attempt);
   }
+}
+
+// Attempts that make no progress go first, the oldest of them first. Otherwise the newest one has cost least.
+void Connector::evict_accepted_attempt(TimePoint now) {
+  enum class Rank { without_first_flight, stalled, client, server };
+  const auto get_rank = [&](const std::shared_ptr<Attempt>& attempt) {
+    const Duration age = now - attempt->connected_at;
+    // A wait for the join must not keep out the peers that the join needs.
+    if (attempt->stage == Stage::deferred) return std::pair(Rank::stalled, -age);
+    const bool is_awaited = attempt->stage == Stage::awaiting_input;
+    if (attempt->stage == Stage::refused ||
+        (is_awaited && !attempt->setup.has_sent_flight() && !attempt->setup.is_resumed()))
+      return std::pair(Rank::without_first_flight, -age);
+    if (is_awaited && now - attempt->awaited_since >= kEvictionAge) return std::pair(Rank::stalled, -age);
+    return std::pair(attempt->is_from_client ? Rank::client : Rank::server, age);
+  };
+  fail_attempt(*std::ranges::min(accepts_, {}, get_rank),
+               {ErrorCode::timed_out, "too many connections are in their handshake"});
 }
 
 Connector::Attempt& Connector::add_attempt(Attempts& attempts, FileDescriptor socket,
@@ -237,7 +287,7 @@ Connector::Attempt& Connector::add_attempt(Attempts& attempts, FileDescriptor so
 // This thread runs at most one step, so that a resumption never waits for more.
 TimePoint Connector::run_tls_steps() {
   while (!tls_queue_.empty()) {
-    const bool is_hello = tls_queue_.begin()->first.first;
+    const bool is_hello = tls_queue_.begin()->first.first != TlsStep::continuation;
     const std::shared_ptr<Attempt> attempt = *tls_queue_.extract(tls_queue_.begin()).mapped()->position;
     attempt->stage = Stage::running_tls_step;
     const auto run_on_worker = [this, attempt] {
@@ -247,7 +297,7 @@ TimePoint Connector::run_tls_steps() {
     };
     if (attempt->cancelled_at) {
       remove_attempt(*attempt);
-    } else if (is_hello && is_closed_by_peer(attempt->socket)) {
+    } else if (is_hello && !is_connected(attempt->socket)) {
       fail_attempt(*attempt,
                    {ErrorCode::io_error, "the dialer closed the connection before its handshake began"});
     } else if (is_hello && Clock::now() > get_answer_deadline(*attempt)) {
@@ -301,25 +351,10 @@ TimePoint Connector::send_deferred_answers(TimePoint now) {
 }
 
 TimePoint Connector::update_accepting(TimePoint now) {
-  TimePoint resume_at = accept_retry_at_;
-  if (accepts_.size() == max_accept_count_) {
-    const auto get_eviction_time = [&](const std::shared_ptr<Attempt>& attempt) {
-      if (attempt->stage == Stage::awaiting_tls_step || attempt->stage == Stage::running_tls_step)
-        return now + kEvictionAge;
-      // A wait for the join must not keep out the peers that the join needs.
-      const bool is_in_handshake =
-          attempt->stage == Stage::awaiting_input && attempt->setup.has_received_input();
-      return is_in_handshake ? attempt->awaited_since + kEvictionAge : TimePoint{};
-    };
-    const auto candidate = std::ranges::min(accepts_, {}, get_eviction_time);
-    if (const TimePoint evict_at = get_eviction_time(candidate); evict_at > now) {
-      resume_at = evict_at;
-    } else {
-      fail_attempt(*candidate, {ErrorCode::timed_out, "too many connections are in their handshake"});
-    }
-  }
-  listeners_.set_accepting(now >= resume_at);
-  return std::min(now >= resume_at ? TimePoint::max() : resume_at, listeners_.close_replaced_listener(now));
+  const bool is_accepting = now >= accept_retry_at_;
+  listeners_.set_accepting(is_accepting);
+  return std::min(is_accepting ? TimePoint::max() : accept_retry_at_,
+                  listeners_.close_replaced_listener(now));
 }
 
 void Connector::handle_socket_event(Attempt& attempt) {
@@ -367,11 +402,15 @@ void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state)
   } else if (*state == State::needs_input) {
     wait_for_event(attempt, Stage::awaiting_input, EPOLLIN);
   } else if (*state == State::needs_tls_step) {
-    const bool is_hello = attempt.dialed_name.empty() && !attempt.setup.has_sent_flight();
-    // After a reset, the socket no longer has the address for the log line of a refused certificate.
-    if (is_hello) attempt.address = get_remote_address(attempt.socket).value_or(Address{});
+    TlsStep step = TlsStep::continuation;
+    if (attempt.dialed_name.empty() && !attempt.setup.has_sent_flight()) {
+      // After a reset, the socket no longer has the address for the log line of a refused certificate.
+      attempt.address = get_remote_address(attempt.socket).value_or(Address{});
+      attempt.is_from_client = !attempt.setup.has_server_marker();
+      step = attempt.is_from_client ? TlsStep::client_hello : TlsStep::server_hello;
+    }
     attempt.stage = Stage::awaiting_tls_step;
-    attempt.tls_position = tls_queue_.emplace(std::pair(is_hello, attempt.connected_at), &attempt);
+    attempt.tls_position = tls_queue_.emplace(std::pair(step, attempt.connected_at), &attempt);
   } else if (*state == State::needs_refusal) {
     attempt.setup.refuse_secret();
     close_after_refusal(attempt);
@@ -415,7 +454,8 @@ void Connector::report_failure(const Attempt& attempt, const Error& error) {
   const Address address =
       attempt.address.port != 0 ? attempt.address : get_remote_address(attempt.socket).value_or(Address{});
   const std::string description = to_string(address) + ": " + error.message;
-  if (error.code == ErrorCode::permission_denied || error.code == ErrorCode::protocol_error) {
+  if (error.code == ErrorCode::permission_denied || error.code == ErrorCode::not_found ||
+      error.code == ErrorCode::protocol_error) {
     SEQLINK_LOG(warning, "handshake with {}", description);
   } else {
     SEQLINK_LOG(debug, "handshake with {}", description);
@@ -443,6 +483,7 @@ std::shared_ptr<Connector::Attempt> Connector::remove_attempt(Attempt& attempt) 
   if (attempt.stage == Stage::awaiting_tls_step) tls_queue_.erase(attempt.tls_position);
   if (attempt.is_polled) poller_.remove_descriptor(attempt.socket);
   dials_by_name_.erase(attempt.dialed_name);
+  has_running_dial_ = !dials_by_name_.empty();
   std::shared_ptr<Attempt> owner = std::move(*attempt.position);
   std::exchange(attempt.list, nullptr)->erase(attempt.position);
   return owner;

@@ -5,7 +5,8 @@
 // thread with no lock held. Connections that have not proved a name are bounded in count, size and time.
 //
 // A resumption is served at once. Certificate handshakes wait in a queue, those that have begun first: under
-// overload, serving all in turn would make all of them time out. See journal/dial-congestion.md.
+// overload, serving all in turn would make all of them time out. Clients come last. The listeners are always
+// read, so that no kind of connection waits behind another in the kernel. See journal/dial-congestion.md.
 #pragma once
 
 #include <atomic>
@@ -18,7 +19,6 @@
 #include "common/mutex.h"
 #include "seqlink/status.h"
 #include "transport/connection_setup.h"
-#include "transport/dial_pacer.h"
 #include "transport/dial_queue.h"
 #include "transport/dial_window.h"
 #include "transport/handshake_workers.h"
@@ -30,8 +30,8 @@ class Connector {
  public:
   struct Callbacks {
     std::function<void(EstablishedConnection)> on_dialed;
-    // The code is connection_refused, permission_denied (a certificate), timed_out, protocol_error or
-    // io_error.
+    // The code is connection_refused, not_found (another name has the address), permission_denied (a
+    // certificate), timed_out, protocol_error or io_error.
     std::function<void(const std::string& peer_name, const Error& error)> on_dial_failed;
     std::function<void(EstablishedConnection)> on_accepted;
   };
@@ -56,19 +56,26 @@ class Connector {
   [[nodiscard]] Authenticator& get_authenticator() const { return *authenticator_; }
   // At most one dial exists for each name. See session::PeerHost::start_dial.
   void start_dial(const std::string& peer_name, const Address& address, Duration delay, bool is_urgent);
+  // Like an urgent start_dial without delay, but a resumption connects on the calling thread. If the connect
+  // ends inside its system call, as it does within one host, this returns the connection and no callback
+  // runs.
+  [[nodiscard]] std::optional<EstablishedConnection> dial_now(const std::string& peer_name,
+                                                              const Address& address);
   void cancel_dial(const std::string& peer_name);
   // A process that has not joined refuses most peers, which then back off. So while `is_joined` is false,
   // their connections wait for the join, for at most three quarters of handshake_timeout.
   void set_joined(bool is_joined);
-  void post_task(std::function<void()> task);
+  // Tasks run in call order. The thread need not wake for this one before `deadline`.
+  void post_task(std::function<void()> task, TimePoint deadline = TimePoint::min());
   void add_metrics(MessengerMetrics& metrics) const;
 
  private:
   enum class Stage { connecting, awaiting_input, awaiting_tls_step, running_tls_step, deferred, refused };
   struct Attempt;
   using Attempts = std::list<std::shared_ptr<Attempt>>;  // Oldest first. A worker shares a running one.
-  // Whether the handshake has not begun, then its age.
-  using TlsQueue = std::multimap<std::pair<bool, TimePoint>, Attempt*>;
+  // In order of priority.
+  enum class TlsStep { continuation, server_hello, client_hello };
+  using TlsQueue = std::multimap<std::pair<TlsStep, TimePoint>, Attempt*>;
 
   struct Attempt {
     Attempt(std::shared_ptr<Authenticator> authenticator, FileDescriptor descriptor, std::string name);
@@ -80,7 +87,8 @@ class Connector {
     Address address;        // Empty for an accepted resumption.
     Stage stage = Stage::awaiting_input;
     bool is_polled = false;
-    Attempts* list = nullptr;  // Null once it is removed.
+    bool is_from_client = false;  // By its ClientHello.
+    Attempts* list = nullptr;     // Null once it is removed.
     Attempts::iterator position;
     TlsQueue::iterator tls_position;          // In Stage::awaiting_tls_step.
     ConnectionSetup::State deferred_state{};  // In Stage::deferred.
@@ -90,6 +98,8 @@ class Connector {
   };
 
   void run_loop();
+  // Returns `deadline`, or the earlier one of a task.
+  [[nodiscard]] TimePoint begin_sleep(TimePoint deadline);
   // Returns false if no dial to `peer_name` is running afterwards.
   [[nodiscard]] bool continue_running_dial(const std::string& peer_name, const Address& address);
   // These return when they next have work.
@@ -101,8 +111,9 @@ class Connector {
 
   [[nodiscard]] TimePoint get_next_start(DialClass dial_class) const;
   void begin_due_dials(TimePoint now);
-  void begin_dial(DialClass dial_class);
+  void add_dial(const std::string& peer_name, const Address& address, Result<FileDescriptor> socket);
   void accept_connections();
+  void evict_accepted_attempt(TimePoint now);
   [[nodiscard]] Attempt& add_attempt(Attempts& attempts, FileDescriptor socket,
                                      const std::string& dialed_name);
   // After this time, the dialer would time out before its handshake ends.
@@ -128,12 +139,16 @@ class Connector {
   Poller poller_;
   Listeners listeners_{poller_};
   std::thread thread_;
+  std::atomic<bool> has_running_dial_ = false;
   std::atomic<std::uint64_t> failed_accept_count_ = 0;
   std::atomic<std::uint64_t> accept_error_count_ = 0;
 
   Mutex mutex_;  // A leaf lock.
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<std::function<void()>> tasks_ ABSL_GUARDED_BY(mutex_);
+  TimePoint task_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
+  TimePoint sleep_deadline_ ABSL_GUARDED_BY(mutex_) =
+      TimePoint::min();  // The minimum unless a wakeup is needed.
 
   // Owned by the thread.
   Attempts resumption_dials_;
@@ -142,7 +157,6 @@ class Connector {
   std::map<std::string, Attempt*> dials_by_name_;
   TlsQueue tls_queue_;
   DialQueue dial_queue_;
-  DialPacer dial_pacer_;
   DialWindow dial_window_;
   HandshakeWorkers workers_;
   bool is_joined_ = true;

@@ -10,9 +10,9 @@
 namespace seqlink::transport {
 
 // In order of priority. An urgent dial has a waiting message.
-enum class DialClass { urgent_resumption, idle_resumption, urgent_certificates, idle_certificates };
-inline constexpr std::array kDialClasses{DialClass::urgent_resumption, DialClass::idle_resumption,
-                                         DialClass::urgent_certificates, DialClass::idle_certificates};
+enum class DialClass { resumption, urgent_certificates, idle_certificates };
+inline constexpr std::array kDialClasses{DialClass::resumption, DialClass::urgent_certificates,
+                                         DialClass::idle_certificates};
 
 class DialQueue {
  public:

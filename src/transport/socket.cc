@@ -2,8 +2,10 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <array>
 
@@ -150,7 +152,14 @@ Duration get_receive_idle_time(int socket) {
   return std::chrono::milliseconds(get_tcp_info(socket).tcpi_last_data_recv);
 }
 
-bool is_closed_by_peer(int socket) { return get_tcp_info(socket).tcpi_state != TCP_ESTABLISHED; }
+Duration get_send_idle_time(int socket) {
+  // A reset clears tcpi_unacked, but not this count.
+  int unacknowledged_bytes = 0;
+  if (::ioctl(socket, SIOCOUTQ, &unacknowledged_bytes) != 0 || unacknowledged_bytes > 0) return {};
+  return std::chrono::milliseconds(get_tcp_info(socket).tcpi_last_data_sent);
+}
+
+bool is_connected(int socket) { return get_tcp_info(socket).tcpi_state == TCP_ESTABLISHED; }
 
 void set_deferred_accept(const FileDescriptor& listener) {
   set_option(listener, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);

@@ -21,8 +21,11 @@ namespace seqlink::transport {
 [[nodiscard]] Duration get_round_trip_time(int socket);
 // Since the last bytes arrived, or since the connection was made. Includes time in the listener's backlog.
 [[nodiscard]] Duration get_receive_idle_time(int socket);
-// Also true while bytes from before the close are unread.
-[[nodiscard]] bool is_closed_by_peer(int socket);
+// Since the last bytes were sent, or 0 if the peer's kernel has not acknowledged all of them. It also works
+// after a reset.
+[[nodiscard]] Duration get_send_idle_time(int socket);
+// False during the connect, and after the peer's close, even while bytes from before it are unread.
+[[nodiscard]] bool is_connected(int socket);
 // The listener then reports a connection when its first bytes arrive, or after a second without any.
 void set_deferred_accept(const FileDescriptor& listener);
 // The socket counts as readable only with at least `byte_count` bytes, or at its end. Reads ignore this.

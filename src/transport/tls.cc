@@ -91,7 +91,7 @@ Result<std::optional<TlsResult>> TlsHandshake::export_result() const {
   SEQLINK_RETURN_IF_ERROR(validate_name(name));
   if (is_dialer() && name != expected_name_) {
     return make_error(
-        ErrorCode::permission_denied,
+        ErrorCode::not_found,
         fmt::format("the peer's certificate is for the name {}, expected {}", name, expected_name_));
   }
 

@@ -30,7 +30,8 @@ class TlsHandshake {
 
   // Removes the handshake's bytes from `input`, and sets `output` to the next flight, or to an alert after an
   // error. Returns nothing if it needs more input.
-  // Errors: permission_denied (the peer's certificate), protocol_error, shutting_down.
+  // Errors: permission_denied (the peer's certificate), not_found (it has another name), protocol_error,
+  // shutting_down.
   [[nodiscard]] Result<std::optional<TlsResult>> process_input(std::vector<std::byte>& input,
                                                                std::vector<std::byte>& output);
 

@@ -14,6 +14,8 @@ namespace seqlink::transport {
 inline constexpr int kWireVersion = 2;
 inline constexpr std::string_view kEncryptedProtocol = "seqlink/2";
 inline constexpr std::string_view kCrcProtocol = "seqlink-crc/2";
+// In the ALPN list of a dialer that is no client, and never selected. It only orders the acceptor's queue.
+inline constexpr std::string_view kServerMarker = "seqlink-server";
 
 class TlsContext {
  public:

@@ -17,7 +17,7 @@
 namespace seqlink::transport {
 namespace {
 
-using namespace std::chrono_literals;
+using namespace std::literals;
 
 DialWindow make_settled_window(Duration read_delay) {
   DialWindow window;
@@ -41,30 +41,6 @@ TEST(DialWindowTest, ForgetsCongestionWhenIdle) {
   DialWindow window = make_settled_window(4s);
   window.limit_estimate();
   EXPECT_EQ(window.get_slot_count(), DialWindow().get_slot_count());
-}
-
-// The interval between dials that are all due, if each one runs `lateness` after its start time.
-Duration get_settled_interval(Duration lateness) {
-  DialPacer pacer;
-  const TimePoint due_at = Clock::now();
-  TimePoint now;
-  for (int count = 0; count < 50; ++count) {
-    now = pacer.get_start_time(due_at) + lateness;
-    pacer.record_dial(due_at, now);
-  }
-  return pacer.get_start_time(due_at) - now;
-}
-
-TEST(DialPacerTest, SlowsDownOnlyWhileCpuTimeIsShort) {
-  EXPECT_EQ(get_settled_interval(5us), DialPacer::kMinInterval);
-  EXPECT_EQ(get_settled_interval(3ms), DialPacer::kMaxInterval);
-}
-
-TEST(DialPacerTest, BoundsTheDelayOfAnyNumberOfDials) {
-  DialPacer pacer;
-  const TimePoint due_at = Clock::now();
-  for (int count = 0; count < 10'000; ++count) pacer.record_dial(due_at, pacer.get_start_time(due_at) + 3ms);
-  EXPECT_EQ(pacer.get_start_time(due_at), due_at + DialPacer::kMaxDelay);
 }
 
 TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
@@ -104,6 +80,13 @@ class ConnectorTest : public SetupTest {
     return socket;
   }
   int queue_client_hello() { return queue_first_flight(second); }
+  [[nodiscard]] Process create_client() const {
+    const Credentials credentials = unwrap_result(issue_credentials(authority, "client.0"));
+    return {.name = "client.0",
+            .credentials = credentials,
+            .authenticator =
+                unwrap_result(Authenticator::create("client.0", credentials, Security::encrypted, true))};
+  }
   // The secret is one that the dialer shares with `acceptor`.
   int queue_resumption(const std::string& dialer_name, const Process& acceptor) {
     const Process dialer = create_process(dialer_name);
@@ -212,13 +195,83 @@ TEST_F(ConnectorTest, SilentConnectionsNeitherKeepOutADialerNorCountAsFailures) 
   std::vector<FileDescriptor> silent_sockets(300);
   for (FileDescriptor& socket : silent_sockets)
     socket = unwrap_result(start_connect("0.0.0.0", listen_address));
-  const auto is_evicted = [](const FileDescriptor& socket) { return is_closed_by_peer(socket.get()); };
+  const auto is_evicted = [](const FileDescriptor& socket) { return !is_connected(socket.get()); };
   ASSERT_TRUE(
       test::wait_until([&] { return std::ranges::count_if(silent_sockets, is_evicted) >= 300 - 256; }));
   EXPECT_TRUE(is_flight_answered(queue_client_hello()));
   MessengerMetrics metrics;
   connector->add_metrics(metrics);
   EXPECT_EQ(metrics.failed_handshakes, 0U);
+}
+
+// No timeout frees a slot, so every answer shows that the dialer did not wait for one.
+TEST_F(ConnectorTest, PartialFirstFlightsKeepOutNoDialer) {
+  create_connector(1h);
+  const int first_hello_socket = queue_first_flight(create_client());
+  std::vector<FileDescriptor> sockets(300);
+  for (std::size_t index = 0; index < sockets.size(); ++index) {
+    sockets[index] = unwrap_result(start_connect("0.0.0.0", listen_address));
+    wait_for_event(sockets[index].get(), POLLOUT);
+    write_socket(sockets[index].get(), std::array{"\x16"sv, "s"sv, "\x16\x03\x01\x01\x01\x01"sv}[index % 3]);
+  }
+  const int last_hello_socket = queue_first_flight(create_client());
+  const int resumption_socket = queue_resumption("daemon.3", first);
+  unwrap_result(connector->start_thread());
+  for (const int socket : {first_hello_socket, last_hello_socket, resumption_socket})
+    EXPECT_TRUE(is_flight_answered(socket));
+  EXPECT_TRUE(test::wait_until([&] { return !is_connected(sockets.front().get()); }));
+  EXPECT_TRUE(is_connected(sockets.back().get()));
+  EXPECT_TRUE(is_connected(first_hello_socket));
+}
+
+TEST_F(ConnectorTest, ServersPassMoreClientsThanThereAreSlots) {
+  create_connector(1h);
+  const Process client = create_client();
+  std::vector<int> client_sockets(400);
+  std::ranges::generate(client_sockets, [&] { return queue_first_flight(client); });
+  const std::array server_sockets{queue_client_hello(), queue_resumption("daemon.3", first)};
+  unwrap_result(connector->start_thread());
+  for (const int socket : server_sockets) EXPECT_TRUE(is_flight_answered(socket));
+  EXPECT_TRUE(is_flight_answered(client_sockets.front()));
+}
+
+TEST_F(ConnectorTest, AnswersAServerBeforeEarlierClients) {
+  create_connector(1h);
+  for (int count = 0; count < 3; ++count) queue_first_flight(create_client());
+  const int server_socket = queue_client_hello();
+  EXPECT_EQ(list_answered_sockets().at(0), server_socket);
+}
+
+// The connector's thread is not started.
+TEST_F(ConnectorTest, UrgentResumptionConnectsOnTheCallingThread) {
+  create_connector(1h);
+  const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
+  const Address address = unwrap_result(get_local_address(listener.get()));
+  EXPECT_FALSE(connector->dial_now(second.name, address));
+  ASSERT_FALSE(is_next_dial_resumed(first, second));
+  const auto established = connector->dial_now(second.name, address);
+  wait_for_event(listener.get(), POLLIN);
+  // A kernel that is busy with other packets can end the connect after the system call.
+  EXPECT_TRUE(!established || established->certificate_name == second.name);
+}
+
+TEST_F(ConnectorTest, SendIdleTimeIsZeroAfterAResetThatDiscardedBytes) {
+  create_connector(1h);
+  const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
+  for (const bool is_lost : {false, true}) {
+    const FileDescriptor sender =
+        unwrap_result(start_connect("0.0.0.0", unwrap_result(get_local_address(listener.get()))));
+    wait_for_event(listener.get(), POLLIN);
+    FileDescriptor receiver(::accept(listener.get(), nullptr, nullptr));
+    const std::string bytes(1000, 'b');
+    while (::send(sender.get(), bytes.data(), bytes.size(), 0) > 0 && is_lost) {
+    }
+    ASSERT_TRUE(is_lost || test::wait_until([&] { return get_send_idle_time(sender.get()) > 0s; }));
+    receiver.close();
+    wait_for_event(sender.get(), POLLRDHUP);
+    std::this_thread::sleep_for(30ms);
+    EXPECT_EQ(get_send_idle_time(sender.get()) == 0s, is_lost);
+  }
 }
 
 TEST_F(ConnectorTest, DoesNotAnswerADialerThatHasClosed) {

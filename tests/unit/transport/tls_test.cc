@@ -88,7 +88,9 @@ TEST_F(TlsTest, DialerRefusesAnotherName) {
   Dial dial(first, third);
   unwrap_result(dial.dialer.begin_dial());
   unwrap_result(dial.acceptor.run_step());
-  EXPECT_THAT(get_error(dial.dialer.run_step()).message, HasSubstr("is for the name daemon.3"));
+  const Error error = get_error(dial.dialer.run_step());
+  EXPECT_EQ(error.code, ErrorCode::not_found);
+  EXPECT_THAT(error.message, HasSubstr("is for the name daemon.3"));
 }
 
 TEST_F(TlsTest, RefusedCertificateIsPermissionDeniedOnBothSides) {
