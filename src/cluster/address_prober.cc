@@ -11,7 +11,7 @@ void AddressProber::run_probes(AddressChecker& checker, TimePoint now) {
     // A proxy without a backend accepts the connection and closes it.
     checker.handle_probe_result(running.probe, has_ended &&
                                                    transport::get_connect_result(running.socket.get()) &&
-                                                   !transport::is_closed_by_peer(running.socket.get()));
+                                                   transport::is_connected(running.socket.get()));
     return true;
   });
   for (AddressProbe& probe : checker.take_probes()) {

@@ -4,7 +4,7 @@ find_package(spdlog REQUIRED)
 find_package(tl-expected REQUIRED)
 
 seqlink_add_library(common
-  SOURCES address.cc assert.cc enum_names.cc extent_pool.cc file.cc fork.cc log.cc message.cc
+  SOURCES address.cc assert.cc cpu_count.cc enum_names.cc extent_pool.cc file.cc fork.cc log.cc message.cc
           payload_memory.cc types.cc
   PUBLIC tl::expected fmt::fmt spdlog::spdlog Threads::Threads)
 

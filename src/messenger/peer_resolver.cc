@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <map>
+#include <set>
 
 #include "common/log.h"
 #include "common/mutex.h"
@@ -19,16 +20,20 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
     const MutexLock lock(mutex_);
     if (const auto peer = peers_.find(peer_name); peer != peers_.end()) {
       if (peer->second.address == address) return true;
-      --hosts_.at(peer->second.address.ip).peer_count;
+      const auto host = hosts_.find(peer->second.address.ip);
+      host->second.peer_names.erase(peer_name);
+      if (host->second.peer_names.empty() && unschedule_lookup(*host)) hosts_.erase(host);
       peers_.erase(peer);
       changed_.notify_all();
     }
     if (!is_host_name(address.ip)) return false;
-    if (is_stopped_ || (!hosts_.contains(address.ip) && !start_host_thread(address.ip))) return true;
-    Host& host = hosts_[address.ip];
-    ++host.peer_count;
+    if (is_stopped_) return true;
+    const auto [host, is_new] = hosts_.try_emplace(address.ip);
+    if (is_new) schedule_lookup(*host, Clock::now());
+    host->second.peer_names.insert(peer_name);
     Peer& peer = peers_[peer_name] = {.address = address};
-    update_peer_ip(peer_name, peer, host);
+    update_peer_ip(peer_name, peer, host->second);
+    keep_one_thread_idle();
     return true;
   }
 
@@ -37,8 +42,9 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
     const auto found = peers_.find(peer_name);
     if (found == peers_.end()) return;
     Peer& peer = found->second;
-    Host& host = hosts_.at(peer.address.ip);
-    if (!std::exchange(host.needs_retry, true)) changed_.notify_all();
+    HostEntry& entry = *hosts_.find(peer.address.ip);
+    const Host& host = entry.second;
+    if (host.retry_at < host.lookup_at && unschedule_lookup(entry)) schedule_lookup(entry, host.retry_at);
     if (peer.remaining_rotation_count == 0) return;
     --peer.remaining_rotation_count;
     const auto next_ip = std::ranges::find(host.ips, peer.ip) + 1;
@@ -49,18 +55,20 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
     const MutexLock lock(mutex_);
     is_stopped_ = true;
     peers_.clear();
-    for (auto& [name, host] : hosts_) host.peer_count = 0;
     changed_.notify_all();
   }
 
  private:
-  // Exists for as long as its thread runs, which ends once peer_count is 0.
+  // It is either in a schedule or being looked up.
   struct Host {
     std::vector<std::string> ips;  // From the last successful lookup.
-    std::size_t peer_count = 0;
-    bool needs_retry = false;
-    std::string last_error;
+    std::set<std::string> peer_names;
+    TimePoint lookup_at;
+    TimePoint retry_at;
+    std::string last_error;  // Empty if the last lookup succeeded.
   };
+  using HostEntry = std::pair<const std::string, Host>;
+  using Schedule = std::set<std::pair<TimePoint, std::string>>;
 
   struct Peer {
     Address address;
@@ -69,49 +77,78 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
     std::size_t remaining_rotation_count = 0;
   };
 
-  bool start_host_thread(const std::string& host_name) {
-    auto thread = create_library_thread(
-        "seqlink-resolve", [self = shared_from_this(), host_name] { self->follow_host(host_name); });
+  Schedule& get_schedule(const Host& host) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return host.last_error.empty() ? schedule_ : failed_schedule_;
+  }
+
+  void schedule_lookup(HostEntry& entry, TimePoint time) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    entry.second.lookup_at = time;
+    get_schedule(entry.second).emplace(time, entry.first);
+    changed_.notify_all();
+  }
+
+  // Returns false if the host is being looked up.
+  bool unschedule_lookup(const HostEntry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return get_schedule(entry.second).erase({entry.second.lookup_at, entry.first}) != 0;
+  }
+
+  // Any lookup can hang, so another thread must be ready for the other hosts.
+  void keep_one_thread_idle() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (thread_count_ > lookup_count_ || thread_count_ >= std::min(kMaxThreadCount, hosts_.size())) return;
+    auto thread =
+        create_library_thread("seqlink-resolve", [self = shared_from_this()] { self->run_lookups(); });
     if (!thread) {
-      SEQLINK_LOG(error, "cannot resolve {}: {}", host_name, thread.error().message);
-      return false;
+      SEQLINK_LOG(error, "cannot resolve host names: {}", thread.error().message);
+      return;
     }
     thread->detach();
-    return true;
+    ++thread_count_;
   }
 
-  void follow_host(const std::string& host_name) {
+  void run_lookups() {
+    constexpr std::size_t kMaxIdleThreadCount = 2;
     const MutexLock lock(mutex_);
-    Host& host = hosts_.at(host_name);
-    const auto is_unused = [&] { return host.peer_count == 0; };
-    while (!is_unused()) {
-      mutex_.unlock();
-      auto ips = options_.resolve(host_name);
-      mutex_.lock();
-      if (is_unused()) break;
-      apply_lookup(host_name, host, std::move(ips));
-      const TimePoint refresh_time = Clock::now() + options_.refresh_interval;
-      const TimePoint retry_time = Clock::now() + options_.retry_interval;
-      while (
-          !is_unused() &&
-          mutex_.wait_until(changed_, host.needs_retry ? retry_time : std::max(retry_time, refresh_time)) !=
-              std::cv_status::timeout) {
+    while (!is_stopped_ && !hosts_.empty() && thread_count_ - lookup_count_ <= kMaxIdleThreadCount) {
+      const Schedule::value_type* next = schedule_.empty() ? nullptr : &*schedule_.begin();
+      if (!failed_schedule_.empty() && failed_lookup_count_ < kMaxThreadCount / 2 &&
+          (next == nullptr || *failed_schedule_.begin() < *next))
+        next = &*failed_schedule_.begin();
+      if (const TimePoint time = next != nullptr ? next->first : TimePoint::max(); time > Clock::now()) {
+        std::ignore = mutex_.wait_until(changed_, time);
+      } else {
+        look_up_host(*hosts_.find(next->second));
       }
     }
-    hosts_.erase(host_name);
+    --thread_count_;
   }
 
-  void apply_lookup(const std::string& host_name, Host& host, Result<std::vector<std::string>> ips)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    host.needs_retry = !ips;
+  void look_up_host(HostEntry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    auto& [host_name, host] = entry;
+    unschedule_lookup(entry);
+    const std::size_t failed_count = host.last_error.empty() ? 0 : 1;
+    ++lookup_count_;
+    failed_lookup_count_ += failed_count;
+    keep_one_thread_idle();
+    mutex_.unlock();
+    auto ips = options_.resolve(host_name);
+    mutex_.lock();
+    --lookup_count_;
+    failed_lookup_count_ -= failed_count;
+    if (is_stopped_ || host.peer_names.empty()) {
+      hosts_.erase(hosts_.find(host_name));
+      changed_.notify_all();
+      return;
+    }
     const std::string error = ips ? "" : ips.error().message;
     if (std::exchange(host.last_error, error) != error && !ips) {
       SEQLINK_LOG(warning, "cannot resolve {}, retrying: {}", host_name, error);
     }
+    host.retry_at = Clock::now() + options_.retry_interval;
+    schedule_lookup(entry,
+                    ips ? std::max(host.retry_at, Clock::now() + options_.refresh_interval) : host.retry_at);
     if (ips) host.ips = std::move(*ips);
-    for (auto& [peer_name, peer] : peers_) {
-      if (peer.address.ip == host_name) update_peer_ip(peer_name, peer, host);
-    }
+    for (const std::string& peer_name : host.peer_names)
+      update_peer_ip(peer_name, peers_.at(peer_name), host);
   }
 
   void update_peer_ip(const std::string& peer_name, Peer& peer, const Host& host) {
@@ -131,6 +168,11 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
   std::condition_variable changed_;
   std::map<std::string, Host> hosts_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Peer> peers_ ABSL_GUARDED_BY(mutex_);
+  Schedule schedule_ ABSL_GUARDED_BY(mutex_);
+  Schedule failed_schedule_ ABSL_GUARDED_BY(mutex_);  // The hosts whose last lookup failed.
+  std::size_t thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::size_t lookup_count_ ABSL_GUARDED_BY(mutex_) = 0;         // Running.
+  std::size_t failed_lookup_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Running, from failed_schedule_.
   bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
 };
 

@@ -1,8 +1,8 @@
 // Resolves the host names in peers' addresses, and follows changes of their records. Thread-safe, and no
 // function waits for a lookup.
 //
-// Each host name has its own thread, so a lookup that hangs or fails affects only the peers on that host, and
-// they keep their last IP address.
+// Up to kMaxThreadCount lookups run at once, and names that have failed get half of them. So a lookup that
+// hangs or fails affects only the peers on that host, and they keep their last IP address.
 #pragma once
 
 #include <functional>
@@ -22,6 +22,8 @@ struct PeerResolverOptions {
 
 class PeerResolver {
  public:
+  static constexpr std::size_t kMaxThreadCount = 32;
+
   // Receives each new IP address of a peer that has a host name. It must not call the resolver.
   using AddressHandler = std::function<void(const std::string& peer_name, const Address& address)>;
 

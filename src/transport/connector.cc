@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/cpu_count.h"
 #include "common/log.h"
 #include "common/thread.h"
 #include "transport/socket.h"
@@ -26,6 +27,8 @@ constexpr Duration kAcceptRetryDelay = milliseconds(100);
 // Dials or accepts between two polls. It bounds the wait of an urgent dial behind a burst of others.
 constexpr std::size_t kBatchSize = 8;
 
+constexpr std::size_t kMaxWorkerCount = 3;
+
 // The wall clock can jump past the expiry of a certificate.
 constexpr Duration kMaxWait = std::chrono::seconds(60);
 
@@ -33,12 +36,6 @@ std::size_t get_max_accept_count() {
   rlimit descriptors{};
   ::getrlimit(RLIMIT_NOFILE, &descriptors);
   return std::clamp<rlim_t>(descriptors.rlim_cur / 8, 8, 256);
-}
-
-std::size_t get_max_worker_count() {
-  cpu_set_t cpus{};
-  ::sched_getaffinity(0, sizeof(cpus), &cpus);
-  return static_cast<std::size_t>(std::clamp(CPU_COUNT(&cpus) - 1, 0, 3));
 }
 
 }  // namespace
@@ -58,7 +55,7 @@ Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator
       max_accept_count_(get_max_accept_count()),
       callbacks_(std::move(callbacks)),
       poller_(std::move(poller)),
-      workers_(get_max_worker_count()) {}
+      workers_("seqlink-tls", std::min(count_usable_cpus() - 1, kMaxWorkerCount)) {}
 
 Result<void> Connector::start_thread() {
   auto thread = create_library_thread("seqlink-connect", [this] { run_loop(); });

@@ -14,7 +14,7 @@ bool HandshakeWorkers::submit_job(std::function<void()> job, std::size_t waiting
   });
   if (workers_.size() < std::min(max_thread_count_, waiting_count / kWaitingJobsPerThread)) {
     Worker& worker = workers_.emplace_back();
-    if (auto thread = create_library_thread("seqlink-tls", [this, &worker] { run_worker(worker); })) {
+    if (auto thread = create_library_thread(thread_name_, [this, &worker] { run_worker(worker); })) {
       worker.thread = std::move(*thread);
     } else {
       workers_.pop_back();

@@ -1,4 +1,4 @@
-// Threads that take TLS steps from the connector while many wait. They start on demand and end when idle, so
+// Threads that take slow steps of handshakes from the connector. They start on demand and end when idle, so
 // a process in its steady state has none. One thread calls the public functions.
 #pragma once
 
@@ -15,7 +15,8 @@ class HandshakeWorkers {
  public:
   static constexpr std::size_t kWaitingJobsPerThread = 4;
 
-  explicit HandshakeWorkers(std::size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  HandshakeWorkers(const char* thread_name, std::size_t max_thread_count)
+      : thread_name_(thread_name), max_thread_count_(max_thread_count) {}
   HandshakeWorkers(const HandshakeWorkers&) = delete;
   HandshakeWorkers& operator=(const HandshakeWorkers&) = delete;
   ~HandshakeWorkers() { stop_threads(); }
@@ -34,6 +35,7 @@ class HandshakeWorkers {
 
   void run_worker(Worker& worker);
 
+  const char* const thread_name_;
   const std::size_t max_thread_count_;
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable condition_;

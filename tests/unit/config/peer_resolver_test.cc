@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <future>
 #include <map>
 #include <mutex>
@@ -20,6 +21,8 @@ class PeerResolverTest : public testing::Test {
     std::mutex mutex;
     std::map<std::string, std::vector<std::string>> records;
     int lookup_count = 0;
+    std::atomic<bool> should_hang = false;
+    std::atomic<std::size_t> hung_count = 0;
   };
 
   ~PeerResolverTest() override {
@@ -31,6 +34,10 @@ class PeerResolverTest : public testing::Test {
     const auto resolve = [server = name_server, end = hung_lookup_end.get_future().share()](
                              const std::string& host) -> Result<std::vector<std::string>> {
       if (host == "hung") end.wait();
+      if (host.starts_with("failing") && server->should_hang) {
+        ++server->hung_count;
+        end.wait();
+      }
       const std::lock_guard lock(server->mutex);
       ++server->lookup_count;
       if (server->records[host].empty()) return make_error(ErrorCode::unavailable, "no record");
@@ -74,6 +81,23 @@ TEST_F(PeerResolverTest, HungLookupDelaysNeitherOtherNamesNorDestruction) {
   ASSERT_TRUE(test::wait_until([&] { return set_records("late", {}) > 0; }));
   set_records("late", {"127.0.0.2"});
   EXPECT_TRUE(wait_for_address("second", "127.0.0.2:2"));
+}
+
+TEST_F(PeerResolverTest, ManyFailingNamesTakeHalfOfTheThreads) {
+  constexpr int kHostCount = 300;
+  start_resolver(1h);
+  for (int index = 0; index < kHostCount; ++index)
+    ASSERT_TRUE(resolver->set_peer_address(std::to_string(index), {"failing" + std::to_string(index), 1}));
+  ASSERT_TRUE(test::wait_until([&] {
+    const std::lock_guard lock(name_server->mutex);
+    return name_server->records.size() == kHostCount;
+  }));
+  name_server->should_hang = true;
+  ASSERT_TRUE(test::wait_until([&] { return name_server->hung_count >= PeerResolver::kMaxThreadCount / 2; }));
+  set_records("second", {"127.0.0.3"});
+  ASSERT_TRUE(resolver->set_peer_address("peer", {"second", 1}));
+  EXPECT_TRUE(wait_for_address("peer", "127.0.0.3:1"));
+  EXPECT_EQ(name_server->hung_count, PeerResolver::kMaxThreadCount / 2);
 }
 
 TEST_F(PeerResolverTest, KeepsTheAddressThroughFailedLookupsAndFollowsAChangedRecord) {

@@ -45,7 +45,7 @@ TEST(DialWindowTest, ForgetsCongestionWhenIdle) {
 
 TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
   std::latch all_running(4);
-  HandshakeWorkers workers(3);
+  HandshakeWorkers workers("test", 3);
   EXPECT_FALSE(workers.submit_job([] {}, HandshakeWorkers::kWaitingJobsPerThread - 1));
   for (int count = 0; count < 3; ++count)
     ASSERT_TRUE(workers.submit_job([&] { all_running.arrive_and_wait(); }, 100));
