@@ -29,7 +29,8 @@ void add_multi_host_options(CLI::App& command, BenchOptions& options) {
        }) {
     hosts->needs(option->needs(hosts)->group(group));
   }
-  hosts->needs("--history", "--data-directory")->excludes("--find-max-rate", "--html", "--idle-time");
+  hosts->needs("--history", "--data-directory")
+      ->excludes("--find-max-rate", "--html", "--idle-time", "--upgrade-from");
 }
 
 void add_bench_command(CLI::App& app, int& exit_status) {
@@ -65,6 +66,10 @@ void add_bench_command(CLI::App& app, int& exit_status) {
       ->check(cli::make_range_validator(0, 3600));
   command->add_flag("--start-all-at-once", options->should_start_all_at_once,
                     "Start the daemons without waiting for earlier ones to connect");
+  command
+      ->add_option("--upgrade-from", options->previous_program_directory,
+                   "Start with the programs in this directory, and replace one process at a time")
+      ->check(CLI::ExistingDirectory);
   add_multi_host_options(*command, *options);
   command->callback([options, &exit_status] { exit_status = get_exit_status(run_benchmark(*options)); });
 }

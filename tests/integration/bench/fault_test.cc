@@ -55,6 +55,22 @@ TEST_P(DaemonFaultTest, RestartResetsEverySessionOfTheTarget) {
   EXPECT_GE(run_fault(format_fault("restart", "daemons", 0.2)).at("session_resets"), kPeerCount);
 }
 
+TEST_F(BenchTest, UpgradeReplacesEachProcessOfThePreviousProgramsOnce) {
+  for (const char* name : {"seqlink-load", "seqlink-monitor"}) {
+    ASSERT_TRUE(write_file_atomically(
+        get_path(name), fmt::format("#!/bin/sh\necho >>'{}'\nexec '{}/{}' \"$@\"\n", get_path("starts"),
+                                    SEQLINK_BINARY_DIRECTORY, name)));
+    std::filesystem::permissions(get_path(name), std::filesystem::perms::owner_all);
+  }
+  std::vector<std::string> command = prepare_command(10, 3);
+  command.insert(command.end(), {"--upgrade-from", get_path("")});
+  const nlohmann::json report = run_for_report(command);
+  EXPECT_EQ(report.at("faults").size(), 6 + 3);
+  for (const nlohmann::json& fault : report.at("faults")) EXPECT_EQ(fault.at("targets"), 1);
+  // Each monitor also has an `init`.
+  EXPECT_EQ(read_file(get_path("starts")).value().size(), 6 + 2 * 3);
+}
+
 TEST_F(BenchTest, FailoverCompletesEveryWriteAfterAKill) {
   const nlohmann::json report =
       run_for_report(prepare_command(3, 3, "failover = true\n" + format_fault("kill", "daemons")));

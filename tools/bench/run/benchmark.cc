@@ -15,6 +15,7 @@
 #include "bench/run/progress.h"
 #include "bench/run/rate_search.h"
 #include "bench/run/system_limits.h"
+#include "bench/workload/fault_plan.h"
 #include "bench/workload/traffic_plan.h"
 #include "check/manifest.h"
 #include "common/file.h"
@@ -44,6 +45,7 @@ Result<RunConfig> load_run_config(const BenchOptions& options) {
   SEQLINK_RETURN_IF_ERROR(text);
   workload->seed = options.seed.value_or(workload->seed);
   workload->cluster.monitor_count = options.monitor_count.value_or(workload->cluster.monitor_count);
+  if (!options.previous_program_directory.empty()) add_rolling_restart(*workload);
   if (options.transport != kDefaultTransport) {
     if (!workload->faults.empty() || options.monitor_count.value_or(0) > 0 ||
         std::ranges::count(workload->traffic, TrafficPattern::client_write, &TrafficSpec::pattern) > 0) {
@@ -67,7 +69,8 @@ Result<RunConfig> load_run_config(const BenchOptions& options) {
                    .transport = options.transport,
                    .security = options.security == "crc" ? Security::crc : Security::encrypted,
                    .idle_time = to_duration(options.idle_seconds),
-                   .should_start_all_at_once = options.should_start_all_at_once};
+                   .should_start_all_at_once = options.should_start_all_at_once,
+                   .previous_program_directory = options.previous_program_directory};
 }
 
 ResourceNeeds estimate_resource_needs(const RunConfig& config) {

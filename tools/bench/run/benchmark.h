@@ -22,6 +22,7 @@ struct BenchOptions {
   std::optional<std::uint32_t> monitor_count;
   double idle_seconds = 0;
   bool should_start_all_at_once = false;
+  std::filesystem::path previous_program_directory;
   std::filesystem::path history_directory;
   std::filesystem::path data_directory;
 

@@ -19,8 +19,11 @@ constexpr const char* kClientName = "admin.bench";
 constexpr const char* kMonitorProgram = "seqlink-monitor";
 constexpr const char* kMonitorConfigFileName = "seqlink.toml";
 
-Result<std::filesystem::path> find_program(const std::string& name) {
-  std::filesystem::path path = deploy::get_sibling_program_path(name);
+// An empty `directory` is that of this program.
+Result<std::filesystem::path> find_program(const std::string& name,
+                                           const std::filesystem::path& directory = {}) {
+  std::filesystem::path path = directory.empty() ? deploy::get_sibling_program_path(name)
+                                                 : std::filesystem::absolute(directory / name);
   if (::access(path.c_str(), X_OK) != 0) return make_system_error(fmt::format("run {}", path.string()));
   return path;
 }
@@ -69,6 +72,8 @@ Result<void> LocalCluster::add_daemons() {
   const auto program = find_program(
       config_.transport == kDefaultTransport ? "seqlink-load" : "seqlink-load-" + config_.transport);
   SEQLINK_RETURN_IF_ERROR(program);
+  const auto first_program = find_program(program->filename(), config_.previous_program_directory);
+  SEQLINK_RETURN_IF_ERROR(first_program);
   for (std::uint32_t index = 0; index < daemons_.size(); ++index) {
     const ProcessPlacement& placement = config_.placement.daemons[index];
     ClusterProcess& daemon = daemons_[index];
@@ -89,6 +94,7 @@ Result<void> LocalCluster::add_daemons() {
                                  config_.run_directory, "--history", config_.history_directory, "--authority",
                                  config_.authority_directory, "--data-directory", daemon.data_directory},
         config_.run_directory / "logs" / name);
+    daemon.process->set_first_program(*first_program);
     local_daemons_.push_back(&daemon);
   }
   return {};
@@ -97,6 +103,8 @@ Result<void> LocalCluster::add_daemons() {
 Result<void> LocalCluster::add_monitors() {
   const auto program = find_program(kMonitorProgram);
   SEQLINK_RETURN_IF_ERROR(program);
+  const auto first_program = find_program(program->filename(), config_.previous_program_directory);
+  SEQLINK_RETURN_IF_ERROR(first_program);
   // Once the run has begun, a missing disk was lost, and its monitor must recover as one with an empty disk.
   const bool is_new_cluster = !config_.warmup_start_time || Clock::now() < *config_.warmup_start_time;
   for (std::uint32_t index = 0; index < monitors_.size(); ++index) {
@@ -112,8 +120,8 @@ Result<void> LocalCluster::add_monitors() {
     monitor.data_directory = config_.run_directory / "data" / name;
     if (!std::filesystem::exists(config_path)) {
       SupervisedProcess init(name,
-                             {*program, "init", "--data-directory", monitor.data_directory, "--cluster-id",
-                              derive_cluster_id(authority_), "--name", name},
+                             {*first_program, "init", "--data-directory", monitor.data_directory,
+                              "--cluster-id", derive_cluster_id(authority_), "--name", name},
                              log_path);
       if (is_new_cluster) {
         SEQLINK_RETURN_IF_ERROR(init.start());
@@ -128,6 +136,7 @@ Result<void> LocalCluster::add_monitors() {
     }
     monitor.process = std::make_unique<SupervisedProcess>(
         name, std::vector<std::string>{*program, "run", "--config", config_path}, log_path);
+    monitor.process->set_first_program(*first_program);
     local_monitors_.push_back(&monitor);
   }
   return {};

@@ -22,6 +22,7 @@ struct RunConfig {
   Security security = Security::encrypted;
   Duration idle_time{};  // How long to measure the idle cluster before the warm-up.
   bool should_start_all_at_once = false;
+  std::filesystem::path previous_program_directory;  // If set, holds the program of each first start.
 
   std::filesystem::path run_directory;  // Data directories, logs and the control file.
   std::filesystem::path history_directory;

@@ -45,7 +45,9 @@ SupervisedProcess::SupervisedProcess(std::string name, std::vector<std::string> 
 Result<void> SupervisedProcess::start() {
   // Blocked from the fork on, an early SIGUSR1 stays pending until the load daemon waits for it.
   block_signals({SIGUSR1});
-  return deploy::ChildProcess::start_supervised_program(arguments_, log_path_)
+  std::vector<std::string> arguments = arguments_;
+  if (!first_program_.empty()) arguments.front() = std::exchange(first_program_, {});
+  return deploy::ChildProcess::start_supervised_program(arguments, log_path_)
       .map([this](deploy::ChildProcess child) {
         earlier_cpu_time_ += child_.get_cpu_time();
         child_ = std::move(child);

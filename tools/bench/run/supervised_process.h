@@ -20,6 +20,8 @@ class SupervisedProcess {
 
   // Appends the child's standard output and error to the log. Precondition: !is_running().
   [[nodiscard]] Result<void> start();
+  // The next start, and no later one, runs `program` in place of the first argument.
+  void set_first_program(std::string program) { first_program_ = std::move(program); }
   [[nodiscard]] bool is_running() const { return child_.get_pid() != 0; }
 
   // The functions below do nothing if the process is not running.
@@ -45,6 +47,7 @@ class SupervisedProcess {
  private:
   std::string name_;
   std::vector<std::string> arguments_;
+  std::string first_program_;
   std::filesystem::path log_path_;
   deploy::ChildProcess child_;
   bool is_kill_requested_ = false;

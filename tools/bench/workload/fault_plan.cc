@@ -32,6 +32,22 @@ Duration get_resume_time(const FaultSpec& spec) {
 
 }  // namespace
 
+void add_rolling_restart(Workload& workload) {
+  const std::uint32_t monitor_count = workload.cluster.monitor_count;
+  const std::uint32_t process_count = monitor_count + workload.cluster.daemon_count;
+  Duration start_time{};
+  for (const std::uint32_t index :
+       Random(workload.seed, SeedDomain::faults).draw_permutation(process_count)) {
+    start_time += workload.duration / (process_count + 1);
+    const bool is_monitor = index < monitor_count;
+    workload.faults.push_back({.start_time = start_time,
+                               .kind = FaultKind::restart,
+                               .target = is_monitor ? FaultTarget::monitors : FaultTarget::daemons,
+                               .count = 1,
+                               .target_index = is_monitor ? index : index - monitor_count});
+  }
+}
+
 std::vector<FaultOccurrence> list_fault_occurrences(const Workload& workload) {
   std::vector<FaultOccurrence> occurrences;
   std::multimap<Duration, FaultSpec> specs;  // Equal times keep the file's order.
@@ -61,6 +77,7 @@ std::vector<std::uint32_t> FaultTargetSelector::select_targets(
   const auto process_count = static_cast<std::uint32_t>(resume_times.size());
   const bool has_role = spec.target == FaultTarget::leader || spec.target == FaultTarget::sync_provider;
   const auto is_candidate = [&](std::uint32_t process) {
+    if (spec.target_index.value_or(process) != process) return false;
     return has_role ? std::ranges::count(monitors_in_role, process) > 0
                     : resume_times[process] <= spec.start_time;
   };

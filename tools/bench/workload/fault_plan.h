@@ -16,6 +16,9 @@ struct FaultOccurrence {
   FaultSpec spec;            // With this repetition's start_time.
 };
 
+// Adds one restart of each daemon and monitor, in a random order, at equal intervals.
+void add_rolling_restart(Workload& workload);
+
 [[nodiscard]] std::vector<FaultOccurrence> list_fault_occurrences(const Workload& workload);
 
 // Draws among the processes that no earlier fault has killed or paused.

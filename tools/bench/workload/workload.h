@@ -129,6 +129,7 @@ struct FaultSpec {
   Duration duration{};
   Duration repeat_period{};  // 0: once.
   bool is_one_way = false;
+  std::optional<std::uint32_t> target_index;  // Replaces the draw.
 };
 
 struct Workload {
