@@ -23,6 +23,7 @@ enum class ResetReason {
   message_too_large,    // A message exceeds the receiver's maximum.
   shutdown,             // Messenger::shutdown.
   delivery_abandoned,   // The receiver dropped a DeferredConfirmation, or has no on_message.
+  evicted,              // The peer is a stuck client, and held memory that other sessions needed.
 };
 [[nodiscard]] std::string_view to_string(ResetReason reason);
 

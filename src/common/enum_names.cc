@@ -69,6 +69,8 @@ std::string_view to_string(ResetReason reason) {
       return "shutdown";
     case ResetReason::delivery_abandoned:
       return "delivery_abandoned";
+    case ResetReason::evicted:
+      return "evicted";
   }
   return "unknown";
 }

@@ -1,9 +1,13 @@
 seqlink_add_library(session
   SOURCES
+    deferral_gate.cc
+    delay_limiter.cc
     dial_scheduler.cc
     handshake.cc
     held_messages.cc
+    memory_account.cc
     memory_budget.cc
+    message_limits.cc
     peer_ages.cc
     peer_application.cc
     peer_calls.cc

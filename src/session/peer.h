@@ -300,7 +300,6 @@ class Peer {
   [[nodiscard]] Result<void> handle_resume(const wire::Resume& resume, TimePoint now);
   void record_arrivals(std::uint64_t fragment_count, TimePoint now);
   void write_control_frames(wire::FrameWriter& writer, TimePoint now);
-  void request_ping() { active_.is_ping_pending |= !timers_.is_running(Timer::pong); }
   void write_ping(wire::FrameWriter& writer, TimePoint now);
   [[nodiscard]] bool is_paced() const { return active_.byte_budget != ReplayScheduler::kUnlimitedBytes; }
   [[nodiscard]] bool is_streaming() const { return active_.state == ActiveConnection::State::streaming; }
@@ -311,7 +310,19 @@ class Peer {
   void update_channels(TimePoint now);
   void handle_credit_request(const wire::CreditRequest& request, TimePoint now);
   [[nodiscard]] std::uint8_t get_ready_channels() const;
+  // After records have arrived on a streaming connection.
+  void handle_stream_activity(TimePoint now);
+  void sample_delays(TimePoint now);
+  // Whether the deferral gate lets the channel's next message be dispatched. If not, a wakeup follows.
+  [[nodiscard]] bool is_gate_open(Channel channel) const {
+    DeferralGate& gate = settings_.send_budget->get_deferral_gate();
+    return !gate.is_closed(channel) || !gate.wait_if_closed(channel, gate_ticket_, host_);
+  }
+  [[nodiscard]] bool needs_memory_tick() const;
+  // May reset the session.
   void handle_memory_tick(Duration elapsed, TimePoint now);
+  [[nodiscard]] bool should_evict_client() const;
+  void revoke_inbox_memory(TimePoint now);
   void handle_credit_tick(TimePoint now);
 
   // peer_keepalive.cc
@@ -331,9 +342,7 @@ class Peer {
   void add_age_metrics(MessengerMetrics& metrics) const;
 
   // peer_timers.cc
-  [[nodiscard]] bool needs_memory_tick() const;
   void handle_connection_tick(TimePoint now);
-  void start_pong_timer(TimePoint now);
   [[nodiscard]] bool has_recent_outage(TimePoint now) const;
 
   const PeerSettings& settings_;
@@ -346,6 +355,8 @@ class Peer {
   ActiveConnection active_;
   Counters counters_;
   PeerLiveness liveness_{host_};
+  mutable std::uint64_t gate_ticket_ = 0;  // The position among the waiters of the deferral gate, or 0.
+  Channel refused_deferral_channel_ = 0;   // The highest one on which try_charge_deferred has failed, or 0.
   TimerTable timers_;
   std::minstd_rand random_;
 

@@ -32,6 +32,7 @@ Peer::Peer(const PeerSettings& settings, PeerHost& host, std::string peer_name, 
 
 Peer::~Peer() {
   if (!current_) return;
+  settings_.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
   settings_.send_budget->remove_session();
   settings_.inbox_budget->remove_session();
 }
@@ -88,11 +89,13 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
   std::shared_ptr<SessionState> session = std::move(current_);
   session->reset_reason = last_reset_reason_ = reason;
   ++counters_.session_resets;
+  settings_.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
+  refused_deferral_channel_ = 0;
   settings_.send_budget->remove_session();
   settings_.inbox_budget->remove_session();
   for (ChannelState& channel : session->channels) {
-    channel.sender.close_channel(now);
-    channel.receiver.close_channel(now);
+    channel.sender.close_channel();
+    channel.receiver.close_channel();
     if (reason == ResetReason::shutdown) channel.receiver.discard_undispatched();
   }
   const std::size_t unconfirmed_count = count_unconfirmed_messages(*session);
@@ -105,7 +108,7 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
   };
   if (is_requested && is_peer_client_) {
     SEQLINK_LOG(debug, "{}", describe_reset());
-  } else if (is_requested) {
+  } else if (is_requested || reason == ResetReason::evicted) {
     SEQLINK_LOG(info, "{}", describe_reset());
   } else {
     SEQLINK_LOG(warning, "{}", describe_reset());
@@ -145,14 +148,25 @@ std::unique_ptr<ResetNotice> Peer::make_reset_notice(SessionState& session) {
 
 bool Peer::has_event() const {
   if (!ended_.empty()) return true;
-  return current_ && (current_->has_connection_event || current_->has_writable_event ||
-                      current_->completions || current_->channels.has_channel(can_dispatch));
+  return current_ &&
+         (current_->has_connection_event || current_->has_writable_event || current_->completions ||
+          current_->channels.has_channel([this](const ChannelState& channel) {
+            return can_dispatch(channel) && is_gate_open(channel.index);
+          }));
 }
 
 Event Peer::take_event() {
   const bool has_ended = !ended_.empty();
   Event event{.session = has_ended ? ended_[0] : current_};
   SessionState& session = *event.session;
+  const auto select_channel = [&] {
+    const DeferralGate& gate = settings_.send_budget->get_deferral_gate();
+    ChannelState* selected = session.channels.select_channel(
+        Resource::dispatch,
+        [&](const ChannelState& channel) { return can_dispatch(channel) && !gate.is_closed(channel.index); });
+    // The session has ended, or another thread has closed the gate since has_event.
+    return selected != nullptr ? selected : session.channels.select_channel(Resource::dispatch, can_dispatch);
+  };
   session.is_observed = true;
   if (session.completions) {
     event.kind = Event::Kind::completions;
@@ -162,7 +176,9 @@ Event Peer::take_event() {
     event.connection = session.connection;
   } else if (!has_ended && std::exchange(session.has_writable_event, false)) {
     event.kind = Event::Kind::writable;
-  } else if (ChannelState* channel = session.channels.select_channel(Resource::dispatch, can_dispatch)) {
+  } else if (ChannelState* channel = select_channel()) {
+    if (gate_ticket_ != 0 && refused_deferral_channel_ == 0)
+      settings_.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
     event.sequence = channel->receiver.take_message(event.message);
     if (is_reply_tag(event.message.call_tag))
       event.callback = take_reply_callback(session, event.message.call_tag);
@@ -214,6 +230,7 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
   for (const ChannelState& channel : session.channels) {
     status.is_paused |= channel.receiver.is_paused();
     status.queued_bytes += channel.sender.get_account().get_used_bytes();
+    status.deferred_bytes += channel.sender.get_account().get_deferred_bytes();
     status.inbox_bytes += channel.receiver.get_account().get_used_bytes();
     status.unconfirmed_age = std::max(status.unconfirmed_age, channel.get_unconfirmed_age(now));
     if (!channel.receiver.is_paused())

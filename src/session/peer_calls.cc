@@ -44,17 +44,6 @@ bool is_deferred_call(const DeferredMessage& entry) {
 
 }  // namespace
 
-// The budget does not count deferred messages yet, and no peer counts as stuck.
-bool Peer::try_charge_deferred(SessionState& /*session*/, const Message& /*message*/,
-                               bool /*may_exceed_limit*/) {
-  return true;
-}
-void Peer::release_deferred(SessionState& /*session*/, const Message& /*message*/) {}
-bool Peer::is_stuck(const SessionState& /*session*/, Channel /*channel*/) { return false; }
-ErrorCode Peer::get_refusal_code(const SessionState& /*session*/, Channel /*channel*/) const {
-  return ErrorCode::would_block;
-}
-
 SendResult Peer::send_in_order(SessionState& session, const Message& message) {
   if (session.reset_reason) {
     const bool is_shutdown = session.reset_reason == ResetReason::shutdown;

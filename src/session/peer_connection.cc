@@ -133,7 +133,7 @@ void Peer::send_request(Candidate& candidate, TimePoint now) {
 void Peer::write_resume(wire::FrameWriter& writer, bool is_early, TimePoint now) {
   if (handshake_.is_controller()) writer.write_frame(handshake_.make_accept(encode_parameters(settings_)));
   wire::Resume resume{static_cast<std::uint8_t>(is_early), record_token_,
-                      settings_.inbox_budget->get_share_bytes(0), current_->received_fragment_count,
+                      settings_.inbox_budget->get_standing_bytes(0), current_->received_fragment_count,
                       wire::to_clock_ns(now)};
   for (ChannelState& channel : current_->channels)
     resume.channels[channel.index] = channel.receiver.take_position();
@@ -322,9 +322,8 @@ void Peer::activate_connection(ConnectionId connection, ActiveConnection::State 
 void Peer::deactivate_connection() {
   for (ChannelState& channel : current_->channels) channel.receiver.revoke_credit();
   active_ = {};
-  liveness_.set_responsive(false);
+  liveness_.record_disconnection();
   timers_.stop_timer(Timer::resume);
-  timers_.stop_timer(Timer::pong);
   host_.handle_connection_deactivated();
 }
 

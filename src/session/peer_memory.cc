@@ -31,8 +31,7 @@ SendResult Peer::send_message(SessionState& session, const Message& message) {
   const bool had_refusal = sender.has_refusal();
   if (!sender.try_accept_message(message, liveness_)) {
     ++counters_.would_block_count;
-    if (!had_refusal && sender.get_account().is_waiting()) request_ping();
-    return tl::unexpected(ErrorCode::would_block);
+    return tl::unexpected(get_refusal_code(session, message.channel));
   }
   if (had_refusal && !sender.has_refusal()) session.has_writable_event = true;
   ++counters_.messages_accepted;
@@ -41,20 +40,42 @@ SendResult Peer::send_message(SessionState& session, const Message& message) {
   return sender.get_last_accepted();
 }
 
+ErrorCode Peer::get_refusal_code(const SessionState& session, Channel channel) const {
+  if (!is_stuck(session, channel)) return ErrorCode::would_block;
+  // One stream to one stuck peer takes nothing from others, and a client that does is evicted.
+  const MemoryAccount& account = session.channels.find_channel(channel)->sender.get_account();
+  const std::size_t own_bytes = account.get_capacity() + (is_peer_client_ ? account.get_deferred_bytes() : 0);
+  const bool is_short = settings_.send_budget->is_short(own_bytes) || settings_.inbox_budget->is_short();
+  return is_short ? ErrorCode::unavailable : ErrorCode::would_block;
+}
+
+bool Peer::is_stuck(const SessionState& session, Channel channel) {
+  const ChannelState* state = session.channels.find_channel(channel);
+  return state != nullptr && state->sender.get_account().is_stuck();
+}
+
+bool Peer::try_charge_deferred(SessionState& session, const Message& message, bool may_exceed_limit) {
+  // The gate of the next lower channel is open if a maximum-size message of this one fits.
+  if (!may_exceed_limit && !is_gate_open(message.channel - 1)) {
+    refused_deferral_channel_ = std::max(refused_deferral_channel_, message.channel);
+    return false;
+  }
+  use_channel(session, message.channel).sender.get_account().add_deferred_bytes(get_message_cost(message));
+  return true;
+}
+
+void Peer::release_deferred(SessionState& session, const Message& message) {
+  use_channel(session, message.channel).sender.get_account().remove_deferred_bytes(get_message_cost(message));
+}
+
 void Peer::update_sender(SendChannel& sender, TimePoint now) {
   if (const auto latency = sender.take_latency_sample(now))
     add_sample(counters_.confirmation_latency, *latency);
-  if (!sender.has_refusal()) return;
-  const bool was_waiting = sender.get_account().is_waiting();
-  if (sender.try_end_refusal(liveness_, now)) current_->has_writable_event = true;
-  if (!was_waiting && sender.get_account().is_waiting()) request_ping();
+  if (sender.has_refusal() && sender.try_end_refusal(liveness_, now)) current_->has_writable_event = true;
 }
 
 void Peer::update_receiver(ReceiveChannel& receiver) {
-  if (!receiver.has_credit_request()) return;
-  const bool was_waiting = receiver.get_account().is_waiting();
-  receiver.serve_credit_request(liveness_);
-  if (!was_waiting && receiver.get_account().is_waiting()) request_ping();
+  if (receiver.has_credit_request()) receiver.serve_credit_request(liveness_);
 }
 
 void Peer::update_channels(TimePoint now) {
@@ -62,18 +83,30 @@ void Peer::update_channels(TimePoint now) {
     update_sender(channel.sender, now);
     update_receiver(channel.receiver);
   }
+  if (refused_deferral_channel_ != 0 && is_gate_open(refused_deferral_channel_ - 1)) {
+    refused_deferral_channel_ = 0;
+    current_->has_writable_event = true;
+  }
+}
+
+void Peer::handle_stream_activity(TimePoint now) {
+  sample_delays(now);
+  if (liveness_.record_frame()) update_channels(now);
+}
+
+void Peer::sample_delays(TimePoint now) {
+  for (ChannelState& channel : current_->channels) {
+    channel.sender.get_account().sample_delay(now);
+    channel.receiver.get_account().sample_delay(now);
+  }
 }
 
 void Peer::handle_credit_request(const wire::CreditRequest& request, TimePoint now) {
-  const wire::MessageLimits& limits = settings_.limits;
-  if (request.needed_bytes >
-      get_message_cost(std::size_t{limits.payload_bytes[request.channel]} + limits.metadata_bytes)) {
+  if (request.needed_bytes > get_max_message_cost(settings_.limits, request.channel)) {
     reset_session(ResetReason::message_too_large, Disposal::keep_as_spare, now);
     return;
   }
-  ReceiveChannel& receiver = use_channel(*current_, request.channel).receiver;
-  receiver.handle_credit_request(request, liveness_);
-  if (receiver.get_account().is_waiting()) request_ping();
+  use_channel(*current_, request.channel).receiver.handle_credit_request(request, liveness_);
 }
 
 std::uint8_t Peer::get_ready_channels() const {
@@ -86,24 +119,69 @@ std::uint8_t Peer::get_ready_channels() const {
   return ready_channels;
 }
 
+bool Peer::needs_memory_tick() const {
+  return !liveness_.is_responsive() || current_->channels.has_channel([this](const ChannelState& channel) {
+    return channel.sender.needs_tick() || channel.receiver.needs_tick() ||
+           channel.sender.get_credit_bytes() > get_channel_share(peer_standing_credit_bytes_, channel.index);
+  });
+}
+
 void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
+  const bool is_probing = current_->channels.has_channel([](const ChannelState& channel) {
+    return channel.sender.has_refusal() || channel.sender.get_account().is_stalling() ||
+           channel.sender.get_account().is_needed() || channel.receiver.has_credit_request() ||
+           channel.receiver.get_account().is_needed();
+  });
+  liveness_.handle_tick(is_probing, elapsed);
+  active_.is_ping_pending |= is_probing && is_streaming();
+  revoke_inbox_memory(now);
+  sample_delays(now);
   for (ChannelState& channel : current_->channels) {
-    channel.sender.handle_tick(liveness_, now);
-    channel.receiver.handle_tick(liveness_, active_.id.value != 0, elapsed, now);
+    channel.sender.handle_tick(liveness_, elapsed, now);
+    channel.receiver.handle_tick(liveness_, elapsed, now);
+    // A sender that waits learns of `unavailable` by its retry.
+    const bool is_unavailable =
+        channel.sender.has_refusal() && get_refusal_code(*current_, channel.index) == ErrorCode::unavailable;
+    if (!std::exchange(channel.is_unavailable, is_unavailable) && is_unavailable)
+      current_->has_writable_event = true;
+  }
+  if (should_evict_client()) reset_session(ResetReason::evicted, Disposal::close, now);
+}
+
+bool Peer::should_evict_client() const {
+  const MemoryBudget& budget = *settings_.send_budget;
+  if (!is_peer_client_ || !budget.is_short()) return false;
+  const bool holds_memory = current_->channels.has_channel([](const ChannelState& channel) {
+    const MemoryAccount& account = channel.sender.get_account();
+    return account.is_stuck() &&
+           account.get_used_bytes() + account.get_deferred_bytes() > account.get_standing_bytes();
+  });
+  // A client that runs may read its messages later, so it keeps them for as long as no other session waits.
+  return holds_memory && (!liveness_.is_responsive() || budget.has_other_waiter(host_));
+}
+
+// Credit belongs to a connection, so closing that is the only way to take it back. The session continues.
+void Peer::revoke_inbox_memory(TimePoint now) {
+  const bool is_short = settings_.inbox_budget->is_short();
+  const Duration unanswered_time = liveness_.get_unanswered_time();
+  if (is_streaming() && is_short && unanswered_time >= kStuckTimeout &&
+      current_->channels.has_channel(
+          [](const ChannelState& channel) { return channel.receiver.has_revocable_memory(); })) {
+    handle_connection_error(active_.id, {ErrorCode::timed_out, "a stuck peer holds credit that others need"},
+                            now);
+  }
+  if (active_.id.value != 0) return;
+  // A peer that runs reconnects within a tick, and continues its partial message.
+  if (liveness_.is_silent() || (is_short && unanswered_time > Duration::zero())) {
+    for (ChannelState& channel : current_->channels) channel.receiver.discard_partial_message();
   }
 }
 
 void Peer::handle_credit_tick(TimePoint now) {
-  const Duration tick_interval = get_tick_interval(settings_);
-  const bool returns_credit = timers_.take_expired(Timer::credit_return, now);
-  if (returns_credit) timers_.start_timer(Timer::credit_return, now + kTicksPerCreditReturn * tick_interval);
-  for (ChannelState& channel : current_->channels) {
-    if (returns_credit)
-      channel.sender.return_unused_credit(get_channel_share(peer_standing_credit_bytes_, channel.index));
-    active_.is_ping_pending |=
-        channel.sender.get_account().needs_ping() || channel.receiver.get_account().needs_ping();
-  }
-  if (active_.is_ping_pending) start_pong_timer(now);  // A full socket can keep the Ping from being written.
+  if (!timers_.take_expired(Timer::credit_return, now)) return;
+  timers_.start_timer(Timer::credit_return, now + kTicksPerCreditReturn * tick_interval_);
+  for (ChannelState& channel : current_->channels)
+    channel.sender.return_unused_credit(get_channel_share(peer_standing_credit_bytes_, channel.index));
 }
 
 }  // namespace seqlink::session

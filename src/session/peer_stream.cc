@@ -45,6 +45,7 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
       close_connection(connection, result.error(), now);
     }
   }
+  if (connection == active_.id && is_streaming()) handle_stream_activity(now);
   update_deferrals(now);
   if (was_streaming && connection == active_.id && !active_.is_resume_pending) return;
   send_pending_resume(now);
@@ -109,7 +110,6 @@ Result<void> Peer::handle_control_frame(const wire::Frame& frame, TimePoint now)
   } else if (const auto* pong = std::get_if<wire::Pong>(&frame)) {
     if (!liveness_.handle_pong(*pong))
       return wire::make_protocol_error("PONG {} answers no PING", pong->identifier);
-    timers_.stop_timer(Timer::pong);
     handle_wakeup(now);
   } else if (const auto* close = std::get_if<wire::Close>(&frame)) {
     reset_session(get_reset_reason(*close), Disposal::keep_as_spare, now);
@@ -139,7 +139,7 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   may_send_early_data_ = true;
   silence_ = {};
   liveness_.set_silent(false);
-  liveness_.set_responsive(true);
+  std::ignore = liveness_.record_frame();
   timers_.stop_timer(Timer::resume);
   timers_.start_timer(Timer::credit_return, now);
   // A dial of the controller that has not been answered yet could only displace this connection.

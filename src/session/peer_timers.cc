@@ -28,19 +28,12 @@ void Peer::handle_local_pause(Duration duration, TimePoint now) {
   for (Candidate& candidate : candidates_) postpone_time(candidate.started_at);
 }
 
-bool Peer::needs_memory_tick() const {
-  return current_->channels.has_channel([this](const ChannelState& channel) {
-    return channel.sender.needs_tick() || channel.receiver.needs_tick() ||
-           channel.sender.get_credit_bytes() > get_channel_share(peer_standing_credit_bytes_, channel.index);
-  });
-}
-
 TimePoint Peer::get_next_deadline() const {
   constexpr TimePoint kNextTick = TimePoint::min();
   if (!candidates_.empty()) return kNextTick;
   if (!current_) return is_peer_client_ ? kNextTick : TimePoint::max();
-  if (!is_streaming() || liveness_.is_silent() || dispatch_stall_ > Duration::zero() ||
-      timers_.is_running(Timer::pong) || current_->deferrals || needs_memory_tick())
+  if (!is_streaming() || liveness_.is_silent() || dispatch_stall_ > Duration::zero() || current_->deferrals ||
+      needs_memory_tick())
     return kNextTick;
   return std::min(get_keepalive_send_time(), get_keepalive_read_time());
 }
@@ -58,7 +51,6 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   update_silence(now);
   // If a paced connection fails, the next one is paced too.
   if (liveness_.is_silent() || is_paced()) long_outage_at_ = now;
-  if (timers_.take_expired(Timer::pong, now)) liveness_.set_responsive(false);
 
   if (timers_.take_expired(Timer::resume, now)) {
     handle_connection_error(active_.id, {ErrorCode::timed_out, "handshake_timeout expired before RESUME"},
@@ -81,12 +73,6 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
 void Peer::handle_connection_tick(TimePoint now) {
   update_keepalive(now);
   handle_credit_tick(now);
-}
-
-void Peer::start_pong_timer(TimePoint now) {
-  if (timers_.is_running(Timer::pong)) return;
-  timers_.start_timer(Timer::pong,
-                      now + tick_interval_ / 2 + 2 * min_round_trip_time_.value_or(Duration::zero()));
 }
 
 void Peer::handle_wakeup(TimePoint now) {

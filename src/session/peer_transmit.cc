@@ -67,6 +67,7 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
 }
 
 void Peer::write_control_frames(wire::FrameWriter& writer, TimePoint now) {
+  sample_delays(now);
   for (ChannelState& channel : current_->channels) {
     channel.receiver.write_ack(writer);
     channel.sender.write_requests(writer);
@@ -83,7 +84,6 @@ void Peer::write_ping(wire::FrameWriter& writer, TimePoint now) {
   const wire::Ping ping = liveness_.make_ping(now);
   writer.write_frame(ping);
   active_.is_ping_pending = false;
-  start_pong_timer(now);
 }
 
 }  // namespace seqlink::session

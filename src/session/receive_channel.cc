@@ -65,6 +65,7 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, std::size_t ali
   // After the allocations, so that std::bad_alloc leaves nothing behind.
   granted_bytes_ -= cost;
   account_.add_used_bytes(cost);
+  account_.record_progress();
   return partial_ ? handle_continuation(data.fragment) : Result<void>();
 }
 
@@ -86,12 +87,13 @@ Result<void> ReceiveChannel::handle_continuation(wire::Bytes fragment) {
   if (get_message_cost(offset) < entry.cost) return {};
   entry.message.metadata = std::move(metadata).to_payload();
   entry.message.payload = std::move(payload).to_payload();
-  // If push_back throws, the message is neither partial nor counted, and the next connection replays it.
-  const std::unique_ptr<PartialMessage> completed = std::move(partial_);
-  const std::size_t cost = entry.cost;
-  account_.remove_used_bytes(cost);
-  entries_.push_back(std::move(entry));
-  account_.add_used_bytes(cost);
+  try {
+    entries_.push_back(std::move(entry));
+  } catch (const std::bad_alloc&) {
+    discard_partial_message();  // The host closes the connection.
+    throw;
+  }
+  partial_.reset();
   return {};
 }
 
@@ -99,6 +101,7 @@ void ReceiveChannel::handle_credit_request(const wire::CreditRequest& request, c
   // Frames are ordered, so granted_bytes_ is the sender's credit plus the grants still on their way to it.
   needed_bytes_ =
       request.needed_bytes > granted_bytes_ ? static_cast<std::uint32_t>(request.needed_bytes) : 0;
+  if (account_.get_used_bytes() == 0) account_.record_progress();
   serve_credit_request(peer);
   // Credit that is too small for the message would only keep memory from other senders.
   if (account_.get_capacity() < account_.get_used_bytes() + needed_bytes_) return;
@@ -113,24 +116,24 @@ Result<void> ReceiveChannel::handle_credit_return(std::size_t returned_bytes) {
                                      granted_bytes_);
   }
   granted_bytes_ -= returned_bytes;
-  return_surplus();
+  return_borrowed_surplus();
   return {};
 }
 
 void ReceiveChannel::serve_credit_request(const PeerLiveness& peer) {
   if (needed_bytes_ == 0) return account_.cancel_wait();
-  const auto try_grow = [this] {
-    AllocationPriority priority = AllocationPriority::window;
-    if (get_message_count() == 1 && !is_paused_) priority = AllocationPriority::second_message;
-    if (get_message_count() == 0) priority = AllocationPriority::first_message;
-    return account_.try_grow(account_.get_used_bytes() + needed_bytes_, priority);
-  };
-  // A channel that holds messages waits for their release first.
-  if (!account_.is_waiting() && (try_grow() || get_message_count() > 0)) return;
-  const auto result = account_.wait_for_capacity(needed_bytes_, needed_bytes_,
-                                                 is_paused_ ? std::nullopt : peer.get_alive_time(),
-                                                 peer.get_wakeup_handler());
+  const bool is_ready = !is_paused_ && peer.is_responsive();
+  if (account_.try_grow_by(needed_bytes_, is_ready)) return account_.cancel_wait();
+  if (!account_.should_queue(needed_bytes_)) return;
+  const auto result =
+      account_.wait_for_capacity(needed_bytes_, needed_bytes_, is_ready, peer.get_wakeup_handler());
   SEQLINK_ASSERT(result != MemoryAccount::WaitResult::dismissed);
+}
+
+void ReceiveChannel::return_borrowed_surplus() {
+  const bool keeps_standing = !account_.is_closed() && !account_.get_budget().is_above_lowest_watermark();
+  account_.shrink_to(std::max(granted_bytes_ + account_.get_used_bytes(),
+                              keeps_standing ? account_.get_standing_bytes() : 0));
 }
 
 std::size_t ReceiveChannel::take_grant() {
@@ -158,23 +161,18 @@ void ReceiveChannel::write_selective_acks(wire::FrameWriter& writer) {
   }
 }
 
-void ReceiveChannel::handle_tick(const PeerLiveness& peer, bool is_connected, Duration elapsed,
-                                 TimePoint now) {
+void ReceiveChannel::handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now) {
   if (!entries_.empty() && !is_paused_ && is_request_limited()) held_.add_stall_time(elapsed);
-  if (held_.get_count() == 0 || is_paused_) {
-    delivery_stall_.reset();
-  } else {
-    delivery_stall_ = delivery_stall_ ? *delivery_stall_ + elapsed : Duration::zero();
-  }
-  // The share follows the number of sessions.
-  if (!is_connected ||
-      account_.get_share_bytes() > account_.get_budget().get_share_bytes(account_.get_channel())) {
+  if (!peer.is_connected()) {
     if (needed_bytes_ == 0) return_surplus();
   } else {
+    // The standing credit follows the number of sessions.
+    if (needed_bytes_ == 0 && !account_.is_borrowing()) return_borrowed_surplus();
     account_.grow_partially(0);
   }
-  if (partial_ && !is_connected && peer.is_silent()) discard_partial_message();
-  account_.handle_tick(now, peer.is_responsive());
+  // A sender that waits in the budget's queue has nothing to do but to answer probes.
+  if (needed_bytes_ > 0 && account_.get_used_bytes() == 0 && peer.is_responsive()) account_.record_progress();
+  account_.handle_tick(peer, needed_bytes_ > 0, entries_.empty() && !partial_ && !is_paused_, elapsed, now);
 }
 
 SequenceNumber ReceiveChannel::take_message(Message& message) {
@@ -184,9 +182,9 @@ SequenceNumber ReceiveChannel::take_message(Message& message) {
 }
 
 void ReceiveChannel::release_message(SequenceNumber sequence, ReleasedBy released_by) {
-  account_.remove_used_bytes(held_.release_message(sequence, released_by));
-  if (sequence <= held_.get_delivered()) delivery_stall_.reset();
-  if (account_.is_closed() || account_.is_over_allowance()) return_surplus();
+  const std::size_t cost = held_.release_message(sequence, released_by);
+  account_.remove_used_bytes(cost, /*is_oldest=*/sequence <= held_.get_delivered());
+  if (account_.is_closed() || account_.is_over_window()) return_borrowed_surplus();
 }
 
 void ReceiveChannel::discard_undispatched() {
@@ -197,13 +195,14 @@ void ReceiveChannel::discard_undispatched() {
 }
 
 void ReceiveChannel::discard_partial_message() {
-  account_.remove_used_bytes(std::exchange(partial_, nullptr)->entry.cost);
+  if (!partial_) return;
+  account_.remove_used_bytes(std::exchange(partial_, nullptr)->entry.cost, /*is_oldest=*/false);
   return_surplus();
 }
 
-void ReceiveChannel::close_channel(TimePoint now) {
-  if (partial_) discard_partial_message();
-  account_.close_account(now);
+void ReceiveChannel::close_channel() {
+  discard_partial_message();
+  account_.close_account();
 }
 
 }  // namespace seqlink::session

@@ -9,8 +9,7 @@
 #include "common/ring_queue.h"
 #include "seqlink/config.h"
 #include "session/held_messages.h"
-#include "session/memory_budget.h"
-#include "session/peer_liveness.h"
+#include "session/memory_account.h"
 
 namespace seqlink::session {
 
@@ -26,7 +25,7 @@ class ReceiveChannel {
   [[nodiscard]] wire::ChannelPosition take_position();
   void revoke_credit();
   // Grants the credit for a message of the dialer's first flight, if it is the next one and fits in the
-  // share.
+  // standing credit.
   [[nodiscard]] bool try_grant_early_credit(const wire::Data& data);
   [[nodiscard]] Result<void> handle_data(const wire::Data& data, std::size_t alignment_bytes,
                                          TimePoint deadline = TimePoint::max());
@@ -50,11 +49,16 @@ class ReceiveChannel {
   }
   // Writes as many as fit.
   void write_selective_acks(wire::FrameWriter& writer);
-  void handle_tick(const PeerLiveness& peer, bool is_connected, Duration elapsed, TimePoint now);
+  void handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now);
+  // Whether borrowed memory waits for bytes of the sender, as credit or as a partial message.
+  [[nodiscard]] bool has_revocable_memory() const {
+    return account_.is_borrowing() && (partial_ || granted_bytes_ > account_.get_standing_bytes());
+  }
+  // The sender replays it. Precondition: no connection is active.
+  void discard_partial_message();
   // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.
   [[nodiscard]] bool needs_tick() const {
-    return needed_bytes_ > 0 || partial_ || delivery_stall_ || held_.is_limit_reached() ||
-           account_.is_borrowing();
+    return needed_bytes_ > 0 || partial_ || held_.is_limit_reached() || account_.is_borrowing();
   }
 
   // The application.
@@ -70,7 +74,7 @@ class ReceiveChannel {
   // The messages were never acked, so the sender's notice lists them. Precondition: the channel is closed.
   void discard_undispatched();
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
-  void close_channel(TimePoint now);
+  void close_channel();
 
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // Whether the sender waits for an ack or for credit.
@@ -81,9 +85,10 @@ class ReceiveChannel {
   [[nodiscard]] SequenceNumber get_oldest_held() const {
     return get_message_count() == 0 ? SequenceNumber{} : held_.get_delivered().get_next();
   }
-  // How long the oldest dispatched message has been the oldest, in whole ticks. 0 while the channel is
-  // paused.
-  [[nodiscard]] Duration get_delivery_stall() const { return delivery_stall_.value_or(Duration::zero()); }
+  [[nodiscard]] SequenceNumber get_received() const {
+    return {held_.get_dispatched().value + entries_.size()};
+  }
+  [[nodiscard]] MemoryAccount& get_account() { return account_; }
   [[nodiscard]] const MemoryAccount& get_account() const { return account_; }
 
  private:
@@ -99,9 +104,6 @@ class ReceiveChannel {
     std::size_t offset = 0;
   };
 
-  [[nodiscard]] SequenceNumber get_received() const {
-    return {held_.get_dispatched().value + entries_.size()};
-  }
   // The whole messages that use memory.
   [[nodiscard]] std::size_t get_message_count() const { return held_.get_count() + entries_.size(); }
   // Precondition: !entries_.empty(). After a reset, the plain messages that have arrived are all dispatched.
@@ -115,7 +117,8 @@ class ReceiveChannel {
   }
   [[nodiscard]] std::size_t take_grant();
   void return_surplus() { account_.shrink_to(granted_bytes_ + account_.get_used_bytes()); }
-  void discard_partial_message();
+  // Keeps the standing credit, unless higher channels need that memory.
+  void return_borrowed_surplus();
 
   RingQueue<Entry> entries_;  // Received and not dispatched.
   HeldMessages held_;
@@ -126,7 +129,6 @@ class ReceiveChannel {
   bool is_paused_ = false;
   std::unique_ptr<PartialMessage> partial_;
   MemoryAccount account_;
-  std::optional<Duration> delivery_stall_;  // Empty until a tick has seen the oldest dispatched message.
 };
 
 }  // namespace seqlink::session

@@ -8,7 +8,7 @@ bool SendChannel::try_accept_message(const Message& message, const PeerLiveness&
   if (is_accepted) messages_.push_back(message);
   // A delayed ack would hold memory that this sender or another one needs.
   constexpr std::size_t kLargeMessageBytes = 256 << 10;
-  if (!is_accepted || cost > kLargeMessageBytes || get_account().needs_ping()) request_confirmation();
+  if (!is_accepted || cost > kLargeMessageBytes || get_account().is_waiting()) request_confirmation();
   return is_accepted;
 }
 
@@ -32,7 +32,7 @@ ResetNotice::ChannelNotice SendChannel::take_unconfirmed() {
     const auto state = sequence <= started_ ? DeliveryState::maybe_delivered : DeliveryState::never_sent;
     notice.unconfirmed.push_back({sequence, state, messages_.pop_front()});
   }
-  quota_.release_messages(notice.unconfirmed.size(), get_account().get_used_bytes());
+  quota_.release_messages(get_account().get_used_bytes());
   return notice;
 }
 
@@ -86,7 +86,7 @@ Result<void> SendChannel::handle_selective_ack(const wire::SelectiveAck& ack) {
     if (is_kept) (is_plain ? plain : tagged).emplace(sequence, std::move(messages_[0]));
     messages_.pop_front();
     last_overtaken_ = sequence;
-    if (!is_kept) quota_.release_messages(1, cost);
+    if (!is_kept) quota_.release_messages(cost, /*is_oldest=*/false);
   }
   erase_messages(tagged, ack.first, ack.last);
   return {};
@@ -96,7 +96,7 @@ void SendChannel::erase_messages(std::map<SequenceNumber, Message>& messages, Se
                                  SequenceNumber last) {
   for (auto entry = messages.lower_bound(first); entry != messages.end() && entry->first <= last;
        entry = messages.erase(entry))
-    quota_.release_messages(1, get_message_cost(entry->second));
+    quota_.release_messages(get_message_cost(entry->second), /*is_oldest=*/entry->first <= confirmed_);
 }
 
 void SendChannel::trim_confirmed_messages(SequenceNumber delivered) {
@@ -110,7 +110,7 @@ void SendChannel::trim_confirmed_messages(SequenceNumber delivered) {
   const std::size_t count = delivered.value - std::exchange(last_overtaken_, delivered).value;
   std::size_t cost = 0;
   for (std::size_t index = 0; index < count; ++index) cost += get_message_cost(messages_.pop_front());
-  quota_.release_messages(count, cost);
+  quota_.release_messages(cost);
 }
 
 void SendChannel::write_requests(wire::FrameWriter& writer) {
@@ -173,7 +173,8 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
     cursor_.offset = 0;
     cursor_.written = sequence;
   }
-  quota_.get_account().record_write();
+  // Later messages also move toward a peer that has stopped confirming.
+  if (sequence == confirmed_.get_next()) get_account().record_progress();
   return {get_message_cost(fragment.size()), is_replay};
 }
 
@@ -198,9 +199,12 @@ void SendChannel::return_unused_credit(std::size_t standing_bytes) {
   cursor_.min_credit_bytes = cursor_.credit_bytes;
 }
 
-void SendChannel::handle_tick(const PeerLiveness& peer, TimePoint now) {
-  quota_.handle_tick(peer, now);
-  if (get_account().is_borrowing() && get_account().get_budget().is_contended()) request_confirmation();
+void SendChannel::handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now) {
+  // Only calls and replies are freed out of order.
+  const bool has_calls = !messages_.empty() && !is_plain_tag(messages_[0].call_tag);
+  quota_.handle_tick(peer, (has_calls || overtaken_) && peer.is_ready(get_channel()), elapsed, now);
+  // A delayed ack would look like a stall.
+  if (get_account().is_stalling() || get_account().is_needed()) request_confirmation();
 }
 
 std::optional<Duration> SendChannel::take_latency_sample(TimePoint now) {

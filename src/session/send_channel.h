@@ -32,7 +32,7 @@ class SendChannel {
   // Returns true if refused senders should retry.
   [[nodiscard]] bool try_end_refusal(const PeerLiveness& peer, TimePoint now);
   void request_confirmation() { ack_requested_ = get_last_accepted(); }
-  void close_channel(TimePoint now) { quota_.get_account().close_account(now); }
+  void close_channel() { get_account().close_account(); }
   [[nodiscard]] ResetNotice::ChannelNotice take_unconfirmed();
 
   // The active connection. A function that fails changes nothing.
@@ -57,7 +57,7 @@ class SendChannel {
                                    bool may_write_deadline = false);
   // Returns the credit above `standing_bytes` that has stayed unused since the last call.
   void return_unused_credit(std::size_t standing_bytes);
-  void handle_tick(const PeerLiveness& peer, TimePoint now);
+  void handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now);
   // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.
   [[nodiscard]] bool needs_tick() const { return quota_.needs_tick(); }
   // Returns the time from the first write of the sampled message to `now`, once that message is confirmed.
@@ -82,6 +82,7 @@ class SendChannel {
   [[nodiscard]] std::size_t get_credit_bytes() const { return cursor_.credit_bytes; }
   [[nodiscard]] bool has_credit_return() const { return cursor_.credit_return_bytes > 0; }
   [[nodiscard]] bool has_refusal() const { return quota_.has_refusal(); }
+  [[nodiscard]] MemoryAccount& get_account() { return quota_.get_account(); }
   [[nodiscard]] const MemoryAccount& get_account() const { return quota_.get_account(); }
 
  private:

@@ -8,7 +8,6 @@ bool SendQuota::try_admit_message(std::size_t cost, const PeerLiveness& peer) {
   const bool fits = account_.get_used_bytes() + held_bytes_ + cost <= account_.get_capacity();
   if (!fits && !try_find_capacity(cost, peer)) return false;
   account_.add_used_bytes(cost);
-  ++message_count_;
   if (has_refusal() && cost >= max_refused_cost_) clear_refusal();
   if (cost >= held_bytes_) held_bytes_ = 0;
   if (!fits) return_surplus();
@@ -17,17 +16,17 @@ bool SendQuota::try_admit_message(std::size_t cost, const PeerLiveness& peer) {
 
 bool SendQuota::try_find_capacity(std::size_t cost, const PeerLiveness& peer) {
   // A smaller message leaves the held memory alone, unless it has nothing else to wait for.
-  if (cost < held_bytes_ && (try_grow_by(held_bytes_ + cost, peer) ||
-                             account_.get_used_bytes() + cost <= account_.get_share_bytes())) {
+  if (cost < held_bytes_ &&
+      (try_grow_by(held_bytes_ + cost, peer) ||
+       account_.get_used_bytes() + cost <= account_.get_budget().get_share_bytes(account_.get_channel()))) {
     return true;
   }
-  if (cost >= held_bytes_ || message_count_ == 0) {
+  if (cost >= held_bytes_ || account_.get_used_bytes() == 0) {
     held_bytes_ = 0;
     if (try_grow_by(cost, peer)) return true;
     return_surplus();
   }
   const auto refused_cost = static_cast<std::uint32_t>(cost);
-  if (!has_refusal()) bytes_ahead_ = account_.get_used_bytes();
   min_refused_cost_ = has_refusal() ? std::min(min_refused_cost_, refused_cost) : refused_cost;
   max_refused_cost_ = std::max(max_refused_cost_, refused_cost);
   // The first result can date from before this message. A second grant that is too small is for a smaller
@@ -43,27 +42,20 @@ bool SendQuota::try_find_capacity(std::size_t cost, const PeerLiveness& peer) {
 }
 
 bool SendQuota::try_grow_by(std::size_t bytes, const PeerLiveness& peer) {
-  AllocationPriority priority = AllocationPriority::window;
-  if (message_count_ == 1) priority = AllocationPriority::second_message;
-  if (message_count_ == 0) priority = AllocationPriority::first_message;
-  if (peer.is_silent())
-    priority = message_count_ == 0 ? AllocationPriority::window : AllocationPriority::silent_peer;
-  return account_.try_grow(account_.get_used_bytes() + bytes, priority);
+  return account_.try_grow_by(bytes, peer.is_ready(account_.get_channel()));
 }
 
 WaitResult SendQuota::wait_in_queue(const PeerLiveness& peer) {
-  if (bytes_ahead_ > 0) return WaitResult::queued;
+  if (!account_.should_queue(max_refused_cost_)) return WaitResult::queued;
   return account_.wait_for_capacity(max_refused_cost_, min_refused_cost_,
-                                    peer.get_ready_time(account_.get_channel()), peer.get_wakeup_handler());
+                                    peer.is_ready(account_.get_channel()), peer.get_wakeup_handler());
 }
 
-void SendQuota::release_messages(std::size_t count, std::size_t cost) {
-  message_count_ -= count;
-  bytes_ahead_ -= std::min(bytes_ahead_, cost);
-  account_.remove_used_bytes(cost);
+void SendQuota::release_messages(std::size_t cost, bool is_oldest) {
+  account_.remove_used_bytes(cost, is_oldest);
   if (account_.is_closed()) {
     account_.shrink_to(account_.get_used_bytes());
-  } else if (account_.is_borrowing()) {
+  } else if (account_.uses_pool()) {
     return_surplus();
   }
 }
@@ -95,21 +87,24 @@ void SendQuota::hold_for_retry(std::size_t cost, TimePoint now) {
   held_until_ = now + kRetryTimeout;
 }
 
-void SendQuota::handle_tick(const PeerLiveness& peer, TimePoint now) {
+void SendQuota::handle_tick(const PeerLiveness& peer, bool may_exempt, Duration elapsed, TimePoint now) {
   if (held_bytes_ > 0 && now >= held_until_) {
     held_bytes_ = 0;
     // Other waiters may have given up too, and each would hold the memory for another kRetryTimeout.
     if (account_.is_borrowing()) account_.dismiss_waiters();
   }
   return_surplus();
-  account_.handle_tick(now, peer.is_responsive());
+  // A peer that has no message to confirm owes only its answer to a probe.
+  if (account_.get_used_bytes() == 0 && peer.is_ready(account_.get_channel())) account_.record_progress();
+  account_.handle_tick(peer, has_refusal(), may_exempt, elapsed, now);
 }
 
 // Held memory comes on top of the share, where small messages do not take it.
 void SendQuota::return_surplus() {
   const std::size_t used_bytes = account_.get_used_bytes();
-  account_.shrink_to(held_bytes_ == 0 ? used_bytes
-                                      : std::max(used_bytes, account_.get_share_bytes()) + held_bytes_);
+  if (held_bytes_ == 0) return account_.shrink_to(used_bytes);
+  const std::size_t share_bytes = account_.get_budget().get_share_bytes(account_.get_channel());
+  account_.shrink_to(std::max(used_bytes, share_bytes) + held_bytes_);
 }
 
 }  // namespace seqlink::session

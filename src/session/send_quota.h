@@ -1,14 +1,18 @@
 // Admits messages to one channel's send queue, and decides when a refused sender is told to retry.
 //
-// A refusal holds no memory and blocks no other message. The sender first waits for the messages that were
-// queued at that time. If memory is still short after their confirmation, it joins the budget's queue. Memory
-// that is found for it is held for the retry only briefly, because the sender may have given up.
+// A refusal holds no memory and blocks no other message. A sender whose window is full waits for its own
+// messages, and any other joins the budget's queue. Memory that is found for it is held for the retry only
+// briefly, because the sender may have given up.
 #pragma once
 
-#include "session/memory_budget.h"
-#include "session/peer_liveness.h"
+#include "session/memory_account.h"
 
 namespace seqlink::session {
+
+// Whether a writable event or a reset follows a send that has failed with `error`.
+[[nodiscard]] inline bool is_refusal(ErrorCode error) {
+  return error == ErrorCode::would_block || error == ErrorCode::unavailable;
+}
 
 class SendQuota {
  public:
@@ -19,10 +23,12 @@ class SendQuota {
 
   // A success can also end the refusal, which the caller then reports like a result of try_end_refusal.
   [[nodiscard]] bool try_admit_message(std::size_t cost, const PeerLiveness& peer);
-  void release_messages(std::size_t count, std::size_t cost);
+  // `is_oldest` is false if an earlier message stays.
+  void release_messages(std::size_t cost, bool is_oldest = true);
   // Returns true if refused senders should retry.
   [[nodiscard]] bool try_end_refusal(const PeerLiveness& peer, TimePoint now);
-  void handle_tick(const PeerLiveness& peer, TimePoint now);
+  // See MemoryAccount::handle_tick.
+  void handle_tick(const PeerLiveness& peer, bool may_exempt, Duration elapsed, TimePoint now);
 
   [[nodiscard]] bool needs_tick() const {
     return has_refusal() || held_bytes_ > 0 || account_.is_borrowing();
@@ -41,11 +47,9 @@ class SendQuota {
 
   MemoryAccount account_;
   // A cost fits in 32 bits, which keeps a channel small.
-  std::uint32_t message_count_ = 0;
   std::uint32_t held_bytes_ = 0;  // For a retry, until held_until_.
   std::uint32_t min_refused_cost_ = 0;
   std::uint32_t max_refused_cost_ = 0;
-  std::size_t bytes_ahead_ = 0;  // What remains of the messages that were queued at the refusal.
   TimePoint held_until_;
 };
 

@@ -10,7 +10,6 @@ namespace seqlink::session {
 enum class Timer {
   resume,         // Closes an active connection on which the peer's Resume has not arrived.
   session,        // Resets a session that has no connection.
-  pong,           // Marks the peer as unresponsive.
   credit_return,  // Returns the credit that has stayed unused since the last expiry.
 };
 
@@ -31,7 +30,7 @@ class TimerTable {
   }
   // Extends the timers that wait for the peer by a time in which this process did not run.
   void postpone_timeouts(Duration duration) {
-    for (const Timer timer : {Timer::resume, Timer::session, Timer::pong}) {
+    for (const Timer timer : {Timer::resume, Timer::session}) {
       if (is_running(timer)) get_deadline(timer) += duration;
     }
   }

@@ -9,7 +9,7 @@ namespace seqlink::monitor {
 bool Outbox::submit_message(const Message& message) {
   const SendResult result = session_.send(message);
   if (result) return true;
-  if (result.error() == ErrorCode::would_block) {
+  if (result.error() == ErrorCode::would_block || result.error() == ErrorCode::unavailable) {
     full_channels_.set(message.channel);
     return false;
   }

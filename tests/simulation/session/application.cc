@@ -175,7 +175,7 @@ bool Application::try_send(const Send& send) {
     result = peer.send_in_order(*send.session, message);
     world.checker.record_send(*send.session, message, result, process_.send_budget);
   });
-  if (!result && result.error() == ErrorCode::would_block) return false;
+  if (!result && is_refusal(result.error())) return false;
   if (send.cause && result && world.scheduler.draw_percent(world.options.await_forward_percent)) {
     get_link(*send.session).update_peer([&](Peer&) { Peer::request_confirmation(*send.session); });
     release_after_confirmation(send, *result, 4 * world.options.latency);

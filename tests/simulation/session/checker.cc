@@ -272,6 +272,9 @@ void Checker::check_reset_cause(const SessionRecord& session) {
           session.requested_reason == ResetReason::delivery_abandoned ||
           (counterpart != nullptr && counterpart->requested_reason == ResetReason::delivery_abandoned);
       break;
+    case ResetReason::evicted:
+      has_cause = get_certificate_name(session.link->peer_name) != session.link->peer_name;
+      break;
     case ResetReason::incarnation_changed:
     case ResetReason::superseded:
     case ResetReason::shutdown:
@@ -305,8 +308,8 @@ void Checker::record_send(SessionRecord& session, const Message& message, const 
                          message.payload.size(), message.channel, session.id,
                          result ? "accepted" : to_string(result.error()));
   if (session.reset_reason) {
-    check_that(!result && result.error() != ErrorCode::would_block,
-               "P1: session {} takes a send after its reset", session.id);
+    check_that(!result && !is_refusal(result.error()), "P1: session {} takes a send after its reset",
+               session.id);
   } else if (result) {
     check_that(stream.deferred.empty(), "P1: a send overtakes a deferred message of session {}", session.id);
     submit_message(session, message);
@@ -318,7 +321,7 @@ void Checker::record_send(SessionRecord& session, const Message& message, const 
                message.payload.size());
   } else {
     ++statistics.refusals;
-    check_that(result.error() == ErrorCode::would_block, "P4: send fails with {}", to_string(result.error()));
+    check_that(is_refusal(result.error()), "P4: send fails with {}", to_string(result.error()));
     check_that(
         !stream.deferred.empty() || stream.queued_bytes + cost > budget.get_share_bytes(message.channel),
         "P3: session {} is refused within its guaranteed share", session.id);

@@ -57,7 +57,7 @@ Link::Link(Process& host_process, const std::string& name)
                      (host_process.get_node_index() != 0 && name != host_process.world.daemon_names[0])},
       owner(host_process),
       peer(owner.settings, *this, name, owner.identity, owner.world.scheduler.draw_number()),
-      max_share_bytes_(MemoryBudget(owner.world.options.limit_bytes, 0).get_share_bytes(0)) {}
+      max_share_bytes_(MemoryBudget(owner.world.options.limit_bytes, 0).get_standing_bytes(0)) {}
 
 void Link::finish_step() {
   World& world = owner.world;
@@ -332,7 +332,7 @@ void Process::remove_link(const Link& link) {
 }
 
 void Process::check_budgets() const {
-  check_that(send_budget.get_used_bytes() == queued_bytes,
+  check_that(send_budget.get_used_bytes() - send_budget.get_deferred_bytes() == queued_bytes,
              "P4: {} counts {} bytes in send queues, expected {}", label, send_budget.get_used_bytes(),
              queued_bytes);
   check_that(std::max(queued_bytes, inbox_budget.get_peak_bytes()) <= world.options.limit_bytes,

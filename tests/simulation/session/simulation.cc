@@ -166,8 +166,24 @@ void Simulation::stop_daemons(std::size_t count, StopKind kind) {
   }
 }
 
+// The one exception of P3: their accepted messages leave no room for one message of this channel and of each
+// higher one, beside the guaranteed shares.
+bool Simulation::is_filled_by_stuck_daemons(const Process& sender, Channel channel) const {
+  const Options& options = world_.options;
+  std::size_t bytes = options.limit_bytes / 32;
+  for (Channel higher = channel; higher < kChannelCount; ++higher)
+    bytes += get_max_message_cost(sender.settings.limits, higher);
+  const auto healthy_names =
+      std::span(world_.daemon_names).first(options.daemon_count - options.stuck_daemon_count);
+  for (const Link* link : sender.list_links()) {
+    if (std::ranges::count(healthy_names, link->peer_name) > 0) continue;
+    for (const std::size_t queued_bytes : link->queued_bytes) bytes += queued_bytes;
+  }
+  return bytes > options.limit_bytes;
+}
+
 // The daemons with the first `daemon_count` indexes have to deliver everything that they offer each other.
-void Simulation::wait_for_deliveries(std::size_t daemon_count, Duration max_gap) {
+void Simulation::wait_for_deliveries(std::size_t daemon_count, Duration max_gap, bool may_fill_send_limit) {
   struct Progress {
     std::size_t delivery_count = 0;
     TimePoint time;
@@ -186,7 +202,8 @@ void Simulation::wait_for_deliveries(std::size_t daemon_count, Duration max_gap)
         const SessionRecord::Stream& stream = session->streams[channel];
         delivery_count += stream.dispatched_count;
         has_work |= stream.dispatched_count < stream.messages.size() ||
-                    sender.application.has_refused_send(*session, channel);
+                    (sender.application.has_refused_send(*session, channel) &&
+                     !(may_fill_send_limit && is_filled_by_stuck_daemons(sender, channel)));
       }
       const TimePoint now = world_.scheduler.get_time();
       if (!has_work || delivery_count != progress[channel].delivery_count)
@@ -198,7 +215,7 @@ void Simulation::wait_for_deliveries(std::size_t daemon_count, Duration max_gap)
   }
 }
 
-void Simulation::check_isolation() {
+void Simulation::check_isolation(bool may_fill_send_limit) {
   const Options& options = world_.options;
   const std::size_t healthy_count = options.daemon_count - options.stuck_daemon_count;
   // A peer that still answers pings is given one second for its handler.
@@ -206,10 +223,10 @@ void Simulation::check_isolation() {
   stop_daemons(options.stuck_daemon_count, options.stop_kind);
   run_for(options.fault_phase);
   world_.is_workload_running = false;
-  wait_for_deliveries(healthy_count, max_gap);
+  wait_for_deliveries(healthy_count, max_gap, may_fill_send_limit);
   for (std::size_t index = 0; index < healthy_count; ++index)
     nodes_[index]->application.send_largest_messages();
-  wait_for_deliveries(healthy_count, max_gap);
+  wait_for_deliveries(healthy_count, max_gap, may_fill_send_limit);
 }
 
 void Simulation::stop_faults() {
@@ -350,7 +367,7 @@ Statistics run_seed(std::uint64_t seed, bool is_tracing) {
   const Options options = draw_options(seed);
   Simulation simulation(seed, options, is_tracing);
   simulation.run_for(options.fault_phase);
-  if (options.stuck_daemon_count > 0) simulation.check_isolation();
+  if (options.stuck_daemon_count > 0) simulation.check_isolation(/*may_fill_send_limit=*/true);
   return simulation.finish_run();
 }
 

@@ -14,7 +14,7 @@ class Simulation {
   // Runs the workload, with faults drawn from the options.
   void run_for(Duration duration) { world_.scheduler.run_for(duration); }
   // Stops the stuck daemons, and checks that the others keep delivering messages of every size.
-  void check_isolation();
+  void check_isolation(bool may_fill_send_limit = false);
   // Stops the faults and the workload, and checks liveness.
   Statistics finish_run();
 
@@ -40,7 +40,8 @@ class Simulation {
   // Whether the link's peer can still connect. A client instance that has ended cannot.
   [[nodiscard]] bool has_live_peer(const Link& link);
   [[nodiscard]] bool is_connected(const Link& link);
-  void wait_for_deliveries(std::size_t daemon_count, Duration max_gap);
+  [[nodiscard]] bool is_filled_by_stuck_daemons(const Process& sender, Channel channel) const;
+  void wait_for_deliveries(std::size_t daemon_count, Duration max_gap, bool may_fill_send_limit);
   // Whether only an idle keepalive can show the link that its connection is dead.
   [[nodiscard]] bool is_idle(const Link& link);
   void wait_for_connections(bool includes_idle_sessions = true);

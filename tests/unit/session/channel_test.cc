@@ -97,7 +97,7 @@ TEST_F(SendChannelTest, NoticeSeparatesWrittenFromUnwrittenMessages) {
   receiver.release_message(receiver.take_message(message));
   transfer_ack();
   EXPECT_EQ(sender.take_latency_sample(kStartTime + 3ms), 3ms);
-  sender.close_channel(kStartTime);
+  sender.close_channel();
   const auto [last_confirmed, unconfirmed] = sender.take_unconfirmed();
   EXPECT_EQ(last_confirmed.value, 1U);
   EXPECT_THAT(unconfirmed,
@@ -123,11 +123,11 @@ TEST_F(ReceiveChannelTest, MessageContinuesOnEachNewConnectionAndArrivesAligned)
   EXPECT_EQ(reinterpret_cast<std::uintptr_t>(message.payload.data()) % kAlignmentBytes, 0U);
 }
 
-TEST_F(ReceiveChannelTest, PartialMessageOfASilentPeerIsDiscardedAndReplayed) {
+TEST_F(ReceiveChannelTest, DiscardedPartialMessageIsReplayed) {
   queue_message(std::string(5000, 'p'));
   transfer_fragments(2);
-  peer.liveness.set_silent(true);
-  receiver.handle_tick(peer.liveness, false, 250ms, kStartTime);
+  receiver.revoke_credit();
+  receiver.discard_partial_message();
   EXPECT_EQ(inbox_budget.get_used_bytes(), 0U);
   replace_connection();
   EXPECT_EQ(transfer_fragments(), 5U);
@@ -164,22 +164,6 @@ TEST_F(ReceiveChannelTest, AckWaitsForEarlierReleasesAndIsUrgentOnlyOnRequest) {
   EXPECT_TRUE(receiver.is_ack_urgent());
   transfer_ack();
   EXPECT_EQ(sender.get_confirmed().value, 2U);
-}
-
-TEST_F(ReceiveChannelTest, DeliveryStallRestartsWithEachOldestMessageAndExcludesAPause) {
-  const auto run_ticks = [&] {
-    for (int count = 0; count < 5; ++count) receiver.handle_tick(peer.liveness, true, 250ms, kStartTime);
-    return receiver.get_delivery_stall();
-  };
-  for (const char* payload : {"first", "second"}) queue_message(payload);
-  transfer_fragments();
-  EXPECT_EQ(run_ticks(), 0s);
-  for (int count = 0; count < 2; ++count) receiver.take_message(message);
-  EXPECT_EQ(run_ticks(), 1s);
-  receiver.release_message({1});
-  EXPECT_EQ(run_ticks(), 1s);
-  receiver.set_paused(true);
-  EXPECT_EQ(run_ticks(), 0s);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// The parts of a Peer that a channel or a pacer sees.
+// The parts of a Peer that a channel sees.
 #pragma once
 
 #include "session/peer_liveness.h"
@@ -8,12 +8,19 @@ namespace seqlink::session {
 using namespace std::chrono_literals;
 
 inline constexpr TimePoint kStartTime{1h};
+inline constexpr Duration kTickInterval = 250ms;
 inline constexpr std::size_t kMiB = 1 << 20;
 
+// Starts connected and responsive.
 struct FakePeer final : WakeupHandler {
+  FakePeer() { std::ignore = liveness.record_frame(); }
+
   void schedule_wakeup() override { ++wakeup_count; }
-  void answer_ping(TimePoint now, std::uint8_t ready_channels = 0xff) {
-    SEQLINK_ASSERT(liveness.handle_pong({liveness.make_ping(now).identifier, ready_channels}));
+  void answer_ping(std::uint8_t ready_channels) {
+    SEQLINK_ASSERT(liveness.handle_pong({liveness.make_ping(kStartTime).identifier, ready_channels}));
+  }
+  void miss_probe() {
+    for (int count = 0; count < 2; ++count) liveness.handle_tick(/*is_probing=*/true, kTickInterval);
   }
 
   int wakeup_count = 0;

@@ -1,35 +1,56 @@
-#include "session/memory_budget.h"
-
 #include <gmock/gmock.h>
 
 #include <deque>
 
 #include "seqlink/config.h"
+#include "session/memory_account.h"
 #include "unit/session/fake_peer.h"
 
 namespace seqlink::session {
 namespace {
 
+constexpr std::size_t kLimitBytes = 1024 * kMiB;
 constexpr std::size_t kMaxCost = 64 * kMiB + kMaxMetadataBytes + kMessageOverheadBytes;
 
-// Has the default limits, and starts with an exhausted pool.
+// Has the default limits.
 class MemoryBudgetTest : public testing::Test {
  protected:
-  MemoryBudgetTest() {
-    for (std::size_t bytes = 1024 * kMiB; bytes > 0; bytes /= 2)
-      std::ignore =
-          pool_holder.try_grow(pool_holder.get_capacity() + bytes, AllocationPriority::first_message);
-    for (int count = 0; count < 4; ++count) accounts.emplace_back(budget, 0);
-  }
+  MemoryBudgetTest() { stopped_peer.miss_probe(); }
 
-  bool try_wait(MemoryAccount& account, std::size_t bytes = kMaxCost,
-                std::optional<TimePoint> ready_at = kStartTime) {
-    return account.wait_for_capacity(bytes, bytes, ready_at, peer) == MemoryAccount::WaitResult::granted;
+  MemoryAccount& add_account(Channel channel = 0) { return accounts.emplace_back(budget, channel); }
+  static bool try_add_message(MemoryAccount& account, std::size_t bytes = kMaxCost, bool is_ready = true) {
+    if (!account.try_grow_by(bytes, is_ready)) return false;
+    account.add_used_bytes(bytes);
+    return true;
+  }
+  static void release_messages(MemoryAccount& account) {
+    account.remove_used_bytes(account.get_used_bytes());
+    account.shrink_to(0);
+  }
+  bool try_wait(MemoryAccount& account, std::size_t bytes = kMaxCost, bool is_ready = true) {
+    return account.wait_for_capacity(bytes, bytes, is_ready, peer) == MemoryAccount::WaitResult::granted;
+  }
+  static void run_ticks(MemoryAccount& account, const FakePeer& its_peer, Duration duration,
+                        bool may_exempt = false) {
+    for (Duration time{}; time <= duration; time += kTickInterval)
+      account.handle_tick(its_peer.liveness, false, may_exempt, kTickInterval, kStartTime + time);
+  }
+  // Peers take one message each and stop, one after another, until the next one is refused.
+  std::size_t fill_with_stuck_peers(Channel channel, std::size_t bytes) {
+    while (try_add_message(add_account(channel), bytes)) run_ticks(accounts.back(), stopped_peer, 1s);
+    return budget.get_used_bytes();
+  }
+  // Returns the first account.
+  MemoryAccount& fill_active_limit(std::size_t bytes = kMaxCost) {
+    const std::size_t first_index = accounts.size();
+    while (try_add_message(add_account(), bytes)) {
+    }
+    return accounts[first_index];
   }
 
   FakePeer peer;
+  FakePeer stopped_peer;
   MemoryBudget budget{MessengerConfig().send_queue_limit_bytes, MessengerConfig().max_message_bytes};
-  MemoryAccount pool_holder{budget, 0};
   std::deque<MemoryAccount> accounts;
 };
 
@@ -48,70 +69,168 @@ TEST(MessageLimitsTest, ChannelMaximaNeedALittleOverTwiceTheirSum) {
   EXPECT_EQ(get_sufficient_limit(kMiB, kMiB, maxima) / kMiB, 27U);
 }
 
-TEST_F(MemoryBudgetTest, EachChannelHasItsOwnReserveAndEachAccountItsShare) {
-  ASSERT_TRUE(try_wait(accounts[0]));
-  EXPECT_FALSE(try_wait(accounts[1]));
-  MemoryAccount other_channel(budget, 3);
-  EXPECT_TRUE(try_wait(other_channel));
-  EXPECT_TRUE(accounts[2].try_grow(218 << 10, AllocationPriority::silent_peer));
+TEST_F(MemoryBudgetTest, FullChannelLeavesOneMessageForEachHigherChannelAndEachAccountItsShare) {
+  for (const std::size_t bytes : {kMaxCost, kMiB, kMiB / 64}) fill_with_stuck_peers(0, bytes + 32 * 1024);
+  for (Channel channel = 1; channel < kChannelCount; ++channel)
+    EXPECT_TRUE(try_add_message(add_account(channel), get_max_message_cost(budget.get_limits(), channel)));
+  EXPECT_TRUE(try_add_message(add_account(), 27 << 10, /*is_ready=*/false));
+  EXPECT_LE(budget.get_peak_bytes(), kLimitBytes);
+}
+
+class StuckPeersTest : public MemoryBudgetTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(StuckPeersTest, HealthyPeerIsRefusedOnlyWhenStuckOnesHoldThreeQuarters) {
+  EXPECT_GE(fill_with_stuck_peers(0, get_message_cost(GetParam())), kLimitBytes / 4 * 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(PayloadBytes, StuckPeersTest,
+                         testing::Values(kMiB, 4 * kMiB, 15 * kMiB, 16 * kMiB, 32 * kMiB, 64 * kMiB));
+
+TEST_F(MemoryBudgetTest, FortyPeersThatStopWithFullWindowsOf16MiBMessagesLeaveRoomForMore) {
+  const std::size_t cost = get_message_cost(16 * kMiB);
+  for (int count = 0; count < 40; ++count) {
+    ASSERT_TRUE(try_add_message(add_account(), cost));
+    while (try_add_message(accounts.back(), cost)) {
+    }
+    run_ticks(accounts.back(), stopped_peer, 1s);
+  }
+  EXPECT_TRUE(try_add_message(add_account(), cost));
+}
+
+TEST_F(MemoryBudgetTest, OneAccountHoldsTwoMaximumSizeMessages) {
+  MemoryAccount& account = add_account();
+  EXPECT_TRUE(try_add_message(account));
+  EXPECT_TRUE(try_add_message(account));
+  EXPECT_FALSE(try_add_message(account));
+  EXPECT_FALSE(account.should_queue(kMaxCost));
+}
+
+TEST_F(MemoryBudgetTest, ActiveAccountsLeaveHalfForTheTimeAfterTheyStall) {
+  MemoryAccount& holder = fill_active_limit();
+  EXPECT_EQ(budget.get_used_bytes(), 6 * kMaxCost);
+  EXPECT_FALSE(budget.is_short());
+  MemoryAccount& waiter = add_account();
+  EXPECT_FALSE(try_wait(waiter));
+  run_ticks(holder, stopped_peer, 500ms);
+  run_ticks(accounts[1], peer, 500ms);
+  EXPECT_EQ(peer.wakeup_count, 0);
+  run_ticks(accounts[1], peer, 0ms);
+  EXPECT_EQ(peer.wakeup_count, 1);
+  EXPECT_TRUE(try_wait(waiter));
+  EXPECT_TRUE(budget.is_short());
 }
 
 TEST_F(MemoryBudgetTest, SmallWaitersDoNotOvertakeALargeOne) {
-  ASSERT_TRUE(try_wait(accounts[0], kMiB));
-  EXPECT_FALSE(try_wait(accounts[1]));
-  EXPECT_FALSE(try_wait(accounts[2], kMiB));
-  accounts[0].shrink_to(0);
-  EXPECT_EQ(peer.wakeup_count, 1);
-  EXPECT_FALSE(try_wait(accounts[2], kMiB));
-  EXPECT_TRUE(try_wait(accounts[1]));
+  MemoryAccount& holder = fill_active_limit();
+  MemoryAccount& large = add_account();
+  MemoryAccount& small = add_account();
+  EXPECT_FALSE(try_wait(large));
+  EXPECT_FALSE(try_add_message(small, kMiB));
+  EXPECT_FALSE(try_wait(small, kMiB));
+  release_messages(holder);
+  EXPECT_TRUE(try_wait(large));
+  EXPECT_TRUE(try_wait(small, kMiB));
 }
 
 TEST_F(MemoryBudgetTest, WaiterWhosePeerIsNotReadyIsPassedOverAndKeepsItsPosition) {
-  EXPECT_FALSE(try_wait(accounts[0], kMaxCost, std::nullopt));
-  EXPECT_TRUE(try_wait(accounts[1]));
-  EXPECT_FALSE(try_wait(accounts[2]));
-  EXPECT_FALSE(try_wait(accounts[0]));
-  accounts[1].shrink_to(0);
-  EXPECT_TRUE(try_wait(accounts[0]));
+  MemoryAccount& holder = fill_active_limit();
+  std::array waiters{&add_account(), &add_account(), &add_account()};
+  EXPECT_FALSE(try_wait(*waiters[0], kMaxCost, /*is_ready=*/false));
+  for (const int index : {1, 2}) EXPECT_FALSE(try_wait(*waiters[index]));
+  release_messages(holder);
+  EXPECT_TRUE(try_wait(*waiters[1]));
+  EXPECT_FALSE(try_wait(*waiters[0]));
+  waiters[1]->shrink_to(0);
+  EXPECT_TRUE(try_wait(*waiters[0]));
 }
 
-TEST_F(MemoryBudgetTest, SecondHalfOfAReserveNeedsAPingAfterTheStall) {
-  ASSERT_TRUE(try_wait(accounts[0]));
-  accounts[0].handle_tick(kStartTime + 1s, true);
-  EXPECT_FALSE(try_wait(accounts[1], kMaxCost, kStartTime + 1s));
-  accounts[0].record_write();
-  accounts[0].handle_tick(kStartTime + 2s, false);
-  EXPECT_FALSE(try_wait(accounts[1], kMaxCost, kStartTime + 1s));
-  EXPECT_TRUE(try_wait(accounts[1], kMaxCost, kStartTime + 2s));
+TEST_F(MemoryBudgetTest, HigherChannelGetsFreedMemoryFirst) {
+  fill_with_stuck_peers(0, kMaxCost);
+  MemoryAccount& holder = add_account(1);
+  ASSERT_TRUE(try_add_message(holder));
+  MemoryAccount& low = add_account(0);
+  MemoryAccount& high = add_account(1);
+  EXPECT_FALSE(try_wait(low, 8 * kMiB));
+  EXPECT_FALSE(try_wait(high));
+  release_messages(holder);
+  EXPECT_FALSE(try_wait(low, 8 * kMiB));
+  EXPECT_TRUE(try_wait(high));
 }
 
 TEST_F(MemoryBudgetTest, WaiterThatCannotFitBlocksNoOther) {
-  for (const auto& [index, bytes] : {std::pair(0, kMaxCost), std::pair(1, kMiB)}) {
-    ASSERT_TRUE(try_wait(accounts[index], bytes));
-    accounts[index].handle_tick(kStartTime, false);
-  }
-  EXPECT_FALSE(try_wait(accounts[2]));
-  EXPECT_TRUE(try_wait(accounts[3], kMiB));
+  fill_with_stuck_peers(0, kMaxCost);
+  EXPECT_FALSE(try_wait(add_account()));
+  EXPECT_TRUE(try_wait(add_account(), kMiB));
 }
 
 TEST_F(MemoryBudgetTest, SlowHandlersOfSmallMessagesDoNotStarveALargeOne) {
-  for (const int index : {0, 1}) {
-    ASSERT_TRUE(try_wait(accounts[index], 40 * kMiB));
-    for (int tick = 0; tick < 4; ++tick) accounts[index].handle_tick(kStartTime, true);
-  }
-  EXPECT_FALSE(try_wait(accounts[2]));
-  EXPECT_FALSE(try_wait(accounts[3], kMiB));
-  EXPECT_FALSE(try_wait(accounts[2], kMaxCost, kStartTime + 10s));
-  EXPECT_TRUE(try_wait(accounts[3], kMiB));
+  while (try_add_message(add_account(), 40 * kMiB)) run_ticks(accounts.back(), peer, 1s);
+  const std::size_t holder_count = accounts.size() - 1;
+  EXPECT_FALSE(try_wait(add_account()));
+  MemoryAccount& small = add_account();
+  EXPECT_FALSE(try_wait(small, kMiB));
+  for (std::size_t index = 0; index < holder_count; ++index) run_ticks(accounts[index], peer, 10s);
+  EXPECT_TRUE(try_wait(small, kMiB));
 }
 
 TEST_F(MemoryBudgetTest, CancelledWaitReturnsItsGrant) {
-  ASSERT_TRUE(try_wait(accounts[0]));
-  EXPECT_FALSE(try_wait(accounts[1]));
-  accounts[0].shrink_to(0);
-  accounts[1].cancel_wait();
-  pool_holder.shrink_to(0);
+  MemoryAccount& holder = fill_active_limit();
+  EXPECT_FALSE(try_wait(add_account()));
+  release_messages(holder);
+  for (MemoryAccount& account : accounts) {
+    account.cancel_wait();
+    release_messages(account);
+  }
   EXPECT_EQ(budget.get_borrowed_bytes(), 0U);
+}
+
+TEST_F(MemoryBudgetTest, StalledCallsStopCountingTowardTheWindowOnceForEachStall) {
+  MemoryAccount& account = add_account();
+  const auto fill_window = [&] {
+    std::size_t count = 0;
+    while (try_add_message(account, kMiB)) ++count;
+    return count;
+  };
+  fill_window();
+  run_ticks(account, peer, 750ms, /*may_exempt=*/true);
+  EXPECT_GT(fill_window(), 30U);
+  run_ticks(account, peer, 2s, /*may_exempt=*/true);
+  EXPECT_EQ(fill_window(), 0U);
+  account.remove_used_bytes(kMiB, /*is_oldest=*/false);
+  run_ticks(account, peer, 750ms, /*may_exempt=*/true);
+  EXPECT_GT(fill_window(), 10U);
+}
+
+TEST_F(MemoryBudgetTest, AccountIsStuckAfterOneSecondWithoutProgress) {
+  MemoryAccount& account = add_account();
+  ASSERT_TRUE(try_add_message(account, kMiB));
+  run_ticks(account, stopped_peer, 750ms);
+  EXPECT_FALSE(account.is_stuck());
+  run_ticks(account, stopped_peer, 0ms);
+  EXPECT_TRUE(account.is_stuck());
+  EXPECT_FALSE(try_add_message(account, 16 * kMiB, /*is_ready=*/false));
+  account.record_progress();
+  EXPECT_FALSE(account.is_stuck());
+}
+
+TEST_F(MemoryBudgetTest, DeferredMessagesCloseTheGateOfLowerChannelsUntilMemoryIsFree) {
+  DeferralGate& gate = budget.get_deferral_gate();
+  MemoryAccount& account = add_account(2);
+  while (!gate.is_closed(0)) account.add_deferred_bytes(kMaxCost);
+  EXPECT_EQ(budget.get_used_bytes(), 13 * kMaxCost);
+  EXPECT_FALSE(gate.is_closed(1));
+  std::uint64_t ticket = 0;
+  EXPECT_TRUE(gate.wait_if_closed(0, ticket, peer));
+  EXPECT_FALSE(budget.has_other_waiter(peer));
+  EXPECT_TRUE(budget.has_other_waiter(stopped_peer));
+
+  for (int count = 0; count < 3; ++count) account.add_deferred_bytes(kMaxCost);
+  EXPECT_TRUE(gate.is_closed(1));
+  EXPECT_FALSE(gate.is_closed(2));
+  EXPECT_TRUE(try_add_message(account));
+  account.remove_deferred_bytes(5 * kMaxCost);
+  EXPECT_EQ(peer.wakeup_count, 1);
+  EXPECT_FALSE(gate.is_closed(0));
 }
 
 TEST_F(MemoryBudgetTest, SharesAreDividedAmongLiveSessions) {

@@ -12,21 +12,28 @@ namespace {
 constexpr std::size_t kLargeCost = 64 * kMiB;
 constexpr std::size_t kSmallCost = 257;
 
-// Starts with an exhausted pool, and with a message of `reserve_holder` in the reserve.
+// Stuck peers leave room for one large message, which `holder` has.
 class SendQuotaTest : public testing::Test {
  protected:
   SendQuotaTest() {
-    for (std::size_t bytes = 1024 * kMiB; bytes > 0; bytes /= 2)
-      std::ignore =
-          pool_holder.try_grow(pool_holder.get_capacity() + bytes, AllocationPriority::first_message);
-    peer.answer_ping(kStartTime);
-    EXPECT_TRUE(reserve_holder.try_admit_message(kLargeCost, peer.liveness));
+    stopped_peer.miss_probe();
+    while (budget.get_used_bytes() < 11 * kLargeCost) {
+      EXPECT_TRUE(stuck_quotas.emplace_back(budget, 0).try_admit_message(kLargeCost, peer.liveness));
+      stall_quota(stuck_quotas.back());
+    }
+    EXPECT_TRUE(holder.try_admit_message(kLargeCost, peer.liveness));
+  }
+
+  void stall_quota(SendQuota& stalled) const {
+    for (int count = 0; count < 3; ++count)
+      stalled.handle_tick(stopped_peer.liveness, false, kTickInterval, kStartTime);
   }
 
   FakePeer peer;
+  FakePeer stopped_peer;
   MemoryBudget budget{1024 * kMiB, kLargeCost};
-  MemoryAccount pool_holder{budget, 0};
-  SendQuota reserve_holder{budget, 0};
+  std::deque<SendQuota> stuck_quotas;
+  SendQuota holder{budget, 0};
   SendQuota quota{budget, 0};
 };
 
@@ -34,8 +41,8 @@ TEST_F(SendQuotaTest, RefusalBlocksNoOtherMessageAndEndsWhenMemoryIsFree) {
   EXPECT_FALSE(quota.try_admit_message(kLargeCost, peer.liveness));
   EXPECT_TRUE(quota.try_admit_message(kSmallCost, peer.liveness));
   EXPECT_FALSE(quota.try_end_refusal(peer.liveness, kStartTime));
-  reserve_holder.release_messages(1, kLargeCost);
-  EXPECT_FALSE(reserve_holder.try_admit_message(kLargeCost, peer.liveness));
+  holder.release_messages(kLargeCost);
+  EXPECT_FALSE(holder.try_admit_message(kLargeCost, peer.liveness));
   EXPECT_TRUE(quota.try_end_refusal(peer.liveness, kStartTime));
   EXPECT_TRUE(quota.try_admit_message(kLargeCost, peer.liveness));
 }
@@ -49,10 +56,10 @@ TEST_F(SendQuotaTest, StreamOfSmallMessagesDoesNotStarveALargeOne) {
   const std::size_t count = fill_share();
   EXPECT_FALSE(quota.try_admit_message(kLargeCost, peer.liveness));
   for (int round = 0; round < 3; ++round) {
-    if (round == 2) reserve_holder.release_messages(1, kLargeCost);
-    quota.release_messages(count, count * kSmallCost);
+    if (round == 2) holder.release_messages(kLargeCost);
+    quota.release_messages(count * kSmallCost);
     EXPECT_TRUE(quota.try_end_refusal(peer.liveness, kStartTime));
-    EXPECT_EQ(fill_share(), count);
+    EXPECT_GE(fill_share(), round == 2 ? 100 : count);  // Beside held memory, only the share is certain.
     EXPECT_EQ(quota.try_admit_message(kLargeCost, peer.liveness), round == 2);
   }
 }
@@ -62,9 +69,9 @@ TEST_F(SendQuotaTest, AnyNumberOfAbandonedRefusalsHoldMemoryForOneRetryTimeout) 
   for (int count = 0; count < 100; ++count)
     EXPECT_FALSE(abandoned.emplace_back(budget, 0).try_admit_message(kLargeCost, peer.liveness));
   EXPECT_FALSE(quota.try_admit_message(kLargeCost, peer.liveness));
-  reserve_holder.release_messages(1, kLargeCost);
+  holder.release_messages(kLargeCost);
   EXPECT_TRUE(abandoned[0].try_end_refusal(peer.liveness, kStartTime));
-  abandoned[0].handle_tick(peer.liveness, kStartTime + SendQuota::kRetryTimeout);
+  abandoned[0].handle_tick(peer.liveness, false, kTickInterval, kStartTime + SendQuota::kRetryTimeout);
   EXPECT_TRUE(abandoned[1].try_end_refusal(peer.liveness, kStartTime));
   EXPECT_TRUE(quota.try_end_refusal(peer.liveness, kStartTime));
   EXPECT_TRUE(quota.try_admit_message(kLargeCost, peer.liveness));
@@ -72,29 +79,25 @@ TEST_F(SendQuotaTest, AnyNumberOfAbandonedRefusalsHoldMemoryForOneRetryTimeout) 
 
 TEST_F(SendQuotaTest, SmallerRetryTakesWhatItNeedsOfTheHeldMemory) {
   EXPECT_FALSE(quota.try_admit_message(kLargeCost, peer.liveness));
-  reserve_holder.release_messages(1, kLargeCost);
+  holder.release_messages(kLargeCost);
   EXPECT_TRUE(quota.try_end_refusal(peer.liveness, kStartTime));
   EXPECT_TRUE(quota.try_admit_message(kMiB, peer.liveness));
   EXPECT_EQ(quota.get_account().get_capacity(), kMiB);
 }
 
 TEST_F(SendQuotaTest, MessageThatCannotFitBesideStalledOnesDoesNotHideASmallerRefusal) {
-  FakePeer stuck_peer;
-  SendQuota second_holder(budget, 0);
-  reserve_holder.handle_tick(stuck_peer.liveness, kStartTime);
-  ASSERT_TRUE(second_holder.try_admit_message(40 * kMiB, peer.liveness));
   EXPECT_FALSE(quota.try_admit_message(kMiB, peer.liveness));
-  second_holder.handle_tick(stuck_peer.liveness, kStartTime);
+  stall_quota(holder);
   EXPECT_FALSE(quota.try_admit_message(kLargeCost, peer.liveness));
   EXPECT_TRUE(quota.try_end_refusal(peer.liveness, kStartTime));
   EXPECT_TRUE(quota.try_admit_message(kMiB, peer.liveness));
 }
 
-TEST_F(SendQuotaTest, ReserveIsNotLentForAChannelThatThePeerHasPaused) {
-  reserve_holder.release_messages(1, kLargeCost);
-  peer.answer_ping(kStartTime, 0xfe);
+TEST_F(SendQuotaTest, ShortMemoryIsNotLentForAChannelThatThePeerHasPaused) {
+  holder.release_messages(kLargeCost);
+  peer.answer_ping(0xfe);
   EXPECT_FALSE(quota.try_admit_message(kLargeCost, peer.liveness));
-  peer.answer_ping(kStartTime);
+  peer.answer_ping(0xff);
   EXPECT_TRUE(quota.try_end_refusal(peer.liveness, kStartTime));
 }
 

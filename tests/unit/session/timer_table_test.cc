@@ -10,12 +10,12 @@ namespace {
 TEST(TimerTableTest, TimerExpiresOnceAtItsDeadlineUnlessItIsStopped) {
   TimerTable timers;
   timers.start_timer(Timer::credit_return, kStartTime);
-  timers.start_timer(Timer::pong, kStartTime);
-  timers.stop_timer(Timer::pong);
+  timers.start_timer(Timer::resume, kStartTime);
+  timers.stop_timer(Timer::resume);
   EXPECT_FALSE(timers.take_expired(Timer::credit_return, kStartTime - 1ns));
   EXPECT_TRUE(timers.take_expired(Timer::credit_return, kStartTime));
   EXPECT_FALSE(timers.take_expired(Timer::credit_return, kStartTime));
-  EXPECT_FALSE(timers.take_expired(Timer::pong, kStartTime));
+  EXPECT_FALSE(timers.take_expired(Timer::resume, kStartTime));
 }
 
 TEST(TimerTableTest, LocalPausePostponesTimeoutsButNotPeriodicWork) {

@@ -53,7 +53,9 @@ class MessengerTransport final : public SessionTransport {
     if (result) return SendStatus::accepted;
     SEQLINK_ASSERT(result.error() != ErrorCode::message_too_large, "payload_bytes {}",
                    message.payload.size());
-    return result.error() == ErrorCode::would_block ? SendStatus::would_block : SendStatus::session_reset;
+    const bool is_refused =
+        result.error() == ErrorCode::would_block || result.error() == ErrorCode::unavailable;
+    return is_refused ? SendStatus::would_block : SendStatus::session_reset;
   }
 
   void schedule_task(TimePoint time, std::function<void()> task) override {

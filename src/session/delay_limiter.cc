@@ -1,0 +1,62 @@
+#include "session/delay_limiter.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace seqlink::session {
+namespace {
+
+using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration kPromptDelay = 100ms;     // Above the base delay.
+constexpr Duration kPromptInterval = 250ms;  // A prompt message prevents a decrease for this long.
+constexpr Duration kDoublingInterval = 2s;
+constexpr Duration kBasePeriod = 10s;
+constexpr Duration kFloorTimeout = 5s;
+constexpr Duration kFixedBaseInterval = 30s;
+constexpr std::size_t kFloorDivisor = 64;
+
+}  // namespace
+
+void DelayLimiter::record_release(std::size_t bytes, Duration delay, TimePoint now) {
+  now = std::max(now, released_at_);  // The threads of a process read the clock before they take the lock.
+  bytes_per_second_ =
+      bytes_per_second_ * std::exp(-Seconds(now - released_at_).count()) + static_cast<double>(bytes);
+  released_at_ = now;
+  const Duration base_delay = update_base_delay(delay, now);
+  if (delay <= base_delay + kPromptDelay) prompt_at_ = now;
+
+  const std::size_t floor_bytes = max_bytes_ / kFloorDivisor;
+  if (limit_bytes_ > floor_bytes) above_floor_at_ = now;
+  if (delay <= base_delay + kTargetDelay) {
+    limit_bytes_ = std::min(max_bytes_, limit_bytes_ + bytes / 2);
+  } else if (now - above_floor_at_ >= kFloorTimeout) {
+    // The delay has stayed without a queue, so it is the time that this work takes.
+    min_delays_.fill(delay);
+    base_fixed_until_ = now + kFixedBaseInterval;
+    above_floor_at_ = now;
+  } else if (now - prompt_at_ >= kPromptInterval) {
+    const double target_bytes = bytes_per_second_ * Seconds(base_delay + kTargetDelay).count();
+    limit_bytes_ = std::clamp(static_cast<std::size_t>(target_bytes), floor_bytes, limit_bytes_);
+    doubles_at_ = now + kDoublingInterval;
+  }
+}
+
+Duration DelayLimiter::update_base_delay(Duration delay, TimePoint now) {
+  if (now < base_fixed_until_) return min_delays_[0];
+  // While the limit keeps a queue, a new period would add that queue's delay to the base.
+  if (now >= period_end_ && !is_limiting()) {
+    min_delays_ = {delay, min_delays_[0]};
+    period_end_ = now + kBasePeriod;
+  }
+  min_delays_[0] = std::min(min_delays_[0], delay);
+  return std::min(min_delays_[0], min_delays_[1]);
+}
+
+void DelayLimiter::handle_tick(TimePoint now) {
+  for (; is_limiting() && now >= doubles_at_; doubles_at_ += kDoublingInterval)
+    limit_bytes_ = std::min(max_bytes_, 2 * limit_bytes_ + 1);
+}
+
+}  // namespace seqlink::session

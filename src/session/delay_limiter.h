@@ -1,0 +1,46 @@
+// Limits the bytes in progress on one channel of a budget to what is released within the target delay, by
+// Little's law. See docs/internals/sessions.md#admission.
+//
+// It acts only on evidence of a queue that all sessions share: a message that took kTargetDelay longer than
+// the fastest recent one, while no message was prompt. Slow peers beside fast ones, slow handlers and
+// messages that are never released are no such evidence.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "seqlink/types.h"
+
+namespace seqlink::session {
+
+class DelayLimiter {
+ public:
+  static constexpr Duration kTargetDelay = std::chrono::milliseconds(500);
+
+  explicit DelayLimiter(std::size_t max_bytes = 0) : max_bytes_(max_bytes), limit_bytes_(max_bytes) {}
+
+  // An account has released `bytes`, the last of which it had held for `delay`.
+  void record_release(std::size_t bytes, Duration delay, TimePoint now);
+  // Raises the limit while no message is late.
+  void handle_tick(TimePoint now);
+
+  [[nodiscard]] std::size_t get_limit_bytes() const { return limit_bytes_; }
+  [[nodiscard]] bool is_limiting() const { return limit_bytes_ < max_bytes_; }
+
+ private:
+  [[nodiscard]] Duration update_base_delay(Duration delay, TimePoint now);
+
+  std::size_t max_bytes_;
+  std::size_t limit_bytes_;
+  double bytes_per_second_ = 0;  // A moving average, as of released_at_.
+  TimePoint released_at_;
+  TimePoint prompt_at_;
+  TimePoint doubles_at_;
+  TimePoint above_floor_at_;
+  // The lowest delays of the current and the previous period.
+  std::array<Duration, 2> min_delays_{Duration::max(), Duration::max()};
+  TimePoint period_end_;
+  TimePoint base_fixed_until_;
+};
+
+}  // namespace seqlink::session

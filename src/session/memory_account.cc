@@ -1,0 +1,244 @@
+#include "session/memory_account.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace seqlink::session {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A waiter is passed over one tick after its peer's first unanswered probe. An unresponsive holder stalls
+// later than that, so that the room which it leaves does not go to peers that stopped with it.
+constexpr Duration kUnresponsiveStallTimeout = 450ms;
+// Above the target delay, so that messages in a queue of that length stay active.
+constexpr Duration kResponsiveStallTimeout = 700ms;
+static_assert(kResponsiveStallTimeout > DelayLimiter::kTargetDelay);
+// Until then, a large message keeps its turn while slow handlers hold the memory that it needs.
+constexpr Duration kAbandonTimeout = 10s;
+
+Activity get_activity(const PeerLiveness& peer, Duration stall_time) {
+  if (!peer.is_connected() || stall_time >= kAbandonTimeout) return Activity::abandoned;
+  if (!peer.is_responsive() && stall_time >= kUnresponsiveStallTimeout) return Activity::abandoned;
+  return stall_time >= kResponsiveStallTimeout ? Activity::stalled : Activity::active;
+}
+
+}  // namespace
+
+MemoryAccount::~MemoryAccount() {
+  is_closed_ = true;
+  cancel_wait();
+  if (deferred_bytes_ > 0) remove_deferred_bytes(deferred_bytes_);
+  if (used_bytes_ > 0) remove_used_bytes(used_bytes_);
+  shrink_to(0);
+}
+
+void MemoryAccount::add_used_bytes(std::size_t bytes) {
+  used_bytes_ += bytes;
+  budget_.add_used_bytes(bytes);
+}
+
+void MemoryAccount::remove_used_bytes(std::size_t bytes, bool is_oldest) {
+  used_bytes_ -= bytes;
+  budget_.remove_used_bytes(bytes);
+  sample_.released_bytes += bytes;
+  exempt_bytes_ = std::min(used_bytes_, subtract_saturating(exempt_bytes_, is_oldest ? bytes : 0));
+  if (!is_closed_) record_progress();
+}
+
+void MemoryAccount::add_deferred_bytes(std::size_t bytes) {
+  deferred_bytes_ += bytes;
+  budget_.add_used_bytes(bytes);
+  budget_.gate_.add_deferred_bytes(channel_, bytes);
+  budget_.gate_.update_gate(budget_.used_bytes_);
+}
+
+void MemoryAccount::remove_deferred_bytes(std::size_t bytes) {
+  deferred_bytes_ -= bytes;
+  budget_.gate_.remove_deferred_bytes(channel_, bytes);
+  budget_.remove_used_bytes(bytes);
+  budget_.gate_.update_gate(budget_.used_bytes_);
+  const MutexLock lock(budget_.mutex_);
+  budget_.serve_waiters();
+}
+
+void MemoryAccount::take_share() {
+  const std::size_t bytes = std::min(budget_.free_share_bytes_,
+                                     subtract_saturating(budget_.get_share_bytes(channel_), share_bytes_));
+  budget_.free_share_bytes_ -= bytes;
+  share_bytes_ += bytes;
+}
+
+void MemoryAccount::set_pool_bytes(std::size_t bytes) {
+  MemoryBudget::Loan loan{bytes,
+                          std::min(bytes, subtract_saturating(share_bytes_ + bytes, get_standing_bytes()))};
+  if (activity_ == Activity::active)
+    loan.active_bytes = subtract_saturating(loan.borrowed_bytes, exempt_bytes_);
+  if (activity_ != Activity::abandoned) loan.returning_bytes = loan.borrowed_bytes;
+  budget_.replace_loan(channel_, std::exchange(loan_, loan), loan);
+}
+
+std::size_t MemoryAccount::get_window_bytes() const {
+  return exempt_bytes_ == 0 || budget_.is_short() ? used_bytes_ : used_bytes_ - exempt_bytes_;
+}
+
+bool MemoryAccount::is_window_open() const {
+  const std::size_t small_window_bytes = activity_ == Activity::active ? budget_.get_small_window() : 0;
+  return get_window_bytes() <=
+         std::max({get_standing_bytes(), small_window_bytes, budget_.get_large_window()});
+}
+
+std::size_t MemoryAccount::get_credit_window() const {
+  return std::max(budget_.get_large_window(), budget_.get_small_window() / 8);
+}
+
+bool MemoryAccount::try_grow_by(std::size_t bytes, bool is_ready) {
+  const std::size_t capacity = used_bytes_ + bytes;
+  if (capacity <= get_capacity()) return true;
+  const MutexLock lock(budget_.mutex_);
+  take_share();
+  const std::size_t missing_bytes = subtract_saturating(capacity, get_capacity());
+  if (missing_bytes > budget_.get_free_bytes(channel_, deferred_bytes_ > 0)) return false;
+  if (missing_bytes > 0 && capacity > get_standing_bytes()) {
+    const bool is_trusted = is_ready || (!(is_stuck() && is_peer_silent_) && budget_.get_large_window() > 0);
+    if (capacity > budget_.get_small_window() && !(is_trusted && is_window_open())) return false;
+    if (budget_.is_contended(channel_) || !budget_.fits_active_limit(channel_, missing_bytes)) return false;
+  }
+  set_pool_bytes(loan_.pool_bytes + missing_bytes);
+  return true;
+}
+
+// Unused credit may never return, so it is allocated like a message of the lowest channel.
+void MemoryAccount::grow_partially(std::size_t capacity) {
+  const std::size_t standing_bytes = get_standing_bytes();
+  if (std::max(capacity, standing_bytes) <= get_capacity()) return;
+  const MutexLock lock(budget_.mutex_);
+  take_share();
+  std::size_t bytes = 0;
+  if (!budget_.is_contended(channel_)) {
+    bytes = std::min({subtract_saturating(capacity, get_capacity()), budget_.get_active_room(channel_),
+                      subtract_saturating(get_credit_window(), loan_.active_bytes) / 2});
+  }
+  bytes = std::max(bytes, subtract_saturating(standing_bytes, get_capacity()));
+  set_pool_bytes(loan_.pool_bytes + std::min(bytes, budget_.get_free_bytes(0, true)));
+}
+
+void MemoryAccount::shrink_to(std::size_t capacity) {
+  if (capacity >= get_capacity()) return;
+  const std::size_t kept_share_bytes = is_closed_ ? 0 : budget_.get_share_bytes(channel_);
+  const std::size_t share_bytes = std::min(share_bytes_, std::max(capacity, kept_share_bytes));
+  if (share_bytes == get_capacity()) return;
+  const MutexLock lock(budget_.mutex_);
+  budget_.free_share_bytes_ += std::exchange(share_bytes_, share_bytes) - share_bytes;
+  set_pool_bytes(subtract_saturating(capacity, share_bytes));
+  budget_.serve_waiters();
+}
+
+bool MemoryAccount::is_over_window() const {
+  if (uses_pool() && budget_.is_above_lowest_watermark()) return true;
+  if (!is_borrowing()) return false;
+  if (budget_.is_contended(channel_)) return true;
+  const MutexLock lock(budget_.mutex_);
+  // The factor is hysteresis: a window's own bytes lower the large window.
+  return loan_.active_bytes > 2 * get_credit_window() || budget_.get_active_room(channel_) == 0;
+}
+
+bool MemoryAccount::should_queue(std::size_t bytes) const {
+  if (is_waiting_ || get_window_bytes() == 0) return true;
+  if (bytes <= get_standing_bytes()) return false;
+  const MutexLock lock(budget_.mutex_);
+  return is_window_open();
+}
+
+MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, std::size_t min_bytes,
+                                                           bool is_ready, WakeupHandler& handler) {
+  using Waiter = MemoryBudget::Waiter;
+  const MutexLock lock(budget_.mutex_);
+  if (ticket_ == 0) ticket_ = ++budget_.last_ticket_;
+  auto& waiters = budget_.channels_[channel_].waiters;
+  const auto entry = waiters.try_emplace(ticket_, Waiter{&handler}).first;
+  Waiter& waiter = entry->second;
+  const std::tuple request(bytes, min_bytes, is_ready, deferred_bytes_ > 0);
+  if (auto queued = std::tie(waiter.bytes, waiter.min_bytes, waiter.is_ready, waiter.is_deferred);
+      waiter.state == Waiter::State::queued && queued != request) {
+    queued = request;
+    budget_.serve_waiters(&waiter);
+  }
+  is_waiting_ = waiter.state == Waiter::State::queued;
+  if (is_waiting_) return WaitResult::queued;
+  const Waiter result = waiters.extract(entry).mapped();
+  if (result.state == Waiter::State::dismissed) return WaitResult::dismissed;
+  ticket_ = 0;
+  budget_.replace_loan(channel_, result.get_loan(), {});
+  set_pool_bytes(std::max(loan_.pool_bytes, subtract_saturating(used_bytes_ + result.bytes, share_bytes_)));
+  budget_.serve_waiters();
+  return WaitResult::granted;
+}
+
+void MemoryAccount::cancel_wait() {
+  if (!std::exchange(is_waiting_, false)) return;
+  const MutexLock lock(budget_.mutex_);
+  const auto entry = budget_.channels_[channel_].waiters.extract(std::exchange(ticket_, 0));
+  budget_.replace_loan(channel_, entry.mapped().get_loan(), {});
+  budget_.serve_waiters();
+}
+
+void MemoryAccount::dismiss_waiters() {
+  using State = MemoryBudget::Waiter::State;
+  const MutexLock lock(budget_.mutex_);
+  for (auto& [ticket, waiter] : budget_.channels_[channel_].waiters) {
+    if (waiter.state != State::queued || !waiter.is_ready) continue;
+    waiter.state = State::dismissed;
+    waiter.handler->schedule_wakeup();
+  }
+  budget_.serve_waiters();
+}
+
+void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool may_exempt, Duration elapsed,
+                                TimePoint now) {
+  if (!is_blocked && !is_borrowing()) return record_progress();
+  if (!std::exchange(has_progress_, false)) stall_time_ += elapsed;
+  is_peer_silent_ = !peer.is_responsive();
+  const Activity activity = get_activity(peer, stall_time_);
+  if (activity_ == Activity::active && activity == Activity::stalled && may_exempt)
+    exempt_bytes_ = used_bytes_;
+  const MutexLock lock(budget_.mutex_);
+  DelayLimiter& limiter = budget_.channels_[channel_].delay_limiter;
+  limiter.handle_tick(now);
+  activity_ = activity;
+  set_pool_bytes(loan_.pool_bytes);  // The standing bytes follow the number of sessions.
+  budget_.serve_waiters();
+}
+
+void MemoryAccount::set_activity(Activity activity) {
+  if (std::exchange(activity_, activity) == activity || !uses_pool()) return;
+  const MutexLock lock(budget_.mutex_);
+  set_pool_bytes(loan_.pool_bytes);
+  budget_.serve_waiters();
+}
+
+void MemoryAccount::end_stall() {
+  stall_time_ = {};
+  set_activity(Activity::active);
+}
+
+void MemoryAccount::update_sample(TimePoint now) {
+  if (sample_.is_running()) {
+    const MutexLock lock(budget_.mutex_);
+    budget_.channels_[channel_].delay_limiter.record_release(sample_.released_bytes, now - sample_.started_at,
+                                                             now);
+    budget_.serve_waiters();
+  }
+  // Acks of fewer bytes are delayed on purpose.
+  const std::size_t bytes = used_bytes_ - exempt_bytes_;
+  sample_ = {bytes > get_standing_bytes() ? bytes : 0, 0, now};
+}
+
+void MemoryAccount::close_account() {
+  is_closed_ = true;
+  cancel_wait();
+  shrink_to(used_bytes_);
+  set_activity(Activity::abandoned);
+}
+
+}  // namespace seqlink::session

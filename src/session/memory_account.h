@@ -1,0 +1,129 @@
+// What one channel of one session holds of a MemoryBudget, and how long that has gone without progress.
+// Guarded like its Peer.
+//
+// Invariant: exempt bytes <= used bytes <= capacity.
+#pragma once
+
+#include "session/memory_budget.h"
+#include "session/peer_liveness.h"
+
+namespace seqlink::session {
+
+// A peer that makes no progress for this long is stuck.
+inline constexpr Duration kStuckTimeout = std::chrono::seconds(1);
+
+class MemoryAccount {
+ public:
+  enum class WaitResult { queued, granted, dismissed };
+
+  MemoryAccount(MemoryBudget& budget, Channel channel) : budget_(budget), channel_(channel) {}
+  MemoryAccount(const MemoryAccount&) = delete;
+  MemoryAccount& operator=(const MemoryAccount&) = delete;
+  // An account that is closed and empty may outlive its budget.
+  ~MemoryAccount();
+
+  void add_used_bytes(std::size_t bytes);
+  // `is_oldest` is false for a message that is released while an earlier one is not.
+  void remove_used_bytes(std::size_t bytes, bool is_oldest = true);
+  // Deferred messages count toward the budget, and need no capacity.
+  void add_deferred_bytes(std::size_t bytes);
+  void remove_deferred_bytes(std::size_t bytes);
+
+  // Raises the capacity to `bytes` above the used bytes, or only to the guaranteed share and returns false.
+  // `is_ready` is false if the message might not move: its peer is unresponsive, or its channel paused.
+  [[nodiscard]] bool try_grow_by(std::size_t bytes, bool is_ready);
+  // Raises the capacity to the standing bytes, and toward `capacity`, with memory that no message needs.
+  void grow_partially(std::size_t capacity);
+  // Lowers the capacity to `capacity`. Until it is closed, the account keeps its guaranteed share.
+  void shrink_to(std::size_t capacity);
+  // Whether the account should return borrowed capacity instead of reusing it.
+  [[nodiscard]] bool is_over_window() const;
+
+  // Whether a refused message of `bytes` should wait in the queue, and not for this account's own messages.
+  [[nodiscard]] bool should_queue(std::size_t bytes) const;
+  // Joins the queue for room for a message of `bytes`, updates that request, or takes its result. If
+  // abandoned accounts leave no room for it, the grant is for `min_bytes`. An account that is not ready keeps
+  // its position and is passed over.
+  [[nodiscard]] WaitResult wait_for_capacity(std::size_t bytes, std::size_t min_bytes, bool is_ready,
+                                             WakeupHandler& handler);
+  void cancel_wait();
+  // Dismisses the other waiters of this channel. One that waits again regains its position.
+  void dismiss_waiters();
+
+  void record_progress() {
+    has_progress_ = true;
+    if (stall_time_ != Duration::zero() || activity_ != Activity::active) [[unlikely]]
+      end_stall();
+  }
+  // `is_blocked`: a message waits for this account. With `may_exempt`, later messages can be released before
+  // the present ones, so once those have stalled they stop counting toward the window.
+  void handle_tick(const PeerLiveness& peer, bool is_blocked, bool may_exempt, Duration elapsed,
+                   TimePoint now);
+  // Times the messages for the DelayLimiter. Called soon after the used bytes change.
+  void sample_delay(TimePoint now) {
+    if (sample_.is_running() ? sample_.is_complete() : is_borrowing()) update_sample(now);
+  }
+  // The session has ended, so the account gets no more ticks and only shrinks.
+  void close_account();
+
+  [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
+  [[nodiscard]] std::size_t get_deferred_bytes() const { return deferred_bytes_; }
+  [[nodiscard]] std::size_t get_capacity() const { return share_bytes_ + loan_.pool_bytes; }
+  [[nodiscard]] std::size_t get_standing_bytes() const { return budget_.get_standing_bytes(channel_); }
+  [[nodiscard]] bool uses_pool() const { return loan_.pool_bytes > 0; }
+  // Whether the capacity exceeds the standing bytes.
+  [[nodiscard]] bool is_borrowing() const { return loan_.borrowed_bytes > 0; }
+  [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  // Whether the last tick saw a message or borrowed memory, and no progress.
+  [[nodiscard]] bool is_stalling() const { return stall_time_ != Duration::zero(); }
+  [[nodiscard]] bool is_stuck() const { return stall_time_ >= kStuckTimeout; }
+  // Whether other accounts depend on the liveness of this account's peer.
+  [[nodiscard]] bool is_needed() const {
+    return is_borrowing() && (budget_.is_contended(channel_) || budget_.is_short());
+  }
+  [[nodiscard]] Channel get_channel() const { return channel_; }
+  [[nodiscard]] const MemoryBudget& get_budget() const { return budget_; }
+
+ private:
+  // The bytes that were in use at one time, and how many have been released since.
+  struct DelaySample {
+    std::size_t bytes = 0;
+    std::size_t released_bytes = 0;
+    TimePoint started_at;
+
+    [[nodiscard]] bool is_running() const { return bytes > 0; }
+    [[nodiscard]] bool is_complete() const { return released_bytes >= bytes; }
+  };
+
+  void take_share() ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  // Also updates the budget's counters after a change of activity_ or exempt_bytes_.
+  void set_pool_bytes(std::size_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  // The used bytes that count toward the window.
+  [[nodiscard]] std::size_t get_window_bytes() const;
+  // Whether the window has room for one more message.
+  [[nodiscard]] bool is_window_open() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  // The window for credit that no message needs yet.
+  [[nodiscard]] std::size_t get_credit_window() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  void set_activity(Activity activity);
+  void end_stall();
+  void update_sample(TimePoint now);
+
+  MemoryBudget& budget_;
+  std::size_t used_bytes_ = 0;
+  std::size_t share_bytes_ = 0;
+  MemoryBudget::Loan loan_;
+  const Channel channel_;
+  Activity activity_ = Activity::active;
+  bool has_progress_ = true;     // Since the last tick, or that tick saw nothing to wait for.
+  bool is_peer_silent_ = false;  // As of the last tick that saw something to wait for.
+  bool is_waiting_ = false;
+  bool is_closed_ = false;
+  Duration stall_time_{};
+  std::size_t exempt_bytes_ = 0;
+  DelaySample sample_;
+  std::size_t deferred_bytes_ = 0;
+  std::uint64_t ticket_ = 0;  // The position in the queue, or 0.
+};
+
+}  // namespace seqlink::session
