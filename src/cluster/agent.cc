@@ -49,13 +49,15 @@ void Agent::handle_message(const std::string& monitor_name, const Message& messa
 
 void Agent::handle_map_changes(const MapChanges& changes, TimePoint now) {
   // This precedes mark_joined, so that the first handshake already refuses a peer's old incarnations.
-  for (const map::MapEntry* entry : changes) {
-    if (entry->name != config_.name) {
-      host_.update_peer(entry->name,
-                        {entry->address, entry->incarnation, entry->state == DaemonState::retired});
-    } else if (entry->address != config_.address || (recovery_ && entry->state == DaemonState::down)) {
-      next_status_time_ = now;  // The leader ignores a request that precedes the entry's latest change.
-    }
+  for (const map::MapEntry* entry : map_.get_contact_changes()) {
+    if (entry->name == config_.name) continue;
+    host_.update_peer(entry->name,
+                      {entry->address, entry->incarnation, entry->state == DaemonState::retired});
+  }
+  const map::MapEntry* own_entry = map_.find_entry(config_.name);
+  if (std::ranges::count(changes, own_entry) > 0 &&
+      (own_entry->address != config_.address || (recovery_ && own_entry->state == DaemonState::down))) {
+    next_status_time_ = now;  // The leader ignores a request that precedes the entry's latest change.
   }
   host_.report_map_changes(changes);
   follow_own_entry(now);

@@ -19,6 +19,7 @@ constexpr Duration kShutdownAnnouncementTimeout = std::chrono::milliseconds(500)
 constexpr std::uint64_t kExpectedConnectionCount = 400;
 // Below the status interval, so that the check runs with each status and needs no timer.
 constexpr Duration kAddressCheckInterval = std::chrono::milliseconds(900);
+constexpr Duration kBootWarningInterval = std::chrono::seconds(15);
 
 ProcessConfig make_process_config(const ClusterConfig& config) {
   ProcessConfig process_config = config.source;
@@ -92,12 +93,10 @@ Result<void> MemberRuntime::wait_until_joined(Duration timeout) const {
   if (state_ == MemberState::retired)
     return make_error(ErrorCode::unavailable, name + " is retired, and waits for boot_again");
   if (state_ != MemberState::booting) return {};
-  const bool has_address = !advertised_ip_.empty();
   lock.unlock();
-  return make_error(ErrorCode::timed_out, fmt::format("the boot of {} was not committed within {} ms{}{}",
-                                                      name, timeout / std::chrono::milliseconds(1),
-                                                      has_address ? "" : "; it has no usable advertised_ip",
-                                                      describe_monitor_sessions()));
+  return make_error(ErrorCode::timed_out,
+                    fmt::format("the boot of {} was not committed within {} ms{}", name,
+                                timeout / std::chrono::milliseconds(1), describe_boot_wait()));
 }
 
 MemberState MemberRuntime::get_state() const {
@@ -228,6 +227,8 @@ void MemberRuntime::start_protocol(const std::vector<std::string>& monitor_names
 }
 
 TimePoint MemberRuntime::run_timers(TimePoint now) {
+  // A map update reaches every daemon at the same moment, so it must cause none of this work.
+  if (now < agent_->get_next_deadline() && !advertised_ip_.empty()) return agent_->get_next_deadline();
   if (now >= next_address_check_time_ || advertised_ip_.empty()) update_address(now);
   prober_.run_probes(agent_->get_address_checker(), now);
   if (now >= agent_->get_next_deadline()) {
@@ -235,7 +236,22 @@ TimePoint MemberRuntime::run_timers(TimePoint now) {
     has_silent_down_peer_ = agent_->has_silent_down_peer();
     prober_.run_probes(agent_->get_address_checker(), now);
   }
+  warn_about_slow_boot(now);
   return agent_->get_next_deadline();
+}
+
+void MemberRuntime::warn_about_slow_boot(TimePoint now) {
+  if (agent_->get_state() != MemberState::booting) return boot_warning_time_.reset();
+  if (boot_warning_time_ && now < *boot_warning_time_) return;
+  if (!std::exchange(boot_warning_time_, now + kBootWarningInterval)) return;
+  SEQLINK_LOG(warning, "the boot of {} is not committed yet{}", config_.messenger.name, describe_boot_wait());
+}
+
+std::string MemberRuntime::describe_boot_wait() const {
+  std::unique_lock lock(mutex_);
+  const bool has_address = !advertised_ip_.empty();
+  lock.unlock();
+  return (has_address ? "" : "; it has no usable advertised_ip") + describe_monitor_sessions();
 }
 
 void MemberRuntime::update_address(TimePoint now) {

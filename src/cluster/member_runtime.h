@@ -39,12 +39,14 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   void handle_peer_connection(const Session& session, const ConnectionChange& change);
   void answer_session_query(const Delivery& delivery) const;
   [[nodiscard]] std::vector<metrics::Metric> collect_metrics() const;
+  [[nodiscard]] std::string describe_boot_wait() const;
   // Returns the new port.
   [[nodiscard]] Result<std::uint16_t> rebind_listener();
 
   // On the protocol's thread.
   void update_address(TimePoint now);
   void pass_peer_events();
+  void warn_about_slow_boot(TimePoint now);
   template <typename Handler, typename Argument>
   void post_notice(const Handler& handler, const Argument& argument);
 
@@ -93,6 +95,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   std::optional<Agent> agent_;
   AddressProber prober_;
   TimePoint next_address_check_time_;
+  std::optional<TimePoint> boot_warning_time_;
 
   std::unique_ptr<metrics::MetricsServer> metrics_server_;
 };

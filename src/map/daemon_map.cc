@@ -40,12 +40,18 @@ Result<std::vector<const MapEntry*>> DaemonMap::apply_update(const proto::MapUpd
 
   std::vector<const MapEntry*> changed;
   changed.reserve(decoded.size());
+  contact_changes_.clear();
   for (MapEntry& entry : decoded) {
     auto found = index_.find(entry.name);
     if (found == index_.end()) {
       // Updates are sorted by name, so the hint is right for each entry of a whole map.
       auto& [name, added] = *entries_.try_emplace(entries_.end(), entry.name);
       found = index_.emplace(name, &added).first;
+    }
+    const MapEntry& previous = *found->second;
+    if (previous.address != entry.address || previous.incarnation != entry.incarnation ||
+        entry.state == DaemonState::retired) {
+      contact_changes_.push_back(&previous);
     }
     *found->second = std::move(entry);
     changed.push_back(found->second);

@@ -30,6 +30,10 @@ class DaemonMap {
   [[nodiscard]] Result<std::vector<const MapEntry*>> apply_update(const proto::MapUpdate& update);
   [[nodiscard]] proto::MapUpdate make_update(MapEpoch base_epoch) const;
 
+  // Of the entries that the last update changed, those with another address or incarnation, or a retirement.
+  // A messenger needs only these, and a storm's mark-downs and recoveries are none of them.
+  [[nodiscard]] const std::vector<const MapEntry*>& get_contact_changes() const { return contact_changes_; }
+
   [[nodiscard]] const MapEntry* find_entry(std::string_view name) const;
   [[nodiscard]] const Entries& get_entries() const { return entries_; }
   [[nodiscard]] MapEpoch get_epoch() const { return epoch_; }
@@ -42,6 +46,7 @@ class DaemonMap {
   MapEpoch epoch_;
   ClusterRecord cluster_record_;
   Entries entries_;
+  std::vector<const MapEntry*> contact_changes_;
   // A daemon looks up each of its peers every second, and a search of entries_ misses the cache at each
   // level.
   std::unordered_map<std::string_view, MapEntry*> index_;

@@ -31,7 +31,8 @@ void Subscriptions::publish_epoch(TimePoint now) {
   });
   std::vector<std::uint64_t> changed_hashes;
   for (const auto& [name, entry] : map_.get_entries()) {
-    if (entry.changed_epoch > previous_epoch) changed_hashes.push_back(hash_name(name));
+    // No work fails over to avoid a stalled daemon, and overload stalls many.
+    if (entry.changed_epoch > previous_epoch && !entry.is_stalled) changed_hashes.push_back(hash_name(name));
   }
   const bool have_settings_changed = map_.get_cluster_record().changed_epoch > previous_epoch;
   for (auto& [peer_name, subscriber] : subscribers_) {

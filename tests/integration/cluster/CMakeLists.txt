@@ -1,6 +1,8 @@
 find_package(nlohmann_json REQUIRED)
 
+seqlink_add_pytest(test_ambiguous_faults.py integration)
 seqlink_add_pytest(test_network_faults.py integration)
+seqlink_add_pytest(test_two_networks.py integration)
 seqlink_add_test(cluster_member_test LABEL integration PROCESSORS 2
   SOURCES administration_test.cc client_test.cc member_test.cc
   LIBRARIES seqlink::cluster seqlink::test_cluster nlohmann_json::nlohmann_json)

@@ -1,0 +1,173 @@
+"""A cluster on real sockets, with one network namespace for each host.
+
+Each scenario runs in its own user, network, mount and PID namespaces, whose end removes all that it created.
+"""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from processes import BINARY_DIRECTORY, SEQLINK, ProcessGroup, run_program, wait_until
+
+UNSHARE = [
+    "unshare",
+    "--map-root-user",
+    "--net",
+    "--mount",
+    "--pid",
+    "--fork",
+    "--kill-child",
+    "--mount-proc",
+]
+POLL_INTERVAL_SECONDS = 0.25
+
+
+class Network:
+    """Hosts on one bridge, with daemon N on host N. The monitor has the bridge's own address."""
+
+    def __init__(self, host_count, is_ipv6=False, load_options=()):
+        self.load_options = load_options
+        self.is_ipv6 = is_ipv6
+        self.process_group = ProcessGroup(Path.cwd())
+        self.daemons = {}
+        run_program("mount", "-t", "tmpfs", "tmpfs", "/run")
+        run_ip("link set lo up")
+        run_ip("link add bridge0 address 02:00:00:00:00:01 up type bridge")
+        run_ip(f"address add {self.format_interface_address(99)} dev bridge0")
+        for host in range(host_count):
+            run_ip(f"netns add host{host}")
+            run_ip(
+                f"link add port{host} mtu 9000 master bridge0 up"
+                f" type veth peer eth0 mtu 9000 netns host{host}"
+            )
+            run_ip(f"-n host{host} link set lo up")
+            run_ip(f"-n host{host} link set eth0 gso_max_segs 1 up")
+            self.change_address("add", host, host)
+        monitor_ip = f"[{self.format_ip(99)}]" if is_ipv6 else self.format_ip(99)
+        run_program(SEQLINK, "cluster", "init", "--monitor", f"{monitor_ip}:7100")
+        self.process_group.start_program(
+            BINARY_DIRECTORY / "seqlink-monitor", "run", "--config", "cluster/monitor.0/seqlink.toml"
+        )
+
+    def format_ip(self, index):
+        return f"fd77::{index + 1}" if self.is_ipv6 else f"198.18.0.{index + 1}"
+
+    def format_interface_address(self, index):
+        return self.format_ip(index) + ("/64 nodad" if self.is_ipv6 else "/24")
+
+    def change_address(self, verb, host, index):
+        run_ip(f"-n host{host} address {verb} {self.format_interface_address(index)} dev eth0")
+
+    def format_second_ip(self, index):
+        return f"198.18.1.{index + 1}"
+
+    def add_second_bridge(self, hosts):
+        """No route leads from it to the first. Its ports are second0, second1, ..."""
+        run_ip("link add bridge1 address 02:00:00:00:00:02 up type bridge")
+        run_ip(f"address add {self.format_second_ip(99)}/24 dev bridge1")
+        # The monitor would otherwise answer, over the second bridge, a daemon's address on that bridge.
+        rule = f"ip daddr {self.format_ip(99)} ip saddr 198.18.1.0/24 drop"
+        run_program(
+            "nft", f"table ip routes {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"
+        )
+        for host in hosts:
+            run_ip(f"link add second{host} master bridge1 up type veth peer eth1 netns host{host}")
+            run_ip(f"-n host{host} address add {self.format_second_ip(host)}/24 dev eth1")
+            run_ip(f"-n host{host} link set eth1 up")
+
+    def start_daemon(self, index, daemon_toml="", host=None, listen_address=None):
+        host = index if host is None else host
+        options = ["--address", listen_address] if listen_address else []
+        run_program(SEQLINK, "cluster", "issue", f"daemon.{index}", "--host", f"host.{host}", *options)
+        config_path = Path(f"cluster/daemon.{index}/seqlink.toml")
+        config_path.write_text(f"{config_path.read_text()}\n[daemon]\n{daemon_toml}\n")
+        self.daemons[index] = self.process_group.start_program(
+            "nsenter",
+            f"--net=/run/netns/host{host}",
+            BINARY_DIRECTORY / "seqlink-load",
+            *self.load_options,
+            "--config",
+            config_path,
+        )
+
+    def start_mesh(self, hosts):
+        for host in hosts:
+            self.start_daemon(host)
+        run_program(SEQLINK, "status", "--wait=100", f"--daemons={len(hosts)}")
+        poll_until(lambda: all(count_connected_peers(host) == len(hosts) - 1 for host in hosts))
+
+
+def run_ip(arguments):
+    run_program("ip", *arguments.split())
+
+
+def add_bridge_rules(*rules):
+    chain = f"chain forward {{ type filter hook forward priority 0; {'; '.join(rules)}; }}"
+    run_program("nft", f"table bridge fault {{ {chain}; }}")
+
+
+def remove_bridge_rules():
+    run_program("nft", "delete table bridge fault")
+
+
+def add_host_rule(host, hook, rule):
+    table = f"table inet fault {{ chain {hook} {{ type filter hook {hook} priority 0; {rule}; }}; }}"
+    run_program("nsenter", f"--net=/run/netns/host{host}", "nft", table)
+
+
+def poll_until(condition):
+    wait_until(lambda: condition() or time.sleep(POLL_INTERVAL_SECONDS))
+
+
+def read_json(*arguments):
+    return json.loads(run_program(SEQLINK, *arguments, "--json", "--timeout=100"))
+
+
+def count_connected_peers(host):
+    return sum(row["state"] == "connected" for row in read_json("sessions", f"daemon.{host}")["sessions"])
+
+
+def list_daemons():
+    return read_json("daemon", "list")["daemons"]
+
+
+def list_causes():
+    return [daemon["cause"] for daemon in list_daemons()]
+
+
+def list_states():
+    return [daemon["state"] for daemon in list_daemons()]
+
+
+def is_healthy():
+    return subprocess.run([SEQLINK, "status", "--timeout=100"], capture_output=True).returncode == 0
+
+
+def assert_no_state_change(seconds):
+    state_epochs = [daemon["state_epoch"] for daemon in list_daemons()]
+    time.sleep(seconds)
+    assert [daemon["state_epoch"] for daemon in list_daemons()] == state_epochs
+
+
+def run_isolated(script_path, scenario_name, directory):
+    """Runs the script with the argument scenario_name, in new namespaces."""
+    if subprocess.run([*UNSHARE, "true"]).returncode != 0:
+        pytest.skip("needs user namespaces")
+    environment = {
+        "PYTHONPATH": os.pathsep.join(sys.path),
+        "SEQLINK_DIRECTORY": "cluster",
+        "SEQLINK_LOG": "info",
+        "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin",
+    }
+    result = subprocess.run(
+        [*UNSHARE, sys.executable, "-B", script_path, scenario_name],
+        cwd=directory,
+        env=os.environ | environment,
+    )
+    logs = "".join(path.read_text() for path in sorted(directory.glob("*.err")))
+    assert result.returncode == 0, logs
+    assert "Sanitizer" not in logs
