@@ -22,7 +22,8 @@ Result<MonitorMemberList> MonitorAdmin::call_leader(const MembershipRequest& req
     return make_error(ErrorCode::protocol_error, "the membership reply is malformed");
   MonitorMemberList list{reply.leader_name(), reply.version()};
   for (const auto& member : reply.members()) {
-    list.members.push_back({member.name(), member.address(), member.is_voter(), member.is_following()});
+    list.members.push_back(
+        {member.name(), member.address(), member.is_voter(), member.is_following(), member.address_error()});
   }
   return list;
 }

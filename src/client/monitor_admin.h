@@ -15,6 +15,7 @@ struct MonitorMember {
   std::string address;  // HOST:PORT.
   bool is_voter = false;
   bool is_following = false;  // It stored an entry that the leader committed during the call.
+  std::string address_error;  // Of a learner: why the leader has not reached it at `address`.
 };
 
 struct MonitorMemberList {
@@ -32,8 +33,8 @@ class MonitorAdmin {
 
   // Succeeds only if the leader commits and applies an entry during the call.
   [[nodiscard]] Result<MonitorMemberList> list_members();
-  // Adds a learner, which becomes a voter once it has caught up. Does nothing if `name` is a member at
-  // `address`.
+  // Adds a learner, which becomes a voter once it has caught up and was reached at `address`. Replaces the
+  // address of a learner, and does nothing for a voter at `address`.
   [[nodiscard]] Result<MonitorMemberList> add_member(const std::string& name, const Address& address);
   // Does nothing if `name` is not a member. Fails with invalid_argument if the rest would have no quorum.
   [[nodiscard]] Result<MonitorMemberList> remove_member(const std::string& name);

@@ -14,6 +14,7 @@ seqlink_add_library(monitor_core
     node_status.cc
     node_sync.cc
     peer_protocol.cc
+    membership/address_verifier.cc
     membership/member_directory.cc
     membership/membership_service.cc
     offline/backup.cc
@@ -33,6 +34,7 @@ seqlink_add_library(monitor_core
     storage/digest.cc
     storage/log_storage.cc
     storage/store.cc
+    storage/summary_cache.cc
     storage/volume.cc
     sync/record_stream.cc
     sync/sync_provider.cc
@@ -41,6 +43,7 @@ seqlink_add_library(monitor_core
 
 seqlink_add_library(monitor
   SOURCES
+    server/address_check.cc
     server/client_sessions.cc
     server/lane_thread.cc
     server/node_metrics.cc
@@ -58,3 +61,5 @@ seqlink_add_library(monitor
     storage/write_marker_file.cc
   PUBLIC seqlink::monitor_core seqlink::metrics
   PRIVATE PkgConfig::ROCKSDB)
+# Compiled into each program, because nothing would make the linker take it from an archive.
+target_sources(seqlink_monitor INTERFACE ${CMAKE_CURRENT_SOURCE_DIR}/storage/rocksdb_crc32c.cc)

@@ -4,6 +4,7 @@
 // The node calls it on the node's thread only, and no call may re-enter the node.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -23,14 +24,18 @@ namespace seqlink::monitor {
 
 // The tasks of one lane run in submission order. Lanes run concurrently with each other and with the node.
 enum class Lane {
-  log,          // Writes the log.
-  apply,        // Applies committed entries, and switches to a synced store.
-  read,         // Serves client reads.
-  provide,      // Reads the chunks of outgoing transfers.
-  stage,        // Writes the chunks of an incoming transfer.
-  maintenance,  // Flushes the store and deletes databases.
+  log,    // Writes the log.
+  apply,  // Applies committed entries, and switches to a synced store.
+  read,   // These three serve client reads.
+  second_read,
+  third_read,
+  provide,        // Reads the chunks of outgoing transfers.
+  stage,          // Writes the chunks of an incoming transfer.
+  maintenance,    // Flushes the store and deletes databases.
+  address_check,  // Dials the address of a learner.
 };
-inline constexpr std::size_t kLaneCount = 6;
+inline constexpr std::size_t kLaneCount = 9;
+inline constexpr std::array kReadLanes = {Lane::read, Lane::second_read, Lane::third_read};
 
 // The committed member list, for clients and daemons.
 struct MemberAddresses {
@@ -58,6 +63,10 @@ class Environment {
   virtual void announce_members(const MemberAddresses& /*members*/) {}
   // `address` is HOST:PORT. Called for monitors that the configuration file lacks or has outdated.
   virtual void set_monitor_address(const std::string& /*monitor_name*/, const std::string& /*address*/) {}
+  // Opens a new connection to `address`, and succeeds if `monitor_name` accepts it. `done` runs as that of
+  // run_in_background does.
+  virtual void check_monitor_address(const std::string& monitor_name, const std::string& address,
+                                     std::function<void(Result<void>)> done) = 0;
   // Discards what is queued for a monitor that is no member, and stops dialing it.
   virtual void close_monitor_session(const std::string& /*monitor_name*/) {}
 

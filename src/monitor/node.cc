@@ -71,6 +71,9 @@ Result<void> Node::load_state() {
   SEQLINK_RETURN_IF_ERROR(load_map());
   const Result<consensus::AppliedState> applied = read_applied_state(*get_store()->create_snapshot());
   SEQLINK_RETURN_IF_ERROR(applied);
+  config_.consensus.may_promote_learner = [this](const consensus::Member& learner) {
+    return address_verifier_.is_address_reached(learner);
+  };
   auto replica = consensus::Replica::create(
       config_.consensus, *metadata, *applied, environment_.load_write_marker(), volume_->get_log(),
       [this] { return environment_.draw_random(); }, environment_.get_time());
@@ -78,7 +81,7 @@ Result<void> Node::load_state() {
   replica_ = std::move(*replica);
   replica_->handle_store_durable(state->applied.index);
   directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);
-  membership_service_.emplace(config_.consensus.id, *replica_, *directory_, environment_);
+  membership_service_.emplace(config_.consensus.id, *replica_, *directory_, address_verifier_, environment_);
   client_service_.emplace(config_.watches, *replica_, map_service_, *volume_, environment_,
                           static_cast<ClientServiceHost&>(*this));
   SEQLINK_RETURN_IF_ERROR(client_service_->load_state());
@@ -222,6 +225,7 @@ void Node::handle_tick() {
   handle_role_change();
   client_service_->handle_tick();
   start_map_history_if_due();
+  address_verifier_.check_learners(*replica_);
   probe_peers_if_due();
   start_transfer_if_ready();
   requester_.handle_tick();

@@ -162,6 +162,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<consensus::Replica> replica_;
   std::optional<MemberDirectory> directory_;
+  AddressVerifier address_verifier_{environment_};
   std::optional<MembershipService> membership_service_;
   LatencyTracker latency_;
   map::MapService map_service_;

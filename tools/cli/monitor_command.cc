@@ -26,12 +26,19 @@ Report make_member_report(const MonitorMemberList& list) {
     members.push_back({{"name", member.name},
                        {"address", member.address},
                        {"is_voter", member.is_voter},
-                       {"is_following", member.is_following}});
+                       {"is_following", member.is_following},
+                       {"address_error", member.address_error}});
     const char* role = member.name == list.leader_name ? "leader" : member.is_voter ? "voter" : "learner";
     rows.push_back({member.name, member.address, role, member.is_following ? "yes" : "no"});
   }
+  std::string text = format_table(std::move(rows));
+  for (const MonitorMember& member : list.members) {
+    if (member.address_error.empty()) continue;
+    text += fmt::format("the leader cannot reach {} at {}; to correct its address, add it again\n",
+                        member.name, member.address_error);
+  }
   return {.json = {{"version", list.version}, {"leader", list.leader_name}, {"monitors", std::move(members)}},
-          .text = format_table(std::move(rows))};
+          .text = std::move(text)};
 }
 
 // The cluster directory that holds the client's configuration file, if it is in one.
@@ -69,7 +76,7 @@ Result<Report> run_add(const ClientContext& context, const MonitorArguments& arg
   }
   Report report = make_member_report(*list);
   if (is_voter()) return report;
-  report.text += fmt::format("{} votes once it runs and has caught up\n", arguments.name);
+  report.text += fmt::format("{} votes once it runs at its address and has caught up\n", arguments.name);
   if (arguments.wait_s > 0) report.exit_status = kExitUnavailable;
   return report;
 }

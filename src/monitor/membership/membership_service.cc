@@ -108,6 +108,9 @@ Result<Membership> MembershipService::plan_addition(const PendingRequest& pendin
   const std::string& name = pending.request.name();
   const std::string address = to_string(parse_host_port(pending.request.address()).value());
   Membership membership = replica_.get_membership();
+  // Adding a learner again corrects its address.
+  std::erase_if(membership.members,
+                [&](const auto& item) { return item.second.name == name && !item.second.is_voter; });
   for (const auto& [id, member] : membership.members) {
     const std::string& member_address = directory_.get_address(member.name);
     if (member.name == name && (member.address == address || member_address == address)) return membership;
@@ -194,6 +197,7 @@ std::string MembershipService::encode_reply(consensus::LogIndex barrier_index) c
     item.set_name(member.name);
     item.set_address(directory_.get_address(member.name));
     item.set_is_voter(member.is_voter);
+    item.set_address_error(address_verifier_.get_error(member));
     item.set_is_following(following.contains(id));
   }
   return reply.SerializeAsString();

@@ -8,6 +8,7 @@
 #include <list>
 
 #include "client/membership.pb.h"
+#include "monitor/membership/address_verifier.h"
 #include "monitor/membership/member_directory.h"
 
 namespace seqlink::monitor {
@@ -21,8 +22,12 @@ class MembershipService {
   static constexpr std::size_t kMaxPendingLists = 256;
 
   MembershipService(consensus::MonitorId own_id, consensus::Replica& replica, MemberDirectory& directory,
-                    Environment& environment)
-      : own_id_(own_id), replica_(replica), directory_(directory), environment_(environment) {}
+                    const AddressVerifier& address_verifier, Environment& environment)
+      : own_id_(own_id),
+        replica_(replica),
+        directory_(directory),
+        address_verifier_(address_verifier),
+        environment_(environment) {}
 
   void handle_request(const std::string& client_name, std::string_view encoded, const Responder& respond);
   // Call on each tick. It may propose a list, or resign the leadership.
@@ -52,6 +57,7 @@ class MembershipService {
   consensus::MonitorId own_id_;
   consensus::Replica& replica_;
   MemberDirectory& directory_;
+  const AddressVerifier& address_verifier_;
   Environment& environment_;
   std::list<PendingRequest> pending_;
 };

@@ -8,6 +8,7 @@
 #include "common/log.h"
 #include "common/result.h"
 #include "config/config_loader.h"
+#include "monitor/server/address_check.h"
 #include "monitor/server/client_sessions.h"
 #include "monitor/server/lane_thread.h"
 #include "monitor/server/node_metrics.h"
@@ -22,7 +23,8 @@ namespace {
 
 constexpr auto kTickInterval = std::chrono::milliseconds(10);
 constexpr std::array<const char*, kLaneCount> kLaneNames = {
-    "monitor-log", "monitor-apply", "monitor-read", "monitor-provide", "monitor-stage", "monitor-maint"};
+    "monitor-log",     "monitor-apply", "monitor-read",  "monitor-read",   "monitor-read",
+    "monitor-provide", "monitor-stage", "monitor-maint", "monitor-address"};
 // Log lines that share this many leading characters share a rate limit.
 constexpr std::size_t kLogTopicLength = 8;
 constexpr std::size_t kMaxMonitorBacklogBytes = std::size_t{64} << 20;
@@ -246,6 +248,14 @@ class MessengerServer final : public Server, Environment {
     } else {
       SEQLINK_LOG(error, "the address of {} is not valid: {}", monitor_name, parsed.error().message);
     }
+  }
+
+  void check_monitor_address(const std::string& monitor_name, const std::string& address,
+                             std::function<void(Result<void>)> done) override {
+    run_task(
+        Lane::address_check,
+        [=, this] { return monitor::check_monitor_address(config_, monitor_name, address); },
+        std::move(done));
   }
 
   void close_monitor_session(const std::string& monitor_name) override {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <set>
 
 #include "client/protocol.h"
@@ -14,10 +15,10 @@ namespace {
 using client::proto::Request;
 using client::proto::Response;
 
-// Bounds on one background task of reads. Only one runs at a time, which bounds the memory of responses.
-constexpr std::size_t kMaxBatchReadCount = 256;
-constexpr std::size_t kMaxBatchBytes = std::size_t{8} << 20;
-// Bounds the work of one start_reads on the node's thread to about a millisecond. A step is one key
+// Bounds on one background task of reads. Each lane has at most one, which bounds the memory of responses.
+constexpr std::size_t kMaxBatchReadCount = 64;
+constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20;
+// Bounds the work for one batch on the node's thread to about a millisecond. A step is one key
 // comparison.
 constexpr std::size_t kMaxBatchStepCount = 65536;
 constexpr std::size_t kStepsPerRead = 128;
@@ -129,7 +130,6 @@ void ReadQueue::send_watch_progress() {
 
 void ReadQueue::start_reads() {
   if (log_bytes_since_watch_progress_ >= config_.progress_bytes) send_watch_progress();
-  if (batch_state_ != BatchState::none) return;
   for (auto client = blocked_reads_.begin(); client != blocked_reads_.end();) {
     if (output_.get_read_channel_state(client->first) == ChannelState::full) {
       ++client;
@@ -138,21 +138,26 @@ void ReadQueue::start_reads() {
     for (PendingRead& read : client->second) get_confirmed_queue(read).push_back(std::move(read));
     client = blocked_reads_.erase(client);
   }
-  const auto is_ready = [this](const std::deque<PendingRead>& queue) {
-    return !queue.empty() && queue.front().index <= store_state_.applied.index;
-  };
-  Batch batch;
-  while (is_ready(confirmed_reads_) || is_ready(confirmed_watches_)) {
-    // The end of the batch causes the next call, also if it is empty.
-    if (batch.reads.size() >= kMaxBatchReadCount || batch.step_count >= kMaxBatchStepCount)
-      return start_batch(std::move(batch.reads));
-    for (auto* queue : {&confirmed_reads_, &confirmed_watches_}) {
-      if (!is_ready(*queue)) continue;
-      start_read(std::move(queue->front()), batch);
-      queue->pop_front();
+  for (std::size_t lane_index = 0; lane_index < kReadLanes.size(); ++lane_index) {
+    if (batch_states_[lane_index] != BatchState::none) continue;
+    Batch batch;
+    const auto has_ready_read = [this] { return is_ready(confirmed_reads_) || is_ready(confirmed_watches_); };
+    while (has_ready_read() && batch.reads.size() < kMaxBatchReadCount &&
+           batch.step_count < kMaxBatchStepCount) {
+      for (auto* queue : {&confirmed_reads_, &confirmed_watches_}) {
+        if (!is_ready(*queue)) continue;
+        start_read(std::move(queue->front()), batch);
+        queue->pop_front();
+      }
     }
+    // The end of a batch causes the next call, also if it is empty.
+    if (!batch.reads.empty() || has_ready_read()) start_batch(lane_index, std::move(batch.reads));
+    if (batch.step_count >= kMaxBatchStepCount) return;
   }
-  if (!batch.reads.empty()) start_batch(std::move(batch.reads));
+}
+
+bool ReadQueue::is_ready(const std::deque<PendingRead>& queue) const {
+  return !queue.empty() && queue.front().index <= store_state_.applied.index;
 }
 
 void ReadQueue::start_read(PendingRead read, Batch& batch) {
@@ -162,7 +167,7 @@ void ReadQueue::start_read(PendingRead read, Batch& batch) {
   if (state == ChannelState::closed || host_.answer_from_memory(read)) return release_read(read);
   if (read.request.has_watch()) return start_watch(std::move(read), batch);
   if (std::optional<Message> message = read_from_cache(read.request))
-    return finish_read(std::move(read), {.message = std::move(message)});
+    return finish_read(std::move(read), {.message = std::move(message)}, /*may_wait=*/true);
   batch.reads.push_back(std::move(read));
 }
 
@@ -239,19 +244,20 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
   return results;
 }
 
-void ReadQueue::start_batch(std::vector<PendingRead> reads) {
+void ReadQueue::start_batch(std::size_t lane_index, std::vector<PendingRead> reads) {
   const auto batch = std::make_shared<std::vector<PendingRead>>(std::move(reads));
-  batch_state_ = BatchState::running;
-  const auto finish_batch = [this, batch](Result<std::vector<ExecutedRead>> results) {
+  batch_states_[lane_index] = BatchState::running;
+  const auto finish_batch = [this, lane_index, batch](Result<std::vector<ExecutedRead>> results) {
+    const bool may_wait = std::exchange(batch_states_[lane_index], BatchState::none) == BatchState::running;
     const std::size_t served_count = results ? results->size() : 0;
     // If the batch reached its byte limit, the clients that it served go to the end of the queue.
     std::set<std::string> served_clients;
     for (std::size_t index = 0; index < served_count; ++index) {
       if (served_count < batch->size()) served_clients.insert((*batch)[index].client_name);
-      finish_read(std::move((*batch)[index]), std::move((*results)[index]));
+      finish_read(std::move((*batch)[index]), std::move((*results)[index]), may_wait);
     }
     for (; batch->size() > served_count; batch->pop_back()) {
-      if (batch_state_ == BatchState::running_after_lost_leadership) {
+      if (!may_wait) {
         fail_read(batch->back());
       } else if (served_clients.contains(batch->back().client_name)) {
         get_confirmed_queue(batch->back()).push_back(std::move(batch->back()));
@@ -259,15 +265,14 @@ void ReadQueue::start_batch(std::vector<PendingRead> reads) {
         get_confirmed_queue(batch->back()).push_front(std::move(batch->back()));
       }
     }
-    batch_state_ = BatchState::none;
     if (!results) host_.handle_storage_error(results.error());
   };
   environment_.run_task(
-      Lane::read, [batch, &volume = volume_] { return execute_batch(volume, *batch); }, finish_batch);
+      kReadLanes[lane_index], [batch, &volume = volume_] { return execute_batch(volume, *batch); },
+      finish_batch);
 }
 
-void ReadQueue::finish_read(PendingRead read, ExecutedRead result) {
-  const bool may_wait = batch_state_ != BatchState::running_after_lost_leadership;
+void ReadQueue::finish_read(PendingRead read, ExecutedRead result, bool may_wait) {
   // A follower can apply an entry before it has overwritten another with that index in its durable log.
   if (!may_wait && read.request.has_watch()) return fail_read(read);
   if (!result.message) {
@@ -294,7 +299,7 @@ void ReadQueue::fail_read(const PendingRead& read, const Error& error) {
 }
 
 void ReadQueue::fail_pending_reads() {
-  if (batch_state_ == BatchState::running) batch_state_ = BatchState::running_after_lost_leadership;
+  std::ranges::replace(batch_states_, BatchState::running, BatchState::running_after_lost_leadership);
   for (auto* reads : {&confirmed_reads_, &confirmed_watches_, &unconfirmed_reads_}) {
     for (const PendingRead& read : std::exchange(*reads, {})) fail_read(read);
   }

@@ -69,7 +69,7 @@ class ReadQueue {
     std::optional<Message> message;    // The encoded response, if it has entries.
   };
 
-  // The work of one start_reads.
+  // The work of one lane.
   struct Batch {
     std::vector<PendingRead> reads;  // Those that need the background.
     std::size_t step_count = 0;      // The work done on the node's thread.
@@ -83,8 +83,9 @@ class ReadQueue {
   [[nodiscard]] std::optional<Message> read_from_cache(const client::proto::Request& request) const;
   [[nodiscard]] static Result<std::vector<ExecutedRead>> execute_batch(Volume& volume,
                                                                        const std::vector<PendingRead>& batch);
-  void start_batch(std::vector<PendingRead> reads);
-  void finish_read(PendingRead read, ExecutedRead result);
+  [[nodiscard]] bool is_ready(const std::deque<PendingRead>& queue) const;
+  void start_batch(std::size_t lane_index, std::vector<PendingRead> reads);
+  void finish_read(PendingRead read, ExecutedRead result, bool may_wait);
   void block_read(PendingRead read);
   void send_watch_progress();
   void release_read(const PendingRead& read);
@@ -111,7 +112,7 @@ class ReadQueue {
   std::uint64_t log_bytes_since_watch_progress_ = 0;
 
   enum class BatchState { none, running, running_after_lost_leadership };
-  BatchState batch_state_ = BatchState::none;
+  std::array<BatchState, kReadLanes.size()> batch_states_{};
 };
 
 }  // namespace seqlink::monitor

@@ -18,14 +18,16 @@ using client::proto::Write;
 
 Result<WriteResult> apply_write(StoreTransaction& transaction, const Write& write,
                                 consensus::LogIndex index) {
-  const auto stored = transaction.read_value(Family::key_value, write.key());
-  SEQLINK_RETURN_IF_ERROR(stored);
-  const bool is_present = (*stored)->has_value();
-  const VersionedValue old = is_present ? decode_versioned_value(***stored) : VersionedValue{};
-  WriteResult result{.index = index, .previous_version = old.version};
-  if (write.has_expected_version() && write.expected_version() != old.version) return result;
-  if (write.has_expected_value() && (!is_present || write.expected_value() != old.value)) return result;
-  if (!write.has_value() && !is_present) return result;
+  const Result<RecordSummary> old = transaction.read_summary(Family::key_value, write.key());
+  SEQLINK_RETURN_IF_ERROR(old);
+  WriteResult result{.index = index, .previous_version = old->leading_integer};
+  if (write.has_expected_version() && write.expected_version() != result.previous_version) return result;
+  if ((write.has_expected_value() || !write.has_value()) && !old->has_record()) return result;
+  if (write.has_expected_value()) {
+    const auto stored = transaction.read_value(Family::key_value, write.key());
+    SEQLINK_RETURN_IF_ERROR(stored);
+    if (write.expected_value() != decode_versioned_value(***stored).value) return result;
+  }
 
   std::optional<std::string> value;
   if (write.has_value()) value = concatenate(encode_integer(index.value), write.value());

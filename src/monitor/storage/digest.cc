@@ -19,12 +19,12 @@ void Digest::add_record(std::string_view key, std::string_view value) {
   *this += Digest{hash.high64, hash.low64, 1, key.size() + value.size()};
 }
 
-void Digest::remove_record(std::string_view key, std::string_view value) {
-  const XXH128_hash_t hash = hash_record(key, value);
-  high -= hash.high64;
-  low -= hash.low64;
-  --key_count;
-  byte_count -= key.size() + value.size();
+Digest& Digest::operator-=(const Digest& other) {
+  high -= other.high;
+  low -= other.low;
+  key_count -= other.key_count;
+  byte_count -= other.byte_count;
+  return *this;
 }
 
 Digest& Digest::operator+=(const Digest& other) {

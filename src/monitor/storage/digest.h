@@ -15,8 +15,8 @@ struct Digest {
   std::uint64_t byte_count = 0;  // Of all keys and values.
 
   void add_record(std::string_view key, std::string_view value);
-  void remove_record(std::string_view key, std::string_view value);
   Digest& operator+=(const Digest& other);
+  Digest& operator-=(const Digest& other);
   friend bool operator==(const Digest&, const Digest&) = default;
 };
 

@@ -16,6 +16,7 @@
 
 #include "monitor/storage/digest.h"
 #include "monitor/storage/log_storage.h"
+#include "monitor/storage/summary_cache.h"
 #include "seqlink/types.h"
 
 namespace seqlink::monitor {
@@ -99,6 +100,12 @@ class Database {
   // Reads every block, also those that hold only overwritten records.
   [[nodiscard]] virtual Result<void> verify_checksums() { return {}; }
   [[nodiscard]] virtual Result<LastBatch> read_last_batch() const { return LastBatch{}; }
+
+  // StoreTransaction keeps it current, so nothing else may change a record that a transaction has written.
+  [[nodiscard]] SummaryCache& get_summary_cache() { return summary_cache_; }
+
+ private:
+  SummaryCache summary_cache_;
 };
 
 enum class OpenMode { create, read_write, read_only };

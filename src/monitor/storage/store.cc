@@ -73,29 +73,45 @@ Result<StoreTransaction> StoreTransaction::begin(Database& database) {
   return StoreTransaction(database, std::move(snapshot), *state);
 }
 
-Result<StoreTransaction::Cache::iterator> StoreTransaction::load_value(Family family, std::string_view key) {
+Result<StoreTransaction::Cache::iterator> StoreTransaction::load_record(Family family, std::string_view key) {
   store_key_.assign(1, static_cast<char>(family)).append(key);
   const auto position = cache_.lower_bound(store_key_);
   if (position != cache_.end() && position->first == store_key_) return position;
+  if (const RecordSummary* summary = database_->get_summary_cache().find_summary(store_key_))
+    return cache_.emplace_hint(position, store_key_, CachedValue{*summary});
   auto value = snapshot_->read_value(store_key_);
   SEQLINK_RETURN_IF_ERROR(value);
-  return cache_.emplace_hint(position, store_key_, CachedValue{std::move(*value)});
+  const RecordSummary summary = RecordSummary::compute(store_key_, *value);
+  return cache_.emplace_hint(position, store_key_, CachedValue{summary, std::move(*value)});
 }
 
 Result<const std::optional<std::string>*> StoreTransaction::read_value(Family family, std::string_view key) {
-  const auto position = load_value(family, key);
+  const auto position = load_record(family, key);
   SEQLINK_RETURN_IF_ERROR(position);
-  return &(*position)->second.value;
+  auto& [store_key, cached] = **position;
+  if (cached.summary.has_record() && !cached.value) {
+    auto value = snapshot_->read_value(store_key);
+    SEQLINK_RETURN_IF_ERROR(value);
+    if (!*value)
+      return make_error(ErrorCode::corrupt_data, "the store has lost a record that was written to it");
+    cached.value = std::move(*value);
+  }
+  return &cached.value;
+}
+
+Result<RecordSummary> StoreTransaction::read_summary(Family family, std::string_view key) {
+  return load_record(family, key).map([](Cache::iterator position) { return position->second.summary; });
 }
 
 Result<void> StoreTransaction::write_value(Family family, std::string_view key,
                                            std::optional<std::string> value) {
-  const auto position = load_value(family, key);
+  const auto position = load_record(family, key);
   SEQLINK_RETURN_IF_ERROR(position);
   auto& [store_key, cached] = **position;
-  if (cached.value) state_.digest.remove_record(store_key, *cached.value);
-  if (value) state_.digest.add_record(store_key, *value);
-  cached = {std::move(value), true};
+  const RecordSummary summary = RecordSummary::compute(store_key, value);
+  state_.digest -= cached.summary.digest;
+  state_.digest += summary.digest;
+  cached = {summary, std::move(value), true};
   return {};
 }
 
@@ -108,7 +124,13 @@ Result<void> StoreTransaction::commit() && {
   for (auto& [key, cached] : cache_) {
     if (cached.is_modified) batch.mutations.push_back({key, std::move(cached.value)});
   }
-  return database_->write_batch(batch, Durability::buffered);
+  SEQLINK_RETURN_IF_ERROR(database_->write_batch(batch, Durability::buffered));
+  // The records of the other families are read before each write anyway.
+  for (const auto& [key, cached] : cache_) {
+    if (key.front() == static_cast<char>(Family::key_value))
+      database_->get_summary_cache().set_summary(key, cached.summary);
+  }
+  return {};
 }
 
 }  // namespace seqlink::monitor

@@ -56,6 +56,8 @@ class StoreTransaction {
 
   // The result is valid until the key is next written.
   [[nodiscard]] Result<const std::optional<std::string>*> read_value(Family family, std::string_view key);
+  // Cheaper than read_value for a recently written key.
+  [[nodiscard]] Result<RecordSummary> read_summary(Family family, std::string_view key);
   // An empty `value` deletes the key.
   [[nodiscard]] Result<void> write_value(Family family, std::string_view key,
                                          std::optional<std::string> value);
@@ -71,20 +73,21 @@ class StoreTransaction {
 
  private:
   struct CachedValue {
-    std::optional<std::string> value;
+    RecordSummary summary;
+    std::optional<std::string> value;  // Empty despite summary.has_record() if it was not needed.
     bool is_modified = false;
   };
   using Cache = std::map<std::string, CachedValue, std::less<>>;
 
   StoreTransaction(Database& database, std::shared_ptr<const Snapshot> snapshot, StoreState state)
       : database_(&database), snapshot_(std::move(snapshot)), state_(state) {}
-  [[nodiscard]] Result<Cache::iterator> load_value(Family family, std::string_view key);
+  [[nodiscard]] Result<Cache::iterator> load_record(Family family, std::string_view key);
 
   Database* database_;
   std::shared_ptr<const Snapshot> snapshot_;
   StoreState state_;
   Cache cache_;
-  std::string store_key_;  // A buffer of load_value.
+  std::string store_key_;  // A buffer of load_record.
 };
 
 }  // namespace seqlink::monitor

@@ -59,6 +59,42 @@ TEST_F(WatchTest, SlowWatcherIsCancelledWithoutAGap) {
   EXPECT_THAT(change.error().message, testing::HasSubstr("the watch is cancelled"));
 }
 
+TEST_F(WatchTest, ReportsALostQuorumAndThenContinues) {
+  start_cluster();
+  const auto watcher = create_client("admin.0", {.request_timeout = 3s});
+  const Watch watch = unwrap_result(watcher->watch_prefix("watched/"));
+  const std::vector<std::string> followers = list_followers();
+  for (const std::string& follower : followers) pause_process(follower);
+  for (const Duration timeout : {Duration(kTimeout), Duration(1ms)}) {
+    const auto result = watch.wait_for_change(timeout);
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::unavailable);
+  }
+  for (const std::string& follower : followers) resume_process(follower);
+  wait_until("the watch is idle again", [&] { return watch.wait_for_change(1ms).has_value(); });
+  const std::uint64_t version = unwrap_result(get_client().put_value("watched/key", "")).index;
+  std::optional<KeyChange> change;
+  wait_until("the change",
+             [&] { return (change = watch.wait_for_change(1s).value_or(std::nullopt)).has_value(); });
+  EXPECT_EQ(change.value().version, version);
+}
+
+TEST_F(WatchTest, LargeWritesUnderAnotherPrefixAdvanceWatchesAndCancelNone) {
+  start_cluster({.monitor_count = 1, .monitor_toml = "[monitor]\nretained_log_mib = 16"});
+  std::vector<Watch> watches;
+  while (watches.size() < 50) watches.push_back(unwrap_result(get_client().watch_prefix("config/")));
+  std::uint64_t version = 0;
+  for (int round = 0; round < 12; ++round) {
+    unwrap_result(get_client().put_value("bulk", std::string(4 << 20, 'v')));
+    if (round == 5) version = unwrap_result(get_client().put_value("config/key", "")).index;
+  }
+  for (const Watch& watch : watches) {
+    EXPECT_EQ(unwrap_result(watch.wait_for_change(kTimeout)).value().version, version);
+    wait_until("the watch has passed the other writes", [&] { return watch.get_version() >= version + 4; });
+    EXPECT_FALSE(unwrap_result(watch.wait_for_change({})));
+  }
+}
+
 TEST_F(WatchTest, EndsWithItsClient) {
   start_cluster({.monitor_count = 1});
   const Watch watch = unwrap_result(create_client("admin.0")->watch_prefix(""));

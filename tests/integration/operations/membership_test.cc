@@ -99,6 +99,23 @@ TEST_F(MonitorCommandTest, MonitorThatNeverStartsDoesNotVote) {
   EXPECT_TRUE(get_client().put_value("key", "value"));
 }
 
+TEST_F(MonitorCommandTest, MonitorAtAWrongAddressVotesOnlyAfterItsCorrection) {
+  start_cluster({.monitor_count = 1});
+  const auto addresses = unwrap_result(deploy::find_free_loopback_addresses(2));
+  run_json({"cluster", "issue", "monitor.1", "--address", to_string(addresses[0])});
+  start_process("monitor.1");
+  wait_until("it listens", [&] { return testing::Value(read_log("monitor.1"), HasSubstr("listens on")); });
+  run_json({"monitor", "add", "monitor.1", to_string(addresses[1]), "--wait", "0"});
+  nlohmann::json member;
+  wait_until("the leader has tried the address", [&] {
+    member = run_json({"monitor", "list"}).at("monitors").at(1);
+    return member.at("is_voter") == true || member.at("address_error") != "";
+  });
+  EXPECT_FALSE(member.at("is_voter"));
+  EXPECT_THAT(member.at("address_error").get<std::string>(), HasSubstr(to_string(addresses[1])));
+  run_json({"monitor", "add", "monitor.1", to_string(addresses[0]), "--wait", "60", "--timeout", "60"});
+}
+
 TEST_F(MonitorCommandTest, EditedListFormsNoSecondCluster) {
   start_cluster();
   unwrap_result(get_client().put_value("key", "old"));

@@ -31,7 +31,7 @@ struct ClusterSettings {
 
 class Cluster {
  public:
-  static constexpr std::size_t kLaneCount = 8;
+  static constexpr std::size_t kLaneCount = 9;
 
   // Starts every monitor.
   Cluster(std::uint64_t seed, const ClusterSettings& initial_settings, Workload& workload);

@@ -128,6 +128,8 @@ void NodeProcess::kill_process() {
   node_.reset();
   disk_.crash();
   permitted_transfers_.clear();
+  learner_names_.clear();
+  reached_names_.clear();
   sampled_sync_count_ = 0;
 }
 
@@ -162,8 +164,35 @@ void NodeProcess::send_to_monitor(const std::string& monitor_name, Message messa
   cluster_.send_to_monitor({id_, recipient, kind, std::move(message)});
 }
 
+// A firewall refuses some attempts, although the learner's own connections work.
+void NodeProcess::check_monitor_address(const std::string& monitor_name, const std::string& /*address*/,
+                                        std::function<void(Result<void>)> done) {
+  run_in_background(
+      monitor::Lane::address_check, [] {},
+      [this, monitor_name, done = std::move(done)] {
+        if (cluster_.scheduler.draw_chance(200))
+          return done(make_error(ErrorCode::connection_refused, "refused"));
+        reached_names_.insert(monitor_name);
+        done({});
+      });
+}
+
+void NodeProcess::check_promotions() {
+  const std::set<std::string> previous_names = std::exchange(learner_names_, {});
+  if (get_replica().get_status().role != consensus::Role::leader) return;
+  for (const auto& [id, member] : get_replica().get_membership().members) {
+    if (!member.is_voter) {
+      learner_names_.insert(member.name);
+    } else if (previous_names.contains(member.name) && !reached_names_.contains(member.name)) {
+      cluster_.scheduler.report_violation(fmt::format(
+          "unreached_voter: monitor {} promoted {} without reaching its address", id_, member.name));
+    }
+  }
+}
+
 void NodeProcess::flush_output() {
   node_->flush();
+  check_promotions();
   const std::uint64_t sync_count = node_->get_counters().sync_count;
   if (std::exchange(sampled_sync_count_, sync_count) != sync_count) sample_store();
 }

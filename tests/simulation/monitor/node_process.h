@@ -61,6 +61,8 @@ class NodeProcess final : public Process, monitor::Environment {
     write_marker = marker;
     return {};
   }
+  void check_monitor_address(const std::string& monitor_name, const std::string& address,
+                             std::function<void(Result<void>)> done) override;
   void send_to_monitor(const std::string& monitor_name, Message message) override;
   void send_to_client(const std::string& client_name, Message message) override {
     receive_as_client_(client_name, message);
@@ -79,6 +81,7 @@ class NodeProcess final : public Process, monitor::Environment {
     cluster_.run_in_background(id_, static_cast<std::size_t>(lane), std::move(work), std::move(done),
                                is_transfer ? cluster_.settings.sync_latency_divisor : 1);
   }
+  void check_promotions();
   void write_log(LogLevel level, std::string_view text) override;
   void check_foreign_monitor(const Packet& packet);
 
@@ -93,6 +96,8 @@ class NodeProcess final : public Process, monitor::Environment {
 
   std::unique_ptr<monitor::Node> node_;
   std::set<std::uint64_t> permitted_transfers_;  // Requested in this run while the monitor was complete.
+  std::set<std::string> learner_names_;          // In its member list at the last step, if it led then.
+  std::set<std::string> reached_names_;          // The monitors whose address this run has reached.
   std::uint64_t sampled_sync_count_ = 0;
   bool is_stopped_at_start_ = false;
 };

@@ -54,6 +54,22 @@ ClusterSettings draw_settings(Scheduler& random) {
   return settings;
 }
 
+// The leader can still send, but receives nothing.
+void require_failover_after_one_way_cut(Cluster& cluster) {
+  const std::optional<MonitorId> leader = cluster.find_leader();
+  if (!leader || cluster.checker.get_members().voters.count() < 2) return;
+  const consensus::Term term = cluster.get_status(*leader).term;
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) cluster.network.set_link(id, *leader, false);
+  cluster.scheduler.run_for(3 * cluster.settings.consensus.election_timeout);
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
+    if (!cluster.is_running(id) || cluster.get_monitor_id(id) == cluster.get_monitor_id(*leader)) continue;
+    if (cluster.get_status(id).term == term &&
+        cluster.get_status(id).leader == cluster.get_monitor_id(*leader))
+      cluster.scheduler.report_violation(
+          fmt::format("slow_failover: monitor {} still follows an isolated leader", id));
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<Workload> create_workload(std::string_view subject) {
@@ -92,7 +108,11 @@ RunResult run_random_schedule(std::uint64_t seed, Workload& workload, bool is_tr
     injector.run_phase();
   }
   if (scheduler.trace) scheduler.trace("faults end");
-  if (scheduler.get_violation().empty() && injector.end_faults()) require_progress(cluster, workload);
+  if (scheduler.get_violation().empty() && injector.end_faults()) {
+    require_progress(cluster, workload);
+    if (scheduler.get_violation().empty() && scheduler.draw_chance(200))
+      require_failover_after_one_way_cut(cluster);
+  }
   return {scheduler.get_violation(), cluster.checker.coverage, cluster.network.get_fingerprint()};
 }
 

@@ -134,6 +134,33 @@ TEST_F(SyncScenarioTest, MapChangesDuringASyncLeaveNoHoleInTheEpochs) {
   verify_cluster();  // Compares every record, those of the retained epochs included.
 }
 
+TEST_F(SyncScenarioTest, PeerThatRestartsDuringASlowSyncKeepsTheLogForIt) {
+  settings.consensus.max_retained_log_bytes = 4000 * consensus::kEntryOverheadBytes;
+  settings.sync_window_chunks = 2;
+  start_cluster();
+  put_keys(300, std::string(100, 'v'));
+  wait_for_trim();
+  cluster->network.conditions.max_latency = 30ms;
+  cluster->restart_monitor(ids[4], Damage::empty);
+  wait_for_chunks(ids[4], 3);
+  const std::uint64_t copied_index = cluster->checker.get_commit_index().value;
+  cluster->pause_monitor(ids[4]);
+  put_keys(200);
+  wait_for_trim();
+  // The requester cannot repeat its request meanwhile.
+  for (const MonitorId id : {ids[1], ids[2]}) {
+    cluster->restart_monitor(id);
+    put_keys(50);
+    wait_for_trim();
+    EXPECT_LE(cluster->get_status(id).base.index.value, copied_index);
+  }
+  cluster->resume_monitor(ids[4]);
+  verify_cluster();
+  put_keys(50);
+  wait_for_trim();
+  EXPECT_GT(cluster->get_status(ids[1]).base.index.value, copied_index + 200);
+}
+
 TEST_F(SyncScenarioTest, PowerLossAtEachStepOnAnEmptyDiskLeavesNothingOrAWholeStore) {
   interrupt_sync_at_each_step(Damage::empty);
 }

@@ -175,6 +175,62 @@ TEST(ClientServiceTest, WaitingWatchOutlivesTheLogButALaggingOneIsCancelled) {
   EXPECT_THAT(cancelled.error_message(), HasSubstr("the watch is cancelled"));
 }
 
+TEST(ClientServiceTest, ThousandsOfWatchesOfOneClientDoNotRefuseItsRead) {
+  NodeCluster cluster(1);
+  const std::uint64_t version = call_leader(cluster, make_write(1, "key", "value")).index();
+  for (int index = 0; index < 5000; ++index)
+    cluster.submit_request(0, make_watch(std::to_string(index), version, 5000));
+  EXPECT_THAT(list_changes(call_leader(cluster, make_get(2, "key"))), ElementsAre("key=value"));
+}
+
+TEST(ClientServiceTest, FollowerForwardsOnlyToItsLeaderAndUnderTheClientsName) {
+  NodeCluster cluster;
+  cluster.run_for(1s);
+  const std::size_t leader = cluster.wait_for_leader();
+  const auto call_follower = [&](Request request, std::size_t named_leader) {
+    request.set_unreachable_leader(NodeCluster::get_name(named_leader));
+    cluster.submit_request((leader + 1) % 3, request, kTenant);
+    return cluster.wait_for_response();
+  };
+  EXPECT_TRUE(call_follower(make_write(1, "client.tenant/key", "v"), leader).is_applied());
+  EXPECT_THAT(list_changes(call_follower(make_get(2, "client.tenant/key"), leader)),
+              ElementsAre("client.tenant/key=v"));
+  EXPECT_EQ(call_follower(make_write(3, "other", "v"), leader).code(), client::proto::PERMISSION_DENIED);
+  EXPECT_EQ(call_follower(make_get(4, "client.tenant/key"), (leader + 2) % 3).code(),
+            client::proto::NOT_LEADER);
+  cluster.filter_packet = [](NodeCluster::Packet& packet) {
+    return !packet.has_kind(PeerMessageKind::forwarded_response);
+  };
+  EXPECT_EQ(call_follower(make_write(5, "client.tenant/key", "w"), leader).code(),
+            client::proto::OUTCOME_UNKNOWN);
+}
+
+TEST(RecentChangesTest, PlansExactlyTheEntriesUnderThePrefixThatItStillKnows) {
+  constexpr std::uint64_t kEntryCount = 3000;
+  RecentChanges changes({}, /*capacity_bytes=*/60'000);
+  const auto get_key = [](std::uint64_t index) { return std::to_string(index * 7919 % 1000); };
+  for (std::uint64_t index = 1; index <= kEntryCount; ++index)
+    changes.add_entry({index}, get_key(index), 1 << 20);
+  const ChangePlan evicted = changes.plan_read("12", {5});
+  ASSERT_EQ(evicted.ranges.size(), 1);
+  EXPECT_EQ(evicted.ranges[0].first.value, 6);
+  EXPECT_EQ(evicted.ranges[0].last, evicted.last_index);
+  for (std::uint64_t after = evicted.last_index.value; after <= kEntryCount; after += 97) {
+    std::vector<std::uint64_t> expected_indexes;
+    for (std::uint64_t index = after + 1; index <= kEntryCount; ++index) {
+      if (get_key(index).starts_with("12")) expected_indexes.push_back(index);
+    }
+    const ChangePlan plan = changes.plan_read("12", {after});
+    std::vector<std::uint64_t> planned_indexes;
+    for (const consensus::IndexRange& range : plan.ranges) {
+      EXPECT_EQ(range.first, range.last);
+      planned_indexes.push_back(range.first.value);
+    }
+    EXPECT_EQ(planned_indexes, expected_indexes);
+    EXPECT_EQ(plan.last_index.value, kEntryCount);
+  }
+}
+
 TEST(RequestQuotaTest, PastItsLimitAdmitsOnlyTheFirstSmallRequestOfAClient) {
   RequestQuota quota(2, 1 << 20);
   EXPECT_TRUE(quota.try_admit_request("busy", 1));

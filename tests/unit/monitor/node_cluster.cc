@@ -12,6 +12,10 @@ class NodeCluster::Machine final : public Environment {
 
   TimePoint get_time() override { return cluster_.now_; }
   std::uint64_t draw_random() override { return cluster_.generator_(); }
+  void check_monitor_address(const std::string& /*monitor_name*/, const std::string& /*address*/,
+                             std::function<void(Result<void>)> done) override {
+    run_task(Lane::address_check, [] { return Result<void>{}; }, std::move(done));
+  }
   void send_to_monitor(const std::string& monitor_name, Message message) override {
     cluster_.packets.push_back(
         {id_, static_cast<std::size_t>(monitor_name.back() - '0'), std::move(message)});

@@ -1,5 +1,6 @@
 #include "monitor/storage/rocksdb_database.h"
 
+#include <dlfcn.h>
 #include <fmt/core.h>
 #include <rocksdb/file_system.h>
 
@@ -146,6 +147,40 @@ TEST_F(RocksDatabaseTest, CollectionBesideBatchesSavesRecordsAndMetadataTogether
   writer.reset();
   store.reset();
   require_value(verify_digest(*require_value(open_store(OpenMode::read_write))));
+}
+
+TEST(RocksChecksumTest, Crc32cEqualsThatOfTheLibrary) {
+  using Extend = std::uint32_t (*)(std::uint32_t, const char*, std::size_t);
+  constexpr const char* kSymbol = "_ZN7rocksdb6crc32c6ExtendEjPKcm";
+  const auto extend = reinterpret_cast<Extend>(::dlsym(RTLD_DEFAULT, kSymbol));
+  const auto extend_in_library = reinterpret_cast<Extend>(::dlsym(RTLD_NEXT, kSymbol));
+  if (extend == extend_in_library) GTEST_SKIP() << "the program does not replace the function";
+  std::string bytes;
+  for (std::uint32_t crc = 0; bytes.size() < 100; bytes.push_back(static_cast<char>(crc))) {
+    const std::uint32_t expected_crc = extend_in_library(crc, bytes.data(), bytes.size());
+    crc = extend(crc, bytes.data(), bytes.size());
+    ASSERT_EQ(crc, expected_crc) << bytes.size();
+  }
+}
+
+TEST(SummaryCacheTest, StaysWithinItsCapacityAndKeepsOnlyCurrentSummaries) {
+  SummaryCache cache(/*capacity_bytes=*/10'000);
+  for (const std::uint64_t round : {1, 2}) {
+    for (std::uint64_t index = 0; index < 1000; ++index) {
+      const std::string key = std::to_string(index);
+      cache.set_summary(
+          key, RecordSummary::compute(
+                   key, round == 2 && index % 2 == 0 ? std::nullopt : std::optional(encode_integer(round))));
+    }
+  }
+  std::size_t cached_count = 0;
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    const RecordSummary* summary = cache.find_summary(std::to_string(index));
+    if (summary == nullptr) continue;
+    ++cached_count;
+    EXPECT_EQ(summary->leading_integer, 2) << index;
+  }
+  EXPECT_THAT(cached_count, testing::AllOf(testing::Gt(20), testing::Lt(100)));
 }
 
 // Fails the creation of the next table file.

@@ -1,0 +1,13 @@
+// Tests a monitor's address as a client would use it.
+#pragma once
+
+#include "monitor/server/server_config.h"
+
+namespace seqlink::monitor {
+
+// Succeeds if `monitor_name` accepts a new connection at `address`, which is HOST:PORT. The existing session
+// proves nothing, because the other side may have dialed it. Blocks for up to 3 s.
+[[nodiscard]] Result<void> check_monitor_address(const ServerConfig& config, const std::string& monitor_name,
+                                                 const std::string& address);
+
+}  // namespace seqlink::monitor
