@@ -40,9 +40,9 @@ struct SyncRequest {
   Forks forks;             // The provider's.
 
   // Whether the store of `source` at `applied` belongs to the provider's history. Install no other.
+  // An entry of an earlier term is no proof of that, unless the provider itself has applied it.
   [[nodiscard]] bool accepts_store(MonitorId source, Position applied) const {
-    return find_excluding_fork(forks, applied) == nullptr &&
-           (source == provider || get_history_id(applied.term) >= get_history_id(term));
+    return find_excluding_fork(forks, applied) == nullptr && (source == provider || applied.term >= term);
   }
 };
 

@@ -139,9 +139,9 @@ void SyncRequester::handle_manifest(const std::string& provider, const proto::Sy
                                        state.applied.index.value, request_.minimum_index.value));
   }
   if (!request_.accepts_store(consensus::get_monitor_id(provider), state.applied)) {
-    return abandon_attempt(fmt::format("its store, at term {} index {}, may be outside history {}",
-                                       state.applied.term.value, state.applied.index.value,
-                                       consensus::get_history_id(request_.term)));
+    return abandon_attempt(
+        fmt::format("its store, at term {} index {}, may be outside the history of term {}",
+                    state.applied.term.value, state.applied.index.value, request_.term.value));
   }
   attempt_->manifest = state;
   attempt_->silence = {};

@@ -29,7 +29,7 @@ TEST(HistoryTest, ForkExcludesWhatFollowsItsParentInAnEarlierHistory) {
     EXPECT_EQ(find_excluding_fork(forks, given_up), forks.data()) << given_up.index.value;
 }
 
-TEST(HistoryTest, OnlyTheNamedProviderMaySupplyAStoreFromBeforeTheFork) {
+TEST(HistoryTest, OnlyTheNamedProviderMaySupplyAStoreOfAnEarlierTerm) {
   const SyncRequest request{.provider = 1, .term = {kForkTerm}, .forks = make_forks()};
   EXPECT_TRUE(request.accepts_store(1, make_position(3, 10)));
   EXPECT_FALSE(request.accepts_store(1, make_position(3, 11)));
