@@ -9,9 +9,9 @@
 The random runs have found no safety violation in the production code. `monitor-mutations.md` shows that they find
 one when a rule is removed.
 
-## Open: an empty monitor relays the generations of a separate cluster
+## Fixed: an empty monitor relays the generations of a separate cluster
 
-`monitor_simulator --first-seed 137456 --seed-count 1 --trace` reports `no_progress`, the only violation in 1,000,000 seeds.
+`monitor_simulator --first-seed 137456 --seed-count 1 --trace` at `ce9c69e` reports `no_progress`, the only violation in 1,000,000 seeds.
 The cause, from the trace and the code:
 
 1. A separately formed cluster runs under the name of monitor 1, while monitor 0 starts on an empty disk.
@@ -19,6 +19,4 @@ The cause, from the trace and the code:
 3. Its probes carry them to the real monitor 1, which sees a higher confirmed generation of its name and is fenced.
 4. After a restart, monitor 1 is unproven. With monitor 0 empty and monitor 4 down, restart rule 4 cannot be met.
 
-The run violates no safety property. It is within the fault budget, so the checker is unchanged and the seed still fails.
-A fix must keep registrations for each `origin`, across restarts, until the monitor adopts a list. Discarding them is not
-known to be safe, because restart rule 8 counts the peers that have stored a generation. No fix was attempted.
+The run violated no safety property. [History identity](history-identity.md#seed-137456) has the fix.

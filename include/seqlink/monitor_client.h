@@ -36,7 +36,7 @@ inline constexpr std::chrono::seconds kMaxRequestTimeout{300};
 struct KeyValue {
   std::string key;
   std::string value;
-  std::uint64_t version = 0;  // The log index of the write that set the value.
+  std::uint64_t version = 0;  // The number of the write that set the value.
 };
 
 struct GetResult {
@@ -45,7 +45,7 @@ struct GetResult {
 };
 
 struct WriteResult {
-  std::uint64_t index = 0;             // The write's log index, which is the key's new version if it was set.
+  std::uint64_t index = 0;             // The write's number, which is the key's new version if it was set.
   bool is_applied = false;             // False if the condition failed, or if a delete found no key.
   std::uint64_t previous_version = 0;  // 0 if the key did not exist.
 };
@@ -75,7 +75,7 @@ struct ListPage {
 struct KeyChange {
   std::string key;
   std::optional<std::string> value;  // Empty if the key was deleted.
-  std::uint64_t version = 0;         // The log index of the write.
+  std::uint64_t version = 0;         // The number of the write.
 };
 
 // Every change of the keys under one prefix, once and in order, across failovers and outages. It reads at

@@ -297,7 +297,7 @@ class Messenger:
 class KeyValue:
     key: bytes
     value: bytes
-    version: int  # The log index of the write that set the value.
+    version: int  # The number of the write that set the value.
 
 class WriteResult:
     index: int

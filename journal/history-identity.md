@@ -1,0 +1,77 @@
+# The identity of a history
+
+Four operator actions lost confirmed writes or gave wrong answers at `ce9c69e`:
+
+| Action | Result |
+| --- | --- |
+| `monitor recover` gave up writes, and their holder returned | A healthy voter installed its store |
+| A watch resumed after that recovery | 51 of 100 new keys and no error, because versions were used twice |
+| `init` on a wiped disk, listing only itself | Clients with the right list read stale values and lost every write |
+| An upgrade of 0.1.0 disks with a shortened list | 20 writes missing, with a healthy status |
+
+Options marked "argued" were rejected on paper, and not built.
+
+## Naming a history
+
+| Option | Outcome |
+| --- | --- |
+| A random ID in the log's metadata, in every message (argued) | Equality is the wrong test. After a power loss nothing is given up, and the monitor that was off must rejoin by itself. The forced monitors would also have to agree on the ID before they have a leader |
+| A random ID from each `init` (argued) | The monitors are initialized separately, and `init` with the full list on a wiped disk must remain an ordinary stale disk |
+| A range of terms for each history, and a fork record in the member list | Kept |
+
+Terms already spread by themselves and order logs, so a leader that depends on a forced monitor always knows that it must record a
+fork. The member list is already tracked through truncation, trimming, sync and restart, so the forks needed no new state. Only a
+message with forks has wire version 3. A cluster that was never forced therefore speaks exactly the protocol of 0.2.0.
+
+The range comes from the clock, so that two recoveries from disjoint survivors share no term and the later one wins. Safety inside
+the fault budget still uses no clock. The monitors of one command can each start a history, which is harmless.
+
+`init` has no identity beyond the cluster ID and the initial list. Wiping every disk and initializing the same list under the same ID
+is noticed only by clients and daemons that keep running.
+
+## Raising the versions
+
+| Option | Outcome |
+| --- | --- |
+| Restart the log at a higher index, as a restore does (argued) | Every other monitor would copy the whole store after each power loss |
+| Gaps in the log (argued) | The log, the messages, the segment files and the cross-check all compute indexes from counts |
+| Version = index + offset, with the offset in the store's metadata | Kept |
+
+The simulator's first property, that no two writes share a version, failed in 4 of the first 325 `node` seeds. In the one that was
+examined, the version preceded the fork. A deposed leader can be the only survivor, and its uncommitted entries then sit at indexes
+that the lost majority had committed. Its disk cannot tell them from confirmed entries, whose versions must not change. They keep their
+versions, the manual says so, and the property exempts them. Watches are safe: every position before a fork is refused, kept or not.
+A stale compare-and-set needs both writes to have the same key and the same index.
+
+A restore used to refuse a clock behind the backup, so one restore with a clock that was ahead blocked all later ones. It now continues
+2^40 above the backup. Adding the clock modulo 2^40 separates two such restores.
+
+## Which store a sync may install
+
+The first rule required a store from the same range of terms. Requiring the current term is simpler, follows from log matching alone,
+and also covers a recovery by 0.2.0. The provider that the core names is exempt, because the first entry of a term may need the
+requester's acknowledgement.
+
+## A second cluster
+
+Stopping every monitor that meets another origin would let one mistyped `init` stop the real cluster. A monitor yields only to a peer that
+its own list omits, that has entries, and that counts it as a voter. The real side is then never affected by a smaller list, nor by a new
+monitor that was initialized with a larger one. Until the first probe arrives, two other rules apply: a new disk refuses a configured
+list of which it omits a majority, and so does a client. A client of 0.2.0 has no such rule.
+
+For 0.1.0 disks, 3 s of listening for omitted monitors is replaced by the operator's confirmation, through the existing command.
+
+## Seed 137456
+
+An empty monitor merged the generations of any origin, and relayed them. It now records none from a stored origin until the replies
+suffice to adopt that list, and then probes again. That costs an empty disk one more write and round trip. Rule 8 still holds, because
+a monitor that has not recorded a generation says so, and does not count.
+
+The seed had looked like one in a million. The checker's own model of a proven disk (`lost_proof`), which replaced its trust in
+`is_disk_current`, failed in 6 of the first 2,000 `core` seeds before this fix, and in none after it.
+
+## Sync chunks of one byte
+
+With chunks of one byte restored, 10 of the first 136 `node` seeds made no progress. A window of 2 bytes carried about 500 bytes/s, less
+than the clients wrote. A wider window alone changed little, because each chunk also costs a disk task of about 1 ms. Such runs now
+have 48 times the window and 1/48 of the disk time for a chunk, which is the throughput of the 48-byte chunks that they replace.
