@@ -30,6 +30,7 @@ class MonitorLink final : private session::PeerHost {
   std::shared_ptr<session::SessionState> create_session() override;
   void start_dial(Duration delay, bool is_urgent) override;
   void cancel_dial() override;
+  [[nodiscard]] TimePoint get_time() const override { return Clock::now(); }
   void send_frames(session::ConnectionId id, wire::Bytes frames) override;
   void close_connection(session::ConnectionId /*id*/) override { is_closed_ = true; }
   void handle_connection_activated() override {}

@@ -99,6 +99,9 @@ struct SessionStatus {
   Duration delivery_stall{};
   std::optional<ResetReason> last_reset_reason;  // Of the previous session with this peer.
   std::string last_connection_error;             // Why the latest connection or attempt ended.
+  // Its code. permission_denied: either side refused the other's certificate. not_found: another name
+  // answered.
+  std::optional<ErrorCode> last_connection_error_code;
 };
 
 // A channel whose oldest received message has been unconfirmed for 5 s or more.

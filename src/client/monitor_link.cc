@@ -15,7 +15,8 @@ bool is_client_refused(const MonitorLink& link) {
   if (status.connection.connection_count > 0 &&
       Clock::now() - status.connection.changed_at < kReconnectTimeout)
     return false;
-  return status.last_connection_error.find("certificate") != std::string::npos;
+  return status.last_connection_error_code == ErrorCode::permission_denied ||
+         status.last_connection_error_code == ErrorCode::not_found;
 }
 
 std::string_view get_unreachable_leader(const MonitorLinks& links, const MonitorLink& link, TimePoint now) {

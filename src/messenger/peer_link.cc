@@ -31,6 +31,7 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, Ti
   const MutexLock lock(mutex_);
   const auto wait_for = [&](const auto& is_done) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (!session.reset_reason) session::Peer::request_confirmation(session);
+    peer_.update_dial();
     finish_update();
     const auto is_finished = [&] { return is_done() || session.reset_reason; };
     while (!is_finished() && !is_shutting_down_ && wait_for_change(is_finished, deadline)) {

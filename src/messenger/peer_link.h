@@ -72,7 +72,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
                                                         bool include_round_trip_time = true) const;
 
   // For Runtime.
-  void add_dialed_connection(transport::EstablishedConnection established, std::uint16_t listen_port);
+  void add_dialed_connection(transport::EstablishedConnection established);
   void add_accepted_connection(transport::EstablishedConnection established, const wire::Identify& identify,
                                wire::Bytes frames);
   void set_address(const Address& address);
@@ -102,7 +102,10 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
  private:
   std::shared_ptr<session::SessionState> create_session() override;
   void start_dial(Duration delay, bool is_urgent) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::optional<session::DialedConnection> dial_now() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void cancel_dial() override;
+  TimePoint get_time() const override { return Clock::now(); }
+  Duration get_send_idle_time() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_frames(session::ConnectionId id, wire::Bytes frames) override
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void close_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

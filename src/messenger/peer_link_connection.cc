@@ -13,7 +13,7 @@ void PeerLink::abort_connection(const SessionHandle* session) {
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (active_ == nullptr || (session != nullptr && session->reset_reason)) return;
     transport::set_abortive_close(active_->connection->get_socket());
-    peer.handle_connection_error(active_->id, {ErrorCode::io_error, "aborted by the application"},
+    peer.handle_connection_error(active_->id, {ErrorCode::cancelled, "aborted by the application"},
                                  Clock::now());
   });
 }
@@ -31,11 +31,11 @@ LinkConnection* PeerLink::register_connection(std::unique_ptr<transport::Connect
   return connections_.emplace_back(std::move(added)).get();
 }
 
-void PeerLink::add_dialed_connection(transport::EstablishedConnection established,
-                                     std::uint16_t listen_port) {
+void PeerLink::add_dialed_connection(transport::EstablishedConnection established) {
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (const LinkConnection* added = register_connection(std::move(established.connection))) {
-      peer.add_dialed_connection(added->id, listen_port, established.started_at, Clock::now());
+      peer.add_dialed_connection(added->id, runtime_->get_listen_port(), established.started_at,
+                                 Clock::now());
     } else {
       peer.handle_dial_failure({ErrorCode::unavailable, "this process cannot take the connection"});
     }
@@ -91,6 +91,22 @@ LinkConnection* PeerLink::find_connection(session::ConnectionId id) const {
 
 void PeerLink::start_dial(Duration delay, bool is_urgent) {
   runtime_->get_connector().start_dial(get_name(), *address_, delay, is_urgent);
+}
+
+std::optional<session::DialedConnection> PeerLink::dial_now() {
+  auto established = runtime_->get_connector().dial_now(get_name(), *address_);
+  if (!established) return std::nullopt;
+  if (const LinkConnection* added = register_connection(std::move(established->connection)))
+    return session::DialedConnection{added->id, runtime_->get_listen_port()};
+  start_dial({}, true);  // Its failure starts the backoff.
+  return std::nullopt;
+}
+
+Duration PeerLink::get_send_idle_time() {
+  wait_for_running_send();
+  const transport::Connection& connection = *active_->connection;
+  return connection.has_unsent_bytes() ? Duration::zero()
+                                       : transport::get_send_idle_time(connection.get_socket());
 }
 
 void PeerLink::cancel_dial() { runtime_->get_connector().cancel_dial(get_name()); }

@@ -39,9 +39,7 @@ std::uint64_t draw_random_number() {
 }
 
 Runtime::Runtime(MessengerConfig config, Handlers handlers)
-    : config_(std::move(config)),
-      handlers_(std::move(handlers)),
-      listen_address_{config_.listen_address.ip, 0} {
+    : config_(std::move(config)), handlers_(std::move(handlers)) {
   groups_.push_back(std::make_unique<PeerGroupState>(config_, PeerGroup{}, 0));
   for (const PeerGroup& group : config_.peer_groups)
     groups_.push_back(std::make_unique<PeerGroupState>(config_, group, groups_.size()));
@@ -86,7 +84,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
   if (!config_.is_client) {
     auto address = connector_->replace_listener(config_.listen_address);
     SEQLINK_RETURN_IF_ERROR(address);
-    listen_address_ = std::move(*address);
+    listen_port_ = address->port;
   }
   release_idle_memory();
   if (handlers_.on_start) handlers_.on_start(messenger);
@@ -260,25 +258,18 @@ Result<Address> Runtime::rebind(std::uint16_t port) {
   const MutexLock lock(table_mutex_);
   auto address = connector_->replace_listener({config_.listen_address.ip, port});
   SEQLINK_RETURN_IF_ERROR(address);
-  listen_address_ = *address;
+  listen_port_ = address->port;
   for (const auto& [name, link] : links_) link->update_peer(std::mem_fn(&session::Peer::replace_connection));
   return address;
 }
 
-Address Runtime::get_listen_address() const {
-  const MutexLock lock(table_mutex_);
-  return listen_address_;
-}
-
 void Runtime::handle_dialed(transport::EstablishedConnection established) {
   std::shared_ptr<PeerLink> link;
-  std::uint16_t listen_port = 0;
   {
     const MutexLock lock(table_mutex_);
     link = find_link(established.certificate_name);
-    listen_port = listen_address_.port;
   }
-  if (link) link->add_dialed_connection(std::move(established), listen_port);
+  if (link) link->add_dialed_connection(std::move(established));
 }
 
 void Runtime::handle_dial_failure(const std::string& peer_name, const Error& error) {

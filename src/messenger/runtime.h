@@ -34,7 +34,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void update_peer(std::string_view peer_name, const PeerInfo& info);
   void set_closely_observed(std::string_view peer_name, bool is_observed);
   [[nodiscard]] Result<Address> rebind(std::uint16_t port);
-  [[nodiscard]] Address get_listen_address() const;
+  [[nodiscard]] Address get_listen_address() const { return {config_.listen_address.ip, listen_port_}; }
+  [[nodiscard]] std::uint16_t get_listen_port() const { return listen_port_; }
   [[nodiscard]] std::vector<std::shared_ptr<PeerLink>> get_links() const;
   [[nodiscard]] MessengerMetrics get_metrics() const;
   void add_thread_metrics(MessengerMetrics& metrics) const;
@@ -94,6 +95,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::unique_ptr<transport::Connector> connector_;
   std::atomic<bool> has_joined_ = false;
+  std::atomic<std::uint16_t> listen_port_ = 0;
   std::atomic<std::uint64_t> protocol_error_count_ = 0;
 
   Mutex peer_update_mutex_;  // Serializes update_peer. Before the mutex of resolver_.
@@ -105,7 +107,6 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   session::Identity identity_ ABSL_GUARDED_BY(table_mutex_);
   bool is_superseded_ ABSL_GUARDED_BY(table_mutex_) = false;
   bool is_shutting_down_ ABSL_GUARDED_BY(table_mutex_) = false;
-  Address listen_address_ ABSL_GUARDED_BY(table_mutex_);
   std::map<std::string, std::shared_ptr<PeerLink>, std::less<>> links_ ABSL_GUARDED_BY(table_mutex_);
   std::map<std::string, PeerInfo, std::less<>> address_book_
       ABSL_GUARDED_BY(table_mutex_);  // Names without a link.

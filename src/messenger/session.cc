@@ -48,7 +48,10 @@ Expected<void, ErrorCode> Session::flush(Duration timeout) const {
 
 void Session::request_confirmation() const {
   if (is_in_child(handle_)) return;
-  handle_->link->update_peer([&](session::Peer&) { session::Peer::request_confirmation(*handle_); });
+  handle_->link->update_peer([&](session::Peer& peer) {
+    session::Peer::request_confirmation(*handle_);
+    peer.update_dial();
+  });
 }
 
 void Session::pause_delivery(Channel channel) const {

@@ -11,7 +11,7 @@ seqlink_add_library(session
     peer_ages.cc
     peer_application.cc
     peer_calls.cc
-    peer_connection.cc
+    peer_connection.cc peer_dial.cc
     peer_keepalive.cc
     peer_memory.cc
     peer_stream.cc

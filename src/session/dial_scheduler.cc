@@ -5,15 +5,34 @@
 
 namespace seqlink::session {
 
-void DialScheduler::request_dial(Duration max_delay, bool is_urgent) {
+DialScheduler::DialScheduler(PeerHost& host, std::minstd_rand& random, std::shared_ptr<DialSpread> spread)
+    : host_(host), random_(random), spread_(std::move(spread)) {
+  ++spread_->peer_count;
+}
+
+Duration DialScheduler::draw_idle_delay(Side side) {
+  const Duration window = std::clamp(spread_->window_per_peer * spread_->peer_count.load(),
+                                     DialSpread::kMinWindow, DialSpread::kMaxWindow);
+  return side == Side::first ? draw_duration((window - DialSpread::kMinWindow) * 3 / 4)
+                             : window * 3 / 4 + draw_duration(window / 4);
+}
+
+std::optional<DialedConnection> DialScheduler::request_dial(Side side, bool has_waiting_message) {
+  const bool is_urgent = has_waiting_message || max_delay_ == Duration::zero();
   // A first message expedites a dial, but never shortens a backoff.
-  if (!is_enabled_ || (is_dialing_ && (is_urgent_ || !is_urgent || failure_count_ > 0))) return;
-  if (failure_count_ > 0)
-    max_delay = std::chrono::milliseconds(std::min(1000, 5 << std::min(failure_count_, 8U)));
-  const Duration half_delay = max_delay / 2;
+  if (!is_enabled_ || (is_dialing_ && !is_outdated_ && !(is_idle_ && is_urgent))) return std::nullopt;
   is_dialing_ = true;
-  is_urgent_ = is_urgent;
-  host_.start_dial(half_delay + half_delay * static_cast<int>(random_() % 1024) / 1024, is_urgent);
+  is_idle_ = !is_urgent && failure_count_ == 0;
+  is_outdated_ = false;
+  if (failure_count_ > 0) {
+    const Duration backoff = std::chrono::milliseconds(std::min(1000, 5 << std::min(failure_count_, 8U)));
+    host_.start_dial(backoff / 2 + draw_duration(backoff / 2), is_urgent);
+  } else if (is_urgent) {
+    return host_.dial_now();
+  } else {
+    host_.start_dial(std::min(max_delay_, draw_idle_delay(side)), false);
+  }
+  return std::nullopt;
 }
 
 void DialScheduler::cancel_dial() {

@@ -1,18 +1,38 @@
-// When one peer is dialed: urgency and backoff. Guarded like its Peer.
+// When one peer is dialed. Guarded like its Peer.
+//
+// A connection that a message waits for is made at once. Any other is made at a random time within a window,
+// so that the reconnects after a fault do not take the CPU from the messages. See journal/urgency.md.
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <random>
 
 #include "session/peer_host.h"
 
 namespace seqlink::session {
 
+// Shared by the peers of a process. The window grows with their count: a few dials need no spreading.
+struct DialSpread {
+  static constexpr Duration kMinWindow = std::chrono::milliseconds(200);
+  static constexpr Duration kMaxWindow = std::chrono::seconds(2);
+
+  Duration window_per_peer = kMaxWindow / 200;
+  std::atomic<int> peer_count = 0;
+};
+
 class DialScheduler {
  public:
-  DialScheduler(PeerHost& host, std::minstd_rand& random) : host_(host), random_(random) {}
+  // Usually only the first side dials, because its connection cancels the dial of the second.
+  enum class Side { first, second };
 
-  // Starts a dial unless one is running. Without an earlier failure, it waits at most `max_delay`.
-  void request_dial(Duration max_delay, bool is_urgent);
+  DialScheduler(PeerHost& host, std::minstd_rand& random, std::shared_ptr<DialSpread> spread);
+  DialScheduler(const DialScheduler&) = delete;
+  DialScheduler& operator=(const DialScheduler&) = delete;
+  ~DialScheduler() { --spread_->peer_count; }
+
+  // Starts a dial unless one is running. Returns its connection if that is ready at once.
+  [[nodiscard]] std::optional<DialedConnection> request_dial(Side side, bool has_waiting_message);
   void cancel_dial();
   // Cancels the dial and the backoff, because the address has changed.
   void set_enabled(bool is_enabled);
@@ -23,16 +43,31 @@ class DialScheduler {
   void skip_short_backoffs();
   void increase_backoff() { ++failure_count_; }
   void reset_backoff() { failure_count_ = 0; }
+  // Narrows the window until clear_delay_limit. With 0, a message counts as waiting.
+  void limit_delay(Duration max_delay) { max_delay_ = std::min(max_delay_, max_delay); }
+  // The next request also reschedules a dial that has not begun.
+  void clear_delay_limit() {
+    max_delay_ = Duration::max();
+    is_outdated_ = true;
+  }
 
+  // For work that no message waits for.
+  [[nodiscard]] Duration draw_idle_delay(Side side);
+  [[nodiscard]] Duration draw_duration(Duration max) {
+    return max * static_cast<int>(1 + random_() % 1024) / 1024;
+  }
   [[nodiscard]] bool is_dialing() const { return is_dialing_; }
 
  private:
   PeerHost& host_;
   std::minstd_rand& random_;
+  const std::shared_ptr<DialSpread> spread_;
+  Duration max_delay_ = Duration::max();
   unsigned failure_count_ = 0;
   bool is_enabled_ = false;
   bool is_dialing_ = false;
-  bool is_urgent_ = false;
+  bool is_idle_ = false;  // The dial is neither urgent nor a backoff.
+  bool is_outdated_ = false;
 };
 
 }  // namespace seqlink::session

@@ -67,6 +67,7 @@ void Handshake::open_connection(const wire::Accept* accept) {
     ++generation_;
   }
   is_epoch_open_ = true;
+  session_incarnation_ = identity_.incarnation;
 }
 
 }  // namespace seqlink::session

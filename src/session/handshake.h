@@ -37,6 +37,10 @@ class Handshake {
     return {identity_, peer_identity_, epoch_, generation_, parameters};
   }
 
+  // Names only the lowest incarnation that can follow the last session's. The real one may never be
+  // committed, and a peer that recorded it would permanently refuse the process that replaces this one.
+  [[nodiscard]] wire::Restart make_restart() const { return {{session_incarnation_.get_next(), 0}}; }
+
   // For the controller. `has_adopted_connection`: the follower is known to have used the active connection.
   [[nodiscard]] Decision handle_hello(const wire::Hello& hello, bool has_adopted_connection);
   // For the follower. `is_early`: the Accept is in a dialer's first flight.
@@ -70,7 +74,8 @@ class Handshake {
   const bool is_controller_;
   bool is_epoch_open_ = false;
   Identity identity_;
-  Identity peer_identity_;  // The highest one seen.
+  Incarnation session_incarnation_;  // This side's, in the last session that was open.
+  Identity peer_identity_;           // The highest one seen.
   std::uint64_t epoch_ = 0;
   std::uint64_t generation_ = 0;
 };

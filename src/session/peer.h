@@ -32,6 +32,8 @@ struct PeerSettings {
 
   std::uint64_t frame_types = wire::Parameters().frame_types;  // That the process sends and announces.
 
+  std::shared_ptr<DialSpread> dial_spread = std::make_shared<DialSpread>();
+
   // The largest messages that the process sends and receives.
   wire::MessageLimits limits = wire::get_common_limits(send_budget->get_limits(), inbox_budget->get_limits());
 };
@@ -111,7 +113,7 @@ class Peer {
     use_channel(session, channel).receiver.record_reply();
   }
 
-  // Connections and incarnations (peer_connection.cc).
+  // Connections and incarnations (peer_connection.cc, peer_dial.cc).
 
   // Only the named peer can read the connection. `started_at` is the start of the attempt.
   void add_dialed_connection(ConnectionId connection, std::uint16_t listen_port, TimePoint started_at,
@@ -120,10 +122,13 @@ class Peer {
   void add_accepted_connection(ConnectionId connection, const wire::Identify& identify, TimePoint started_at);
   void handle_dial_failure(const Error& error);
   // The connection failed, or the host aborts it. The Peer calls close_connection if it knows it. The code
-  // `unavailable` says that the peer lacks the resumption secret, so that the next dial needs no backoff.
+  // `unavailable` says that the peer lacks the resumption secret, so that the next dial follows at once. The
+  // host's own abort has the code `cancelled`.
   void handle_connection_error(ConnectionId connection, const Error& error, TimePoint now);
   // The host also calls this whenever the peer's address changes.
   void set_dial_enabled(bool is_enabled, TimePoint now);
+  // Starts, expedites or cancels the next connection. The host needs it only after request_confirmation.
+  void update_dial();
   // After a rebind: dials while the active connection keeps carrying traffic.
   void replace_connection();
   // Records an incarnation that the cluster map reports. A retired incarnation n counts as n + 1.
@@ -189,6 +194,7 @@ class Peer {
     State state = State::accepted;
     TimePoint started_at;
     TimePoint requested_at;
+    TimePoint reopen_at;                    // Of a spare, unless a message waits.
     bool is_reopenable = false;             // A spare after a Close, on which the controller needs no Hello.
     std::vector<std::byte> deferred_frame;  // The peer's request on a spare, while this side may not connect.
 
@@ -281,8 +287,7 @@ class Peer {
                                                     wire::Bytes encoded_frame, TimePoint now);
   [[nodiscard]] Result<void> handle_offer(Candidate& candidate, const wire::Hello* hello,
                                           const wire::Accept* accept, TimePoint now);
-  [[nodiscard]] Result<void> handle_restart(ConnectionId connection, const wire::Restart& restart,
-                                            TimePoint now);
+  void handle_restart(ConnectionId connection, TimePoint now);
   void handle_record_gone(ConnectionId connection, const wire::RecordGone& frame, TimePoint now);
   void open_connection(ConnectionId connection, const wire::Accept* accept, TimePoint now);
   void activate_connection(ConnectionId connection, ActiveConnection::State state);
@@ -291,7 +296,11 @@ class Peer {
   void close_handshakes();
   void close_candidates(std::initializer_list<Candidate::State> states);
   void reset_session(ResetReason reason, Disposal disposal, TimePoint now);
-  void update_dial();
+
+  // peer_dial.cc
+  [[nodiscard]] bool has_waiting_message() const;
+  [[nodiscard]] DialScheduler::Side get_dial_side() const;
+  void plan_redial(const Error& error, TimePoint now);
   void use_spare_connection(TimePoint now);
 
   // peer_stream.cc
@@ -366,10 +375,11 @@ class Peer {
   std::uint64_t peer_record_token_ = 0;  // Client only.
   std::uint64_t instance_;               // Client only: the suffix of its name.
   Handshake handshake_;
-  DialScheduler dialer_{host_, random_};
+  DialScheduler dialer_{host_, random_, settings_.dial_spread};
   std::vector<Candidate> candidates_;
   ConnectionId replaced_connection_;  // Closed after the reply on its replacement.
   ConnectionId last_established_connection_;
+  std::uint64_t fragment_count_at_close_ = 0;  // Received and arrived, when the last connection ended.
   bool is_stopped_ = false;
   bool is_closely_observed_ = false;
   bool needs_replacement_ = false;
@@ -395,7 +405,7 @@ class Peer {
   Duration silence_{};                           // From get_silence_start() to the last tick.
   Duration dispatch_stall_{};
   std::optional<ResetReason> last_reset_reason_;
-  std::string last_connection_error_;
+  std::optional<Error> last_connection_error_;
 };
 
 }  // namespace seqlink::session

@@ -44,9 +44,6 @@ std::shared_ptr<SessionState> Peer::open_session(TimePoint now) {
   if (!current_) {
     if (is_stopped_ || is_peer_client_) return nullptr;
     create_current_session(now);
-    // The controller usually reopens a session by itself, so the follower waits for a message or a tick.
-    if (handshake_.is_controller() || !std::ranges::any_of(candidates_, &Candidate::is_reopenable))
-      use_spare_connection(now);
     update_dial();
   }
   current_->is_observed = true;
@@ -222,7 +219,8 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
       .peer_dispatch_stall = peer_dispatch_stall_,
       .transmit_stall = session.has_data_in_flight() ? session.get_transmit_stall(now) : Duration::zero(),
       .last_reset_reason = last_reset_reason_,
-      .last_connection_error = last_connection_error_};
+      .last_connection_error = last_connection_error_ ? last_connection_error_->message : ""};
+  if (last_connection_error_) status.last_connection_error_code = last_connection_error_->code;
   status.messages_accepted = counters_.messages_accepted;
   status.payload_bytes_accepted = counters_.payload_bytes_accepted;
   status.deferred_messages = session.get_deferred_count();

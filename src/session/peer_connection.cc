@@ -1,4 +1,4 @@
-// A Peer's connections: dials, handshakes and resets. See docs/internals/sessions.md#handshake.
+// A Peer's connections: handshakes and resets. See docs/internals/sessions.md#handshake.
 #include <algorithm>
 
 #include "common/log.h"
@@ -8,8 +8,6 @@
 
 namespace seqlink::session {
 namespace {
-
-using std::chrono::milliseconds;
 
 // Room for the handshake frames, or for the final acks and Close.
 using ControlBuffer = std::array<std::byte, 1024>;
@@ -45,7 +43,7 @@ std::optional<wire::Close::Cause> get_close_cause(ResetReason reason) {
   return std::nullopt;
 }
 
-Error make_refusal(std::string cause) { return {ErrorCode::permission_denied, std::move(cause)}; }
+Error make_refusal(std::string cause) { return {ErrorCode::session_reset, std::move(cause)}; }
 
 }  // namespace
 
@@ -71,7 +69,6 @@ void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_p
   // Otherwise the dial finished before its cancellation took effect: the session has ended or is connected.
   if (!dialer_.is_dialing()) return host_.close_connection(connection);
   if (!add_candidate(connection, started_at)) return;
-  current_->connection.is_dial_refused = false;
   const std::string name =
       settings_.is_client ? fmt::format("{}#{:016x}", settings_.local_name, instance_) : settings_.local_name;
   FlightBuffer buffer;
@@ -88,6 +85,7 @@ void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_p
     writer.write_frame(handshake_.make_hello(true, encode_parameters(settings_)));
     activate_connection(connection, ActiveConnection::State::awaiting_accept);
   }
+  if (has_waiting_message()) dialer_.limit_delay({});  // If this flight fails, it still waits.
   active_.is_early = true;
   active_.requested_at = now;
   write_resume(writer, true, now);
@@ -154,25 +152,12 @@ void Peer::send_pending_resume(TimePoint now) {
   if (replaced_connection_.value != 0) host_.close_connection(std::exchange(replaced_connection_, {}));
 }
 
-void Peer::use_spare_connection(TimePoint now) {
-  const auto spare = std::ranges::find(candidates_, Candidate::State::spare, &Candidate::state);
-  if (spare == candidates_.end() || is_stopped_ || !host_.may_connect()) return;
-  if (!spare->deferred_frame.empty()) {
-    handle_frames(spare->id, std::exchange(spare->deferred_frame, {}), now);
-  } else if (current_ && spare->is_reopenable && handshake_.is_controller()) {
-    spare->started_at = spare->requested_at = now;
-    open_connection(spare->id, nullptr, now);
-    active_.is_reopened = true;
-    send_pending_resume(now);
-  } else if (current_) {
-    send_request(*spare, now);
-  }
-}
-
 Result<void> Peer::handle_handshake_frame(ConnectionId connection, const wire::Frame& frame,
                                           wire::Bytes encoded_frame, TimePoint now) {
-  if (const auto* restart = std::get_if<wire::Restart>(&frame))
-    return handle_restart(connection, *restart, now);
+  if (std::holds_alternative<wire::Restart>(frame)) {
+    handle_restart(connection, now);
+    return {};
+  }
   const bool is_controller = handshake_.is_controller();
   const auto* hello = is_controller ? std::get_if<wire::Hello>(&frame) : nullptr;
   const auto* accept = is_controller ? nullptr : std::get_if<wire::Accept>(&frame);
@@ -252,17 +237,14 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
   return {};
 }
 
-Result<void> Peer::handle_restart(ConnectionId connection, const wire::Restart& restart, TimePoint now) {
-  SEQLINK_RETURN_IF_ERROR(check_incarnation(restart.sender, host_));
-  // The new incarnation may be unable to connect yet, and only a request can be deferred.
-  if (Candidate* candidate = find_candidate(connection)) candidate->is_reopenable = false;
-  if (handshake_.is_outdated(restart.sender)) {
-    close_connection(connection, make_refusal("the peer's incarnation is superseded"), now);
-  } else if (handshake_.record_peer_identity(restart.sender)) {
-    reset_session(ResetReason::peer_restarted,
-                  connection == active_.id ? Disposal::keep_as_spare : Disposal::close, now);
+// The frame's identity is ignored: a 0.2.0 peer names its next incarnation, which may never be committed.
+void Peer::handle_restart(ConnectionId connection, TimePoint now) {
+  if (Candidate* candidate = find_candidate(connection)) {
+    // The new incarnation may be unable to connect yet, and only a request can be deferred.
+    candidate->is_reopenable = false;
+  } else if (handshake_.record_peer_identity({handshake_.get_peer_incarnation().get_next(), 0})) {
+    reset_session(ResetReason::peer_restarted, Disposal::keep_as_spare, now);
   }
-  return {};
 }
 
 void Peer::handle_record_gone(ConnectionId connection, const wire::RecordGone& frame, TimePoint now) {
@@ -334,12 +316,10 @@ void Peer::close_connection(ConnectionId connection, const Error& error, TimePoi
     std::erase_if(candidates_, [&](const Candidate& other) { return other.id == connection; });
     if (!failed_attempt_start) return host_.close_connection(connection);
   } else if (connection == active_.id) {
-    if (!is_streaming()) {
-      failed_attempt_start = active_.started_at;
-    } else if (now - current_->connection.established_at > milliseconds(100)) {
-      dialer_.reset_backoff();
+    if (is_streaming()) {
+      plan_redial(error, now);
     } else {
-      dialer_.increase_backoff();  // A repeating error must not spin.
+      failed_attempt_start = active_.started_at;
     }
     deactivate_connection();
     set_connection_state(ConnectionState::disconnected, now);
@@ -350,9 +330,15 @@ void Peer::close_connection(ConnectionId connection, const Error& error, TimePoi
     counters_.max_handshake_duration =
         std::max(counters_.max_handshake_duration, now - *failed_attempt_start);
     ++counters_.failed_handshakes;
-    error.code == ErrorCode::unavailable ? dialer_.reset_backoff() : dialer_.increase_backoff();
+    if (error.code == ErrorCode::unavailable) {
+      dialer_.reset_backoff();
+      dialer_.limit_delay(Duration(1));  // The dial has had its delay.
+    } else {
+      dialer_.increase_backoff();
+      if (current_) current_->connection.is_dial_refused = false;
+    }
   }
-  last_connection_error_ = error.message;
+  last_connection_error_ = error;
   SEQLINK_LOG(debug, "{}: connection with {} closed: {}", settings_.local_name, peer_name_, error.message);
   host_.close_connection(connection);
 }
@@ -391,6 +377,7 @@ void Peer::reset_session(ResetReason reason, Disposal disposal, TimePoint now) {
       candidates_.push_back({.id = connection,
                              .state = Candidate::State::spare,
                              .started_at = now,
+                             .reopen_at = now + dialer_.draw_idle_delay(get_dial_side()),
                              .is_reopenable = reason != ResetReason::incarnation_changed &&
                                               reason != ResetReason::peer_restarted});
     } else {
@@ -409,6 +396,8 @@ void Peer::reset_session(ResetReason reason, Disposal disposal, TimePoint now) {
   if (has_client) close_handshakes();
   may_send_early_data_ = false;
   dialer_.reset_backoff();
+  dialer_.clear_delay_limit();
+  fragment_count_at_close_ = 0;
   end_current_session(reason, now);
 }
 
@@ -422,68 +411,11 @@ void Peer::change_identity(std::optional<Identity> identity, ResetReason reason,
     handshake_.set_identity(*identity);
     for (Candidate& spare : candidates_) {
       spare.is_reopenable = false;
-      send_frame(host_, spare.id, wire::Restart{*identity});
+      send_frame(host_, spare.id, handshake_.make_restart());
     }
     use_spare_connection(now);
   }
   update_dial();
-}
-
-void Peer::handle_dial_failure(const Error& error) {
-  dialer_.handle_dial_failure();
-  ++counters_.failed_handshakes;
-  last_connection_error_ = error.message;
-  may_send_early_data_ = false;
-  if (current_ && current_->connection.state == ConnectionState::disconnected) {
-    const bool is_refused = error.code == ErrorCode::connection_refused;
-    if (is_refused && current_->connection.connection_count > 0) dialer_.skip_short_backoffs();
-    if (!std::exchange(current_->connection.is_dial_refused, is_refused) && is_refused)
-      current_->has_connection_event = true;
-  }
-  update_dial();
-}
-
-void Peer::set_dial_enabled(bool is_enabled, TimePoint now) {
-  // An unanswered dial of the old address would delay the next one for handshake_timeout.
-  if (find_candidate(last_established_connection_) == nullptr)
-    close_candidates({Candidate::State::requested});
-  if (active_.is_early && !active_.is_adopted)
-    close_connection(active_.id, {ErrorCode::unavailable, "the peer's address has changed"}, now);
-  dialer_.set_enabled(is_enabled);
-  if (current_) current_->connection.is_dial_refused = false;
-  use_spare_connection(now);
-  update_dial();
-}
-
-// A spare would keep the next session on the old address.
-void Peer::replace_connection() {
-  close_candidates({Candidate::State::spare});
-  needs_replacement_ = current_ != nullptr;
-  dialer_.cancel_dial();
-  dialer_.reset_backoff();
-  update_dial();
-}
-
-void Peer::update_dial() {
-  const bool is_connected = active_.id.value != 0;
-  // A connection in TCP's retransmission backoff can stay nearly silent long after the path has recovered.
-  const bool is_failing = is_streaming() && silence_ >= connection_timeout_ / 12 * 7;
-  const bool is_in_handshake = std::ranges::any_of(
-      candidates_, [](const Candidate& candidate) { return candidate.state != Candidate::State::spare; });
-  if (!current_ || is_in_handshake || (is_connected && !needs_replacement_ && !is_failing))
-    return dialer_.cancel_dial();
-  const bool is_urgent = !is_connected && current_->channels.has_channel([](const ChannelState& channel) {
-    return channel.sender.has_unstarted_message();
-  });
-  if (!candidates_.empty()) {  // A wakeup or the next tick uses this spare.
-    if (is_urgent && host_.may_connect()) host_.schedule_wakeup();
-    return;
-  }
-  // The controller's dial usually makes the follower's unnecessary. A first one needs certificates.
-  const bool is_delayed =
-      !is_urgent && !handshake_.is_controller() && !needs_replacement_ && !settings_.is_client;
-  const milliseconds follower_delay(may_send_early_data_ ? 50 : 200);
-  dialer_.request_dial(is_delayed ? follower_delay : Duration::zero(), is_urgent);
 }
 
 }  // namespace seqlink::session

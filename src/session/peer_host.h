@@ -3,6 +3,7 @@
 
 #include <limits>
 #include <memory>
+#include <optional>
 
 #include "wire/frames.h"
 
@@ -12,6 +13,11 @@ class SessionState;
 
 using ConnectionId = Counter<struct ConnectionIdTag>;  // Chosen by the host; not 0, never reused.
 using wire::Identity;
+
+struct DialedConnection {
+  ConnectionId id;
+  std::uint16_t listen_port = 0;
+};
 
 class WakeupHandler {
  public:
@@ -29,7 +35,16 @@ class PeerHost : public WakeupHandler {
   // Leads to add_dialed_connection or handle_dial_failure. Reschedules a dial that has not begun, and has no
   // effect on one that has. Urgent dials go first.
   virtual void start_dial(Duration delay, bool is_urgent) = 0;
+  // Like an urgent start_dial without delay, but returns the connection if it is ready without waiting.
+  [[nodiscard]] virtual std::optional<DialedConnection> dial_now() {
+    start_dial({}, true);
+    return std::nullopt;
+  }
   virtual void cancel_dial() = 0;
+  // Only for starting a connection, so that a send on a connected session reads no clock.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // The time since the last write to the active connection, or 0 unless TCP has delivered all of it.
+  [[nodiscard]] virtual Duration get_send_idle_time() { return {}; }
   // While this is false, no session starts on a spare connection. The host calls set_dial_enabled after a
   // change.
   [[nodiscard]] virtual bool may_connect() const { return true; }

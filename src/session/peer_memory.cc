@@ -31,6 +31,7 @@ SendResult Peer::send_message(SessionState& session, const Message& message) {
   const bool had_refusal = sender.has_refusal();
   if (!sender.try_accept_message(message, liveness_)) {
     ++counters_.would_block_count;
+    if (active_.id.value == 0) update_dial();
     return tl::unexpected(get_refusal_code(session, message.channel));
   }
   if (had_refusal && !sender.has_refusal()) session.has_writable_event = true;

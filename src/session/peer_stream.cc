@@ -69,8 +69,10 @@ Result<void> Peer::handle_session_frame(const wire::Frame& frame, TimePoint now)
       return {};
     }
     active_.is_skipping_early_message = false;
-    ++current_->received_fragment_count;
-    return receiver.handle_data(*data, settings_.payload_alignment_bytes, get_deadline(frame, now));
+    SEQLINK_RETURN_IF_ERROR(
+        receiver.handle_data(*data, settings_.payload_alignment_bytes, get_deadline(frame, now)));
+    ++current_->received_fragment_count;  // Not after a failure: the count shows progress.
+    return {};
   }
   if (const auto* ack = std::get_if<wire::Ack>(&frame)) {
     SendChannel& sender = use_channel(*current_, ack->channel).sender;
@@ -137,6 +139,7 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   peer_standing_credit_bytes_ = resume.standing_credit_bytes;
   if (settings_.is_client) peer_record_token_ = resume.record_token;
   may_send_early_data_ = true;
+  dialer_.clear_delay_limit();
   silence_ = {};
   liveness_.set_silent(false);
   std::ignore = liveness_.record_frame();

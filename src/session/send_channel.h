@@ -76,6 +76,7 @@ class SendChannel {
            (overtaken_ && (overtaken_->plain.contains(sequence) || overtaken_->tagged.contains(sequence)));
   }
   [[nodiscard]] bool has_unstarted_message() const { return started_ < get_last_accepted(); }
+  [[nodiscard]] bool is_waiting_for_ack() const { return ack_requested_ > confirmed_; }
   [[nodiscard]] bool has_message_in_flight() const { return confirmed_ < started_; }
   // Whether a message that was queued before this connection is still unwritten.
   [[nodiscard]] bool is_replaying() const { return cursor_.written < cursor_.replay_end; }

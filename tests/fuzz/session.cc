@@ -31,6 +31,7 @@ class FuzzedHost final : public PeerHost {
   std::shared_ptr<SessionState> create_session() override { return std::make_shared<SessionState>(); }
   void start_dial(Duration /*delay*/, bool /*is_urgent*/) override {}
   void cancel_dial() override {}
+  [[nodiscard]] TimePoint get_time() const override { return now_; }
   void send_frames(ConnectionId /*connection*/, wire::Bytes /*frames*/) override {}
   void close_connection(ConnectionId /*connection*/) override {}
   void handle_connection_activated() override {}

@@ -49,7 +49,10 @@ void Application::send_burst() {
                     is_forwarded ? 1 + scheduler.draw_below(world.options.max_hop_count) : 0)});
   }
   if (scheduler.draw_percent(30))
-    get_link(*session).update_peer([&](Peer& peer) { peer.request_confirmation(*session); });
+    get_link(*session).update_peer([&](Peer& peer) {
+      Peer::request_confirmation(*session);
+      peer.update_dial();
+    });
 }
 
 void Application::send_beside_ring(Channel channel) {

@@ -118,6 +118,19 @@ void Checker::record_identity(const ProcessRecord& process) {
   identities_.emplace(process.name, process.identity);
 }
 
+void Checker::record_commit(const ProcessRecord& process) {
+  Incarnation& committed = committed_incarnations_[process.name];
+  committed = std::max(committed, process.identity.incarnation);
+}
+
+void Checker::check_committed(const std::string& name, Incarnation incarnation) const {
+  const auto committed = committed_incarnations_.find(name);
+  check_that(committed == committed_incarnations_.end() || incarnation.value - 1 <= committed->second.value ||
+                 incarnation.value == 0,
+             "P3: incarnation {} of {} is not committed, and could keep out its next process",
+             incarnation.value, name);
+}
+
 void Checker::record_retirement(LinkRecord& link, Incarnation incarnation) {
   link.retired_incarnation = std::max(link.retired_incarnation, incarnation);
   retired_incarnations_[link.peer_name] = std::max(retired_incarnations_[link.peer_name], incarnation);

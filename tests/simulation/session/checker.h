@@ -109,6 +109,10 @@ class Checker {
       : scheduler_(scheduler), session_timeout_(session_timeout) {}
 
   void record_identity(const ProcessRecord& process);
+  // The process may connect with its identity, or the map reports it.
+  void record_commit(const ProcessRecord& process);
+  // Whether a peer may record `incarnation` as the lowest valid one of `name`.
+  void check_committed(const std::string& name, Incarnation incarnation) const;
   void record_retirement(LinkRecord& link, Incarnation incarnation);
   [[nodiscard]] Incarnation get_highest_incarnation(const std::string& name) const;
   void check_superseded(const ProcessRecord& process, Incarnation reported) const;
@@ -154,6 +158,7 @@ class Checker {
   const Duration session_timeout_;
   std::vector<std::shared_ptr<SessionRecord>> sessions_;
   std::multimap<std::string, Identity> identities_;
+  std::map<std::string, Incarnation> committed_incarnations_;  // The highest ones.
   std::map<std::string, Incarnation> retired_incarnations_;
   std::map<ConnectionId, std::vector<Activation>> activations_;  // Those that the follower has yet to adopt.
   // For each session of a controller, the order of the latest activation that its follower has adopted.

@@ -61,6 +61,7 @@ void Network::send_record(Socket& socket, wire::Bytes frames) {
   check_that(!socket.is_closed, "host: write to the closed connection {}", socket.id.value);
   check_that(!frames.empty(), "host: has_output is true, but write_frames wrote nothing");
   ++record_count_;
+  socket.last_written_at = scheduler_.get_time();
   if (has_faults_ && frames.size() > max_record_bytes_) socket.remote->is_severed = true;
   socket.remote->inbound_bytes += frames.size();
   enqueue_record(*socket.remote, frames);
@@ -143,7 +144,9 @@ void Network::deliver_records(Socket& socket) {
 }
 
 void Network::deliver_all_records() {
-  for (Socket& socket : sockets_) deliver_records(socket);
+  // A delivery can create a connection, which invalidates the iterators.
+  for (std::size_t index = 0, count = sockets_.size(); index < count; ++index)
+    deliver_records(sockets_[index]);
 }
 
 void Network::cut_connection(Socket& socket, bool is_silent) {

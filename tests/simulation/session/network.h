@@ -43,7 +43,8 @@ struct Socket {
   bool is_closed = false;
   bool is_severed = false;  // Nothing more is added to `inbound`.
   std::deque<Record> inbound;
-  std::size_t inbound_bytes = 0;
+  std::size_t inbound_bytes = 0;  // Includes the lost ones.
+  TimePoint last_written_at;
   // The sending half of TCP. Its acknowledgements need no running process, and wait in the reverse queue.
   std::uint64_t written_bytes = 0;
   std::uint64_t acked_bytes = 0;

@@ -118,6 +118,8 @@ Options draw_options(std::uint64_t seed) {
   if (random.draw_percent(20)) draw_channel_maxima(random, options);
   options.has_old_daemon = random.draw_percent(15);
   options.observed_percent = random.draw_from({0, 30});
+  if (random.draw_percent(50)) options.dial_window_per_peer = DialSpread::kMaxWindow;
+  options.instant_dial_percent = random.draw_from({0, 80});
   return options;
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "seqlink/config.h"
+#include "session/dial_scheduler.h"
 #include "simulation/session/scheduler.h"
 
 namespace seqlink::session::simulation {
@@ -68,8 +69,10 @@ struct Options {
   unsigned delayed_record_percent = 0;        // Records that take up to 8 s.
   unsigned faulty_connection_percent = 0;     // Connections that fail after a few records.
 
-  unsigned lost_secret_percent = 0;  // Dials whose acceptor cannot read the first flight.
-  Duration max_join_delay = 0s;      // After a new incarnation, a process waits this long before it connects.
+  Duration dial_window_per_peer = DialSpread().window_per_peer;
+  unsigned instant_dial_percent = 0;  // Urgent dials that connect inside their call, as within one host.
+  unsigned lost_secret_percent = 0;   // Dials whose acceptor cannot read the first flight.
+  Duration max_join_delay = 0s;  // After a new incarnation, a process waits this long before it connects.
 
   Duration send_interval = 200ms;
   std::size_t burst_count = 3;

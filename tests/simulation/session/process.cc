@@ -62,6 +62,9 @@ Link::Link(Process& host_process, const std::string& name)
 void Link::finish_step() {
   World& world = owner.world;
   world.checker.check_link(*this);
+  world.checker.check_committed(peer_name, peer.get_known_incarnation());
+  check_urgency();
+  healthy_connection_ = {};
   owner.check_budgets();
   if (peer.has_event()) owner.application.schedule_dispatch();
   if (peer.is_removable()) owner.remove_link(*this);
@@ -126,18 +129,55 @@ void Link::check_unused_credit() {
 
 std::shared_ptr<SessionState> Link::create_session() { return owner.world.checker.create_session(*this); }
 
+// A message that is unsent or lost waits for no timer, except for the backoff after a failure.
+void Link::check_urgency() {
+  if (current_session == nullptr || !owner.may_connect || get_certificate_name(peer_name) != peer_name)
+    return;
+  const auto has_unsent_message = [](const SessionRecord::Stream& stream) {
+    return stream.written_count < stream.messages.size();
+  };
+  if (session_with_lost_message_ != current_session &&
+      std::ranges::none_of(current_session->streams, has_unsent_message))
+    return;
+  if (connections.empty()) {
+    check_that(has_dial_begun_ || dial_due_at_ <= get_time() + (may_back_off_ ? 1s : 0s),
+               "P3: a message of {} waits for an idle dial of {}", owner.label, peer_name);
+  } else if (activated_session_ != current_session) {
+    check_that(!std::ranges::all_of(connections,
+                                    [this](ConnectionId id) { return spare_connections_.contains(id); }),
+               "P3: a message of {} waits beside a spare connection with {}", owner.label, peer_name);
+  }
+}
+
+TimePoint Link::get_time() const { return owner.world.scheduler.get_time(); }
+
+Duration Link::get_send_idle_time() {
+  const Socket& socket = owner.world.network.get_socket(active_connection_);
+  return socket.remote->inbound_bytes > 0 ? 0s : get_time() - socket.last_written_at;
+}
+
+std::optional<DialedConnection> Link::dial_now() {
+  World& world = owner.world;
+  Process* target = draw_target();
+  if (!is_answering(target) || !world.scheduler.draw_percent(world.options.instant_dial_percent))
+    return PeerHost::dial_now();
+  return DialedConnection{create_connection(*target), 1};
+}
+
 void Link::start_dial(Duration delay, bool /*is_urgent*/) {
-  check_that(delay <= 1s, "P3: a backoff of {} ms exceeds 1 s", delay / 1ms);
+  check_that(delay <= 2s, "P3: a dial's delay of {} ms exceeds 2 s", delay / 1ms);
   if (has_dial_begun_) {
     is_dial_repeated_ = owner.world.scheduler.draw_percent(50);
     return;
   }
   ++dial_generation_;
+  dial_due_at_ = get_time() + delay;
   schedule_dial_step(delay, [this] { begin_dial(); });
 }
 
 void Link::cancel_dial() {
   ++dial_generation_;
+  dial_due_at_ = TimePoint::max();
   has_dial_begun_ = is_dial_repeated_ = false;
 }
 
@@ -145,6 +185,43 @@ void Link::schedule_dial_step(Duration delay, std::function<void()> action) {
   owner.schedule_step(delay, [this, generation = dial_generation_, action = std::move(action)] {
     if (generation == dial_generation_) action();
   });
+}
+
+Process* Link::draw_target() {
+  // While an old process is alive, the address may lead to either.
+  std::vector<Process*> targets;
+  for (Process& candidate : owner.world.processes) {
+    if (candidate.is_alive && candidate.name == peer_name) targets.push_back(&candidate);
+  }
+  return targets.empty() ? nullptr : owner.world.scheduler.draw_from(targets);
+}
+
+bool Link::is_answering(const Process* target) const {
+  const World& world = owner.world;
+  return target != nullptr && !target->is_paused() && world.dial_fault != DialFault::unanswered &&
+         world.network.is_reachable(owner.get_node_index(), target->get_node_index()) &&
+         world.network.is_reachable(target->get_node_index(), owner.get_node_index());
+}
+
+ConnectionId Link::create_connection(Process& target) {
+  World& world = owner.world;
+  Socket& socket = world.network.create_connection(owner, target);
+  const bool is_secret_lost =
+      world.has_faults && world.scheduler.draw_percent(world.options.lost_secret_percent);
+  socket.is_severed = socket.remote->is_severed =
+      is_secret_lost || world.dial_fault == DialFault::stalled_handshake;
+  if (is_secret_lost) {
+    owner.schedule_step(2 * world.options.latency, [this, id = socket.id] {
+      peer.handle_connection_error(id, {ErrorCode::unavailable, "unknown secret"},
+                                   owner.world.scheduler.get_time());
+      finish_step();
+    });
+  }
+  world.scheduler.write_trace("{} dials {}: connection {}/{}", owner.label, target.label, socket.id.value,
+                              socket.remote->id.value);
+  connections.push_back(socket.id);
+  owner.socket_links[socket.id] = this;
+  return socket.id;
 }
 
 void Link::begin_dial() {
@@ -156,12 +233,7 @@ void Link::begin_dial() {
                                  }),
              "P3: {} dials {} during a handshake", owner.label, peer_name);
   has_dial_begun_ = true;
-  // While an old process is alive, the address may lead to either.
-  std::vector<Process*> targets;
-  for (Process& candidate : world.processes) {
-    if (candidate.is_alive && candidate.name == peer_name) targets.push_back(&candidate);
-  }
-  Process* target = targets.empty() ? nullptr : world.scheduler.draw_from(targets);
+  Process* target = draw_target();
   constexpr int kFlightCount = 4;
   schedule_dial_step(std::min(world.network.draw_latency(), owner.settings.handshake_timeout),
                      [this, target, started_at = world.scheduler.get_time()] {
@@ -174,9 +246,7 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
   const TimePoint now = world.scheduler.get_time();
   const bool has_failed =
       (target != nullptr && !target->is_alive) || now - started_at >= owner.settings.handshake_timeout;
-  if (!has_failed && (target == nullptr || target->is_paused() || world.dial_fault == DialFault::unanswered ||
-                      !world.network.is_reachable(owner.get_node_index(), target->get_node_index()) ||
-                      !world.network.is_reachable(target->get_node_index(), owner.get_node_index()))) {
+  if (!has_failed && !is_answering(target)) {
     return schedule_dial_step(1s, [=, this] { continue_dial(target, started_at, flight_count); });
   }
   while (!has_failed && flight_count-- > 0) {
@@ -193,26 +263,11 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
   if (is_repeated && !has_failed) start_dial({}, true);
   if (has_failed) {
     const bool is_refused = target == nullptr || !target->is_alive;
+    may_back_off_ = true;
     peer.handle_dial_failure(
         {is_refused ? ErrorCode::connection_refused : ErrorCode::timed_out, "the dial failed"});
   } else {
-    Socket& socket = world.network.create_connection(owner, *target);
-    const bool is_secret_lost =
-        world.has_faults && world.scheduler.draw_percent(world.options.lost_secret_percent);
-    socket.is_severed = socket.remote->is_severed =
-        is_secret_lost || world.dial_fault == DialFault::stalled_handshake;
-    if (is_secret_lost) {
-      owner.schedule_step(2 * world.options.latency, [this, id = socket.id] {
-        peer.handle_connection_error(id, {ErrorCode::unavailable, "unknown secret"},
-                                     owner.world.scheduler.get_time());
-        finish_step();
-      });
-    }
-    world.scheduler.write_trace("{} dials {}: connection {}/{}", owner.label, target->label, socket.id.value,
-                                socket.remote->id.value);
-    connections.push_back(socket.id);
-    owner.socket_links[socket.id] = this;
-    peer.add_dialed_connection(socket.id, 1, started_at, now);
+    peer.add_dialed_connection(create_connection(*target), 1, started_at, now);
   }
   finish_step();
 }
@@ -220,7 +275,19 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
 void Link::send_frames(ConnectionId connection, wire::Bytes frames) {
   const auto first_type =
       frames.empty() ? wire::kFrameType<wire::Idle> : static_cast<std::uint8_t>(frames[0]);
-  if (first_type != wire::kFrameType<wire::Restart>) spare_connections_.erase(connection);
+  std::array<std::byte, 64> buffer;
+  if (first_type != wire::kFrameType<wire::Restart>) {
+    spare_connections_.erase(connection);
+  } else if (owner.settings.frame_types == wire::kRequiredFrameTypes) {
+    wire::FrameWriter writer(buffer);
+    wire::Restart restart{owner.identity};  // As 0.2.0 sends it.
+    writer.write_frame(restart);
+    frames = writer.get_written_bytes();
+  } else {
+    wire::Bytes input = frames;
+    owner.world.checker.check_committed(
+        owner.name, std::get<wire::Restart>(wire::decode_frame(input).value()).sender.incarnation);
+  }
   if (current_session != nullptr && Checker::record_written_frames(*current_session, frames)) {
     unused_credit_check_count_ = 0;
     if (first_type == wire::kFrameType<wire::Identify>) ++owner.world.checker.statistics.early_messages;
@@ -231,6 +298,7 @@ void Link::send_frames(ConnectionId connection, wire::Bytes frames) {
 void Link::close_connection(ConnectionId connection) {
   owner.world.scheduler.write_trace("{} closes connection {}", owner.label, connection.value);
   std::erase(connections, connection);
+  may_back_off_ = connection != healthy_connection_;
   owner.world.network.close_socket(owner.world.network.get_socket(connection));
 }
 
@@ -239,6 +307,10 @@ void Link::handle_connection_activated() {
   owner.world.checker.record_activation(*this, socket.id, socket.remote->id);
   owner.has_joined = true;
   active_connection_ = socket.id;
+  activated_at_ = get_time();
+  activation_fragment_count_ = current_session->received_fragment_count;
+  activated_session_ = current_session;
+  session_with_lost_message_ = nullptr;
   check_that(owner.may_connect && !owner.is_stopped, "P2: {} opens a session although it may not connect",
              owner.label);
   if (first_sessions_.try_emplace(socket.id, current_session).first->second != current_session)
@@ -247,6 +319,14 @@ void Link::handle_connection_activated() {
 }
 
 void Link::handle_connection_deactivated() {
+  const ConnectionChange& change = current_session->connection;
+  const bool is_streaming = active_connection_.value != 0 && change.state != ConnectionState::disconnected &&
+                            change.established_at > activated_at_;
+  const bool has_received = current_session->received_fragment_count > activation_fragment_count_;
+  if (is_streaming && (has_received || get_time() - change.established_at > 100ms))
+    healthy_connection_ = active_connection_;
+  if (is_streaming && current_session->has_data_in_flight() && get_send_idle_time() == 0s)
+    session_with_lost_message_ = current_session;
   spare_connections_.insert(std::exchange(active_connection_, {}));
 }
 
@@ -296,7 +376,9 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                                   : wire::Parameters().frame_types},
       stored_incarnation(incarnation),
       node_index_(node_index) {
+  settings.dial_spread->window_per_peer = world.options.dial_window_per_peer;
   world.checker.record_identity(*this);
+  world.checker.record_commit(*this);
   schedule_step(world.scheduler.draw_duration(Peer::get_tick_interval(settings)), [this] { handle_tick(); });
   application.start_workload();
 }
@@ -428,6 +510,7 @@ void Process::change_identity(std::optional<Incarnation> incarnation, ResetReaso
     link->update_peer([&](Peer& peer) { peer.change_identity(std::nullopt, reason, now); });
   if (!incarnation) return;
   may_connect = !world.has_faults || world.options.max_join_delay == 0s;
+  if (may_connect) world.checker.record_commit(*this);
   for (Link* link : list_links()) {
     link->update_dial_enabled();
     link->update_peer([&](Peer& peer) { peer.change_identity(identity, reason, now); });
@@ -439,6 +522,7 @@ void Process::change_identity(std::optional<Incarnation> incarnation, ResetReaso
 
 void Process::allow_connections() {
   if (std::exchange(may_connect, true)) return;
+  world.checker.record_commit(*this);
   for (Link* link : list_links()) link->update_peer([&](Peer&) { link->update_dial_enabled(); });
 }
 

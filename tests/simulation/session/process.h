@@ -49,7 +49,10 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
 
   std::shared_ptr<SessionState> create_session() override;
   void start_dial(Duration delay, bool is_urgent) override;
+  std::optional<DialedConnection> dial_now() override;
   void cancel_dial() override;
+  [[nodiscard]] TimePoint get_time() const override;
+  Duration get_send_idle_time() override;
   void send_frames(ConnectionId connection, wire::Bytes frames) override;
   void close_connection(ConnectionId connection) override;
   void handle_connection_activated() override;
@@ -68,6 +71,11 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
  private:
   void finish_step();
   void request_batch();
+  void check_urgency();
+  // Returns the process that the peer's address leads to, or null.
+  [[nodiscard]] Process* draw_target();
+  [[nodiscard]] bool is_answering(const Process* target) const;
+  [[nodiscard]] ConnectionId create_connection(Process& target);
   void begin_dial();
   // `flight_count` packets of the TCP and TLS handshakes remain, in alternating directions.
   void continue_dial(Process* target, TimePoint started_at, int flight_count);
@@ -79,6 +87,13 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   std::set<ConnectionId> spare_connections_;  // Deactivated, and without a request of this side.
   std::map<ConnectionId, const SessionRecord*> first_sessions_;
   std::uint64_t dial_generation_ = 0;
+  TimePoint dial_due_at_ = TimePoint::max();
+  TimePoint activated_at_;
+  std::uint64_t activation_fragment_count_ = 0;
+  const SessionRecord* activated_session_ = nullptr;
+  const SessionRecord* session_with_lost_message_ = nullptr;
+  ConnectionId healthy_connection_;  // Deactivated in this step, after it has lasted or carried data.
+  bool may_back_off_ = false;
   bool has_dial_begun_ = false;
   bool is_dial_repeated_ =
       false;  // A start_dial reaches the connector only after the running dial has ended.

@@ -160,9 +160,29 @@ TEST_P(SessionReconnectTest, IncarnationWithoutASuccessorIsNotRecorded) {
   const Incarnation incarnation = sender->identity.incarnation;
   const Link& link = receiver->get_link(sender->name);
   sender->advance_incarnation(link.get_max_incarnation());
+  simulation->run_for(10ms);
+  send_message(*receiver, *sender);
   simulation->run_for(3s);
-  EXPECT_EQ(link.peer.get_known_incarnation(), incarnation);
+  EXPECT_EQ(link.peer.get_known_incarnation(), incarnation.get_next());
   EXPECT_THAT(get_status(*receiver, *sender).last_connection_error, testing::HasSubstr("incarnation"));
+}
+
+TEST_P(SessionReconnectTest, UncommittedIncarnationOfAReplacedProcessDoesNotKeepOutItsSuccessor) {
+  for (const bool has_old_daemon : {false, true}) {
+    Options options{.max_join_delay = 1'000h};
+    options.has_old_daemon = has_old_daemon;
+    connect_daemons(options);
+    simulation->start_process(GetParam());
+    Process& successor = simulation->get_process(GetParam());
+    const Incarnation incarnation = successor.identity.incarnation;
+    sender->advance_incarnation(incarnation);
+    simulation->run_for(10ms);
+    sender->crash_process(false);
+    send_message(successor, *receiver);
+    simulation->run_for(1s);
+    EXPECT_EQ(get_delivery_count(), 2U);
+    EXPECT_EQ(successor.identity.incarnation, incarnation);
+  }
 }
 
 TEST_P(SessionReconnectTest, SilentConnectionIsReplacedBeforeItTimesOut) {

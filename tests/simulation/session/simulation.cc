@@ -139,6 +139,7 @@ void Simulation::inject_process_fault(Fault fault, Process& process) {
 // The cluster map reaches each process after its own delay.
 void Simulation::publish_incarnation(const Process& subject, bool is_retired) {
   const Incarnation incarnation = subject.identity.incarnation;
+  world_.checker.record_commit(subject);
   for (Process* process : list_live_processes()) {
     if (process->name == subject.name) continue;
     process->schedule_step(

@@ -10,42 +10,59 @@ using testing::AllOf;
 using testing::ElementsAre;
 using testing::Ge;
 using testing::Le;
+using Side = DialScheduler::Side;
 
 class DialSchedulerTest : public testing::Test, public PeerHost {
  public:
   std::shared_ptr<SessionState> create_session() override { return nullptr; }
   void start_dial(Duration delay, bool /*is_urgent*/) override { delays.push_back(delay); }
   void cancel_dial() override { ++cancel_count; }
+  [[nodiscard]] TimePoint get_time() const override { return {}; }
   void send_frames(ConnectionId /*connection*/, wire::Bytes /*frames*/) override {}
   void close_connection(ConnectionId /*connection*/) override {}
   void handle_connection_activated() override {}
   void schedule_wakeup() override {}
   void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/) override {}
 
+  void request_dial(Side side, bool has_waiting_message) {
+    EXPECT_FALSE(dialer.request_dial(side, has_waiting_message));
+  }
+
   std::vector<Duration> delays;
   int cancel_count = 0;
   std::minstd_rand random{1};
-  DialScheduler dialer{*this, random};
+  std::shared_ptr<DialSpread> spread = std::make_shared<DialSpread>();
+  DialScheduler dialer{*this, random, spread};
 };
 
 TEST_F(DialSchedulerTest, UrgentRequestExpeditesADialOnce) {
-  dialer.request_dial(0s, true);
+  request_dial(Side::first, true);
   dialer.set_enabled(true);
-  for (int count = 0; count < 2; ++count) dialer.request_dial(200ms, false);
-  for (int count = 0; count < 2; ++count) dialer.request_dial(0s, true);
+  for (int count = 0; count < 2; ++count) request_dial(Side::second, false);
+  for (int count = 0; count < 2; ++count) request_dial(Side::first, true);
   EXPECT_THAT(delays, ElementsAre(AllOf(Ge(100ms), Le(200ms)), 0s));
+}
+
+TEST_F(DialSchedulerTest, IdleDialsOfManyPeersFillTheWindowAndTheSidesDoNotOverlap) {
+  spread->peer_count += 1000;
+  std::array<int, 10> counts{};
+  for (int index = 0; index < 1000; ++index) {
+    ++counts.at((dialer.draw_idle_delay(Side::first) - 1ns) / 135ms);
+    ASSERT_THAT(dialer.draw_idle_delay(Side::second), AllOf(Ge(1500ms), Le(2s)));
+  }
+  EXPECT_THAT(counts, testing::Each(AllOf(Ge(60), Le(140))));
 }
 
 TEST_F(DialSchedulerTest, BackoffDoublesToOneSecondAndEndsWithANewAddress) {
   dialer.set_enabled(true);
   for (Duration max_delay = 10ms; delays.size() < 40; max_delay = std::min<Duration>(2 * max_delay, 1s)) {
     dialer.handle_dial_failure();
-    dialer.request_dial(0s, false);
-    dialer.request_dial(0s, true);
+    request_dial(Side::first, false);
+    request_dial(Side::first, true);
     ASSERT_THAT(delays.back(), AllOf(Ge(max_delay / 2), Le(max_delay)));
   }
   dialer.set_enabled(true);
-  dialer.request_dial(0s, false);
+  request_dial(Side::first, false);
   EXPECT_EQ(delays.back(), 0s);
   EXPECT_EQ(cancel_count, 1);
 }
