@@ -8,11 +8,8 @@
 namespace seqlink::detail {
 namespace {
 
+using session::is_refusal;
 using session::Overdraft;
-
-bool is_refusal(ErrorCode error) {
-  return error == ErrorCode::would_block || error == ErrorCode::unavailable;
-}
 
 Overdraft get_overdraft_of_thread() {
   if (EventLoop::get_current() == nullptr) return Overdraft::none;
@@ -49,10 +46,8 @@ Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, P
   // The holds begin first, because the dispatch thread may end them as soon as the message is queued.
   const session::DeferralHolds holds{std::make_shared<PauseHold>(source),
                                      ConfirmationHold::create(source, shared_from_this())};
-  const Overdraft overdraft =
-      session::is_rejection_tag(message.call_tag) ? Overdraft::unlimited : get_overdraft_of_thread();
   return link->retry_until_writable(*this, make_deadline(max_wait), [&](session::Peer& peer) {
-    return peer.send_or_defer(*this, message, holds, overdraft);
+    return peer.send_or_defer(*this, message, holds, get_overdraft_of_thread());
   });
 }
 

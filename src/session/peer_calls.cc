@@ -62,14 +62,19 @@ Expected<void, ErrorCode> Peer::send_or_defer(SessionState& session, const Messa
   const SendResult result = send_in_order(session, message);
   if (result) return {};
   const bool is_call = is_request_tag(message.call_tag);
-  // A call reports unavailable to its callback, and a rejection is what frees its request's memory.
   const bool is_unavailable = result.error() == ErrorCode::unavailable;
-  if (is_unavailable ? !is_call && !is_rejection_tag(message.call_tag)
-                     : result.error() != ErrorCode::would_block)
+  if (!is_unavailable && result.error() != ErrorCode::would_block) return tl::unexpected(result.error());
+  // A call is withdrawn below, so that its callback gets unavailable. A rejection frees its request's memory.
+  const bool is_exempt = (is_call && is_unavailable) || is_rejection_tag(message.call_tag);
+  if (!is_exempt) {
+    // A stuck client either takes its messages or gets a reset notice, so it loses none while they fit.
+    if (is_unavailable && !is_peer_client_) return tl::unexpected(ErrorCode::unavailable);
+    const MemoryBudget& budget = *settings_.send_budget;
+    if (overdraft == Overdraft::one_message && budget.get_used_bytes() > budget.get_limit_bytes())
+      return tl::unexpected(ErrorCode::resource_exhausted);
+  }
+  if (!try_charge_deferred(session, message, is_exempt || overdraft != Overdraft::none))
     return tl::unexpected(result.error());
-
-  if (!try_charge_deferred(session, message, overdraft != Overdraft::none || is_unavailable))
-    return tl::unexpected(ErrorCode::would_block);
   if (!session.deferrals) session.deferrals = std::make_unique<Deferrals>();
   DeferredQueue& queue = session.deferrals->queues[message.channel];
   queue.messages.push_back({message, holds, ++session.last_deferral_ticket});

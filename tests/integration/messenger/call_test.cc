@@ -239,6 +239,8 @@ TEST_F(WithdrawalTest, TimeoutCancellationAndSourceResetEachWithdrawADeferredCal
 
   const MessengerMetrics metrics = primary->get_metrics();
   EXPECT_EQ(metrics.calls_withdrawn, 4U);
+  EXPECT_EQ(metrics.deferred_bytes, kWriteBytes + kMessageOverheadBytes);
+  EXPECT_EQ(metrics.send_queue_bytes, (filler_count + 1) * metrics.deferred_bytes);
   primary.connect_to(replica);
   ASSERT_TRUE(target.flush(kTestTimeout));
   EXPECT_THAT(get_replicated_indexes(), ElementsAre(4));
@@ -272,6 +274,29 @@ TEST_F(WithdrawalTest, CallbackThatClosesTheSessionPreventsTheGap) {
   EXPECT_EQ(get_message_index(last.message), 2U);
   EXPECT_THAT(results.take_values(1), ElementsAre("session_reset never_sent"));
   EXPECT_EQ(primary->get_metrics().send_queue_bytes, 0U);
+}
+
+TEST_F(WithdrawalTest, CallForAStuckPeerStopsPausingItsSource) {
+  ASSERT_TRUE(defer_call(1, Duration::max(), make_recording_callback()));
+  send_messages(source, 1, 1);
+  requests.take_values(1).at(0).confirm();
+  EXPECT_EQ(results.get_count(), 0U);  // Memory is not short.
+  primary.connect_to(replica);
+  ASSERT_TRUE(target.flush(kTestTimeout));
+  EXPECT_THAT(get_replicated_indexes(), ElementsAre(1));
+}
+
+TEST_F(WithdrawalTest, CallsForAStuckPeerFailWhileMemoryIsShort) {
+  constexpr std::size_t kCallCount = 512;  // Twice the limit.
+  for (std::size_t index = 1; index <= kCallCount; ++index)
+    ASSERT_TRUE(defer_call(index, Duration::max(), make_recording_callback()));
+  EXPECT_THAT(results.take_values(1), testing::Each("unavailable never_sent"));
+  EXPECT_LE(primary->get_metrics().peak_send_queue_bytes, 65 * kMiB);
+
+  primary.connect_to(replica);
+  ASSERT_TRUE(target.flush(kTestTimeout));
+  EXPECT_EQ(get_replicated_indexes().size() + primary->get_metrics().calls_withdrawn, kCallCount);
+  EXPECT_THAT(primary.get_resets(), IsEmpty());
 }
 
 TEST_F(CallTest, MessageAboveThePeersMaximumIsRefusedBehindADeferredOne) {
@@ -334,6 +359,23 @@ INSTANTIATE_TEST_SUITE_P(From, ReplyMemoryTest, testing::Values(Replier::handler
                          [](const auto& parameter) {
                            return parameter.param == Replier::worker ? "Worker" : "Handler";
                          });
+
+TEST_F(WithdrawalTest, AtTheLimitAWorkerWaitsAndATaskFails) {
+  const Message message = make_message(1, 4 * kMiB, 1);
+  const auto defer_until_error = [&](Duration max_wait) {
+    Expected<void, ErrorCode> result;
+    // Each target is new, so none is stuck.
+    while (result)
+      result = request.send_or_defer(primary.open_session(fmt::format("absent.{}", ++filler_count)), message,
+                                     max_wait);
+    return std::string(to_string(result.error()));
+  };
+  EXPECT_EQ(defer_until_error(10ms), "timed_out");
+  EXPECT_LE(primary->get_metrics().send_queue_bytes, 64 * kMiB);
+  primary->post_task([&] { results.append_value(defer_until_error(1h)); });
+  EXPECT_THAT(results.take_values(1), ElementsAre("resource_exhausted"));
+  EXPECT_LE(primary->get_metrics().send_queue_bytes, 68 * kMiB + kMessageOverheadBytes);
+}
 
 }  // namespace
 }  // namespace seqlink::test

@@ -156,22 +156,25 @@ TEST_F(BlockedForwardTest, ResetOfTheSourceDoesNotCancelTheDeferredMessage) {
 
 TEST_F(DeliveryTest, FlushAndSendWaitFollowDeferredMessages) {
   const TestNode client(make_config(1));
-  const TestNode server(make_limited_config(2, kMiB), make_deferring_handlers());
+  const TestNode server(make_limited_config(2, 16 * kMiB), make_deferring_handlers());
   const Session session = client.connect_to(server);
-  session.pause_delivery(1);
   send_messages(session, 0, 1);
   const DeferredConfirmation request = confirmations.take_values(1).at(0);
-  for (std::uint64_t index = 0; index < 300; ++index)
-    ASSERT_TRUE(request.reply(make_message(index, 16 * kKiB, 1)));
-  request.confirm();
-  session.resume_delivery(1);
   const Session reply_session = server.open_session("daemon.1");
-  expect_clean_delivery(server, reply_session, client, 300);
+  std::uint64_t count = 0;
+  const auto defer_replies = [&] {
+    session.pause_delivery(1);
+    while (reply_session.get_status().deferred_messages < 200)
+      ASSERT_TRUE(request.reply(make_message(count++, 16 * kKiB, 1)));
+    request.confirm();
+    session.resume_delivery(1);
+  };
+  defer_replies();
+  expect_clean_delivery(server, reply_session, client, count);
 
-  for (std::uint64_t index = 300; index < 600; ++index)
-    ASSERT_TRUE(request.reply(make_message(index, 16 * kKiB, 1)));
-  send_messages(reply_session, 600, 1, 16, 1);
-  expect_clean_delivery(server, reply_session, client, 601);
+  defer_replies();
+  send_messages(reply_session, count, 1, 16, 1);
+  expect_clean_delivery(server, reply_session, client, count + 1);
 }
 
 TEST_F(DeliveryTest, CallbackRunsOnceWithTheReplyATimeoutOrAReset) {
