@@ -17,7 +17,6 @@ constexpr Duration kMinPauseDuration = milliseconds(1000);
 constexpr Duration kTimeSlice = std::chrono::microseconds(500);
 constexpr Duration kMaxQueueDelay = milliseconds(1);
 constexpr std::size_t kEventsPerBulkRead = 8;
-constexpr int kEventsPerClockRead = 8;
 constexpr std::uint32_t kMaxConsecutiveSlices = 16;
 
 thread_local EventLoop* current_loop = nullptr;
@@ -205,7 +204,7 @@ void EventLoop::run_dispatch_loop() {
     phase_started_at_.store(now, std::memory_order_relaxed);
     ++dispatch_phase_;
     if (!config_.separate_handler_thread) stall_timer_.begin_phase(now);
-    dispatch_work();
+    dispatch_work(now);
     ++dispatch_phase_;
     if (!config_.separate_handler_thread) stall_timer_.end_phase();
   }
@@ -345,9 +344,10 @@ void EventLoop::run_handler(Function&& function) {
   handler_serial_.store(serial + 2, std::memory_order_relaxed);
 }
 
-void EventLoop::dispatch_work() {
+void EventLoop::dispatch_work(TimePoint now) {
   for (const auto& link : dispatching_) {
-    dispatch_time_slice(*link);
+    if (&link != &dispatching_.front()) now = Clock::now();
+    dispatch_time_slices(*link, now);
     transmit_queue_.flush_links(iteration_work_);
   }
   dispatching_.clear();
@@ -359,19 +359,18 @@ void EventLoop::dispatch_work() {
   due_tasks_.clear();
 }
 
-// A link gets one time slice for each multiple of the lowest weight in its channel's weight.
-void EventLoop::dispatch_time_slice(PeerLink& link) {
-  TimePoint slice_end = TimePoint::max();
+// A link gets one time slice for each multiple of the lowest weight in its channel's weight. What the
+// handlers of a slice have sent leaves at its end.
+void EventLoop::dispatch_time_slices(PeerLink& link, TimePoint now) {
+  TimePoint slice_end = now + kTimeSlice;
   std::uint32_t slice_count = 0;
   bool is_slice_over = false;
-  for (int count = 1; auto event = link.take_event(is_slice_over || is_stopping_); ++count) {
+  while (auto event = link.take_event(is_slice_over || is_stopping_)) {
     const Channel channel = event->message.channel;
     run_handler([&] { dispatch_event(handlers_, *event); });
-    if (count % kEventsPerClockRead != 0) continue;
-    const TimePoint now = Clock::now();
-    slice_end = std::min(slice_end, now + kTimeSlice);
-    if (now < slice_end) continue;
-    slice_end = TimePoint::max();
+    if (Clock::now() < slice_end) continue;
+    transmit_queue_.flush_links(iteration_work_);
+    slice_end = Clock::now() + kTimeSlice;
     const std::uint32_t relative_weight =
         config_.channel_weights[channel] / std::ranges::min(config_.channel_weights);
     is_slice_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices);

@@ -90,8 +90,8 @@ class EventLoop {
   void update_poll_interval(std::size_t event_count, TimePoint now);
   void collect_work(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wake_dispatch_thread();
-  void dispatch_work();
-  void dispatch_time_slice(PeerLink& link);
+  void dispatch_work(TimePoint now);
+  void dispatch_time_slices(PeerLink& link, TimePoint now);
   [[nodiscard]] Task take_task(TaskKey key);
   void dispatch_final_events();
   [[nodiscard]] bool has_dispatch_ended();

@@ -8,7 +8,8 @@ TEST(TimeSliceTest, BusySessionsShareALoopByChannelWeight) {
   const TestEnvironment environment;
   MessengerConfig config = environment.make_config("daemon.0");
   config.channel_weights[1] = 4;
-  const TestNode receiver(config, {.on_message = [](Delivery&) { std::this_thread::sleep_for(100us); }});
+  // Each handler takes exactly one time slice.
+  const TestNode receiver(config, {.on_message = [](Delivery&) { std::this_thread::sleep_for(600us); }});
   const std::array senders{TestNode(environment.make_config("daemon.1")),
                            TestNode(environment.make_config("daemon.2"))};
   std::array<Session, 2> sessions;
@@ -29,6 +30,34 @@ TEST(TimeSliceTest, BusySessionsShareALoopByChannelWeight) {
   const std::vector<DeliveryRecord> deliveries = receiver.get_deliveries();
   EXPECT_EQ(std::ranges::count(std::span(deliveries).first(kMessageCount), 1, &DeliveryRecord::channel),
             kMessageCount * 4 / 5);
+}
+
+TEST(TimeSliceTest, ReplyOfASlowHandlerIsWrittenBeforeTheNextHandlerRuns) {
+  constexpr std::uint64_t kMessageCount = 16;
+  const TestEnvironment environment;
+  MessengerConfig config = environment.make_config("daemon.0");
+  config.max_io_threads = 0;
+  config.channel_weights[0] = 4;
+  std::vector<std::uint64_t> write_counts;
+  const TestNode receiver(
+      config, {.on_message = [&](Delivery& delivery) {
+        write_counts.push_back(delivery.session.get_messenger().get_metrics().socket_writes);
+        EXPECT_TRUE(delivery.reply({.channel = 1}));
+        std::this_thread::sleep_for(1ms);
+      }});
+  const TestNode sender(environment.make_config("daemon.1"), {.on_message = [](Delivery&) {}});
+  const Session receiving = receiver.open_session("daemon.1");
+  receiving.pause_delivery(0);
+  const Session sending = sender.connect_to(receiver);
+  send_messages(sending, 0, kMessageCount, 16, 0);
+  ASSERT_TRUE(
+      wait_until([&] { return receiving.get_status().inbox_bytes == sending.get_status().queued_bytes; }));
+
+  receiving.resume_delivery(0);
+  ASSERT_TRUE(sending.flush(60s));
+  receiver->shutdown();
+  ASSERT_EQ(write_counts.size(), kMessageCount);
+  EXPECT_EQ(std::ranges::adjacent_find(write_counts), write_counts.end());
 }
 
 }  // namespace
