@@ -317,7 +317,10 @@ class KeyChange:
     version: int
 
 class Watch:
-    """Yields each change once, in order. Raises Error (not_found) if it falls behind the leader's log."""
+    """Yields each change once, in order. Raises Error (not_found) if it falls behind the leader's log.
+
+    While no quorum answers it raises Error (unavailable). Reading on then continues without a gap.
+    """
 
     version: int  # Every change up to this one has been returned.
     def wait_for_change(self, timeout: float | None = None) -> KeyChange | None: ...

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "cli/client_command.h"
-#include "common/log.h"
 #include "common/result.h"
 #include "config/limited_file.h"
 
@@ -127,12 +126,13 @@ std::string format_change(KeyChange change, bool is_json) {
 Result<Report> run_watch(const ClientContext& context, const KeyValueArguments& arguments) {
   const Result<Watch> watch = context.client.watch_prefix(arguments.list.prefix, arguments.after_version);
   SEQLINK_RETURN_IF_ERROR(watch);
+  bool was_unavailable = false;
   for (std::uint64_t change_count = 0; change_count < arguments.max_entries;) {
     auto change = watch->wait_for_change(context.timeout);
-    if (!change && change.error().code == ErrorCode::unavailable) {
-      SEQLINK_LOG(warning, "{}", change.error().message);
-      continue;
-    }
+    const bool is_unavailable = !change && change.error().code == ErrorCode::unavailable;
+    if (!std::exchange(was_unavailable, is_unavailable) && is_unavailable)
+      std::ignore = report_error(change.error());
+    if (is_unavailable) continue;
     SEQLINK_RETURN_IF_ERROR(change);
     if (!*change) continue;
     SEQLINK_RETURN_IF_ERROR(write_standard_output(format_change(std::move(**change), context.is_json)));
