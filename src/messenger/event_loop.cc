@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/cpu_count.h"
 #include "common/thread.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/visit_links.h"
@@ -22,13 +23,6 @@ constexpr std::uint32_t kMaxConsecutiveSlices = 16;
 thread_local EventLoop* current_loop = nullptr;
 thread_local const EventLoop* polled_loop = nullptr;  // While this thread handles that loop's I/O events.
 
-// The dispatch thread needs one of the CPUs that the process may use.
-std::size_t count_spare_cpus() {
-  cpu_set_t cpus;
-  // The call fails only if the machine has more CPUs than the set holds.
-  return ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) - 1 : CPU_SETSIZE;
-}
-
 }  // namespace
 
 EventLoop::EventLoop(transport::Poller poller, FileDescriptor stall_timer, const Handlers& handlers,
@@ -37,7 +31,8 @@ EventLoop::EventLoop(transport::Poller poller, FileDescriptor stall_timer, const
       config_(config),
       tick_interval_(tick_interval),
       stall_timer_(std::move(stall_timer)),
-      transmit_queue_(std::min(config.max_io_threads, count_spare_cpus())),
+      transmit_queue_(
+          std::min(config.max_io_threads, count_usable_cpus() - 1)),  // The dispatch thread needs one.
       poller_(std::move(poller)) {}
 
 EventLoop::~EventLoop() = default;

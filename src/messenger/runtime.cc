@@ -14,6 +14,11 @@ namespace {
 
 void apply_peer_info(PeerLink& link, const PeerInfo& info) {
   if (info.incarnation.value != 0) {
+    // The port was closed, so this is another process, and a resumption would only waste a connection.
+    const auto status = link.get_status(nullptr, /*include_round_trip_time=*/false);
+    if (status && status->connection.is_dial_refused && status->connection.connection_count > 0 &&
+        info.incarnation > status->peer_incarnation)
+      link.get_runtime().get_connector().get_authenticator().erase_peer_secrets(link.get_name());
     link.update_peer([&](session::Peer& peer) {
       peer.observe_incarnation(info.incarnation, info.is_retired, Clock::now());
     });
@@ -126,6 +131,7 @@ void Runtime::shutdown() {
 
   const MutexLock shutdown_lock(shutdown_mutex_);
   if (connector_) connector_->stop_thread();
+  disk_worker_.stop_threads();
   for (const auto& loop : loops_) loop->join_threads();
   handlers_ = {};
   release_free_payload_memory();

@@ -49,6 +49,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void end_incarnation();
   void mark_joined();
   void handle_session_opened();  // Takes no lock.
+  // For the connector's thread.
   void handle_superseded(std::string_view reporter_name, Incarnation own, Incarnation reported);
 
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
@@ -84,6 +85,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Result<void> handle_accepted(transport::EstablishedConnection established);
   [[nodiscard]] Result<Incarnation> take_incarnation(Incarnation floor)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(identity_mutex_);
+  void replace_superseded_identity(Incarnation own, Incarnation reported);
   void apply_identity(std::optional<session::Identity> identity, ResetReason reason)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(identity_mutex_);
 
@@ -94,6 +96,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::vector<std::unique_ptr<PeerGroupState>> groups_;  // The default group, then config_.peer_groups.
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::unique_ptr<transport::Connector> connector_;
+  transport::HandshakeWorkers disk_worker_{"seqlink-disk", 1};  // So that the connector waits for no fsync.
   std::atomic<bool> has_joined_ = false;
   std::atomic<std::uint16_t> listen_port_ = 0;
   std::atomic<std::uint64_t> protocol_error_count_ = 0;

@@ -82,6 +82,12 @@ void Runtime::handle_superseded(std::string_view reporter_name, Incarnation own,
                 is_in_range ? "that peer may not supersede this process" : "it exceeds the maximum");
     return;
   }
+  // A report that the worker cannot take now is repeated at the next handshake with that peer.
+  std::ignore = disk_worker_.submit_job([=, this] { replace_superseded_identity(own, reported); },
+                                        transport::HandshakeWorkers::kWaitingJobsPerThread);
+}
+
+void Runtime::replace_superseded_identity(Incarnation own, Incarnation reported) {
   const MutexLock identity_lock(identity_mutex_);
   if (const MutexLock lock(table_mutex_);
       is_shutting_down_ || is_superseded_ || own != identity_.incarnation) {

@@ -69,6 +69,11 @@ void Authenticator::set_revoked_keys(std::set<std::string> key_fingerprints) {
   end_untrusted_associations(get_wall_time());
 }
 
+void Authenticator::erase_peer_secrets(std::string_view peer_name) {
+  const MutexLock lock(mutex_);
+  for (const auto& association : list_associations(peer_name)) erase_secrets(*association);
+}
+
 Duration Authenticator::expire_associations(std::chrono::sys_seconds wall_time) {
   const MutexLock lock(mutex_);
   if (wall_time >= next_expiry_) end_untrusted_associations(wall_time);

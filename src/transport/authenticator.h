@@ -86,6 +86,8 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
   // that the next connection with each peer presents that certificate.
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
   void set_revoked_keys(std::set<std::string> key_fingerprints);
+  // The next connection with that peer uses certificates.
+  void erase_peer_secrets(std::string_view peer_name);
   // Ends what has expired by `wall_time`. Returns the time until the next expiry.
   Duration expire_associations(std::chrono::sys_seconds wall_time);
 

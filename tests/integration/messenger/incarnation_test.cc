@@ -259,6 +259,32 @@ TEST_F(RestartTest, UpdateWithAnOutdatedIncarnationKeepsTheAddress) {
   apply_outdated_update(dialing_peer);
 }
 
+TEST_F(RestartTest, ReportedRestartOfARefusingPeerErasesItsSecret) {
+  std::optional<TestNode> receiver(make_config(2));
+  std::optional<TcpRelay> relay(std::in_place, (*receiver)->get_listen_address());
+  const TestNode sender(make_config(1));
+  const Session session = sender.connect_to("daemon.2", relay->get_address());
+  ASSERT_TRUE(wait_until([&] { return is_connected(session); }));
+  const Incarnation incarnation = (*receiver)->get_incarnation();
+  relay.reset();
+  receiver.reset();
+  ASSERT_TRUE(wait_until([&] { return session.get_status().connection.is_dial_refused; }));
+  EXPECT_EQ(session.get_status().last_connection_error_code, ErrorCode::connection_refused);
+  // Without a connection, the certificate is that of the secret.
+  sender->update_peer("daemon.2", {.incarnation = incarnation});
+  EXPECT_TRUE(sender->get_peer_certificate("daemon.2"));
+  sender->update_peer("daemon.2", {.incarnation = incarnation.get_next()});
+  EXPECT_FALSE(sender->get_peer_certificate("daemon.2"));
+}
+
+TEST_F(RestartTest, AnotherNameAtThePeersAddressCountsAsARefusal) {
+  const TestNode other(make_config(3));
+  const TestNode sender(make_config(1));
+  const Session session = sender.connect_to("daemon.2", other->get_listen_address());
+  ASSERT_TRUE(wait_until([&] { return session.get_status().connection.is_dial_refused; }));
+  EXPECT_EQ(session.get_status().last_connection_error_code, ErrorCode::not_found);
+}
+
 TEST_F(RestartTest, DataDirectoryIsLockedWhileItsMessengerExists) {
   std::optional<TestNode> node(make_config(1));
   const auto result = Messenger::create(make_config(1), {});
