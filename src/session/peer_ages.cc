@@ -15,7 +15,7 @@ void Peer::record_message_ages(TimePoint now) {
     const SequenceNumber oldest_held = channel.receiver.get_oldest_held();
     channel.send_ages.record_range(channel.sender.get_confirmed().get_next(),
                                    channel.sender.get_last_accepted(), now);
-    channel.receive_ages.record_range(oldest_held, oldest_held, now);
+    channel.receive_ages.record_range(oldest_held, channel.receiver.get_received(), now);
     const Duration age = channel.get_delivery_age(now);
     if (age < kMinStallDuration || now < channel.next_warning_at) continue;
     channel.next_warning_at = now + kWarningInterval;

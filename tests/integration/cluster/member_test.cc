@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -156,6 +157,33 @@ TEST_F(ClusterMemberTest, UnconfirmedDeliveryShowsAsStalled) {
   wait_until("the stall", [&] { return get_display_cause(get_daemon(1)) == "delivery"; });
   confirmation.get_future().get().confirm();
   wait_until_state(1, "up");
+}
+
+TEST_F(ClusterMemberTest, WorkerThatConfirmsEachMessageLateShowsAsStalled) {
+  start_cluster({.monitor_count = 1, .daemon_count = 2});
+  start_member(load_config(0));
+  ClusterConfig config = load_config(1);
+  config.stall_threshold = 3s;
+  std::deque<DeferredConfirmation> confirmations;  // Owned by the dispatch thread.
+  const auto confirm_late = [&](Delivery& delivery) {
+    confirmations.push_back(delivery.defer_confirmation());
+    if (confirmations.size() <= 30) return;
+    confirmations.front().confirm();
+    confirmations.pop_front();
+  };
+  const auto member = unwrap_result(ClusterMember::create(config, {.on_message = confirm_late}));
+  unwrap_result(member->wait_until_joined(kTimeout));
+  const Session session = unwrap_result(get_messenger(0).open_session("daemon.1"));
+  // A burst fills the worker's queue, so it confirms a message every 200 ms from the start, 6 s after its
+  // arrival.
+  for (int count = 0; count < 30; ++count) ASSERT_TRUE(session.send({}));
+  wait_until("the stall", [&] {
+    std::this_thread::sleep_for(200ms);
+    EXPECT_TRUE(session.send({}));
+    return get_display_cause(get_daemon(1)) == "delivery";
+  });
+  EXPECT_GT(session.get_confirmed_sequence().value, 0);
+  EXPECT_GT(session.get_status().unconfirmed_age, 0s);
 }
 
 TEST_F(ClusterMemberTest, ForkedChildCannotUseOrShutDownTheMember) {

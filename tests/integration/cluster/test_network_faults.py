@@ -95,6 +95,21 @@ def check_crash_while_a_host_is_stopped():
     assert list_causes() == ["crash", "boot", "shutdown"]
 
 
+def check_port_reused_after_a_crash():
+    network = Network(4)
+    network.start_mesh(range(1, 4))
+    network.start_daemon(0, listen_address=f"{network.format_ip(0)}:7200")
+    poll_until(lambda: len(list_daemons()) == 4 and count_connected_peers(0) == 3)
+    # The peers' dials get no answer until the other daemon listens, so none of them is refused.
+    add_bridge_rules("oifname port0 tcp dport 7200 tcp flags == syn drop")
+    network.daemons[0].kill_process()
+    network.start_daemon(4, host=0, listen_address=f"{network.format_ip(0)}:7200")
+    poll_until(lambda: len(list_daemons()) == 5)
+    remove_bridge_rules()
+    poll_until(lambda: list_states()[0] == "down")
+    assert list_causes()[0] == "crash"
+
+
 SCENARIOS = {name: function for name, function in globals().items() if name.startswith("check_")}
 
 

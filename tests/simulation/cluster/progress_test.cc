@@ -56,6 +56,17 @@ TEST_P(ClusterScenarioTest, RefusedDialsOfTwoHostsDoNotOutweighTheMonitorsView) 
   EXPECT_EQ(count_mark_downs(), 0);
 }
 
+TEST_P(ClusterScenarioTest, RefusedDialsOfMostHostsAreNoCrashWhileTheMonitorsHearTheDaemon) {
+  start_cluster({.host_count = 5, .daemons_per_host = 1});
+  world->add_host_fault({4, PathFault::rejected_dials, Direction::incoming, {0, 1, 2}}, 1min);
+  for (int round = 0; round < 20; ++round) {
+    world->run_for(2s);
+    world->get_process(4).abort_connections();
+    world->pause_daemon(4, 500ms);  // Its own dials would otherwise come first.
+  }
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
 TEST_P(ClusterScenarioTest, GroupCutFromItsPeersIsDownOnceAndUpOnce) {
   for (const Duration duration : {45s, 200s}) {
     start_cluster({.host_count = 10, .daemons_per_host = 2, .hosts_per_rack = GetParam() % 2 * 4});

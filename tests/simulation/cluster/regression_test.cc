@@ -92,8 +92,11 @@ TEST_P(ClusterScenarioTest, IsolatedReportersDoNotConfirmThatAnUnheardDaemonIsSi
 
 // Seed 207324.
 TEST_P(ClusterScenarioTest, DaemonsThatReturnLastFromAPartitionFromTheMonitorsStayUp) {
-  start_cluster();
-  for (std::size_t host = 0; host < 5; ++host) world->cut_host(host, Scope::monitors, host < 3 ? 60s : 63s);
+  create_world({.daemons_per_host = 2, .peer_percent = 0});
+  for (std::size_t index = 0; index < 10; ++index) world->get_slot(index).peer_indexes = {index ^ 1};
+  world->start_all_daemons();
+  world->run_for(5s);
+  for (std::size_t host = 0; host < 5; ++host) world->cut_host(host, Scope::monitors, host < 3 ? 60s : 62s);
   world->run_for(80s);
   EXPECT_EQ(count_mark_downs(), 0);
 }
