@@ -15,7 +15,11 @@ tmpfs the same command took 4.3 s, all of it CPU time in OpenSSL, which is the f
 | 32 threads | 5.0 s (one run) | 44 s | The `fsync` calls overlap, but on tmpfs it took 4.6 s and 66 s of CPU: OpenSSL 3.0 gains nothing from threads here |
 | 16 threads, one certificate at a time | 7.8 s | 9 s | Kept: most of the gain, and usable on 2 cores |
 
-The monitors' disks are now initialized or restored concurrently too. Parsing the authority once would cut the floor; it was not tried.
+The monitors' disks are now initialized or restored concurrently too.
+
+In 0.3.0 this was still the worst gap. A profile put 60% of `issue_credentials` in parsing the authority's certificate and key, so
+`create_credentials_issuer` parses them once. On an idle 32-core machine, three alternating runs: 4.8-5.0 s before, 2.2-3.0 s after.
+What remains is OpenSSL's encoder and decoder lookup in `X509_set_pubkey` and `PEM_write_bio_PrivateKey`.
 
 ## `kv list` and `kv get`
 
@@ -45,3 +49,12 @@ At 6 times the listed bytes, a 32 GiB store could not have been listed at all.
 149,000 with `send`. Once the messenger coalesced bursts by itself, the two measured 573,000 and 552,000, and it was removed.
 Large payloads are copied once into the message and once into `bytes`. Borrowing the Python buffer would need the GIL on a
 library thread to release it, which the module rules out.
+
+### Properties
+
+Each access to `page.entries` converted the whole list: 321-349 us for 1,000 entries, and 1.9-2.2 us with a cache in the instance
+dictionary. The same held for `notice.unconfirmed`, `member_names`, `labels` and each large `bytes` value.
+
+The first version also cached `payload` on its first access. 1 MiB messages went from 1,123-1,223 to 1,017-1,054 MiB/s in the same
+runs, which also held other changes. The likely cause is that a batch then keeps every copy alive, and that also doubles the memory of a
+held delivery. A large value is now kept only from its second access. The published figures are from before that change.

@@ -119,27 +119,22 @@ class BufferView {
 // Adds a __repr__ that lists the properties of `python_class`, with long values shortened.
 void add_representation(const py::object& python_class);
 
-// Returns the value that the instance dictionary of `self` has for `name`, and stores make_value() there if
-// it has none.
-py::object get_cached_value(py::handle self, const char* name, const auto& make_value) {
-  const py::dict values = self.attr("__dict__");
-  if (!values.contains(name)) values[name] = make_value();
-  return values[name];
-}
-
 // Adds a property that converts get_value(self) only once, so that `page.entries[index]` takes constant time.
 // The class needs py::dynamic_attr.
 template <typename Class>
 void add_cached_property(Class& python_class, const char* name, auto get_value) {
-  python_class.def_property_readonly(name, [name, get_value](py::handle self) {
-    return get_cached_value(self, name, [&] {
+  python_class.def_property_readonly(name, [name, get_value](py::handle self) -> py::object {
+    const py::dict values = self.attr("__dict__");
+    if (!values.contains(name)) {
       auto value = std::invoke(get_value, self.cast<const typename Class::type&>());
-      return value;
-    });
+      values[name] = std::move(value);
+    }
+    return values[name];
   });
 }
 
-// The same for the bytes that get_bytes(self) returns. A small copy is cheaper than the cache.
+// The same for the bytes that get_bytes(self) returns. A small copy is cheaper than the cache. A large one is
+// kept from the second access, so that a program that reads each payload once holds no second copy of it.
 template <typename Class>
 void add_bytes_property(Class& python_class, const char* name, auto get_bytes) {
   python_class.def_property_readonly(name, [name, get_bytes](const typename Class::type& self) -> py::object {
@@ -147,7 +142,13 @@ void add_bytes_property(Class& python_class, const char* name, auto get_bytes) {
     const std::string_view bytes = std::invoke(get_bytes, self);
     const auto copy_bytes = [&] { return py::bytes(bytes.data(), bytes.size()); };
     if (bytes.size() <= kMaxUncachedBytes) return copy_bytes();
-    return get_cached_value(py::cast(&self, py::return_value_policy::reference), name, copy_bytes);
+    const py::dict values = py::cast(&self, py::return_value_policy::reference).attr("__dict__");
+    if (!values.contains(name)) {
+      values[name] = py::none();
+      return copy_bytes();
+    }
+    if (values[name].is_none()) values[name] = copy_bytes();
+    return values[name];
   });
 }
 

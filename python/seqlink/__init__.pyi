@@ -149,7 +149,7 @@ class _Message:
     channel: int
     header: bytes
     metadata: bytes
-    payload: bytes  # A copy, which the first access makes. memoryview(delivery) makes none.
+    payload: bytes  # A copy, which is kept from the second access. memoryview(delivery) makes none.
 
 class Delivery(_Message):
     session: Session  # The session that carried the message, so a reply cannot cross a reset.

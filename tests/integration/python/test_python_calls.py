@@ -142,6 +142,36 @@ def test_requests_in_progress_are_limited_for_each_session(network: Network) -> 
     assert earlier_count < 1000  # The limit doubles for each 500 ms in which nothing is received.
 
 
+@pytest.mark.parametrize("confirm_on_receive", [False, True])
+def test_large_replies_to_small_requests_stay_within_the_limit(
+    network: Network, confirm_on_receive: bool
+) -> None:
+    server = network.create_messenger("server", confirm_on_receive=confirm_on_receive)
+    client = network.create_messenger("client")
+    headers = [b"%d" % index for index in range(200)]
+    payload = bytes(QUEUE_LIMIT_BYTES // 32)
+    for header in headers:
+        client.open_session("server").send(b"", header=header)
+    reply_count = 0
+
+    def serve_requests() -> None:
+        nonlocal reply_count
+        for _ in headers:
+            request = receive_event(server, seqlink.Delivery)
+            assert request.reply(payload, header=request.header, timeout=TIMEOUT_SECONDS)
+            request.confirm()
+            reply_count += 1
+
+    with ThreadPoolExecutor() as executor:
+        serving = executor.submit(serve_requests)
+        wait_until(lambda: server.get_metrics().deferred_bytes > 0)
+        time.sleep(0.3)
+        assert reply_count * len(payload) <= min(QUEUE_LIMIT_BYTES, server.get_metrics().send_queue_bytes)
+        assert [receive_event(client, seqlink.Delivery).header for _ in headers] == headers
+        serving.result()
+    assert server.get_metrics().peak_send_queue_bytes <= QUEUE_LIMIT_BYTES
+
+
 def test_notice_with_returned_messages_precedes_the_requests_of_other_peers(network: Network) -> None:
     server = network.create_messenger("server")
     departing_client = network.create_messenger("client.departing")

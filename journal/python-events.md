@@ -1,0 +1,35 @@
+# Python loses no event
+
+## Problem
+
+`receive` confirms what it returns, so any path that drops its result loses a message silently. Three did:
+
+- `asyncio.wait_for(asyncio.to_thread(receive), 0.2)`. The thread outlives the timeout, and takes the next message.
+- Ctrl-C. The wait ran in slices of 100 ms. A message that arrived after the signal, in the same slice, was returned, and the
+  interpreter raised `KeyboardInterrupt` before it stored the result. `Watch` had the same window.
+- The end of a `with` block closed the messenger with its send queue full: 0 of 100 messages arrived, with no exception.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Requeue a `Delivery` that is destroyed before any attribute was read | Would cover `to_thread` too. Rejected by reasoning: a program that only counts messages would get the first one forever |
+| Confirm at the next `receive` | Rejected by reasoning: a dropped result looks like a processed one |
+| Wait without taking, then take and return with no suspension point | Chosen. The coroutines wait on an eventfd, so no thread is involved |
+| Run signal handlers after the pop, and restore the events if one raises | Chosen. The window that remains is the return through pybind11, and `confirm_on_receive=False` has none |
+
+A normal exit of `with`, which includes `sys.exit(0)`, flushes for 30 s, the longest pause that P3 covers. It then raises with every
+notice that returns a message and was not received. An exception closes at once, and gets a note.
+
+## The queue's bound
+
+Deliveries and replies in the queue are unconfirmed, so the inbox limit counts them. The messages in a reset notice count against
+nothing. A server that answers a backlog for one dead client after another would collect one send limit for each, at the tail of its queue.
+Counting them would deadlock the thread that both replies and receives. Such a notice and its peer's earlier events therefore move to the
+front. One `receive_batch` that holds requests of several dead clients can still collect several notices; `returned_bytes` shows them.
+
+## Withdrawn calls
+
+C++ holds a channel until the callback returns. Python's equivalent is the handling of the `CallResult`, so the result comes alone in its batch,
+and the hold ends at the next `receive`, or when a send on that session would wait for it. A receiving thread that blocks in `send`
+behind a result that it has not received would wait forever, and gets `WouldBlockError`.
