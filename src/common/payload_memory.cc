@@ -1,6 +1,5 @@
 #include "common/payload_memory.h"
 
-#include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 #include "common/extent_pool.h"
 #include "common/fork.h"
 #include "common/recycling_allocator.h"
+#include "common/slab_pool.h"
 
 namespace seqlink {
 namespace {
@@ -19,20 +19,24 @@ constexpr Duration kIdleInterval = std::chrono::seconds(1);
 // The caller is a dispatch thread, so extents are unmapped in batches.
 constexpr std::size_t kUnmapBatchBytes = std::size_t{8} << 20;
 constexpr Duration kUnmapBatchInterval = std::chrono::milliseconds(2);
-// malloc_trim locks each arena for milliseconds, so it runs once after heavy use, when the heap is almost
-// idle.
-constexpr std::size_t kMinTrimBytes = std::size_t{8} << 20;
-constexpr std::size_t kMaxIdleFreedBytes = std::size_t{4} << 20;  // In one kIdleInterval.
+// The heap is faster, but only its owner may trim it. So it holds this much, and a backlog goes to slabs.
+constexpr std::size_t kMaxHeapBytes = std::size_t{16} << 20;
+
+std::atomic<std::size_t> heap_bytes = 0;
 
 struct ProcessMemory {
   const ForkDetector fork_detector;
   ExtentPool pool;
+  SlabPool slabs{pool};
   std::atomic<bool> retains_free_extents = false;
 
   Mutex mutex;
   TimePoint interval_end ABSL_GUARDED_BY(mutex);
   std::size_t idle_extent_bytes ABSL_GUARDED_BY(mutex) = 0;
-  std::size_t untrimmed_bytes ABSL_GUARDED_BY(mutex) = 0;
+
+  void release_unretained_extents() {
+    if (!retains_free_extents) pool.unmap_free_bytes(SIZE_MAX);
+  }
 };
 
 // Never destroyed, because a global may own a payload. A child process creates its own, because the parent's
@@ -45,6 +49,41 @@ ProcessMemory& get_process_memory() {
   return instance.compare_exchange_strong(memory, created.get()) ? *created.release() : *memory;
 }
 
+// For blocks below kMinExtentBytes.
+template <typename T>
+struct SmallAllocator {
+  using value_type = T;
+
+  explicit SmallAllocator(ProcessMemory* slab_memory, std::size_t alignment = 1)
+      : memory(slab_memory), alignment_bytes(alignment) {}
+  template <typename U>
+  explicit SmallAllocator(const SmallAllocator<U>& other)
+      : SmallAllocator(other.memory, other.alignment_bytes) {}
+
+  [[nodiscard]] T* allocate(std::size_t count) {
+    const std::size_t size = count * sizeof(T);
+    if (memory != nullptr) return reinterpret_cast<T*>(memory->slabs.allocate_block(size, alignment_bytes));
+    void* block = alignment_bytes == 1 ? BlockCache::allocate_block(size)
+                                       : ::operator new(size, std::align_val_t{alignment_bytes});
+    heap_bytes.fetch_add(size, std::memory_order_relaxed);
+    return static_cast<T*>(block);
+  }
+  void deallocate(T* block, std::size_t count) const {
+    if (memory == nullptr) {
+      heap_bytes.fetch_sub(count * sizeof(T), std::memory_order_relaxed);
+      alignment_bytes == 1 ? BlockCache::free_block(block, count * sizeof(T))
+                           : ::operator delete(block, std::align_val_t{alignment_bytes});
+    } else if (!memory->fork_detector.is_in_child() &&
+               memory->slabs.free_block(reinterpret_cast<std::byte*>(block))) {
+      memory->release_unretained_extents();
+    }
+  }
+  bool operator==(const SmallAllocator&) const = default;
+
+  ProcessMemory* memory;  // Null for the heap.
+  std::size_t alignment_bytes;
+};
+
 }  // namespace
 
 std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size, std::size_t alignment_bytes) {
@@ -52,18 +91,16 @@ std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size, std::size
     const auto free_extent = [size](std::byte* address) {
       ProcessMemory& memory = get_process_memory();
       memory.pool.free_extent(address, size);
-      if (!memory.retains_free_extents) memory.pool.unmap_free_bytes(SIZE_MAX);
+      memory.release_unretained_extents();
     };
     return {get_process_memory().pool.allocate_extent(size), free_extent};
   }
-  if (alignment_bytes == 1)
-    return std::allocate_shared_for_overwrite<std::byte[]>(RecyclingAllocator<std::byte>(), size);
-  const std::align_val_t alignment{alignment_bytes};
-  const auto free_block = [size, alignment](std::byte* block) {
-    ::operator delete(block, alignment);
-    FreedByteCounter::add_bytes(size);
-  };
-  return {static_cast<std::byte*>(::operator new(size, alignment)), free_block};
+  const bool uses_slabs = heap_bytes.load(std::memory_order_relaxed) > kMaxHeapBytes;
+  const SmallAllocator<std::byte> unaligned(uses_slabs ? &get_process_memory() : nullptr);
+  if (alignment_bytes == 1) return std::allocate_shared_for_overwrite<std::byte[]>(unaligned, size);
+  SmallAllocator<std::byte> aligned(unaligned.memory, alignment_bytes);
+  return {aligned.allocate(size), [aligned, size](std::byte* block) { aligned.deallocate(block, size); },
+          unaligned};
 }
 
 void adopt_heap_block(std::size_t size) {
@@ -71,10 +108,8 @@ void adopt_heap_block(std::size_t size) {
     get_process_memory().pool.unmap_free_bytes(size, ExtentPool::kMaxUnusableBytes);
 }
 
-// A free block of n bytes makes malloc retain up to 2n bytes at the top of each thread's arena, which
-// malloc_trim does not release.
+// A free block of n bytes makes malloc retain up to 2n bytes at the top of each thread's arena.
 void discard_heap_block(void* block, std::size_t size) {
-  FreedByteCounter::add_bytes(size);
   if (size < kMinDiscardBytes) return;
   const auto page_bytes = static_cast<std::size_t>(::getpagesize());
   std::align(page_bytes, page_bytes, block, size);
@@ -90,12 +125,6 @@ TimePoint release_idle_payload_memory(TimePoint now) {
   if (now >= memory.interval_end) {
     memory.interval_end = now + kIdleInterval;
     memory.idle_extent_bytes = memory.pool.take_min_free_bytes();
-    const std::size_t freed_bytes = FreedByteCounter::take_bytes();
-    memory.untrimmed_bytes += freed_bytes;
-    if (freed_bytes <= kMaxIdleFreedBytes && memory.untrimmed_bytes >= kMinTrimBytes) {
-      memory.untrimmed_bytes = 0;
-      ::malloc_trim(0);
-    }
   }
   const std::size_t batch_bytes = std::min(memory.idle_extent_bytes, kUnmapBatchBytes);
   memory.pool.unmap_free_bytes(batch_bytes);

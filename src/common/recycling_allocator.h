@@ -1,4 +1,4 @@
-// An allocator for payloads. Each thread keeps the last freed block of each power-of-two size range up to
+// Heap blocks for payloads. Each thread keeps the last freed block of each power-of-two size range up to
 // 128 KiB, so that a handler's messages reuse warm memory without malloc. See journal/cache-misses.md.
 #pragma once
 
@@ -7,8 +7,6 @@
 #include <cstddef>
 #include <new>
 #include <utility>
-
-#include "common/freed_byte_counter.h"
 
 namespace seqlink {
 
@@ -22,9 +20,7 @@ class BlockCache {
 
   static void free_block(void* block, std::size_t size) {
     if (Slot* slot = find_slot(size)) block = std::exchange(*slot, {block, size}).block;
-    if (block == nullptr) return;
     ::operator delete(block);
-    FreedByteCounter::add_bytes(size);
   }
 
  private:
@@ -48,21 +44,6 @@ class BlockCache {
 
   static inline thread_local bool is_destroyed = false;
   std::array<Slot, 18> slots_;
-};
-
-template <typename T>
-struct RecyclingAllocator {
-  using value_type = T;
-
-  RecyclingAllocator() = default;
-  template <typename U>
-  explicit RecyclingAllocator(const RecyclingAllocator<U>& /*other*/) {}
-
-  [[nodiscard]] T* allocate(std::size_t count) {
-    return static_cast<T*>(BlockCache::allocate_block(count * sizeof(T)));
-  }
-  void deallocate(T* block, std::size_t count) { BlockCache::free_block(block, count * sizeof(T)); }
-  bool operator==(const RecyclingAllocator&) const = default;
 };
 
 }  // namespace seqlink

@@ -5,6 +5,7 @@ seqlink_add_library(messenger
     event_dispatch.cc
     event_loop.cc
     incarnation_file.cc
+    memory_fit.cc
     messenger.cc
     peer_link.cc
     peer_link_connection.cc

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/deadline.h"
+#include "messenger/memory_fit.h"
 #include "messenger/runtime.h"
 #include "messenger/visit_links.h"
 
@@ -78,6 +79,7 @@ bool is_in_child(const detail::Runtime& runtime) { return runtime.get_fork_detec
 
 Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) try {
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
+  SEQLINK_RETURN_IF_ERROR(detail::fit_limits_to_memory(config, detail::read_memory_limit()));
   for (Duration* timeout : {&config.handshake_timeout, &config.connection_timeout, &config.session_timeout})
     *timeout = clamp_timeout(*timeout);
   std::unique_ptr<Messenger> messenger(

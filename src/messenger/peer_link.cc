@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "messenger/runtime.h"
 #include "transport/socket.h"
 
@@ -99,7 +100,9 @@ void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
     });
   } catch (const std::bad_alloc&) {
     // The peer replays the message on the next connection.
-    result = make_error(ErrorCode::resource_exhausted, "receive: out of memory");
+    result = make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
+    SEQLINK_LOG(warning, "no memory for a message from {}; lower inbox_limit_bytes or raise the memory limit",
+                get_name());
   }
   connection.is_receiving_bulk = received_bytes > wire::kMaxRecordFrameBytes;
   if (result) return;

@@ -31,6 +31,7 @@ TEST_F(MemoryTest, StuckPeersLeaveSendQueueSpaceForAHealthyOne) {
   }
   const TestNode healthy(make_config(1));
   const Session session = node.connect_to(healthy);
+  ASSERT_TRUE(wait_until([&] { return is_connected(session); }));  // After 1 s it would count as stuck.
   send_messages(session, 0, 5000, kKiB);
   send_messages(session, 5000, 2, node->get_max_message_bytes());
   expect_clean_delivery(node, session, healthy, 5002);
@@ -112,6 +113,7 @@ TEST_F(MemoryTest, LargestMessagesToStuckPeersDoNotStopThoseToAHealthyOne) {
   ASSERT_GT(node->get_metrics().would_block_count, 0U);
   const TestNode healthy(make_config(1));
   const Session session = node.connect_to(healthy);
+  ASSERT_TRUE(wait_until([&] { return is_connected(session); }));
   send_messages(session, 0, 20, message.payload.size());
   expect_clean_delivery(node, session, healthy, 20);
 }

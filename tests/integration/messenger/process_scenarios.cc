@@ -2,6 +2,7 @@
 // process exits with 0 if the library behaves as documented.
 //
 // Usage: messenger_process_scenarios DIRECTORY SCENARIO
+#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -111,6 +112,7 @@ void exit_during_reconnects() {
 void create_at_thread_limit() {
   MessengerConfig config = make_config(create_certificate_authority("test").value(), "node");
   config.dispatch_threads = 2;
+  config.send_queue_limit_bytes = config.inbox_limit_bytes = kMiB;
   const std::size_t initial_bytes = read_memory_bytes("VmSize:");
   std::size_t failure_count = 0;
   for (;; ++failure_count) {
@@ -136,7 +138,7 @@ void receive_at_memory_limit() {
 // 8 threads fill the queues three times. Some other allocations outlive the payloads, as an application's do.
 void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payload_bytes,
                            std::size_t slow_peer_count) {
-  max_message_bytes = max_payload_bytes;  // Otherwise, most of the limit is reserved for larger messages.
+  max_message_bytes = max_payload_bytes;  // Otherwise, part of the limit is kept for larger messages.
   const ConnectedPair pair;
   // A connected peer may use more of the limit than an unreachable one. Its inbox is as small as possible.
   std::vector<std::unique_ptr<Messenger>> slow_peers;
@@ -180,12 +182,33 @@ void check_resident_memory(std::size_t min_payload_bytes, std::size_t max_payloa
     for (const Session& session : other_sessions) session.close();
     for (Channel channel = 0; channel < kChannelCount; ++channel) inbound.resume_delivery(channel);
     pair.session.flush(kTestTimeout).value();
+    if (round == 1) ::malloc_trim(0);  // Adopted strings return to the heap, which only the host may trim.
   }
   const std::size_t peak_bytes = read_memory_bytes("VmHWM:") - idle_bytes;
   SEQLINK_ASSERT(peak_bytes > kLimitBytes / 2, "peak_bytes {}", peak_bytes);
   SEQLINK_ASSERT(peak_bytes <= 2 * kLimitBytes + 64 * kMiB, "peak_bytes {}", peak_bytes);
   SEQLINK_ASSERT(wait_until([&] { return read_memory_bytes("VmRSS:") <= idle_bytes + 32 * kMiB; }),
                  "resident bytes {}, idle_bytes {}", read_memory_bytes("VmRSS:"), idle_bytes);
+}
+
+// The heap has free pages that are resident, and malloc_trim would stop the loop to return them.
+void check_host_heap() {
+  std::vector<std::string> strings(2000, std::string(std::size_t{100} << 10, 'x'));
+  for (std::size_t index = 0; index < strings.size(); index += 2) std::string().swap(strings[index]);
+  const ConnectedPair pair;
+  const std::size_t resident_bytes = read_memory_bytes("VmRSS:");
+  for (std::size_t count = 0; count < 1000; ++count)
+    pair.send_and_flush(Payload::copy_from(std::string(60'000 + count, 'x')));
+  std::this_thread::sleep_for(std::chrono::seconds(3));
+  SEQLINK_ASSERT(read_memory_bytes("VmRSS:") + 16 * kMiB > resident_bytes, "resident_bytes {}",
+                 resident_bytes);
+}
+
+void create_at_memory_limit() {
+  MessengerConfig config = make_config(create_certificate_authority("test").value(), "node");
+  limit_address_space(read_memory_bytes("VmSize:") + kLimitBytes);
+  const Error error = Messenger::create(config, {}).error();
+  SEQLINK_ASSERT(error.message.find("RLIMIT_AS") != std::string::npos, "{}", error.message);
 }
 
 void run_scenario(const std::vector<std::string>& arguments) {
@@ -195,6 +218,8 @@ void run_scenario(const std::vector<std::string>& arguments) {
       {"TaskCanCallExit", &exit_from_task},
       {"ExitsDuringReconnects", &exit_during_reconnects},
       {"CreateFailsAtTheThreadLimit", &create_at_thread_limit},
+      {"CreateFailsIfTheQueueLimitsExceedTheMemoryLimit", &create_at_memory_limit},
+      {"HostHeapIsNotTrimmed", &check_host_heap},
       {"MessageSurvivesTheReceiversMemoryLimit", &receive_at_memory_limit},
       {"LargePayloadsStayWithinTheLimitsAndAreReturned", [] { check_resident_memory(kMiB, 16 * kMiB, 0); }},
       {"SmallPayloadsStayWithinTheLimitsAndAreReturned", [] { check_resident_memory(1, kMiB / 16, 16); }},

@@ -84,7 +84,8 @@ TEST_P(ProcessMemoryTest, Succeeds) {
 
 INSTANTIATE_TEST_SUITE_P(Limits, ProcessMemoryTest,
                          testing::Values("CreateFailsAtTheThreadLimit",
-                                         "MessageSurvivesTheReceiversMemoryLimit",
+                                         "CreateFailsIfTheQueueLimitsExceedTheMemoryLimit",
+                                         "HostHeapIsNotTrimmed", "MessageSurvivesTheReceiversMemoryLimit",
                                          "LargePayloadsStayWithinTheLimitsAndAreReturned",
                                          "SmallPayloadsStayWithinTheLimitsAndAreReturned"),
                          get_scenario_name);
