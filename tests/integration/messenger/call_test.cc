@@ -299,6 +299,40 @@ TEST_F(WithdrawalTest, CallsForAStuckPeerFailWhileMemoryIsShort) {
   EXPECT_THAT(primary.get_resets(), IsEmpty());
 }
 
+TEST_F(CallTest, ClientKeepsWritingToAHealthyReplicaBetweenItsWritesToAStuckOne) {
+  const TestNode replica(make_config(3), {.on_message = [](Delivery& delivery) {
+                           EXPECT_TRUE(delivery.reply(make_message(1, 16, 2)));
+                         }});
+  const auto forward_write = [](Delivery& delivery) {
+    const DeferredConfirmation request = delivery.defer_confirmation();
+    // Index 4 is for daemon.4, whose address is unknown.
+    const auto target = delivery.session.get_messenger().open_session(
+        fmt::format("daemon.{}", get_message_index(delivery.message)));
+    delivery.message.channel = 1;
+    ASSERT_TRUE(target && target->call(delivery.message, Duration::max(), [request](CallResult& result) {
+      std::ignore = result ? request.reply(make_message(1, 16, 3)) : request.reject(result.error());
+      request.confirm();
+    }));
+  };
+  const TestNode primary(make_limited_config(2, 64 * kMiB), {.on_message = forward_write});
+  primary.connect_to(replica);
+  const TestNode client(make_config(1));
+  const Session session = client.connect_to(primary);
+  for (int count = 0; count < 512; ++count) {  // Twice the primary's limits for each replica.
+    for (const std::uint64_t index : {4, 3}) {
+      const Message write = make_message(index, 256 * kKiB);
+      const CallCallback callback = index == 3 ? make_recording_callback() : [](CallResult&) {};
+      ASSERT_TRUE(wait_until([&] { return session.call(write, Duration::max(), callback).has_value(); }));
+    }
+    ASSERT_THAT(results.take_values(1), ElementsAre("1")) << count;
+    if (const MessengerMetrics metrics = primary->get_metrics(); metrics.calls_withdrawn > 0) {
+      ASSERT_LE(metrics.deferred_bytes, 4 * kMiB);
+    }
+  }
+  EXPECT_GT(primary->get_metrics().calls_withdrawn, 400U);
+  EXPECT_THAT(primary.get_resets(), IsEmpty());
+}
+
 TEST_F(CallTest, MessageAboveThePeersMaximumIsRefusedBehindADeferredOne) {
   MessengerConfig replica_config = make_config(3);
   replica_config.max_message_bytes = 64 * kKiB;
