@@ -16,7 +16,8 @@
 | Requeue a `Delivery` that is destroyed before any attribute was read | Would cover `to_thread` too. Rejected by reasoning: a program that only counts messages would get the first one forever |
 | Confirm at the next `receive` | Rejected by reasoning: a dropped result looks like a processed one |
 | Wait without taking, then take and return with no suspension point | Chosen. The coroutines wait on an eventfd, so no thread is involved |
-| Run signal handlers after the pop, and restore the events if one raises | Chosen. The window that remains is the return through pybind11, and `confirm_on_receive=False` has none |
+| Run signal handlers after the pop, and restore the events if one raises | Chosen. With a signal each millisecond, the messages lost went from 1,106 in 1,106 interrupts to 5 in 1,167 |
+| Also return through a Python function that gets the result by unpacking, after which CPython 3.11 checks no signals | Chosen. None lost. `next(watch)` cannot do this, while a `for` loop needs nothing |
 
 A normal exit of `with`, which includes `sys.exit(0)`, flushes for 30 s, the longest pause that P3 covers. It then raises with every
 notice that returns a message and was not received. An exception closes at once, and gets a note.

@@ -108,9 +108,8 @@ void bind_messenger(py::module_& module) {
             self.get_messenger().update_peer(peer_name, {.address = parse_address_or_raise(address)});
           },
           "peer_name"_a, "address"_a)
-      .def("receive", &QueueMessenger::receive_event, "timeout"_a = py::none())
-      .def("receive_batch", &QueueMessenger::receive_events, "max_count"_a = kDefaultBatchCount,
-           "timeout"_a = py::none())
+      .def("receive", &QueueMessenger::receive_event)
+      .def("receive_batch", &QueueMessenger::receive_events)
       .def("receive_async", [](const py::object& self) { return create_coroutine("receive_async", self); })
       .def(
           "receive_batch_async",
@@ -141,6 +140,10 @@ void bind_messenger(py::module_& module) {
                              [](Self self) { return self.get_messenger().get_incarnation().value; })
       .def_property_readonly("listen_address",
                              [](Self self) { return to_string(self.get_messenger().get_listen_address()); });
+  protect_result_from_signals(messenger, "receive", "timeout=None", "timeout");
+  protect_result_from_signals(messenger, "receive_batch",
+                              fmt::format("max_count={}, timeout=None", kDefaultBatchCount),
+                              "max_count, timeout");
 }
 
 }  // namespace seqlink::python

@@ -126,7 +126,7 @@ void bind_watch(py::module_& module) {
   change_class.def_readonly("version", &KeyChange::version);
 
   py::class_<BufferedWatch>(module, "Watch")
-      .def("wait_for_change", &BufferedWatch::wait_for_change, "timeout"_a = py::none())
+      .def("wait_for_change", &BufferedWatch::wait_for_change)
       .def("wait_for_change_async",
            [](const py::object& self) { return create_coroutine("wait_for_change_async", self); })
       .def("_fetch_change",
@@ -137,6 +137,7 @@ void bind_watch(py::module_& module) {
       .def_property_readonly("version", &BufferedWatch::get_version)
       .def("__iter__", [](py::object self) { return self; })
       .def("__next__", [](BufferedWatch& self) { return self.wait_for_change(std::nullopt); });
+  protect_result_from_signals(module.attr("Watch"), "wait_for_change", "timeout=None", "timeout");
 }
 
 void bind_results(py::module_& module) {

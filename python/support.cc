@@ -1,6 +1,7 @@
 #include "support.h"
 
 #include <fmt/core.h>
+#include <pybind11/eval.h>
 #include <unistd.h>
 
 #include <map>
@@ -103,6 +104,18 @@ void add_representation(const py::object& python_class) {
     return py::str("{}({})").format(py::type::of(self).attr("__name__"), py::str(", ").attr("join")(fields));
   };
   python_class.attr("__repr__") = py::cpp_function(format_object, py::is_method(python_class));
+}
+
+void protect_result_from_signals(const py::object& python_class, const char* name,
+                                 std::string_view parameters, std::string_view arguments) {
+  const py::dict scope(py::arg("starmap") = py::module_::import("itertools").attr("starmap"),
+                       py::arg("method") = python_class.attr(name));
+  py::exec(fmt::format("def {}(self, {}):\n"
+                       "  [result] = starmap(method, [(self, {})])\n"
+                       "  return result\n",
+                       name, parameters, arguments),
+           scope);
+  python_class.attr(name) = scope[name];
 }
 
 GilRelease::~GilRelease() { restore_thread_state(thread_state_); }

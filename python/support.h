@@ -119,6 +119,12 @@ class BufferView {
 // Adds a __repr__ that lists the properties of `python_class`, with long values shortened.
 void add_representation(const py::object& python_class);
 
+// Makes the method `name` store its result in the caller before a pending signal's handler runs. CPython runs
+// handlers right after a call of a C function, where an exception discards the result, but neither after an
+// unpacking nor after the return of a Python function. `parameters` and `arguments` are Python source text.
+void protect_result_from_signals(const py::object& python_class, const char* name,
+                                 std::string_view parameters, std::string_view arguments);
+
 // Adds a property that converts get_value(self) only once, so that `page.entries[index]` takes constant time.
 // The class needs py::dynamic_attr.
 template <typename Class>

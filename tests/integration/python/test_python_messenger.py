@@ -479,6 +479,41 @@ assert session.get_status().connection_count == 1
     ).assert_exit_status(0)
 
 
+def test_frequent_interrupts_lose_no_message(process_group: ProcessGroup, tmp_path: Path) -> None:
+    program = """
+import signal
+def send_messages():
+    with seqlink.Messenger("client", credentials, peer_addresses=addresses) as client:
+        for _ in range(50_000):
+            client.open_session("server").send(b"")
+def interrupt_receive(*_):
+    global is_receiving
+    if is_receiving:
+        is_receiving = False
+        raise KeyboardInterrupt
+is_receiving = False
+threading.Thread(target=send_messages).start()
+signal.signal(signal.SIGALRM, interrupt_receive)
+signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+last_sequence = interrupt_count = 0
+while last_sequence < 50_000:
+    try:
+        is_receiving = True
+        event = server.receive()
+        is_receiving = False
+    except KeyboardInterrupt:
+        interrupt_count += 1
+        continue
+    last_sequence += 1
+    assert event.sequence == last_sequence
+signal.setitimer(signal.ITIMER_REAL, 0)
+assert interrupt_count > 0
+"""
+    process_group.start_program(
+        sys.executable, "-c", PAIR_PROGRAM + program, str(tmp_path)
+    ).assert_exit_status(0)
+
+
 def test_interpreter_exits_during_handshakes(process_group: ProcessGroup, tmp_path: Path) -> None:
     program = """
 def connect_repeatedly(server=server):
