@@ -16,6 +16,7 @@ constexpr Duration kMinPauseDuration = milliseconds(1000);
 // A peer's time slice is bounded, so that a flood cannot delay the other peers. A bound on its events would
 // starve the busiest peer of a loop that has fallen behind.
 constexpr Duration kTimeSlice = std::chrono::microseconds(500);
+// After a dispatch phase of this length, the sends of other threads go to an I/O thread.
 constexpr Duration kMaxQueueDelay = milliseconds(1);
 constexpr std::size_t kEventsPerBulkRead = 8;
 constexpr std::uint32_t kMaxConsecutiveSlices = 16;
@@ -125,19 +126,17 @@ void EventLoop::queue_dispatch(std::shared_ptr<PeerLink> link) {
 
 void EventLoop::queue_transmit(std::shared_ptr<Transmitter> link) {
   const bool was_empty = transmit_queue_.add_link(std::move(link));
-  if (!was_empty || polled_loop == this || (current_loop == this && !is_standby_active())) return;
+  if (polled_loop == this || (current_loop == this && !is_standby_active())) return;
+  const bool is_loop_delayed =
+      dispatch_phase_ % 2 == 1 && !is_standby_active() &&
+      Clock::now() - phase_started_at_.load(std::memory_order_relaxed) > kMaxQueueDelay;
+  transmit_queue_.activate_thread_if_behind(is_loop_delayed);
+  if (!was_empty) return;
   if (!is_standby_active()) {
     const MutexLock lock(mutex_);
     if (std::exchange(sleep_deadline_, TimePoint::min()) == TimePoint::min() && !is_standby_active()) return;
   }
   poller_.wake_waiter();
-}
-
-bool EventLoop::should_queue_send() {
-  const TimePoint now = Clock::now();
-  const bool is_queue_delayed = dispatch_phase_ % 2 == 1 && !is_standby_active() &&
-                                now - phase_started_at_.load(std::memory_order_relaxed) > kMaxQueueDelay;
-  return transmit_queue_.record_caller_send(now) && !is_queue_delayed;
 }
 
 void EventLoop::queue_wakeup(std::shared_ptr<PeerLink> link) {

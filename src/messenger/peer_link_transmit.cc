@@ -1,13 +1,9 @@
 // A link's output, and the socket events and deadlines that drive it.
-#include <linux/sockios.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <sys/ioctl.h>
-
 #include <algorithm>
 
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
+#include "transport/socket.h"
 
 namespace seqlink::detail {
 namespace {
@@ -77,16 +73,11 @@ std::optional<session::TcpStatus> PeerLink::get_tcp_status(session::ConnectionId
   const MutexLock lock(mutex_);
   if (active_ == nullptr || active_->id != id) return std::nullopt;
   const int socket = active_->connection->get_socket();
-  int unacked_bytes = 0;
-  ::ioctl(socket, SIOCOUTQ, &unacked_bytes);
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return session::TcpStatus{
       .has_output = is_sending_ || active_->connection->has_unsent_bytes() || peer_.has_output(),
       .written_bytes = active_->written_bytes,
-      .unacked_bytes = static_cast<std::uint64_t>(unacked_bytes),
-      .retransmission_count = info.tcpi_total_retrans,
+      .unacked_bytes = transport::count_unacked_bytes(socket),
+      .retransmission_count = transport::count_retransmissions(socket),
       .min_round_trip_time = peer_.get_min_round_trip_time()};
 }
 

@@ -33,6 +33,13 @@ void TransmitQueue::flush_links(std::size_t& iteration_work) {
   if (links_.size() > kMaxWorkPerThread * (active_thread_count_ + 1)) activate_thread();
 }
 
+void TransmitQueue::activate_thread_if_behind(bool is_loop_delayed) {
+  const MutexLock lock(mutex_);
+  if (links_.size() > kMaxWorkPerThread * (active_thread_count_ + 1) ||
+      (is_loop_delayed && active_thread_count_ == 0))
+    activate_thread();
+}
+
 void TransmitQueue::transmit_next_link() {
   const MutexLock lock(mutex_);
   if (!links_.empty()) transmit_first_link(false);

@@ -48,6 +48,8 @@ class TransmitQueue {
   // Sends on the calling thread until the queue is empty or I/O threads are responsible for it.
   // `iteration_work` accumulates the caller's work; the caller resets it in each iteration of its loop.
   void flush_links(std::size_t& iteration_work) ABSL_LOCKS_EXCLUDED(mutex_);
+  // For another thread than the loop's, after add_link. The loop may be in a handler or waiting for a CPU.
+  void activate_thread_if_behind(bool is_loop_delayed) ABSL_LOCKS_EXCLUDED(mutex_);
   // Sends for one link, if there is one. For a thread that would otherwise sleep.
   void transmit_next_link() ABSL_LOCKS_EXCLUDED(mutex_);
   [[nodiscard]] bool has_links() const { return has_links_.load(std::memory_order_relaxed); }

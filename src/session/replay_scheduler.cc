@@ -17,9 +17,9 @@ constexpr Duration kMaxBatchWait = std::chrono::seconds(2);
 constexpr Duration kMinCheckInterval = std::chrono::milliseconds(1);
 constexpr int kCheckIntervalDivisor = 8;
 constexpr std::size_t kBatchGrowthDivisor = 8;
-// The window is stable when about 3% of the batches lose a packet. At 11%, some connection loses the same
+// The window is stable when under 2% of the batches lose a packet. At 11%, some connection loses the same
 // packet often enough to time out.
-constexpr std::size_t kWindowGrowthDivisor = 32;
+constexpr std::size_t kWindowGrowthDivisor = 64;
 
 }  // namespace
 
@@ -48,12 +48,15 @@ void ReplayScheduler::update_batches(TimePoint now) {
     end_batch(link, now);
     return true;
   });
-  while (!queued_.empty() &&
-         (used_window_bytes_ < window_bytes_ || now >= queued_.front()->flow_.queued_at + kMaxBatchWait)) {
-    start_batch(queued_.front(), now);
+  while (!queued_.empty()) {
+    const PacedLink::Flow& flow = queued_.front()->flow_;
+    const std::size_t share_bytes = window_bytes_ / (queued_.size() + sending_.size());
+    const std::size_t bytes = std::min(flow.next_batch_bytes, std::max(kInitialBatchBytes, share_bytes));
+    if (used_window_bytes_ + bytes > window_bytes_ && now < flow.queued_at + kMaxBatchWait) break;
+    start_batch(queued_.front(), bytes, now);
     queued_.pop_front();
   }
-  is_window_full_ = used_window_bytes_ >= window_bytes_;
+  is_window_full_ = !queued_.empty();
   next_deadline_ = queued_.empty() ? TimePoint::max() : queued_.front()->flow_.queued_at + kMaxBatchWait;
   for (const LinkPointer& link : sending_)
     next_deadline_ = std::min(next_deadline_, link->flow_.batch->next_check_at);
@@ -82,13 +85,14 @@ bool ReplayScheduler::check_batch(PacedLink& link, TimePoint now) {
   // count.
   if (!batch.first_check_at) {
     batch.first_check_at = now;
-    batch.first_retransmission_count = status->retransmission_count;
+    batch.retransmission_count = status->retransmission_count;
   }
   if (!batch.end_offset && !status->has_output) batch.end_offset = status->written_bytes;
   if (batch.end_offset && status->written_bytes - *batch.end_offset >= status->unacked_bytes) {
     if (batch.is_late || !flow.has_request) return true;
     flow.next_batch_bytes = batch.bytes + batch.bytes / (flow.is_in_slow_start ? 1 : kBatchGrowthDivisor);
-    if (is_window_full_) window_bytes_ += batch.bytes / (is_in_slow_start_ ? 1 : kWindowGrowthDivisor);
+    if (batch.is_limited_by_window || is_window_full_)
+      window_bytes_ += batch.bytes / (is_in_slow_start_ ? 1 : kWindowGrowthDivisor);
     return true;
   }
   const Duration age = now - *batch.first_check_at;
@@ -100,8 +104,8 @@ bool ReplayScheduler::check_batch(PacedLink& link, TimePoint now) {
     flow.next_batch_bytes = std::max(kMinBatchBytes, batch.bytes / 2);
     flow.is_in_slow_start = false;
   }
-  if (status->retransmission_count != batch.first_retransmission_count &&
-      !std::exchange(batch.is_lost, true)) {
+  if (std::exchange(batch.retransmission_count, status->retransmission_count) !=
+      status->retransmission_count) {
     window_bytes_ = std::max(window_bytes_, kInitialBatchBytes + batch.bytes) - batch.bytes;
     is_in_slow_start_ = false;
   }
@@ -116,12 +120,13 @@ void ReplayScheduler::end_batch(const LinkPointer& link, TimePoint now) {
   if (flow.has_request) queued_.push_back(link);
 }
 
-void ReplayScheduler::start_batch(const LinkPointer& link, TimePoint now) {
+void ReplayScheduler::start_batch(const LinkPointer& link, std::size_t bytes, TimePoint now) {
   PacedLink::Flow& flow = link->flow_;
   flow.has_request = false;
-  const std::size_t bytes = std::min(flow.next_batch_bytes, window_bytes_);
   if (bytes > kMaxBatchBytes) return link->grant_batch(flow.connection, kUnlimitedBytes);
-  flow.batch = {.bytes = bytes, .next_check_at = now + kMinCheckInterval};
+  flow.batch = {.bytes = bytes,
+                .is_limited_by_window = bytes < flow.next_batch_bytes || bytes == window_bytes_,
+                .next_check_at = now + kMinCheckInterval};
   used_window_bytes_ += bytes;
   sending_.push_back(link);
   link->grant_batch(flow.connection, bytes);

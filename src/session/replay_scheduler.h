@@ -44,9 +44,9 @@ class PacedLink {
 
   struct Batch {
     std::size_t bytes = 0;
-    bool is_late = false;  // It then no longer counts in the window.
-    bool is_lost = false;
-    std::uint64_t first_retransmission_count = 0;
+    bool is_limited_by_window = false;
+    bool is_late = false;                     // It then no longer counts in the window.
+    std::uint64_t retransmission_count = 0;   // Of the connection. Later ones have not shrunk the window.
     std::optional<std::uint64_t> end_offset;  // In the TCP stream, once it is written.
     std::optional<TimePoint> first_check_at;
     TimePoint next_check_at;
@@ -92,7 +92,7 @@ class ReplayScheduler {
   // Returns true if the batch has ended.
   [[nodiscard]] bool check_batch(PacedLink& link, TimePoint now);
   void end_batch(const LinkPointer& link, TimePoint now);
-  void start_batch(const LinkPointer& link, TimePoint now);
+  void start_batch(const LinkPointer& link, std::size_t bytes, TimePoint now);
 
   std::atomic<bool> has_requests_ = false;
   Mutex mutex_;

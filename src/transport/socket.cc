@@ -152,10 +152,16 @@ Duration get_receive_idle_time(int socket) {
   return std::chrono::milliseconds(get_tcp_info(socket).tcpi_last_data_recv);
 }
 
+std::size_t count_unacked_bytes(int socket) {
+  int byte_count = 0;
+  return ::ioctl(socket, SIOCOUTQ, &byte_count) == 0 ? static_cast<std::size_t>(byte_count) : 0;
+}
+
+std::uint32_t count_retransmissions(int socket) { return get_tcp_info(socket).tcpi_total_retrans; }
+
 Duration get_send_idle_time(int socket) {
   // A reset clears tcpi_unacked, but not this count.
-  int unacknowledged_bytes = 0;
-  if (::ioctl(socket, SIOCOUTQ, &unacknowledged_bytes) != 0 || unacknowledged_bytes > 0) return {};
+  if (count_unacked_bytes(socket) > 0) return {};
   return std::chrono::milliseconds(get_tcp_info(socket).tcpi_last_data_sent);
 }
 

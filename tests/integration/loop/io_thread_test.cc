@@ -58,6 +58,29 @@ TEST_F(IoThreadTest, DeliversOnceAndInOrderWhileConnectionsAreAborted) {
     expect_clean_delivery(sender, sessions[index], receivers[index], kMessageCount);
 }
 
+TEST_F(IoThreadTest, BurstsOfApplicationThreadsArriveWhileAHandlerBlocksTheLoop) {
+  constexpr std::uint64_t kMessageCount = 300;
+  constexpr std::size_t kThreadCount = 4;
+  Gate gate;
+  sender->schedule_task({}, [&] { gate.wait_for_open(); });
+  ASSERT_TRUE(gate.wait_for_arrival());
+  std::vector<std::jthread> threads(kThreadCount);
+  for (std::size_t first = 0; first < kThreadCount; ++first) {
+    threads[first] = std::jthread([&, first] {
+      for (std::uint64_t index = 0; index < kMessageCount; ++index) {
+        for (std::size_t peer = first; peer < sessions.size(); peer += kThreadCount)
+          EXPECT_TRUE(sessions[peer].send(make_message(index, 100)));
+      }
+    });
+  }
+  threads.clear();
+  for (const TestNode& receiver : receivers)
+    EXPECT_TRUE(wait_until([&] { return receiver.get_delivery_count() == kMessageCount; }));
+  gate.open();
+  for (std::size_t index = 0; index < sessions.size(); ++index)
+    expect_clean_delivery(sender, sessions[index], receivers[index], kMessageCount);
+}
+
 TEST_F(IoThreadTest, MessagesPrecedeTheCloseOfTheirSession) {
   constexpr std::uint64_t kMessageCount = 4;
   for (std::uint64_t index = 0; index < kMessageCount; ++index)

@@ -82,6 +82,34 @@ TEST_F(TransmitQueueTest, LoopAddsAThreadBesideADelayedOne) {
   link->gate.open();
 }
 
+TEST_F(TransmitQueueTest, CallersAreBehindAboveASustainedRateAndRecoverAfterAPause) {
+  using namespace std::chrono_literals;
+  TransmitQueue queue(0);
+  TimePoint now = Clock::now();
+  const auto count_queued_sends = [&](int send_count, Duration gap) {
+    int queued_count = 0;
+    while (send_count-- > 0) queued_count += queue.record_caller_send(now += gap) ? 1 : 0;
+    return queued_count;
+  };
+  EXPECT_EQ(count_queued_sends(1000, 100us), 0);
+  EXPECT_GT(count_queued_sends(1000, 25us), 950);
+  now += 1ms;
+  EXPECT_EQ(count_queued_sends(10, 0us), 2);
+}
+
+TEST_F(TransmitQueueTest, CallerStartsAThreadOnlyForABacklogOrADelayedLoop) {
+  TransmitQueue queue(1);
+  link->gate.open();
+  queue.add_link(link);
+  queue.activate_thread_if_behind(false);
+  EXPECT_THAT(list_thread_statuses("seqlink-io"), testing::IsEmpty());
+  queue.activate_thread_if_behind(true);
+  EXPECT_TRUE(wait_until([&] { return link->io_thread_send_count == 1; }));
+  for (std::size_t index = 0; index <= kMaxWork; ++index) queue.add_link(link);
+  queue.activate_thread_if_behind(false);
+  EXPECT_TRUE(wait_until([&] { return link->io_thread_send_count == kMaxWork + 2; }));
+}
+
 TEST_F(TransmitQueueTest, LoopSendsEverythingIfThreadsAreDisabled) {
   TransmitQueue queue(0);
   run_iteration(queue, 1000);

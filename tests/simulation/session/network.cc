@@ -42,16 +42,19 @@ TimePoint* Network::find_link_idle_time(std::size_t source_index, std::size_t ta
   return target_index == 0 && options_.downlink_bytes_per_second > 0 ? &downlink_idle_at_ : nullptr;
 }
 
+Duration Network::get_transmit_time(std::size_t source_index, std::size_t bytes) const {
+  constexpr std::size_t kPacketOverheadBytes = 64;
+  const std::size_t bytes_per_second =
+      source_index == 0 ? options_.uplink_bytes_per_second : options_.downlink_bytes_per_second;
+  return Duration(1s) * static_cast<Duration::rep>(bytes + kPacketOverheadBytes) /
+         static_cast<Duration::rep>(bytes_per_second);
+}
+
 Duration Network::enqueue_on_link(std::size_t source_index, std::size_t target_index, std::size_t bytes) {
   TimePoint* const idle_time = find_link_idle_time(source_index, target_index);
   if (idle_time == nullptr) return {};
-  const std::size_t bytes_per_second =
-      source_index == 0 ? options_.uplink_bytes_per_second : options_.downlink_bytes_per_second;
-  constexpr std::size_t kPacketOverheadBytes = 64;
   TimePoint& idle_at = *idle_time;
-  idle_at = std::max(idle_at, scheduler_.get_time()) +
-            Duration(1s) * static_cast<Duration::rep>(bytes + kPacketOverheadBytes) /
-                static_cast<Duration::rep>(bytes_per_second);
+  idle_at = std::max(idle_at, scheduler_.get_time()) + get_transmit_time(source_index, bytes);
   const Duration delay = idle_at - scheduler_.get_time();
   max_link_delay_ = std::max(max_link_delay_, delay);
   return delay;
@@ -89,7 +92,8 @@ void Network::transmit_record(Socket& target, std::uint64_t end_offset, Duration
   const std::size_t target_index = target.owner->get_node_index();
   const TimePoint now = scheduler_.get_time();
   if (const TimePoint* idle_at = find_link_idle_time(source_index, target_index);
-      idle_at != nullptr && *idle_at - now > options_.max_link_delay) {
+      idle_at != nullptr &&
+      *idle_at + get_transmit_time(source_index, record->frames.size()) - now > options_.max_link_delay) {
     ++drop_count_;
     return scheduler_.schedule_step(retransmission_timeout, [=, this, &target] {
       ++target.remote->retransmission_count;

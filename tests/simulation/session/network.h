@@ -91,6 +91,7 @@ class Network {
  private:
   // Returns when the limited link is next idle, or null if the path does not cross it.
   [[nodiscard]] TimePoint* find_link_idle_time(std::size_t source_index, std::size_t target_index);
+  [[nodiscard]] Duration get_transmit_time(std::size_t source_index, std::size_t bytes) const;
   void enqueue_record(Socket& target, wire::Bytes frames);
   void transmit_record(Socket& target, std::uint64_t end_offset, Duration retransmission_timeout);
   void acknowledge_records(Socket& target);

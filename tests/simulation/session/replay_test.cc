@@ -74,13 +74,15 @@ INSTANTIATE_TEST_SUITE_P(Link, ReplayTest,
                                           testing::Values(Outage::partition, Outage::pause),
                                           testing::Values<std::uint64_t>(1, 2)));
 
+class ReplayLossTest : public testing::TestWithParam<std::uint64_t> {};
+
 // The queue holds three batches, and there are 23 connections.
-TEST(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
+TEST_P(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
   Options options = make_options(Direction::uplink);
   options.max_link_delay = 80ms;
   options.payload_bytes /= 4;
   options.send_interval /= 4;
-  Simulation simulation(1, options);
+  Simulation simulation(GetParam(), options);
   Process& limited = simulation.get_process(0);
   simulation.set_isolated(0, true);
   simulation.run_for(kOutageDuration);
@@ -91,9 +93,11 @@ TEST(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
   simulation.run_for(35s);
   EXPECT_EQ(simulation.get_statistics().activations, activation_count);
   EXPECT_LT(limited.queued_bytes, backlog_bytes / 10);
-  EXPECT_THAT(limited.world.network.get_drop_count(), testing::AllOf(testing::Gt(0), testing::Lt(2500)));
+  EXPECT_THAT(limited.world.network.get_drop_count(), testing::AllOf(testing::Gt(0), testing::Lt(1500)));
   EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
 }
+
+INSTANTIATE_TEST_SUITE_P(Seed, ReplayLossTest, testing::Range<std::uint64_t>(1, 4));
 
 TEST(ReplayProgressTest, ReceiverThatWaitsForACpuDoesNotSlowTheReplay) {
   Options options = make_options(Direction::none);
@@ -112,6 +116,36 @@ TEST(ReplayProgressTest, ReceiverThatWaitsForACpuDoesNotSlowTheReplay) {
   simulation.run_for(50ms);
   EXPECT_EQ(link.current_session->connection.state, ConnectionState::connected);
   EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+}
+
+TEST(ReplayProgressTest, ChannelWithoutCreditDoesNotDelayTheOthersAfterAnOutage) {
+  Options options = make_options(Direction::none);
+  options.daemon_count = 3;
+  options.limit_bytes = 8 << 20;
+  options.send_interval = 1'000'000h;
+  Simulation simulation(1, options);
+  Process& sender = simulation.get_process(0);
+  Process& receiver = simulation.get_process(1);
+  Link& link = sender.get_link(receiver.name);
+  // The third daemon fills the inbox first, so the sender's backlog gets no credit.
+  for (Process* source : {&simulation.get_process(2), &sender}) {
+    receiver.application.pause_delivery(receiver.get_link(source->name), 1h);
+    for (int count = 0; count < 100; ++count) {
+      source->application.send_message(source->get_link(receiver.name), 0, 100'000);
+      simulation.run_for(20ms);
+    }
+  }
+  receiver.pause_process();
+  simulation.run_for(7s);
+  receiver.resume_process();
+  simulation.run_for(5s);
+  ASSERT_EQ(link.current_session->connection.state, ConnectionState::replaying);
+  for (int count = 0; count < 100; ++count) {
+    const std::uint64_t delivery_count = simulation.get_statistics().deliveries;
+    sender.application.send_message(link, 1, 1000);
+    simulation.run_for(20 * options.latency);
+    ASSERT_EQ(simulation.get_statistics().deliveries, delivery_count + 1) << "message " << count;
+  }
 }
 
 TEST(ReplayProgressTest, PeersThatStopDuringTheirBatchesDoNotHoldTheWindow) {
