@@ -28,7 +28,8 @@ struct LinkConnection {
   session::ConnectionId id;
   bool is_closed = false;
   bool is_polling_write = false;
-  bool is_receiving_bulk = false;  // The last read exceeded one full record. Owned by the polling thread.
+  bool is_receiving_bulk = false;   // The last read exceeded one full record. Owned by the polling thread.
+  bool has_collapsed_rate = false;  // Its replacement has been requested.
   std::uint64_t written_bytes = 0;
   std::unique_ptr<transport::Connection> connection;
 };
@@ -133,6 +134,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void flush_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Who writes: that decides how much, and who continues if output remains.
   enum class Writer { loop, io_thread, caller, closing_caller };
+  void replace_collapsed_connection() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Outcome write_records(Writer writer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wait_for_running_send() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_polling_write(LinkConnection& connection, bool is_polling) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

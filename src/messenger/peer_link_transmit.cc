@@ -3,6 +3,7 @@
 
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
+#include "transport/send_rate.h"
 #include "transport/socket.h"
 
 namespace seqlink::detail {
@@ -49,12 +50,21 @@ void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
     const MutexLock lock(mutex_);
     if (active_ != nullptr && peer_.is_keepalive_expected(now)) receive_frames(*active_, now);
     peer_.handle_tick(now, dispatch_stall);
+    replace_collapsed_connection();
     write_records(Writer::loop);
     set_deadline(peer_.get_next_deadline());
     queue_events();
     if (!peer_.is_removable() || is_dispatch_queued_) return;
   }
   runtime_->remove_link(shared_from_this());
+}
+
+void PeerLink::replace_collapsed_connection() {
+  constexpr Duration kMinMessageAge = std::chrono::seconds(3);  // Above that of a delayed ack.
+  if (active_ == nullptr || active_->has_collapsed_rate || peer_.get_unconfirmed_age() < kMinMessageAge)
+    return;
+  active_->has_collapsed_rate = transport::get_send_rate(active_->connection->get_socket()).is_collapsed();
+  if (active_->has_collapsed_rate) peer_.replace_connection();
 }
 
 void PeerLink::handle_local_pause(Duration duration, TimePoint now) {

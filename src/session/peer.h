@@ -84,6 +84,8 @@ class Peer {
   // Precondition: handle_local_pause has reported any pause before `now`.
   [[nodiscard]] SessionStatus get_status(const SessionState& session, TimePoint now) const;
   void add_metrics(MessengerMetrics& metrics) const;
+  // SessionStatus::unconfirmed_age of the current session, as of the last tick.
+  [[nodiscard]] Duration get_unconfirmed_age() const;
   [[nodiscard]] const std::string& get_name() const { return peer_name_; }
   [[nodiscard]] SessionState* get_current_session() const { return current_.get(); }
   // Whether this is a client instance of which nothing remains, so that the host drops the record.

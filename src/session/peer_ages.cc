@@ -1,4 +1,4 @@
-// How long a Peer's oldest messages have waited, in both directions. These ages are only reported.
+// How long a Peer's oldest messages have waited, in both directions.
 #include "common/log.h"
 #include "session/peer.h"
 
@@ -29,11 +29,18 @@ void Peer::record_message_ages(TimePoint now) {
   }
 }
 
+Duration Peer::get_unconfirmed_age() const {
+  Duration age{};
+  if (!current_) return age;
+  for (const ChannelState& channel : current_->channels)
+    age = std::max(age, channel.get_unconfirmed_age(last_tick_at_));
+  return age;
+}
+
 void Peer::add_age_metrics(MessengerMetrics& metrics) const {
   if (!current_) return;
+  metrics.max_unconfirmed_age = std::max(metrics.max_unconfirmed_age, get_unconfirmed_age());
   for (const ChannelState& channel : current_->channels) {
-    metrics.max_unconfirmed_age =
-        std::max(metrics.max_unconfirmed_age, channel.get_unconfirmed_age(last_tick_at_));
     if (const Duration age = channel.get_delivery_age(last_tick_at_); age >= kMinStallDuration)
       metrics.stalled_channels.push_back({peer_name_, channel.index, age});
   }
