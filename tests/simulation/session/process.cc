@@ -159,7 +159,8 @@ Duration Link::get_send_idle_time() {
 std::optional<DialedConnection> Link::dial_now() {
   World& world = owner.world;
   Process* target = draw_target();
-  if (!is_answering(target) || !world.scheduler.draw_percent(world.options.instant_dial_percent))
+  if (target == nullptr || !is_answering(*target) ||
+      !world.scheduler.draw_percent(world.options.instant_dial_percent))
     return PeerHost::dial_now();
   return DialedConnection{create_connection(*target), 1};
 }
@@ -196,11 +197,11 @@ Process* Link::draw_target() {
   return targets.empty() ? nullptr : owner.world.scheduler.draw_from(targets);
 }
 
-bool Link::is_answering(const Process* target) const {
+bool Link::is_answering(const Process& target) const {
   const World& world = owner.world;
-  return target != nullptr && !target->is_paused() && world.dial_fault != DialFault::unanswered &&
-         world.network.is_reachable(owner.get_node_index(), target->get_node_index()) &&
-         world.network.is_reachable(target->get_node_index(), owner.get_node_index());
+  return !target.is_paused() && world.dial_fault != DialFault::unanswered &&
+         world.network.is_reachable(owner.get_node_index(), target.get_node_index()) &&
+         world.network.is_reachable(target.get_node_index(), owner.get_node_index());
 }
 
 ConnectionId Link::create_connection(Process& target) {
@@ -246,7 +247,7 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
   const TimePoint now = world.scheduler.get_time();
   const bool has_failed =
       (target != nullptr && !target->is_alive) || now - started_at >= owner.settings.handshake_timeout;
-  if (!has_failed && !is_answering(target)) {
+  if (!has_failed && (target == nullptr || !is_answering(*target))) {
     return schedule_dial_step(1s, [=, this] { continue_dial(target, started_at, flight_count); });
   }
   while (!has_failed && flight_count-- > 0) {

@@ -74,7 +74,7 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   void check_urgency();
   // Returns the process that the peer's address leads to, or null.
   [[nodiscard]] Process* draw_target();
-  [[nodiscard]] bool is_answering(const Process* target) const;
+  [[nodiscard]] bool is_answering(const Process& target) const;
   [[nodiscard]] ConnectionId create_connection(Process& target);
   void begin_dial();
   // `flight_count` packets of the TCP and TLS handshakes remain, in alternating directions.
