@@ -82,10 +82,12 @@ std::size_t MemoryAccount::get_window_bytes() const {
   return exempt_bytes_ == 0 || budget_.is_short() ? used_bytes_ : used_bytes_ - exempt_bytes_;
 }
 
-bool MemoryAccount::is_window_open() const {
-  const std::size_t small_window_bytes = activity_ == Activity::active ? budget_.get_small_window() : 0;
-  return get_window_bytes() <=
-         std::max({get_standing_bytes(), small_window_bytes, budget_.get_large_window()});
+bool MemoryAccount::fits_window(std::size_t bytes, bool is_ready) const {
+  const std::size_t window_bytes = get_window_bytes();
+  if (window_bytes + bytes <= budget_.get_small_window()) return true;
+  const std::size_t large_window_bytes = budget_.get_large_window();
+  if (!is_ready && (large_window_bytes == 0 || (is_stuck() && is_peer_silent_))) return false;
+  return window_bytes <= std::max(get_standing_bytes(), large_window_bytes);
 }
 
 std::size_t MemoryAccount::get_credit_window() const {
@@ -100,8 +102,7 @@ bool MemoryAccount::try_grow_by(std::size_t bytes, bool is_ready) {
   const std::size_t missing_bytes = subtract_saturating(capacity, get_capacity());
   if (missing_bytes > budget_.get_free_bytes(channel_, deferred_bytes_ > 0)) return false;
   if (missing_bytes > 0 && capacity > get_standing_bytes()) {
-    const bool is_trusted = is_ready || (!(is_stuck() && is_peer_silent_) && budget_.get_large_window() > 0);
-    if (capacity > budget_.get_small_window() && !(is_trusted && is_window_open())) return false;
+    if (!fits_window(bytes, is_ready)) return false;
     if (budget_.is_contended(channel_) || !budget_.fits_active_limit(channel_, missing_bytes)) return false;
   }
   set_pool_bytes(loan_.pool_bytes + missing_bytes);
@@ -144,10 +145,9 @@ bool MemoryAccount::is_over_window() const {
 }
 
 bool MemoryAccount::should_queue(std::size_t bytes) const {
-  if (is_waiting_ || get_window_bytes() == 0) return true;
-  if (bytes <= get_standing_bytes()) return false;
-  const MutexLock lock(budget_.mutex_);
-  return is_window_open();
+  // An account gets one turn at a time, so a session with many messages delays others as little as one with
+  // one.
+  return is_waiting_ || get_window_bytes() <= (bytes > get_standing_bytes() ? get_standing_bytes() : 0);
 }
 
 MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, std::size_t min_bytes,

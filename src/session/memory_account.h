@@ -101,8 +101,7 @@ class MemoryAccount {
   void set_pool_bytes(std::size_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   // The used bytes that count toward the window.
   [[nodiscard]] std::size_t get_window_bytes() const;
-  // Whether the window has room for one more message.
-  [[nodiscard]] bool is_window_open() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  [[nodiscard]] bool fits_window(std::size_t bytes, bool is_ready) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   // The window for credit that no message needs yet.
   [[nodiscard]] std::size_t get_credit_window() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   void set_activity(Activity activity);

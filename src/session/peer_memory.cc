@@ -8,6 +8,8 @@ namespace seqlink::session {
 namespace {
 
 constexpr int kTicksPerCreditReturn = 8;
+// With the tick before the first probe, another sender waits less than 1 s for that memory.
+constexpr Duration kRevocationTimeout = std::chrono::milliseconds(450);
 
 void add_sample(LatencyHistogram& histogram, Duration latency) {
   const auto bound_count =
@@ -165,7 +167,7 @@ bool Peer::should_evict_client() const {
 void Peer::revoke_inbox_memory(TimePoint now) {
   const bool is_short = settings_.inbox_budget->is_short();
   const Duration unanswered_time = liveness_.get_unanswered_time();
-  if (is_streaming() && is_short && unanswered_time >= kStuckTimeout &&
+  if (is_streaming() && is_short && unanswered_time >= kRevocationTimeout &&
       current_->channels.has_channel(
           [](const ChannelState& channel) { return channel.receiver.has_revocable_memory(); })) {
     handle_connection_error(active_.id, {ErrorCode::timed_out, "a stuck peer holds credit that others need"},

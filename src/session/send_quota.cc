@@ -21,7 +21,10 @@ bool SendQuota::try_find_capacity(std::size_t cost, const PeerLiveness& peer) {
        account_.get_used_bytes() + cost <= account_.get_budget().get_share_bytes(account_.get_channel()))) {
     return true;
   }
-  if (cost >= held_bytes_ || account_.get_used_bytes() == 0) {
+  // A refused message joins the queue only when the account is within its standing bytes.
+  const bool delays_refused_message = cost < max_refused_cost_ && account_.get_used_bytes() > 0 &&
+                                      account_.get_used_bytes() + cost > account_.get_standing_bytes();
+  if ((cost >= held_bytes_ || account_.get_used_bytes() == 0) && !delays_refused_message) {
     held_bytes_ = 0;
     if (try_grow_by(cost, peer)) return true;
     return_surplus();
