@@ -42,6 +42,7 @@ void MemoryAccount::remove_used_bytes(std::size_t bytes, bool is_oldest) {
   used_bytes_ -= bytes;
   budget_.remove_used_bytes(bytes);
   sample_.released_bytes += bytes;
+  needed_bytes_ = subtract_saturating(needed_bytes_, bytes);
   exempt_bytes_ = std::min(used_bytes_, subtract_saturating(exempt_bytes_, is_oldest ? bytes : 0));
   if (!is_closed_) record_progress();
 }
@@ -72,8 +73,12 @@ void MemoryAccount::take_share() {
 void MemoryAccount::set_pool_bytes(std::size_t bytes) {
   MemoryBudget::Loan loan{bytes,
                           std::min(bytes, subtract_saturating(share_bytes_ + bytes, get_standing_bytes()))};
-  if (activity_ == Activity::active)
-    loan.active_bytes = subtract_saturating(loan.borrowed_bytes, exempt_bytes_);
+  // Credit that no message needs may stay unused, so a waiter must not wait for it.
+  needed_bytes_ = std::clamp(needed_bytes_, used_bytes_, share_bytes_ + bytes);
+  if (activity_ == Activity::active) {
+    loan.active_bytes = std::min(loan.borrowed_bytes,
+                                 subtract_saturating(needed_bytes_, get_standing_bytes() + exempt_bytes_));
+  }
   if (activity_ != Activity::abandoned) loan.returning_bytes = loan.borrowed_bytes;
   budget_.replace_loan(channel_, std::exchange(loan_, loan), loan);
 }
@@ -105,6 +110,7 @@ bool MemoryAccount::try_grow_by(std::size_t bytes, bool is_ready) {
     if (!fits_window(bytes, is_ready)) return false;
     if (budget_.is_contended(channel_) || !budget_.fits_active_limit(channel_, missing_bytes)) return false;
   }
+  needed_bytes_ = capacity;
   set_pool_bytes(loan_.pool_bytes + missing_bytes);
   return true;
 }
@@ -118,7 +124,7 @@ void MemoryAccount::grow_partially(std::size_t capacity) {
   std::size_t bytes = 0;
   if (!budget_.is_contended(channel_)) {
     bytes = std::min({subtract_saturating(capacity, get_capacity()), budget_.get_active_room(channel_),
-                      subtract_saturating(get_credit_window(), loan_.active_bytes) / 2});
+                      subtract_saturating(get_credit_window(), get_unexempt_bytes()) / 2});
   }
   bytes = std::max(bytes, subtract_saturating(standing_bytes, get_capacity()));
   set_pool_bytes(loan_.pool_bytes + std::min(bytes, budget_.get_free_bytes(0, true)));
@@ -135,13 +141,15 @@ void MemoryAccount::shrink_to(std::size_t capacity) {
   budget_.serve_waiters();
 }
 
-bool MemoryAccount::is_over_window() const {
-  if (uses_pool() && budget_.is_above_lowest_watermark()) return true;
-  if (!is_borrowing()) return false;
-  if (budget_.is_contended(channel_)) return true;
+bool MemoryAccount::try_keep_capacity() {
+  if (is_closed_ || (uses_pool() && budget_.is_above_lowest_watermark())) return false;
+  if (!is_borrowing()) return true;
   const MutexLock lock(budget_.mutex_);
+  set_pool_bytes(loan_.pool_bytes);
+  budget_.serve_waiters();
   // The factor is hysteresis: a window's own bytes lower the large window.
-  return loan_.active_bytes > 2 * get_credit_window() || budget_.get_active_room(channel_) == 0;
+  return !budget_.is_contended(channel_) && get_unexempt_bytes() <= 2 * get_credit_window() &&
+         budget_.get_active_room(channel_) > 0;
 }
 
 bool MemoryAccount::should_queue(std::size_t bytes) const {
@@ -170,7 +178,8 @@ MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, st
   if (result.state == Waiter::State::dismissed) return WaitResult::dismissed;
   ticket_ = 0;
   budget_.replace_loan(channel_, result.get_loan(), {});
-  set_pool_bytes(std::max(loan_.pool_bytes, subtract_saturating(used_bytes_ + result.bytes, share_bytes_)));
+  needed_bytes_ = used_bytes_ + result.bytes;
+  set_pool_bytes(std::max(loan_.pool_bytes, subtract_saturating(needed_bytes_, share_bytes_)));
   budget_.serve_waiters();
   return WaitResult::granted;
 }

@@ -36,8 +36,8 @@ class MemoryAccount {
   void grow_partially(std::size_t capacity);
   // Lowers the capacity to `capacity`. Until it is closed, the account keeps its guaranteed share.
   void shrink_to(std::size_t capacity);
-  // Whether the account should return borrowed capacity instead of reusing it.
-  [[nodiscard]] bool is_over_window() const;
+  // After a release. Returns false if the account must return the freed capacity instead of reusing it.
+  [[nodiscard]] bool try_keep_capacity();
 
   // Whether a refused message of `bytes` should wait in the queue, and not for this account's own messages.
   [[nodiscard]] bool should_queue(std::size_t bytes) const;
@@ -101,7 +101,11 @@ class MemoryAccount {
   void set_pool_bytes(std::size_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   // The used bytes that count toward the window.
   [[nodiscard]] std::size_t get_window_bytes() const;
-  [[nodiscard]] bool fits_window(std::size_t bytes, bool is_ready) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  [[nodiscard]] bool fits_window(std::size_t bytes, bool is_ready) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  [[nodiscard]] std::size_t get_unexempt_bytes() const {
+    return subtract_saturating(loan_.borrowed_bytes, exempt_bytes_);
+  }
   // The window for credit that no message needs yet.
   [[nodiscard]] std::size_t get_credit_window() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   void set_activity(Activity activity);
@@ -119,6 +123,7 @@ class MemoryAccount {
   bool is_waiting_ = false;
   bool is_closed_ = false;
   Duration stall_time_{};
+  std::size_t needed_bytes_ = 0;  // The capacity that present and announced messages need.
   std::size_t exempt_bytes_ = 0;
   DelaySample sample_;
   std::size_t deferred_bytes_ = 0;
