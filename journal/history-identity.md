@@ -70,6 +70,18 @@ a monitor that has not recorded a generation says so, and does not count.
 The seed had looked like one in a million. The checker's own model of a proven disk (`lost_proof`), which replaced its trust in
 `is_disk_current`, failed in 6 of the first 2,000 `core` seeds before this fix, and in none after it.
 
+## The first million seeds
+
+The first version passed 36,000 `core` seeds. Of 1,000,000 `core` and 120,000 `node` seeds, 11 failed:
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 1 `core` | Only a returning monitor knew that a second machine had replaced the survivor | The simulated operator restarts that fenced process, as in other runs |
+| 3 `core` | A returning monitor knew higher generations than the forced ones had claimed, and fenced healthy monitors | A claim exceeds the generations of all names, by 4,096 if it is forced |
+| 3 `node` | A follower kept a state that the old leader had announced, and compared it with the new history | A change of leader discards it |
+| 1 `core` | A monitor with outdated lists never probed the leader that had added it | It probes every monitor that sends it a round |
+| 3 `core` | The old leader committed from delayed replies of the lost majority, after the fork | The checker: the operator has given up such an entry |
+
 ## Sync chunks of one byte
 
 With chunks of one byte restored, 10 of the first 136 `node` seeds made no progress. A window of 2 bytes carried about 500 bytes/s, less

@@ -100,7 +100,7 @@ std::vector<MonitorId> Recovery::list_peers() const {
   add_members(state_.config.configured_membership);
   add_members(state_.get_membership());
   for (const auto& [id, reply] : replies_) add_members(reply.lists->latest);
-  ids.insert(probe_senders_.begin(), probe_senders_.end());
+  ids.insert(contacts_.begin(), contacts_.end());
   ids.erase(state_.config.id);
   return {ids.begin(), ids.end()};
 }
@@ -112,10 +112,6 @@ bool Recovery::is_adoption_blocked(const Replies& replies) const {
       std::ranges::all_of(forced_monitors_, [&](MonitorId id) { return replies.contains(id); });
   return has_omitted_monitor_ ||
          (!is_confirmed && std::ranges::any_of(replies | std::views::values, is_used_without_list));
-}
-
-void Recovery::handle_probe(MonitorId sender) {
-  if (state_.get_origin() == 0) probe_senders_.insert(sender);
 }
 
 void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
@@ -274,10 +270,14 @@ void Recovery::evaluate_replies() {
     confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
     return broadcast_request();
   }
-  if (state_.get_metadata().generation == Generation{}) {
+  const bool is_forced =
+      evaluate_recovery_quorum(replies_, config, forced_monitors_) == RecoveryQuorum::forced;
+  if (state_.get_metadata().generation == Generation{} ||
+      (is_forced && !has_forced_claim_ && !state_.is_disk_current())) {
     // A claim displaces any other process of this name, so it waits until this one can take its place.
     if (!is_sufficient(replies_)) return;
-    state_.claim_generation();
+    has_forced_claim_ = is_forced;
+    state_.claim_generation(is_forced);
     replies_[config.id] = describe_monitor(state_);
     broadcast_request();
   }

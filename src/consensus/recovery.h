@@ -26,7 +26,8 @@ class Recovery {
   // Sends the first probe after `delay`.
   Recovery(State& state, Duration delay);
 
-  void handle_probe(MonitorId sender);
+  // Also probes `peer`, which every list that this monitor knows may lack.
+  void add_contact(MonitorId peer) { contacts_.insert(peer); }
   void handle_probe_reply(MonitorId sender, const PeerMessage& reply);
   void handle_confirm_reply(MonitorId sender, const PeerMessage& answer);
   void handle_copy_reply(MonitorId sender, const PeerMessage& reply);
@@ -63,7 +64,7 @@ class Recovery {
 
   [[nodiscard]] bool is_probing() const { return !copy_ && !install_write_; }
   // The other monitors of the configured list, of the stored list and of the lists in the replies, and
-  // probe_senders_.
+  // contacts_.
   [[nodiscard]] std::vector<MonitorId> list_peers() const;
   // Whether no disk in `replies` stores a member list, and the configured one may omit a member.
   [[nodiscard]] bool is_adoption_blocked(const Replies& replies) const;
@@ -80,7 +81,8 @@ class Recovery {
   std::vector<MonitorId> forced_monitors_;
   WallTime forced_time_;
   TimePoint broadcast_time_;
-  std::set<MonitorId> probe_senders_;  // Recorded only while this disk stores no member list.
+  bool has_forced_claim_ = false;
+  std::set<MonitorId> contacts_;
   // A monitor outside the configured list has replied from an initialized disk without a member list. It
   // stays set, because the operator may stop that monitor first.
   bool has_omitted_monitor_ = false;

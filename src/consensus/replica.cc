@@ -350,11 +350,12 @@ class RaftReplica final : public Replica {
     switch (message.type) {
       case MessageType::probe:
         if (message.run_id != leader_run_id_) suspect_leader(sender, sender);
-        if (recovery != nullptr) recovery->handle_probe(sender);
+        if (recovery != nullptr && state_.get_origin() == 0) recovery->add_contact(sender);
         return answer_probe(state_, sender, message);
       case MessageType::copy:
         return answer_copy(state_, sender, message, can_provide_copy());
       case MessageType::confirm:
+        if (recovery != nullptr) recovery->add_contact(sender);
         // The leader's appends may be waiting behind a large entry.
         if (sender == leader_ && message.run_id == leader_run_id_) {
           const TimePoint isolation_time = state_.now - state_.config.get_isolation_timeout();

@@ -10,6 +10,8 @@ namespace {
 
 // Bounds memory while the disk stalls. Every sender retries.
 constexpr std::size_t kMaxHeldMessages = 256;
+// Exceeds the unproven starts that the monitors of a forced recovery can have missed.
+constexpr std::uint64_t kForcedGenerationIncrement = 4096;
 
 bool is_acknowledgement(const PeerMessage& message) {
   return message.type == MessageType::append_reply && message.is_accepted;
@@ -89,8 +91,11 @@ Registration State::get_registration(MonitorId id) const {
   return found != metadata_.registrations.end() ? found->second : Registration{};
 }
 
-void State::claim_generation() {
-  const std::uint64_t number = (get_registration(config.id).generation.value >> 32) + 1;
+void State::claim_generation(bool is_forced) {
+  Generation highest;
+  for (const auto& [id, registration] : metadata_.registrations)
+    highest = std::max(highest, registration.generation);
+  const std::uint64_t number = (highest.value >> 32) + (is_forced ? kForcedGenerationIncrement : 1);
   metadata_.generation = {number << 32 | draw_random_() >> 32};
   merge_registration(config.id, {metadata_.generation});
 }

@@ -51,8 +51,9 @@ class State {
   [[nodiscard]] bool is_superseded(MonitorId id, Generation generation) const {
     return generation < get_registration(id).generation;
   }
-  // Takes a generation above every known one of this monitor.
-  void claim_generation();
+  // Takes a generation above every known one of any monitor. A forced claim also exceeds those that only
+  // missing monitors know, and so does every claim that follows it.
+  void claim_generation(bool is_forced);
   void confirm_generation();
   // Gives up the generation and the proof that the disk is current, and voids the replies that relied on
   // them.

@@ -16,6 +16,9 @@ class CrossCheck {
   // The comparison happens now, or when this store reaches that index.
   void record_leader_state(const StoreState& state);
 
+  // Call when the leader changes: a forced recovery may have given up the state that awaits its comparison.
+  void discard_leader_state() { pending_state_.reset(); }
+
   // Describes the first mismatch.
   [[nodiscard]] const std::optional<std::string>& get_mismatch() const { return mismatch_; }
   [[nodiscard]] std::uint64_t get_comparison_count() const { return comparison_count_; }

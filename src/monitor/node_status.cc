@@ -30,6 +30,7 @@ void Node::handle_role_change() {
   if (status.is_fenced && !was_fenced) environment_.write_log(LogLevel::error, describe_wait(status));
   stop_if_given_up(status);
   if (has_changed) {
+    cross_check_.discard_leader_state();
     membership_service_->fail_pending_requests();
     client_service_->fail_pending_requests();
     if (status.role == Role::leader) ++counters_.won_election_count;

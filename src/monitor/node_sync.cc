@@ -130,7 +130,10 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
   disconnected_leader_.reset();
   if (!sync_start_time_ && replica_->get_status().commit_index.value >= announcement.state().applied_index())
     is_catching_up_ = false;
-  cross_check_.record_leader_state(decode_store_state(announcement.state()));
+  // An earlier process of the leader's name may have sent a state that was given up.
+  const StoreState state = decode_store_state(announcement.state());
+  if (get_history_id(state.applied.term) == get_history_id(handled_status_.term))
+    cross_check_.record_leader_state(state);
   review_cross_check();
 }
 

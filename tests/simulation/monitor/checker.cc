@@ -114,6 +114,12 @@ void Checker::check_promotion(MonitorId id, const MemberSets& previous) {
 void Checker::check_commit(MonitorId id, const ReplicaStatus& status, MonitorSet previous_voters) {
   const Position position = find_ancestor(status.last_position, status.commit_index);
   if (contains_position(committed_, position) || is_permitted_given_up_position(id, position)) return;
+  // Replies from before the loss can still let the old leader commit what only the lost majority held.
+  if (status.role == Role::leader && monitors_[id].may_hold_given_up_entries &&
+      get_history_id(status.term) < get_history_id(committed_.term)) {
+    given_up_ = position;
+    return;
+  }
   if (is_loss_allowed_ && get_history_id(position.term) > get_history_id(committed_.term)) {
     is_loss_allowed_ = false;
     if (!contains_position(position, committed_)) given_up_ = committed_;

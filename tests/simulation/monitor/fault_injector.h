@@ -62,7 +62,7 @@ class FaultInjector {
   // The command reaches each machine at a different time.
   void force_recovery_of(MonitorSet reachable);
   [[nodiscard]] bool have_recovered(MonitorSet machines) const;
-  void erase_conflicting_disks();
+  void repair_conflicts();
   void start_duplicate(MonitorId source, MonitorId target);
   void resolve_duplicate(MonitorId second);
   void replace_running_monitor();

@@ -76,6 +76,27 @@ TEST_F(HistoryScenarioTest, KeptEntriesOfADeposedLeaderConflictWithCommittedOnes
   wait_for_conflict(ids[1], "gave up");
 }
 
+TEST_F(HistoryScenarioTest, AnnouncedStateThatIsGivenUpFailsNoCrossCheck) {
+  start_cluster();
+  cluster->network.partition_monitors(make_group({ids[4]}));
+  put_keys(5);
+  cluster->scheduler.run_for(100ms);
+  // The survivor follows the leader and hears its announcements, but misses the first of its entries.
+  cluster->network.drop_held_packets();
+  cluster->network.set_link(ids[0], ids[4], true);
+  cluster->scheduler.run_for(400ms);
+  cluster->network.partition_monitors(make_group({ids[0]}));
+  cluster->network.drop_held_packets();
+  cluster->checker.allow_loss();
+  for (const MonitorId id : {ids[1], ids[2], ids[3]}) cluster->restart_monitor(id, Damage::empty);
+  for (const MonitorId id : {ids[1], ids[2], ids[3]})
+    workload->get_process(id).force_recovery({ids[1], ids[2], ids[3], ids[4]});
+  cluster->retire_machine(ids[0]);
+  put_keys(10);
+  ASSERT_TRUE(cluster->checker.has_given_up_entries());
+  verify_cluster();
+}
+
 TEST_F(HistoryScenarioTest, EmptyMonitorRelaysNoGenerationOfASeparateCluster) {
   settings.second_machine_count = 1;
   constexpr MonitorId kSecondMachine = 5;

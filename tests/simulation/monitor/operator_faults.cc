@@ -78,9 +78,14 @@ bool FaultInjector::have_recovered(MonitorSet machines) const {
   return true;
 }
 
-void FaultInjector::erase_conflicting_disks() {
+void FaultInjector::repair_conflicts() {
   for (MonitorId id = 0; id < machine_count_; ++id) {
     if (cluster_.get_process(id).has_conflict()) cluster_.restart_monitor(id, Damage::empty);
+    // Only a monitor that returns may know that a second machine had replaced this one.
+    const MonitorId second = cluster_.get_monitor_id(id) + name_count_;
+    if (second < machine_count_ && cluster_.has_started(second) && cluster_.is_running(id) &&
+        cluster_.get_status(id).is_fenced)
+      cluster_.restart_monitor(id);
   }
 }
 
@@ -117,7 +122,13 @@ bool FaultInjector::give_up_history() {
   // A sync, while the monitors that return offer their stores.
   if (has_forked() && returning.count() < tolerated_count_ && have_recovered(voters & ~returning)) {
     const MonitorId id = find_next_voter(random_.draw_below(machine_count_));
+    network.drop_held_packets();
     cluster_.restart_monitor(id, Damage::empty);
+    for (MonitorId peer = 0; peer < machine_count_; ++peer) {
+      network.set_link(id, peer, true);
+      network.set_link(peer, id, true);
+    }
+    random_.run_for(random_.draw_choice({0ms, 700ms}));
   }
   network.held_kinds.set(get_kind(consensus::MessageType::append), random_.draw_chance(300));
   network.heal_partitions();
@@ -126,7 +137,7 @@ bool FaultInjector::give_up_history() {
   network.held_kinds.reset();
   network.release_packets();
   for (int count = 1; count <= 60; ++count)
-    random_.schedule_after(count * 200ms, [this] { erase_conflicting_disks(); });
+    random_.schedule_after(count * 200ms, [this] { repair_conflicts(); });
   random_.run_until(has_forked, 5s);
   return true;
 }

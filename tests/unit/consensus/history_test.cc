@@ -71,6 +71,29 @@ TEST_F(HistoryReplicaTest, ForkOfAnAbandonedHistoryOrOfADeposedLeaderStopsNoMoni
   EXPECT_EQ(get_status().role, Role::follower);
 }
 
+TEST_F(HistoryReplicaTest, ForcedRecoveryClaimsAGenerationFarAboveAllKnownOnes) {
+  write_log({1});
+  start_replica();
+  replica->force_recovery({0, 1, 2}, kEarliestWallTime);
+  answer_probe_with({1, 2}, {.registrations = {{4, {{std::uint64_t{7} << 32}}}}});
+  EXPECT_GT(disk.metadata.generation.value >> 32, 7 + 1000);
+}
+
+TEST_F(HistoryReplicaTest, LeaderOfANewHistorySendsItsForkBeforeItCommits) {
+  write_log({3});
+  disk.metadata.term = {kForkTerm - 1};
+  start_leader();
+  EXPECT_EQ(get_last_sent(1, MessageType::append).forks, Forks({{make_position(3, 1), {kForkTerm}}}));
+  EXPECT_THAT(get_last_sent(1, MessageType::confirm).forks, testing::IsEmpty());
+}
+
+TEST_F(HistoryReplicaTest, RecoveryProbesALeaderThatNoKnownListHas) {
+  start_replica();
+  receive_message(7, {.type = MessageType::confirm});
+  advance_time(config.heartbeat_interval);
+  EXPECT_FALSE(list_sent(7, MessageType::probe).empty());
+}
+
 TEST_F(HistoryReplicaTest, UsedDisksWithoutAListWaitForTheOperator) {
   write_log({1});
   disk.metadata.initial_membership = {};
