@@ -14,17 +14,15 @@ worker, confirmed 100 of 100 unprocessed messages. Each forwarding handler also 
 | `DeferredConfirmation` is copyable | Move-only | `std::function` needs copyable captures, and the calls to two replicas share one request |
 | Only `confirm` confirms | `reply` confirms too | A reply can precede `fdatasync` |
 | The target's reset notice lists a deferred message | Resetting the source too | The result equals that of a message that was accepted just before the reset, and resets do not propagate |
-| `send` does not overtake deferred messages | Independent order | Their sequence numbers are then known, so `flush` can wait for them, and new work cannot starve replies |
+| `send` does not overtake deferred messages | Independent order | `flush` can wait for them, and new work cannot starve replies |
 | One timer for the calls of a session | A task for each call | A reply needs no access to the loop's task queue |
 | Python gets call results and timers as events | Callbacks | No library thread takes the GIL |
 
-The session layer carries a 64-bit tag that it does not interpret: twice the call's identifier, plus 1 for a reply.
+A message carries a 64-bit tag: twice the call's identifier, plus 1 for a reply.
 The tag is cleared in deliveries and reset notices, so a forwarded or resent message cannot complete another call.
 
 Deferral alone does not prevent deadlock. On the shared budget of 0.1.0, the test of five overloaded nodes that are
 each client, primary and replica stalled until its 90 s timeout. It passes with a reserve for each channel.
 
-## Limit
-
-Deferred messages count against no queue limit. A pause stops further dispatch, so a handler adds only its own
-messages. A program that has already queued many deliveries for a worker can defer a reply for each of them.
+In 0.2.0, deferred messages counted against no limit, and a deferred call outlived its timeout.
+[Ending one call](ending-one-call.md) has what replaced that.

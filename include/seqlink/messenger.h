@@ -8,6 +8,8 @@
 // The channel rule: work for a message on channel c may wait only for channels above c. A program that
 // follows it cannot deadlock. send_or_defer, call and reply do the waiting.
 //
+// A function that sends or flushes fails with resource_exhausted, and has no effect, if an allocation fails.
+//
 // After fork, the child holds no socket or lock of the parent's messengers. There, their functions fail with
 // used_after_fork or have no effect, and their destructors do nothing. The child may create its own.
 #pragma once
@@ -148,7 +150,8 @@ class DeliveryContext {
   // Session::call, with the sending and the errors of send_or_defer, except that `callback` gets unavailable.
   // `timeout` includes the deferral. A call that is still deferred is withdrawn by unavailable, by its
   // timeout, by cancel, and by the reset of the session that carried the received message (cancelled). Once
-  // `target` is stuck, it no longer pauses the received message's channel.
+  // `target` is stuck, it no longer pauses the received message's channel. Memory also counts as short if
+  // 1/32 of the limit is deferred on that channel of `target`.
   [[nodiscard]] CallHandle call_or_defer(const Session& target, const Message& request, Duration timeout,
                                          CallCallback callback, Duration max_wait = kDefaultMaxWait) const;
 

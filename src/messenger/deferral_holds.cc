@@ -1,5 +1,6 @@
 #include "messenger/deferral_holds.h"
 
+#include "common/allocation.h"
 #include "messenger/peer_link.h"
 #include "messenger/pending_delivery.h"
 
@@ -48,7 +49,9 @@ void ConfirmationHold::handle_source_reset() {
 }
 
 void ConfirmationHold::withdraw_if_source_reset(session::Peer& target_peer) {
-  if (is_source_reset_) target_peer.withdraw_call(*target_, call_id_, ErrorCode::cancelled);
+  // After a failure, the call stays deferred.
+  if (is_source_reset_)
+    try_allocating([&] { target_peer.withdraw_call(*target_, call_id_, ErrorCode::cancelled); });
 }
 
 }  // namespace seqlink::detail

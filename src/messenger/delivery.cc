@@ -108,7 +108,8 @@ Expected<void, ErrorCode> DeliveryContext::reject(ErrorCode error) const {
       peer.close_session(handle, ResetReason::delivery_abandoned, Clock::now());
     });
   }
-  if (result || result.error() != ErrorCode::already_exists) state_->confirm_message();
+  if (result || result.error() == ErrorCode::session_reset || result.error() == ErrorCode::shutting_down)
+    state_->confirm_message();
   return result;
 }
 

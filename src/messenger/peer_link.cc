@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/allocation.h"
 #include "common/log.h"
 #include "messenger/runtime.h"
 #include "transport/socket.h"
@@ -131,10 +132,14 @@ void PeerLink::set_deadline(TimePoint deadline) {
 
 void PeerLink::queue_events(bool wakes_waiters) {
   if (deadline_ != TimePoint::min()) set_deadline(std::min(deadline_, peer_.get_next_deadline()));
-  if (peer_.take_budget_request()) loop_.request_batch(shared_from_this(), peer_.get_active_connection());
+  if (peer_.take_budget_request() &&
+      !try_allocating([&] { loop_.request_batch(shared_from_this(), peer_.get_active_connection()); })) {
+    peer_.set_byte_budget(0);  // The next tick asks again.
+    set_deadline(TimePoint::min());
+  }
   if (!is_dispatch_queued_ && peer_.has_event()) {
-    is_dispatch_queued_ = true;
-    loop_.queue_dispatch(shared_from_this());
+    is_dispatch_queued_ = try_allocating([&] { loop_.queue_dispatch(shared_from_this()); });
+    if (!is_dispatch_queued_) set_deadline(TimePoint::min());  // The next tick tries again.
   }
   if (!wakes_waiters || wakeup_conditions_.empty()) return;
   if (is_shutting_down_ ||
@@ -158,6 +163,9 @@ std::shared_ptr<session::SessionState> PeerLink::create_session() {
 }
 
 // The caller holds the mutex of any link, so the polling thread takes this link's later.
-void PeerLink::schedule_wakeup() { loop_.queue_wakeup(shared_from_this()); }
+// A tick does the work of a wakeup too.
+void PeerLink::schedule_wakeup() {
+  try_allocating([&] { loop_.queue_wakeup(shared_from_this()); });
+}
 
 }  // namespace seqlink::detail

@@ -1,6 +1,9 @@
 // A link's output, and the socket events and deadlines that drive it.
+#include <sys/socket.h>
+
 #include <algorithm>
 
+#include "common/allocation.h"
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
 #include "transport/send_rate.h"
@@ -20,7 +23,7 @@ SendResult PeerLink::send_message(SessionHandle& session, const Message& message
                                   std::optional<TimePoint> deadline) {
   const MutexLock lock(mutex_);
   while (!is_shutting_down_) {
-    const SendResult result = peer_.send_in_order(session, message);
+    const SendResult result = peer_.send_message(session, message);
     const bool is_refused = !result && result.error() == ErrorCode::would_block;
     is_refused ? finish_refusal() : finish_update();
     if (!is_refused || !deadline) return result;
@@ -118,15 +121,20 @@ Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFET
     const bool was_sending = std::exchange(is_sending_, true);
     send_mutex_.lock();
     ++socket_write_count_;
-    outcome.sent_bytes =
-        active_->connection->send_records([&](wire::FrameWriter& frames) ABSL_NO_THREAD_SAFETY_ANALYSIS {
-          peer_.write_frames(frames, Clock::now());
-          if (--record_count > 0 && peer_.has_output()) return true;
-          if (!keeps_mutex) mutex_.unlock();
-          return false;
-        });
+    transport::Connection& connection = *active_->connection;
+    bool is_unlocked = false;
+    const auto write_record = [&](wire::FrameWriter& frames) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+      peer_.write_frames(frames, Clock::now());
+      if (--record_count > 0 && peer_.has_output()) return true;
+      is_unlocked = !keeps_mutex;
+      if (is_unlocked) mutex_.unlock();
+      return false;
+    };
+    // The shutdown makes the socket readable, which ends the connection. The next one replays the messages.
+    if (!try_allocating([&] { outcome.sent_bytes = connection.send_records(write_record); }))
+      ::shutdown(connection.get_socket(), SHUT_RDWR);
     send_mutex_.unlock();
-    if (!keeps_mutex) mutex_.lock();
+    if (is_unlocked) mutex_.lock();
     is_sending_ = was_sending;
     // Another thread may have replaced the connection or added output during the send.
     if (active_ == nullptr) return outcome;
@@ -171,8 +179,8 @@ void PeerLink::finish_refusal() {
 
 void PeerLink::queue_transmit(EventLoop& loop) {
   if (is_transmit_queued_ || !peer_.has_output()) return;
-  is_transmit_queued_ = true;
-  loop.queue_transmit(shared_from_this());
+  is_transmit_queued_ = try_allocating([&] { loop.queue_transmit(shared_from_this()); });
+  if (!is_transmit_queued_) set_deadline(TimePoint::min());  // The next tick writes.
 }
 
 // Sends before the session or the connection closes, after which no other thread would.

@@ -1,4 +1,5 @@
 // The public Session.
+#include "common/allocation.h"
 #include "common/deadline.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/pending_delivery.h"
@@ -15,13 +16,15 @@ bool is_in_child(const std::shared_ptr<detail::SessionHandle>& handle) {
 
 SendResult Session::send(const Message& message) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
-  return handle_->link->send_message(*handle_, message, std::nullopt);
+  return report_allocation_failure(
+      [&] { return handle_->link->send_message(*handle_, message, std::nullopt); });
 }
 
 SendResult Session::send_wait(const Message& message, Duration timeout) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
-  return handle_->link->send_message(*handle_, message, make_deadline(timeout));
+  return report_allocation_failure(
+      [&] { return handle_->link->send_message(*handle_, message, make_deadline(timeout)); });
 }
 
 CallHandle Session::call(const Message& request, Duration timeout, CallCallback callback) const {
@@ -43,7 +46,8 @@ bool CallHandle::cancel() const {
 Expected<void, ErrorCode> Session::flush(Duration timeout) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
-  return handle_->link->flush_session(*handle_, make_deadline(timeout));
+  return report_allocation_failure(
+      [&] { return handle_->link->flush_session(*handle_, make_deadline(timeout)); });
 }
 
 void Session::request_confirmation() const {

@@ -39,7 +39,7 @@ void SessionHandle::update_pause(session::Peer& peer, Channel channel) {
 }
 
 Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, PendingDelivery& source,
-                                                       Duration max_wait) {
+                                                       Duration max_wait) try {
   const SendResult result = link->send_message(*this, message, std::nullopt);
   if (result) return {};
   if (!is_refusal(result.error())) return tl::unexpected(result.error());
@@ -49,16 +49,18 @@ Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, P
   return link->retry_until_writable(*this, make_deadline(max_wait), [&](session::Peer& peer) {
     return peer.send_or_defer(*this, message, holds, get_overdraft_of_thread());
   });
+} catch (const std::bad_alloc&) {
+  return tl::unexpected(ErrorCode::resource_exhausted);
 }
 
 CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCallback callback,
-                                     PendingDelivery* source, Duration max_wait) {
+                                     PendingDelivery* source, Duration max_wait) try {
   if (!callback) return tl::unexpected(ErrorCode::invalid_argument);
   const TimePoint deadline = timeout < kMaxTimeout ? make_deadline(timeout) : TimePoint::max();
   Expected<session::CallId, ErrorCode> call_id;
   const auto try_start = [&](session::Peer& peer, const session::DeferralHolds* holds, Overdraft overdraft) {
+    advance_call_timer(deadline);  // First, because it can throw.
     call_id = peer.start_call(*this, request, deadline, callback, holds, overdraft);
-    update_call_timer();
   };
   link->update_peer([&](session::Peer& peer) { try_start(peer, nullptr, Overdraft::none); });
   if (!call_id && is_refusal(call_id.error()) && source != nullptr) {
@@ -74,6 +76,8 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
   }
   if (!call_id) return tl::unexpected(call_id.error());
   return {weak_from_this(), call_id->value};
+} catch (const std::bad_alloc&) {
+  return tl::unexpected(ErrorCode::resource_exhausted);
 }
 
 void SessionHandle::record_reply(Channel channel) {
@@ -97,19 +101,19 @@ void SessionHandle::cancel_call_timer() {
   link->get_loop().cancel_task(std::exchange(call_timer_, {.time = TimePoint::max()}));
 }
 
-void SessionHandle::update_call_timer() {
-  const TimePoint deadline = calls.get_next_deadline();
+void SessionHandle::advance_call_timer(TimePoint deadline) {
   if (deadline >= call_timer_.time) return;
-  cancel_call_timer();
-  call_timer_ = link->get_loop().schedule_task(deadline, [weak_handle = weak_from_this()] {
+  const TaskKey timer = link->get_loop().schedule_task(deadline, [weak_handle = weak_from_this()] {
     const auto handle = weak_handle.lock();
     if (!handle) return;
     handle->link->update_peer([&](session::Peer& peer) {
       peer.expire_calls(*handle, Clock::now());
       handle->cancel_call_timer();
-      handle->update_call_timer();
+      handle->advance_call_timer(handle->calls.get_next_deadline());
     });
   });
+  cancel_call_timer();
+  call_timer_ = timer;
 }
 
 }  // namespace seqlink::detail

@@ -54,7 +54,7 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
 
   // These need the link's mutex.
   void update_pause(session::Peer& peer, Channel channel);
-  void update_call_timer();
+  void advance_call_timer(TimePoint deadline);
   void cancel_call_timer();
 
   std::array<PauseState, kChannelCount> pause_states_;

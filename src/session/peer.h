@@ -64,8 +64,6 @@ class Peer {
 
   // Returns null if the process is stopped, or if the peer is a client instance without a session.
   [[nodiscard]] std::shared_ptr<SessionState> open_session(TimePoint now);
-  // A writable event or a reset follows would_block. The retry can be refused again.
-  [[nodiscard]] SendResult send_message(SessionState& session, const Message& message);
   [[nodiscard]] bool try_charge_deferred(SessionState& session, const Message& message,
                                          bool may_exceed_limit);
   void release_deferred(SessionState& session, const Message& message);
@@ -94,7 +92,7 @@ class Peer {
   // Sends, calls and deferred messages (peer_calls.cc).
 
   // A writable event or a reset follows would_block. The retry can be refused again.
-  [[nodiscard]] SendResult send_in_order(SessionState& session, const Message& message);
+  [[nodiscard]] SendResult send_message(SessionState& session, const Message& message);
   // Copies `holds` if it defers the message. would_block says that the limit is reached.
   [[nodiscard]] Expected<void, ErrorCode> send_or_defer(SessionState& session, const Message& message,
                                                         const DeferralHolds& holds, Overdraft overdraft);
@@ -316,6 +314,8 @@ class Peer {
   [[nodiscard]] bool is_streaming() const { return active_.state == ActiveConnection::State::streaming; }
 
   // peer_memory.cc
+  // Precondition: the session is open, and the message is valid.
+  [[nodiscard]] SendResult accept_message(SessionState& session, const Message& message);
   void update_sender(SendChannel& sender, TimePoint now);
   void update_receiver(ReceiveChannel& receiver);
   void update_channels(TimePoint now);

@@ -1,10 +1,11 @@
 // A Peer's calls and deferred messages. See docs/internals/sessions.md#calls.
 //
-// No silent gap: a channel accepts messages in the order in which send_in_order, send_or_defer and start_call
+// No silent gap: a channel accepts messages in the order in which send_message, send_or_defer and start_call
 // succeeded. Only a call can leave that order, by a withdrawal. Its entry then stays in the queue, and stops
 // every later message, until the host reports that the callback has run.
 #include <algorithm>
 
+#include "common/allocation.h"
 #include "session/peer.h"
 
 namespace seqlink::session {
@@ -44,7 +45,7 @@ bool is_deferred_call(const DeferredMessage& entry) {
 
 }  // namespace
 
-SendResult Peer::send_in_order(SessionState& session, const Message& message) {
+SendResult Peer::send_message(SessionState& session, const Message& message) {
   if (session.reset_reason) {
     const bool is_shutdown = session.reset_reason == ResetReason::shutdown;
     return tl::unexpected(is_shutdown ? ErrorCode::shutting_down : ErrorCode::session_reset);
@@ -54,12 +55,12 @@ SendResult Peer::send_in_order(SessionState& session, const Message& message) {
   // A writable event follows when the queue of deferred messages becomes empty.
   if (session.deferrals && !session.deferrals->queues[message.channel].messages.empty())
     return tl::unexpected(get_refusal_code(session, message.channel));
-  return send_message(session, message);
+  return accept_message(session, message);
 }
 
 Expected<void, ErrorCode> Peer::send_or_defer(SessionState& session, const Message& message,
                                               const DeferralHolds& holds, Overdraft overdraft) {
-  const SendResult result = send_in_order(session, message);
+  const SendResult result = send_message(session, message);
   if (result) return {};
   const bool is_call = is_request_tag(message.call_tag);
   const bool is_unavailable = result.error() == ErrorCode::unavailable;
@@ -73,16 +74,20 @@ Expected<void, ErrorCode> Peer::send_or_defer(SessionState& session, const Messa
     if (overdraft == Overdraft::one_message && budget.get_used_bytes() > budget.get_limit_bytes())
       return tl::unexpected(ErrorCode::resource_exhausted);
   }
+  // The allocations come first, so that std::bad_alloc has no effect.
+  std::list<DeferredMessage> entry{{message, holds, ++session.last_deferral_ticket}};
+  decltype(Deferrals::calls) call_entry;
+  if (is_call) call_entry.emplace(get_call_id(message.call_tag), entry.begin());
+  if (!session.deferrals) session.deferrals = std::make_unique<Deferrals>();
   if (!try_charge_deferred(session, message, is_exempt || overdraft != Overdraft::none))
     return tl::unexpected(result.error());
-  if (!session.deferrals) session.deferrals = std::make_unique<Deferrals>();
   DeferredQueue& queue = session.deferrals->queues[message.channel];
-  queue.messages.push_back({message, holds, ++session.last_deferral_ticket});
+  queue.messages.splice(queue.messages.end(), entry);
   if (is_call) {
-    session.deferrals->calls.emplace(get_call_id(message.call_tag), std::prev(queue.messages.end()));
+    session.deferrals->calls.merge(call_entry);
     ++queue.call_count;
     ++queue.new_call_count;
-    update_stuck_calls(session, message.channel);
+    try_allocating([&] { update_stuck_calls(session, message.channel); });  // Or at the next tick.
   }
   return {};
 }
@@ -95,10 +100,10 @@ Expected<CallId, ErrorCode> Peer::start_call(SessionState& session, Message& req
   const CallId id = session.calls.allocate_id();
   request.call_tag = make_request_tag(id, deadline);
   session.calls.add_call(id, deadline, callback);
-  const auto result =
-      holds != nullptr
-          ? send_or_defer(session, request, *holds, overdraft)
-          : Expected<void, ErrorCode>(send_in_order(session, request).map([](SequenceNumber) {}));
+  const auto result = report_allocation_failure([&]() -> Expected<void, ErrorCode> {
+    if (holds != nullptr) return send_or_defer(session, request, *holds, overdraft);
+    return send_message(session, request).map([](SequenceNumber) {});
+  });
   if (result) return id;
   callback = session.calls.take_callback(id);
   return tl::unexpected(result.error());
@@ -107,8 +112,8 @@ Expected<CallId, ErrorCode> Peer::start_call(SessionState& session, Message& req
 bool Peer::withdraw_call(SessionState& session, CallId id, ErrorCode error) {
   DeferredMessage* entry = find_deferred_call(session, id);
   if (entry == nullptr || entry->is_withdrawn) return false;
-  fail_call(session, id, error, /*is_never_sent=*/true);
   return_holds(session, entry->holds);
+  fail_call(session, id, error, /*is_never_sent=*/true);
   release_deferred(session, entry->message);
   entry->message.payload = entry->message.metadata = {};
   entry->is_withdrawn = true;
@@ -185,7 +190,7 @@ bool Peer::try_accept_deferred_messages(SessionState& session, Channel channel) 
     // The peer's limit is unknown until the session first connects.
     if (!is_within_send_limits(entry.message))
       return withdraw_call(session, id, ErrorCode::message_too_large);
-    if (!send_message(session, entry.message)) break;
+    if (!accept_message(session, entry.message)) break;
     release_deferred(session, entry.message);
     return_holds(session, entry.holds);
     queue.call_count -= session.deferrals->calls.erase(id);
@@ -210,12 +215,12 @@ void Peer::update_stuck_calls(SessionState& session, Channel channel) {
                                           : std::min(queue.call_count, queue.new_call_count);
        count > 0;)
     count -= is_deferred_call(*--entry) ? 1 : 0;
-  queue.new_call_count = 0;
   for (; entry != queue.messages.end(); ++entry) {
     if (!is_deferred_call(*entry)) continue;
     return_hold(session, entry->holds.pause);
     if (is_unavailable) withdraw_call(session, get_call_id(entry->message.call_tag), ErrorCode::unavailable);
   }
+  queue.new_call_count = 0;
 }
 
 void Peer::return_deferred_messages(SessionState& session, Channel channel, SequenceNumber last_accepted,

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/allocation.h"
 #include "session/peer.h"
 
 namespace seqlink::session {
@@ -20,15 +21,7 @@ void add_sample(LatencyHistogram& histogram, Duration latency) {
 
 }  // namespace
 
-SendResult Peer::send_message(SessionState& session, const Message& message) {
-  if (session.reset_reason) {
-    const bool is_shutdown = session.reset_reason == ResetReason::shutdown;
-    return tl::unexpected(is_shutdown ? ErrorCode::shutting_down : ErrorCode::session_reset);
-  }
-  if (message.channel >= kChannelCount) return tl::unexpected(ErrorCode::invalid_argument);
-  if (!send_limits_.allows_message(message.channel, message.payload.size(), message.metadata.size())) {
-    return tl::unexpected(ErrorCode::message_too_large);
-  }
+SendResult Peer::accept_message(SessionState& session, const Message& message) {
   SendChannel& sender = use_channel(session, message.channel).sender;
   const bool had_refusal = sender.has_refusal();
   if (!sender.try_accept_message(message, liveness_)) {
@@ -39,7 +32,7 @@ SendResult Peer::send_message(SessionState& session, const Message& message) {
   if (had_refusal && !sender.has_refusal()) session.has_writable_event = true;
   ++counters_.messages_accepted;
   counters_.payload_bytes_accepted += message.payload.size();
-  if (active_.id.value == 0) update_dial();
+  if (active_.id.value == 0 && !try_allocating([&] { update_dial(); })) dialer_.handle_dial_failure();
   return sender.get_last_accepted();
 }
 
@@ -78,7 +71,8 @@ void Peer::update_sender(SendChannel& sender, TimePoint now) {
 }
 
 void Peer::update_receiver(ReceiveChannel& receiver) {
-  if (receiver.has_credit_request()) receiver.serve_credit_request(liveness_);
+  // The next tick repeats a failed attempt.
+  if (receiver.has_credit_request()) try_allocating([&] { receiver.serve_credit_request(liveness_); });
 }
 
 void Peer::update_channels(TimePoint now) {

@@ -4,6 +4,7 @@ namespace seqlink::session {
 
 bool SendChannel::try_accept_message(const Message& message, const PeerLiveness& peer) {
   const std::size_t cost = get_message_cost(message);
+  messages_.reserve_slot();  // So that std::bad_alloc leaves nothing counted.
   const bool is_accepted = quota_.try_admit_message(cost, peer);
   if (is_accepted) messages_.push_back(message);
   // A delayed ack would hold memory that this sender or another one needs.

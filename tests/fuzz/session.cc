@@ -85,7 +85,7 @@ class FuzzedHost final : public PeerHost {
     const DeferralHolds holds;
     CallCallback callback = [](CallResult&) {};
     const std::size_t kind = reader_.read_index(3);
-    if (kind == 0) std::ignore = peer_.send_in_order(session, message);
+    if (kind == 0) std::ignore = peer_.send_message(session, message);
     if (kind == 1) std::ignore = peer_.send_or_defer(session, message, holds, Overdraft::none);
     if (kind == 2)
       std::ignore = peer_.start_call(session, message, now_ + 2s, callback, &holds, Overdraft::none);

@@ -175,7 +175,7 @@ bool Application::try_send(const Send& send) {
   if (world.options.has_calls) message.call_tag = {};
   SendResult result;
   get_link(*send.session).update_peer([&](Peer& peer) {
-    result = peer.send_in_order(*send.session, message);
+    result = peer.send_message(*send.session, message);
     world.checker.record_send(*send.session, message, result, process_.send_budget);
   });
   if (!result && is_refusal(result.error())) return false;

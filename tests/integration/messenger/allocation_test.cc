@@ -1,0 +1,115 @@
+// An allocation that fails in a sending function causes an error without any effect, or no error at all. This
+// is a program of its own, because it replaces operator new.
+#include <cstdlib>
+#include <numeric>
+
+#include "integration/messenger/fixture.h"
+#include "support/messenger/shared_list.h"
+
+namespace {
+
+// Allocations of this thread that succeed before all further ones fail.
+thread_local std::optional<int> remaining_allocation_count;
+thread_local int failed_allocation_count = 0;
+
+}  // namespace
+
+[[gnu::noinline]] void* operator new(std::size_t size) {
+  if (remaining_allocation_count && (*remaining_allocation_count)-- <= 0) {
+    ++failed_allocation_count;
+    throw std::bad_alloc();
+  }
+  if (void* block = std::malloc(size)) return block;
+  throw std::bad_alloc();
+}
+[[gnu::noinline]] void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
+  return std::malloc(size);
+}
+[[gnu::noinline]] void operator delete(void* block) noexcept { std::free(block); }
+[[gnu::noinline]] void operator delete(void* block, std::size_t /*size*/) noexcept { std::free(block); }
+
+namespace seqlink::test {
+namespace {
+
+// Repeats `operation` with one more successful allocation each time, until it succeeds.
+template <typename Operation>
+void retry_until_allocated(Operation operation) {
+  for (int allowed_count = 0;; ++allowed_count) {
+    remaining_allocation_count = allowed_count;
+    const std::optional<ErrorCode> error = get_error_code(operation());
+    remaining_allocation_count.reset();
+    if (!error) return;
+    ASSERT_EQ(error, ErrorCode::resource_exhausted);
+  }
+}
+
+class AllocationTest : public MessengerTest {
+ protected:
+  void TearDown() override { EXPECT_GT(std::exchange(failed_allocation_count, 0), 3); }
+
+  CallCallback make_recording_callback() {
+    return
+        [this](CallResult& result) { replies.append_value(result ? get_message_index(result->message) : 0); };
+  }
+
+  SharedList<DeferredConfirmation> requests;
+  SharedList<std::uint64_t> replies;
+  const TestNode client{make_config(1)};
+  const TestNode server{make_limited_config(2, 16 * kMiB), {.on_message = [this](Delivery& delivery) {
+                          if (delivery.is_call()) requests.append_value(delivery.defer_confirmation());
+                        }}};
+};
+
+TEST_F(AllocationTest, SendsAreDeliveredOnce) {
+  const Session session = establish_session(client, server);
+  for (std::uint64_t index = 1; index < 200; ++index) {
+    if (index % 70 == 0) session.abort_connection();
+    const Message message = make_message(index, index % 10 == 0 ? kMiB : 16);
+    retry_until_allocated([&] { return session.send_wait(message, kTestTimeout); });
+  }
+  retry_until_allocated([&] { return session.flush(kTestTimeout); });
+  expect_clean_delivery(client, session, server, 200);
+  EXPECT_EQ(client->get_metrics().send_queue_bytes, 0U);
+}
+
+TEST_F(AllocationTest, CallsAndDeferredRepliesEndOnce) {
+  constexpr std::uint64_t kCallCount = 40;
+  const Session session = client.connect_to(server);
+  session.pause_delivery(1);
+  for (std::uint64_t index = 0; index < kCallCount; ++index) {
+    const Message request = make_message(index);
+    retry_until_allocated([&] { return session.call(request, kTestTimeout, make_recording_callback()); });
+  }
+  for (std::uint64_t index = 0; const DeferredConfirmation& request : requests.take_values(kCallCount)) {
+    const Message reply = make_message(++index, 128 * kKiB, 1);
+    retry_until_allocated([&] { return request.reply(reply); });
+    retry_until_allocated([&] { return request.confirm(), Expected<void, ErrorCode>(); });
+  }
+  EXPECT_GT(server->get_metrics().deferred_bytes, 0U);
+  session.resume_delivery(1);
+  std::vector<std::uint64_t> expected(kCallCount);
+  std::iota(expected.begin(), expected.end(), 1);
+  EXPECT_EQ(replies.take_values(kCallCount), expected);
+  expect_clean_delivery(client, session, server, kCallCount);
+  EXPECT_TRUE(server.open_session("daemon.1").flush(kTestTimeout));
+  EXPECT_EQ(server->get_metrics().send_queue_bytes, 0U);
+}
+
+TEST_F(AllocationTest, DeferredCallsAndRejectionsEndOnce) {
+  constexpr std::uint64_t kCallCount = 200;
+  ASSERT_TRUE(client.connect_to(server).call(make_message(0), kTestTimeout, make_recording_callback()));
+  const DeferredConfirmation request = requests.take_values(1).at(0);
+  const Session target = server.open_session("daemon.3");
+  const Message write = make_message(0, 32 * kKiB, 1);
+  for (std::uint64_t count = 0; count < kCallCount; ++count)
+    retry_until_allocated(
+        [&] { return request.call_or_defer(target, write, 1h, make_recording_callback()); });
+  retry_until_allocated([&] { return request.reject(ErrorCode::unavailable); });
+  target.close();
+  EXPECT_EQ(replies.take_values(kCallCount + 1).size(), kCallCount + 1);
+  EXPECT_TRUE(wait_until(
+      [&] { return server->get_metrics().inbox_bytes + server->get_metrics().deferred_bytes == 0; }));
+}
+
+}  // namespace
+}  // namespace seqlink::test
