@@ -49,6 +49,9 @@ TEST(TimeSliceTest, ReplyOfASlowHandlerIsWrittenBeforeTheNextHandlerRuns) {
   const Session receiving = receiver.open_session("daemon.1");
   receiving.pause_delivery(0);
   const Session sending = sender.connect_to(receiver);
+  // The first message of a channel waits for credit, and then has nothing to write.
+  send_messages(receiving, 0, 1, 16, 1);
+  ASSERT_TRUE(receiving.flush(60s));
   send_messages(sending, 0, kMessageCount, 16, 0);
   ASSERT_TRUE(
       wait_until([&] { return receiving.get_status().inbox_bytes == sending.get_status().queued_bytes; }));
