@@ -32,6 +32,7 @@ struct Options {
   std::size_t paused_replica_count = 2;
   RetryPolicy retry_policy = RetryPolicy::none;
   bool is_paced = false;
+  bool is_saturating = false;
   bool reads_on_worker = false;
   std::string log_path = "/dev/null";
 };
@@ -86,7 +87,7 @@ Outcome compare_waits(const TrialSpec& spec, const Options& options) {
 }
 
 // Client 0 writes often to replicas 0 and 1. The others start with a burst, unless they are paced, and then
-// share the offered rate.
+// share the offered rate, unless they are saturating.
 TrialSpec make_write_spec(const Options& options) {
   const double writes_per_second = std::min(
       kMaxOfferedWritesPerSecond, kOfferedBytesPerSecond / static_cast<double>(options.payload_bytes));
@@ -101,7 +102,7 @@ TrialSpec make_write_spec(const Options& options) {
                     .is_measured = true};
   spec.clients.push_back(client);
   client.depth = options.depth;
-  client.interval = interval;
+  client.interval = options.is_saturating ? Duration::zero() : interval;
   for (std::size_t index = 1; index < options.client_count; ++index) {
     if (options.is_paced) client.start_delay = interval * (index - 1) / options.client_count;
     // The healthy clients are spread evenly among the others.
@@ -222,6 +223,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--retry", options.retry_policy, "Of the clients of paused replicas, after a failure or 2 s")
       ->transform(CLI::CheckedTransformer(retry_policies));
   app.add_flag("--paced", options.is_paced, "Spread the clients' first writes, in place of a burst");
+  app.add_flag("--saturating", options.is_saturating, "Each client writes again as soon as it has a reply");
   app.add_flag("--worker", options.reads_on_worker, "Reply to reads from a worker thread");
   app.add_option("--log", options.log_path, "File to which the processes append their logs");
 }

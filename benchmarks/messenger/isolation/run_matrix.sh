@@ -17,6 +17,7 @@ list_cases() {
       echo "pause --size $size --clients $client_count --retry $retry"
       echo "pause --size $size --clients 1000 --healthy 100 --paced --retry $retry --seconds 15"
     done
+    echo "pause --size $size --clients $client_count --saturating --retry new-session"
     echo "pause --size $size --clients $client_count --healthy 3 --paused 1 --retry same-session"
   done
   echo "pause --size 4K --clients 1000 --depth 256"
