@@ -148,6 +148,10 @@ void Application::pause_delivery(Link& link, Duration duration) {
   pause_channel(*session, channel, duration);
 }
 
+void Application::pause_delivery(Link& link, Channel channel, Duration duration) {
+  if (SessionRecord* session = open_session(link)) pause_channel(*session, channel, duration);
+}
+
 void Application::pause_all_deliveries() {
   for (const std::string& name : process_.world.daemon_names) {
     SessionRecord* session = name == process_.name ? nullptr : open_session(process_.get_link(name));

@@ -24,7 +24,8 @@ class Application {
   void send_message(Link& link, Channel channel, std::size_t payload_bytes);
   void close_session(Link& link, ResetReason reason = ResetReason::local_close);
   void pause_all_deliveries();
-  void pause_delivery(Link& link, Duration duration);
+  void pause_delivery(Link& link, Duration duration);  // Of a random channel.
+  void pause_delivery(Link& link, Channel channel, Duration duration);
   // Returns from the blocked handler, releases the held tokens and ends the injected pauses.
   void stop_faults();
 
