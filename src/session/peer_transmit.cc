@@ -43,7 +43,8 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
   if (may_send_frame<wire::SelectiveAck>()) {
     for (ChannelState& channel : channels) channel.receiver.write_selective_acks(writer);
   }
-  if (is_paced()) writer.limit_free_size(active_.byte_budget + SendChannel::kMinWriteBytes);
+  // The last fragment may exceed the budget. Otherwise a small message could need several batches, seconds
+  // apart.
   while (writer.get_free_size() >= SendChannel::kMinWriteBytes && active_.byte_budget > 0) {
     ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
     if (channel == nullptr) break;

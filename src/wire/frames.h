@@ -2,7 +2,6 @@
 // docs/reference/wire-format.md. Nothing here has state, and decoding accepts any bytes.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -263,10 +262,6 @@ class FrameWriter {
 
   [[nodiscard]] Bytes get_written_bytes() const { return buffer_.first(size_); }
   [[nodiscard]] std::size_t get_free_size() const { return buffer_.size() - size_; }
-
-  void limit_free_size(std::size_t max_size) {
-    buffer_ = buffer_.first(size_ + std::min(max_size, get_free_size()));
-  }
 
   // Appends frames that are already encoded.
   void write_bytes(Bytes bytes) {
