@@ -207,22 +207,23 @@ std::uint64_t call_or_defer(const QueuedDelivery& delivery, const QueueSession& 
   });
 }
 
-// A requester that gets stuck or is reset during the wait raises nothing, so that it cannot end a server's
-// loop.
+// A requester that is stuck, evicted, or reset during the wait raises nothing, so that it cannot end a
+// server's loop.
 bool send_reply(const QueuedDelivery& delivery, py::handle payload, py::handle header, py::handle metadata,
                 std::optional<int> channel, std::optional<double> timeout) {
   const DeferredConfirmation& request = delivery.confirmation;
-  const bool was_reset = delivery.session.is_reset();
+  const bool had_ended =
+      delivery.session.is_reset() && delivery.session.get_status().last_reset_reason != ResetReason::evicted;
   const Message message = make_message(payload, header, metadata, get_higher_channel(delivery, channel));
   const auto result = wait_for_memory(timeout, [&](Duration max_wait) {
     const auto try_reply = [&] { return request.reply(message, max_wait); };
     // Only a call can be told that it gets no reply.
-    if (was_reset || request.is_call()) return try_reply();
+    if (had_ended || request.is_call()) return try_reply();
     return retry_when_writable(delivery.session, ErrorCode::unavailable, max_wait, try_reply);
   });
   if (has_error(result, ErrorCode::unavailable)) {
     request.reject(ErrorCode::unavailable);
-  } else if (was_reset || !has_error(result, ErrorCode::session_reset)) {
+  } else if (had_ended || !has_error(result, ErrorCode::session_reset)) {
     raise_if_error("reply", delivery.session, result);
   }
   return result.has_value();

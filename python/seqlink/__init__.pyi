@@ -199,8 +199,8 @@ class Delivery(_Message):
     ) -> bool:
         """send_or_defer to `session`. If is_call, it completes the peer's call.
 
-        Returns False if the session is reset during the wait, or if a caller is stuck while memory is short,
-        which rejects its call. Raises SessionResetError if the session had ended before.
+        Returns False if the client was evicted, if the session is reset during the wait, or if a caller is
+        stuck while memory is short, which rejects its call. Raises SessionResetError after any other reset.
         """
     def reject(self, error: str = "unavailable") -> bool:
         """Answers a call with the name of a C++ ErrorCode, and confirms it.

@@ -187,3 +187,17 @@ def test_notice_with_returned_messages_precedes_the_requests_of_other_peers(netw
         request.reply(b"")
     assert len(receive_event(server, seqlink.ResetNotice).unconfirmed) == 1
     assert receive_event(server, seqlink.Delivery).payload == b"other"
+
+
+def test_clients_that_do_not_read_raise_nothing_in_the_server(network: Network) -> None:
+    server = network.create_messenger("server")
+    for _ in range(3):
+        session = network.create_messenger("client.stuck").open_session("server")
+        for _ in range(40):
+            session.send(b"")
+    payload = bytes(QUEUE_LIMIT_BYTES // 32)
+    refused_count = 0
+    while not isinstance(event := server.receive(TIMEOUT_SECONDS), seqlink.ResetNotice):
+        assert isinstance(event, seqlink.Delivery)
+        refused_count += not event.reply(payload, timeout=TIMEOUT_SECONDS)
+    assert event.reason == "evicted" and refused_count > 0
