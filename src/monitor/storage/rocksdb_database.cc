@@ -27,7 +27,7 @@ constexpr std::size_t kRecordOverheadBytes = 32;  // An upper bound, in a rocksd
 // A table is compacted if this many of twice as many consecutive records are tombstones. A scan skips fewer
 // in a few milliseconds, and the retry records of one flush stay below it.
 constexpr std::size_t kCompactionTombstoneCount = 16384;
-constexpr std::string_view kMetadataKey = "";
+constexpr const char* kMetadataKey = "";
 constexpr std::string_view kLowestRecordKey("\0", 1);
 // Formats 2 and 3 keep the metadata record under this key, in a column family of this name.
 constexpr const char* kLegacyMetadataName = "metadata";
