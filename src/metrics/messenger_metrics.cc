@@ -33,6 +33,8 @@ std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
       make_counter("delivered_payload_bytes", "Payload bytes passed to on_message.",
                    values.payload_bytes_delivered),
       make_counter("would_block", "Sends refused because a queue was full.", values.would_block_count),
+      make_counter("calls_withdrawn", "Calls that ended while they were deferred, and were never sent.",
+                   values.calls_withdrawn),
       make_counter("session_resets", "Sessions that ended.", values.session_resets),
       make_counter("handshakes", "Connections that became active.", values.handshakes),
       make_counter("handshakes_during_handler_stall", "Handshakes completed while a handler was blocked.",

@@ -1,6 +1,5 @@
 // An allocation that fails in a sending function causes an error without any effect, or no error at all. This
-// is a program of its own, because it replaces operator new.
-#include <cstdlib>
+// is a program of its own, because the linker wraps its operator new.
 #include <numeric>
 
 #include "integration/messenger/fixture.h"
@@ -14,19 +13,16 @@ thread_local int failed_allocation_count = 0;
 
 }  // namespace
 
-[[gnu::noinline]] void* operator new(std::size_t size) {
+void* call_operator_new(std::size_t size) asm("__real__Znwm");
+void* allocate_or_fail(std::size_t size) asm("__wrap__Znwm");
+
+void* allocate_or_fail(std::size_t size) {
   if (remaining_allocation_count && (*remaining_allocation_count)-- <= 0) {
     ++failed_allocation_count;
     throw std::bad_alloc();
   }
-  if (void* block = std::malloc(size)) return block;
-  throw std::bad_alloc();
+  return call_operator_new(size);
 }
-[[gnu::noinline]] void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
-  return std::malloc(size);
-}
-[[gnu::noinline]] void operator delete(void* block) noexcept { std::free(block); }
-[[gnu::noinline]] void operator delete(void* block, std::size_t /*size*/) noexcept { std::free(block); }
 
 namespace seqlink::test {
 namespace {
