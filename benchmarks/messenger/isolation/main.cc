@@ -67,6 +67,7 @@ Outcome compare_waits(const TrialSpec& spec, const Options& options) {
   TrialSpec control_spec = spec;
   control_spec.paused_replica_count = 0;
   control_spec.kills_transient_clients = false;
+  for (ClientSpec& client : control_spec.clients) client.reply_pause = {};
   const TrialResult control = run_trial(control_spec, options.log_path);
   const TrialResult result = run_trial(spec, options.log_path);
   // A wait ends with the trial, so a longer control wait would make any result pass.
@@ -145,6 +146,19 @@ Outcome measure_killed_readers(const Options& options) {
        .transient_client = ClientSpec{.payload_bytes = options.payload_bytes, .depth = options.depth},
        .kills_transient_clients = true},
       options);
+}
+
+Outcome measure_unread_replies(const Options& options) {
+  TrialSpec spec{
+      .duration = to_duration(options.seconds),
+      .reads_on_worker = options.reads_on_worker,
+      .clients = {{.payload_bytes = options.payload_bytes, .interval = kProbeInterval, .is_measured = true}}};
+  spec.clients.resize(options.client_count + 1, {.payload_bytes = options.payload_bytes,
+                                                 .depth = options.depth,
+                                                 .is_repeating = false,
+                                                 .reply_pause = spec.duration,
+                                                 .retry_policy = RetryPolicy::none});
+  return compare_waits(spec, options);
 }
 
 Outcome measure_reply_memory(const Options& options) {
@@ -244,6 +258,8 @@ int run_benchmark(int argc, char** argv) {
   add_case("pause", "Some clients write only to paused replicas", measure_paused_replicas);
   add_case("rolling", "Replicas, each with one client, pause one after another", measure_rolling_pauses);
   add_case("kill", "Ten clients a second are killed during their reads", measure_killed_readers);
+  add_case("unread", "Clients pipeline reads and take no reply, beside a healthy one",
+           measure_unread_replies);
   add_case("replies", "Clients pipeline small requests for large replies, and read late",
            measure_reply_memory);
   add_case("unconfirmed", "One request stays unconfirmed among a client's writes",

@@ -26,6 +26,8 @@ list_cases() {
     for size in 4M 16M 64M; do
       echo "kill --size $size$worker"
     done
+    echo "unread --size 16M --clients 1 --depth 100$worker"
+    echo "unread --size 16M --clients 20 --depth 8$worker"
     echo "replies --size 64K --clients 1 --depth 50000 --seconds 5$worker"
     echo "replies --size 4M --clients 1 --depth 1500 --seconds 5$worker"
     echo "replies --size 64M --clients 1 --depth 80 --seconds 5$worker"
