@@ -132,8 +132,8 @@ void PeerLink::set_deadline(TimePoint deadline) {
 
 void PeerLink::queue_events(bool wakes_waiters) {
   if (deadline_ != TimePoint::min()) set_deadline(std::min(deadline_, peer_.get_next_deadline()));
-  if (peer_.take_budget_request() && !try_allocating([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-        loop_.request_batch(shared_from_this(), peer_.get_active_connection());
+  if (peer_.take_budget_request() && !try_allocating([this, connection = peer_.get_active_connection()] {
+        loop_.request_batch(shared_from_this(), connection);
       })) {
     peer_.set_byte_budget(0);  // The next tick asks again.
     set_deadline(TimePoint::min());
