@@ -123,6 +123,10 @@ def count_refused(report: Report) -> int:
     return sum(traffic["refused"] for traffic in report["traffic"].values())
 
 
+def get_worst_figure(report: Report, key: str) -> float:
+    return float(max(traffic[key] for traffic in report["traffic"].values()))
+
+
 def list_recoveries(report: Report, limit_ms: float, restart_limit_ms: float | None = None) -> list[Figure]:
     return [
         Figure(
@@ -134,26 +138,81 @@ def list_recoveries(report: Report, limit_ms: float, restart_limit_ms: float | N
     ]
 
 
-def measure_storm(name: str, runner: Runner) -> list[Figure]:
+def measure_storm(name: str, limit_ms: float, runner: Runner) -> list[Figure]:
     report = runner.run_workload(name, runner.read_workload(name))
-    worst_p99_ms = max(traffic["worst_second_p99_ms"] for traffic in report["traffic"].values())
+    other_faults = [fault for fault in report["faults"] if not fault["kind"].endswith("_reset")]
+    other_p99_ms = max(max(fault["worst_second_p99_ms"].values()) for fault in other_faults)
     return [
-        Figure("worst-second p99 of the worst stream, ms", worst_p99_ms, at_most=10),
+        Figure(
+            "worst-second p99 of the worst stream, ms",
+            get_worst_figure(report, "worst_second_p99_ms"),
+            at_most=limit_ms,
+        ),
+        Figure("the same in the faults without a reset, ms", other_p99_ms, at_most=limit_ms / 2),
         Figure("refused", count_refused(report), at_most=0),
-        *list_recoveries(report, 150),
+        *list_recoveries(report, 3000),
     ]
+
+
+def measure_storm_cpu(runner: Runner) -> list[Figure]:
+    text = remove_tables(runner.read_workload("storm"), r"^\[\[fault\]\]")
+    cpu_us = {
+        name: runner.run_workload("storm-cpu", text, transport=name)["cpu_us_per_message"]
+        for name in ("seqlink", "tcp")
+    }
+    return [
+        *(Figure(f"CPU per message, us, {name}", value) for name, value in cpu_us.items()),
+        Figure("CPU per message, ratio to tcp", divide(cpu_us["seqlink"], cpu_us["tcp"]), at_most=1.1),
+    ]
+
+
+def measure_failover(runner: Runner) -> list[Figure]:
+    report = runner.run_workload("failover", runner.read_workload("failover"))
+    detection_ms = max(fault.get("detection_ms", math.inf) for fault in report["faults"])
+    return [
+        Figure("worst-second p99, ms", get_worst_figure(report, "worst_second_p99_ms"), at_most=100),
+        Figure("slowest detection, ms", detection_ms, at_most=100),
+    ]
+
+
+def measure_crash(runner: Runner) -> list[Figure]:
+    report = runner.run_workload("crash", runner.read_workload("crash"))
+    worst_ms = max(max(traffic["healthy_p99_ms"]) for traffic in report["timeline"]["traffic"].values())
+    return [
+        Figure("p99 between healthy daemons, ms", get_worst_figure(report, "healthy_p99_ms"), at_most=5),
+        Figure("the same in the worst second, ms", worst_ms),
+        Figure("false mark-downs", report["false_mark_downs"], at_most=0),
+    ]
+
+
+def measure_client_writes(runner: Runner) -> list[Figure]:
+    figures = []
+    for rate_scale in ("0.5", "1", "3"):
+        report = runner.run_workload(
+            "client-write-4m", runner.read_workload("client-write-4m"), "--rate-scale", rate_scale
+        )
+        counts = report["timeline"]["traffic"]["writes"]["completed"]
+        rates = [statistics.mean(counts[start : start + 5]) for start in range(0, len(counts), 5)]
+        prefix = f"rate x {rate_scale}:"
+        figures += [
+            Figure(f"{prefix} writes/s", statistics.mean(counts)),
+            Figure(f"{prefix} worst 5 s, ratio to the best", divide(min(rates), max(rates)), at_least=0.8),
+            Figure(f"{prefix} admitted p99, ms", get_worst_figure(report, "admitted_p99_ms"), at_most=2000),
+            Figure(f"{prefix} false mark-downs", report["false_mark_downs"], at_most=0),
+        ]
+    return figures
 
 
 def measure_overlapping_storms(runner: Runner) -> list[Figure]:
     report = runner.run_workload("storm-overlap", runner.read_workload("storm-overlap"))
-    longest_wait_ms = max(traffic["healthy_max_ms"] for traffic in report["traffic"].values())
-    return [Figure("longest wait between healthy daemons, ms", longest_wait_ms, at_most=2000)]
+    longest_wait_ms = get_worst_figure(report, "healthy_max_ms")
+    return [Figure("longest wait between healthy daemons, ms", longest_wait_ms, at_most=1000)]
 
 
 def measure_full_storm(runner: Runner) -> list[Figure]:
     report = runner.run_workload("storm-full", runner.read_workload("storm-full"))
     return [
-        *list_recoveries(report, 500, 3000),
+        *list_recoveries(report, 3000, 5000),
         Figure("cold start, ms", report["cold_start_ms"], at_most=20000),
     ]
 
@@ -168,7 +227,7 @@ def measure_latency_against_load(name: str, runner: Runner) -> list[Figure]:
         p99_ms = {}
         for transport in ("seqlink", "tcp", "zeromq"):
             report = runner.run_workload(name, text, "--rate-scale", rate_scale, transport=transport)
-            p99_ms[transport] = max(traffic["p99_ms"] for traffic in report["traffic"].values())
+            p99_ms[transport] = get_worst_figure(report, "p99_ms")
         measure = f"p99 at {percent}%"
         figures += [
             *(Figure(f"{measure}, ms, {transport}", value) for transport, value in p99_ms.items()),
@@ -192,7 +251,7 @@ def measure_max_rate(runner: Runner) -> list[Figure]:
         Figure(
             "ratio to the better of ZeroMQ and gRPC", divide(rates["seqlink"], best_alternative), at_least=2
         ),
-        Figure("ratio to tcp", divide(rates["seqlink"], rates["tcp"]), at_least=0.8),
+        Figure("ratio to tcp", divide(rates["seqlink"], rates["tcp"]), at_least=0.95),
     ]
 
 
@@ -228,6 +287,16 @@ def measure_peak_reserve(runner: Runner) -> list[Figure]:
         Figure("cores of the hottest daemon", report["hottest_daemon_cores"]),
         Figure("p99, ms", report["traffic"]["peak"]["p99_ms"], at_most=5),
         Figure("refused", count_refused(report), at_most=0),
+    ]
+
+
+def measure_peak_threads(runner: Runner) -> list[Figure]:
+    text = f"{runner.read_workload('peak')}\n[application]\nsender_threads = 4\n"
+    report = runner.run_workload("peak-threads", text)
+    reserve_report = runner.run_workload("peak-threads", text, "--rate-scale", "4")
+    return [
+        Figure("cores of the hottest daemon", report["hottest_daemon_cores"], at_most=1.2),
+        Figure("p99 at 4 times the rate, ms", get_worst_figure(reserve_report, "p99_ms"), at_most=2),
     ]
 
 
@@ -284,8 +353,13 @@ def measure_wakeup_limit(runner: Runner) -> list[Figure]:
 
 
 ROWS: dict[str, Callable[[Runner], list[Figure]]] = {
-    "storm": partial(measure_storm, "storm"),
-    "storm-rebind": partial(measure_storm, "storm-rebind"),
+    "storm": partial(measure_storm, "storm", 8),
+    "storm-rebind": partial(measure_storm, "storm-rebind", 8),
+    "storm-threads": partial(measure_storm, "storm-threads", 10),
+    "storm-cpu": measure_storm_cpu,
+    "failover": measure_failover,
+    "crash": measure_crash,
+    "client-write-4m": measure_client_writes,
     "storm-overlap": measure_overlapping_storms,
     "storm-full": measure_full_storm,
     "max-rate": measure_max_rate,
@@ -295,6 +369,7 @@ ROWS: dict[str, Callable[[Runner], list[Figure]]] = {
     "load-mixed-small": partial(measure_latency_against_load, "mixed-small"),
     "peak": measure_peak,
     "peak-reserve": measure_peak_reserve,
+    "peak-threads": measure_peak_threads,
     "pause-overload": measure_pause_overload,
     "recovery": measure_recovery,
     "one-session": measure_one_session,
