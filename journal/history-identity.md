@@ -82,6 +82,9 @@ The first version passed 36,000 `core` seeds. Of 1,000,000 `core` and 120,000 `n
 | 1 `core` | A monitor with outdated lists never probed the leader that had added it | It probes every monitor that sends it a round |
 | 3 `core` | The old leader committed from delayed replies of the lost majority, after the fork | The checker: the operator has given up such an entry |
 
+One rule has only a unit test: an append carries its fork before that commits, so that a monitor with given-up entries cannot acknowledge
+it. Its mutation survived 20,000 seeds, because the leader's log must first pass that monitor's commit index.
+
 ## Sync chunks of one byte
 
 With chunks of one byte restored, 10 of the first 136 `node` seeds made no progress. A window of 2 bytes carried about 500 bytes/s, less

@@ -99,6 +99,13 @@ bool FaultInjector::give_up_history() {
   network.partition_monitors(survivors);
   report_disconnects(~survivors);
   submit_operations(random_.draw_choice({0, 5, 20}), random_.draw_choice({10ms, 60ms}));
+  // Each unproven start claims a generation that the survivors never learn.
+  const MonitorId rebooted = find_next_voter(random_.draw_below(machine_count_));
+  for (int count = random_.draw_choice({0, 0, 6}); count > 0; --count) {
+    cluster_.reboot_machine(rebooted);
+    cluster_.restart_monitor(rebooted);
+    random_.run_for(50ms);
+  }
   MonitorSet returning = voters & ~survivors & MonitorSet(random_.draw_random());
   for (MonitorId id = 0; returning.count() > tolerated_count_; ++id) returning.reset(id);
 

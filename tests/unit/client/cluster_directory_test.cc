@@ -66,6 +66,35 @@ TEST_F(ClusterDirectoryTest, EditedConfigurationOverridesTheSavedAddress) {
   EXPECT_EQ(ClusterDirectory(config).get_monitors().at("monitor.0").ip, "192.0.2.2");
 }
 
+TEST_F(ClusterDirectoryTest, RefusesAnInitialListThatOmitsMostKnownMonitors) {
+  for (const char* name : {"monitor.1", "monitor.2"})
+    config.messenger.peer_addresses[name] = {"192.0.2.9", 7001};
+  ClusterDirectory directory(config);
+  EXPECT_FALSE(directory.apply_message(
+      "monitor.0", encode_message(MessageType::directory, make_update(1, "monitor.0", "a"))));
+  EXPECT_NE(directory.find_conflict("monitor.0"), nullptr);
+  EXPECT_THAT(directory.list_monitor_names(), testing::SizeIs(3));
+  EXPECT_THAT(directory.get_revoked_keys(), testing::IsEmpty());
+  EXPECT_TRUE(directory.apply_message(
+      "monitor.0", encode_message(MessageType::directory, make_update(9, "monitor.0", "a"))));
+  EXPECT_EQ(directory.find_conflict("monitor.0"), nullptr);
+}
+
+TEST_F(ClusterDirectoryTest, RefusesAnotherOriginUntilTheConfigurationChanges) {
+  const auto apply_origin = [&](std::uint64_t origin) {
+    proto::Directory update = make_update(5, "monitor.0", "a");
+    update.set_origin(origin);
+    return ClusterDirectory(config)
+        .apply_message("monitor.0", encode_message(MessageType::directory, update))
+        .has_value();
+  };
+  EXPECT_TRUE(apply_origin(1));
+  EXPECT_FALSE(apply_origin(3));
+  EXPECT_TRUE(apply_origin(0));  // Release 0.2.0 sends none.
+  config.messenger.peer_addresses["monitor.0"].port = 7001;
+  EXPECT_TRUE(apply_origin(3));
+}
+
 TEST_F(ClusterDirectoryTest, IgnoresAnotherClusterAndADamagedFile) {
   ASSERT_TRUE(ClusterDirectory(config).apply_update(make_update(5, "monitor.5", "a")));
   config.cluster_id = "restored";

@@ -225,5 +225,27 @@ TEST_F(MapServiceTest, RestoredMapExceedsTheOldEpochsAndIncarnations) {
   EXPECT_EQ(service.get_summary().up_count, 1);
 }
 
+TEST_F(MapServiceTest, EpochsThatAHistorySkippedStayRefusedAfterARestart) {
+  send_status(make_boot("daemon.0"));
+  commit_proposals();
+  proposals.push_back(service.make_history_command({1000}));
+  commit_proposals();
+  ASSERT_EQ(service.get_epoch(), MapEpoch{1000});
+  // The history's first epoch is no longer retained.
+  std::erase_if(store, [](const auto& record) { return record.first.starts_with("epoch/"); });
+  MapStore loaded;
+  proto::MapMessage later;
+  later.mutable_update()->set_epoch(2000);
+  store["epoch/00000000000000002000"] = encode_map_message(later).payload.get_text();
+  ASSERT_TRUE(loaded.load_map([&](const StoreVisitor& visit) -> Result<void> {
+    for (const auto& [key, value] : store) visit(key, value);
+    return {};
+  }));
+  for (const std::uint64_t epoch : {0, 1, 1000, 1001})
+    EXPECT_FALSE(loaded.is_skipped_epoch({epoch})) << epoch;
+  for (const std::uint64_t epoch : {2, 999}) EXPECT_TRUE(loaded.is_skipped_epoch({epoch})) << epoch;
+  EXPECT_GT(loaded.get_map().get_boot_floor("daemon.1").value, std::uint64_t{1} << 48);
+}
+
 }  // namespace
 }  // namespace seqlink::map
