@@ -148,8 +148,9 @@ void Peer::send_pending_resume(TimePoint now) {
       write_frames(writer, now);
     host_.send_frames(active_.id, writer.get_written_bytes());
   }
-  // Closed after the send, so that the follower usually sees the replacement first and reports no outage.
-  if (replaced_connection_.value != 0) host_.close_connection(std::exchange(replaced_connection_, {}));
+  // Closed only after the follower's Resume, so that the follower reports no outage.
+  if (replaced_connection_.value != 0 && is_streaming())
+    host_.close_connection(std::exchange(replaced_connection_, {}));
 }
 
 Result<void> Peer::handle_handshake_frame(ConnectionId connection, const wire::Frame& frame,
@@ -286,10 +287,9 @@ void Peer::open_connection(ConnectionId connection, const wire::Accept* accept, 
 void Peer::activate_connection(ConnectionId connection, ActiveConnection::State state) {
   const Candidate candidate = *find_candidate(connection);
   std::erase_if(candidates_, [&](const Candidate& other) { return other.id == connection; });
-  if (active_.id.value != 0) {
-    if (replaced_connection_.value != 0) host_.close_connection(replaced_connection_);
-    replaced_connection_ = active_.id;
+  if (const ConnectionId previous = active_.id; previous.value != 0) {
     deactivate_connection();
+    replaced_connection_ = previous;
   }
   active_ = {.id = connection,
              .state = state,
@@ -307,6 +307,7 @@ void Peer::deactivate_connection() {
   liveness_.record_disconnection();
   timers_.stop_timer(Timer::resume);
   host_.handle_connection_deactivated();
+  if (replaced_connection_.value != 0) host_.close_connection(std::exchange(replaced_connection_, {}));
 }
 
 void Peer::close_connection(ConnectionId connection, const Error& error, TimePoint now) {
@@ -324,6 +325,8 @@ void Peer::close_connection(ConnectionId connection, const Error& error, TimePoi
     deactivate_connection();
     set_connection_state(ConnectionState::disconnected, now);
   } else {
+    if (connection == replaced_connection_ && connection.value != 0)
+      host_.close_connection(std::exchange(replaced_connection_, {}));
     return;
   }
   if (failed_attempt_start) {

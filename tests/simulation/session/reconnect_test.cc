@@ -273,6 +273,27 @@ TEST_P(SessionReconnectTest, RequestsAndRepliesNeedNoOtherRecord) {
   EXPECT_EQ(metrics.confirmation_latency.counts[8], 20U);  // From 32 to 64 ms.
 }
 
+TEST(SessionCrossingTest, NeitherSideReportsAnOutageWhenFirstDialsCross) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Simulation simulation(seed, {.send_interval = 1'000'000h});
+    std::array<Link*, 2> links{};
+    for (std::size_t index = 0; index < links.size(); ++index) {
+      Process& process = simulation.get_process(index);
+      links.at(index) = &process.get_link(simulation.get_process(1 - index).name);
+      process.application.send_message(*links.at(index), 0, 100);
+    }
+    for (Duration time{}; time < 10ms; time += 10us) {
+      simulation.run_for(10us);
+      for (const Link* link : links) {
+        const ConnectionChange& connection = link->current_session->connection;
+        ASSERT_TRUE(connection.connection_count == 0 || connection.state != ConnectionState::disconnected)
+            << "seed " << seed;
+      }
+    }
+    EXPECT_EQ(simulation.get_statistics().deliveries, 2U);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Sender, SessionReconnectTest, testing::Values(0, 1),
                          testing::PrintToStringParamName());
 
