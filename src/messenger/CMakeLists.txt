@@ -11,7 +11,6 @@ seqlink_add_library(messenger
     peer_link_connection.cc
     peer_link_transmit.cc
     peer_resolver.cc
-    run_queue_delay.cc
     runtime.cc
     runtime_identity.cc
     session.cc

@@ -10,7 +10,7 @@
 #include <optional>
 #include <utility>
 
-#include "messenger/run_queue_delay.h"
+#include "common/run_queue_delay.h"
 
 namespace seqlink::detail {
 

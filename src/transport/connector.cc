@@ -75,7 +75,7 @@ void Connector::stop_thread() {
   poller_.wake_waiter();
   if (thread_.joinable()) thread_.join();
   workers_.stop_threads();
-  for (Attempts* attempts : {&resumption_dials_, &certificate_dials_, &accepts_}) {
+  for (Attempts* attempts : {&dials_, &accepts_}) {
     while (!attempts->empty()) remove_attempt(*attempts->front());
   }
 }
@@ -157,6 +157,7 @@ void Connector::add_metrics(MessengerMetrics& metrics) const {
 
 void Connector::run_loop() {
   set_batch_policy();  // The workers inherit it. No handler runs on these threads.
+  delay_reader_.emplace();
   while (true) {
     std::vector<std::function<void()>> tasks;
     {
@@ -172,8 +173,7 @@ void Connector::run_loop() {
     begin_due_dials(now);
     TimePoint deadline =
         std::min({run_tls_steps(), send_deferred_answers(now), close_cancelled_dials(now),
-                  expire_attempts(resumption_dials_, now), expire_attempts(certificate_dials_, now),
-                  expire_attempts(accepts_, now), update_accepting(now),
+                  expire_attempts(dials_, now), expire_attempts(accepts_, now), update_accepting(now),
                   now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
     for (const DialClass dial_class : kDialClasses) deadline = std::min(deadline, get_next_start(dial_class));
     // An event removes only its own attempt, so the other pointers in the batch stay valid.
@@ -194,26 +194,16 @@ TimePoint Connector::begin_sleep(TimePoint deadline) {
 
 TimePoint Connector::get_next_start(DialClass dial_class) const {
   const TimePoint start_at = dial_queue_.get_earliest_start(dial_class);
-  if (dial_class == DialClass::resumption) return start_at;
-  // Urgent dials have more slots, so that idle ones never make them wait. The peers whose ClientHellos wait
-  // in the queue are mostly those that this process would dial.
-  const bool has_waiting_hello =
-      !tls_queue_.empty() && tls_queue_.rbegin()->first.first != TlsStep::continuation;
-  const std::size_t idle_slot_count = has_waiting_hello ? 1 : dial_window_.get_slot_count();
-  const std::size_t slot_count = (dial_class == DialClass::urgent_certificates ? 2 : 1) * idle_slot_count;
-  if (certificate_dials_.size() < slot_count) return start_at;
-  const Attempt& oldest_in_slot =
-      **std::prev(certificate_dials_.end(), static_cast<std::ptrdiff_t>(slot_count));
-  return std::max(start_at, oldest_in_slot.started_at + dial_window_.get_slot_duration());
+  return dial_class == DialClass::resumption ? start_at : std::max(start_at, dial_throttle_.get_next_start());
 }
 
 void Connector::begin_due_dials(TimePoint now) {
-  if (certificate_dials_.empty() && dial_queue_.is_empty()) dial_window_.limit_estimate();
   std::size_t dial_count = 0;
   for (const DialClass dial_class : kDialClasses) {
     for (; dial_count < kBatchSize && get_next_start(dial_class) <= now; ++dial_count) {
       const auto [peer_name, address] = dial_queue_.take_earliest_dial(dial_class);
       add_dial(peer_name, address, start_connect(source_ip_, address));
+      if (dial_class != DialClass::resumption) dial_throttle_.record_dial(delay_reader_->read_delay(), now);
     }
   }
 }
@@ -225,9 +215,7 @@ void Connector::add_dial(const std::string& peer_name, const Address& address,
                               {socket.error().code, to_string(address) + ": " + socket.error().message});
     return;
   }
-  Attempt& attempt =
-      add_attempt(authenticator_->has_secret(peer_name) ? resumption_dials_ : certificate_dials_,
-                  std::move(*socket), peer_name);
+  Attempt& attempt = add_attempt(dials_, std::move(*socket), peer_name);
   attempt.address = address;
   attempt.stage = Stage::connecting;
   dials_by_name_[peer_name] = &attempt;
@@ -437,7 +425,6 @@ void Connector::finish_attempt(Attempt& attempt) {
   if (attempt.dialed_name.empty()) {
     callbacks_.on_accepted(attempt.setup.take_connection());
   } else if (!attempt.cancelled_at) {
-    if (!attempt.setup.is_resumed()) dial_window_.record_read_delay(get_receive_idle_time(attempt.socket));
     callbacks_.on_dialed(attempt.setup.take_connection());
   }
 }

@@ -20,7 +20,7 @@
 #include "seqlink/status.h"
 #include "transport/connection_setup.h"
 #include "transport/dial_queue.h"
-#include "transport/dial_window.h"
+#include "transport/dial_throttle.h"
 #include "transport/handshake_workers.h"
 #include "transport/listeners.h"
 
@@ -151,13 +151,13 @@ class Connector {
       TimePoint::min();  // The minimum unless a wakeup is needed.
 
   // Owned by the thread.
-  Attempts resumption_dials_;
-  Attempts certificate_dials_;
+  Attempts dials_;
   Attempts accepts_;
   std::map<std::string, Attempt*> dials_by_name_;
   TlsQueue tls_queue_;
   DialQueue dial_queue_;
-  DialWindow dial_window_;
+  DialThrottle dial_throttle_;
+  std::optional<RunQueueDelayReader> delay_reader_;
   HandshakeWorkers workers_;
   bool is_joined_ = true;
   TimePoint accept_retry_at_;

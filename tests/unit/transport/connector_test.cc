@@ -1,4 +1,4 @@
-// Overload control of handshakes: the dial window, the order of answers, and the reuse of cancelled dials.
+// Overload control of handshakes: the dial throttle, the order of answers, and the reuse of cancelled dials.
 #include "transport/connector.h"
 
 #include <fmt/core.h>
@@ -19,28 +19,34 @@ namespace {
 
 using namespace std::literals;
 
-DialWindow make_settled_window(Duration read_delay) {
-  DialWindow window;
-  for (int count = 0; count < 100; ++count) window.record_read_delay(read_delay);
-  return window;
+class DialThrottleTest : public testing::Test {
+ protected:
+  // Returns the interval after a dial that follows `wait_count` waits of `wait` each.
+  Duration record_dial(Duration wait, std::int64_t wait_count = 3) {
+    delay_ = {delay_.wait_time + wait * wait_count, delay_.wait_count + wait_count};
+    throttle_.record_dial(delay_, now_);
+    return throttle_.get_next_start() - now_;
+  }
+
+ private:
+  const TimePoint now_ = Clock::now();
+  RunQueueDelay delay_;
+  DialThrottle throttle_;
+};
+
+TEST_F(DialThrottleTest, IntervalGrowsAtOnceWithTheSquareOfTheWait) {
+  EXPECT_EQ(record_dial(0ms, 0), 0ms);
+  EXPECT_LE(record_dial(1ms), 10us);
+  EXPECT_EQ(record_dial(100ms), 100ms);
+  EXPECT_EQ(record_dial(400ms), 1600ms);
+  EXPECT_EQ(record_dial(1h), DialThrottle::kMaxInterval);
 }
 
-TEST(DialWindowTest, ShrinksAsTheReadDelayGrows) {
-  EXPECT_EQ(make_settled_window(1ms).get_slot_count(), DialWindow::kMaxSlotCount);
-  EXPECT_EQ(make_settled_window(110ms).get_slot_count(), 4U);
-  EXPECT_EQ(make_settled_window(4s).get_slot_count(), DialWindow::kMinSlotCount);
-}
-
-TEST(DialWindowTest, SlotOutlastsASlowHandshakeButNotAPausedPeer) {
-  EXPECT_EQ(make_settled_window(1ms).get_slot_duration(), 50ms);
-  EXPECT_GT(make_settled_window(400ms).get_slot_duration(), 400ms);
-  EXPECT_EQ(make_settled_window(4s).get_slot_duration(), 1500ms);
-}
-
-TEST(DialWindowTest, ForgetsCongestionWhenIdle) {
-  DialWindow window = make_settled_window(4s);
-  window.limit_estimate();
-  EXPECT_EQ(window.get_slot_count(), DialWindow().get_slot_count());
+TEST_F(DialThrottleTest, KeepsItsIntervalWithinATimeSliceAndRecoversInAFewDials) {
+  EXPECT_EQ(record_dial(400ms), 1600ms);
+  EXPECT_EQ(record_dial(0ms, 0), 1600ms);
+  EXPECT_EQ(record_dial(0ms), 400ms);
+  EXPECT_EQ(record_dial(0ms), 100ms);
 }
 
 TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {

@@ -1,4 +1,4 @@
-#include "messenger/run_queue_delay.h"
+#include "common/run_queue_delay.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -7,7 +7,7 @@
 #include <array>
 #include <charconv>
 
-namespace seqlink::detail {
+namespace seqlink {
 
 RunQueueDelayReader::RunQueueDelayReader()
     : file_(FileDescriptor::create_close_on_fork(
@@ -27,4 +27,4 @@ RunQueueDelay RunQueueDelayReader::read_delay() const {
   return {std::chrono::nanoseconds(fields[1]), fields[2]};
 }
 
-}  // namespace seqlink::detail
+}  // namespace seqlink

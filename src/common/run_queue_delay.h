@@ -7,7 +7,7 @@
 #include "common/file.h"
 #include "seqlink/types.h"
 
-namespace seqlink::detail {
+namespace seqlink {
 
 // Totals since the thread started.
 struct RunQueueDelay {
@@ -27,4 +27,4 @@ class RunQueueDelayReader {
   FileDescriptor file_;
 };
 
-}  // namespace seqlink::detail
+}  // namespace seqlink
