@@ -71,9 +71,10 @@ void ReplayScheduler::handle_request(const Request& request, TimePoint now) {
     std::erase(queued_, request.link);
     flow = {.connection = request.connection, .next_batch_bytes = kInitialBatchBytes};
   }
-  flow.has_request = true;
+  // The next session on a connection can repeat a request that is still queued.
+  if (std::exchange(flow.has_request, true) || flow.batch) return;
   flow.queued_at = now;
-  if (!flow.batch) queued_.push_back(request.link);
+  queued_.push_back(request.link);
 }
 
 bool ReplayScheduler::check_batch(PacedLink& link, TimePoint now) {

@@ -102,6 +102,13 @@ TEST_F(ReplaySchedulerTest, LossShrinksTheWindowButNoConnectionWaitsLongerThanTw
   EXPECT_EQ(count_started_links(), links.size());
 }
 
+TEST_F(ReplaySchedulerTest, RepeatedRequestGetsOneBatch) {
+  add_links(1);
+  links[0]->request_batch();
+  run_for(10ms);
+  EXPECT_THAT(links[0]->budgets, ElementsAre(kBatchBytes));
+}
+
 TEST_F(ReplaySchedulerTest, NewConnectionDoesNotWaitForTheBatchOfTheOldOne) {
   add_links(1);
   run_for(3s);
