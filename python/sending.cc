@@ -72,17 +72,15 @@ auto wait_for_memory(std::optional<double> timeout, const auto& try_operation) {
   return result;
 }
 
-// Repeats try_operation() after each writable event, while it is refused with `refusal`. Then returns
-// timed_out.
-auto retry_when_writable(const QueueSession& session, ErrorCode refusal, Duration timeout,
-                         const auto& try_operation) {
+// After would_block, waits up to `timeout` for a writable event, and returns timed_out.
+CallHandle try_call_or_wait(const QueueSession& session, Duration timeout, const auto& try_call) {
   const auto queue = session.queue.lock();
   // Without a queue the messenger has shut down, so the first attempt is final.
   const std::uint64_t writable_count = queue ? queue->get_writable_count() : 0;
-  auto result = try_operation();
-  if (!queue || !has_error(result, refusal)) return result;
+  CallHandle call = try_call();
+  if (!queue || !has_error(call, ErrorCode::would_block)) return call;
   queue->wait_for_writable(writable_count, timeout);
-  return decltype(result)(tl::unexpected(ErrorCode::timed_out));
+  return tl::unexpected(ErrorCode::timed_out);
 }
 
 // `timeout` covers the wait for queue space, and then the wait for the reply.
@@ -94,7 +92,7 @@ CallHandle send_request(const QueueSession& session, const Message& request, dou
   if (has_error(call, ErrorCode::would_block)) {
     prepare_wait(session);
     call = wait_for_result("call", session, request.channel, timeout, [&](Duration wait_timeout) {
-      return retry_when_writable(session, ErrorCode::would_block, wait_timeout, try_call);
+      return try_call_or_wait(session, wait_timeout, try_call);
     });
   }
   raise_if_error("call", session, call);
@@ -207,21 +205,16 @@ std::uint64_t call_or_defer(const QueuedDelivery& delivery, const QueueSession& 
   });
 }
 
-// A requester that is stuck, evicted, or reset during the wait raises nothing, so that it cannot end a
-// server's loop.
+// A failure that the requester learns of by itself raises nothing, so that it cannot end a server's loop.
 bool send_reply(const QueuedDelivery& delivery, py::handle payload, py::handle header, py::handle metadata,
                 std::optional<int> channel, std::optional<double> timeout) {
   const DeferredConfirmation& request = delivery.confirmation;
   const bool had_ended =
       delivery.session.is_reset() && delivery.session.get_status().last_reset_reason != ResetReason::evicted;
   const Message message = make_message(payload, header, metadata, get_higher_channel(delivery, channel));
-  const auto result = wait_for_memory(timeout, [&](Duration max_wait) {
-    const auto try_reply = [&] { return request.reply(message, max_wait); };
-    // Only a call can be told that it gets no reply.
-    if (had_ended || request.is_call()) return try_reply();
-    return retry_when_writable(delivery.session, ErrorCode::unavailable, max_wait, try_reply);
-  });
-  if (has_error(result, ErrorCode::unavailable)) {
+  const auto result =
+      wait_for_memory(timeout, [&](Duration max_wait) { return request.reply(message, max_wait); });
+  if (has_error(result, ErrorCode::unavailable) && request.is_call()) {
     request.reject(ErrorCode::unavailable);
   } else if (had_ended || !has_error(result, ErrorCode::session_reset)) {
     raise_if_error("reply", delivery.session, result);

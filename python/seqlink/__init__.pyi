@@ -199,8 +199,9 @@ class Delivery(_Message):
     ) -> bool:
         """send_or_defer to `session`. If is_call, it completes the peer's call.
 
-        Returns False if the client was evicted, if the session is reset during the wait, or if a caller is
-        stuck while memory is short, which rejects its call. Raises SessionResetError after any other reset.
+        Returns False if the client was evicted, or the session is reset during the wait. Raises
+        SessionResetError after any other reset. For a stuck daemon while memory is short, rejects a call and
+        returns False, and otherwise raises PeerStuckError.
         """
     def reject(self, error: str = "unavailable") -> bool:
         """Answers a call with the name of a C++ ErrorCode, and confirms it.

@@ -201,3 +201,20 @@ def test_clients_that_do_not_read_raise_nothing_in_the_server(network: Network) 
         assert isinstance(event, seqlink.Delivery)
         refused_count += not event.reply(payload, timeout=TIMEOUT_SECONDS)
     assert event.reason == "evicted" and refused_count > 0
+
+
+@pytest.mark.parametrize("is_call", [False, True])
+def test_reply_to_a_stuck_daemon_fails_and_keeps_the_session(network: Network, is_call: bool) -> None:
+    server = network.create_messenger("server")
+    session = network.create_messenger("daemon").open_session("server")
+    for _ in range(60):
+        if is_call:
+            session.start_call(b"", timeout=TIMEOUT_SECONDS)
+        else:
+            session.send(b"")
+    requests = [receive_event(server, seqlink.Delivery) for _ in range(60)]
+    with contextlib.nullcontext() if is_call else pytest.raises(seqlink.PeerStuckError):
+        assert not all(
+            request.reply(bytes(QUEUE_LIMIT_BYTES // 32), timeout=TIMEOUT_SECONDS) for request in requests
+        )
+    assert not requests[0].session.is_reset
