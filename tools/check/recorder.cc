@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <deque>
 #include <fstream>
+#include <map>
+#include <set>
 #include <unordered_map>
 
 #include "check/record_file.h"
@@ -22,6 +24,7 @@ struct HandleState {
   // Guarded by the recorder's mutex.
   std::optional<TimePoint> pending_since;
   EventRecord* stall = nullptr;
+  std::map<Channel, std::set<std::uint64_t>> withdrawn_counters;
 };
 
 namespace {
@@ -53,13 +56,31 @@ std::uint64_t read_cpu_microseconds() {
          usage.ru_stime.tv_usec;
 }
 
-void store_channel_notice(OutboundRecord& stream, const ResetNotice::ChannelNotice& notice) {
-  std::uint64_t expected_counter = notice.last_confirmed.value + 1;
+// Returns the counter of the message with that sequence number.
+std::uint64_t get_counter(const HandleState& handle, Channel channel, std::uint64_t sequence) {
+  const auto withdrawn = handle.withdrawn_counters.find(channel);
+  if (withdrawn == handle.withdrawn_counters.end()) return sequence;
+  std::uint64_t counter = sequence;
+  for (const std::uint64_t withdrawn_counter : withdrawn->second)
+    counter += withdrawn_counter <= counter ? 1 : 0;
+  return counter;
+}
+
+// Includes the withdrawn calls that directly follow the last confirmed message.
+std::uint64_t get_confirmed_counter(const HandleState& handle, Channel channel, std::uint64_t sequence) {
+  return get_counter(handle, channel, sequence + 1) - 1;
+}
+
+void store_channel_notice(const HandleState& handle, OutboundRecord& stream,
+                          const ResetNotice::ChannelNotice& notice) {
+  const auto channel = static_cast<Channel>(stream.channel);
+  stream.notice_confirmed = get_confirmed_counter(handle, channel, notice.last_confirmed.value);
+  std::uint64_t expected_counter = stream.notice_confirmed + 1;
   for (const UnconfirmedMessage& returned : notice.unconfirmed) {
     const auto stamp = parse_stamp(returned.message.header.get_bytes());
     if (!stamp || stamp->receiver != stream.peer || stamp->handle != stream.handle ||
         stamp->channel != stream.channel || stamp->counter < expected_counter ||
-        stamp->counter != returned.sequence.value ||
+        stamp->counter != get_counter(handle, channel, returned.sequence.value) ||
         stamp->payload_checksum != compute_payload_checksum(returned.message.payload.get_bytes())) {
       ++stream.invalid_returned_count;
       continue;
@@ -70,7 +91,6 @@ void store_channel_notice(OutboundRecord& stream, const ResetNotice::ChannelNoti
       stream.first_never_sent = stamp->counter;
     }
   }
-  stream.notice_confirmed = notice.last_confirmed.value;
 }
 
 }  // namespace
@@ -164,6 +184,18 @@ void Recorder::record_accepted(HandleState* handle, const Stamp& stamp) {
   store_field(stream.accepted, stamp.counter);
 }
 
+void Recorder::record_withdrawal(HandleState* handle, Channel channel, std::uint64_t counter) {
+  SEQLINK_ASSERT(counter >> 32 == 0, "counter {}", counter);
+  const std::lock_guard lock(state_->mutex);
+  handle->withdrawn_counters[channel].insert(counter);
+  state_->file->append_record(
+      EventRecord{.time_us = to_unix_microseconds(Clock::now()),
+                  .value = static_cast<std::int64_t>(std::uint64_t{handle->handle} << 32 | counter),
+                  .peer = handle->peer,
+                  .kind = EventKind::withdrawal,
+                  .channel = channel});
+}
+
 std::optional<Stamp> Recorder::record_delivery(std::uint32_t peer_index, Channel channel,
                                                std::span<const std::byte> header,
                                                std::span<const std::byte> payload) {
@@ -208,8 +240,9 @@ void Recorder::record_confirmed(HandleState* handle, const ChannelCounters& conf
   bool has_progress = false;
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     OutboundRecord* stream = load_field(handle->streams[channel]);
-    if (stream == nullptr || confirmed[channel] <= stream->confirmed) continue;
-    store_field(stream->confirmed, confirmed[channel]);
+    const std::uint64_t counter = get_confirmed_counter(*handle, channel, confirmed[channel]);
+    if (stream == nullptr || counter <= stream->confirmed) continue;
+    store_field(stream->confirmed, counter);
     has_progress = true;
   }
   if (has_progress || !handle->pending_since) {
@@ -224,14 +257,14 @@ void Recorder::record_confirmed(HandleState* handle, const ChannelCounters& conf
 }
 
 void Recorder::record_reset(HandleState* handle, const ResetNotice& notice, bool is_final_close) {
+  const std::lock_guard lock(state_->mutex);
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     OutboundRecord* stream = load_field(handle->streams[channel]);
     if (stream == nullptr) continue;
-    store_channel_notice(*stream, notice.channels[channel]);
+    store_channel_notice(*handle, *stream, notice.channels[channel]);
     stream->is_final_close = is_final_close;
     store_field(stream->has_notice, 1);
   }
-  const std::lock_guard lock(state_->mutex);
   if (!is_final_close) {
     state_->append_event(EventKind::reset, Clock::now(), handle->peer,
                          static_cast<std::int64_t>(notice.reason));

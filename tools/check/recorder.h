@@ -42,6 +42,8 @@ class Recorder {
   [[nodiscard]] Stamp make_stamp(HandleState* handle, Channel channel, std::uint32_t payload_checksum,
                                  const ApplicationData& application_data);
   void record_accepted(HandleState* handle, const Stamp& stamp);
+  // Call in the callback of a withdrawn call, whose counter then has no sequence number.
+  void record_withdrawal(HandleState* handle, Channel channel, std::uint64_t counter);
 
   // Verifies a message and folds it into its stream's hash chain. Returns its stamp, or nothing if it is
   // corrupt or misrouted. Precondition: calls for one `peer_index` do not overlap.

@@ -79,6 +79,7 @@ enum class EventKind : std::uint16_t {
   marked_up,
   peer_down,    // The map stopped showing `peer` up.
   backlog_end,  // After a fault, the daemon is up and its earlier requests are answered.
+  withdrawal,   // value: handle * 2^32 + counter, of a call whose callback says that it was never sent.
 };
 
 struct EventRecord {
@@ -87,7 +88,7 @@ struct EventRecord {
   std::int64_t value;
   std::uint32_t peer;
   EventKind kind;
-  std::uint16_t reserved;
+  std::uint16_t channel;  // Of a withdrawal.
 };
 
 // Totals since the process started.

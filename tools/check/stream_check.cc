@@ -45,7 +45,7 @@ std::uint64_t subtract_or_zero(std::uint64_t left, std::uint64_t right) {
   return left - std::min(left, right);
 }
 
-// The counters of one stream that were delivered, as disjoint ranges.
+// Counters of one stream, as disjoint ranges.
 class CounterSet {
  public:
   // Returns how many counters from `first` to `last` are in the set.
@@ -124,10 +124,15 @@ CounterSet check_runs(std::span<const StreamPart> parts, Findings& findings) {
 }
 
 // Returns the number of accepted messages above `required_count` that the sender was not properly told about.
-std::uint64_t check_notice(const StreamPart& sender, const CounterSet& delivered,
+std::uint64_t check_notice(const StreamPart& sender, const CounterSet& delivered, const CounterSet& withdrawn,
                            std::uint64_t required_count, bool is_receiver_alive, Findings& findings) {
   const OutboundRecord& stream = *sender.outbound;
-  const std::uint64_t undelivered_count = subtract_or_zero(stream.accepted, required_count);
+  const auto count_accepted_after = [&](std::uint64_t counter) {
+    return counter < stream.accepted
+               ? stream.accepted - counter - withdrawn.count_range(counter + 1, stream.accepted)
+               : 0;
+  };
+  const std::uint64_t undelivered_count = count_accepted_after(required_count);
   // A killed sender cannot be told. One that exited cleanly has seen every notice.
   if (stream.has_notice == 0) return sender.process->has_clean_exit != 0 ? undelivered_count : 0;
 
@@ -139,7 +144,7 @@ std::uint64_t check_notice(const StreamPart& sender, const CounterSet& delivered
                            "{}: counter {} was reported never_sent, but counter {} was delivered", sender.id,
                            stream.first_never_sent, delivered.get_highest());
   }
-  const std::uint64_t unconfirmed_count = subtract_or_zero(stream.accepted, stream.notice_confirmed);
+  const std::uint64_t unconfirmed_count = count_accepted_after(stream.notice_confirmed);
   const std::uint64_t returned_count =
       std::min<std::uint64_t>(unconfirmed_count, stream.returned_count + stream.invalid_returned_count);
   if (stream.is_final_close != 0 && is_receiver_alive) {
@@ -150,8 +155,23 @@ std::uint64_t check_notice(const StreamPart& sender, const CounterSet& delivered
   return unconfirmed_count - returned_count;
 }
 
+// Only withdrawn calls may separate two runs.
+bool has_diverged_run(std::span<const StreamPart> parts, const CounterSet& withdrawn) {
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    const RunRecord& run = *parts[index].run;
+    if (run.has_diverged != 0) return true;
+    if (index == 0) continue;
+    const std::uint64_t gap_start = parts[index - 1].run->last + 1;
+    if (parts[index].process != parts[index - 1].process || run.first <= gap_start ||
+        withdrawn.count_range(gap_start, run.first - 1) != run.first - gap_start)
+      return true;
+  }
+  return false;
+}
+
 // `parts` holds the sender's record, if there is one, and then the runs in delivery order.
-std::uint64_t check_stream(const History& history, std::span<const StreamPart> parts, Findings& findings) {
+std::uint64_t check_stream(const History& history, std::span<const StreamPart> parts,
+                           const CounterSet& withdrawn, Findings& findings) {
   const StreamPart& first_part = parts.front();
   const StreamId& id = first_part.id;
   const OutboundRecord* stream = first_part.outbound;
@@ -167,12 +187,18 @@ std::uint64_t check_stream(const History& history, std::span<const StreamPart> p
   const std::uint64_t confirmed =
       stream != nullptr ? std::max(stream->confirmed, stream->notice_confirmed) : 0;
   const std::uint64_t required_count = std::max(highest, confirmed);
-  const std::uint64_t missing_count = required_count - delivered.count_range(1, required_count);
+  std::uint64_t delivered_withdrawn_count = 0;
+  for (const StreamPart& part : run_parts)
+    delivered_withdrawn_count += withdrawn.count_range(part.run->first, part.run->last);
+  findings.add_violation(Violation::duplicated, delivered_withdrawn_count,
+                         "{}: a withdrawn call was delivered", id);
+  const std::uint64_t missing_count =
+      subtract_or_zero(required_count - delivered.count_range(1, required_count) + delivered_withdrawn_count,
+                       withdrawn.count_range(1, required_count));
   findings.add_violation(Violation::lost, missing_count,
                          "{}: {} messages not delivered (confirmed {}, highest delivered {})", id,
                          missing_count, confirmed, highest);
-  bool has_diverged = missing_count > 0 || run_parts.size() > 1 ||
-                      (!run_parts.empty() && run_parts[0].run->has_diverged != 0);
+  bool has_diverged = missing_count > 0 || has_diverged_run(run_parts, withdrawn);
 
   if (has_records(id.sender)) {
     // A sender killed between send and record_accepted has one more message than its record shows.
@@ -188,8 +214,8 @@ std::uint64_t check_stream(const History& history, std::span<const StreamPart> p
     }
   }
   if (stream != nullptr) {
-    const std::uint64_t unreported_count =
-        check_notice(first_part, delivered, required_count, is_alive_at_end(history, id.receiver), findings);
+    const std::uint64_t unreported_count = check_notice(first_part, delivered, withdrawn, required_count,
+                                                        is_alive_at_end(history, id.receiver), findings);
     findings.add_violation(Violation::lost, unreported_count,
                            "{}: {} of {} accepted messages are neither confirmed nor in a reset notice", id,
                            unreported_count, stream->accepted);
@@ -198,6 +224,22 @@ std::uint64_t check_stream(const History& history, std::span<const StreamPart> p
       Violation::replica_diverged, has_diverged ? 1 : 0,
       "{}: the replica's hash chain is not a prefix of the primary's that covers counter {}", id, confirmed);
   return stream != nullptr ? delivered.count_range(1, highest) : 0;
+}
+
+std::map<StreamId, CounterSet> collect_withdrawals(const History& history) {
+  std::map<StreamId, CounterSet> withdrawals;
+  for (const auto& processes : history.daemons) {
+    for (const ProcessHistory& process : processes) {
+      for (const EventRecord& event : process.events) {
+        if (event.kind != EventKind::withdrawal) continue;
+        const auto counter = static_cast<std::uint32_t>(event.value);
+        withdrawals[{process.record.daemon_index, process.record.process, event.peer,
+                     static_cast<std::uint32_t>(event.value >> 32), event.channel}]
+            .insert_range(counter, counter);
+      }
+    }
+  }
+  return withdrawals;
 }
 
 std::vector<StreamPart> collect_stream_parts(const History& history) {
@@ -230,12 +272,16 @@ std::vector<StreamPart> collect_stream_parts(const History& history) {
 std::uint64_t check_streams(const History& history, Findings& findings) {
   for (const auto& processes : history.daemons) check_sender_order(processes, findings);
   const std::vector<StreamPart> parts = collect_stream_parts(history);
+  const std::map<StreamId, CounterSet> withdrawals = collect_withdrawals(history);
+  const CounterSet empty_set;
   std::uint64_t checked_count = 0;
   for (auto first = parts.begin(); first != parts.end();) {
     const auto last = std::find_if(first + 1, parts.end(), [&](const StreamPart& part) {
       return part.id != first->id || part.run == nullptr;
     });
-    checked_count += check_stream(history, {first, last}, findings);
+    const auto withdrawn = withdrawals.find(first->id);
+    checked_count += check_stream(history, {first, last},
+                                  withdrawn != withdrawals.end() ? withdrawn->second : empty_set, findings);
     first = last;
   }
   return checked_count;

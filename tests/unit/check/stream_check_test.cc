@@ -60,6 +60,27 @@ TEST_F(StreamCheckTest, AcceptsUnconfirmedMessagesAtFinalCloseIfThePeerIsDead) {
   expect_violations({});
 }
 
+TEST_F(StreamCheckTest, AcceptsGapsAndANoticeAroundWithdrawnCalls) {
+  for (const std::uint64_t counter : {2, 4}) recorders[0]->record_withdrawal(handle, 0, counter);
+  deliver_counters(messages, {1, 3});
+  reset_handle(make_notice({messages[0], messages[2], messages[4]}, 1), false);
+  expect_violations({});
+}
+
+TEST_F(StreamCheckTest, DetectsGapBesideAWithdrawnCall) {
+  recorders[0]->record_withdrawal(handle, 0, 2);
+  deliver_counters(messages, {1, 4, 5});
+  reset_handle(make_notice({}, 4), true);
+  expect_violations({{"lost", 1}, {"replica_diverged", 1}});
+}
+
+TEST_F(StreamCheckTest, DetectsDeliveryOfAWithdrawnCall) {
+  recorders[0]->record_withdrawal(handle, 0, 2);
+  deliver_counters(messages, {1, 2, 3, 4, 5});
+  reset_handle(make_notice({}, 4), true);
+  expect_violations({{"duplicated", 1}});
+}
+
 TEST_F(StreamCheckTest, DetectsGap) {
   deliver_counters(messages, {1, 2, 5});
   close_with_all_confirmed();

@@ -82,8 +82,9 @@ const CheckedPayload& OperationTracker::draw_reply_payload(const LoadHeader& hea
 }
 
 bool OperationTracker::send_reply(std::uint32_t peer_index, const LoadHeader& header) {
+  const TrafficSpec& traffic = context_.workload.traffic[header.stream_index];
   return send_message(peer_index, header, draw_reply_payload(header),
-                      context_.workload.traffic[header.stream_index].channel);
+                      traffic.channel + (traffic.pattern == TrafficPattern::client_write ? 3 : 0));
 }
 
 void OperationTracker::start_operation(const std::shared_ptr<Operation>& operation,

@@ -87,7 +87,7 @@ class OperationTracker {
       probe,
       replica_request,
       replica_reply,
-      failure_reply,   // The session of one of the replicas was reset.
+      failure_reply,   // The call to one of the replicas has failed.
       receipt = 0x80,  // Ends a closed-loop one-way operation. The recorder does not count it as a message.
     };
     Kind kind = Kind::probe;

@@ -39,11 +39,17 @@ void OperationTracker::replicate_write(std::uint32_t client_index, const LoadHea
     if (std::ranges::count(replica_indexes, index) == 0) replica_indexes.push_back(index);
   }
   for (const std::uint32_t replica_index : replica_indexes) {
-    const auto handle_result = [this, write, replica_index](CallResult& result) {
-      if (result) handle_message(replica_index, result->message, false);
-      count_replica_result(*write, result.has_value());
-    };
     const auto call_replica = [&](const Message& message) {
+      check::Stamp stamp;
+      std::ignore = message.header.copy_to(stamp);
+      const auto handle_result = [this, write, replica_index, handle = links_[replica_index].handle,
+                                  channel = message.channel, counter = stamp.counter](CallResult& result) {
+        if (result) handle_message(replica_index, result->message, false);
+        // After a reset, the notice has returned the call.
+        if (result.is_never_sent() && result.error() != ErrorCode::session_reset)
+          context_.recorder->record_withdrawal(handle, channel, counter);
+        count_replica_result(*write, result.has_value());
+      };
       return delivery
           .call_or_defer(sessions_->get_session(replica_index), message, Duration::max(), handle_result)
           .has_value();
@@ -61,8 +67,9 @@ void OperationTracker::answer_primary(std::uint32_t primary_index, LoadHeader he
                                       const Delivery& delivery) {
   header.kind = LoadHeader::Kind::replica_reply;
   const std::lock_guard lock(links_[primary_index].mutex);
-  send_stamped(primary_index, header, draw_reply_payload(header), delivery.message.channel + 1,
-               [&](const Message& message) { return delivery.reply(message).has_value(); });
+  if (!send_stamped(primary_index, header, draw_reply_payload(header), delivery.message.channel + 1,
+                    [&](const Message& message) { return delivery.reply(message).has_value(); }))
+    delivery.reject(ErrorCode::unavailable);
 }
 
 void OperationTracker::count_replica_result(PendingWrite& write, bool has_succeeded) {
@@ -71,9 +78,12 @@ void OperationTracker::count_replica_result(PendingWrite& write, bool has_succee
   write.header.kind = write.has_failed ? LoadHeader::Kind::failure_reply : LoadHeader::Kind::reply;
   Link& link = links_[write.client_index];
   if (const std::lock_guard lock(link.mutex); link.handle == write.client_handle) {
-    send_stamped(write.client_index, write.header, draw_reply_payload(write.header),
-                 context_.workload.traffic[write.header.stream_index].channel + 3,
-                 [&](const Message& message) { return write.confirmation.reply(message).has_value(); });
+    const bool is_sent =
+        send_stamped(write.client_index, write.header, draw_reply_payload(write.header),
+                     context_.workload.traffic[write.header.stream_index].channel + 3,
+                     [&](const Message& message) { return write.confirmation.reply(message).has_value(); });
+    // A writable event follows unavailable.
+    if (!is_sent) get_queues(link, write.header.stream_index).replies.push_back(write.header);
   }
   write.confirmation.confirm();
 }
