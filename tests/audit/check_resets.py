@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from check_delivery import list_incarnations
 from check_progress import GAP_LIMIT_NS, exceeds_time_limit
-from history import PENDING, SECOND, SEND, Event, History, ProcessHistory, Violation
+from history import CALL_FLAG, PENDING, SECOND, SEND, Event, History, ProcessHistory, Violation
 from traffic_index import SessionKey, TrafficIndex
 
 # open_session may return a new handle just before on_reset reads the clock.
@@ -32,6 +32,13 @@ def check_notice_count(index: TrafficIndex) -> Iterator[Violation]:
             )
 
 
+def is_confirmed_call(index: TrafficIndex, process: ProcessHistory, slot: int, time_ns: int) -> bool:
+    """A notice may omit a call that the receiver has confirmed, whatever is unconfirmed before it."""
+    delivery = index.delivery_by_origin.get((process.process_id, slot))
+    is_call = bool(process.traffic[slot].flags & CALL_FLAG)
+    return is_call and delivery is not None and 0 < delivery.release_ns <= time_ns
+
+
 def check_notice_contents(index: TrafficIndex) -> Iterator[Violation]:
     """With check_notice_count, this shows that a sender that lives loses nothing silently."""
     for (process_id, session_id), notice in index.notices.items():
@@ -47,7 +54,13 @@ def check_notice_contents(index: TrafficIndex) -> Iterator[Violation]:
             accepted = [
                 (process.traffic[slot].sequence, slot) for slot in index.accepted_slots.get(stream, [])
             ]
-            expected = [message for message in accepted if message[0] > last_confirmed]
+            listed_slots = {slot for _, slot, _ in unconfirmed}
+            expected = [
+                (sequence, slot)
+                for sequence, slot in accepted
+                if sequence > last_confirmed
+                and (slot in listed_slots or not is_confirmed_call(index, process, slot, notice["start_ns"]))
+            ]
             listed = [
                 (sequence, slot)
                 for sequence, slot, _ in unconfirmed

@@ -557,6 +557,20 @@ def test_altered_history_has_its_violation(expected_check: str, alter: Alteratio
     assert expected_check in {violation.check for violation in find_violations(history)}
 
 
+@pytest.mark.parametrize(
+    ("flags", "release_s", "is_wrong"), [(CALL_FLAG, 18.3, False), (CALL_FLAG, 0, True), (0, 18.3, True)]
+)
+def test_notice_may_omit_only_a_confirmed_call(flags: int, release_s: float, is_wrong: bool) -> None:
+    history = make_history()
+    combine(
+        alter_traffic(SENDER, 18, flags=flags),
+        alter_traffic(RECEIVER, 18, release_ns=to_ns(release_s)),
+        alter_notice(SENDER, 16, [[17, 17, False], [19, 19, True]]),
+    )(history)
+    checks = {violation.check for violation in find_violations(history)}
+    assert ("wrong_unconfirmed_list" in checks) == is_wrong
+
+
 def test_recovery_within_limits_has_no_violation() -> None:
     history = make_history()
     combine(add_bottleneck, add_outage(21, 31.5))(history)
