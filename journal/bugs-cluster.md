@@ -17,3 +17,5 @@ Seeds are those of `cluster_simulation_test`.
 | `on_marked_down` ran after the `on_map_change` that showed the later mark-up, so the application believed itself down | A partition of 25 machines, with dispatch 1 s behind | `on_map_change` repeats the daemon's entry after a late notice |
 | `on_map_change` named an epoch whose entries came only in the next call | The audit | The entries are copied together with their epoch |
 | A booting daemon waited 2 s for a monitor that refused its connection | Restarts on the fleet with 2 monitors dead | A failed first dial selects the next monitor |
+
+A seed draws other faults whenever the generator changes. `regression_test.cc` has a script for the seeds that were replayed.
