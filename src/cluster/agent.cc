@@ -20,6 +20,12 @@ constexpr Duration kRecoveryBackoffLifetime = std::chrono::seconds(120);
 constexpr Duration kMinReachPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxReachPollInterval = std::chrono::milliseconds(250);
 
+// Each process keeps a random phase, so that no event synchronizes the statuses of many daemons.
+TimePoint get_next_periodic_time(std::uint64_t random_number, TimePoint now) {
+  const Duration phase(random_number % static_cast<std::uint64_t>(map::kStatusInterval.count()));
+  return now + map::kStatusInterval - (now.time_since_epoch() + phase) % map::kStatusInterval;
+}
+
 DaemonInfo describe_self(const AgentConfig& config) {
   return {.name = config.name,
           .host = config.host,
@@ -216,11 +222,9 @@ void Agent::handle_timeout(TimePoint now) {
   if (subscriber_.poll_monitor_change(now)) next_status_time_ = now;
   if (recovery_ && !recovery_->has_reached_peers && now >= recovery_->next_step_time) continue_recovery(now);
   const bool is_urgent = now >= urgent_status_time_;
-  // An urgent status leaves the schedule alone. One crash would otherwise synchronize the statuses of all
-  // daemons.
   if (now >= next_status_time_) {
     follow_own_entry(now);
-    next_status_time_ = now + map::kStatusInterval;
+    next_status_time_ = get_next_periodic_time(config_.boot_nonce, now);
     if (state_ == MemberState::up || state_ == MemberState::down) measure_health(lateness, now);
   } else if (!is_urgent) {
     return;

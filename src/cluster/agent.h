@@ -62,7 +62,7 @@ class Agent {
   void handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now);
   // The port of a peer, whose session is with `peer_incarnation`, has refused a dial.
   void handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation, TimePoint now);
-  // Needed only while has_silent_down_peer().
+  // Needed only for the peers that get_awaited_peers names.
   void handle_peer_connection(std::string_view peer_name, TimePoint now);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -74,7 +74,7 @@ class Agent {
   void announce_shutdown(TimePoint now);
 
   [[nodiscard]] MemberState get_state() const { return state_; }
-  [[nodiscard]] bool has_silent_down_peer() const { return observer_.has_silent_down_peer(); }
+  [[nodiscard]] AwaitedPeers get_awaited_peers() const { return observer_.get_awaited_peers(); }
   [[nodiscard]] AddressChecker& get_address_checker() { return observer_.get_address_checker(); }
   [[nodiscard]] MapSubscriber& get_subscriber() { return subscriber_; }
 

@@ -146,16 +146,19 @@ Handlers MemberRuntime::wrap_application_handlers(Handlers handlers) {
 
 // An ordinary reconnect does not wake the agent, nor does the refusal of a peer that is already down.
 void MemberRuntime::handle_peer_connection(const Session& session, const ConnectionChange& change) {
-  const bool is_relevant =
-      change.is_dial_refused || (change.state != ConnectionState::disconnected && has_silent_down_peer_);
-  if (!is_relevant || !is_started_) return;
+  const bool is_connected = change.state != ConnectionState::disconnected;
+  const AwaitedPeers awaited = awaited_peers_;
+  const bool is_relevant_if_up = change.is_dial_refused || (is_connected && awaited.has_up_peer);
+  const bool is_relevant_if_down = is_connected && awaited.has_down_peer;
+  if ((!is_relevant_if_up && !is_relevant_if_down) || !is_started_) return;
   PeerEvent event{session.get_peer_name(),
                   change.is_dial_refused ? session.get_status().peer_incarnation : Incarnation(),
                   change.is_dial_refused};
   {
     const std::lock_guard lock(mutex_);
     const map::MapEntry* peer = get_map().find_entry(event.peer_name);
-    if (peer == nullptr || (peer->state == DaemonState::up) != event.is_dial_refused) return;
+    if (peer == nullptr || !(peer->state == DaemonState::up ? is_relevant_if_up : is_relevant_if_down))
+      return;
     peer_events_.push_back(std::move(event));
     if (peer_events_.size() > 1) return;
   }
@@ -233,7 +236,7 @@ TimePoint MemberRuntime::run_timers(TimePoint now) {
   prober_.run_probes(agent_->get_address_checker(), now);
   if (now >= agent_->get_next_deadline()) {
     agent_->handle_timeout(now);
-    has_silent_down_peer_ = agent_->has_silent_down_peer();
+    awaited_peers_ = agent_->get_awaited_peers();
     prober_.run_probes(agent_->get_address_checker(), now);
   }
   warn_about_slow_boot(now);

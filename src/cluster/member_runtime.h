@@ -83,7 +83,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   std::atomic<bool> is_started_ = false;
   std::atomic<std::uint64_t> mark_down_count_ = 0;
   std::atomic<std::uint64_t> retirement_count_ = 0;
-  std::atomic<bool> has_silent_down_peer_ = false;
+  std::atomic<AwaitedPeers> awaited_peers_;
 
   // Guarded by mutex_.
   MemberState state_ = MemberState::booting;

@@ -147,7 +147,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
   std::size_t added_count = 0;
   std::size_t confirming_count = 0;
   up_peer_count_ = 0;
-  has_silent_down_peer_ = false;
+  awaited_peers_ = {};
   for (auto& [name, peer] : peers_) {
     const SessionStatus& session = *peer.session;
     const map::MapEntry& entry = *peer.entry;
@@ -175,7 +175,8 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     if (is_observed && entry.host != self_.host)
       probed_peers.push_back({&entry, session.connection.connection_count, is_peer_heard, is_queried});
     up_peer_count_ += entry.state == DaemonState::up ? 1 : 0;
-    has_silent_down_peer_ |= entry.state != DaemonState::up && (peer.flags & map::kSilent) != 0;
+    awaited_peers_.has_up_peer |= (peer.flags & map::kRefusing) != 0;
+    awaited_peers_.has_down_peer |= entry.state != DaemonState::up && (peer.flags & map::kSilent) != 0;
   }
   address_checker_.set_peers(probed_peers, now);
   for (const AddressChecker::ObservedPeer& peer : probed_peers)
@@ -206,6 +207,7 @@ bool PeerObserver::handle_refused_dial(std::string_view peer_name, Incarnation p
   if (found == peers_.end()) return false;
   PeerState& peer = found->second;
   if (peer.entry->state != DaemonState::up || peer.entry->incarnation != peer_incarnation) return false;
+  awaited_peers_.has_up_peer = true;
   return (std::exchange(peer.flags, (peer.flags & map::kBadFlags) | map::kRefusing) & map::kRefusing) == 0;
 }
 
@@ -213,9 +215,10 @@ bool PeerObserver::handle_connection(std::string_view peer_name) {
   const auto found = peers_.find(peer_name);
   if (found == peers_.end()) return false;
   PeerState& peer = found->second;
-  if (peer.entry->state == DaemonState::up || (peer.flags & map::kSilent) == 0) return false;
-  peer.flags ^= map::kSilent;
-  return true;
+  const PathFlags withdrawn =
+      peer.flags & (peer.entry->state == DaemonState::up ? map::kRefusing : map::kSilent);
+  peer.flags ^= withdrawn;
+  return withdrawn != 0;
 }
 
 void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) const {

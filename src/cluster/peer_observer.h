@@ -13,6 +13,12 @@
 
 namespace seqlink::cluster {
 
+// The peers whose new connection would withdraw a report that must not wait for the next status.
+struct alignas(2) AwaitedPeers {
+  bool has_up_peer = false;
+  bool has_down_peer = false;
+};
+
 class PeerObserver {
  public:
   struct ObservationChange {
@@ -38,8 +44,7 @@ class PeerObserver {
   // Fills in peer_count, peer_filter, the path reports and is_discounted.
   void add_reports(map::proto::DaemonStatus& status, TimePoint now) const;
 
-  // Whether handle_connection can return true.
-  [[nodiscard]] bool has_silent_down_peer() const { return has_silent_down_peer_; }
+  [[nodiscard]] AwaitedPeers get_awaited_peers() const { return awaited_peers_; }
   // Whether it hears peers that are up on several hosts outside its failure domain, or on all such hosts.
   [[nodiscard]] bool has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end,
                                        TimePoint now) const;
@@ -78,7 +83,7 @@ class PeerObserver {
   std::size_t selection_session_count_ = 0;
   std::string peer_filter_;
   std::uint32_t up_peer_count_ = 0;
-  bool has_silent_down_peer_ = false;
+  AwaitedPeers awaited_peers_;
   TimePoint discount_end_time_;
 };
 

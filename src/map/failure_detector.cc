@@ -74,10 +74,13 @@ Verdict FailureDetector::make_mark_down(const Observation& observation, const Bl
 }
 
 // Against a daemon that the monitors have lost, they are a witness themselves, so fewer peers are needed.
-std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Evaluation& evaluation) const {
-  const Observation& observation = observations_[index];
+std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Evaluation& evaluation) {
+  Observation& observation = observations_[index];
   const DaemonNode& daemon = evaluation.graph.daemons[index];
-  if (daemon.is_heard) return std::nullopt;
+  if (daemon.is_heard) {
+    observation.timers.crash_time.reset();
+    return std::nullopt;
+  }
   const auto is_refused = [&](const Path& path) {
     return (path.incoming & kRefusing) != 0 && !evaluation.findings[path.peer].is_suspect;
   };
@@ -91,12 +94,13 @@ std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Eva
   const std::size_t peer_host_count = list_peers_by_host(evaluation.graph, daemon, [&](const Path& path) {
                                         return evaluation.graph.daemons[path.peer].is_active();
                                       }).size();
-  const bool is_confirmed = is_unheard(observation) ||
-                            clock_ - observation.disconnect_time.value_or(clock_) >= kCrashConfirmationTime;
-  const std::size_t required_count =
-      is_confirmed ? std::clamp<std::size_t>(other_host_count, 1, kRequiredHostCount)
-                   : std::clamp(peer_host_count / 2 + 1, kRequiredHostCount, kImmediateCrashHostCount);
-  if (blame.witnesses.size() < required_count) return std::nullopt;
+  const bool is_immediate = observation.disconnect_time &&
+                            blame.witnesses.size() >= std::clamp(peer_host_count / 2 + 1, kRequiredHostCount,
+                                                                 kImmediateCrashHostCount);
+  const bool has_witnesses =
+      blame.witnesses.size() >= std::clamp<std::size_t>(other_host_count, 1, kRequiredHostCount);
+  const Duration duration = track_condition(observation.timers.crash_time, has_witnesses, clock_);
+  if (!is_immediate && duration < kCrashConfirmationTime) return std::nullopt;
   return make_mark_down(observation, blame);
 }
 

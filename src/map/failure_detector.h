@@ -71,6 +71,7 @@ class FailureDetector {
     // Each is the start of a condition that still holds.
     std::optional<Duration> query_time;
     std::optional<Duration> silence_query_time;  // Queried and unheard.
+    std::optional<Duration> crash_time;
     std::optional<Duration> blame_time;
     std::optional<Duration> stall_time;
     Duration last_stall_time{};  // When it last had an impaired path.
@@ -121,7 +122,7 @@ class FailureDetector {
   // failure_detector.cc
   [[nodiscard]] std::optional<Verdict> check_up_daemon(DaemonIndex index, const Evaluation& evaluation);
   void update_query(Observation& observation, bool has_address_report);
-  [[nodiscard]] std::optional<Verdict> check_crash(DaemonIndex index, const Evaluation& evaluation) const;
+  [[nodiscard]] std::optional<Verdict> check_crash(DaemonIndex index, const Evaluation& evaluation);
   [[nodiscard]] std::optional<Verdict> check_silence(DaemonIndex index, const Evaluation& evaluation) const;
   [[nodiscard]] std::optional<Verdict> check_stall(Observation& observation, const Finding& finding) const;
   [[nodiscard]] std::optional<Verdict> check_recovery(const Observation& observation) const;

@@ -121,7 +121,7 @@ class MapService::State {
   }
 
   Result<void> serve_subscriber(const std::string& peer_name, MapEpoch epoch, bool has_other_history,
-                                std::string peer_filter, TimePoint now) {
+                                Interest interest, TimePoint now) {
     const MapEpoch own_epoch = store_.get_map().get_epoch();
     if (has_other_history) {
       return refuse_message(
@@ -129,7 +129,7 @@ class MapService::State {
                                  own_epoch.value, epoch.value, get_certificate_name(peer_name)));
     }
     // The history of a subscriber that is ahead cannot be compared yet, so it gets no update.
-    if (epoch <= own_epoch) subscriptions_.renew_subscription(peer_name, epoch, std::move(peer_filter), now);
+    if (epoch <= own_epoch) subscriptions_.renew_subscription(peer_name, epoch, std::move(interest), now);
     send_heartbeat(peer_name, now);
     return {};
   }
@@ -164,6 +164,8 @@ class MapService::State {
     DaemonSession& session = daemon_sessions_[peer_name];
     session = {status.incarnation(), status.boot_nonce(), status.sequence(), session.disconnect_time};
     if (!is_serving(now)) return {};
+    Interest interest{std::exchange(*status.mutable_peer_filter(), {}),
+                      has_path_report(status, kImpairedFlags)};
     drop_late_reports(status, status.echoed_time_ms(), now);
     status.set_is_disconnected(now < session.disconnect_time + kLateDeliveryInterval);
     const MapEntry* entry = store_.get_map().find_entry(status.name());
@@ -172,7 +174,7 @@ class MapService::State {
                                   entry->boot_nonce == status.boot_nonce()));
 
     auto result = serve_subscriber(peer_name, {status.map_epoch()}, status.has_other_history(),
-                                   std::exchange(*status.mutable_peer_filter(), {}), now);
+                                   std::move(interest), now);
     pass_status_to_leader(peer_name, std::move(status), now);
     return result;
   }

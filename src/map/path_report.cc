@@ -1,5 +1,6 @@
 #include "map/path_report.h"
 
+#include <algorithm>
 #include <array>
 
 namespace seqlink::map {
@@ -41,6 +42,12 @@ void clear_path_reports(DaemonStatus& status, PathFlags flags) {
   for (const PathList& list : kPathLists) {
     if ((flags & list.flag) != 0) (status.*list.get_mutable_names)()->Clear();
   }
+}
+
+bool has_path_report(const DaemonStatus& status, PathFlags flags) {
+  return std::ranges::any_of(kPathLists, [&](const PathList& list) {
+    return (flags & list.flag) != 0 && !(status.*list.get_names)().empty();
+  });
 }
 
 void visit_path_reports(const DaemonStatus& status,

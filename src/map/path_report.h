@@ -31,6 +31,7 @@ inline constexpr PathFlags kClientReachable = 1 << 10;
 
 void add_path_report(proto::DaemonStatus& status, const std::string& peer_name, PathFlags flags);
 void clear_path_reports(proto::DaemonStatus& status, PathFlags flags);
+[[nodiscard]] bool has_path_report(const proto::DaemonStatus& status, PathFlags flags);
 // Calls `visit` for each name in each list.
 void visit_path_reports(const proto::DaemonStatus& status,
                         const std::function<void(const std::string& peer_name, PathFlags flag)>& visit);

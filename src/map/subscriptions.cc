@@ -12,14 +12,20 @@ namespace {
 constexpr Duration kSubscriptionLifetime = std::chrono::seconds(5);
 constexpr std::size_t kMaxCachedUpdates = 16;
 
+bool has_process_started_or_ended(const MapEntry& entry, MapEpoch previous_epoch) {
+  return entry.state_epoch > previous_epoch &&
+         (entry.cause == StateCause::boot || entry.cause == StateCause::crash ||
+          entry.cause == StateCause::shutdown);
+}
+
 }  // namespace
 
-void Subscriptions::renew_subscription(const std::string& peer_name, MapEpoch known_epoch,
-                                       std::string peer_filter, TimePoint now) {
+void Subscriptions::renew_subscription(const std::string& peer_name, MapEpoch known_epoch, Interest interest,
+                                       TimePoint now) {
   Subscriber& subscriber = subscribers_[peer_name];
   subscriber.sent_epoch = std::max(subscriber.sent_epoch, known_epoch);
   subscriber.renewal_time = now;
-  subscriber.peer_filter = std::move(peer_filter);
+  subscriber.interest = std::move(interest);
   send_update(peer_name, subscriber);
 }
 
@@ -29,17 +35,24 @@ void Subscriptions::publish_epoch(TimePoint now) {
   std::erase_if(subscribers_, [&](const auto& subscriber) {
     return now - subscriber.second.renewal_time > kSubscriptionLifetime;
   });
-  std::vector<std::uint64_t> changed_hashes;
+  // Hashes of names. No work fails over to avoid a stalled daemon, and overload stalls many.
+  std::vector<std::uint64_t> process_changes;
+  std::vector<std::uint64_t> all_changes;
   for (const auto& [name, entry] : map_.get_entries()) {
-    // No work fails over to avoid a stalled daemon, and overload stalls many.
-    if (entry.changed_epoch > previous_epoch && !entry.is_stalled) changed_hashes.push_back(hash_name(name));
+    if (entry.changed_epoch <= previous_epoch || entry.is_stalled) continue;
+    all_changes.push_back(hash_name(name));
+    if (has_process_started_or_ended(entry, previous_epoch)) process_changes.push_back(all_changes.back());
   }
   const bool have_settings_changed = map_.get_cluster_record().changed_epoch > previous_epoch;
   for (auto& [peer_name, subscriber] : subscribers_) {
-    const std::string& filter = subscriber.peer_filter;
-    const auto is_peer = [&](std::uint64_t hash) { return is_in_filter(filter, hash); };
-    if (filter.empty() || have_settings_changed || std::ranges::any_of(changed_hashes, is_peer))
+    const Interest& interest = subscriber.interest;
+    const MapEntry* own_entry = map_.find_entry(get_certificate_name(peer_name));
+    const auto is_peer = [&](std::uint64_t hash) { return is_in_filter(interest.peer_filter, hash); };
+    if (interest.peer_filter.empty() || have_settings_changed ||
+        (own_entry != nullptr && own_entry->changed_epoch > previous_epoch) ||
+        std::ranges::any_of(interest.has_impaired_path ? all_changes : process_changes, is_peer)) {
       send_update(peer_name, subscriber);
+    }
   }
 }
 

@@ -1,8 +1,11 @@
 // Sends the map to the daemons and clients that follow it through one monitor.
 //
 // A subscriber gets one update from its last epoch to the current one, however many epochs lie between, and
-// subscribers at the same epoch share one encoded payload. A change that concerns neither a daemon nor one of
-// its peers waits for its next status, so most epochs wake only a part of a large cluster. Sans-I/O, and
+// subscribers at the same epoch share one encoded payload.
+//
+// A daemon gets a change at once only if a message may wait for it: a change of its own entry, the end or
+// start of a peer's process, and any change of a peer while it reports an impaired path. Any other change
+// answers its next status, so that an epoch does not wake the whole cluster at one moment. Sans-I/O, and
 // owned by the map service's thread.
 #pragma once
 
@@ -14,14 +17,20 @@
 
 namespace seqlink::map {
 
+// Which changes a subscriber needs at once.
+struct Interest {
+  std::string peer_filter;  // See DaemonStatus. Empty: every change.
+  bool has_impaired_path = false;
+};
+
 class Subscriptions {
  public:
   // `store` and `host` must outlive the object.
   Subscriptions(const MapStore& store, MapHost& host, std::string cluster_id)
       : store_(store), map_(store.get_map()), host_(host), cluster_id_(std::move(cluster_id)) {}
 
-  // Starts or renews the subscription, and sends what the daemon lacks. See DaemonStatus.peer_filter.
-  void renew_subscription(const std::string& peer_name, MapEpoch known_epoch, std::string peer_filter,
+  // Starts or renews the subscription, and sends what the daemon lacks.
+  void renew_subscription(const std::string& peer_name, MapEpoch known_epoch, Interest interest,
                           TimePoint now);
   void cancel_subscription(const std::string& peer_name) { subscribers_.erase(peer_name); }
   // Takes constant time unless the map's epoch has changed since the last call.
@@ -35,7 +44,7 @@ class Subscriptions {
   struct Subscriber {
     MapEpoch sent_epoch;
     TimePoint renewal_time;
-    std::string peer_filter;
+    Interest interest;
   };
 
   void send_update(const std::string& peer_name, Subscriber& subscriber);

@@ -12,7 +12,7 @@ namespace seqlink::map {
 // Daemon.
 inline constexpr Duration kStatusInterval = std::chrono::seconds(1);
 // Reports that must not wait for the next status are merged over these intervals: refused dials, which writes
-// wait for, and the return of a peer that is down.
+// wait for, and the return of a peer that is down or has refused.
 inline constexpr Duration kRefusalStatusInterval = std::chrono::milliseconds(10);
 inline constexpr Duration kRecoveryStatusInterval = std::chrono::milliseconds(100);
 // A peer that has been silent for less counts as heard. This exceeds the interval of an observed peer's
@@ -44,7 +44,8 @@ inline constexpr Duration kReportCollectionTime = std::chrono::milliseconds(2500
 inline constexpr Duration kAttributionTime = std::chrono::milliseconds(1500);
 // A query reaches the observers with a heartbeat, and their probes end within the next two statuses.
 inline constexpr Duration kAddressQueryTime = std::chrono::seconds(4);
-// A live daemon whose connection closes has sent its next status within this time.
+// A live daemon whose connection closes has sent its next status, and dialed its observed peers, within this
+// time.
 inline constexpr Duration kCrashConfirmationTime = std::chrono::milliseconds(750);
 // A daemon becomes stalled, and ceases to be, once its paths have been bad or good for this long.
 inline constexpr Duration kStallHysteresis = std::chrono::milliseconds(2500);

@@ -132,9 +132,9 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void queue_transmit(EventLoop& loop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void receive_frames(LinkConnection& connection, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void flush_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void replace_collapsed_connection() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Who writes: that decides how much, and who continues if output remains.
   enum class Writer { loop, io_thread, caller, closing_caller };
-  void replace_collapsed_connection() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Outcome write_records(Writer writer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wait_for_running_send() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_polling_write(LinkConnection& connection, bool is_polling) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

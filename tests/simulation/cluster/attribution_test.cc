@@ -1,6 +1,8 @@
 // Scripted faults whose bad paths have more than one explanation, and the cost of observation.
 #include <gmock/gmock.h>
 
+#include <span>
+
 #include "simulation/cluster/scenario_fixture.h"
 
 namespace seqlink::cluster::simulation {
@@ -193,19 +195,37 @@ TEST_P(ClusterScenarioTest, DaemonThatNoPeerObservesStaysUpWhileItIsCutFromTheMo
   EXPECT_EQ(count_mark_downs(), 0);
 }
 
-TEST_P(ClusterScenarioTest, MapChangeReachesTheDaemonsPeersAtOnceAndOthersWithTheirNextStatus) {
+TEST_P(ClusterScenarioTest, MapChangeReachesAtOnceOnlyTheDaemonsThatMayWaitForIt) {
   start_cluster({.monitor_count = 1, .host_count = 20, .daemons_per_host = 5, .peer_percent = 20});
-  world->send_admin_request(map::proto::AdminRequest::HOLD, {0});
-  ASSERT_TRUE(wait_until_state(0, DaemonState::down));
   const auto is_current = [&](std::size_t index) {
     return world->get_process(index).get_map().get_epoch() == world->get_map().get_epoch();
   };
-  ASSERT_TRUE(world->run_until([&] { return is_current(0); }, 200ms));
-  world->run_for(kStep);
-  EXPECT_TRUE(std::ranges::all_of(world->get_slot(0).peer_indexes, is_current));
-  EXPECT_LT(std::ranges::count_if(make_indexes(100), is_current), 60);
+  const auto wait_for_publication = [&](std::size_t index) {
+    const SimulatedMonitor& monitor = world->get_monitors().get_monitor(0);
+    EXPECT_TRUE(wait_until_state(index, DaemonState::down));
+    EXPECT_TRUE(world->run_until(
+        [&] { return monitor.service->get_summary().epoch == world->get_map().get_epoch(); }, 1s));
+    world->run_for(kStep);
+  };
+  world->send_admin_request(map::proto::AdminRequest::HOLD, {0});
+  wait_for_publication(0);
+  EXPECT_TRUE(is_current(0));
+  EXPECT_LT(std::ranges::count_if(make_indexes(100), is_current), 15);
   world->run_for(map::kStatusInterval + 2 * kStep);
   EXPECT_TRUE(std::ranges::all_of(make_indexes(100), is_current));
+
+  world->pause_daemon(1, 1min);
+  wait_for_publication(1);
+  EXPECT_TRUE(std::ranges::all_of(world->get_slot(1).peer_indexes, is_current));
+  EXPECT_LT(std::ranges::count_if(make_indexes(100), is_current), 60);
+
+  std::vector<std::size_t> peer_indexes = world->get_slot(2).peer_indexes;
+  std::erase(peer_indexes, 1);
+  // These never notice the crash themselves.
+  for (const std::size_t index : std::span(peer_indexes).last(3)) world->cut_hosts_apart(0, index / 5, 1s);
+  world->kill_daemon(2);
+  wait_for_publication(2);
+  EXPECT_TRUE(std::ranges::all_of(peer_indexes, is_current));
 }
 
 }  // namespace

@@ -164,7 +164,8 @@ void DaemonProcess::accept_connection(DaemonProcess& remote) {
   ++peer.connection_count;
   peer.needs_new_connection = false;
   peer.is_dial_refused = false;
-  if (agent_.has_silent_down_peer()) agent_.handle_peer_connection(remote.slot_.name, get_local_time());
+  if (const AwaitedPeers awaited = agent_.get_awaited_peers(); awaited.has_up_peer || awaited.has_down_peer)
+    agent_.handle_peer_connection(remote.slot_.name, get_local_time());
   receive_frame(peer_index);
   peer.established_time = get_local_time();
   peer.next_keepalive_time =

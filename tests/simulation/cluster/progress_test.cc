@@ -62,7 +62,7 @@ TEST_P(ClusterScenarioTest, RefusedDialsOfMostHostsAreNoCrashWhileTheMonitorsHea
   for (int round = 0; round < 20; ++round) {
     world->run_for(2s);
     world->get_process(4).abort_connections();
-    world->pause_daemon(4, 500ms);  // Its own dials would otherwise come first.
+    world->pause_daemon(4, 1500ms);  // Its own dials would otherwise come first.
   }
   EXPECT_EQ(count_mark_downs(), 0);
 }

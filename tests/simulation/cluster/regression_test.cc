@@ -124,6 +124,17 @@ TEST_P(ClusterScenarioTest, FailedProbesDoNotOutliveTheReportersIncarnation) {
   EXPECT_FALSE(world->run_until([&] { return !world->is_healthy(); }, 20s));
 }
 
+// Seed 780.
+TEST_P(ClusterScenarioTest, RejectedDialsOfTheOnlyOtherHostAreNoCrashOfAnUnheardDaemon) {
+  start_cluster({.host_count = 2});
+  world->cut_host(1, Scope::monitors, 1min);
+  for (int round = 0; round < 10; ++round) {
+    world->run_for(5s);
+    world->reject_host_dials(0, 1s);
+  }
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
 // Seed 602.
 TEST_P(ClusterScenarioTest, TwoHostsWithASmallMtuDoNotMarkTheirCommonPeerDown) {
   for (const bool is_idle_between_them : {false, true}) {
