@@ -79,7 +79,7 @@ struct MessengerConfig {
   // wait up to 80 ms). Off, because the handoff costs CPU time for each message. Turn it on if handlers often
   // run for milliseconds. See journal/handler-thread.md.
   bool separate_handler_thread = false;
-  // Totals over all peers. Over half of each is the channels' reserves, which are used only under overload.
+  // Totals over all peers. Under a memory limit of the process, the defaults shrink to fit.
   std::size_t send_queue_limit_bytes = std::size_t{1} << 30;
   std::size_t inbox_limit_bytes = std::size_t{1} << 30;
   // A payload is also at most 1/16 of the smaller queue limit on channels 0 to 3, and 1/256 on the others.

@@ -77,8 +77,8 @@ class Session {
 
   // Queues `message` and returns its sequence number on message.channel. Never blocks or calls a handler.
   // On a dispatch thread, the socket write follows when the handler returns.
-  // Errors: would_block (on_writable follows), session_reset, message_too_large, shutting_down,
-  // invalid_argument (message.channel >= kChannelCount).
+  // Errors: would_block, or unavailable if the peer is stuck and memory is short (on_writable follows both);
+  // session_reset, message_too_large, shutting_down, invalid_argument (message.channel >= kChannelCount).
   [[nodiscard]] SendResult send(const Message& message) const;
 
   // Like send, but waits for queue space. Adds the errors timed_out and called_in_handler.
@@ -251,7 +251,7 @@ struct Handlers {
   // Runs once for each ended session that the application had a handle to, after that session's last
   // on_message and before the first of the next session with that peer.
   std::function<void(const Session&, ResetNotice&)> on_reset;
-  // A send that failed with would_block on this session is now likely to be accepted.
+  // A send that was refused on this session is now likely to be accepted, or to fail with unavailable.
   std::function<void(const Session&)> on_writable;
   // Reports the latest state. Changes that occur before the handler runs are merged.
   std::function<void(const Session&, const ConnectionChange&)> on_connection_change;

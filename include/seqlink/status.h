@@ -142,7 +142,7 @@ struct MessengerMetrics {
   Duration max_handshake_duration{};
   LatencyHistogram confirmation_latency;  // From the first write to the confirmation, for 1 message in 16.
 
-  std::uint64_t session_count = 0;
+  std::uint64_t session_count = 0;  // Without those of disconnected clients.
   std::uint64_t connected_session_count = 0;
   std::uint64_t send_queue_bytes = 0;
   std::uint64_t deferred_bytes = 0;  // Part of send_queue_bytes.

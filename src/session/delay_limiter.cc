@@ -9,34 +9,42 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-constexpr Duration kPromptDelay = 100ms;     // Above the base delay.
-constexpr Duration kPromptInterval = 250ms;  // A prompt message prevents a decrease for this long.
+constexpr Duration kPromptDelay = 100ms;  // Above the base delay.
+// Messages that one pause has delayed are released together, and those of a queue over at least this long.
+constexpr Duration kSlowInterval = 250ms;
 constexpr Duration kDoublingInterval = 2s;
 constexpr Duration kBasePeriod = 10s;
 constexpr Duration kFloorTimeout = 5s;
 constexpr Duration kFixedBaseInterval = 30s;
-constexpr std::size_t kFloorDivisor = 64;
+constexpr std::size_t kFloorDivisor = 128;
+// The budget admits one message whenever all others have stalled, so up to this many remain at the floor.
+constexpr std::size_t kFloorMessageCount = 16;
 
 }  // namespace
 
-void DelayLimiter::record_release(std::size_t bytes, Duration delay, TimePoint now) {
+void DelayLimiter::record_release(std::size_t bytes, Duration delay, std::size_t queued_bytes,
+                                  TimePoint now) {
   now = std::max(now, released_at_);  // The threads of a process read the clock before they take the lock.
   bytes_per_second_ =
       bytes_per_second_ * std::exp(-Seconds(now - released_at_).count()) + static_cast<double>(bytes);
   released_at_ = now;
   const Duration base_delay = update_base_delay(delay, now);
-  if (delay <= base_delay + kPromptDelay) prompt_at_ = now;
+  const bool is_prompt = delay <= base_delay + kPromptDelay;
+  slow_since_ = is_prompt ? TimePoint::max() : std::min(slow_since_, now);
+  // It has passed the queued bytes, so they wait for something else.
+  if (is_prompt) limit_bytes_ = std::max(limit_bytes_, queued_bytes);
 
   const std::size_t floor_bytes = max_bytes_ / kFloorDivisor;
-  if (limit_bytes_ > floor_bytes) above_floor_at_ = now;
+  if (limit_bytes_ > floor_bytes || queued_bytes > floor_bytes + kFloorMessageCount * bytes)
+    above_floor_at_ = now;
   if (delay <= base_delay + kTargetDelay) {
     limit_bytes_ = std::min(max_bytes_, limit_bytes_ + bytes / 2);
-  } else if (now - above_floor_at_ >= kFloorTimeout) {
+  } else if (now - above_floor_at_ >= std::max(kFloorTimeout, delay)) {
     // The delay has stayed without a queue, so it is the time that this work takes.
     min_delays_.fill(delay);
     base_fixed_until_ = now + kFixedBaseInterval;
     above_floor_at_ = now;
-  } else if (now - prompt_at_ >= kPromptInterval) {
+  } else if (now - slow_since_ >= kSlowInterval) {
     const double target_bytes = bytes_per_second_ * Seconds(base_delay + kTargetDelay).count();
     limit_bytes_ = std::clamp(static_cast<std::size_t>(target_bytes), floor_bytes, limit_bytes_);
     doubles_at_ = now + kDoublingInterval;

@@ -19,8 +19,9 @@ class DelayLimiter {
 
   explicit DelayLimiter(std::size_t max_bytes = 0) : max_bytes_(max_bytes), limit_bytes_(max_bytes) {}
 
-  // An account has released `bytes`, the last of which it had held for `delay`.
-  void record_release(std::size_t bytes, Duration delay, TimePoint now);
+  // An account has released `bytes`, the last of which it had held for `delay`. `queued_bytes` remain in all
+  // accounts.
+  void record_release(std::size_t bytes, Duration delay, std::size_t queued_bytes, TimePoint now);
   // Raises the limit while no message is late.
   void handle_tick(TimePoint now);
 
@@ -34,7 +35,7 @@ class DelayLimiter {
   std::size_t limit_bytes_;
   double bytes_per_second_ = 0;  // A moving average, as of released_at_.
   TimePoint released_at_;
-  TimePoint prompt_at_;
+  TimePoint slow_since_ = TimePoint::max();  // The first release after the last prompt one.
   TimePoint doubles_at_;
   TimePoint above_floor_at_;
   // The lowest delays of the current and the previous period.

@@ -8,19 +8,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A waiter is passed over one tick after its peer's first unanswered probe. An unresponsive holder stalls
-// later than that, so that the room which it leaves does not go to peers that stopped with it.
-constexpr Duration kUnresponsiveStallTimeout = 450ms;
-// Above the target delay, so that messages in a queue of that length stay active.
-constexpr Duration kResponsiveStallTimeout = 700ms;
-static_assert(kResponsiveStallTimeout > DelayLimiter::kTargetDelay);
 // Until then, a large message keeps its turn while slow handlers hold the memory that it needs.
 constexpr Duration kAbandonTimeout = 10s;
 
 Activity get_activity(const PeerLiveness& peer, Duration stall_time) {
   if (!peer.is_connected() || stall_time >= kAbandonTimeout) return Activity::abandoned;
-  if (!peer.is_responsive() && stall_time >= kUnresponsiveStallTimeout) return Activity::abandoned;
-  return stall_time >= kResponsiveStallTimeout ? Activity::stalled : Activity::active;
+  if (!peer.is_responsive() && stall_time >= kUnresponsiveTimeout) return Activity::abandoned;
+  return stall_time >= kStuckTimeout ? Activity::stalled : Activity::active;
 }
 
 }  // namespace
@@ -75,11 +69,13 @@ void MemoryAccount::set_pool_bytes(std::size_t bytes) {
                           std::min(bytes, subtract_saturating(share_bytes_ + bytes, get_standing_bytes()))};
   // Credit that no message needs may stay unused, so a waiter must not wait for it.
   needed_bytes_ = std::clamp(needed_bytes_, used_bytes_, share_bytes_ + bytes);
-  if (activity_ == Activity::active) {
-    loan.active_bytes = std::min(loan.borrowed_bytes,
-                                 subtract_saturating(needed_bytes_, get_standing_bytes() + exempt_bytes_));
+  if (activity_ != Activity::abandoned) {
+    loan.returning_bytes = loan.borrowed_bytes;
+    loan.queued_bytes =
+        std::min(loan.borrowed_bytes, subtract_saturating(needed_bytes_, get_standing_bytes()));
   }
-  if (activity_ != Activity::abandoned) loan.returning_bytes = loan.borrowed_bytes;
+  if (activity_ == Activity::active)
+    loan.active_bytes = subtract_saturating(loan.queued_bytes, exempt_bytes_);
   budget_.replace_loan(channel_, std::exchange(loan_, loan), loan);
 }
 
@@ -159,10 +155,11 @@ bool MemoryAccount::should_queue(std::size_t bytes) const {
 }
 
 MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, std::size_t min_bytes,
-                                                           bool is_ready, WakeupHandler& handler) {
+                                                           bool is_ready, WakeupHandler& handler,
+                                                           Answer last_answer) {
   using Waiter = MemoryBudget::Waiter;
   const MutexLock lock(budget_.mutex_);
-  if (ticket_ == 0) ticket_ = ++budget_.last_ticket_;
+  if (ticket_ == 0) ticket_ = budget_.channels_[channel_].issue_ticket(last_answer);
   auto& waiters = budget_.channels_[channel_].waiters;
   const auto entry = waiters.try_emplace(ticket_, Waiter{&handler}).first;
   Waiter& waiter = entry->second;
@@ -207,6 +204,8 @@ void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool 
                                 TimePoint now) {
   if (!is_blocked && !is_borrowing()) return record_progress();
   if (!std::exchange(has_progress_, false)) stall_time_ += elapsed;
+  if (used_bytes_ == 0 || !peer.is_connected())
+    stall_time_ = std::max(stall_time_, peer.get_unanswered_time());
   is_peer_silent_ = !peer.is_responsive();
   const Activity activity = get_activity(peer, stall_time_);
   if (activity_ == Activity::active && activity == Activity::stalled && may_exempt)
@@ -234,8 +233,9 @@ void MemoryAccount::end_stall() {
 void MemoryAccount::update_sample(TimePoint now) {
   if (sample_.is_running()) {
     const MutexLock lock(budget_.mutex_);
-    budget_.channels_[channel_].delay_limiter.record_release(sample_.released_bytes, now - sample_.started_at,
-                                                             now);
+    MemoryBudget::ChannelPool& pool = budget_.channels_[channel_];
+    pool.delay_limiter.record_release(sample_.released_bytes, now - sample_.started_at, pool.queued_bytes,
+                                      now);
     budget_.serve_waiters();
   }
   // Acks of fewer bytes are delayed on purpose.

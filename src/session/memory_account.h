@@ -9,8 +9,11 @@
 
 namespace seqlink::session {
 
-// A peer that makes no progress for this long is stuck.
-inline constexpr Duration kStuckTimeout = std::chrono::seconds(1);
+// A peer is stuck after three whole ticks without progress, which is at most 1 s after its last progress.
+inline constexpr Duration kStuckTimeout = std::chrono::milliseconds(700);
+// Two whole ticks. A waiter is passed over after one, so the room that an unresponsive holder leaves does not
+// go to peers that stopped with it.
+inline constexpr Duration kUnresponsiveTimeout = std::chrono::milliseconds(450);
 
 class MemoryAccount {
  public:
@@ -45,7 +48,7 @@ class MemoryAccount {
   // abandoned accounts leave no room for it, the grant is for `min_bytes`. An account that is not ready keeps
   // its position and is passed over.
   [[nodiscard]] WaitResult wait_for_capacity(std::size_t bytes, std::size_t min_bytes, bool is_ready,
-                                             WakeupHandler& handler);
+                                             WakeupHandler& handler, Answer last_answer = Answer::none);
   void cancel_wait();
   // Dismisses the other waiters of this channel. One that waits again regains its position.
   void dismiss_waiters();
@@ -63,6 +66,7 @@ class MemoryAccount {
   void sample_delay(TimePoint now) {
     if (sample_.is_running() ? sample_.is_complete() : is_borrowing()) update_sample(now);
   }
+  void cancel_sample() { sample_ = {}; }
   // The session has ended, so the account gets no more ticks and only shrinks.
   void close_account();
 

@@ -85,6 +85,7 @@ void MemoryBudget::replace_loan(Channel channel, const Loan& previous, const Loa
   active_bytes_ += next.active_bytes - previous.active_bytes;
   returning_bytes_ += next.returning_bytes - previous.returning_bytes;
   channels_[channel].pool_bytes += next.pool_bytes - previous.pool_bytes;
+  channels_[channel].queued_bytes += next.queued_bytes - previous.queued_bytes;
   channels_[channel].active_bytes += next.active_bytes - previous.active_bytes;
 }
 
@@ -100,7 +101,7 @@ std::size_t MemoryBudget::get_free_bytes(Channel channel, bool is_deferred,
 std::size_t MemoryBudget::get_active_room(Channel channel) const {
   const ChannelPool& pool = channels_[channel];
   return std::min(subtract_saturating(watermarks_[0], pool_bytes_ + active_bytes_) / 2,
-                  subtract_saturating(pool.delay_limiter.get_limit_bytes(), pool.active_bytes));
+                  subtract_saturating(pool.delay_limiter.get_limit_bytes(), pool.queued_bytes));
 }
 
 bool MemoryBudget::fits_active_limit(Channel channel, std::size_t bytes) const {
@@ -135,6 +136,7 @@ bool MemoryBudget::serve_channel(Channel channel, const Waiter* caller) {
     if (bytes > free_bytes || !fits_active_limit(channel, bytes)) return false;
     waiter.bytes = bytes;
     waiter.state = Waiter::State::granted;
+    channels_[channel].served_ticket = std::max(channels_[channel].served_ticket, ticket);
     replace_loan(channel, {}, waiter.get_loan());
     if (&waiter != caller) waiter.handler->schedule_wakeup();
   }

@@ -20,6 +20,7 @@
 #include "session/deferral_gate.h"
 #include "session/delay_limiter.h"
 #include "session/message_limits.h"
+#include "session/peer_liveness.h"
 
 namespace seqlink::session {
 
@@ -74,7 +75,8 @@ class MemoryBudget {
   struct Loan {
     std::size_t pool_bytes = 0;
     std::size_t borrowed_bytes = 0;   // The part above the standing bytes.
-    std::size_t active_bytes = 0;     // A part of borrowed_bytes.
+    std::size_t active_bytes = 0;     // The part of borrowed_bytes that messages need.
+    std::size_t queued_bytes = 0;     // The same with stalled accounts and exempt bytes.
     std::size_t returning_bytes = 0;  // borrowed_bytes, unless the account is abandoned.
   };
 
@@ -89,15 +91,26 @@ class MemoryBudget {
     bool is_deferred = false;
 
     [[nodiscard]] Loan get_loan() const {
-      return state == State::granted ? Loan{bytes, bytes, bytes, bytes} : Loan{};
+      return state == State::granted ? Loan{bytes, bytes, bytes, bytes, bytes} : Loan{};
     }
   };
 
   struct ChannelPool {
     std::size_t pool_bytes = 0;
     std::size_t active_bytes = 0;
+    std::size_t queued_bytes = 0;
     DelayLimiter delay_limiter;
     std::map<std::uint64_t, Waiter> waiters;  // By ticket.
+    std::uint64_t served_ticket = 0;
+    std::array<std::uint64_t, kAnswerCount> last_tickets{};
+
+    // The waiters of each Answer are in FIFO order, and those three queues take turns. So retries that are
+    // rejected again, on the same or on new sessions, delay a session that gets replies by few messages.
+    [[nodiscard]] std::uint64_t issue_ticket(Answer last_answer) {
+      const auto index = static_cast<std::size_t>(last_answer);
+      const std::uint64_t round = std::max(last_tickets[index], served_ticket) / kAnswerCount + 1;
+      return last_tickets[index] = round * kAnswerCount + index;
+    }
   };
 
   void add_used_bytes(std::size_t bytes);
@@ -137,7 +150,6 @@ class MemoryBudget {
   std::size_t borrowed_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::size_t active_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::size_t returning_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::uint64_t last_ticket_ ABSL_GUARDED_BY(mutex_) = 0;
   std::array<ChannelPool, kChannelCount> channels_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -318,6 +318,8 @@ class Peer {
   [[nodiscard]] SendResult accept_message(SessionState& session, const Message& message);
   void update_sender(SendChannel& sender, TimePoint now);
   void update_receiver(ReceiveChannel& receiver);
+  void probe_for_waiter(const SendChannel& sender);
+  void record_answer(SessionState& session, CallTag tag);
   void update_channels(TimePoint now);
   void handle_credit_request(const wire::CreditRequest& request, TimePoint now);
   [[nodiscard]] std::uint8_t get_ready_channels() const;
@@ -328,6 +330,10 @@ class Peer {
   [[nodiscard]] bool is_gate_open(Channel channel) const {
     DeferralGate& gate = settings_.send_budget->get_deferral_gate();
     return !gate.is_closed(channel) || !gate.wait_if_closed(channel, gate_ticket_, host_);
+  }
+  // While memory is short, no reply is produced for a client that may be dead. A tick or its answer follows.
+  [[nodiscard]] bool is_client_suspended() const {
+    return is_peer_client_ && !liveness_.is_responsive() && settings_.send_budget->is_short();
   }
   [[nodiscard]] bool needs_memory_tick() const;
   // May reset the session.

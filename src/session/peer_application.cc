@@ -58,6 +58,8 @@ void Peer::create_current_session(TimePoint now) {
   send_limits_ = settings_.limits;
 
   liveness_.set_silent(false);
+  // A stuck peer stays stuck if the application closes its session, as it may after a withdrawal.
+  if (last_reset_reason_ != ResetReason::local_close) liveness_.clear_probe();
   timers_.start_timer(Timer::session, now + settings_.session_timeout);
   settings_.send_budget->add_session();
   settings_.inbox_budget->add_session();
@@ -148,7 +150,7 @@ bool Peer::has_event() const {
   return current_ &&
          (current_->has_connection_event || current_->has_writable_event || current_->completions ||
           current_->channels.has_channel([this](const ChannelState& channel) {
-            return can_dispatch(channel) && is_gate_open(channel.index);
+            return can_dispatch(channel) && !is_client_suspended() && is_gate_open(channel.index);
           }));
 }
 
@@ -256,7 +258,8 @@ void Peer::add_metrics(MessengerMetrics& metrics) const {
   std::ranges::transform(counts, counters_.confirmation_latency.counts, counts.begin(), std::plus());
   sum += counters_.confirmation_latency.sum;
   add_age_metrics(metrics);
-  metrics.session_count += current_ ? 1 : 0;
+  // A client may simply have exited, so its session must not raise the alert for an unreachable peer.
+  metrics.session_count += current_ && (!is_peer_client_ || is_streaming()) ? 1 : 0;
   metrics.connected_session_count += is_streaming() ? 1 : 0;
 }
 

@@ -10,6 +10,10 @@
 
 namespace seqlink::session {
 
+// How this process has answered a peer's latest request.
+enum class Answer : std::uint8_t { reply, none, rejection };
+inline constexpr std::size_t kAnswerCount = 3;
+
 class PeerLiveness {
  public:
   explicit PeerLiveness(WakeupHandler& handler) : handler_(handler) {}
@@ -22,15 +26,19 @@ class PeerLiveness {
   [[nodiscard]] bool handle_pong(const wire::Pong& pong) {
     if (pong.identifier > wire::to_clock_ns(last_sent_at_)) return false;
     ready_channels_ = pong.ready_channels;
+    has_recent_pong_ = true;
     return true;
   }
   // A frame has arrived on a streaming connection. Returns true if the peer was unresponsive.
   [[nodiscard]] bool record_frame() {
     const bool was_responsive = is_responsive();
     is_connected_ = true;
+    clear_probe();
+    return !was_responsive;
+  }
+  void clear_probe() {
     has_probe_ = false;
     unanswered_time_ = {};
-    return !was_responsive;
   }
   void record_disconnection() { is_connected_ = false; }
   // `is_probing`: a Ping follows this tick. Its timeout runs even if a full socket keeps it from being
@@ -38,8 +46,13 @@ class PeerLiveness {
   void handle_tick(bool is_probing, Duration elapsed) {
     if (has_probe_) unanswered_time_ += elapsed;
     has_probe_ |= is_probing || !is_connected_;
-    if (!is_probing) ready_channels_ = kAllChannels;  // No Pong would report a change.
+    if (is_probing) return;
+    ready_channels_ = kAllChannels;  // No Pong would report a change.
+    has_recent_pong_ = has_first_ping_ = false;
   }
+  // Returns true if a Ping must not wait for the next tick, because the peer is not being probed yet.
+  [[nodiscard]] bool try_start_probe() { return !has_recent_pong_ && !std::exchange(has_first_ping_, true); }
+  void record_answer(Answer answer) { last_answer_ = answer; }
   // True while no frame has arrived for half of connection_timeout.
   void set_silent(bool is_silent) { is_silent_ = is_silent; }
 
@@ -48,9 +61,12 @@ class PeerLiveness {
   [[nodiscard]] bool is_ready(Channel channel) const {
     return is_responsive() && (ready_channels_ >> channel & 1U) != 0;
   }
+  // Whether is_ready rests on an answer, and not merely on the absence of a probe.
+  [[nodiscard]] bool has_recent_pong() const { return has_recent_pong_; }
   [[nodiscard]] bool is_silent() const { return is_silent_; }
   // Since the oldest unanswered probe or the disconnection, in whole ticks.
   [[nodiscard]] Duration get_unanswered_time() const { return unanswered_time_; }
+  [[nodiscard]] Answer get_last_answer() const { return last_answer_; }
   [[nodiscard]] WakeupHandler& get_wakeup_handler() const { return handler_; }
 
  private:
@@ -58,7 +74,10 @@ class PeerLiveness {
 
   bool is_connected_ = false;
   bool has_probe_ = false;
+  bool has_first_ping_ = false;
+  bool has_recent_pong_ = false;
   bool is_silent_ = false;
+  Answer last_answer_ = Answer::none;
   std::uint8_t ready_channels_ = kAllChannels;
   Duration unanswered_time_{};
   WakeupHandler& handler_;

@@ -9,8 +9,6 @@ namespace seqlink::session {
 namespace {
 
 constexpr int kTicksPerCreditReturn = 8;
-// With the tick before the first probe, another sender waits less than 1 s for that memory.
-constexpr Duration kRevocationTimeout = std::chrono::milliseconds(450);
 
 void add_sample(LatencyHistogram& histogram, Duration latency) {
   const auto bound_count =
@@ -26,10 +24,12 @@ SendResult Peer::accept_message(SessionState& session, const Message& message) {
   const bool had_refusal = sender.has_refusal();
   if (!sender.try_accept_message(message, liveness_)) {
     ++counters_.would_block_count;
+    probe_for_waiter(sender);
     if (active_.id.value == 0) update_dial();
     return tl::unexpected(get_refusal_code(session, message.channel));
   }
   if (had_refusal && !sender.has_refusal()) session.has_writable_event = true;
+  if (is_reply_tag(message.call_tag)) record_answer(session, message.call_tag);
   ++counters_.messages_accepted;
   counters_.payload_bytes_accepted += message.payload.size();
   if (active_.id.value == 0 && !try_allocating([&] { update_dial(); })) dialer_.handle_dial_failure();
@@ -67,7 +67,21 @@ void Peer::release_deferred(SessionState& session, const Message& message) {
 void Peer::update_sender(SendChannel& sender, TimePoint now) {
   if (const auto latency = sender.take_latency_sample(now))
     add_sample(counters_.confirmation_latency, *latency);
-  if (sender.has_refusal() && sender.try_end_refusal(liveness_, now)) current_->has_writable_event = true;
+  if (!sender.has_refusal()) return;
+  if (sender.try_end_refusal(liveness_, now)) current_->has_writable_event = true;
+  probe_for_waiter(sender);
+}
+
+void Peer::probe_for_waiter(const SendChannel& sender) {
+  if (sender.get_account().is_waiting() && is_streaming() && liveness_.try_start_probe())
+    active_.is_ping_pending = true;
+}
+
+void Peer::record_answer(SessionState& session, CallTag tag) {
+  liveness_.record_answer(is_rejection_tag(tag) ? Answer::rejection : Answer::reply);
+  if (!is_rejection_tag(tag)) return;
+  // The time until a rejection says nothing about a queue.
+  for (ChannelState& channel : session.channels) channel.receiver.get_account().cancel_sample();
 }
 
 void Peer::update_receiver(ReceiveChannel& receiver) {
@@ -82,6 +96,7 @@ void Peer::update_channels(TimePoint now) {
   }
   if (refused_deferral_channel_ != 0 && is_gate_open(refused_deferral_channel_ - 1)) {
     refused_deferral_channel_ = 0;
+    settings_.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
     current_->has_writable_event = true;
   }
 }
@@ -117,15 +132,17 @@ std::uint8_t Peer::get_ready_channels() const {
 }
 
 bool Peer::needs_memory_tick() const {
-  return !liveness_.is_responsive() || current_->channels.has_channel([this](const ChannelState& channel) {
-    return channel.sender.needs_tick() || channel.receiver.needs_tick() ||
-           channel.sender.get_credit_bytes() > get_channel_share(peer_standing_credit_bytes_, channel.index);
-  });
+  return !liveness_.is_responsive() || gate_ticket_ != 0 ||
+         current_->channels.has_channel([this](const ChannelState& channel) {
+           return channel.sender.needs_tick() || channel.receiver.needs_tick() ||
+                  channel.sender.get_credit_bytes() >
+                      get_channel_share(peer_standing_credit_bytes_, channel.index);
+         });
 }
 
 void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
-  const bool is_probing = current_->channels.has_channel([](const ChannelState& channel) {
-    return channel.sender.has_refusal() || channel.sender.get_account().is_stalling() ||
+  const bool is_probing = current_->channels.has_channel([this](const ChannelState& channel) {
+    return gate_ticket_ != 0 || channel.sender.has_refusal() || channel.sender.get_account().is_stalling() ||
            channel.sender.get_account().is_needed() || channel.receiver.has_credit_request() ||
            channel.receiver.get_account().is_needed();
   });
@@ -148,20 +165,32 @@ void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
 bool Peer::should_evict_client() const {
   const MemoryBudget& budget = *settings_.send_budget;
   if (!is_peer_client_ || !budget.is_short()) return false;
-  const bool holds_memory = current_->channels.has_channel([](const ChannelState& channel) {
+  bool holds_memory = false;
+  bool is_stuck = false;
+  std::size_t inbox_bytes = 0;
+  for (const ChannelState& channel : current_->channels) {
+    inbox_bytes += channel.receiver.get_account().get_used_bytes();
     const MemoryAccount& account = channel.sender.get_account();
-    return account.is_stuck() &&
-           account.get_used_bytes() + account.get_deferred_bytes() > account.get_standing_bytes();
-  });
-  // A client that runs may read its messages later, so it keeps them for as long as no other session waits.
-  return holds_memory && (!liveness_.is_responsive() || budget.has_other_waiter(host_));
+    if (account.get_used_bytes() + account.get_deferred_bytes() <= account.get_standing_bytes()) continue;
+    holds_memory = true;
+    is_stuck |= account.is_stuck();
+  }
+  if (is_stuck && !liveness_.is_responsive()) return true;
+  // A client that runs reconnects within a tick. It may also read its messages later.
+  const Duration unanswered_time = liveness_.get_unanswered_time();
+  const bool is_gone =
+      liveness_.is_connected() ? unanswered_time >= kUnresponsiveTimeout : unanswered_time > Duration::zero();
+  // A worker that waits to reply to this client does not get to the requests of other sessions.
+  const bool blocks_worker =
+      refused_deferral_channel_ != 0 && settings_.inbox_budget->get_used_bytes() > inbox_bytes;
+  return holds_memory && (is_stuck || is_gone) && (blocks_worker || budget.has_other_waiter(host_));
 }
 
 // Credit belongs to a connection, so closing that is the only way to take it back. The session continues.
 void Peer::revoke_inbox_memory(TimePoint now) {
   const bool is_short = settings_.inbox_budget->is_short();
   const Duration unanswered_time = liveness_.get_unanswered_time();
-  if (is_streaming() && is_short && unanswered_time >= kRevocationTimeout &&
+  if (is_streaming() && is_short && unanswered_time >= kUnresponsiveTimeout &&
       current_->channels.has_channel(
           [](const ChannelState& channel) { return channel.receiver.has_revocable_memory(); })) {
     handle_connection_error(active_.id, {ErrorCode::timed_out, "a stuck peer holds credit that others need"},

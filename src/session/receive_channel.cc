@@ -125,8 +125,8 @@ void ReceiveChannel::serve_credit_request(const PeerLiveness& peer) {
   const bool is_ready = !is_paused_ && peer.is_responsive();
   if (account_.try_grow_by(needed_bytes_, is_ready)) return account_.cancel_wait();
   if (!account_.should_queue(needed_bytes_)) return;
-  const auto result =
-      account_.wait_for_capacity(needed_bytes_, needed_bytes_, is_ready, peer.get_wakeup_handler());
+  const auto result = account_.wait_for_capacity(needed_bytes_, needed_bytes_, is_ready,
+                                                 peer.get_wakeup_handler(), peer.get_last_answer());
   SEQLINK_ASSERT(result != MemoryAccount::WaitResult::dismissed);
 }
 

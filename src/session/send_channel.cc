@@ -8,8 +8,10 @@ bool SendChannel::try_accept_message(const Message& message, const PeerLiveness&
   const bool is_accepted = quota_.try_admit_message(cost, peer);
   if (is_accepted) messages_.push_back(message);
   // A delayed ack would hold memory that this sender or another one needs.
-  constexpr std::size_t kLargeMessageBytes = 256 << 10;
-  if (!is_accepted || cost > kLargeMessageBytes || get_account().is_waiting()) request_confirmation();
+  constexpr std::size_t kLargeMessageDivisor = 4096;
+  const bool is_large = cost > std::min<std::size_t>(256 << 10, get_account().get_budget().get_limit_bytes() /
+                                                                    kLargeMessageDivisor);
+  if (!is_accepted || is_large || get_account().is_waiting()) request_confirmation();
   return is_accepted;
 }
 

@@ -21,15 +21,13 @@ bool SendQuota::try_find_capacity(std::size_t cost, const PeerLiveness& peer) {
        account_.get_used_bytes() + cost <= account_.get_budget().get_share_bytes(account_.get_channel()))) {
     return true;
   }
-  // A refused message joins the queue only when the account is within its standing bytes.
-  const bool delays_refused_message = cost < max_refused_cost_ && account_.get_used_bytes() > 0 &&
-                                      account_.get_used_bytes() + cost > account_.get_standing_bytes();
-  if ((cost >= held_bytes_ || account_.get_used_bytes() == 0) && !delays_refused_message) {
+  if (cost >= held_bytes_ || account_.get_used_bytes() == 0) {
     held_bytes_ = 0;
     if (try_grow_by(cost, peer)) return true;
     return_surplus();
   }
   const auto refused_cost = static_cast<std::uint32_t>(cost);
+  if (!has_refusal()) bytes_ahead_ = account_.get_used_bytes();
   min_refused_cost_ = has_refusal() ? std::min(min_refused_cost_, refused_cost) : refused_cost;
   max_refused_cost_ = std::max(max_refused_cost_, refused_cost);
   // The first result can date from before this message. A second grant that is too small is for a smaller
@@ -49,12 +47,15 @@ bool SendQuota::try_grow_by(std::size_t bytes, const PeerLiveness& peer) {
 }
 
 WaitResult SendQuota::wait_in_queue(const PeerLiveness& peer) {
-  if (!account_.should_queue(max_refused_cost_)) return WaitResult::queued;
-  return account_.wait_for_capacity(max_refused_cost_, min_refused_cost_,
-                                    peer.is_ready(account_.get_channel()), peer.get_wakeup_handler());
+  if (bytes_ahead_ > 0 && !account_.should_queue(max_refused_cost_)) return WaitResult::queued;
+  // The memory may come from peers that have stalled, and this one may have stopped with them.
+  const bool is_ready = peer.is_ready(account_.get_channel()) && peer.has_recent_pong();
+  return account_.wait_for_capacity(max_refused_cost_, min_refused_cost_, is_ready,
+                                    peer.get_wakeup_handler());
 }
 
 void SendQuota::release_messages(std::size_t cost, bool is_oldest) {
+  bytes_ahead_ = subtract_saturating(bytes_ahead_, cost);
   account_.remove_used_bytes(cost, is_oldest);
   if (account_.is_closed()) {
     account_.shrink_to(account_.get_used_bytes());

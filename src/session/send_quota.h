@@ -50,6 +50,8 @@ class SendQuota {
   std::uint32_t held_bytes_ = 0;  // For a retry, until held_until_.
   std::uint32_t min_refused_cost_ = 0;
   std::uint32_t max_refused_cost_ = 0;
+  // What remains of the messages that were queued at the refusal. Later, smaller ones do not delay it.
+  std::size_t bytes_ahead_ = 0;
   TimePoint held_until_;
 };
 

@@ -1,5 +1,6 @@
 seqlink_add_library(session_simulation
-  SOURCES application.cc call_workload.cc checker.cc network.cc options.cc process.cc simulation.cc
+  SOURCES application.cc call_workload.cc checker.cc network.cc options.cc primary_scenario.cc process.cc
+          simulation.cc
   PUBLIC seqlink::session)
 target_include_directories(seqlink_session_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 

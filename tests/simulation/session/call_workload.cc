@@ -80,7 +80,7 @@ void CallWorkload::start_call(SessionRecord& session, std::size_t payload_bytes,
 void CallWorkload::cancel_call(std::size_t index) {
   World& world = process_.world;
   if (!world.scheduler.draw_percent(world.options.call_failure_percent)) return;
-  process_.schedule_step(world.scheduler.draw_duration(1s, 14), [this, &call = calls_[index]] {
+  process_.schedule_step(world.scheduler.draw_duration(1s, 14), [&call = calls_[index]] {
     get_link(*call.session).update_peer([&](Peer& peer) {
       call.is_cancelled = peer.end_call(*call.session, call.id, ErrorCode::cancelled);
     });
@@ -158,6 +158,7 @@ void CallWorkload::handle_reply(SessionRecord& session, const Event& event) {
   const bool is_rejected = is_rejection_tag(event.message.call_tag);
   Statistics& statistics = process_.world.checker.statistics;
   ++(is_rejected ? statistics.rejected_calls : statistics.replied_calls);
+  reply_count_ += is_rejected ? 0 : 1;
   if (!call.source) return;
   if (is_rejected) {
     reject_request(call.source);
@@ -212,7 +213,8 @@ void CallWorkload::check_request_limit(const Request& request) {
 void CallWorkload::forward_write(const RequestPointer& request, std::size_t payload_bytes) {
   request->missing_reply_count = request->tag.remaining_hops;
   for (std::size_t count = request->missing_reply_count; count > 0 && !request->is_confirmed; --count) {
-    SessionRecord* replica = process_.application.open_session(process_.application.draw_link());
+    SessionRecord* replica = process_.application.open_session(
+        choose_replica ? choose_replica(*request->session) : process_.application.draw_link());
     if (replica == nullptr) return reject_request(request);
     const std::size_t index = calls_.size();
     start_call(*replica, payload_bytes, 0, draw_timeout(), request);

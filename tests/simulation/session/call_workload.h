@@ -29,6 +29,10 @@ class CallWorkload {
   [[nodiscard]] bool has_work() const { return open_call_count_ + held_request_count_ > 0; }
   [[nodiscard]] std::size_t get_open_call_count() const { return open_call_count_; }
   [[nodiscard]] std::size_t get_peak_worker_queue_length() const { return peak_worker_queue_length_; }
+  [[nodiscard]] std::size_t get_reply_count() const { return reply_count_; }
+
+  // Takes the session of a write. If it is empty, the replicas are random.
+  std::function<Link&(const SessionRecord&)> choose_replica;
 
  private:
   // A received message, until its release.
@@ -100,6 +104,7 @@ class CallWorkload {
   Process& process_;
   std::deque<Call> calls_;
   std::size_t open_call_count_ = 0;
+  std::size_t reply_count_ = 0;
   std::size_t held_request_count_ = 0;
   std::map<std::pair<std::uint32_t, Channel>, RequestWindow> request_windows_;  // By session id.
   std::deque<RequestPointer> worker_queue_;

@@ -164,6 +164,7 @@ std::shared_ptr<SessionRecord> Checker::create_session(LinkRecord& link) {
   session->created_at = session->connected_at = scheduler_.get_time();
   if (link.current_session != nullptr) check_reset_cause(*link.current_session);
   link.current_session = session.get();
+  link.first_session_at = std::min(link.first_session_at, session->created_at);
   scheduler_.write_trace("{} creates session {} with {}", link.process->label, session->id, link.peer_name);
   return session;
 }
@@ -231,6 +232,7 @@ void Checker::settle_confirmed_messages(SessionRecord& session) {
       check_that(stream.messages.at(stream.settled_count).is_released,
                  "P1: message {} on channel {} of session {} is confirmed but not delivered",
                  stream.settled_count, channel, session.id);
+      if (!stream.messages[stream.settled_count].is_settled) stream.confirmed_at = scheduler_.get_time();
       settle_message(session, channel, stream.settled_count++);
     }
     const ChannelState* state = session.channels.find_channel(channel);
@@ -243,9 +245,16 @@ void Checker::settle_confirmed_messages(SessionRecord& session) {
                  "P1: message {} on channel {} of session {} is dropped before its confirmation", index,
                  channel, session.id);
       ++statistics.selectively_acked_messages;
+      stream.confirmed_at = scheduler_.get_time();
       settle_message(session, channel, index);
     }
   }
+}
+
+bool Checker::may_be_stuck(const SessionRecord& session, Channel channel, Duration timeout) const {
+  return scheduler_.get_time() -
+             std::max(session.link->first_session_at, session.streams[channel].confirmed_at) >=
+         timeout;
 }
 
 void Checker::check_reset_cause(const SessionRecord& session) {
@@ -286,7 +295,12 @@ void Checker::check_reset_cause(const SessionRecord& session) {
           (counterpart != nullptr && counterpart->requested_reason == ResetReason::delivery_abandoned);
       break;
     case ResetReason::evicted:
-      has_cause = get_certificate_name(session.link->peer_name) != session.link->peer_name;
+      for (Channel channel = 0; channel < kChannelCount; ++channel) {
+        const SessionRecord::Stream& stream = session.streams[channel];
+        has_cause |=
+            may_be_stuck(session, channel, 250ms) && stream.queued_count + stream.deferred.size() > 0;
+      }
+      has_cause &= get_certificate_name(session.link->peer_name) != session.link->peer_name;
       break;
     case ResetReason::incarnation_changed:
     case ResetReason::superseded:
@@ -335,6 +349,8 @@ void Checker::record_send(SessionRecord& session, const Message& message, const 
   } else {
     ++statistics.refusals;
     check_that(is_refusal(result.error()), "P4: send fails with {}", to_string(result.error()));
+    check_that(result.error() == ErrorCode::would_block || may_be_stuck(session, message.channel, 700ms),
+               "P4: session {} is unavailable although its peer makes progress", session.id);
     check_that(
         !stream.deferred.empty() || stream.queued_bytes + cost > budget.get_share_bytes(message.channel),
         "P3: session {} is refused within its guaranteed share", session.id);

@@ -32,6 +32,7 @@ struct LinkRecord {
   SessionRecord* current_session = nullptr;
   std::map<std::uint32_t, const SessionRecord*>
       handles;  // By id: those that the application has, until the notice.
+  TimePoint first_session_at = TimePoint::max();
   Identity delivered_identity;
   Incarnation retired_incarnation;
   std::array<std::size_t, kChannelCount> queued_bytes{};
@@ -57,6 +58,7 @@ struct SessionRecord : SessionState {
     std::size_t queued_bytes = 0;
     std::size_t queued_count = 0;
     std::size_t settled_count = 0;  // Every earlier message is settled.
+    TimePoint confirmed_at;         // The last step at which the sender learned of a confirmation.
   };
 
   std::uint32_t id = 0;
@@ -151,6 +153,8 @@ class Checker {
     std::uint64_t order;
   };
 
+  // Whether the peer can have been stuck on `channel` for `timeout`.
+  [[nodiscard]] bool may_be_stuck(const SessionRecord& session, Channel channel, Duration timeout) const;
   void check_reset_cause(const SessionRecord& session);
   void settle_confirmed_messages(SessionRecord& session);
 

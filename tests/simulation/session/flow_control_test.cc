@@ -19,23 +19,23 @@ Options make_overload_options(std::size_t daemon_count) {
           .fault_phase = 100ms};
 }
 
-class StuckPeerTest : public testing::TestWithParam<std::tuple<StopKind, std::size_t>> {};
+class StuckPeerTest : public testing::TestWithParam<std::tuple<StopKind, std::size_t, Channel>> {};
 
 TEST_P(StuckPeerTest, OthersKeepDeliveringWhenHalfOfTheDaemonsStopAtOnce) {
   Options options = make_overload_options(20);
-  std::tie(options.stop_kind, options.payload_bytes) = GetParam();
+  std::tie(options.stop_kind, options.payload_bytes, options.channel_count) = GetParam();
   options.stuck_daemon_count = 10;
-  options.channel_count = 4;
   Simulation simulation(1, options);
   simulation.run_for(options.fault_phase);
-  simulation.check_isolation();
+  // Each busy channel can send one message beyond the active limit, so four can fill the send limit.
+  simulation.check_isolation(/*may_fill_send_limit=*/options.channel_count > 1);
   EXPECT_THAT(simulation.finish_run().notices, IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(KindAndSize, StuckPeerTest,
                          testing::Combine(testing::Values(StopKind::pause, StopKind::partition,
                                                           StopKind::pause_delivery),
-                                          testing::Values(1 << 10, 16 << 10)));
+                                          testing::Values(1 << 10, 16 << 10), testing::Values(1, 4)));
 
 TEST(FlowControlTest, EveryPairOfAnOverloadedMeshIsServed) {
   constexpr std::size_t kDaemonCount = 12;

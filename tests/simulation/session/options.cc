@@ -61,6 +61,33 @@ void draw_calls(Random& random, Options& options) {
   options.max_requests_in_progress = random.draw_from({1U, 4U, 64U});
 }
 
+// Has the proportions of the default limits, and no other faults.
+Options draw_primary_scenario(Random& random) {
+  Options options{.limit_bytes = 1 << 20, .max_message_bytes = 64 << 10};
+  options.primary_trouble = random.draw_from({PrimaryTrouble::stuck_replicas, PrimaryTrouble::stuck_replicas,
+                                              PrimaryTrouble::dying_readers, PrimaryTrouble::dying_writers,
+                                              PrimaryTrouble::overload});
+  if (options.primary_trouble == PrimaryTrouble::stuck_replicas)
+    options.stuck_daemon_count = 1 + random.draw_below(3);
+  options.daemon_count = 2 + options.stuck_daemon_count;
+  options.stop_kind = random.draw_from({StopKind::pause, StopKind::partition, StopKind::pause_delivery});
+  options.client_count = random.draw_from({4, 12, 24});
+  options.burst_count = random.draw_from({1, 2, 4});
+  options.payload_bytes = options.max_message_bytes / random.draw_from({1, 4, 16});
+  options.has_fixed_size = options.has_calls = true;
+  options.latency = random.draw_from<Duration>({100us, 2ms});
+  options.record_bytes = wire::kMaxRecordFrameBytes;
+  options.send_interval = 1'000'000h;
+  options.worker_percent = random.draw_from({0, 100});
+  options.worker_time = 100us;
+  if (options.primary_trouble == PrimaryTrouble::overload) {
+    options.payload_bytes = options.max_message_bytes / 16;
+    options.worker_percent = 100;
+    options.worker_time = 50ms;
+  }
+  return options;
+}
+
 }  // namespace
 
 Options draw_options(std::uint64_t seed) {
@@ -120,18 +147,19 @@ Options draw_options(std::uint64_t seed) {
   options.observed_percent = random.draw_from({0, 30});
   if (random.draw_percent(50)) options.dial_window_per_peer = DialSpread::kMaxWindow;
   options.instant_dial_percent = random.draw_from({0, 80});
-  return options;
+  return random.draw_percent(2) ? draw_primary_scenario(random) : options;
 }
 
 std::string to_string(const Options& options) {
   return fmt::format(
       "daemon_count {} client_count {} absent_peer_count {} stuck_daemon_count {} stop_kind {} "
+      "primary_trouble {} "
       "session_timeout {} s limit_bytes {} "
       "max_message_bytes {} payload_bytes {} channel_count {} forward_percent {} forwarding {}",
       options.daemon_count, options.client_count, options.absent_peer_count, options.stuck_daemon_count,
-      static_cast<int>(options.stop_kind), options.session_timeout / 1s, options.limit_bytes,
-      options.max_message_bytes, options.payload_bytes, options.channel_count, options.forward_percent,
-      static_cast<int>(options.forwarding));
+      static_cast<int>(options.stop_kind), static_cast<int>(options.primary_trouble),
+      options.session_timeout / 1s, options.limit_bytes, options.max_message_bytes, options.payload_bytes,
+      options.channel_count, options.forward_percent, static_cast<int>(options.forwarding));
 }
 
 }  // namespace seqlink::session::simulation

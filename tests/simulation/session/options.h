@@ -40,6 +40,15 @@ enum class Forwarding {
 // How the stuck daemons stop.
 enum class StopKind { pause, partition, pause_delivery };
 
+// What most clients of a PrimaryScenario do.
+enum class PrimaryTrouble {
+  none,            // The run has no such scenario.
+  stuck_replicas,  // They write to the stuck daemons.
+  dying_readers,
+  dying_writers,
+  overload,  // They send more than the primary's worker answers.
+};
+
 struct Options {
   std::size_t daemon_count = 2;
   std::size_t client_count = 0;
@@ -47,6 +56,7 @@ struct Options {
 
   std::size_t stuck_daemon_count = 0;  // The last daemons stop at once after fault_phase.
   StopKind stop_kind = StopKind::pause;
+  PrimaryTrouble primary_trouble = PrimaryTrouble::none;
   unsigned peer_percent = 100;  // Each process sends to the next daemon, and to this part of the others.
 
   Duration first_connection_timeout = MessengerConfig().connection_timeout;  // Of the first daemon.

@@ -418,6 +418,13 @@ void Process::check_budgets() const {
   check_that(send_budget.get_used_bytes() - send_budget.get_deferred_bytes() == queued_bytes,
              "P4: {} counts {} bytes in send queues, expected {}", label, send_budget.get_used_bytes(),
              queued_bytes);
+  // The handler that reaches the limit still defers its two forwards, and each channel can send one message.
+  std::size_t max_bytes = world.options.limit_bytes + 2 * get_message_cost(max_message_bytes);
+  for (Channel channel = 0; channel < kChannelCount; ++channel)
+    max_bytes += get_max_message_cost(settings.limits, channel);
+  check_that(send_budget.get_used_bytes() <= max_bytes,
+             "P4: {} exceeds limit_bytes with {} queued and {} deferred bytes", label, queued_bytes,
+             send_budget.get_deferred_bytes());
   check_that(std::max(queued_bytes, inbox_budget.get_peak_bytes()) <= world.options.limit_bytes,
              "P4: {} exceeds limit_bytes with {} bytes in send queues and {} in inboxes", label, queued_bytes,
              inbox_budget.get_peak_bytes());

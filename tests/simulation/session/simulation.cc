@@ -1,6 +1,7 @@
 #include "simulation/session/simulation.h"
 
 #include "seqlink/log.h"
+#include "simulation/session/primary_scenario.h"
 
 namespace seqlink::session::simulation {
 namespace {
@@ -368,7 +369,11 @@ Statistics run_seed(std::uint64_t seed, bool is_tracing) {
   const Options options = draw_options(seed);
   Simulation simulation(seed, options, is_tracing);
   simulation.run_for(options.fault_phase);
-  if (options.stuck_daemon_count > 0) simulation.check_isolation(/*may_fill_send_limit=*/true);
+  if (options.primary_trouble != PrimaryTrouble::none) {
+    PrimaryScenario(simulation).run_scenario();
+  } else if (options.stuck_daemon_count > 0) {
+    simulation.check_isolation(/*may_fill_send_limit=*/true);
+  }
   return simulation.finish_run();
 }
 

@@ -26,7 +26,8 @@ class DelayLimiterTest : public testing::Test {
     Outcome outcome;
     for (const TimePoint end = now + duration; now < end; now += 1ms) {
       for (; !messages.empty() && messages.front().second <= now; messages.pop_front()) {
-        limiter.record_release(kMessageBytes, now - messages.front().first, now);
+        limiter.record_release(kMessageBytes, now - messages.front().first, messages.size() * kMessageBytes,
+                               now);
         outcome = {outcome.release_count + 1, std::max(outcome.max_delay, now - messages.front().first)};
       }
       limiter.handle_tick(now);
@@ -55,6 +56,11 @@ TEST_F(DelayLimiterTest, OverloadedWorkerKeepsItsThroughputWithADelayBelowOneSec
   EXPECT_LT(max_delay, 1s);
 }
 
+TEST_F(DelayLimiterTest, LongBacklogDoesNotCountAsTheTimeThatWorkTakes) {
+  run_fifo_worker(40s, 300ms);
+  EXPECT_LT(run_fifo_worker(60s, 300ms).max_delay, 2s);
+}
+
 TEST_F(DelayLimiterTest, LimitEndsAfterTheOverload) {
   run_fifo_worker(10s, 50ms);
   EXPECT_TRUE(limiter.is_limiting());
@@ -68,7 +74,7 @@ TEST_F(DelayLimiterTest, SlowHandlersAreNoQueue) {
 
 TEST_F(DelayLimiterTest, SlowPeersBesideAFastOneAreNoQueue) {
   for (int count = 0; count < 1000; ++count) {
-    limiter.record_release(kMessageBytes, count % 2 == 0 ? 10ms : 5s, now += 50ms);
+    limiter.record_release(kMessageBytes, count % 2 == 0 ? 10ms : 5s, kMaxBytes / 4, now += 50ms);
     EXPECT_FALSE(limiter.is_limiting());
   }
 }

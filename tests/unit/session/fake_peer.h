@@ -13,7 +13,10 @@ inline constexpr std::size_t kMiB = 1 << 20;
 
 // Starts connected and responsive.
 struct FakePeer final : WakeupHandler {
-  FakePeer() { std::ignore = liveness.record_frame(); }
+  FakePeer() {
+    std::ignore = liveness.record_frame();
+    answer_ping(0xff);
+  }
 
   void schedule_wakeup() override { ++wakeup_count; }
   void answer_ping(std::uint8_t ready_channels) {

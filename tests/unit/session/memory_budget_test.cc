@@ -144,6 +144,20 @@ TEST_F(MemoryBudgetTest, WaiterWhosePeerIsNotReadyIsPassedOverAndKeepsItsPositio
   EXPECT_TRUE(try_wait(*waiters[0]));
 }
 
+TEST_F(MemoryBudgetTest, SessionsWithRepliesNewOnesAndRejectedOnesTakeTurns) {
+  MemoryAccount* holder = &fill_active_limit();
+  std::vector<MemoryAccount*> waiters;
+  for (const Answer answer : {Answer::rejection, Answer::none, Answer::reply}) {
+    for (int count = 0; count < 3; ++count)
+      std::ignore =
+          waiters.emplace_back(&add_account())->wait_for_capacity(kMaxCost, kMaxCost, true, peer, answer);
+  }
+  for (const int index : {6, 3, 0, 7, 4, 1}) {
+    release_messages(*std::exchange(holder, waiters[index]));
+    EXPECT_TRUE(try_wait(*holder)) << "waiter " << index;
+  }
+}
+
 TEST_F(MemoryBudgetTest, HigherChannelGetsFreedMemoryFirst) {
   fill_with_stuck_peers(0, kMaxCost);
   MemoryAccount& holder = add_account(1);
@@ -201,10 +215,10 @@ TEST_F(MemoryBudgetTest, StalledCallsStopCountingTowardTheWindowOnceForEachStall
   EXPECT_GT(fill_window(), 10U);
 }
 
-TEST_F(MemoryBudgetTest, AccountIsStuckAfterOneSecondWithoutProgress) {
+TEST_F(MemoryBudgetTest, AccountIsStuckAfterThreeTicksWithoutProgress) {
   MemoryAccount& account = add_account();
   ASSERT_TRUE(try_add_message(account, kMiB));
-  run_ticks(account, stopped_peer, 750ms);
+  run_ticks(account, stopped_peer, 500ms);
   EXPECT_FALSE(account.is_stuck());
   run_ticks(account, stopped_peer, 0ms);
   EXPECT_TRUE(account.is_stuck());

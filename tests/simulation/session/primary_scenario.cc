@@ -1,0 +1,107 @@
+#include "simulation/session/primary_scenario.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+constexpr Duration kStepInterval = 50ms;
+constexpr Duration kWarmupDuration = 200ms;
+constexpr Duration kTroubleDuration = 3s;
+constexpr Duration kKillInterval = 100ms;
+// The limit on the delay needs this long to drain the queue that precedes its first late message.
+constexpr Duration kOverloadDuration = 10s;
+constexpr Duration kMaxExtraWait = 1s;
+
+}  // namespace
+
+PrimaryScenario::PrimaryScenario(Simulation& simulation) : simulation_(simulation) {}
+
+// The second daemon is healthy, and those after it will be stuck.
+Link& PrimaryScenario::choose_replica(const SessionRecord& client_session) {
+  const auto& client = static_cast<const Process&>(*client_session.message_counterpart->link->process);
+  const std::size_t client_index = client.get_node_index() - options_.daemon_count;
+  const bool is_stuck =
+      options_.primary_trouble == PrimaryTrouble::stuck_replicas && client_index >= kHealthyClientCount;
+  return primary_.get_link(
+      primary_.world.daemon_names[is_stuck ? 2 + client_index % options_.stuck_daemon_count : 1]);
+}
+
+// A rejected client retries at once.
+void PrimaryScenario::send_requests(std::size_t client_index) {
+  Process& client = get_client(client_index);
+  if (client.is_paused()) return;
+  const PrimaryTrouble trouble = options_.primary_trouble;
+  const bool is_read = trouble == PrimaryTrouble::dying_readers;
+  const bool is_forwarded = !is_read && trouble != PrimaryTrouble::overload;
+  CallWorkload& calls = client.application.get_calls();
+  const std::size_t depth = client_index < kHealthyClientCount ? 1 : options_.burst_count;
+  for (std::size_t count = calls.get_open_call_count(); count < depth; ++count)
+    calls.send_request(client.get_link(primary_.name), is_read ? 0 : options_.payload_bytes,
+                       is_forwarded ? 1 : 0);
+}
+
+void PrimaryScenario::cause_trouble() {
+  if (scheduler_.get_time() < next_trouble_at_) return;
+  if (options_.primary_trouble == PrimaryTrouble::stuck_replicas) {
+    if (stopped_replica_count_ == options_.stuck_daemon_count) return;
+    stopped_replica_count_ += 1 + scheduler_.draw_below(options_.stuck_daemon_count - stopped_replica_count_);
+    simulation_.stop_daemons(stopped_replica_count_, options_.stop_kind);
+    next_trouble_at_ = scheduler_.get_time() + kMaxExtraWait + 250ms + scheduler_.draw_duration(250ms);
+  } else if (options_.primary_trouble != PrimaryTrouble::overload) {
+    next_trouble_at_ = scheduler_.get_time() + kKillInterval;
+    scheduler_.schedule_step(scheduler_.draw_duration(8 * options_.latency), [this] { kill_client(); });
+  }
+}
+
+// In the middle of its requests or of their replies. A new client takes its place.
+void PrimaryScenario::kill_client() {
+  const std::size_t index =
+      kHealthyClientCount + scheduler_.draw_below(options_.client_count - kHealthyClientCount);
+  get_client(index).crash_process(/*is_silent=*/options_.stop_kind != StopKind::pause);
+  simulation_.start_process(options_.daemon_count + index);
+}
+
+Duration PrimaryScenario::get_longest_wait() {
+  Duration longest_wait{};
+  for (std::size_t index = 0; index < kHealthyClientCount; ++index) {
+    const std::size_t reply_count = get_client(index).application.get_calls().get_reply_count();
+    if (progress_[index].reply_count != reply_count || progress_[index].time == TimePoint())
+      progress_[index] = {reply_count, scheduler_.get_time()};
+    longest_wait = std::max(longest_wait, scheduler_.get_time() - progress_[index].time);
+  }
+  return longest_wait;
+}
+
+void PrimaryScenario::check_queueing_delay() const {
+  const std::size_t request_count =
+      primary_.inbox_budget.get_used_bytes() / get_message_cost(options_.payload_bytes);
+  const Duration delay = options_.worker_time * static_cast<int>(request_count);
+  check_that(delay <= 2s, "P4: {} admits {} requests, which its worker needs {} ms for", primary_.label,
+             request_count, delay / 1ms);
+}
+
+Duration PrimaryScenario::run_scenario() {
+  primary_.application.get_calls().choose_replica = [this](const SessionRecord& session) -> Link& {
+    return choose_replica(session);
+  };
+  const bool is_overload = options_.primary_trouble == PrimaryTrouble::overload;
+  next_trouble_at_ = scheduler_.get_time() + kWarmupDuration;
+  const TimePoint end_time = next_trouble_at_ + (is_overload ? kOverloadDuration : kTroubleDuration);
+  // Without trouble, a request waits for one round trip of each other request, at most. A reply is seen, and
+  // the next request sent, only at the following step.
+  const auto request_count = static_cast<int>(options_.client_count * options_.burst_count);
+  const Duration max_wait = kMaxExtraWait + 2 * kStepInterval + 4 * options_.latency * request_count;
+  Duration longest_wait{};
+  while (scheduler_.get_time() < end_time) {
+    for (std::size_t index = 0; index < options_.client_count; ++index) send_requests(index);
+    cause_trouble();
+    simulation_.run_for(kStepInterval);
+    longest_wait = std::max(longest_wait, get_longest_wait());
+    check_that(is_overload || longest_wait <= max_wait, "P3: a healthy client gets no reply for {} ms",
+               longest_wait / 1ms);
+  }
+  if (is_overload) check_queueing_delay();
+  primary_.application.get_calls().choose_replica = nullptr;
+  return longest_wait;
+}
+
+}  // namespace seqlink::session::simulation
