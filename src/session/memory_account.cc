@@ -204,8 +204,6 @@ void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool 
                                 TimePoint now) {
   if (!is_blocked && !is_borrowing()) return record_progress();
   if (!std::exchange(has_progress_, false)) stall_time_ += elapsed;
-  if (used_bytes_ == 0 || !peer.is_connected())
-    stall_time_ = std::max(stall_time_, peer.get_unanswered_time());
   is_peer_silent_ = !peer.is_responsive();
   const Activity activity = get_activity(peer, stall_time_);
   if (activity_ == Activity::active && activity == Activity::stalled && may_exempt)

@@ -67,7 +67,7 @@ class Peer {
   [[nodiscard]] bool try_charge_deferred(SessionState& session, const Message& message,
                                          bool may_exceed_limit);
   void release_deferred(SessionState& session, const Message& message);
-  [[nodiscard]] static bool is_stuck(const SessionState& session, Channel channel);
+  [[nodiscard]] bool is_stuck(const SessionState& session, Channel channel) const;
   [[nodiscard]] ErrorCode get_refusal_code(const SessionState& session, Channel channel) const;
   static void request_confirmation(SessionState& session);
   void set_paused(SessionState& session, Channel channel, bool is_paused);

@@ -45,9 +45,10 @@ ErrorCode Peer::get_refusal_code(const SessionState& session, Channel channel) c
   return is_short ? ErrorCode::unavailable : ErrorCode::would_block;
 }
 
-bool Peer::is_stuck(const SessionState& session, Channel channel) {
+bool Peer::is_stuck(const SessionState& session, Channel channel) const {
   const ChannelState* state = session.channels.find_channel(channel);
-  return state != nullptr && state->sender.get_account().is_stuck();
+  return state != nullptr &&
+         (state->sender.get_account().is_stuck() || liveness_.get_unanswered_time() >= kStuckTimeout);
 }
 
 bool Peer::try_charge_deferred(SessionState& session, const Message& message, bool may_exceed_limit) {
