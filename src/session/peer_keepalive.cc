@@ -54,7 +54,7 @@ bool Peer::is_waiting_for_peer() const {
   return !is_streaming() || needs_observation() ||
          current_->channels.has_channel([](const ChannelState& channel) {
            return channel.sender.get_confirmed() < channel.sender.get_last_accepted() ||
-                  channel.receiver.needs_tick();
+                  channel.sender.has_refusal() || channel.receiver.needs_tick();
          });
 }
 
