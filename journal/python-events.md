@@ -27,7 +27,10 @@ notice that returns a message and was not received. An exception closes at once,
 Deliveries and replies in the queue are unconfirmed, so the inbox limit counts them. The messages in a reset notice count against
 nothing. A server that answers a backlog for one dead client after another would collect one send limit for each, at the tail of its queue.
 Counting them would deadlock the thread that both replies and receives. Such a notice and its peer's earlier events therefore move to the
-front. One `receive_batch` that holds requests of several dead clients can still collect several notices; `returned_bytes` shows them.
+front.
+
+That was not enough for `receive_batch`: with 20 clients that each asked for 100 replies of 16 MiB and read none, the server peaked at
+824 MiB with `receive`, and at 4,743 MiB with batches. A batch now has deliveries of one client, and ends with such a notice.
 
 ## Withdrawn calls
 

@@ -23,6 +23,19 @@ bool is_withdrawal(const Event& event) {
   return result != nullptr && result->later_messages_hold;
 }
 
+bool returns_messages(const Event& event) {
+  const auto* reset = get_event_if<SessionReset>(event);
+  return reset != nullptr && reset->count_messages() > 0;
+}
+
+// Returns null unless `event` is a delivery from a client instance.
+const Session* get_client_session(const Event& event) {
+  const auto* delivery = get_event_if<QueuedDelivery>(event);
+  if (delivery == nullptr) return nullptr;
+  const std::string& peer_name = delivery->session.get_peer_name();
+  return get_certificate_name(peer_name).size() < peer_name.size() ? &delivery->session : nullptr;
+}
+
 bool has_peer_name(const Event& event, const std::string& peer_name) {
   return std::visit(
       [&](const auto& pointer) {
@@ -162,10 +175,17 @@ bool EventQueue::pop_events(std::vector<Event>& events, std::size_t max_count) {
     max_count = 1;
   }
   events.reserve(std::min(max_count, events_.size()));
-  while (events.size() < max_count && !events_.empty() &&
-         (events.empty() || !is_withdrawal(events_.front()))) {
-    record_popped_event(events.emplace_back(std::move(events_.front())));
+  const Session* client_session = nullptr;
+  while (events.size() < max_count && !events_.empty()) {
+    if (!events.empty() && is_withdrawal(events_.front())) break;
+    if (const Session* session = get_client_session(events_.front())) {
+      if (client_session != nullptr && *session != *client_session) break;
+      client_session = session;
+    }
+    const Event& event = events.emplace_back(std::move(events_.front()));
     events_.pop_front();
+    record_popped_event(event);
+    if (returns_messages(event)) break;
   }
   return true;
 }
@@ -224,8 +244,7 @@ std::vector<std::shared_ptr<SessionReset>> EventQueue::list_resets_with_messages
   const std::lock_guard lock(mutex_);
   std::vector<std::shared_ptr<SessionReset>> resets;
   for (const Event& event : events_) {
-    const auto* reset = std::get_if<std::shared_ptr<SessionReset>>(&event);
-    if (reset != nullptr && (*reset)->count_messages() > 0) resets.push_back(*reset);
+    if (returns_messages(event)) resets.push_back(std::get<std::shared_ptr<SessionReset>>(event));
   }
   return resets;
 }

@@ -77,6 +77,8 @@ class EventQueue {
   // Moves up to max_count events to `events`. Returns false if the queue is empty and not closed. The result
   // of a withdrawn call is popped alone, and holds the later messages of its channel until the next
   // pop_events, release_received_withdrawal or its destruction.
+  // A batch has deliveries of at most one client, and ends with a notice that returns messages. Otherwise the
+  // replies to one evicted client after another would accumulate in notices while the batch is processed.
   bool pop_events(std::vector<Event>& events, std::size_t max_count);
   // Undoes pop_events.
   void restore_events(std::vector<Event> events);

@@ -269,7 +269,10 @@ class Messenger:
     def receive_batch(
         self, max_count: int = 256, timeout: float | None = None
     ) -> list[Delivery | ResetNotice | CallResult | Timer]:
-        """Like receive, but returns up to `max_count` events. Waits only for the first."""
+        """Like receive, but returns up to `max_count` events. Waits only for the first.
+
+        A batch has the deliveries of at most one client, which bounds the memory of unread reset notices.
+        """
     async def receive_async(self) -> Delivery | ResetNotice | CallResult | Timer:
         """Like receive. If it is cancelled, as by asyncio.timeout, the event stays queued."""
     async def receive_batch_async(

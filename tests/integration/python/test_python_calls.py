@@ -213,8 +213,32 @@ def test_reply_to_a_stuck_daemon_fails_and_keeps_the_session(network: Network, i
         else:
             session.send(b"")
     requests = [receive_event(server, seqlink.Delivery) for _ in range(60)]
-    with contextlib.nullcontext() if is_call else pytest.raises(seqlink.PeerStuckError):
-        assert not all(
-            request.reply(bytes(QUEUE_LIMIT_BYTES // 32), timeout=TIMEOUT_SECONDS) for request in requests
-        )
+    payload = bytes(QUEUE_LIMIT_BYTES // 32)
+    results = (request.reply(payload, timeout=TIMEOUT_SECONDS) for request in requests)
+    if is_call:
+        assert not all(results)
+    else:
+        with pytest.raises(seqlink.PeerStuckError):
+            all(results)
     assert not requests[0].session.is_reset
+
+
+def test_evictions_during_batches_leave_the_returned_messages_bounded(network: Network) -> None:
+    server = network.create_messenger("server")
+    sessions = []
+    for _ in range(5):
+        sessions.append(network.create_messenger("client.stuck").open_session("server"))
+        for _ in range(40):
+            sessions[-1].send(b"")
+        wait_until(lambda: server.get_metrics().messages_delivered == 40 * len(sessions))
+    session = network.create_messenger("client.last").open_session("server")
+    session.send(b"last")
+    payload = bytes(QUEUE_LIMIT_BYTES // 32)
+    is_finished = False
+    while not is_finished:
+        for event in server.receive_batch(timeout=TIMEOUT_SECONDS):
+            if isinstance(event, seqlink.Delivery):
+                is_finished = event.payload == b"last"
+                event.reply(payload, timeout=TIMEOUT_SECONDS)
+                assert server.get_metrics().returned_bytes <= QUEUE_LIMIT_BYTES
+    assert server.get_metrics().session_resets >= 3
