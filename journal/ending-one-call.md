@@ -65,6 +65,12 @@ These were ruled out by reasoning, not by a run:
 Reusing the two tree nodes of a finished call took a 4 KiB call and its reply from 5.9 to 3.9 allocations, and saved 350 of
 26,300 instructions (callgrind, both ends).
 
+A plain request that stays unconfirmed still fills its sender's queue, because the plain messages behind it stay there. Only
+the receiver's memory returns out of order.
+
+The history checker first reported each withdrawn forward as a lost message. The load daemon now records withdrawals, and the
+checker allows a gap only there.
+
 ## Failed allocations
 
 A sending function allocates before it commits, and returns `resource_exhausted` if that fails. What follows the commit (queueing
