@@ -296,10 +296,23 @@ void Link::send_frames(ConnectionId connection, wire::Bytes frames) {
   owner.world.network.send_record(owner.world.network.get_socket(connection), frames);
 }
 
+// A connection stays open until the peer has moved to its replacement.
+void Link::check_replacement(const Socket& closed) const {
+  if (active_connection_.value == 0 || !spare_connections_.contains(closed.id) || closed.is_severed ||
+      current_session == nullptr)
+    return;
+  const SessionRecord* counterpart = current_session->connection_counterpart;
+  if (counterpart == nullptr || counterpart->reset_reason || !counterpart->link->process->is_alive) return;
+  check_that(counterpart->connection.state == ConnectionState::disconnected ||
+                 static_cast<const Link*>(counterpart->link)->active_connection_ != closed.remote->id,
+             "P3: {} closes connection {}, which {} still uses", owner.label, closed.id.value, peer_name);
+}
+
 void Link::close_connection(ConnectionId connection) {
   owner.world.scheduler.write_trace("{} closes connection {}", owner.label, connection.value);
   std::erase(connections, connection);
   may_back_off_ = connection != healthy_connection_;
+  check_replacement(owner.world.network.get_socket(connection));
   owner.world.network.close_socket(owner.world.network.get_socket(connection));
 }
 

@@ -72,6 +72,7 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   void finish_step();
   void request_batch();
   void check_urgency();
+  void check_replacement(const Socket& closed) const;
   // Returns the process that the peer's address leads to, or null.
   [[nodiscard]] Process* draw_target();
   [[nodiscard]] bool is_answering(const Process& target) const;
