@@ -77,7 +77,7 @@ void Peer::handle_connection_tick(TimePoint now) {
 
 void Peer::handle_wakeup(TimePoint now) {
   if (!current_) return;
-  if (active_.id.value == 0) update_dial();
+  if (active_.id.value == 0) use_spare_connection(now);  // Also beside a handshake, which may be half-open.
   update_channels(now);
   update_deferrals(now);
 }

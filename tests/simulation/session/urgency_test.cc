@@ -80,6 +80,19 @@ TEST_P(SessionUrgencyTest, MessageExpeditesItsRedialAndItsReopening) {
   }
 }
 
+TEST_P(SessionUrgencyTest, HalfOpenHandshakeDoesNotPostponeAReopeningUntilItsTimeout) {
+  Link& link = hub.get_link(peers[0]->name);
+  Socket& socket = hub.world.network.create_connection(hub, *peers[0]);
+  socket.is_severed = socket.remote->is_severed = true;
+  link.connections.push_back(socket.id);
+  link.update_peer([&](Peer& peer) { peer.add_accepted_connection(socket.id, {}, link.get_time()); });
+  hub.application.close_session(link);
+  simulation.run_for(10ms);
+  send_message(hub, *peers[0]);
+  simulation.run_for(300ms);
+  EXPECT_EQ(get_delivery_count(), peers.size() + 1);
+}
+
 TEST_P(SessionUrgencyTest, MessageLostInFlightIsReplayedAtOnce) {
   for (Link* link : hub.list_links()) {
     hub.world.network.get_socket(link->peer.get_active_connection()).remote->is_severed = true;
