@@ -9,6 +9,8 @@ namespace seqlink::session {
 namespace {
 
 constexpr int kTicksPerCreditReturn = 8;
+// One whole tick. A peer that runs and has work for this process reconnects sooner.
+constexpr Duration kReconnectTimeout = std::chrono::milliseconds(200);
 
 void add_sample(LatencyHistogram& histogram, Duration latency) {
   const auto bound_count =
@@ -177,10 +179,9 @@ bool Peer::should_evict_client() const {
     is_stuck |= account.is_stuck();
   }
   if (is_stuck && !liveness_.is_responsive()) return true;
-  // A client that runs reconnects within a tick. It may also read its messages later.
-  const Duration unanswered_time = liveness_.get_unanswered_time();
-  const bool is_gone =
-      liveness_.is_connected() ? unanswered_time >= kUnresponsiveTimeout : unanswered_time > Duration::zero();
+  // A client that answers may read its messages later, so it keeps them until another session waits.
+  const bool is_gone = liveness_.get_unanswered_time() >=
+                       (liveness_.is_connected() ? kUnresponsiveTimeout : kReconnectTimeout);
   // A worker that waits to reply to this client does not get to the requests of other sessions.
   const bool blocks_worker =
       refused_deferral_channel_ != 0 && settings_.inbox_budget->get_used_bytes() > inbox_bytes;
@@ -198,8 +199,7 @@ void Peer::revoke_inbox_memory(TimePoint now) {
                             now);
   }
   if (active_.id.value != 0) return;
-  // A peer that runs reconnects within a tick, and continues its partial message.
-  if (liveness_.is_silent() || (is_short && unanswered_time > Duration::zero())) {
+  if (liveness_.is_silent() || (is_short && unanswered_time >= kReconnectTimeout)) {
     for (ChannelState& channel : current_->channels) channel.receiver.discard_partial_message();
   }
 }

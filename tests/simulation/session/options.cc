@@ -55,6 +55,7 @@ void draw_stuck_daemons(Random& random, Options& options) {
 void draw_calls(Random& random, Options& options) {
   if (random.draw_percent(70)) draw_overload(random, options);
   options.has_calls = true;
+  if (options.burst_count > 3 && random.draw_percent(15)) options.client_count = 16;
   options.call_failure_percent = random.draw_from({0, 30, 100});
   options.worker_percent = random.draw_from({0, 50, 100});
   options.worker_time = random.draw_from<Duration>({100us, 20ms});
