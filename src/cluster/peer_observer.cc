@@ -107,11 +107,8 @@ PathFlags PeerObserver::find_faults(const PeerState& peer, TimePoint now) const 
                                        : settings.report_timeout;
   if (std::min(probe_age, evidence_age) >= silence_timeout) flags |= map::kSilent;
   if (std::min(data_age, evidence_age) >= settings.progress_timeout) flags |= map::kNoProgress;
-  const bool is_peer_at_fault = peer.entry->is_stalled && peer.entry->stall_cause != StallCause::network;
-  if (!is_peer_at_fault && std::min(session.unconfirmed_age, evidence_age) >=
-                               std::max(stall_threshold_, settings.report_timeout)) {
+  if (std::min(session.unconfirmed_age, evidence_age) >= std::max(stall_threshold_, settings.report_timeout))
     flags |= map::kSlow;
-  }
   if (session.connection.is_dial_refused && session.peer_incarnation == peer.entry->incarnation)
     flags |= map::kRefusing;
   if (flags == 0 && std::max(probe_age, session.transmit_stall) >= map::kHeardThreshold)
@@ -196,7 +193,7 @@ bool PeerObserver::is_missing_most_hosts() const {
   for (const auto& [name, peer] : peers_) {
     if (!peer.is_selected || peer.entry->state != DaemonState::up || peer.entry->host == self_.host) continue;
     hosts.insert(peer.entry->host);
-    if ((peer.flags & map::kImpairedFlags & ~map::kClientUnreachable) == 0)
+    if ((peer.flags & map::kImpairedFlags & ~(map::kClientUnreachable | map::kSlow)) == 0)
       good_hosts.insert(peer.entry->host);
   }
   return 2 * good_hosts.size() < hosts.size();

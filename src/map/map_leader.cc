@@ -11,12 +11,12 @@ namespace seqlink::map {
 namespace {
 
 constexpr Duration kProposalRetryInterval = std::chrono::seconds(1);
-// Every epoch wakes every daemon, so the sustained interval between epochs grows with the cluster: the whole
-// cluster receives at most 10,000 updates a second. A burst covers one mark-down, its late reports and its
-// recovery.
-constexpr Duration kMinEpochInterval = std::chrono::milliseconds(20);
+// An epoch can wake every daemon, so the sustained interval between epochs grows with the cluster: the whole
+// cluster receives at most 10,000 updates a second. A burst covers processes that crash together, whose
+// sockets close tens of milliseconds apart.
+constexpr Duration kMinEpochInterval = std::chrono::milliseconds(10);
 constexpr Duration kEpochIntervalPerDaemon = std::chrono::microseconds(100);
-constexpr int kEpochBurstCount = 3;
+constexpr int kEpochBurstCount = 6;
 // An evaluation takes time linear in the cluster's size, and urgent statuses must not fill the leader's
 // thread.
 constexpr Duration kUrgentEvaluationIntervalPerDaemon = std::chrono::microseconds(20);

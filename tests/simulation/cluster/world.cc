@@ -150,7 +150,10 @@ void World::check_mark_down(const MapEntry& entry) {
   const DaemonProcess* process = find_process(entry);
   if (process == nullptr || !process->is_alive()) return;
   const TimePoint fault_start = monitors_.get_proposal_time(entry.state_epoch) - kLivenessBound;
-  if (records_[parse_name_index(entry.name)].fault_end_time >= fault_start) return;
+  const DaemonRecord& record = records_[parse_name_index(entry.name)];
+  if (record.fault_end_time >= fault_start) return;
+  // A daemon that can reach neither a peer nor a monitor cannot disprove a crash.
+  if (std::min(record.dial_fault_end_time, monitor_fault_end_time_) >= fault_start) return;
   // Nothing shows that a daemon is alive while both its monitors and its peers are failing.
   const bool is_unobservable = entry.cause == StateCause::silence && monitor_fault_end_time_ >= fault_start &&
                                (topology_.peer_percent < 100 || network_fault_end_time_ >= fault_start);

@@ -65,7 +65,7 @@ class World {
   // Cuts hosts 0 to host_count - 1 from the other hosts, and not from the monitors.
   void cut_host_group(std::size_t host_count, Duration duration);
   void add_host_fault(const HostFault& fault, Duration duration);
-  // Its connections also close, so that it has to dial. This justifies no mark-down.
+  // Its connections also close, so that it has to dial. By itself, this justifies no mark-down.
   void reject_host_dials(std::size_t host_index, Duration duration);
   void make_address_wrong(std::size_t index, Duration duration);
   void fill_disk(std::size_t index, Duration duration);
@@ -95,6 +95,7 @@ class World {
  private:
   struct DaemonRecord {
     TimePoint fault_end_time;  // Of the latest fault that justifies a mark-down.
+    TimePoint dial_fault_end_time;
     TimePoint down_time;
     TimePoint up_time;
     std::array<TimePoint, 2> reachable_times;  // Of its address and its client address.
