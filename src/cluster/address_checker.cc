@@ -27,9 +27,11 @@ void AddressChecker::set_peers(const std::vector<ObservedPeer>& peers, TimePoint
     // A new connection can end an outage, whose failed probes say nothing about the address.
     const bool has_reconnected =
         target.peer.connection_count != peer.connection_count && peer.entry->state == DaemonState::up;
-    if (target.address != address || target.incarnation != peer.entry->incarnation ||
-        (has_reconnected && (target.has_failed || target.is_probing))) {
+    if (target.address != address || target.incarnation != peer.entry->incarnation) {
       target = {.address = address, .incarnation = peer.entry->incarnation};
+    } else if (has_reconnected) {
+      target.is_probing = false;
+      target.is_failure_outdated = target.has_failed;
     }
     target.peer = peer;
   };
@@ -63,12 +65,13 @@ void AddressChecker::schedule_probes(TimePoint now) {
 }
 
 void AddressChecker::handle_probe_result(const AddressProbe& probe, bool is_reachable) {
+  has_reached_client_network_ |= probe.is_client_address && is_reachable;
   const auto found = targets_.find({probe.peer_name, probe.is_client_address});
   if (found == targets_.end()) return;
   Target& target = found->second;
   if (target.address != probe.address || !std::exchange(target.is_probing, false)) return;
-  has_reached_client_network_ |= probe.is_client_address && is_reachable;
   target.has_failed = !is_reachable && (!probe.is_client_address || has_reached_client_network_);
+  target.is_failure_outdated = false;
   target.success_time = is_reachable ? target.probe_time : TimePoint();
 }
 
@@ -78,7 +81,9 @@ map::PathFlags AddressChecker::get_flags(const std::string& peer_name, TimePoint
        item != targets_.end() && item->first.first == peer_name; ++item) {
     const bool is_client_address = item->first.second;
     const Target& target = item->second;
-    if (target.has_failed && target.peer.is_heard) {
+    if (target.is_failure_outdated && target.peer.is_heard) {
+      flags |= map::kOverdue;
+    } else if (target.has_failed && target.peer.is_heard) {
       flags |= is_client_address ? map::kClientUnreachable : map::kUnreachable;
     } else if (now - target.success_time < kSuccessLifetime) {
       flags |= is_client_address ? map::kClientReachable : map::kReachable;

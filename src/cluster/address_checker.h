@@ -52,6 +52,7 @@ class AddressChecker {
     ObservedPeer peer;
     bool is_probing = false;
     bool has_failed = false;
+    bool is_failure_outdated = false;  // The session has reconnected since.
     // Each is the start of a probe.
     TimePoint probe_time;
     TimePoint success_time;

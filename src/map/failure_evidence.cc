@@ -205,8 +205,11 @@ void FailureDetector::add_reports(Evaluation& evaluation) const {
   visit_reports([&](DaemonIndex reporter, DaemonIndex peer, PathFlags flags) {
     // No work depends on a daemon's route to a client_address, so that counts only if no daemon has one.
     const DaemonNode& daemon = graph.daemons[peer];
-    if ((incoming_flags[peer] & kClientReachable) != 0 || (daemon.is_up() && !daemon.is_query_complete))
-      flags &= static_cast<PathFlags>(~kClientUnreachable);
+    if ((incoming_flags[peer] & kClientReachable) != 0) flags &= static_cast<PathFlags>(~kClientUnreachable);
+    if ((flags & kClientUnreachable) != 0 && daemon.is_up() && !daemon.is_query_complete) {
+      flags ^= kClientUnreachable;
+      if (daemon.entry->is_stalled) flags |= kOverdue;  // The stall must not end while a query restarts.
+    }
     graph.add_report(reporter, peer, flags);
   });
 }
