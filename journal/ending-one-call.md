@@ -63,7 +63,8 @@ These were ruled out by reasoning, not by a run:
 | `replies --size 4M --clients 1 --depth 1500 --worker` | 345 MiB resident |
 
 Reusing the two tree nodes of a finished call took a 4 KiB call and its reply from 5.9 to 3.9 allocations, and saved 350 of
-26,300 instructions (callgrind, both ends).
+26,300 instructions (callgrind, both ends). Ticking a busy link early, in place of computing its deadline after each update, saved
+550 more. With every other change of this release the pair takes 26,200 instructions, against 24,900 in 0.2.0.
 
 A plain request that stays unconfirmed still fills its sender's queue, because the plain messages behind it stay there. Only
 the receiver's memory returns out of order.

@@ -131,7 +131,12 @@ void PeerLink::set_deadline(TimePoint deadline) {
 }
 
 void PeerLink::queue_events(bool wakes_waiters) {
-  if (deadline_ != TimePoint::min()) set_deadline(std::min(deadline_, peer_.get_next_deadline()));
+  // On a busy link, one early tick costs less than computing the deadline after each update.
+  constexpr unsigned kMaxDeadlineUpdateCount = 256;
+  if (deadline_ != TimePoint::min()) {
+    const bool is_busy = ++deadline_update_count_ % kMaxDeadlineUpdateCount == 0;
+    set_deadline(is_busy ? TimePoint::min() : std::min(deadline_, peer_.get_next_deadline()));
+  }
   if (peer_.take_budget_request() && !try_allocating([this, connection = peer_.get_active_connection()] {
         loop_.request_batch(shared_from_this(), connection);
       })) {

@@ -158,6 +158,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
       ABSL_GUARDED_BY(mutex_);  // One for each waiter.
   // In the loop's DeadlineQueue. Only a tick postpones it, so that a message rarely moves it.
   TimePoint deadline_ ABSL_GUARDED_BY(mutex_) = DeadlineQueue::kInitialDeadline;
+  unsigned deadline_update_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   session::Peer peer_ ABSL_GUARDED_BY(mutex_);
 
