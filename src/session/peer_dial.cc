@@ -69,7 +69,10 @@ void Peer::use_spare_connection(TimePoint now) {
   if (!spare->deferred_frame.empty())
     return handle_frames(spare->id, std::exchange(spare->deferred_frame, {}), now);
   if (!current_ || (now < spare->reopen_at && !has_waiting_message())) return;
-  if (now - spare->started_at >= settings_.handshake_timeout) return;  // The next tick closes it.
+  if (now - spare->started_at >= settings_.handshake_timeout) {  // A request would restart its timeout.
+    close_candidates({Candidate::State::spare});
+    return update_dial();
+  }
   if (spare->is_reopenable && handshake_.is_controller()) {
     spare->started_at = spare->requested_at = now;
     open_connection(spare->id, nullptr, now);
