@@ -9,7 +9,10 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-constexpr Duration kPromptDelay = 100ms;  // Above the base delay.
+// These three are above the base delay. The slowest 1% of messages take about four times the target.
+constexpr Duration kPromptDelay = 100ms;
+constexpr Duration kTargetDelay = 250ms;
+constexpr Duration kLateDelay = 500ms;
 // Messages that one pause has delayed are released together, and those of a queue over at least this long.
 constexpr Duration kSlowInterval = 250ms;
 constexpr Duration kDoublingInterval = 2s;
@@ -31,14 +34,20 @@ void DelayLimiter::record_release(std::size_t bytes, Duration delay, std::size_t
   const Duration base_delay = update_base_delay(delay, now);
   const bool is_prompt = delay <= base_delay + kPromptDelay;
   slow_since_ = is_prompt ? TimePoint::max() : std::min(slow_since_, now);
-  // It has passed the queued bytes, so they wait for something else.
-  if (is_prompt) limit_bytes_ = std::max(limit_bytes_, queued_bytes);
+  if (delay > base_delay + kLateDelay) late_at_ = now;
+  // Messages pass the queued bytes, so those wait for something else.
+  if (is_prompt && now - late_at_ >= kLateDelay) limit_bytes_ = std::max(limit_bytes_, queued_bytes);
 
   const std::size_t floor_bytes = max_bytes_ / kFloorDivisor;
   if (limit_bytes_ > floor_bytes || queued_bytes > floor_bytes + kFloorMessageCount * bytes)
     above_floor_at_ = now;
   if (delay <= base_delay + kTargetDelay) {
-    limit_bytes_ = std::min(max_bytes_, limit_bytes_ + bytes / 2);
+    limit_bytes_ = std::min(max_bytes_, limit_bytes_ + bytes / 4);
+    return;
+  }
+  if (is_limiting()) doubles_at_ = now + kDoublingInterval;
+  if (delay <= base_delay + kLateDelay) {
+    above_floor_at_ = now;
   } else if (now - above_floor_at_ >= std::max(kFloorTimeout, delay)) {
     // The delay has stayed without a queue, so it is the time that this work takes.
     min_delays_.fill(delay);

@@ -1,7 +1,7 @@
 // Limits the bytes in progress on one channel of a budget to what is released within the target delay, by
 // Little's law. See docs/internals/sessions.md#admission.
 //
-// It acts only on evidence of a queue that all sessions share: a message that took kTargetDelay longer than
+// It acts only on evidence of a queue that all sessions share: a message that took 500 ms longer than
 // the fastest recent one, while no message was prompt. Slow peers beside fast ones, slow handlers and
 // messages that are never released are no such evidence.
 #pragma once
@@ -15,8 +15,6 @@ namespace seqlink::session {
 
 class DelayLimiter {
  public:
-  static constexpr Duration kTargetDelay = std::chrono::milliseconds(500);
-
   explicit DelayLimiter(std::size_t max_bytes = 0) : max_bytes_(max_bytes), limit_bytes_(max_bytes) {}
 
   // An account has released `bytes`, the last of which it had held for `delay`. `queued_bytes` remain in all
@@ -36,6 +34,7 @@ class DelayLimiter {
   double bytes_per_second_ = 0;  // A moving average, as of released_at_.
   TimePoint released_at_;
   TimePoint slow_since_ = TimePoint::max();  // The first release after the last prompt one.
+  TimePoint late_at_;
   TimePoint doubles_at_;
   TimePoint above_floor_at_;
   // The lowest delays of the current and the previous period.
