@@ -5,7 +5,7 @@
 In 0.1.0 all channels shared one budget. Twelve paused peers stopped 16 MiB messages to a healthy one for the whole pause, and
 overloaded client, primary and replica traffic stalled for 36 s or was reset. A deadlock detector, eight allocation levels and an
 overflow area tried to repair that ([handler-deadlock.md](handler-deadlock.md)). **`fb4590c` is the last release with the detector.**
-[Sessions](../docs/internals/sessions.md#memory) has the rules that replace it.
+Release 0.3.0 replaced the reserves below by [watermarks](watermarks.md).
 
 A reserve for each channel removes deadlocks. Stuck peers are the harder half: an accepted message cannot be dropped, so whatever
 is lent at the moment of a pause stays lent.

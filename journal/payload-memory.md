@@ -33,9 +33,24 @@ their traffic stops.
   `send_wait` woke the other waiters. With 4 MiB payloads: 0.27-0.31 GB/s, 0.45-0.49 once a refusal woke nobody, and
   0.57-0.66 once socket events woke only waiters whose condition held.
 
+## No trimming (0.3.0)
+
+`malloc_trim` walks the host's whole heap. With a fragmented heap of 4 GiB it stopped the loop for 450 to 670 ms, and then for 110 ms
+every 5 s. Without it, a backlog of small payloads would stay resident, beside any later backlog of large ones.
+
+| Option | Outcome |
+| --- | --- |
+| Trim on another thread | The arena's lock still stops every thread that allocates there |
+| `MADV_DONTNEED` at each free | A block of 4 KiB covers no whole page |
+| Slices of a shared chunk | One payload that the application keeps pins the chunk |
+| **The heap up to 16 MiB of live payloads, and slabs of the extent pool above that** | Chosen. The usual path gains two relaxed atomic additions |
+
+## A memory limit below the queue limits (0.3.0)
+
+Refusing every such start would break a client in a container of 512 MiB. Shrinking always would lower a server's largest message
+unnoticed. So default limits shrink, and only a server that would lose 16 MiB messages is refused.
+
 ## Limits
 
-- The pool and the heap do not lend to each other. When full queues change from large to small payloads or back,
-  both peaks can be resident for 2 to 3 s.
-- The heap is not trimmed while more than 4 MiB a second is freed to it.
-- If the host itself frees large blocks, small payloads at the top of an arena can stay resident.
+- Adopted strings return to the heap, so small ones stay resident until the host trims it.
+- The limits of each `PeerGroup` are not added up when they are fitted.

@@ -43,10 +43,7 @@ void DelayLimiter::record_release(std::size_t bytes, Duration delay, std::size_t
     above_floor_at_ = now;
   if (delay <= base_delay + kTargetDelay) {
     limit_bytes_ = std::min(max_bytes_, limit_bytes_ + bytes / 4);
-    return;
-  }
-  if (is_limiting()) doubles_at_ = now + kDoublingInterval;
-  if (delay <= base_delay + kLateDelay) {
+  } else if (delay <= base_delay + kLateDelay) {
     above_floor_at_ = now;
   } else if (now - above_floor_at_ >= std::max(kFloorTimeout, delay)) {
     // The delay has stayed without a queue, so it is the time that this work takes.

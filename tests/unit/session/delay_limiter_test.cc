@@ -56,6 +56,12 @@ TEST_F(DelayLimiterTest, OverloadedWorkerKeepsItsThroughputWithADelayBelowOneSec
   EXPECT_LT(max_delay, 1s);
 }
 
+TEST_F(DelayLimiterTest, LimitEndsIfMessagesStayAboveTheTargetWithoutBeingLate) {
+  run_fifo_worker(10s, 50ms);
+  run_fixed_delay(20s, 400ms);
+  EXPECT_FALSE(limiter.is_limiting());
+}
+
 TEST_F(DelayLimiterTest, LongBacklogDoesNotCountAsTheTimeThatWorkTakes) {
   run_fifo_worker(40s, 300ms);
   EXPECT_LT(run_fifo_worker(60s, 300ms).max_delay, 2s);

@@ -1,0 +1,57 @@
+# Watermarks, stuck peers and admission
+
+## Problem
+
+With [a reserve for each channel](channel-classes.md), one paused replica stopped a primary's other writes for its whole pause with 352 of
+1,024 MiB in use, 16 killed readers stopped large replies for 290 s, and `client-write-4m` queued for 12 to 34 s.
+[Sessions](../docs/internals/sessions.md#memory) has the rules that replace it.
+
+## Options
+
+Compared by reasoning, unless a figure is given.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Deadlock | A watermark on the sum of the channels up to c. It admits more, but idle credit of channel c + 1 then sits in that channel's own headroom | One total against each channel's watermark. Idle credit is allocated like a message of channel 0 |
+| Peers that stop at once | Watermarks alone: the first 100 ms after a pause fill the pool, which 0.2.0 survived. Half of the free pool for each channel: four busy channels put 80% at risk, and 4 of 6 stuck-peer scenarios failed | Half for all channels together. That took the failures to 1 of 6 |
+| Peers that stop in turn | A window of half of the pool: 40 peers with 16 MiB messages would need 1 GiB | All large windows together stay below 1/7 of the limit |
+| Guaranteed shares | 256 MiB: stuck daemons could then hold only 55% before a healthy peer is refused | 32 MiB, and 218 KiB of standing bytes from the pool |
+| A handler's reply at the limit | Refuse it: a 0.2.0 handler would lose it | The handler does not run until one maximum-size message fits |
+| Delay | A fixed 64 MiB: one slow link would block all others. Throughput times 1 s at all times: a handler that takes 2 s would shrink it to nothing, and requests that are held forever would be admitted at the floor's rate | Little's law, only after evidence of a shared queue |
+| A paused sender's credit | Wait for `connection_timeout`: 13 senders of 64 MiB fill the inbox for 6 s | Close its connection while memory is short. It needs no new frame, so it works with 0.2.0 |
+
+The probe did not go away. A waiter is still pinged, because memory that a stalled holder leaves must not go to a peer that stopped with
+it. The budget's three timestamps and the timer for a `PONG` did. `memory_budget.cc` went from 294 to about 150 lines, but the accounts,
+the gate and the delay limit are new files, and the whole is about twice as long.
+
+Three quarters cannot hold for every size: four messages of 64 MiB and four of 4 MiB are 272 MiB, and the headroom needs all of them.
+
+## Wrong guesses
+
+| Guess | Evidence | Fix |
+| --- | --- | --- |
+| A session may queue for its second message | 100 clients with two held writes of 4 MiB took 764 MiB, and the healthy client waited 22 s | One turn for each account: 0.6 s |
+| All capacity is in progress | A large message waited 1.2 s for unused credit, its own included: 4 of 60,000 seeds | Only what messages need counts: 0 of 60,000 |
+| One FIFO queue is fair | 900 clients that retry rejected writes made paced healthy clients wait 2.7 to 5.4 s, against 0.4 s | Three queues, by the last answer |
+| A peer is stuck after 1 s by the tick | That is up to 1.25 s. 39 of about 400 primary scenarios exceeded 1 s | Three ticks, and faster eviction: 3 of 500 |
+| A stuck client is evicted only if another session waits for memory | A worker that was blocked on that client never reached the other requests | A blocked worker counts |
+| Stalled accounts need not count toward the delay limit | With 36 daemons on one core everything stalled, so admission never stopped: 620 MiB in each send queue | They count while their peers answer |
+| One late message is evidence of a queue | The messages that a pause had delayed took the limit to its floor, and then one request passed in 750 ms | Slow messages for 250 ms, without rejected ones |
+| A session with only a refused send is idle | Its dead connection went unnoticed for 20 s: 1 of 50,000 seeds | It waits for its peer |
+
+## The target delay
+
+`client-write-4m` at 3 times its rate, one run each on a busy 32-core machine. Times are from a client's `send` to the confirmation, after the first 9 s.
+
+| Target above the base, and growth for each timely message | Median | p90 | p99 |
+| --- | --- | --- | --- |
+| 500 ms, a half | 0.47 s | 1.0 s | 1.6 to 2.0 s |
+| **250 ms, a quarter** | 0.27 s | 0.65 s | 1.2 to 1.6 s |
+
+## Limits
+
+- The limit acts about 1 s after an overload begins, so the first second's excess is queued.
+- If large messages become more than 500 ms slower without a queue, throughput falls for about 10 s until that delay is the base. If rare
+  fast messages keep lowering the base, that can repeat every 40 s.
+- Each peer that stops is a gap of its own. A request behind 20 clients that do not read, at one FIFO worker, waited 18 s.
+- A session that is new cannot be told from a rejected client that retries on a new session, so its first large request queues with those.
