@@ -14,7 +14,7 @@ namespace {
 
 // Bounds the heartbeat that every daemon receives each second. Further daemons wait for a free entry.
 constexpr std::size_t kMaxQueriedDaemons = 1000;
-// Refusals from this many hosts, or from most of a daemon's peers' hosts, need no kCrashConfirmationTime.
+// Refusals from this many hosts, or from all of a daemon's peers' hosts, need no kCrashConfirmationTime.
 constexpr std::size_t kImmediateCrashHostCount = 5;
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
@@ -92,11 +92,11 @@ std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Eva
     blame.witnesses = {local->peer};
   }
   const std::size_t peer_host_count = list_peers_by_host(evaluation.graph, daemon, [&](const Path& path) {
-                                        return evaluation.graph.daemons[path.peer].is_active();
+                                        return !evaluation.findings[path.peer].is_suspect;
                                       }).size();
-  const bool is_immediate = observation.disconnect_time &&
-                            blame.witnesses.size() >= std::clamp(peer_host_count / 2 + 1, kRequiredHostCount,
-                                                                 kImmediateCrashHostCount);
+  const bool is_immediate =
+      observation.disconnect_time &&
+      blame.witnesses.size() >= std::clamp(peer_host_count, kRequiredHostCount, kImmediateCrashHostCount);
   const bool has_witnesses =
       blame.witnesses.size() >= std::clamp<std::size_t>(other_host_count, 1, kRequiredHostCount);
   const Duration duration = track_condition(observation.timers.crash_time, has_witnesses, clock_);

@@ -153,7 +153,9 @@ void World::check_mark_down(const MapEntry& entry) {
   const DaemonRecord& record = records_[parse_name_index(entry.name)];
   if (record.fault_end_time >= fault_start) return;
   // A daemon that can reach neither a peer nor a monitor cannot disprove a crash.
-  if (std::min(record.dial_fault_end_time, monitor_fault_end_time_) >= fault_start) return;
+  if (entry.cause == StateCause::crash &&
+      std::min(record.isolated_time, monitor_fault_end_time_) >= fault_start)
+    return;
   // Nothing shows that a daemon is alive while both its monitors and its peers are failing.
   const bool is_unobservable = entry.cause == StateCause::silence && monitor_fault_end_time_ >= fault_start &&
                                (topology_.peer_percent < 100 || network_fault_end_time_ >= fault_start);
@@ -208,6 +210,7 @@ void World::check_detection() {
     const DaemonProcess* process = find_process(entry);
     if (process == nullptr) continue;
     const DaemonSlot& slot = slots_[parse_name_index(name)];
+    record_isolation(slot, *process);
     check_stalled_messages(slot, *process);
     check_address(slot, false);
     if (slot.has_client_address) check_address(slot, true);
@@ -217,6 +220,18 @@ void World::check_detection() {
 bool World::is_healthy() const {
   return std::ranges::all_of(get_map().get_entries(),
                              [](const auto& item) { return is_up_and_working(item.second); });
+}
+
+void World::record_isolation(const DaemonSlot& slot, const DaemonProcess& process) {
+  const auto is_connected = [&](std::size_t peer_index) {
+    const MapEntry* peer = get_map().find_entry(slots_[peer_index].name);
+    return peer != nullptr && peer->host != slot.host &&
+           process.get_connected_duration(peer_index, *peer) > 100ms;
+  };
+  DaemonRecord& record = records_[slot.index];
+  if (std::ranges::any_of(slot.peer_indexes, is_connected)) record.connected_time = environment_.get_time();
+  if (environment_.get_time() - record.connected_time >= 500ms)
+    record.isolated_time = environment_.get_time();
 }
 
 // One of the two ends must show it.

@@ -95,7 +95,8 @@ class World {
  private:
   struct DaemonRecord {
     TimePoint fault_end_time;  // Of the latest fault that justifies a mark-down.
-    TimePoint dial_fault_end_time;
+    TimePoint connected_time;  // When it last had a working connection to another host.
+    TimePoint isolated_time;   // When it last had had none for 500 ms.
     TimePoint down_time;
     TimePoint up_time;
     std::array<TimePoint, 2> reachable_times;  // Of its address and its client address.
@@ -114,6 +115,7 @@ class World {
   void check_mark_down(const map::MapEntry& entry);
   void check_retirement(const map::MapEntry& previous);
   void check_detection();
+  void record_isolation(const DaemonSlot& slot, const DaemonProcess& process);
   void check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& process);
   void check_address(const DaemonSlot& slot, bool is_client_address);
   [[nodiscard]] const DaemonProcess* find_process(const map::MapEntry& entry) const;

@@ -124,8 +124,6 @@ void World::reject_host_dials(std::size_t host_index, Duration duration) {
     add_path_fault(PathFault::rejected_dials, machine, other, duration);
   for (const DaemonSlot& slot : slots_) {
     if (slot.machine != machine) continue;
-    TimePoint& end_time = records_[slot.index].dial_fault_end_time;
-    end_time = std::max(end_time, environment_.get_time() + duration);
     for (const auto& process : slot.processes) process->abort_connections();
   }
 }
