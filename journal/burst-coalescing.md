@@ -27,3 +27,37 @@ load.
 
 Passing a burst directly to an I/O thread, instead of the loop, gave 243,000 messages/s of 4 KiB to one peer against 341,000, and 804,000
 to 200 peers against 1,162,000 (one run each; the first had a busier host). It did not help `storm-overlap` either.
+
+## By backlog, not by gap
+
+Real workers spend more than 3 us between two sends, so they never reached a burst, and wrote each message by themselves with the link's
+mutex held. Now each loop keeps a virtual queue to which such a send adds 50 us. Above 400 us, the send joins the loop's transmit queue.
+It counts all threads together and needs one clock read. A direct write releases the link's mutex, like any other.
+
+An idle 32-core machine, three seeds, steal time under 0.4% unless stated. `peak.toml` has 4 sender threads and lasts 3 s:
+
+| | Cores of the sender | p99, ms | p99 at 4 times the rate, ms |
+| --- | --- | --- | --- |
+| 0.2.0 | 1.61-1.80 | 1.6-2.0 | 5.2-23 |
+| Always a direct write, without the mutex (2 seeds) | 1.71-1.78 | 1.1-1.2 | Saturated: 1,700 |
+| By backlog (chosen) | 1.50-1.67 | 1.0-1.2 | 1.7-1.8 |
+| Also an I/O thread from 48 sends, not 16, and a queue delay of 20 ms (1 seed) | 1.41 | 2.3 | 2.2 |
+| The final code, in a later run | 1.48-1.65 | 1.0-1.2 | 1.5-2.3 |
+
+The target of 1.2 cores is missed. In a profile on a shared machine, `send` had half of the process's time, mostly for waking the receiver's
+CPU, and the sender threads' own sleeps had a seventh. The loop needs 1.19 cores there for this load without any sender thread. Only a longer queue
+saves sends, and the fourth row shows its price.
+
+`storm-threads.toml` with its faults 3 to 4 s apart. Cells are the p99 of the `peak` stream in ms, in the second of each fault:
+
+| | Steal time | `mark_down` | `mark_down_reset` | `drop_connections` |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 0.1-0.9% | 9-19 | 35-46 | 45-88 |
+| By backlog, but a direct write while the loop has been in handlers for 1 ms | 0.1-2.9% | 7-25 | 46-94 | 84-101 |
+| Later, with spread dials and `SCHED_BATCH`: always a direct write | 0.3, 1.7, 5.6% | 32, 64, 327 | 51, 107, 394 | 57, 138, 176 |
+| The same by backlog, with an I/O thread for a delayed loop (chosen) | 0.7, 1.5, 4.2% | 16, 32, 21 | 38, 38, 80 | 23, 130, 58 |
+| Also an I/O thread from 48 sends | 0.3, 1.4, 6.6% | 6, 9, 19 | 35, 37, 185 | 24, 103, 37 |
+
+The direct write for a delayed loop was meant for slow handlers, but a loop that waits for a CPU looks the same, and the senders then fell
+behind. The target of 10 ms is missed: in the reset's second, the `replication` stream of all daemons also has 10 to 18 ms. That second was not profiled with sender
+threads. 48 sends help after `mark_down`, but took the quiet seconds from about 3 to 4.5 ms in the run with the least steal time, and were not kept.

@@ -43,3 +43,44 @@ largest idle daemon did not shrink (20.0-21.3 against 20.2-21.4 MiB), and the re
 
 Of what remains, 30% is `send` with the receiver's TCP input, 12% `epoll_pwait2` and 7% `recv`. The user-space part is spread over
 the first touch of each function after a wake-up.
+
+## One keepalive in 20 s, and no pass over all links
+
+At ten daemons on a small machine, 107 keepalives a second for each took a third to a half of its CPU. The failure detector now needs
+them from 16 peers only. [Sessions](../docs/internals/sessions.md#keepalives) has the rules.
+
+| Option | Why not, or result |
+| --- | --- |
+| The observer sends `PING` every 2 s (not built) | Two packets and two wake-ups for each probe. 25 packets a second at 100 us are already 0.25% |
+| A frame that announces each change between busy and idle (not built) | One more frame for each sporadic message. The receiver knows from its own state that the sender waits |
+| Both sides send every 2 s while either has work (not built) | The sender of a reply would send a keepalive just before the lazy ack arrives |
+| Starting `session_timeout` from the last frame (not built) | An outage of 290 s could then reset a session |
+| One-way keepalives that the observer requests, with `PING` only when a frame is overdue (chosen) | See below |
+
+The `PING` makes the two sides' rules independent: a sender whose replay is paced waits for a peer that does not know it, and only
+causes a probe. Sessions that were connected together would send their keepalives in one burst every 20 s, so the first one after any
+other record comes at a random time. It is a full `KEEPALIVE`, because an `IDLE` would stay unread until the interval ends.
+
+Two values had been sums of ticks, and were wrong once a tick could be 20 s away: `silence` and `transmit_stall`. Both are now
+differences to the loop's last tick, which follows the handling of a local pause. The first version of `transmit_stall` restarted at each
+reconnect, and the simulator's test with a wrong MTU found it.
+
+The simulator's bound of 10 s for a working connection now starts when a session has a message, is observed, or has been silent for 20 s.
+Half of the seeds send their last messages into idle connections that are dead.
+
+With the probe, no connection timed out when the mutation `no_idle_keepalive` removed all keepalives, so the simulator now also requires
+that an idle cluster sends no `PING`.
+
+201 daemons with 200 sessions each, on 8 cores of an idle 32-core machine without steal time; `--idle-time 20`, one run each. The share
+of a core includes the load daemon's own sampling:
+
+| | With monitors | Without |
+| --- | --- | --- |
+| 0.2.0 | 0.28% | 0.24% |
+| Deadlines, and every session at 2 s | 0.30% | |
+| Also idle sessions at 20 s, and 16 observed | 0.16% | 0.083% |
+
+So deadlines gain nothing by themselves, because a session at 2 s is due at three ticks of seven. By the intervals, a daemon sends 9.1 keepalives
+a second to its observers and 9.3 on its other sessions. The target of 0.1% is met only without monitors. The difference is the observers' keepalives
+and the status of each second, with its pass over all sessions. The profile is flat: wake-ups have 10%, and no other function has over 4%.
+The deadline queue's tree and the peer table's have 6% together.

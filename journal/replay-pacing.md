@@ -90,7 +90,48 @@ All 12 cases are at 35 s again, with little margin. After a change to the simula
 the replay on a link where every batch is late took 42 s against its limit of 40 s. The timeout of such batches now grows by 1/40, not 1/60, which passes that
 test and leaves 0-12%: one of the 8 seeds, which the test does not use, misses. The namespace and fleet runs were not repeated for this change.
 
-## Open
+## TCP's acknowledgement in place of the `PONG`
+
+A `PONG` needs the peer's process. With 200 daemons on two cores it came late, the pacer took that for a full link, and `pause-saturated.toml`
+recovered three times as slowly as without pacing. The pacer also had to be told of every change of the backlog, and a new message did not tell it.
+`ReplayScheduler` polls `SIOCOUTQ` instead, and a link's need for a budget follows from its state. The backoff, the growing timeout, the bypass,
+the clock in the `PONG` and the seven states are gone.
+
+| Option that was not built | Why not |
+| --- | --- |
+| A rate for each connection, and no shared state | A start that 2,400 connections can share needs about 1.5 s to reach full speed, also on a free link |
+| The old window with only the feedback replaced | An acknowledgement does not show which direction is full, so the single sender would starve again when both are |
+| `SO_TIMESTAMPING` for an event at the acknowledgement | A second kind of socket event. Polling at an eighth of a batch's age costs about 40 polls for a late batch |
+| The budget as a parameter of each write | The handshake's reply also writes messages, and each of three hosts would have had to reset the budget with the connection |
+
+TCP tells loss from delay, which a `PONG` could not. So delay now shrinks only that connection's batch, and only loss shrinks the shared
+window. That alone treats both directions alike and keeps a fast peer out of the slow ones' way: the simulator's 15 replay tests and four of the
+audit's scenarios passed with the first version.
+
+The simulator's link then got a limited queue, with retransmission by timeout. 23 connections, 600 kB/s and a queue of 80 ms; each row adds to those above:
+
+| Change | Dropped records | Seeds in which a connection was replaced |
+| --- | --- | --- |
+| The window never shrinks | 5,134-7,657 | 6 of 6 |
+| The first version: it shrinks once for a lost batch, and grows by 1/32 | 1,811-3,021 | 2 of 6 |
+| Growth of 1/64, and a batch is at most an equal part of the window | 1,384-1,707 | 0 of 6, and 1 of 24 |
+| No change of the product: the queue drops by size, as `tbf` does, where it had dropped small records too | 54-1,144 | 6 of 24 |
+| A batch must fit in the window, and each retransmission shrinks it | 26-858 | 0 of 24 |
+
+Cutting the last fragment at the budget was wrong. With 12 and 96 daemons in two namespaces, 1,152 connections, 17 MB/s and a queue of
+35 ms, three sessions delivered nothing for 5.8 s: by the arithmetic, a message of 32 KB can need three batches that are 2 s apart. A fragment may now
+exceed the budget, as before.
+
+| Final code | 0.2.0 | `ReplayScheduler` |
+| --- | --- | --- |
+| `pause-saturated.toml` shortened to 32 s, two cores of an idle machine without steal time: recovery in 3 seeds | 6.2, 7.3, 7.5 s | 4.0, 4.1, 4.7 s |
+| The unchanged file on two cores of a busy machine, 2 seeds | 36 and 38 s, with violations | 7.2 and 7.6 s |
+| 1,152 connections: drain, with about 15.8 s at full capacity; dropped packets | 16.3 s; 2,175 | 16.6 s; 1,769 and 2,015 |
+
+The first two rows compare releases, so they include other changes. In one of the two runs of the last row, the checker reported an outage of 1 ms at
+the start, 7 s before the fault. The audit's five replay scenarios pass, with drains at 89% or more of the possible speed. The fleet was not run again.
+
+## Open in 0.2.0
 
 - A queue of only 10 to 20 packets still loses some. At 63% steady load and 600 kB of queue, one connection in a 35 s replay
   timed out, which the checker counts as 2 `stalled`. With both directions limited and 1.2 MB, 78 were lost and made again in the first 8 s.

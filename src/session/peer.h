@@ -13,7 +13,6 @@
 #include "session/handshake.h"
 #include "session/replay_scheduler.h"
 #include "session/session_state.h"
-#include "session/timer_table.h"
 
 namespace seqlink::session {
 
@@ -231,6 +230,7 @@ class Peer {
     TimePoint started_at;
     TimePoint requested_at;  // When this side sent the frame that the peer's Resume answers.
     TimePoint last_written_at;
+    TimePoint next_credit_return_at;
     std::optional<wire::Keepalive> sent_keepalive;
   };
 
@@ -374,7 +374,6 @@ class Peer {
   PeerLiveness liveness_{host_};
   mutable std::uint64_t gate_ticket_ = 0;  // The position among the waiters of the deferral gate, or 0.
   Channel refused_deferral_channel_ = 0;   // The highest one on which try_charge_deferred has failed, or 0.
-  TimerTable timers_;
   std::minstd_rand random_;
 
   const std::string peer_name_;
@@ -408,6 +407,7 @@ class Peer {
 
   const Duration tick_interval_ = get_tick_interval(settings_);
   TimePoint last_tick_at_;
+  TimePoint disconnected_at_;                    // The start of session_timeout.
   TimePoint probe_started_at_;                   // The probe is unanswered if this is after last_heard_at_.
   TimePoint long_outage_at_ = TimePoint::min();  // When one was last seen.
   Duration silence_{};                           // From get_silence_start() to the last tick.

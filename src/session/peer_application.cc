@@ -60,7 +60,7 @@ void Peer::create_current_session(TimePoint now) {
   liveness_.set_silent(false);
   // A stuck peer stays stuck if the application closes its session, as it may after a withdrawal.
   if (last_reset_reason_ != ResetReason::local_close) liveness_.clear_probe();
-  timers_.start_timer(Timer::session, now + settings_.session_timeout);
+  disconnected_at_ = now;
   settings_.send_budget->add_session();
   settings_.inbox_budget->add_session();
 }
@@ -119,12 +119,9 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
 
 void Peer::set_connection_state(ConnectionState state, TimePoint now) {
   ConnectionChange& connection = current_->connection;
-  if (state != ConnectionState::disconnected) {
-    timers_.stop_timer(Timer::session);
-  } else if (connection.state != state) {
-    timers_.start_timer(Timer::session, now + settings_.session_timeout);
-  } else {
-    return;
+  if (state == ConnectionState::disconnected) {
+    if (connection.state == state) return;
+    disconnected_at_ = now;
   }
   connection.state = state;
   connection.changed_at = now;

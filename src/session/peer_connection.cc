@@ -296,7 +296,6 @@ void Peer::activate_connection(ConnectionId connection, ActiveConnection::State 
 
              .started_at = candidate.started_at,
              .requested_at = candidate.requested_at};
-  timers_.start_timer(Timer::resume, candidate.started_at + settings_.handshake_timeout);
   if (connection != last_established_connection_) needs_replacement_ = false;
   if (state != ActiveConnection::State::awaiting_accept) host_.handle_connection_activated();
 }
@@ -305,7 +304,6 @@ void Peer::deactivate_connection() {
   for (ChannelState& channel : current_->channels) channel.receiver.revoke_credit();
   active_ = {};
   liveness_.record_disconnection();
-  timers_.stop_timer(Timer::resume);
   host_.handle_connection_deactivated();
   if (replaced_connection_.value != 0) host_.close_connection(std::exchange(replaced_connection_, {}));
 }

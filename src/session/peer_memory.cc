@@ -205,8 +205,8 @@ void Peer::revoke_inbox_memory(TimePoint now) {
 }
 
 void Peer::handle_credit_tick(TimePoint now) {
-  if (!timers_.take_expired(Timer::credit_return, now)) return;
-  timers_.start_timer(Timer::credit_return, now + kTicksPerCreditReturn * tick_interval_);
+  if (now < active_.next_credit_return_at) return;
+  active_.next_credit_return_at = now + kTicksPerCreditReturn * tick_interval_;
   for (ChannelState& channel : current_->channels)
     channel.sender.return_unused_credit(get_channel_share(peer_standing_credit_bytes_, channel.index));
 }

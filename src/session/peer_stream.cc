@@ -143,8 +143,6 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   silence_ = {};
   liveness_.set_silent(false);
   std::ignore = liveness_.record_frame();
-  timers_.stop_timer(Timer::resume);
-  timers_.start_timer(Timer::credit_return, now);
   // A dial of the controller that has not been answered yet could only displace this connection.
   if (handshake_.is_controller() && !needs_replacement_) close_candidates({Candidate::State::requested});
 

@@ -10,11 +10,11 @@ bool Peer::has_recent_outage(TimePoint now) const { return now <= long_outage_at
 
 void Peer::handle_local_pause(Duration duration, TimePoint now) {
   if (duration >= connection_timeout_ / 2) long_outage_at_ = now;
-  timers_.postpone_timeouts(duration);
   const bool has_probe = probe_started_at_ > last_heard_at_;
   const auto postpone_time = [&](TimePoint& time) { time = std::min(now, time + duration); };
   postpone_time(last_heard_at_);
   postpone_time(last_tick_at_);
+  postpone_time(disconnected_at_);
   if (has_probe) postpone_time(probe_started_at_);
   if (waiting_since_ != TimePoint::max()) postpone_time(waiting_since_);
   if (current_) {
@@ -52,13 +52,13 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   // If a paced connection fails, the next one is paced too.
   if (liveness_.is_silent() || is_paced()) long_outage_at_ = now;
 
-  if (timers_.take_expired(Timer::resume, now)) {
+  if (active_.id.value != 0 && !is_streaming() && now - active_.started_at >= settings_.handshake_timeout) {
     handle_connection_error(active_.id, {ErrorCode::timed_out, "handshake_timeout expired before RESUME"},
                             now);
   } else if (is_streaming() && silence_ >= connection_timeout_) {
     handle_connection_error(active_.id, {ErrorCode::timed_out, "connection_timeout expired"}, now);
   }
-  if (active_.id.value == 0 && timers_.take_expired(Timer::session, now)) {
+  if (active_.id.value == 0 && now - disconnected_at_ >= settings_.session_timeout) {
     reset_session(ResetReason::session_timeout, Disposal::close, now);
     return update_dial();
   }

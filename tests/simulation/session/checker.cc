@@ -110,6 +110,7 @@ void Statistics::add_statistics(const Statistics& other) {
   for (const auto& [error, count] : other.withdrawals) withdrawals[error] += count;
   for (const auto& [reason, count] : other.notices) notices[reason] += count;
   link_ticks += other.link_ticks;
+  pings += other.pings;
   steps += other.steps;
 }
 

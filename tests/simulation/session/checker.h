@@ -99,6 +99,7 @@ struct Statistics {
   std::map<ErrorCode, std::uint64_t> withdrawals;
   std::map<ResetReason, std::uint64_t> notices;
   std::uint64_t link_ticks = 0;
+  std::uint64_t pings = 0;
   std::uint64_t steps = 0;
 
   void add_statistics(const Statistics& other);

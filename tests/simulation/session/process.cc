@@ -274,6 +274,10 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
 }
 
 void Link::send_frames(ConnectionId connection, wire::Bytes frames) {
+  for (wire::Bytes rest = frames; !rest.empty();) {
+    if (std::holds_alternative<wire::Ping>(wire::decode_frame(rest).value()))
+      ++owner.world.checker.statistics.pings;
+  }
   const auto first_type =
       frames.empty() ? wire::kFrameType<wire::Idle> : static_cast<std::uint8_t>(frames[0]);
   std::array<std::byte, 64> buffer;

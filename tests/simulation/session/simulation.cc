@@ -348,7 +348,13 @@ Statistics Simulation::finish_run() {
 
   // An idle cluster keeps its connections for longer than connection_timeout, and returns what it borrowed.
   const std::uint64_t activations = get_statistics().activations;
-  run_for(world_.scheduler.draw_percent(20) ? kIdleInterval + 7s : 7s);
+  run_for(7s);
+  if (world_.scheduler.draw_percent(20)) {
+    const std::uint64_t pings = get_statistics().pings;
+    run_for(kIdleInterval);
+    check_that(get_statistics().pings == pings,
+               "P3: a keepalive is overdue in an idle cluster without faults");
+  }
   check_that(get_statistics().activations == activations,
              "P3: an idle cluster without faults replaces a connection");
   check_idle_state();
