@@ -1,5 +1,7 @@
 # Failure evidence beyond silence
 
+These are the rules of release 0.2.0. [path-attribution.md](path-attribution.md) describes what replaced them.
+
 ## Problem
 
 Release 0.1.0 knew one kind of evidence: a session that is silent for 6 s. So a killed process stalled writes for 7 s. A

@@ -93,7 +93,7 @@ struct SessionStatus {
   // It excludes pauses of this process and time spent waiting for credit.
   Duration transmit_stall{};
   // How long ago the oldest unconfirmed message was accepted, and the oldest unconfirmed delivery was
-  // dispatched. Progress of other messages restarts neither. They exclude pauses of this process, and are up
+  // received. Progress of other messages restarts neither. They exclude pauses of this process, and are up
   // to 2 s too low.
   Duration unconfirmed_age{};
   Duration delivery_stall{};
@@ -149,7 +149,7 @@ struct MessengerMetrics {
   std::uint64_t peak_send_queue_bytes = 0;
   std::uint64_t inbox_bytes = 0;
   std::uint64_t peak_inbox_bytes = 0;
-  std::vector<StalledChannel> stalled_channels;  // Updated once a second.
+  std::vector<StalledChannel> stalled_channels;  // Updated every 2 s.
   Duration max_unconfirmed_age{};                // The highest SessionStatus::unconfirmed_age.
   Duration dispatch_stall{};                     // How long the longest running handler has run.
   TimePoint last_pause_end;                      // When this process last resumed after a pause of over 1 s.

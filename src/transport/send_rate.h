@@ -1,7 +1,7 @@
 // Recognizes a TCP connection whose congestion control has not recovered from packet loss that has ended.
 //
 // BBR takes heavy loss for a traffic policer, and then keeps a rate of a few segments a second for a minute
-// or more. Such a connection is never silent, so no timeout replaces it. See journal/failure-evidence.md.
+// or more. Such a connection is never silent, so no timeout replaces it. See journal/path-attribution.md.
 #pragma once
 
 #include <cstdint>
