@@ -75,6 +75,11 @@ struct MessengerConfig {
   // While its threads wait for a CPU, an event loop with 32 or more peers polls at an interval of up to 6 ms
   // instead of waking for each message. See journal/wakeup-limiting.md.
   bool limit_wakeups = true;
+  // Runs the dispatch threads as SCHED_BATCH, so that a message does not preempt its sender. That saves 4 to
+  // 12% of the CPU time when many daemons share the cores. Off, because threads that a handler starts inherit
+  // the policy, and a woken loop waits for a CPU-bound thread's time slice. Turn it on if the machine has no
+  // such threads. See journal/storm.md.
+  bool batch_scheduling = false;
   // Runs handlers on a thread that does no I/O, so acks and handshakes never wait for one (by default they
   // wait up to 80 ms). Off, because the handoff costs CPU time for each message. Turn it on if handlers often
   // run for milliseconds. See journal/handler-thread.md.

@@ -89,6 +89,7 @@ void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
   if (const auto count = table.get_integer("max_requests_in_progress", 1, 1 << 30))
     config.max_requests_in_progress = static_cast<std::uint32_t>(*count);
   config.limit_wakeups = table.get_boolean("limit_wakeups").value_or(config.limit_wakeups);
+  config.batch_scheduling = table.get_boolean("batch_scheduling").value_or(config.batch_scheduling);
   config.separate_handler_thread =
       table.get_boolean("separate_handler_thread").value_or(config.separate_handler_thread);
   read_size("send_queue_limit_mib", config.send_queue_limit_bytes);

@@ -187,6 +187,7 @@ Duration EventLoop::get_dispatch_stall(TimePoint now) const {
 
 void EventLoop::run_dispatch_loop() {
   current_loop = this;
+  if (config_.batch_scheduling) set_batch_policy();
   while (!is_stopping_) {
     iteration_work_ = 0;
     config_.separate_handler_thread ? wait_for_dispatch() : poll_for_dispatch();

@@ -48,6 +48,17 @@ TEST(HostThreadTest, ThreadOfAHandlerHasTheHostsSchedulingPolicy) {
   EXPECT_EQ(policy.get_future().get(), ::sched_getscheduler(0));
 }
 
+TEST(HostThreadTest, BatchSchedulingAppliesToTheDispatchThread) {
+  if (::sched_getscheduler(0) != SCHED_OTHER) GTEST_SKIP() << "the library keeps another policy of its host";
+  const TestEnvironment environment;
+  MessengerConfig config = environment.make_config("daemon.0");
+  config.batch_scheduling = true;
+  std::promise<int> policy;
+  const TestNode node(config);
+  node->post_task([&] { policy.set_value(::sched_getscheduler(0)); });
+  EXPECT_EQ(policy.get_future().get(), SCHED_BATCH);
+}
+
 bool deliver_without_epoll_pwait2() {
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),

@@ -37,6 +37,7 @@ class MessengerTransport final : public SessionTransport {
         .listen_address = transport_config.listen_address,
         .security = context_.control.get_header().settings.security,
         .limit_wakeups = context_.workload.application.should_limit_wakeups,
+        .batch_scheduling = context_.workload.application.has_batch_scheduling,
         .separate_handler_thread = context_.workload.application.has_separate_handler_thread,
         .send_queue_limit_bytes = context_.workload.application.send_queue_limit_bytes,
         .inbox_limit_bytes = context_.workload.application.inbox_limit_bytes,

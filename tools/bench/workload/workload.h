@@ -39,6 +39,7 @@ struct ApplicationSpec {
   Duration lock_hold_time{};
   Duration lock_period{};
   bool should_limit_wakeups = true;
+  bool has_batch_scheduling = false;
   bool has_separate_handler_thread = false;
 };
 
