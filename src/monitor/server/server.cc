@@ -27,6 +27,9 @@ constexpr std::array<const char*, kLaneCount> kLaneNames = {
     "monitor-provide", "monitor-stage", "monitor-maint", "monitor-address"};
 // Log lines that share this many leading characters share a rate limit.
 constexpr std::size_t kLogTopicLength = 8;
+// A longer burst of client messages is flushed in parts by the consensus thread. Otherwise all requests of a
+// pipelining client pass each stage together, and only one thread works at a time.
+constexpr std::size_t kMaxUnflushedInputCount = 16;
 constexpr std::size_t kMaxMonitorBacklogBytes = std::size_t{64} << 20;
 
 class MessengerServer final : public Server, Environment {
@@ -160,6 +163,10 @@ class MessengerServer final : public Server, Environment {
     const std::lock_guard lock(mutex_);
     if (is_stopping_) return;
     input();
+    schedule_consensus_flush();
+  }
+
+  void schedule_consensus_flush() {
     if (!std::exchange(is_flush_scheduled_[PeerRole::monitor], true))
       messenger_->post_task([this] { run_flush(PeerRole::monitor); });
   }
@@ -173,6 +180,7 @@ class MessengerServer final : public Server, Environment {
     const std::unique_lock lock = lock_node(role);
     if (is_stopping_) return;
     input();
+    if (++unflushed_input_count_ == kMaxUnflushedInputCount) schedule_consensus_flush();
     if (!std::exchange(is_flush_scheduled_[role], true))
       messenger_->post_task(session, [this, role] { run_flush(role); });
   }
@@ -187,6 +195,7 @@ class MessengerServer final : public Server, Environment {
   void run_flush(PeerRole role) {
     const std::unique_lock lock = lock_node(role);
     is_flush_scheduled_[role] = false;
+    unflushed_input_count_ = 0;
     if (!is_stopping_) flush_node();
   }
 
@@ -391,6 +400,7 @@ class MessengerServer final : public Server, Environment {
   std::map<std::string, LogRateLimiter> log_rate_limiters_;
   std::optional<Error> failure_;
   std::map<PeerRole, bool> is_flush_scheduled_;  // For the thread of each peer group.
+  std::size_t unflushed_input_count_ = 0;
   bool has_joined_ = false;
   bool is_stopping_ = false;
 
