@@ -87,3 +87,41 @@ a whole large folio for each small log write, so an idle log now evicts it first
 
 Small reads and lone writes became 20 to 35% slower in this release. A profile of reads put 39% of the leader's event loop
 in the kernel's `_raw_spin_unlock_irqrestore`, which suggests more wake-ups; the change that caused it was not found.
+
+## Release 0.3.0
+
+Targets: every figure of 0.1.0 again, and twice etcd over 200,000 keys. One comparison on an idle machine, medians of 3
+alternating runs of 1 s, at 6971bb0:
+
+| Figure | 0.1.0 | 0.3.0 | Met |
+| --- | --- | --- | --- |
+| 1 KiB writes/s over 200,000 keys; etcd 19,600 | 23,000 | 41,200 | Yes, 2.1 times etcd |
+| 1 KiB reads/s over 200,000 keys | 70,900 | 82,300 | Yes |
+| 1 KiB writes/s, 256 in flight | 41,100 | 42,400 | Yes |
+| 1 KiB reads/s, 1 in flight | 2,940 | 2,950 | Equal |
+| 256 KiB writes/s, 1 and 256 in flight | 246; 516 | 247; 685 | Yes |
+| Load, MiB/s; failover, ms | 115; 47 | 159; 47 | Yes |
+| 64 B writes/s, 1 and 256 in flight | 870; 60,700 | 743; 53,300 | No |
+| 1 KiB writes/s, 1 in flight | 894 | 721 | No |
+| 64 B reads/s, 1 and 256 in flight | 3,110; 161,000 | 2,920; 106,000 | No |
+| 1 KiB reads/s, 256 in flight | 163,000 | 122,000 | No |
+| 256 KiB reads/s, 1 and 256 in flight | 1,060; 4,020 | 870; 2,810 | No |
+| Sync of 1 GiB, MiB/s | 914 | 601 | No |
+| Peak MiB of the member that syncs; of another | 43; 193 | 49; 146 | No; yes |
+
+These changes were measured only together on the idle machine, so the second column is the evidence for each, not its gain.
+
+| Change | Evidence | Kept |
+| --- | --- | --- |
+| A cache of each key's version and hash (`SummaryCache`), in place of the read of the old value | The apply thread had the most CPU time, mostly in that read. Writes over 200,000 keys were 0.65 of those over 10,000 in 0.2.0, and are 0.97 | Yes |
+| The flush on the thread of its input, and cached `Get`s on the node's thread | Lone reads had been 13% below 0.1.0, and are level with it | Yes |
+| Three read threads | One was saturated by 256 KiB reads. They are still at 0.7 of 0.1.0, so this did not help them | Yes, for the reads over 200,000 keys |
+| CRC32C by the CPU, through symbol interposition | The table-driven loop was the largest part of the read thread's profile. Debian's RocksDB calls it through the PLT, and has no option for it. The guess that it alone had slowed large reads and the sync was wrong: neither recovered | Yes, for the CPU time |
+| After 16 client messages, a flush on the consensus thread too (later than 6971bb0) | With one flush after the burst, all 256 requests moved as one group. 64 B writes/s on a busy machine, without and with: 29,700 and 59,500; 54,800 and 81,300; 54,300 and 60,800. No change in reads | Yes |
+| Cached `Get`s on the node's thread only up to 16 pending reads | 115,000 against 117,000 reads/s, with 1.7 instead of 1.35 cores, on a busy machine | No |
+| jemalloc through `LD_PRELOAD`, idle machine | 130,000 against 122,000 reads/s, and 43,100 against 42,400 writes/s, although `malloc` and `free` are a quarter of the profile | No |
+
+**What remains.** A pipelined read costs the leader about 10 us against 5 in 0.1.0. Each request is now parsed on a client's
+thread and answered on the consensus thread, under one mutex, which is the price of the peer groups. A lone write makes
+the same crossing. The cause of the slower sync was not found. Its
+chunks are an eighth of those of 0.1.0, and large values come from blob files.

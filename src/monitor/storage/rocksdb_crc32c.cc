@@ -1,8 +1,8 @@
 // Replaces the CRC32C of a shared RocksDB library, which checks every value in a blob file.
 //
-// A portable x86-64 build of RocksDB 7, such as Debian's, uses tables. That halves the rate of large reads
-// and of a sync: see journal/monitor-performance.md. The dynamic linker prefers a program's own definition.
-// If the library binds its own or renames it, this one is merely unused.
+// A portable x86-64 build of RocksDB 7, such as Debian's, uses tables, which dominates the CPU time of a
+// large read: see journal/monitor-performance.md. The dynamic linker prefers a program's own definition. If
+// the library binds its own or renames it, this one is merely unused.
 #if defined(__x86_64__)
 
 #include <dlfcn.h>
