@@ -83,7 +83,8 @@ void MemberDirectory::publish_changes() {
   }
   const Membership& committed = replica_.get_committed_membership();
   // A partial copy of the log can end at a list of monitors that are all gone, which would strand a client.
-  if (!is_stored() || !replica_.get_metadata().is_initialized || published_ == committed) return;
+  // A list under which no leader was ever elected may be a wrong `init`, and a client would keep its origin.
+  if (!is_stored() || published_ == committed || !has_entries()) return;
   add_contacts(committed);
   // The lists that a recovery copies may be older than the configuration file.
   if (published_ && replica_.get_status().role != consensus::Role::recovering) {
@@ -108,14 +109,18 @@ void MemberDirectory::publish_changes() {
   }
 }
 
+bool MemberDirectory::has_entries() const {
+  return replica_.get_metadata().is_initialized &&
+         replica_.get_status().last_position != consensus::Position{};
+}
+
 const Membership& MemberDirectory::get_initial_membership() const {
   return is_stored() ? replica_.get_metadata().initial_membership : replica_.get_membership();
 }
 
 void MemberDirectory::describe_lists(proto::PeerProbe& probe) const {
   probe.set_is_membership_stored(is_stored());
-  probe.set_has_entries(replica_.get_metadata().is_initialized &&
-                        replica_.get_status().last_position != consensus::Position{});
+  probe.set_has_entries(has_entries());
   probe.set_initial_membership(encode_membership(get_initial_membership()));
   probe.set_committed_membership(encode_membership(replica_.get_committed_membership()));
 }

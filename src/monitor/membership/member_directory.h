@@ -62,6 +62,7 @@ class MemberDirectory {
 
   [[nodiscard]] bool is_stored() const { return !replica_.get_metadata().initial_membership.members.empty(); }
   [[nodiscard]] const consensus::Membership& get_initial_membership() const;
+  [[nodiscard]] bool has_entries() const;
   [[nodiscard]] bool is_recent(const PeerLists& peer) const;
   [[nodiscard]] bool is_conflicting(const PeerLists& peer) const;
 

@@ -19,15 +19,15 @@ class HistoryTest : public CommandTest {
     run_json({"status", "--wait", "60", "--allow-down", "monitor.0"});
   }
 
-  // Replaces the disk of monitor.0 by that of a cluster of one.
-  void initialize_separate_cluster() {
-    const std::string address = to_string(get_monitor_status("monitor.0").address);
-    const std::string cluster_id = get_monitor_status("monitor.0").cluster_id;
+  // Replaces the disk of monitor.0 by that of a new cluster of `names`.
+  void initialize_separate_cluster(const std::vector<std::string>& names = {"monitor.0"}) {
+    Arguments arguments{deploy::get_sibling_program_path("seqlink-monitor"), "init", "--name=monitor.0",
+                        "--cluster-id=" + get_monitor_status("monitor.0").cluster_id,
+                        "--data-directory=" + get_layout().get_data_directory("monitor.0").string()};
+    for (const std::string& name : names)
+      arguments.push_back("--monitor=" + name + "=" + to_string(get_monitor_status(name).address));
     wipe_disk("monitor.0");
-    const auto result = unwrap_result(deploy::run_program(
-        {deploy::get_sibling_program_path("seqlink-monitor"), "init", "--name", "monitor.0", "--cluster-id",
-         cluster_id, "--data-directory", get_layout().get_data_directory("monitor.0"), "--monitor",
-         "monitor.0=" + address}));
+    const auto result = unwrap_result(deploy::run_program(arguments));
     ASSERT_EQ(result.exit_status, 0) << result.standard_error;
   }
 
@@ -111,6 +111,21 @@ TEST_F(HistoryTest, DiskThatWasInitializedWithAShortListServesNoOne) {
   initialize_separate_cluster();
   start_process("monitor.0");
   wait_for_failure("omits most of the configured monitors");
+}
+
+TEST_F(HistoryTest, ClientThatFirstMeetsAWronglyInitializedDiskStillAcceptsTheMembers) {
+  start_cluster();
+  run_json({"kv", "put", "key", "value"});
+  initialize_separate_cluster({"monitor.0", "monitor.1"});
+  for (const char* name : {"monitor.1", "monitor.2"}) stop_process(name);
+  start_process("monitor.0");
+  const auto client = create_client("admin.new");
+  wait_until("monitor.0 answers", [&] {
+    return std::ranges::any_of(unwrap_result(client->get_monitor_statuses(std::chrono::seconds(1))),
+                               [](const MonitorStatus& status) { return status.state == "recovering"; });
+  });
+  for (const char* name : {"monitor.1", "monitor.2"}) start_process(name);
+  EXPECT_EQ(unwrap_result(client->get_value("key")).entry.value().value, "value");
 }
 
 TEST_F(HistoryTest, ClientsRefuseASeparateClusterAndItStopsWhenItMeetsTheMembers) {
