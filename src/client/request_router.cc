@@ -422,7 +422,14 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
       pending.request.set_first_pending_number(*write_numbers_.begin());
       if (pending.unrefused_attempt_count == 0) pending.request.set_first_seen_index(seen_index_);
     }
-    if (pending.progress) pending.request.mutable_watch()->set_after_version(*pending.progress);
+    if (pending.progress) {
+      proto::Watch& watch = *pending.request.mutable_watch();
+      watch.set_after_version(*pending.progress);
+      // The wait of a repeated or delayed attempt must also end before the deadline, which reports an outage.
+      const auto limit = std::chrono::floor<milliseconds>(std::max(pending.deadline, now) - now) / 2;
+      if (limit.count() < watch.max_wait_ms())
+        watch.set_max_wait_ms(static_cast<std::uint32_t>(limit.count()));
+    }
     if (pending.request.unreachable_leader() != unreachable_leader)
       pending.request.set_unreachable_leader(std::string(unreachable_leader));
     if (!send_attempt(pending, link.session)) break;

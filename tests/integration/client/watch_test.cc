@@ -79,6 +79,22 @@ TEST_F(WatchTest, ReportsALostQuorumAndThenContinues) {
   EXPECT_EQ(change.value().version, version);
 }
 
+TEST_F(WatchTest, FailoverLateInAWaitIsNoOutage) {
+  start_cluster();
+  const auto watcher = create_client("admin.0", {.request_timeout = 10s});
+  const std::string leader = wait_for_leader();
+  std::vector<std::jthread> waiters;
+  while (waiters.size() < 50) {
+    waiters.emplace_back([watch = unwrap_result(watcher->watch_prefix("watched/"))] {
+      const auto change = watch.wait_for_change(11s);
+      EXPECT_TRUE(change) << change.error().message;
+    });
+  }
+  // The longest waits are then 1 s from their end, and a second one would end after request_timeout.
+  std::this_thread::sleep_for(4s);
+  pause_process(leader);
+}
+
 TEST_F(WatchTest, LargeWritesUnderAnotherPrefixAdvanceWatchesAndCancelNone) {
   start_cluster({.monitor_count = 1, .monitor_toml = "[monitor]\nretained_log_mib = 16"});
   std::vector<Watch> watches;
