@@ -1,7 +1,10 @@
-// Which monitors receive a daemon's status. tests/simulation/cluster covers the rest of the agent.
+// A daemon's contact with the monitors. tests/simulation/cluster covers the rest of the agent.
 #include "cluster/agent.h"
 
 #include <gmock/gmock.h>
+
+#include "map/map_message.h"
+#include "seqlink/log.h"
 
 namespace seqlink::cluster {
 namespace {
@@ -26,6 +29,7 @@ class AgentStatusTest : public testing::Test, public AgentHost {
   }
 
   TimePoint now;
+  map::DaemonMap daemon_map;
   std::optional<Agent> agent;
 
  private:
@@ -33,7 +37,7 @@ class AgentStatusTest : public testing::Test, public AgentHost {
     recipients_.push_back(monitor_name);
   }
   void close_monitor_session(const std::string& /*monitor_name*/) override {}
-  [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
+  [[nodiscard]] const map::DaemonMap& get_map() const override { return daemon_map; }
   Result<MapChanges> apply_map_update(const map::proto::MapUpdate& /*update*/) override { return {}; }
   [[nodiscard]] std::vector<SessionStatus> list_sessions() const override { return {}; }
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override { return {}; }
@@ -47,7 +51,6 @@ class AgentStatusTest : public testing::Test, public AgentHost {
   void report_mark_down(StateCause /*cause*/) override {}
   void report_retirement(const RetirementNotice& /*notice*/) override {}
 
-  map::DaemonMap map_;
   std::vector<std::string> recipients_;
 };
 
@@ -59,6 +62,23 @@ TEST_F(AgentStatusTest, SilentMonitorGetsStatusesUntilTheNextOneIsConnected) {
     EXPECT_THAT(list_next_status_recipients(), ElementsAre("monitor.0", next_name));
   agent->handle_connection_change("monitor.2", true, now);
   EXPECT_THAT(list_next_status_recipients(), ElementsAre("monitor.2"));
+}
+
+TEST_F(AgentStatusTest, MonitorThatLagsCausesAWarningAndNoClaimOfLostData) {
+  map::proto::MapUpdate update;
+  update.set_epoch(9);
+  ASSERT_TRUE(daemon_map.apply_update(update));
+  map::proto::MapMessage body;
+  body.mutable_heartbeat()->set_epoch(8);
+  testing::internal::CaptureStderr();
+  for (const TimePoint end_time = now + std::chrono::minutes(1); now < end_time;) {
+    for (const std::string& name : list_next_status_recipients())
+      agent->handle_message(name, map::encode_map_message(body), now);
+  }
+  flush_log();
+  const std::string log = testing::internal::GetCapturedStderr();
+  EXPECT_THAT(log, testing::HasSubstr("daemon.0 has map epoch 9, and monitor.0 still reports epoch 8"));
+  EXPECT_THAT(log, testing::Not(testing::ContainsRegex("lost|error")));
 }
 
 }  // namespace
