@@ -14,10 +14,9 @@ namespace {
 
 void apply_peer_info(PeerLink& link, const PeerInfo& info) {
   if (info.incarnation.value != 0) {
-    // The port was closed, so this is another process, and a resumption would only waste a connection.
+    // A process that continues has ended its session first. A new one would refuse a resumption.
     const auto status = link.get_status(nullptr, /*include_round_trip_time=*/false);
-    if (status && status->connection.is_dial_refused && status->connection.connection_count > 0 &&
-        info.incarnation > status->peer_incarnation)
+    if (status && status->connection.connection_count > 0 && info.incarnation > status->peer_incarnation)
       link.get_runtime().get_connector().get_authenticator().erase_peer_secrets(link.get_name());
     link.update_peer([&](session::Peer& peer) {
       peer.observe_incarnation(info.incarnation, info.is_retired, Clock::now());

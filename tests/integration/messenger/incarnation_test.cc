@@ -259,7 +259,7 @@ TEST_F(RestartTest, UpdateWithAnOutdatedIncarnationKeepsTheAddress) {
   apply_outdated_update(dialing_peer);
 }
 
-TEST_F(RestartTest, ReportedRestartOfARefusingPeerErasesItsSecret) {
+TEST_F(RestartTest, ReportedRestartErasesThePeersSecret) {
   std::optional<TestNode> receiver(make_config(2));
   std::optional<TcpRelay> relay(std::in_place, (*receiver)->get_listen_address());
   const TestNode sender(make_config(1));
