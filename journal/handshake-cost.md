@@ -61,3 +61,30 @@ On a quiet machine the final figures are 1,089 and 254 us with hot caches.
 ## In 0.2.0
 
 TLS resumption and the key schedule of our own are gone; see [fast-reconnect.md](fast-reconnect.md). The library context stays.
+
+## A restart in a running cluster (0.3.0)
+
+A session costs about 4 ms there, against 1.3 ms in the benchmark. Counters in each step, in a restart of 5 of 202 daemons, showed exactly one
+certificate handshake for each session, so crossing dials are not the cause.
+
+| Part | Both sides, ms |
+| --- | --- |
+| The four TLS steps: 0.27, 0.65, 1.13 and 0.79 | 2.8 |
+| A refused resumption first, in 56% of the sessions, at about 0.5 ms each (from the benchmark) | 0.3 |
+| TCP, wake-ups and the session handshake: the other 30% of the threads' profile | about 1 |
+
+The difference is cold caches: the benchmark itself takes 2.6 to 3.6 ms when it overwrites 128 MiB before each step. **It was not halved.**
+The refused resumption is gone once the map has reported the new incarnation. The rest of the profile is flat: certificate parsing 10%,
+chain verification 9%, and the erasure of freed blocks 2%.
+
+| Not built | Why |
+| --- | --- |
+| A cache of verified chains | Only the surviving side has one: about 4% |
+| TLS tickets that survive a restart, with a new key exchange | Near half, by the benchmark's figures for a pre-shared key. But the ticket key on disk would let its reader impersonate every peer to that daemon |
+| A handshake of our own on libcrypto's primitives | Near half, by the profile, but an unreviewed authenticated key exchange |
+
+**Nettle is gone.** OpenSSL's HKDF fetches its algorithms by name, which fails after its cleanup at exit. A copy of one HMAC context from the
+library's own context needs no global state. A resumed connection took 69 and 92 us with it, and 74 and 81 us with Nettle, on a busy machine.
+
+**`SSL_free` leaves the exporter secret in the heap.** The secrets of 40 concurrent handshakes with a monitor could be found in its memory
+afterwards. No interface reaches that field, so the programs install an allocator that erases each block.

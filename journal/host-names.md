@@ -11,3 +11,6 @@ asynchronous DNS library would bypass `nsswitch.conf`.
 The first version still hung clients for 100 s: they parsed the monitors' announced addresses with the resolving parser, on
 their dispatch thread. The test with a DNS server that never answers found it. In a 40 s outage the longest gap between
 writes is now below 0.1 s.
+
+A daemon with 2,400 host names had 2,404 threads. Now a pool of up to 32 grows while lookups hang, and names whose last lookup failed get
+only half of it. The cost: more than 32 names that hang for the first time delay the other lookups by the resolver's timeouts.
