@@ -195,11 +195,9 @@ TimePoint Connector::begin_sleep(TimePoint deadline) {
 TimePoint Connector::get_next_start(DialClass dial_class) const {
   const TimePoint start_at = dial_queue_.get_earliest_start(dial_class);
   if (dial_class == DialClass::resumption) return start_at;
-  // A dial would spend its timeout in this queue. The servers that wait in it are mostly those of the idle
-  // dials.
-  const TlsStep last_prior_step =
-      dial_class == DialClass::urgent_certificates ? TlsStep::continuation : TlsStep::server_hello;
-  if (tls_queue_.size() >= kBatchSize && tls_queue_.begin()->first.first <= last_prior_step)
+  // A dial would spend its timeout in this queue, and the servers that wait in it are mostly those to be
+  // dialed.
+  if (!tls_queue_.empty() && tls_queue_.begin()->first.first != TlsStep::client_hello)
     return TimePoint::max();
   return std::max(start_at, dial_throttle_.get_next_start());
 }

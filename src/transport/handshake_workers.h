@@ -13,7 +13,9 @@ namespace seqlink::transport {
 
 class HandshakeWorkers {
  public:
-  static constexpr std::size_t kWaitingJobsPerThread = 4;
+  // A monitor's clients reach this. For a daemon's peers, threads only cost CPU time
+  // (journal/dial-congestion.md).
+  static constexpr std::size_t kWaitingJobsPerThread = 64;
 
   HandshakeWorkers(const char* thread_name, std::size_t max_thread_count)
       : thread_name_(thread_name), max_thread_count_(max_thread_count) {}

@@ -54,7 +54,8 @@ TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
   HandshakeWorkers workers("test", 3);
   EXPECT_FALSE(workers.submit_job([] {}, HandshakeWorkers::kWaitingJobsPerThread - 1));
   for (int count = 0; count < 3; ++count)
-    ASSERT_TRUE(workers.submit_job([&] { all_running.arrive_and_wait(); }, 100));
+    ASSERT_TRUE(workers.submit_job([&] { all_running.arrive_and_wait(); },
+                                   3 * HandshakeWorkers::kWaitingJobsPerThread));
   all_running.arrive_and_wait();
 }
 
