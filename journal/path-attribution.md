@@ -41,6 +41,22 @@ Wrong guesses:
 
 Not built: a probe that checks the name at an address. It needs a certificate handshake, about 1 ms against a TCP connect's 0.05.
 
+## Speed of crash detection
+
+| Change | Wait that it removes, by construction |
+| --- | --- |
+| The monitor runs the map service after each batch of input, not only at its tick | Up to 10 ms at each of three steps |
+| A refused dial amends the last measurement, instead of listing all sessions. Refusals merge over 10 ms, not 50 | Up to 40 ms |
+| Refusals from 5 hosts suffice, not from a third of the peers | The redials of idle sessions, now spread over 2 s |
+| A burst of six epochs, 10 ms apart, not three, 40 ms apart | Up to 30 ms for the last of several crashes |
+
+None was timed by itself. On real sockets, one killed daemon of six is down after 30 to 60 ms. In a trace of `crash` on a saturated
+machine, a daemon's first refusal led to a proposal in about 20 ms, the commit took 12, and the median handler ran 5 to 20 ms later;
+but the 20 killed processes closed their sockets over 600 ms.
+
+A map change goes at once only to the daemons that may wait for it. The first rule, "it concerns a peer", woke every daemon in a storm,
+because each has a peer among 5% of them.
+
 ## Overload
 
 A daemon whose status timer or event loop was late three times in 15 s says so. Silence then needs 60 s on its host, or everywhere if a

@@ -67,6 +67,16 @@ TEST_P(ClusterScenarioTest, RefusedDialsOfMostHostsAreNoCrashWhileTheMonitorsHea
   EXPECT_EQ(count_mark_downs(), 0);
 }
 
+TEST_P(ClusterScenarioTest, DaemonThatReconnectsToItsMonitorDisprovesACrashInTime) {
+  start_cluster({.monitor_count = 1, .host_count = 2, .daemons_per_host = 1});
+  for (const std::size_t host : {0, 1}) world->reject_host_dials(host, 2min);
+  for (int round = 0; round < 20; ++round) {
+    world->run_for(3050ms);  // Each round has another phase of the status interval.
+    world->get_process(1).abort_monitor_connections();
+  }
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
 TEST_P(ClusterScenarioTest, GroupCutFromItsPeersIsDownOnceAndUpOnce) {
   for (const Duration duration : {45s, 200s}) {
     start_cluster({.host_count = 10, .daemons_per_host = 2, .hosts_per_rack = GetParam() % 2 * 4});
