@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace seqlink::session {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kDoublingInterval = 2s;
 constexpr Duration kBasePeriod = 10s;
 constexpr Duration kFloorTimeout = 5s;
 constexpr Duration kFixedBaseInterval = 30s;
+constexpr Duration kBurstStallTimeout = 450ms;  // Every account has had a tick without progress.
+constexpr std::size_t kBurstDivisor = 16;
 constexpr std::size_t kFloorDivisor = 128;
 // The budget admits one message whenever all others have stalled, so up to this many remain at the floor.
 constexpr std::size_t kFloorMessageCount = 16;
@@ -27,11 +30,10 @@ constexpr std::size_t kFloorMessageCount = 16;
 
 void DelayLimiter::record_release(std::size_t bytes, Duration delay, std::size_t queued_bytes,
                                   TimePoint now) {
-  now = std::max(now, released_at_);  // The threads of a process read the clock before they take the lock.
-  bytes_per_second_ =
-      bytes_per_second_ * std::exp(-Seconds(now - released_at_).count()) + static_cast<double>(bytes);
-  released_at_ = now;
+  update_rate(bytes, now);
+  progress_at_ = now;
   const Duration base_delay = update_base_delay(delay, now);
+  update_burst_bytes(queued_bytes);
   const bool is_prompt = delay <= base_delay + kPromptDelay;
   slow_since_ = is_prompt ? TimePoint::max() : std::min(slow_since_, now);
   if (delay > base_delay + kLateDelay) late_at_ = now;
@@ -68,7 +70,30 @@ Duration DelayLimiter::update_base_delay(Duration delay, TimePoint now) {
   return std::min(min_delays_[0], min_delays_[1]);
 }
 
-void DelayLimiter::handle_tick(TimePoint now) {
+void DelayLimiter::update_rate(std::size_t released_bytes, TimePoint now) {
+  now = std::max(now, updated_at_);  // The threads of a process read the clock before they take the lock.
+  bytes_per_second_ *= std::exp(-Seconds(now - std::exchange(updated_at_, now)).count());
+  bytes_per_second_ += static_cast<double>(released_bytes);
+}
+
+// What a doubling has added lasts as long as it is used.
+void DelayLimiter::update_burst_bytes(std::size_t queued_bytes) {
+  const Duration base_delay = std::min({min_delays_[0], min_delays_[1], kBasePeriod});
+  const auto expected_bytes = static_cast<std::size_t>(bytes_per_second_ * Seconds(base_delay + 1s).count());
+  burst_bytes_ =
+      std::max({max_bytes_ / kBurstDivisor, expected_bytes, std::min(burst_bytes_, 2 * queued_bytes)});
+}
+
+void DelayLimiter::handle_tick(bool has_progress, std::size_t queued_bytes, TimePoint now) {
+  update_rate(0, now);
+  update_burst_bytes(queued_bytes);
+  if (has_progress) progress_at_ = now;
+  // Bytes of which none move wait for stuck peers or for the application, and are no queue.
+  if (now - progress_at_ >= kBurstStallTimeout && now - burst_doubled_at_ >= kBurstStallTimeout / 2) {
+    burst_bytes_ = std::min(max_bytes_, 2 * std::max(burst_bytes_, queued_bytes));
+    limit_bytes_ = std::max(limit_bytes_, burst_bytes_);
+    burst_doubled_at_ = now;
+  }
   for (; is_limiting() && now >= doubles_at_; doubles_at_ += kDoublingInterval)
     limit_bytes_ = std::min(max_bytes_, 2 * limit_bytes_ + 1);
 }

@@ -15,24 +15,33 @@ namespace seqlink::session {
 
 class DelayLimiter {
  public:
-  explicit DelayLimiter(std::size_t max_bytes = 0) : max_bytes_(max_bytes), limit_bytes_(max_bytes) {}
+  explicit DelayLimiter(std::size_t max_bytes = 0) : max_bytes_(max_bytes), limit_bytes_(max_bytes) {
+    update_burst_bytes(0);
+  }
 
   // An account has released `bytes`, the last of which it had held for `delay`. `queued_bytes` remain in all
   // accounts.
   void record_release(std::size_t bytes, Duration delay, std::size_t queued_bytes, TimePoint now);
-  // Raises the limit while no message is late.
-  void handle_tick(TimePoint now);
+  // Raises the limits while no message is late. `has_progress` is that of one account since its last tick.
+  void handle_tick(bool has_progress, std::size_t queued_bytes, TimePoint now);
 
   [[nodiscard]] std::size_t get_limit_bytes() const { return limit_bytes_; }
+  // Bounds what many accounts queue before the first of their messages can be late.
+  [[nodiscard]] std::size_t get_burst_bytes() const { return burst_bytes_; }
   [[nodiscard]] bool is_limiting() const { return limit_bytes_ < max_bytes_; }
 
  private:
   [[nodiscard]] Duration update_base_delay(Duration delay, TimePoint now);
+  void update_burst_bytes(std::size_t queued_bytes);
+  void update_rate(std::size_t released_bytes, TimePoint now);
 
   std::size_t max_bytes_;
   std::size_t limit_bytes_;
-  double bytes_per_second_ = 0;  // A moving average, as of released_at_.
-  TimePoint released_at_;
+  std::size_t burst_bytes_ = 0;
+  double bytes_per_second_ = 0;  // A moving average, as of updated_at_.
+  TimePoint updated_at_;
+  TimePoint progress_at_;
+  TimePoint burst_doubled_at_;
   TimePoint slow_since_ = TimePoint::max();  // The first release after the last prompt one.
   TimePoint late_at_;
   TimePoint doubles_at_;

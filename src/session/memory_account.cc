@@ -209,8 +209,8 @@ void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool 
   if (activity_ == Activity::active && activity == Activity::stalled && may_exempt)
     exempt_bytes_ = used_bytes_;
   const MutexLock lock(budget_.mutex_);
-  DelayLimiter& limiter = budget_.channels_[channel_].delay_limiter;
-  limiter.handle_tick(now);
+  MemoryBudget::ChannelPool& pool = budget_.channels_[channel_];
+  pool.delay_limiter.handle_tick(loan_.queued_bytes > 0 && !is_stalling(), pool.queued_bytes, now);
   activity_ = activity;
   set_pool_bytes(loan_.pool_bytes);  // The standing bytes follow the number of sessions.
   budget_.serve_waiters();

@@ -86,6 +86,8 @@ void MemoryBudget::replace_loan(Channel channel, const Loan& previous, const Loa
   returning_bytes_ += next.returning_bytes - previous.returning_bytes;
   channels_[channel].pool_bytes += next.pool_bytes - previous.pool_bytes;
   channels_[channel].queued_bytes += next.queued_bytes - previous.queued_bytes;
+  channels_[channel].queued_account_count +=
+      (next.queued_bytes > 0 ? 1 : 0) - (previous.queued_bytes > 0 ? 1 : 0);
   channels_[channel].active_bytes += next.active_bytes - previous.active_bytes;
 }
 
@@ -99,9 +101,14 @@ std::size_t MemoryBudget::get_free_bytes(Channel channel, bool is_deferred,
 }
 
 std::size_t MemoryBudget::get_active_room(Channel channel) const {
+  // The messages of a few slow peers are no burst, and must not keep others waiting.
+  constexpr std::size_t kMinBurstAccountCount = 8;
   const ChannelPool& pool = channels_[channel];
+  std::size_t max_queued_bytes = pool.delay_limiter.get_limit_bytes();
+  if (pool.queued_account_count >= kMinBurstAccountCount)
+    max_queued_bytes = std::min(max_queued_bytes, pool.delay_limiter.get_burst_bytes());
   return std::min(subtract_saturating(watermarks_[0], pool_bytes_ + active_bytes_) / 2,
-                  subtract_saturating(pool.delay_limiter.get_limit_bytes(), pool.queued_bytes));
+                  subtract_saturating(max_queued_bytes, pool.queued_bytes));
 }
 
 bool MemoryBudget::fits_active_limit(Channel channel, std::size_t bytes) const {

@@ -99,6 +99,7 @@ class MemoryBudget {
     std::size_t pool_bytes = 0;
     std::size_t active_bytes = 0;
     std::size_t queued_bytes = 0;
+    std::size_t queued_account_count = 0;
     DelayLimiter delay_limiter;
     std::map<std::uint64_t, Waiter> waiters;  // By ticket.
     std::uint64_t served_ticket = 0;

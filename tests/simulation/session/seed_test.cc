@@ -23,7 +23,8 @@ TEST_P(SessionSeedTest, KeepsEveryPromise) {
                 total.never_sent_messages, total.maybe_delivered_messages, total.selectively_acked_messages,
                 total.rejected_calls, total.withdrawals[ErrorCode::timed_out]}),
       100U);
-  EXPECT_GE(total.notices.size(), static_cast<std::size_t>(ResetReason::delivery_abandoned) + 1);
+  EXPECT_EQ(total.notices.erase(ResetReason::evicted), 1U);
+  EXPECT_EQ(total.notices.size(), static_cast<std::size_t>(ResetReason::delivery_abandoned) + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(From, SessionSeedTest,
