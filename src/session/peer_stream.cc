@@ -139,6 +139,8 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   peer_standing_credit_bytes_ = resume.standing_credit_bytes;
   if (settings_.is_client) peer_record_token_ = resume.record_token;
   may_send_early_data_ = true;
+  // The messages of a first flight did not pass write_frames, which would have started the wait.
+  if (is_waiting_for_peer()) waiting_since_ = std::min(waiting_since_, now);
   dialer_.clear_delay_limit();
   silence_ = {};
   liveness_.set_silent(false);

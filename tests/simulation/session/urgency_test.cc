@@ -93,6 +93,20 @@ TEST_P(SessionUrgencyTest, HalfOpenHandshakeDoesNotPostponeAReopeningUntilItsTim
   EXPECT_EQ(get_delivery_count(), peers.size() + 1);
 }
 
+TEST_P(SessionUrgencyTest, UnconfirmedMessageOfAFirstFlightKeepsTheShortTimeout) {
+  for (Process* peer : peers) peer->application.pause_delivery(peer->get_link(hub.name), 1h);
+  simulation.cut_all_connections();
+  simulation.run_for(3ms);
+  for (const Process* peer : peers) send_message(hub, *peer);
+  simulation.run_for(10ms);
+  ASSERT_EQ(count_connected_sessions(), peers.size());
+  Network& network = hub.world.network;
+  for (Socket* socket : network.list_open_sockets()) socket->is_severed = true;
+  simulation.run_for(5s);
+  for (const Link* link : hub.list_links())
+    EXPECT_FALSE(network.get_socket(link->peer.get_active_connection()).is_severed) << link->peer_name;
+}
+
 TEST_P(SessionUrgencyTest, MessageLostInFlightIsReplayedAtOnce) {
   for (Link* link : hub.list_links()) {
     hub.world.network.get_socket(link->peer.get_active_connection()).remote->is_severed = true;
