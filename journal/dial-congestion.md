@@ -115,3 +115,42 @@ Six machines of 8 vCPUs compared the recovery from a restart. The figures are me
 Of the 18 saturated runs, 11 failed their checks. `storm-full` on 32 vCPUs, run once before the four changes above, recovered in 0.41
 s from the mark-down, 0.80 s from the reset and 8.5 s from the restart, with one `stalled` violation. Its cold start took 34 s. The
 targets for the last two are 3 s and 20 s. At 4 ms for each session, 24,000 sessions need 96 CPU-s, on a machine that has 4 spare cores.
+
+## One signal, and no waiting in the backlog (0.3.0)
+
+**The throttle replaces the window.** Cold starts on one core each, in ms of the daemons' CPU time for each session; one run each, without steal
+or a false mark-down.
+
+| Certificate dials | 120 daemons, 40 peers | 400, 20 | 700, 10 |
+| --- | --- | --- | --- |
+| Not limited | 4.2 | 8.5 | 14.5 |
+| The window, by read delay | 3.9 | 7.0 | 18.1 |
+| An interval of w + w²/100 ms, where w is the wait for a CPU | 4.1 | 6.9 | 12.9 |
+
+The linear term was then dropped, because it would slow a process beside CPU-bound neighbors; that form was not measured at these densities. The cost still
+grows with the density. In a profile, the connectors had a third of the core at most. The rest was the periodic work of so many processes.
+
+Ten restarted daemons with 200 peers, pinned to one core beside 6 or 24 busy loops, on a busy machine. Each pair of rows ran at the same time.
+
+| Variant | Recovery, s |
+| --- | --- |
+| The window | 6.3; 7.6 |
+| The throttle, with new dials only behind fewer than 8 TLS steps | 7.3; 9.0 |
+| The window | 10.2; 12.2 |
+| The throttle, with new dials only when no server's step waits (chosen) | 7.6; 11.4 |
+
+The throttle alone took 7 s in one run and 16 s in another. **A restart without CPU reserve can still exceed 10 s.**
+
+**TLS threads** now start from 64 waiting steps, which a monitor's clients reach. Without them, 400 daemons started in 4.4 s and 119 CPU-s, against 4.5 s and 129.
+
+**The listeners are always read.** With 256 slots taken, the connector used to stop accepting, so everything waited in the kernel's backlog. It now evicts. A marker in
+the ALPN list puts servers before clients; source addresses would fail where both share a host. The time of `seqlink kv list`, in seconds:
+
+| Other connections | Before | Now |
+| --- | --- | --- |
+| None | 0.04 | 0.05 |
+| 300 that sent one byte | 1.49 | 0.06 |
+| 1,500 that sent one byte | 1.69 | 0.04 |
+| 1,500 that stall after a whole ClientHello | 4.51 | 1.60 |
+
+In the last case a client still waits for the eviction age. Servers and resumptions do not.

@@ -59,8 +59,8 @@ struct ConnectionChange {
   TimePoint changed_at;                // When `state` was entered.
   TimePoint established_at;            // When the latest connection completed its handshake.
   std::uint64_t connection_count = 0;  // Connections that this session has had.
-  // The session is disconnected, and the latest finished dial of the peer's current address got ECONNREFUSED.
-  // on_connection_change runs when this becomes true.
+  // The session is disconnected, and the latest finished dial of the peer's current address got ECONNREFUSED
+  // or met another name. on_connection_change runs when this becomes true.
   bool is_dial_refused = false;
 };
 

@@ -2,7 +2,7 @@
 //
 // When many daemons share a CPU, their handshakes can queue for longer than handshake_timeout, and each one
 // then fails after its CPU time is spent. The interval is the square of the wait, so it is negligible on a
-// busy machine, and holds the wait below a second with 700 daemons on one core. See
+// busy machine, and long when hundreds of daemons share a core. See
 // journal/dial-congestion.md.
 #pragma once
 
