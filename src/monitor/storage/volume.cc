@@ -37,12 +37,14 @@ Result<void> write_superblock(Disk& disk, const proto::Superblock& superblock) {
   return disk.write_superblock(encode_integer(compute_checksum(body)) + body);
 }
 
-// A new disk that was copied over an old one shares the directory with data that must not be deleted.
+// A new disk that was copied over an old one shares the directory with data that must not be deleted. Once
+// the disk has run, a database with a higher number can also be what a crash left of a sync.
 Result<void> check_no_other_database(Disk& disk, const proto::Superblock& superblock) {
   const auto ids = disk.list_databases();
   SEQLINK_RETURN_IF_ERROR(ids);
   for (const DatabaseId id : *ids) {
     if (id.value == superblock.log_database() || id.value == superblock.store_database()) continue;
+    if (id.value > superblock.log_database() && !superblock.is_unused()) continue;
     return make_error(
         ErrorCode::already_exists,
         fmt::format("the data directory also holds db-{} of an earlier monitor; move away every db-* "
@@ -79,8 +81,8 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
   auto opened = open_databases(disk, *superblock, mode);
   if (!opened || mode == OpenMode::read_only) return opened;
   std::unique_ptr<Volume> volume = std::move(*opened);
+  if (superblock->is_first_volume()) SEQLINK_RETURN_IF_ERROR(check_no_other_database(disk, *superblock));
   if (superblock->is_unused()) {
-    SEQLINK_RETURN_IF_ERROR(check_no_other_database(disk, *superblock));
     SEQLINK_RETURN_IF_ERROR(
         volume->update_superblock([](proto::Superblock& used) { used.clear_is_unused(); }));
   }
@@ -143,6 +145,7 @@ Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owne
   superblock.set_monitor_name(owner.monitor_name);
   superblock.set_is_upgraded(is_upgraded);
   superblock.set_is_unused(initialize != nullptr);
+  superblock.set_is_first_volume(initialize != nullptr);
   superblock.set_log_database(log_id.value);
   superblock.set_store_database(log_id.get_next().value);
   auto log = disk.open_log(log_id, OpenMode::create);

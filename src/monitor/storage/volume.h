@@ -25,8 +25,8 @@ struct NumberedDatabase {
 class Volume {
  public:
   // Errors: not_found (no superblock), corrupt_data (also if marked as damaged), invalid_argument (another
-  // format version, or an owner other than `owner`), already_exists (the first start of an initialized disk
-  // finds other databases).
+  // format version, or an owner other than `owner`), already_exists (a disk from `init` or `restore` shares
+  // its directory with an earlier monitor's databases).
   [[nodiscard]] static Result<std::unique_ptr<Volume>> open(Disk& disk, const std::optional<DiskOwner>& owner,
                                                             OpenMode mode);
 
