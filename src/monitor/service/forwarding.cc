@@ -80,17 +80,18 @@ Result<void> RequestForwarder::forward_request(const std::string& leader_name, c
                                                const Message& message) {
   RequestKey key{client_name, request.request_number(), request.attempt()};
   const std::size_t size_bytes = message.payload.size();
-  if (!requests_.contains(key) && quota_.try_admit_request(client_name, size_bytes)) {
+  RequestQuota& quota = get_quota(request.has_watch());
+  if (!requests_.contains(key) && quota.try_admit_request(client_name, size_bytes)) {
     Message routed = message;
     routed.channel = client::kRequestChannel;
     if (environment_.try_send_to_monitor(
             leader_name,
             make_envelope(cluster_id_, PeerMessageKind::forwarded_request, client_name, routed))) {
       requests_[std::move(key)] = {leader_name, size_bytes, client::has_side_effect(request),
-                                   environment_.get_time() + kResponseTimeout};
+                                   request.has_watch(), environment_.get_time() + kResponseTimeout};
       return {};
     }
-    quota_.release_request(client_name, size_bytes);
+    quota.release_request(client_name, size_bytes);
   }
   return make_error(ErrorCode::would_block,
                     fmt::format("{} forwarded requests are pending", requests_.size()));
@@ -111,7 +112,7 @@ void RequestForwarder::handle_leader_message(const std::string& leader_name, For
   } else if (!environment_.try_send_to_client(client_name, std::move(message))) {
     send_error(pending->first, {ErrorCode::would_block, "the client's send queue is full"});
   }
-  quota_.release_request(client_name, pending->second.size_bytes);
+  get_quota(pending->second.is_watch).release_request(client_name, pending->second.size_bytes);
   requests_.erase(pending);
 }
 
@@ -122,7 +123,7 @@ void RequestForwarder::expire_requests(TimePoint time) {
     send_error(key,
                {pending.has_side_effect ? ErrorCode::outcome_unknown : ErrorCode::unavailable,
                 fmt::format("it forwarded the request to {}, which has not answered", pending.leader_name)});
-    quota_.release_request(std::get<std::string>(key), pending.size_bytes);
+    get_quota(pending.is_watch).release_request(std::get<std::string>(key), pending.size_bytes);
     return true;
   });
 }

@@ -43,7 +43,8 @@ class RequestForwarder {
  public:
   // These bound what clients can add to the work and the memory of the sessions between monitors.
   static constexpr std::size_t kMaxPendingCount = 4096;
-  static constexpr std::size_t kMaxPendingBytes = std::size_t{8} << 20;
+  static constexpr std::size_t kMaxWatchCount = 65536;
+  static constexpr std::size_t kMaxPendingBytes = std::size_t{8} << 20;  // Of requests, and again of watches.
   static constexpr Duration kResponseTimeout = std::chrono::seconds(10);
 
   RequestForwarder(std::string cluster_id, Environment& environment)
@@ -61,15 +62,19 @@ class RequestForwarder {
     std::string leader_name;
     std::size_t size_bytes = 0;
     bool has_side_effect = false;
+    bool is_watch = false;
     TimePoint deadline;
   };
   using RequestKey = std::tuple<std::string, std::uint64_t, std::uint64_t>;  // Client, number and attempt.
 
+  [[nodiscard]] RequestQuota& get_quota(bool is_watch) { return is_watch ? watch_quota_ : quota_; }
   void send_error(const RequestKey& key, const Error& error);
 
   const std::string cluster_id_;
   Environment& environment_;
   RequestQuota quota_{kMaxPendingCount, kMaxPendingBytes};
+  // A watch is pending nearly always, so watches would leave no quota for other requests.
+  RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, /*max_count_per_client=*/kMaxWatchCount / 2};
   std::map<RequestKey, PendingRequest> requests_;
 };
 

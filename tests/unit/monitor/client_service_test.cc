@@ -205,6 +205,24 @@ TEST(ClientServiceTest, FollowerForwardsOnlyToItsLeaderAndUnderTheClientsName) {
             client::proto::OUTCOME_UNKNOWN);
 }
 
+TEST(ClientServiceTest, ThousandsOfForwardedWatchesDoNotRefuseAForwardedWrite) {
+  NodeCluster cluster;
+  cluster.run_for(1s);
+  const std::size_t leader = cluster.wait_for_leader();
+  const std::uint64_t version = call_leader(cluster, make_write(1, "key", "value")).index();
+  const auto submit_to_follower = [&](Request request) {
+    request.set_unreachable_leader(NodeCluster::get_name(leader));
+    cluster.submit_request((leader + 1) % 3, request);
+  };
+  Request watch = make_watch("idle/", version, 5000);
+  for (std::uint64_t number = 1000; number < 6000; ++number) {
+    watch.set_request_number(number);
+    submit_to_follower(watch);
+  }
+  submit_to_follower(make_write(2, "key", "other"));
+  EXPECT_TRUE(cluster.wait_for_response().is_applied());
+}
+
 TEST(RecentChangesTest, PlansExactlyTheEntriesUnderThePrefixThatItStillKnows) {
   constexpr std::uint64_t kEntryCount = 3000;
   RecentChanges changes({}, /*capacity_bytes=*/60'000);
