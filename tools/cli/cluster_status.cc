@@ -14,8 +14,9 @@ bool is_voter(const MonitorStatus& monitor) {
   return monitor.state == "leader" || monitor.state == "follower" || monitor.state == "candidate";
 }
 
+// A follower forwards to a leader that the client cannot reach.
 bool has_leader(const std::vector<MonitorStatus>& monitors) {
-  return std::ranges::count(monitors, "leader", &MonitorStatus::state) > 0;
+  return std::ranges::any_of(monitors, is_serving);
 }
 
 Json to_json(const MonitorStatus& monitor) {

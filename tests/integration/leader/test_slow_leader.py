@@ -60,6 +60,9 @@ def forward_to_leader_that_clients_cannot_reach():
     )
     assert change.split() == [str(version), "put", "key", value]
     assert json.loads(run_program(SEQLINK, "monitor", "list", "--json", "--timeout=100"))["leader"] == leader
+    status = json.loads(run_program(SEQLINK, "status", "--wait=100", "--json", "--allow-down", leader))
+    assert status["leader"] == leader
+    assert not status["is_healthy"]
 
 
 SCENARIOS = {
