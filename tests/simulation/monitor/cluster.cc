@@ -207,10 +207,10 @@ void Cluster::start_on_copied_disk(MonitorId id, MonitorId source) {
   start_monitor(id, Damage::stale);
 }
 
-void Cluster::start_foreign_monitor(MonitorId id) {
+void Cluster::start_foreign_monitor(MonitorId id, MonitorSet other_ids) {
   kill_monitor(id);
   if (scheduler.trace) scheduler.trace(fmt::format("machine {} forms a separate cluster", id));
-  get_process(id).initialize_disk(make_membership(MonitorSet().set(get_monitor_id(id))));
+  get_process(id).initialize_disk(make_membership(other_ids.set(get_monitor_id(id))));
   machines_[id].is_foreign = true;
   start_monitor(id, Damage::none);
 }

@@ -85,8 +85,9 @@ class Cluster {
   void edit_configured_list(MonitorId id, MonitorSet ids) { machines_[id].edited_list = ids; }
   [[nodiscard]] bool has_edited_list(MonitorId id) const { return machines_[id].edited_list.any(); }
   void start_on_copied_disk(MonitorId id, MonitorId source);
-  // Starts a separate cluster of one under the same cluster ID and name. The checker ignores it.
-  void start_foreign_monitor(MonitorId id);
+  // Starts a separate cluster under the same cluster ID and name, whose list also has `other_ids`. The
+  // checker ignores it.
+  void start_foreign_monitor(MonitorId id, MonitorSet other_ids = {});
   // Kills the monitor, and takes the machine out of use until its next start.
   void retire_machine(MonitorId id);
   void report_disconnect(MonitorId observer, MonitorId peer);

@@ -54,7 +54,11 @@ bool FaultInjector::end_faults() {
   for (MonitorId id = 0; id < machine_count_; ++id) {
     if (full_disks_[id] && cluster_.is_in_use(id)) cluster_.restart_monitor(id);
   }
-  if (gives_up_history_ && stabilize_cluster()) return give_up_history();
+  if (gives_up_history_ && stabilize_cluster()) {
+    // The clients' history is linearizable only until writes are given up.
+    workload_.verify_history(cluster_);
+    if (stabilize_cluster()) return give_up_history();
+  }
   if (loses_majority_) {
     const MonitorSet wiped = extend_group({}, tolerated_count_ + 1);
     for (MonitorId id = 0; id < machine_count_; ++id) {

@@ -121,6 +121,21 @@ TEST_F(HistoryScenarioTest, EmptyMonitorRelaysNoGenerationOfASeparateCluster) {
   EXPECT_EQ(cluster->checker.coverage.fenced_count, 0);
 }
 
+TEST_F(HistoryScenarioTest, MembersNameBothListsOfASeparateClusterThatDoesNotHearThem) {
+  start_cluster();
+  cluster->retire_machine(ids[1]);
+  for (const MonitorId id : ids) cluster->network.set_link(id, ids[1], false);
+  cluster->edit_configured_list(ids[1], make_group({ids[0], ids[1]}));
+  cluster->start_foreign_monitor(ids[1], make_group({ids[0]}));
+  cluster->scheduler.run_for(3s);
+  put_keys(3);
+  EXPECT_THAT(
+      get_node(ids[0]).get_status().member_list_mismatch(),
+      HasSubstr(fmt::format("list is [monitor.{}, monitor.{}], and that of monitor.{} is [monitor.0, ",
+                            std::min(ids[0], ids[1]), std::max(ids[0], ids[1]), ids[0])));
+  EXPECT_EQ(get_node(ids[0]).count_following_voters(), 4);
+}
+
 TEST_F(HistoryScenarioTest, SeparateClusterStopsPermanentlyAndTheMembersContinue) {
   start_cluster();
   cluster->retire_machine(ids[1]);

@@ -280,8 +280,9 @@ bool NodeWorkload::wait_for_responses(Cluster& cluster, Duration timeout) {
 
 void NodeWorkload::verify_history(Cluster& cluster) {
   Scheduler& scheduler = cluster.scheduler;
-  response_loss_per_mille = 0;
+  const int loss_per_mille = std::exchange(response_loss_per_mille, 0);
   if (!wait_for_responses(cluster)) return scheduler.report_violation("no_progress: a request got no answer");
+  response_loss_per_mille = loss_per_mille;
   const auto has_new_epoch = [&] {
     const std::optional<MonitorId> leader = cluster.find_leader();
     return leader &&
