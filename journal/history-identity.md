@@ -27,7 +27,10 @@ The range comes from the clock, so that two recoveries from disjoint survivors s
 the fault budget still uses no clock. The monitors of one command can each start a history, which is harmless.
 
 `init` has no identity beyond the cluster ID and the initial list. Wiping every disk and initializing the same list under the same ID
-is noticed only by clients and daemons that keep running.
+is noticed only by clients and daemons that keep running. If a disk from before that then returns, its entries share positions with the
+new ones. In one trial it displaced the two other processes, won the next election, and their cross-checks stopped the cluster. The first
+leader could record a fork of the empty log (argued), but every new cluster would then have 16-digit terms, wire version 3, and no list
+of version 1 for the clients' rule below. `cluster init` draws a new cluster ID, so only a manual `init` with the old ID is exposed.
 
 ## Raising the versions
 
@@ -58,6 +61,9 @@ Stopping every monitor that meets another origin would let one mistyped `init` s
 its own list omits, that has entries, and that counts it as a voter. The real side is then never affected by a smaller list, nor by a new
 monitor that was initialized with a larger one. Until the first probe arrives, two other rules apply: a new disk refuses a configured
 list of which it omits a majority, and so does a client. A client of 0.2.0 has no such rule.
+
+A client keeps the first origin that it hears. At first every initialized disk announced one, so a client that met a wrong `init` before
+the real monitors refused all of those. Only a disk with entries announces its list now, and a wrong list rarely elects a leader.
 
 For 0.1.0 disks, 3 s of listening for omitted monitors is replaced by the operator's confirmation, through the existing command.
 
