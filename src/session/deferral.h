@@ -21,7 +21,7 @@ struct DeferralHolds {
 enum class Overdraft : std::uint8_t {
   none,
   one_message,
-  unlimited,  // For the handler of a message, because dispatch then stops.
+  unlimited,  // For the handler of a lower channel, because its dispatch then stops.
 };
 
 struct DeferredMessage {
@@ -59,6 +59,8 @@ struct FailedCall {
 struct Completions {
   std::vector<FailedCall> failed_calls;
   std::vector<std::shared_ptr<void>> holds;
+
+  [[nodiscard]] bool is_empty() const { return failed_calls.empty() && holds.empty(); }
 };
 
 }  // namespace seqlink::session

@@ -20,6 +20,12 @@ void return_hold(SessionState& session, std::shared_ptr<void>& hold) {
   if (hold) use_completions(session).holds.push_back(std::move(hold));
 }
 
+// The next return_holds then allocates nothing.
+void reserve_holds(SessionState& session) {
+  std::vector<std::shared_ptr<void>>& holds = use_completions(session).holds;
+  if (holds.capacity() < holds.size() + 2) holds.reserve(2 * holds.size() + 2);
+}
+
 void return_holds(SessionState& session, DeferralHolds& holds) {
   return_hold(session, holds.pause);
   return_hold(session, holds.confirmation);
@@ -112,8 +118,10 @@ Expected<CallId, ErrorCode> Peer::start_call(SessionState& session, Message& req
 bool Peer::withdraw_call(SessionState& session, CallId id, ErrorCode error) {
   DeferredMessage* entry = find_deferred_call(session, id);
   if (entry == nullptr || entry->is_withdrawn) return false;
-  return_holds(session, entry->holds);
+  // The allocations come first, so that std::bad_alloc cannot release the source of a deferred call.
+  reserve_holds(session);
   fail_call(session, id, error, /*is_never_sent=*/true);
+  return_holds(session, entry->holds);
   release_deferred(session, entry->message);
   entry->message.payload = entry->message.metadata = {};
   entry->is_withdrawn = true;
@@ -166,17 +174,24 @@ void Peer::update_deferrals(TimePoint now) {
   SessionState& session = *current_;
   // Higher channels first: their messages complete work that is already in progress.
   for (Channel channel = kChannelCount; channel-- > 0;) {
-    if (!try_accept_deferred_messages(session, channel))
-      return close_session(session, ResetReason::message_too_large, now);
-    DeferredQueue& queue = session.deferrals->queues[channel];
-    if (!queue.is_first_withdrawn()) {
-      for (const CallId id : std::exchange(queue.overdue_calls, {}))
-        end_call(session, id, ErrorCode::timed_out);
-    }
-    update_stuck_calls(session, channel);
+    bool is_within_limits = true;
+    // The next tick repeats a failed attempt.
+    try_allocating([&] {
+      is_within_limits = try_accept_deferred_messages(session, channel);
+      if (!is_within_limits) return;
+      DeferredQueue& queue = session.deferrals->queues[channel];
+      if (!queue.is_first_withdrawn()) {
+        for (const CallId id : queue.overdue_calls) end_call(session, id, ErrorCode::timed_out);
+        queue.overdue_calls.clear();
+      }
+      update_stuck_calls(session, channel);
+    });
+    if (!is_within_limits) return close_session(session, ResetReason::message_too_large, now);
   }
-  if (std::ranges::all_of(session.deferrals->queues,
-                          [](const DeferredQueue& queue) { return queue.messages.empty(); }))
+  if (session.completions && session.completions->is_empty()) session.completions.reset();
+  if (std::ranges::all_of(session.deferrals->queues, [](const DeferredQueue& queue) {
+        return queue.messages.empty() && queue.overdue_calls.empty();
+      }))
     session.deferrals.reset();
 }
 
@@ -190,6 +205,7 @@ bool Peer::try_accept_deferred_messages(SessionState& session, Channel channel) 
     // The peer's limit is unknown until the session first connects.
     if (!is_within_send_limits(entry.message))
       return withdraw_call(session, id, ErrorCode::message_too_large);
+    reserve_holds(session);  // An accepted message must leave the queue, or it would be accepted again.
     if (!accept_message(session, entry.message)) break;
     release_deferred(session, entry.message);
     return_holds(session, entry.holds);

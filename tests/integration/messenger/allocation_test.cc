@@ -107,5 +107,33 @@ TEST_F(AllocationTest, DeferredCallsAndRejectionsEndOnce) {
       [&] { return server->get_metrics().inbox_bytes + server->get_metrics().deferred_bytes == 0; }));
 }
 
+// The thread that ends a withdrawal accepts the deferred messages behind it.
+TEST_F(AllocationTest, DeferredMessagesAreAcceptedOnce) {
+  ASSERT_TRUE(client.connect_to(server).call(make_message(0), kTestTimeout, make_recording_callback()));
+  const DeferredConfirmation request = requests.take_values(1).at(0);
+  std::deque<TestNode> replicas;
+  for (int allowed_count = 0; allowed_count < 6; ++allowed_count) {
+    const TestNode& replica = replicas.emplace_back(make_config(3 + allowed_count));
+    const Session target = server.open_session(replica->get_name());
+    std::uint64_t message_count = 0;
+    while (target.send(make_message(message_count, 64 * kKiB, 1))) ++message_count;
+    SharedList<std::shared_ptr<const void>> holds;
+    const auto keep_hold = [&](CallResult& result) { holds.append_value(result.hold_later_messages()); };
+    ASSERT_TRUE(request.call_or_defer(target, make_message(0, 64 * kKiB, 1), 1h, keep_hold).cancel());
+    auto withdrawal_holds = holds.take_values(1);
+    server.connect_to(replica);
+    ASSERT_TRUE(wait_until([&] { return target.get_confirmed_sequence(1).value == message_count; }));
+    for (int count = 0; count < 10; ++count)
+      ASSERT_TRUE(request.send_or_defer(target, make_message(message_count++, 16, 1)));
+
+    remaining_allocation_count = allowed_count;
+    withdrawal_holds.clear();
+    remaining_allocation_count.reset();
+    expect_clean_delivery(server, target, replica, message_count);
+    EXPECT_EQ(server->get_metrics().deferred_bytes, 0U);
+  }
+  request.confirm();
+}
+
 }  // namespace
 }  // namespace seqlink::test
