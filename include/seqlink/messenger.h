@@ -134,8 +134,8 @@ class Session {
 // Sends on behalf of one received message. These functions never fail with would_block.
 //
 // Deferred messages count against send_queue_limit_bytes. When that limit is reached:
-// - The handler of a message can still defer, and no further message of a lower channel is dispatched.
-// - Other code on a dispatch thread, such as a task, gets resource_exhausted.
+// - The handler of a message can still defer on a higher channel, which stops the dispatch of all lower ones.
+// - Any other deferral on a dispatch thread, such as in a task, gets resource_exhausted.
 // - Any other thread waits, and gets timed_out after `max_wait`. It should hold no lock that a handler needs.
 class DeliveryContext {
  public:

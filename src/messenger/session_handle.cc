@@ -11,9 +11,11 @@ namespace {
 using session::is_refusal;
 using session::Overdraft;
 
-Overdraft get_overdraft_of_thread() {
+// A message that is deferred on `channel` stops only the handlers of lower channels.
+Overdraft get_overdraft_of_thread(Channel channel) {
   if (EventLoop::get_current() == nullptr) return Overdraft::none;
-  return get_running_delivery() != nullptr ? Overdraft::unlimited : Overdraft::one_message;
+  const PendingDelivery* delivery = get_running_delivery();
+  return delivery != nullptr && delivery->channel < channel ? Overdraft::unlimited : Overdraft::one_message;
 }
 
 }  // namespace
@@ -47,7 +49,7 @@ Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, P
   const session::DeferralHolds holds{std::make_shared<PauseHold>(source),
                                      ConfirmationHold::create(source, shared_from_this())};
   return link->retry_until_writable(*this, make_deadline(max_wait), [&](session::Peer& peer) {
-    return peer.send_or_defer(*this, message, holds, get_overdraft_of_thread());
+    return peer.send_or_defer(*this, message, holds, get_overdraft_of_thread(message.channel));
   });
 } catch (const std::bad_alloc&) {
   return tl::unexpected(ErrorCode::resource_exhausted);
@@ -68,7 +70,7 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
     const session::DeferralHolds holds{std::make_shared<PauseHold>(*source), confirmation_hold};
     const auto result = link->retry_until_writable(
         *this, std::min(deadline, make_deadline(max_wait)), [&](session::Peer& peer) {
-          try_start(peer, &holds, get_overdraft_of_thread());
+          try_start(peer, &holds, get_overdraft_of_thread(request.channel));
           return call_id.map(
               [&](session::CallId started_id) { confirmation_hold->set_call(peer, started_id); });
         });

@@ -1,6 +1,8 @@
 // One request ends without its session, and what waits for a peer holds a bounded amount of memory.
 #include <fmt/core.h>
 
+#include <future>
+
 #include "integration/messenger/fixture.h"
 #include "support/messenger/shared_list.h"
 
@@ -393,6 +395,39 @@ INSTANTIATE_TEST_SUITE_P(From, ReplyMemoryTest, testing::Values(Replier::handler
                          [](const auto& parameter) {
                            return parameter.param == Replier::worker ? "Worker" : "Handler";
                          });
+
+// The deferred replies stop only the dispatch of channel 0, so the handlers of channel 2 keep running.
+TEST_F(CallTest, RepliesFromTheHandlerOfAHigherChannelStayWithinTheLimit) {
+  constexpr std::size_t kLimitBytes = 16 * kMiB;
+  constexpr std::size_t kRequestCount = 40;
+  const Message reply = make_message(1, kMiB, 1);
+  std::promise<std::vector<DeferredConfirmation>> pending_promise;
+  const auto pending_requests = pending_promise.get_future().share();
+  const auto handle_message = [&](Delivery& delivery) {
+    if (delivery.is_call()) return requests.append_value(delivery.defer_confirmation());
+    const DeferredConfirmation& request = pending_requests.get().at(get_message_index(delivery.message));
+    if (request.reply(reply)) return request.confirm();
+    EXPECT_TRUE(request.reject(ErrorCode::resource_exhausted));
+  };
+  const TestNode server(make_limited_config(0, kLimitBytes), {.on_message = handle_message});
+  const TestNode client(make_config(1));
+  const TestNode backend(make_config(2));
+  const Session session = client.connect_to(server);
+  session.pause_delivery(1);
+  for (std::size_t count = 0; count < kRequestCount; ++count)
+    ASSERT_TRUE(session.call(make_message(0), Duration::max(), make_recording_callback()));
+  pending_promise.set_value(requests.take_values(kRequestCount));
+
+  const Session backend_session = backend.connect_to(server);
+  send_messages(backend_session, 0, kRequestCount, 16, 2);
+  ASSERT_TRUE(backend_session.flush(kTestTimeout));
+  session.resume_delivery(1);
+  EXPECT_THAT(results.take_values(kRequestCount),
+              testing::AllOf(testing::Contains("1"), testing::Contains("resource_exhausted rejected")));
+  // Each rejection is counted too.
+  EXPECT_LE(server->get_metrics().peak_send_queue_bytes,
+            kLimitBytes + kMiB + kRequestCount * kMessageOverheadBytes);
+}
 
 TEST_F(WithdrawalTest, AtTheLimitAWorkerWaitsAndATaskFails) {
   const Message message = make_message(1, 4 * kMiB, 1);
