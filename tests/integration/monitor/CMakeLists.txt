@@ -2,3 +2,6 @@ seqlink_add_test(monitor_integration_test LABEL integration PROCESSORS 3
   SOURCES disk_test.cc monitor_fixture.cc restart_test.cc service_test.cc sync_test.cc
   LIBRARIES seqlink::cluster seqlink::monitor_core seqlink::test_cluster)
 add_dependencies(monitor_integration_test seqlink-monitor)
+
+seqlink_add_test(monitor_outbox_test LABEL integration SOURCES outbox_test.cc
+  LIBRARIES seqlink::messenger_test_support seqlink::monitor)
