@@ -13,7 +13,9 @@ constexpr Duration kAbandonTimeout = 10s;
 
 Activity get_activity(const PeerLiveness& peer, Duration stall_time) {
   if (!peer.is_connected() || stall_time >= kAbandonTimeout) return Activity::abandoned;
-  if (!peer.is_responsive() && stall_time >= kUnresponsiveTimeout) return Activity::abandoned;
+  // Memory that goes to a client which has stopped too returns by its eviction.
+  if (!peer.is_responsive() && (peer.is_client() || stall_time >= kUnresponsiveTimeout))
+    return Activity::abandoned;
   return stall_time >= kStuckTimeout ? Activity::stalled : Activity::active;
 }
 

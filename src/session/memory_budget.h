@@ -52,6 +52,8 @@ class MemoryBudget {
   [[nodiscard]] bool is_contended(Channel channel) const {
     return (contended_channels_ >> channel & 1U) != 0;
   }
+  // Whether an account or a session waits for memory, or soon may.
+  [[nodiscard]] bool is_under_pressure() const { return contended_channels_ != 0 || is_short(); }
   // Whether any account waits, or a session waits at the deferral gate, apart from those of `handler`.
   [[nodiscard]] bool has_other_waiter(const WakeupHandler& handler) const;
   // Whether more than half of channel 0's watermark is in use, apart from `excluded_bytes`.

@@ -371,8 +371,9 @@ class Peer {
   wire::MessageLimits send_limits_ = settings_.limits;  // Includes the peer's, once they are known.
   ActiveConnection active_;
   Counters counters_;
-  PeerLiveness liveness_{host_};
+  PeerLiveness liveness_;
   mutable std::uint64_t gate_ticket_ = 0;  // The position among the waiters of the deferral gate, or 0.
+  std::uint8_t probe_tick_count_ = 0;      // For how many more ticks a large message counts as recent.
   Channel refused_deferral_channel_ = 0;   // The highest one on which try_charge_deferred has failed, or 0.
   std::minstd_rand random_;
 

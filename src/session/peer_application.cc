@@ -21,6 +21,7 @@ Peer::Peer(const PeerSettings& settings, PeerHost& host, std::string peer_name, 
            std::uint64_t random_seed)
     : settings_(settings),
       host_(host),
+      liveness_(host, get_certificate_name(peer_name) != peer_name),
       random_(static_cast<std::minstd_rand::result_type>(random_seed)),
       peer_name_(std::move(peer_name)),
       is_peer_client_(get_certificate_name(peer_name_) != peer_name_),

@@ -16,7 +16,8 @@ inline constexpr std::size_t kAnswerCount = 3;
 
 class PeerLiveness {
  public:
-  explicit PeerLiveness(WakeupHandler& handler) : handler_(handler) {}
+  explicit PeerLiveness(WakeupHandler& handler, bool is_client = false)
+      : is_client_(is_client), handler_(handler) {}
 
   [[nodiscard]] wire::Ping make_ping(TimePoint now) {
     last_sent_at_ = std::max(now, last_sent_at_ + Duration(1));
@@ -56,6 +57,7 @@ class PeerLiveness {
   // True while no frame has arrived for half of connection_timeout.
   void set_silent(bool is_silent) { is_silent_ = is_silent; }
 
+  [[nodiscard]] bool is_client() const { return is_client_; }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   [[nodiscard]] bool is_responsive() const { return is_connected_ && unanswered_time_ == Duration::zero(); }
   [[nodiscard]] bool is_ready(Channel channel) const {
@@ -72,6 +74,7 @@ class PeerLiveness {
  private:
   static constexpr std::uint8_t kAllChannels = 0xff;
 
+  const bool is_client_;
   bool is_connected_ = false;
   bool has_probe_ = false;
   bool has_first_ping_ = false;

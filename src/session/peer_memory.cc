@@ -9,6 +9,7 @@ namespace seqlink::session {
 namespace {
 
 constexpr int kTicksPerCreditReturn = 8;
+constexpr std::uint8_t kRecentTickCount = 8;
 // One whole tick. A peer that runs and has work for this process reconnects sooner.
 constexpr Duration kReconnectTimeout = std::chrono::milliseconds(200);
 
@@ -32,6 +33,7 @@ SendResult Peer::accept_message(SessionState& session, const Message& message) {
   }
   if (had_refusal && !sender.has_refusal()) session.has_writable_event = true;
   if (is_reply_tag(message.call_tag)) record_answer(session, message.call_tag);
+  if (sender.get_account().is_borrowing()) probe_tick_count_ = kRecentTickCount;
   ++counters_.messages_accepted;
   counters_.payload_bytes_accepted += message.payload.size();
   if (active_.id.value == 0 && !try_allocating([&] { update_dial(); })) dialer_.handle_dial_failure();
@@ -49,8 +51,7 @@ ErrorCode Peer::get_refusal_code(const SessionState& session, Channel channel) c
 
 bool Peer::is_stuck(const SessionState& session, Channel channel) const {
   const ChannelState* state = session.channels.find_channel(channel);
-  return state != nullptr &&
-         (state->sender.get_account().is_stuck() || liveness_.get_unanswered_time() >= kStuckTimeout);
+  return state != nullptr && (state->sender.is_stuck() || liveness_.get_unanswered_time() >= kStuckTimeout);
 }
 
 bool Peer::try_charge_deferred(SessionState& session, const Message& message, bool may_exceed_limit) {
@@ -135,7 +136,7 @@ std::uint8_t Peer::get_ready_channels() const {
 }
 
 bool Peer::needs_memory_tick() const {
-  return !liveness_.is_responsive() || gate_ticket_ != 0 ||
+  return !liveness_.is_responsive() || gate_ticket_ != 0 || probe_tick_count_ > 0 ||
          current_->channels.has_channel([this](const ChannelState& channel) {
            return channel.sender.needs_tick() || channel.receiver.needs_tick() ||
                   channel.sender.get_credit_bytes() >
@@ -144,11 +145,16 @@ bool Peer::needs_memory_tick() const {
 }
 
 void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
-  const bool is_probing = current_->channels.has_channel([this](const ChannelState& channel) {
-    return gate_ticket_ != 0 || channel.sender.has_refusal() || channel.sender.get_account().is_stalling() ||
-           channel.sender.get_account().is_needed() || channel.receiver.has_credit_request() ||
-           channel.receiver.get_account().is_needed();
-  });
+  // Waiting requests may be for this peer. If it has stopped with others, they must not wait a second time.
+  const bool is_likely_target = probe_tick_count_ > 0 && (settings_.inbox_budget->is_under_pressure() ||
+                                                          settings_.send_budget->is_under_pressure());
+  if (probe_tick_count_ > 0) --probe_tick_count_;
+  const bool is_probing =
+      is_likely_target || current_->channels.has_channel([this](const ChannelState& channel) {
+        return gate_ticket_ != 0 || channel.sender.has_refusal() ||
+               channel.sender.get_account().is_stalling() || channel.sender.get_account().is_needed() ||
+               channel.receiver.has_credit_request() || channel.receiver.get_account().is_needed();
+      });
   liveness_.handle_tick(is_probing, elapsed);
   active_.is_ping_pending |= is_probing && is_streaming();
   revoke_inbox_memory(now);

@@ -56,6 +56,8 @@ WaitResult SendQuota::wait_in_queue(const PeerLiveness& peer) {
 
 void SendQuota::release_messages(std::size_t cost, bool is_oldest) {
   bytes_ahead_ = subtract_saturating(bytes_ahead_, cost);
+  paused_time_ = {};
+  has_release_ = true;
   account_.remove_used_bytes(cost, is_oldest);
   if (account_.is_closed()) {
     account_.shrink_to(account_.get_used_bytes());
@@ -98,6 +100,8 @@ void SendQuota::handle_tick(const PeerLiveness& peer, bool may_exempt, Duration 
     if (account_.is_borrowing()) account_.dismiss_waiters();
   }
   return_surplus();
+  const bool is_paused = peer.is_responsive() && !peer.is_ready(account_.get_channel());
+  paused_time_ = !std::exchange(has_release_, false) && is_paused ? paused_time_ + elapsed : Duration::zero();
   // A peer that has no message to confirm owes only its answer to a probe.
   if (account_.get_used_bytes() == 0 && peer.is_ready(account_.get_channel())) account_.record_progress();
   account_.handle_tick(peer, has_refusal(), may_exempt, elapsed, now);

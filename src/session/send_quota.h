@@ -31,8 +31,10 @@ class SendQuota {
   void handle_tick(const PeerLiveness& peer, bool may_exempt, Duration elapsed, TimePoint now);
 
   [[nodiscard]] bool needs_tick() const {
-    return has_refusal() || held_bytes_ > 0 || account_.is_borrowing();
+    return has_refusal() || held_bytes_ > 0 || account_.is_borrowing() || paused_time_ != Duration::zero();
   }
+  // A peer that has paused the channel may still receive messages, which the account takes for progress.
+  [[nodiscard]] bool is_stuck() const { return account_.is_stuck() || paused_time_ >= kStuckTimeout; }
   [[nodiscard]] bool has_refusal() const { return max_refused_cost_ > 0; }
   [[nodiscard]] MemoryAccount& get_account() { return account_; }
   [[nodiscard]] const MemoryAccount& get_account() const { return account_; }
@@ -53,6 +55,8 @@ class SendQuota {
   // What remains of the messages that were queued at the refusal. Later, smaller ones do not delay it.
   std::size_t bytes_ahead_ = 0;
   TimePoint held_until_;
+  bool has_release_ = false;  // Since the last tick.
+  Duration paused_time_{};    // For how long the peer has reported a pause, and has confirmed nothing.
 };
 
 }  // namespace seqlink::session
