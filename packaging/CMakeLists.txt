@@ -59,7 +59,7 @@ endif()
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/seqlink TYPE INCLUDE)
 configure_package_config_file(seqlink-config.cmake.in seqlink-config.cmake INSTALL_DESTINATION ${config_directory})
-write_basic_package_version_file(seqlink-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(seqlink-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/seqlink-config.cmake
               ${CMAKE_CURRENT_BINARY_DIR}/seqlink-config-version.cmake
         DESTINATION ${config_directory})
