@@ -63,3 +63,4 @@ seqlink_add_library(monitor
   PRIVATE PkgConfig::ROCKSDB)
 # Compiled into each program, because nothing would make the linker take it from an archive.
 target_sources(seqlink_monitor INTERFACE ${CMAKE_CURRENT_SOURCE_DIR}/storage/rocksdb_crc32c.cc)
+target_link_libraries(seqlink_monitor INTERFACE ${ISAL_LIBRARIES})
