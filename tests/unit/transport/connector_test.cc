@@ -226,8 +226,10 @@ TEST_F(ConnectorTest, PartialFirstFlightsKeepOutNoDialer) {
   unwrap_result(connector->start_thread());
   for (const int socket : {first_hello_socket, last_hello_socket, resumption_socket})
     EXPECT_TRUE(is_flight_answered(socket));
-  EXPECT_TRUE(test::wait_until([&] { return !is_connected(sockets.front().get()); }));
-  EXPECT_TRUE(is_connected(sockets.back().get()));
+  // The kernel reports ages in timer ticks, so the order among these sockets is not exact.
+  const auto is_evicted = [](const FileDescriptor& socket) { return !is_connected(socket.get()); };
+  EXPECT_TRUE(test::wait_until([&] { return std::ranges::count_if(sockets, is_evicted) >= 300 - 256; }));
+  EXPECT_TRUE(is_connected(last_hello_socket));
   EXPECT_TRUE(is_connected(first_hello_socket));
 }
 
