@@ -68,9 +68,10 @@ Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output
   SEQLINK_RETURN_IF_ERROR(suffix);
   const StoreState& state = source->state;
   output << fmt::format(
-      "seqlink-dump 1\ncluster_id {}\napplied_index {}\napplied_term {}\nkey_count {}\ndigest {}\n",
+      "seqlink-dump 1\ncluster_id {}\napplied_index {}\napplied_term {}\nversion {}\nkey_count {}\ndigest "
+      "{}\n",
       source->volume->get_superblock().cluster_id(), state.applied.index.value, state.applied.term.value,
-      state.digest.key_count, to_string(state.digest));
+      state.get_version(), state.digest.key_count, to_string(state.digest));
   Digest digest;
   SEQLINK_RETURN_IF_ERROR(
       source->snapshot->scan_records("", [&](std::string_view key, std::string_view value) {

@@ -36,11 +36,11 @@ class OfflineTest : public TemporaryDirectoryTest {
 };
 
 TEST_F(OfflineTest, DumpHasDocumentedFormat) {
-  EXPECT_THAT(
-      require_value(dump_to_string(disk)),
-      testing::MatchesRegex("seqlink-dump 1\ncluster_id old-cluster\napplied_index 2\napplied_term 1\n"
-                            "key_count 4\ndigest [0-9a-f]{32}\nentry kv 6162 1 01ff\nentry kv 63 2 -\n"
-                            "(entry retry [0-9a-f]+ 0 [0-9a-f]+\n){2}end\n"));
+  EXPECT_THAT(require_value(dump_to_string(disk)),
+              testing::MatchesRegex(
+                  "seqlink-dump 1\ncluster_id old-cluster\napplied_index 2\napplied_term 1\nversion 2\n"
+                  "key_count 4\ndigest [0-9a-f]{32}\nentry kv 6162 1 01ff\nentry kv 63 2 -\n"
+                  "(entry retry [0-9a-f]+ 0 [0-9a-f]+\n){2}end\n"));
   EXPECT_THAT(require_value(dump_to_string(disk, DumpDetail::hashed_values)),
               HasSubstr("entry kv 63 2 0:2d06800538d394c2\n"));
   EXPECT_THAT(require_value(dump_to_string(disk, DumpDetail::summary)), testing::Not(HasSubstr("entry")));
