@@ -4,6 +4,9 @@ seqlink_add_executable(audit_daemon
   SOURCES client/daemon_main.cc client/endpoint.cc client/load_generator.cc client/receiver.cc client/recorder.cc
           client/traffic.cc
   LIBRARIES seqlink::cluster seqlink::client nlohmann_json::nlohmann_json)
+seqlink_add_executable(audit_replication
+  SOURCES client/replication_main.cc client/endpoint.cc client/recorder.cc client/traffic.cc
+  LIBRARIES seqlink::cluster seqlink::client nlohmann_json::nlohmann_json)
 seqlink_add_executable(audit_store_client SOURCES client/store_client_main.cc client/recorder.cc
                        LIBRARIES seqlink::client nlohmann_json::nlohmann_json)
 

@@ -4,10 +4,18 @@ import itertools
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import cache, partial
 
-from check_progress import GAP_LIMIT_NS, HARMLESS_FAULT_KINDS, exceeds_time_limit, may_stop_link
+from check_progress import (
+    GAP_LIMIT_NS,
+    HARMLESS_FAULT_KINDS,
+    RECONNECT_LIMIT_NS,
+    exceeds_time_limit,
+    may_stop_link,
+)
 from history import (
     ABANDONED_FLAG,
+    DEFERRABLE_FLAG,
     DELIVERY,
     LARGE_CHANNEL,
     MEBIBYTE,
@@ -21,14 +29,16 @@ from history import (
     SESSION_RESET,
     SHUTTING_DOWN,
     TIMED_OUT,
+    UNAVAILABLE,
     WOULD_BLOCK,
     WRITABLE,
+    Interval,
     ProcessHistory,
     TrafficRecord,
     Violation,
     subtract_intervals,
 )
-from traffic_index import TrafficIndex
+from traffic_index import StreamKey, TrafficIndex
 
 # Live heap: the client's own state, record buffers and TLS state. Resident memory adds the thread stacks and
 # the allocator's free lists.
@@ -40,6 +50,9 @@ SEND_TOLERANCE_NS = 2 * SECOND
 STARVATION_LIMIT_NS = 15 * SECOND
 # The library frees a session's queue just before on_reset reads the clock.
 NOTICE_TOLERANCE_NS = SECOND // 10
+# A peer is stuck after 750 ms without progress, as the sender sees it. An ack's transit may be part of that.
+MIN_STALL_NS = SECOND // 2
+ACK_TOLERANCE_NS = SECOND
 
 
 def get_limits(process: ProcessHistory) -> tuple[int, int]:
@@ -104,8 +117,28 @@ def check_process_resources(index: TrafficIndex) -> Iterator[Violation]:
             yield Violation("descriptor_count", f"{process}: {peak} descriptors, limit {limit}")
 
 
+def list_stuck_intervals(index: TrafficIndex, stream: StreamKey, peer_index: int) -> list[Interval]:
+    """Returns when a fault affected the link, or the receiver had a message to confirm and confirmed none."""
+    history = index.history
+    process = history.processes[stream[0]]
+    intervals = [
+        (fault.start_ns, fault.end_ns + RECONNECT_LIMIT_NS)
+        for fault in history.faults
+        if may_stop_link(history, fault, process.name, history.node_names[peer_index])
+    ]
+    previous_ns = 0
+    for slot in index.accepted_slots.get(stream, []):
+        send = process.traffic[slot]
+        stuck_ns = max(previous_ns, send.start_ns) + MIN_STALL_NS
+        previous_ns = index.get_confirmable_time(stream, send.sequence)
+        if previous_ns > stuck_ns:
+            intervals.append((stuck_ns, previous_ns + ACK_TOLERANCE_NS))
+    return intervals
+
+
 def check_send_results(index: TrafficIndex) -> Iterator[Violation]:
     max_bytes = index.history.get_max_message_sizes()
+    get_stuck_intervals = cache(partial(list_stuck_intervals, index))
     for process in index.history.list_daemons():
         for send in process.traffic:
             if send.kind != SEND or send.result == PENDING:
@@ -116,6 +149,12 @@ def check_send_results(index: TrafficIndex) -> Iterator[Violation]:
                 is_valid = send.result == MESSAGE_TOO_LARGE
             elif send.result == MESSAGE_TOO_LARGE:
                 is_valid = send.payload_bytes > max_bytes[index.history.node_names[send.peer_index]]
+            elif send.result == UNAVAILABLE:
+                stream = (process.process_id, send.session_id, send.channel)
+                is_valid = any(
+                    start_ns < send.end_ns and send.start_ns < end_ns
+                    for start_ns, end_ns in get_stuck_intervals(stream, send.peer_index)
+                )
             else:
                 is_valid = send.result in (OK, TIMED_OUT if send.release_ns else WOULD_BLOCK)
             if not is_valid:
@@ -147,7 +186,7 @@ def check_send_durations(index: TrafficIndex) -> Iterator[Violation]:
 
 
 def check_writable_notifications(index: TrafficIndex) -> Iterator[Violation]:
-    """on_writable or the reset notice follows each would_block, within the limits for a gap in delivery."""
+    """on_writable or the reset notice follows each refusal, within the limits for a gap in delivery."""
     history = index.history
     for process in history.list_daemons():
         writable_times: dict[int, list[int]] = defaultdict(list)
@@ -157,7 +196,12 @@ def check_writable_notifications(index: TrafficIndex) -> Iterator[Violation]:
         # By session ID, channel and the index of the next on_writable.
         first_refusals: dict[tuple[int, int, int], TrafficRecord] = {}
         for record in process.traffic:
-            if record.kind == SEND and record.result == WOULD_BLOCK:
+            # send_wait and send_or_defer promise no on_writable.
+            expects_writable = not record.release_ns and not record.flags & DEFERRABLE_FLAG
+            if record.kind == SEND and record.result in (
+                WOULD_BLOCK,
+                UNAVAILABLE if expects_writable else None,
+            ):
                 next_index = bisect_left(writable_times[record.session_id], record.start_ns)
                 first_refusals.setdefault((record.session_id, record.channel, next_index), record)
         for (session_id, channel, next_index), send in first_refusals.items():

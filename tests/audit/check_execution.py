@@ -16,6 +16,7 @@ from history import (
     SEND,
     SESSION_RESET,
     TIMED_OUT,
+    UNAVAILABLE,
     UNCONDITIONAL,
     WOULD_BLOCK,
     History,
@@ -30,6 +31,7 @@ def count_traffic_observations(process: ProcessHistory, counts: Counter[str]) ->
     counts.update(
         accepted=send_results[OK], would_block=send_results[WOULD_BLOCK], send_timeout=send_results[TIMED_OUT]
     )
+    counts["send_unavailable"] += send_results[UNAVAILABLE]
     call_results = Counter(record.result for record in process.traffic if record.kind == CALL_RESULT)
     counts.update(
         call_reply=call_results[OK],
@@ -84,6 +86,9 @@ def count_observations(history: History) -> Counter[str]:
     counts["bottleneck_bytes"] = sum(
         sample["bytes"] for bottleneck in history.bottlenecks for sample in bottleneck.queue_samples[-1:]
     )
+    for event in history.find_events("write_result", "forward_result"):
+        prefix = "withdrawal" if event.get("is_never_sent") else event["event"]
+        counts[f"{prefix}_{event['result']}"] += 1
     counts["dump"] = len(history.dumps)
     return +counts
 

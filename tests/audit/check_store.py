@@ -2,7 +2,7 @@
 
 Each result carries a log index, which proposes one total order. The checks do not trust it: they show that it
 respects real time, and that replaying each key in that order gives every result. A write with an unknown
-outcome may explain one otherwise unexplained change. A dump is a read of every key at its applied index,
+outcome may explain one otherwise unexplained change. A dump is a read of every key at its version,
 and a watched change is a read of its key at its version.
 """
 
@@ -140,7 +140,7 @@ def list_dump_reads(history: History, key_indexes: set[int]) -> Iterator[StoreRe
         for key_index in key_indexes | set(dump.entries):
             entry = dump.entries.get(key_index, StoreRecord(GET, key_index=key_index))
             start_ns = dump.time_ns if dump.is_final else 0
-            yield entry._replace(result=OK, log_index=dump.applied_index, start_ns=start_ns, end_ns=NEVER)
+            yield entry._replace(result=OK, log_index=dump.version, start_ns=start_ns, end_ns=NEVER)
 
 
 def check_linearizability(history: History) -> Iterator[Violation]:

@@ -25,6 +25,14 @@ def check_watches(history: History) -> Iterator[Violation]:
         for event in process.find_events("watch_ended"):
             if event["error"] != "not_found":
                 yield Violation("wrong_error", f"{process}: {event}")
+        faults = [
+            fault for fault in history.faults if set(fault.nodes) & {process.name, *history.monitor_names}
+        ]
+        for event in process.find_events("watch_unavailable"):
+            if not any(
+                fault.start_ns < event["time_ns"] < fault.end_ns + COMMIT_GAP_LIMIT_NS for fault in faults
+            ):
+                yield Violation("wrong_error", f"{process}: {event}, with no fault that could cause it")
         if process.options.get("has_watch") and process.start_ns < due_ns and process.exit_status == 0:
             last_index = max((change.log_index for change in process.watched_changes), default=0)
             if last_index < due_index:

@@ -12,6 +12,7 @@ import check_store
 from check_calls import check_calls
 from check_execution import check_execution, count_observations, get_longest_sampling_gap
 from check_pipe import check_pipe_transfers
+from check_replication import check_replication
 from check_watches import check_watches
 from history import History, Violation, format_time
 from traffic_index import TrafficIndex
@@ -54,6 +55,7 @@ HISTORY_CHECKS = (
     check_map.check_ports,
     check_watches,
     check_pipe_transfers,
+    check_replication,
     check_execution,
 )
 # These assume that each process gets CPU time, so a scenario that runs beside other tests omits them.

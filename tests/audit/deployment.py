@@ -46,6 +46,7 @@ class Deployment:
         self.history = History()
         self.daemons: list[Node] = []
         self.messenger_clients: list[Node] = []
+        self.replication_nodes: list[Node] = []  # In the order of their shutdown.
         self.monitors: list[Node] = []
         self.store_clients: list[Node] = []
         self.observer: Node | None = None
@@ -59,7 +60,11 @@ class Deployment:
 
     def list_nodes(self) -> list[Node]:
         observers = [self.observer] if self.observer else []
-        return self.monitors + observers + self.store_clients + self.daemons + self.messenger_clients
+        messengers = self.daemons + self.messenger_clients + self.replication_nodes[::-1]
+        return self.monitors + observers + self.store_clients + messengers
+
+    def list_listeners(self) -> list[Node]:
+        return self.daemons + [node for node in self.replication_nodes if node.port]
 
     def run_seqlink(self, *arguments: object) -> str:
         return run_program(self.binary_directory / "seqlink", *arguments, "-d", self.directory / "cluster")
@@ -69,7 +74,7 @@ class Deployment:
         self.run_seqlink("cluster", "init", "--monitor", *addresses)
         for node in self.list_nodes():
             if node not in self.monitors:
-                address = ["--address", f"{node.ip_address}:0"] if node in self.daemons else []
+                address = ["--address", f"{node.ip_address}:0"] if node in self.list_listeners() else []
                 self.run_seqlink("cluster", "issue", node.name, *address)
             node.data_directory = self.directory / "cluster" / node.name / "data"
         self.history.node_names = [node.name for node in self.daemons + self.messenger_clients]
@@ -115,7 +120,9 @@ class Deployment:
                 "seed": self.random.getrandbits(30),
                 "node_names": self.history.node_names,
                 "peer_addresses": {
-                    peer.name: f"{peer.ip_address}:{peer.port}" for peer in self.daemons if peer is not node
+                    peer.name: f"{peer.ip_address}:{peer.port}"
+                    for peer in self.list_listeners()
+                    if peer is not node
                 },
                 "messenger": node.settings.get("messenger", {}),
             }

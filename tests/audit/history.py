@@ -120,6 +120,7 @@ class StoreDump:
     applied_index: int
     digest: str
     entries: dict[int, StoreRecord]
+    version: int  # The index that a client's results give for this state.
 
 
 @dataclass

@@ -59,7 +59,7 @@ def stop_deployment(deployment: Deployment) -> None:
     deployment.history.load_end_ns = time.monotonic_ns()
     for node in senders:
         run_command(deployment, node, "stop_load")
-    for node in deployment.store_clients:
+    for node in deployment.store_clients + deployment.replication_nodes:
         node.process.stop()
     deployment.wait_for(
         "all queues are empty", lambda: are_queues_empty(deployment), deployment.drain_timeout_s

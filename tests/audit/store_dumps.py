@@ -35,9 +35,8 @@ def dump_store(deployment: Deployment, name: str, directory: Path, is_final: boo
     entries = [parse_entry(*row[2:]) for row in rows if row[:2] == ["entry", "kv"]]
     by_key = {entry.key_index: entry for entry in entries}
     label = f"{name}/{directory.name}"
-    dump = StoreDump(
-        label, time.monotonic_ns(), is_final, int(fields["applied_index"]), fields["digest"], by_key
-    )
+    applied_index, version = int(fields["applied_index"]), int(fields["version"])
+    dump = StoreDump(label, time.monotonic_ns(), is_final, applied_index, fields["digest"], by_key, version)
     deployment.history.dumps.append(dump)
 
 

@@ -238,8 +238,8 @@ def make_history() -> History:
     history.processes = {process.process_id: process for process in [*make_daemons(), make_client()]}
     history.faults = [Fault("shutdown", ("daemon.0",), to_ns(20), to_ns(22), is_verified=True)]
     history.dumps = [
-        StoreDump("image", to_ns(60), False, 15, "b", {0: StoreRecord(GET, version=10, value_id=101)}),
-        StoreDump("final", to_ns(60), True, 70, "a", {0: StoreRecord(GET, version=70, value_id=106)}),
+        StoreDump("image", to_ns(60), False, 15, "b", {0: StoreRecord(GET, version=10, value_id=101)}, 15),
+        StoreDump("final", to_ns(60), True, 70, "a", {0: StoreRecord(GET, version=70, value_id=106)}, 70),
     ]
     message = "40 bytes confirmed, 20 more may have been delivered"
     history.pipe_transfers = [PipeTransfer("receiver_killed", 100, 50, True, 1, -9, message)]
@@ -294,7 +294,7 @@ def alter_map(position: int, epoch: int, **fields: Any) -> Alteration:
 
 def alter_dump(position: int, applied_index: int, *entries: StoreRecord) -> Alteration:
     return lambda history: vars(history.dumps[position]).update(
-        applied_index=applied_index, entries=dict(enumerate(entries))
+        applied_index=applied_index, version=applied_index, entries=dict(enumerate(entries))
     )
 
 
@@ -352,6 +352,15 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
     ("altered_message", alter_traffic(RECEIVER, 3, flags=CORRUPT_FLAG)),
     ("altered_message", alter_traffic(RECEIVER, 3, origin_slot=999)),
     ("delivery_while_paused", alter_traffic(RECEIVER, 3, flags=PAUSED_DELIVERY_FLAG)),
+    ("wrong_send_result", alter_traffic(RESTARTED_SENDER, 19, result=UNAVAILABLE)),
+    (
+        "missing_on_writable",
+        combine(
+            alter_traffic(RESTARTED_SENDER, 19, result=UNAVAILABLE),
+            alter_traffic(RESTARTED_SENDER, 20, kind=0),
+        ),
+    ),
+    ("wrong_error", add_event(CLIENT, make_event("watch_unavailable", 30))),
     ("refused_message_delivered", alter_traffic(SENDER, 3, result=WOULD_BLOCK)),
     ("duplicate", alter_traffic(RECEIVER, 4, origin_slot=3)),
     ("gap_or_reordering", remove_deliveries(3, 3)),
@@ -546,6 +555,81 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
 ]
 
 
+WRITER, PRIMARY, REPLICA = 1, 2, 3
+
+
+def make_replication_history() -> History:
+    """One write every 0.8 s to one replica. The primary withdraws write 1 during a pause, and rejects it."""
+    names = {WRITER: "client.writer0", PRIMARY: "daemon.0", REPLICA: "daemon.1"}
+    history = History(processes={key: ProcessHistory(key, name) for key, name in names.items()})
+    history.faults = [Fault("pause", ("daemon.1",), to_ns(0.8), to_ns(1), is_verified=True)]
+    history.load_end_ns = to_ns(16)
+    for index in range(20):
+        is_withdrawn = index == 1
+        result = "unavailable" if is_withdrawn else "ok"
+        write = {"replicas": ["daemon.1"], "payload_bytes": 1, "is_cancelled": False, "result": "ok"}
+        steps: list[tuple[int, str, Event]] = [
+            (WRITER, "write", write),
+            (PRIMARY, "forward", {"replica": "daemon.1", "session_id": 1, "result": "ok"}),
+            (REPLICA, "apply", {"payload_bytes": 1, "is_intact": True}),
+            (PRIMARY, "forward_result", {"result": result, "is_never_sent": is_withdrawn}),
+            (PRIMARY, "rejection", {"result": result}),
+            (
+                WRITER,
+                "write_result",
+                {"result": result, "is_rejected": is_withdrawn, "reply_write_id": index},
+            ),
+        ]
+        for step, (process_id, name, fields) in enumerate(steps):
+            if name != ("apply" if is_withdrawn else "rejection"):
+                event = make_event(name, 0.8 * index + 0.1 * step, write_id=index, forward_id=index, **fields)
+                history.processes[process_id].events.append(event)
+    return history
+
+
+def remove_event(process_id: int, event_name: str, position: int) -> Alteration:
+    def alter(history: History) -> None:
+        process = history.processes[process_id]
+        process.events.remove(process.find_events(event_name)[position])
+
+    return alter
+
+
+REPLICATION_ALTERATIONS: list[tuple[str, Alteration]] = [
+    ("silent_missed_write", remove_event(REPLICA, "apply", -1)),
+    ("silent_missed_write", alter_event(PRIMARY, "forward_result", 1, is_never_sent=False)),
+    ("silent_missed_write", alter_event(PRIMARY, "forward_result", 1, time_ns=to_ns(1.9))),
+    ("never_sent_delivered", alter_event(PRIMARY, "forward_result", 2, is_never_sent=True)),
+    ("gap_or_reordering", alter_event(REPLICA, "apply", 2, time_ns=to_ns(1.7))),
+    ("duplicate", alter_event(REPLICA, "apply", 2, forward_id=2)),
+    ("altered_message", alter_event(REPLICA, "apply", 2, is_intact=False)),
+    ("altered_message", alter_event(REPLICA, "apply", 2, payload_bytes=0)),
+    ("call_result_count", remove_event(PRIMARY, "forward_result", 3)),
+    ("call_result_count", remove_event(WRITER, "write_result", 3)),
+    ("wrong_call_result", alter_event(WRITER, "write_result", 1, result="ok")),
+    ("wrong_call_result", alter_event(WRITER, "write_result", 1, result="timed_out")),
+    ("wrong_call_result", alter_event(WRITER, "write_result", 2, reply_write_id=3)),
+    ("wrong_call_result", alter_event(WRITER, "write", 2, is_cancelled=True)),
+    ("healthy_write_failed", alter_event(WRITER, "write_result", 18, result="timed_out")),
+    ("delivery_stopped", lambda history: setattr(history, "load_end_ns", to_ns(18))),
+    (
+        "reset_without_cause",
+        add_event(PRIMARY, make_event("replication_reset", 2, session_id=1, peer="daemon.1", forward_ids=[])),
+    ),
+]
+
+
+def test_valid_replication_history_has_no_violation() -> None:
+    assert find_violations(make_replication_history()) == []
+
+
+@pytest.mark.parametrize(("expected_check", "alter"), REPLICATION_ALTERATIONS)
+def test_altered_replication_history_has_its_violation(expected_check: str, alter: Alteration) -> None:
+    history = make_replication_history()
+    alter(history)
+    assert expected_check in {violation.check for violation in find_violations(history)}
+
+
 def test_valid_history_has_no_violation() -> None:
     assert find_violations(make_history()) == []
 
@@ -571,6 +655,13 @@ def test_notice_may_omit_only_a_confirmed_call(flags: int, release_s: float, is_
     assert ("wrong_unconfirmed_list" in checks) == is_wrong
 
 
+def test_send_to_stuck_peer_may_be_unavailable() -> None:
+    history = make_history()
+    alter_traffic(RESTARTED_SENDER, 19, result=UNAVAILABLE, start_ns=to_ns(40.7), end_ns=to_ns(40.8))(history)
+    alter_traffic(RECEIVER, 36, release_ns=to_ns(40.9))(history)
+    assert find_violations(history) == []
+
+
 def test_recovery_within_limits_has_no_violation() -> None:
     history = make_history()
     combine(add_bottleneck, add_outage(21, 31.5))(history)
@@ -588,4 +679,5 @@ def test_drain_limit_depends_on_capacity(bytes_per_second: int, is_slow: bool) -
 def test_every_check_has_an_alteration() -> None:
     source = "".join(path.read_text() for path in Path(__file__).parent.glob("check_*.py"))
     check_names = set(re.findall(r'(?:Violation\(\s*|check = )"(\w+)"', source))
-    assert check_names | {"send_queue_limit", "inbox_limit"} == {name for name, _ in ALTERATIONS}
+    altered_names = {name for name, _ in ALTERATIONS + REPLICATION_ALTERATIONS}
+    assert check_names | {"send_queue_limit", "inbox_limit"} == altered_names

@@ -226,7 +226,10 @@ class Watcher {
     const auto watch = client_.watch_prefix("key/", page->index);
     for (std::uint64_t version = page->index; watch && !stop_token.stop_requested();) {
       const auto result = watch->wait_for_change(100ms);
-      if (!result && result.error().code == seqlink::ErrorCode::unavailable) continue;
+      if (!result && result.error().code == seqlink::ErrorCode::unavailable) {
+        write_event("watch_unavailable");
+        continue;
+      }
       if (!result) {
         write_event("watch_ended", {{"error", to_string(result.error().code)}});
         return;
