@@ -52,3 +52,14 @@ Both attempts at `storm-full` shared the machine with compilers, and neither pro
 
 After the second attempt the daemons' nice value was raised by 15. Its effect at this size is not measured.
 [full-size.md](full-size.md) has the later runs.
+
+## Failover, backlog and upgrades
+
+- **Failover.** A request moves to the next peer in turn that is up and has not had it. Drawing from the stream's skew again would send a
+  crashed peer's load to the busiest one. A late reply of the first peer is ignored.
+- **Backlog.** The queue for each peer held one second of the source's whole load, so 59 peers held 59 s, and `client-write-4m` at three times
+  its rate never drained. A bound on the source's total would let one paused peer refuse the writes to healthy ones. So a client's write
+  is refused by its age, 0.5 s. `admitted_p99_ms` includes that wait, which makes it stricter than a time from acceptance.
+- **Samples** are spread over 950 ms. Comparisons give 0.2.0 the same harness.
+- **Upgrade.** A new fault kind would have been refused by the old daemons, which parse the workload file too. `--upgrade-from` therefore adds
+  the restarts outside the file.

@@ -63,3 +63,54 @@ Worst-second p99 of the worse stream in ms, on 32 idle cores. The first three ro
 The target of 10 ms is missed. The second of a `mark_down` has 3 to 6 ms, that of `mark_down_reset` 15 to 26, that of `drop_connections` 14 to 40, and
 that of `rebind_reset` 20 to 46. The worse stream is always `peak`; `replication` has 13 to 20 ms. Those seconds were not profiled. A message
 now costs 64 us of CPU time, against 53 in 0.1.0, which leaves 9 spare cores for a storm instead of 13.
+
+## Release 0.3.0: the second of a reset
+
+The runs below use a copy of `storm` with its faults 3 s apart. Cells are p99 in ms, `replication`; `peak`.
+
+Spreading idle reconnects over 2 s and probing idle sessions once in 20 s did not help this second: it stayed at 14 to 20; 31 to 52 in
+three seeds on a 32-vCPU machine of family 25 (steal 0.3 to 3.7%).
+
+A profile in 10 ms steps, on one of family 26, showed that the whole fault adds only about 0.2 CPU-s within 30 ms, and that 7 to 16% of
+the CPU time is idle even then. By that roofline, with 10 spare cores, the backlog is at most 6 ms. The wait is longer, so the cause is
+threads that queue behind each other while other CPUs are idle, and a small part of the burst may decide it. Removing one part showed which:
+
+| Variant, one run each | Second of the reset |
+| --- | --- |
+| 0.2.0 | 8.9; 14.9 |
+| Reconnects spread (two seeds) | 12.1; 13.9 and 11.3; 12.8 |
+| The same with `SCHED_BATCH` for every thread | 12.8; 14.9 |
+| The same without monitors, so without a map update | **2.9; 2.6** |
+| With monitors, and a map update at once only where work waits for it (two seeds) | **4.5; 5.2** and **5.0; 5.0** |
+
+With 5% of the daemons as targets, every daemon has a peer among them, so "only to a target's peers" still woke all 400, twice. Now only a
+crash, a shutdown, a new incarnation, the daemon's own entry, or a verdict for a subscriber with a bad path goes at once. The rest rides on
+the next status, so peers get a wrong mark-down and its end as one update. Other work ran on the machine during some of these runs; five
+more that it visibly disturbed (quiet p99 of 8 to 23 ms) are left out.
+
+Rejected without a run: delaying `CLOSE`. The peer would keep sending into the closed session, and more operations would end as `reset`.
+
+## Release 0.3.0: CPU for each message
+
+`storm` without faults, 0.2.0's library, family 25, three alternating runs each, steal at most 0.2%. Each row is one change by itself.
+
+| Variant | CPU, us a message |
+| --- | --- |
+| 0.2.0 | 65.2, 58.8, 58.0 |
+| Bare `tcp` | 42.4, 39.9, 39.8 |
+| `SCHED_BATCH` | 55.2, 50.1, 51.6 |
+| Profile-guided optimization with LTO | 53.5, 54.0, 51.1 |
+| No address space randomization | 53.8, 53.2, 52.7 |
+| LTO | 60.2, 60.4, 58.5 |
+| Huge pages for the heap | 60.2, 59.6, 59.3 |
+
+The kernel's time is the same for both transports (52,300 and 53,300 samples). The whole excess is in user space (39,500 against 20,200), and no
+function has more than 5% of that. A daemon wakes on a core that last ran another process, so its cost follows the branches and code
+pages that it touches: equal addresses in all processes, or a packed layout, each save 9%, and a data TLB with more reach saves nothing.
+Neither is shipped. The first gives up a defence, and the second needs a training run in every user's build. `-Os` (62.3 against 58.7) and
+`-fno-plt` with a static libstdc++ (58.8) gave nothing, in one clean run each on family 26.
+
+On the new library, `SCHED_BATCH` saved 3 to 5% (65.2, 65.5, 64.9 against 67.5, 67.6, 67.1), and the second of the reset was no better. So the
+main number does not need it, and it is the option `batch_scheduling`. It was not measured beside CPU-bound application threads.
+
+The limit on bulk reads stays. By itself it took the replication p99 of `recovery` from 2.16, 2.36 and 2.82 ms to 1.87, 2.03 and 2.10.
