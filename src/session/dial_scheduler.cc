@@ -21,18 +21,20 @@ std::optional<DialedConnection> DialScheduler::request_dial(Side side, bool has_
   const bool is_urgent = has_waiting_message || max_delay_ == Duration::zero();
   // A first message expedites a dial, but never shortens a backoff.
   if (!is_enabled_ || (is_dialing_ && !is_outdated_ && !(is_idle_ && is_urgent))) return std::nullopt;
-  is_dialing_ = true;
-  is_idle_ = !is_urgent && failure_count_ == 0;
-  is_outdated_ = false;
+  std::optional<DialedConnection> dialed;
   if (failure_count_ > 0) {
     const Duration backoff = std::chrono::milliseconds(std::min(1000, 5 << std::min(failure_count_, 8U)));
     host_.start_dial(backoff / 2 + draw_duration(backoff / 2), is_urgent);
   } else if (is_urgent) {
-    return host_.dial_now();
+    dialed = host_.dial_now();
   } else {
     host_.start_dial(std::min(max_delay_, draw_idle_delay(side)), false);
   }
-  return std::nullopt;
+  // After the host's call, so that the next request repeats one that threw std::bad_alloc.
+  is_dialing_ = true;
+  is_idle_ = !is_urgent && failure_count_ == 0;
+  is_outdated_ = false;
+  return dialed;
 }
 
 void DialScheduler::cancel_dial() {
