@@ -38,6 +38,10 @@ Three quarters cannot hold for every size: four messages of 64 MiB and four of 4
 | Stalled accounts need not count toward the delay limit | With 36 daemons on one core everything stalled, so admission never stopped: 620 MiB in each send queue | They count while their peers answer |
 | One late message is evidence of a queue | The messages that a pause had delayed took the limit to its floor, and then one request passed in 750 ms | Slow messages for 250 ms, without rejected ones |
 | A session with only a refused send is idle | Its dead connection went unnoticed for 20 s: 1 of 50,000 seeds | It waits for its peer |
+| Evidence of a queue comes soon enough | At over 10 times the capacity, no message finished before each daemon had admitted 700 MiB, and goodput fell to under 10% | A burst limit that follows throughput. On 4 shared cores: 120 to 270 writes/s, from 1 to 38 on 8 |
+| A burst that one account does not move is stalled | The first account of each tick doubled the burst limit, which was gone within 1.5 s | 450 ms without progress of any account |
+| Held requests may count toward the delay limit | With replicas that paused in turn, they kept it closed, and a healthy client waited 6.5 s | If nothing moves, the limit rises |
+| A replica is probed once a message waits for it | One whose queue was empty was found a second later than the others: 71 of 1,000,000 seeds | Recent targets are probed under pressure, and a reported pause counts despite writes |
 
 ## The target delay
 
@@ -50,7 +54,9 @@ Three quarters cannot hold for every size: four messages of 64 MiB and four of 4
 
 ## Limits
 
-- The limit acts about 1 s after an overload begins, so the first second's excess is queued.
+- At 20 times the capacity, the burst of 64 MiB alone takes several seconds, and admitted writes took 8 s at p99.
+- A worker that takes over 450 ms for each request looks like a stuck one, so only the active limit bounds its queue.
+- Clients that die silently at 10 a second, among 12 readers of maximum-size messages, made a healthy one wait 1.15 s in 1 of 6,000 seeds.
 - If large messages become more than 500 ms slower without a queue, throughput falls for about 10 s until that delay is the base. If rare
   fast messages keep lowering the base, that can repeat every 40 s.
 - Each peer that stops is a gap of its own. A request behind 20 clients that do not read, at one FIFO worker, waited 18 s.

@@ -89,7 +89,7 @@ bool MemoryAccount::fits_window(std::size_t bytes, bool is_ready) const {
   const std::size_t window_bytes = get_window_bytes();
   if (window_bytes + bytes <= budget_.get_small_window()) return true;
   const std::size_t large_window_bytes = budget_.get_large_window();
-  if (!is_ready && (large_window_bytes == 0 || (is_stuck() && is_peer_silent_))) return false;
+  if (!is_ready && (large_window_bytes == 0 || is_peer_silent_)) return false;
   return window_bytes <= std::max(get_standing_bytes(), large_window_bytes);
 }
 
@@ -204,9 +204,9 @@ void MemoryAccount::dismiss_waiters() {
 
 void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool may_exempt, Duration elapsed,
                                 TimePoint now) {
+  is_peer_silent_ = !peer.is_responsive() && (peer.is_connected() || is_stuck());
   if (!is_blocked && !is_borrowing()) return record_progress();
   if (!std::exchange(has_progress_, false)) stall_time_ += elapsed;
-  is_peer_silent_ = !peer.is_responsive();
   const Activity activity = get_activity(peer, stall_time_);
   if (activity_ == Activity::active && activity == Activity::stalled && may_exempt)
     exempt_bytes_ = used_bytes_;

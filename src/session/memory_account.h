@@ -123,7 +123,7 @@ class MemoryAccount {
   const Channel channel_;
   Activity activity_ = Activity::active;
   bool has_progress_ = true;     // Since the last tick, or that tick saw nothing to wait for.
-  bool is_peer_silent_ = false;  // As of the last tick that saw something to wait for.
+  bool is_peer_silent_ = false;  // At the last tick, it had missed a probe or was stuck without a connection.
   bool is_waiting_ = false;
   bool is_closed_ = false;
   Duration stall_time_{};

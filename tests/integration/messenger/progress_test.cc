@@ -7,8 +7,8 @@ namespace {
 
 using testing::IsEmpty;
 
-// A sender whose other peers are connected, but exchange no bytes. The parameter divides the maximum message
-// size.
+// A sender whose other peers are connected daemons, but exchange no bytes. The parameter divides the maximum
+// message size.
 class PausedPeersTest : public MessengerTest, public testing::WithParamInterface<std::size_t> {
  protected:
   static constexpr std::size_t kLimitBytes = 16 * kMiB;
@@ -16,8 +16,9 @@ class PausedPeersTest : public MessengerTest, public testing::WithParamInterface
 
   void SetUp() override {
     for (std::size_t index = 0; index < kPausedPeerCount; ++index) {
-      // A client does not listen, so its only path to the sender is the relay.
-      const TestNode& peer = paused_peers.emplace_back(environment.make_client_config("paused"));
+      const TestNode& peer = paused_peers.emplace_back(make_config(100 + index));
+      // The sender's dials are refused, so the only path is the relay.
+      sender->update_peer(peer->get_name(), {.address = unused_socket.get_local_address()});
       establish_session(peer.connect_to("daemon.1", relay.get_address()));
       paused_sessions.push_back(sender.get_deliveries().back().session);
     }
@@ -45,6 +46,7 @@ class PausedPeersTest : public MessengerTest, public testing::WithParamInterface
   const TestNode healthy{make_limited_config(2, kLimitBytes)};
   const Session healthy_session = establish_session(sender, healthy);
   const std::size_t payload_bytes = sender->get_max_message_bytes() / GetParam();
+  const TcpSocket unused_socket = TcpSocket::bind_free_port();
   TcpRelay relay{sender->get_listen_address()};
   std::deque<TestNode> paused_peers;
   std::vector<Session> paused_sessions;
