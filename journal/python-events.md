@@ -30,7 +30,8 @@ Counting them would deadlock the thread that both replies and receives. Such a n
 front.
 
 That was not enough for `receive_batch`: with 20 clients that each asked for 100 replies of 16 MiB and read none, the server peaked at
-824 MiB with `receive`, and at 4,743 MiB with batches. A batch now has deliveries of one client, and ends with such a notice.
+824 MiB with `receive`, and at 4,743 MiB with batches. A batch now has deliveries of one client, and ends with such a notice: 824 MiB.
+The bound is two send limits, because one notice can be queued just after the next batch was received.
 
 ## Withdrawn calls
 

@@ -240,5 +240,6 @@ def test_evictions_during_batches_leave_the_returned_messages_bounded(network: N
             if isinstance(event, seqlink.Delivery):
                 is_finished = event.payload == b"last"
                 event.reply(payload, timeout=TIMEOUT_SECONDS)
-                assert server.get_metrics().returned_bytes <= QUEUE_LIMIT_BYTES
+                # The notice of the previous client can be queued just after this batch was received.
+                assert server.get_metrics().returned_bytes <= 2 * QUEUE_LIMIT_BYTES
     assert server.get_metrics().session_resets >= 3
