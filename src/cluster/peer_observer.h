@@ -77,8 +77,8 @@ class PeerObserver {
   const DaemonInfo self_;
   const Duration stall_threshold_;
   AddressChecker address_checker_;
-  std::vector<std::string> queried_daemons_;     // Sorted.
-  std::map<std::string_view, PeerState> peers_;  // Those in the map. The key refers to the entry's name.
+  std::vector<std::string> queried_daemons_;             // Sorted.
+  std::map<std::string, PeerState, std::less<>> peers_;  // Those in the map.
   MapEpoch selection_epoch_;
   std::size_t selection_session_count_ = 0;
   std::string peer_filter_;

@@ -1,0 +1,54 @@
+// A PeerObserver's state across map updates. tests/simulation/cluster covers its measurements.
+#include "cluster/peer_observer.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+namespace seqlink::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Replaces the entry of each session's peer.
+void apply_next_epoch(map::DaemonMap& daemon_map, const std::vector<SessionStatus>& sessions) {
+  map::proto::MapUpdate update;
+  update.set_base_epoch(daemon_map.get_epoch().value);
+  update.set_epoch(update.base_epoch() + 1);
+  for (const SessionStatus& session : sessions) {
+    update.add_records(map::encode_record({{.name = session.peer_name,
+                                            .host = session.peer_name,
+                                            .address = {"192.0.2.1", 7000},
+                                            .incarnation = {1},
+                                            .state_epoch = {1}},
+                                           1,
+                                           MapEpoch{update.epoch()}}));
+  }
+  ASSERT_TRUE(daemon_map.apply_update(update));
+}
+
+// A name of this length is on the heap, and an update of its entry frees that buffer.
+TEST(PeerObserverTest, EvidenceAboutPeersWithLongNamesOutlastsUpdatesOfTheirEntries) {
+  std::vector<SessionStatus> sessions;
+  for (int index = 0; index < 8; ++index) {
+    sessions.push_back({.peer_name = fmt::format("daemon.{}-in-rack-12-of-the-second-site", index),
+                        .peer_incarnation = {1},
+                        .connection = {.connection_count = 1},
+                        .unanswered_probe_age = 1min});
+  }
+  map::DaemonMap daemon_map;
+  PeerObserver observer(daemon_map, {.name = "daemon.9", .host = "host.9"}, 10s);
+  TimePoint now = TimePoint() + 1h;
+  for (int epoch = 0; epoch < 10; ++epoch, now += 1s) {
+    apply_next_epoch(daemon_map, sessions);
+    std::ignore = observer.measure_paths(sessions, {}, now);
+  }
+  apply_next_epoch(daemon_map, sessions);
+  for (const SessionStatus& session : sessions)
+    EXPECT_TRUE(observer.handle_refused_dial(session.peer_name, {1})) << session.peer_name;
+  map::proto::DaemonStatus status;
+  observer.add_reports(status, now);
+  EXPECT_EQ(status.silent_peers_size(), std::ssize(sessions));
+}
+
+}  // namespace
+}  // namespace seqlink::cluster
