@@ -32,10 +32,9 @@ void expand_secret(const Secret& secret, std::string_view label, wire::Bytes con
   check_allocation(hmac != nullptr);
   Secret block{};
   for (std::uint8_t block_number = 1; !output.empty(); ++block_number) {
-    const bool is_first = block_number == 1;
-    check_allocation(EVP_MAC_init(hmac.get(), is_first ? secret.data() : nullptr, secret.size(), nullptr) ==
-                     1);
-    if (!is_first) add_input(hmac.get(), get_object_bytes(block));
+    // Before OpenSSL 3.0.3, a null key does not reset the context, and the next block is silently wrong.
+    check_allocation(EVP_MAC_init(hmac.get(), secret.data(), secret.size(), nullptr) == 1);
+    if (block_number > 1) add_input(hmac.get(), get_object_bytes(block));
     for (const wire::Bytes input : {std::as_bytes(std::span(label)), context, get_object_bytes(block_number)})
       add_input(hmac.get(), input);
     std::size_t size = 0;
