@@ -130,7 +130,9 @@ def list_stuck_intervals(index: TrafficIndex, stream: StreamKey, peer_index: int
     for slot in index.accepted_slots.get(stream, []):
         send = process.traffic[slot]
         stuck_ns = max(previous_ns, send.start_ns) + MIN_STALL_NS
-        previous_ns = index.get_confirmable_time(stream, send.sequence)
+        # A forwarded message stays unconfirmed while send_or_defer holds it.
+        deferral_end_ns = index.deferral_end_times.get((process.process_id, slot), 0)
+        previous_ns = max(previous_ns, deferral_end_ns, index.get_confirmable_time(stream, send.sequence))
         if previous_ns > stuck_ns:
             intervals.append((stuck_ns, previous_ns + ACK_TOLERANCE_NS))
     return intervals
