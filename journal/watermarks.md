@@ -42,6 +42,7 @@ Three quarters cannot hold for every size: four messages of 64 MiB and four of 4
 | A burst that one account does not move is stalled | The first account of each tick doubled the burst limit, which was gone within 1.5 s | 450 ms without progress of any account |
 | Held requests may count toward the delay limit | With replicas that paused in turn, they kept it closed, and a healthy client waited 6.5 s | If nothing moves, the limit rises |
 | A replica is probed once a message waits for it | One whose queue was empty was found a second later than the others: 71 of 1,000,000 seeds | Recent targets are probed under pressure, and a reported pause counts despite writes |
+| Held calls may leave the window once it has stalled | A client with writes for healthy and stuck replicas filled it again and again, and waited 2 to 3 s | A call leaves it as soon as a later one is answered |
 
 ## The target delay
 

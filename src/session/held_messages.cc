@@ -30,6 +30,10 @@ std::uint32_t HeldMessages::release_message(SequenceNumber sequence, ReleasedBy 
   SEQLINK_ASSERT(entry.sequence == sequence && entry.cost > 0, "sequence {} is not held", sequence.value);
   const std::uint32_t cost = std::exchange(entry.cost, 0);
   --count_;
+  if (sequence < last_released_) overtaken_bytes_ -= cost;
+  for (std::size_t earlier = index; earlier-- > 0 && older_[earlier].sequence > last_released_;)
+    overtaken_bytes_ += older_[earlier].cost;
+  last_released_ = std::max(last_released_, sequence);
   if (sequence > last_exempt_) --request_count_;
   if (released_by == ReleasedBy::worker) {
     if (sequence > last_exempt_) exempt_requests(index, sequence);

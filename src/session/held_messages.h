@@ -34,6 +34,8 @@ class HeldMessages {
   // Every message up to this one is released.
   [[nodiscard]] SequenceNumber get_delivered() const { return delivered_; }
   [[nodiscard]] std::size_t get_count() const { return count_; }
+  // The cost of the held messages that precede a released one.
+  [[nodiscard]] std::size_t get_overtaken_bytes() const { return overtaken_bytes_; }
 
   // The limit on requests in progress.
 
@@ -84,6 +86,8 @@ class HeldMessages {
   const std::uint32_t max_request_count_;
   std::uint32_t request_limit_;
   SequenceNumber last_exempt_;
+  SequenceNumber last_released_;  // The highest one.
+  std::size_t overtaken_bytes_ = 0;
   SequenceNumber first_unreported_{1};
   SequenceNumber last_unreported_;
   SequenceNumber last_reportable_;  // The highest call or reply that was released out of order.

@@ -39,7 +39,7 @@ void MemoryAccount::remove_used_bytes(std::size_t bytes, bool is_oldest) {
   budget_.remove_used_bytes(bytes);
   sample_.released_bytes += bytes;
   needed_bytes_ = subtract_saturating(needed_bytes_, bytes);
-  exempt_bytes_ = std::min(used_bytes_, subtract_saturating(exempt_bytes_, is_oldest ? bytes : 0));
+  stalled_bytes_ = std::min(used_bytes_, subtract_saturating(stalled_bytes_, is_oldest ? bytes : 0));
   if (!is_closed_) record_progress();
 }
 
@@ -77,12 +77,12 @@ void MemoryAccount::set_pool_bytes(std::size_t bytes) {
         std::min(loan.borrowed_bytes, subtract_saturating(needed_bytes_, get_standing_bytes()));
   }
   if (activity_ == Activity::active)
-    loan.active_bytes = subtract_saturating(loan.queued_bytes, exempt_bytes_);
+    loan.active_bytes = subtract_saturating(loan.queued_bytes, get_exempt_bytes());
   budget_.replace_loan(channel_, std::exchange(loan_, loan), loan);
 }
 
 std::size_t MemoryAccount::get_window_bytes() const {
-  return exempt_bytes_ == 0 || budget_.is_short() ? used_bytes_ : used_bytes_ - exempt_bytes_;
+  return get_exempt_bytes() == 0 || budget_.is_short() ? used_bytes_ : used_bytes_ - get_exempt_bytes();
 }
 
 bool MemoryAccount::fits_window(std::size_t bytes, bool is_ready) const {
@@ -209,7 +209,7 @@ void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool 
   if (!std::exchange(has_progress_, false)) stall_time_ += elapsed;
   const Activity activity = get_activity(peer, stall_time_);
   if (activity_ == Activity::active && activity == Activity::stalled && may_exempt)
-    exempt_bytes_ = used_bytes_;
+    stalled_bytes_ = used_bytes_;
   const MutexLock lock(budget_.mutex_);
   MemoryBudget::ChannelPool& pool = budget_.channels_[channel_];
   pool.delay_limiter.handle_tick(loan_.queued_bytes > 0 && !is_stalling(), pool.queued_bytes, now);
@@ -239,7 +239,7 @@ void MemoryAccount::update_sample(TimePoint now) {
     budget_.serve_waiters();
   }
   // Acks of fewer bytes are delayed on purpose.
-  const std::size_t bytes = used_bytes_ - exempt_bytes_;
+  const std::size_t bytes = used_bytes_ - get_exempt_bytes();
   sample_ = {bytes > get_standing_bytes() ? bytes : 0, 0, now};
 }
 

@@ -28,6 +28,8 @@ class MemoryAccount {
   void add_used_bytes(std::size_t bytes);
   // `is_oldest` is false for a message that is released while an earlier one is not.
   void remove_used_bytes(std::size_t bytes, bool is_oldest = true);
+  // The messages that are older than a released one. Unless memory is short, they do not fill the window.
+  void set_overtaken_bytes(std::size_t bytes) { overtaken_bytes_ = bytes; }
   // Deferred messages count toward the budget, and need no capacity.
   void add_deferred_bytes(std::size_t bytes);
   void remove_deferred_bytes(std::size_t bytes);
@@ -101,14 +103,18 @@ class MemoryAccount {
   };
 
   void take_share() ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
-  // Also updates the budget's counters after a change of activity_ or exempt_bytes_.
+  // Also updates the budget's counters after a change of activity_ or the exempt bytes.
   void set_pool_bytes(std::size_t bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  // The oldest messages, if they wait for something that later ones need not wait for.
+  [[nodiscard]] std::size_t get_exempt_bytes() const {
+    return std::min(used_bytes_, std::max(stalled_bytes_, overtaken_bytes_));
+  }
   // The used bytes that count toward the window.
   [[nodiscard]] std::size_t get_window_bytes() const;
   [[nodiscard]] bool fits_window(std::size_t bytes, bool is_ready) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   [[nodiscard]] std::size_t get_unexempt_bytes() const {
-    return subtract_saturating(loan_.borrowed_bytes, exempt_bytes_);
+    return subtract_saturating(loan_.borrowed_bytes, get_exempt_bytes());
   }
   // The window for credit that no message needs yet.
   [[nodiscard]] std::size_t get_credit_window() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
@@ -127,8 +133,9 @@ class MemoryAccount {
   bool is_waiting_ = false;
   bool is_closed_ = false;
   Duration stall_time_{};
-  std::size_t needed_bytes_ = 0;  // The capacity that present and announced messages need.
-  std::size_t exempt_bytes_ = 0;
+  std::size_t needed_bytes_ = 0;   // The capacity that present and announced messages need.
+  std::size_t stalled_bytes_ = 0;  // What remains of the messages that the last stall exempted.
+  std::size_t overtaken_bytes_ = 0;
   DelaySample sample_;
   std::size_t deferred_bytes_ = 0;
   std::uint64_t ticket_ = 0;  // The position in the queue, or 0.

@@ -184,6 +184,7 @@ SequenceNumber ReceiveChannel::take_message(Message& message) {
 void ReceiveChannel::release_message(SequenceNumber sequence, ReleasedBy released_by) {
   const std::size_t cost = held_.release_message(sequence, released_by);
   account_.remove_used_bytes(cost, /*is_oldest=*/sequence <= held_.get_delivered());
+  account_.set_overtaken_bytes(held_.get_overtaken_bytes());
   if (!account_.try_keep_capacity()) return_borrowed_surplus();
 }
 

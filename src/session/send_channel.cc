@@ -79,7 +79,7 @@ Result<void> SendChannel::handle_selective_ack(const wire::SelectiveAck& ack) {
                                      cursor_.written.value);
   }
   if (!overtaken_) overtaken_ = std::make_unique<OvertakenMessages>();
-  auto& [plain, tagged] = *overtaken_;
+  auto& [plain, tagged, tagged_bytes] = *overtaken_;
   while (last_overtaken_ < ack.last) {
     const SequenceNumber sequence = last_overtaken_.get_next();
     const bool is_plain = is_plain_tag(messages_[0].call_tag);
@@ -89,6 +89,7 @@ Result<void> SendChannel::handle_selective_ack(const wire::SelectiveAck& ack) {
     if (is_kept) (is_plain ? plain : tagged).emplace(sequence, std::move(messages_[0]));
     messages_.pop_front();
     last_overtaken_ = sequence;
+    if (is_kept && !is_plain) tagged_bytes += cost;
     if (!is_kept) quota_.release_messages(cost, /*is_oldest=*/false);
   }
   erase_messages(tagged, ack.first, ack.last);
@@ -98,8 +99,12 @@ Result<void> SendChannel::handle_selective_ack(const wire::SelectiveAck& ack) {
 void SendChannel::erase_messages(std::map<SequenceNumber, Message>& messages, SequenceNumber first,
                                  SequenceNumber last) {
   for (auto entry = messages.lower_bound(first); entry != messages.end() && entry->first <= last;
-       entry = messages.erase(entry))
-    quota_.release_messages(get_message_cost(entry->second), /*is_oldest=*/entry->first <= confirmed_);
+       entry = messages.erase(entry)) {
+    const std::size_t cost = get_message_cost(entry->second);
+    if (!is_plain_tag(entry->second.call_tag)) overtaken_->tagged_bytes -= cost;
+    quota_.release_messages(cost, /*is_oldest=*/entry->first <= confirmed_);
+  }
+  get_account().set_overtaken_bytes(overtaken_->tagged_bytes);
 }
 
 void SendChannel::trim_confirmed_messages(SequenceNumber delivered) {

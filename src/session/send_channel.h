@@ -104,6 +104,7 @@ class SendChannel {
   struct OvertakenMessages {
     std::map<SequenceNumber, Message> plain;
     std::map<SequenceNumber, Message> tagged;
+    std::size_t tagged_bytes = 0;
   };
 
   [[nodiscard]] const Message& get_next_message() const {

@@ -40,6 +40,24 @@ TEST(SessionCallTest, UnconfirmedRequestDoesNotSlowTheOtherCalls) {
   EXPECT_GT(count_replies(true), expected_count * 9 / 10);
 }
 
+// The held requests add up to twice a window, as when one of a client's replicas is stuck.
+TEST(SessionCallTest, OvertakenRequestsDoNotFillTheWindow) {
+  Options options = make_call_options();
+  options.limit_bytes = 8 << 20;
+  options.worker_percent = 100;
+  Simulation simulation(1, options);
+  Process& client = simulation.get_process(0);
+  Process& server = simulation.get_process(1);
+  for (std::size_t round = 1; round <= 80; ++round) {
+    server.application.get_calls().hold_requests(1);
+    for (int count = 0; count < 2; ++count)
+      client.application.get_calls().send_request(client.get_link(server.name), 16 << 10);
+    simulation.run_for(50ms);
+    ASSERT_EQ(simulation.get_statistics().replied_calls, round);
+  }
+  simulation.finish_run();
+}
+
 TEST(SessionCallTest, OneSessionDoesNotFillAWorkersQueue) {
   Options options = make_call_options();
   options.limit_bytes = 64 << 20;

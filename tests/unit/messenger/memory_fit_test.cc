@@ -65,7 +65,7 @@ TEST(MemoryFitTest, ClientStartsInASmallContainer) {
 
 TEST(MemoryFitTest, TightestControlGroupOfEitherVersionCounts) {
   const test::TemporaryDirectory directory;
-  const std::filesystem::path root = directory.get_path();
+  const std::filesystem::path& root = directory.get_path();
   const auto write_file = [&](const char* path, std::string_view contents) {
     ASSERT_TRUE(write_file_atomically(root / path, contents));
   };
