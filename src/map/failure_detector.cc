@@ -30,7 +30,7 @@ Duration track_condition(std::optional<Duration>& start_time, bool holds, Durati
 std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
   advance_clock(now);
   const Evaluation evaluation = collect_evidence();
-  queried_daemons_.clear();
+  update_queries(evaluation);
   std::vector<Verdict> verdicts;
   for (DaemonIndex index = 0; index < observations_.size(); ++index) {
     Observation& observation = observations_[index];
@@ -49,7 +49,6 @@ std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
 std::optional<Verdict> FailureDetector::check_up_daemon(DaemonIndex index, const Evaluation& evaluation) {
   Observation& observation = observations_[index];
   const Finding& finding = evaluation.findings[index];
-  update_query(observation, evaluation.has_address_report[index]);
   const Duration blame_duration =
       track_condition(observation.timers.blame_time, finding.blame.has_value(), clock_);
   if (auto verdict = check_crash(index, evaluation)) return verdict;
@@ -58,12 +57,21 @@ std::optional<Verdict> FailureDetector::check_up_daemon(DaemonIndex index, const
   return check_stall(observation, finding);
 }
 
-void FailureDetector::update_query(Observation& observation, bool has_address_report) {
-  const bool is_queried =
-      (is_unheard(observation) || has_address_report) && queried_daemons_.size() < kMaxQueriedDaemons;
-  if (is_queried) queried_daemons_.push_back(observation.entry->name);
-  track_condition(observation.timers.query_time, is_queried, clock_);
-  track_condition(observation.timers.silence_query_time, is_queried && is_unheard(observation), clock_);
+// The unheard daemons come first, because reports of addresses can last indefinitely.
+void FailureDetector::update_queries(const Evaluation& evaluation) {
+  queried_daemons_.clear();
+  for (const bool is_silence_query : {true, false}) {
+    for (DaemonIndex index = 0; index < observations_.size(); ++index) {
+      Observation& observation = observations_[index];
+      if (observation.entry->state != DaemonState::up || is_unheard(observation) != is_silence_query)
+        continue;
+      const bool is_queried = (is_silence_query || evaluation.has_address_report[index]) &&
+                              queried_daemons_.size() < kMaxQueriedDaemons;
+      if (is_queried) queried_daemons_.push_back(observation.entry->name);
+      track_condition(observation.timers.query_time, is_queried, clock_);
+      track_condition(observation.timers.silence_query_time, is_queried && is_silence_query, clock_);
+    }
+  }
 }
 
 Verdict FailureDetector::make_mark_down(const Observation& observation, const Blame& blame) const {

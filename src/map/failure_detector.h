@@ -121,7 +121,7 @@ class FailureDetector {
 
   // failure_detector.cc
   [[nodiscard]] std::optional<Verdict> check_up_daemon(DaemonIndex index, const Evaluation& evaluation);
-  void update_query(Observation& observation, bool has_address_report);
+  void update_queries(const Evaluation& evaluation);
   [[nodiscard]] std::optional<Verdict> check_crash(DaemonIndex index, const Evaluation& evaluation);
   [[nodiscard]] std::optional<Verdict> check_silence(DaemonIndex index, const Evaluation& evaluation) const;
   [[nodiscard]] std::optional<Verdict> check_stall(Observation& observation, const Finding& finding) const;

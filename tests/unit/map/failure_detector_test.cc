@@ -1,0 +1,83 @@
+// A FailureDetector with more daemons than tests/simulation/cluster can run.
+#include "map/failure_detector.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "map/timing.h"
+
+namespace seqlink::map {
+namespace {
+
+using namespace std::chrono_literals;
+
+class FailureDetectorTest : public testing::Test {
+ protected:
+  static std::string make_name(std::size_t index) { return fmt::format("daemon.{:05}", index); }
+
+  // Each daemon has a host of its own.
+  void add_daemons(std::size_t daemon_count) {
+    proto::MapUpdate update;
+    update.set_epoch(1);
+    for (std::size_t index = 0; index < daemon_count; ++index) {
+      update.add_records(encode_record({{.name = make_name(index),
+                                         .host = fmt::format("host.{}", index),
+                                         .address = {"192.0.2.1", 7000},
+                                         .incarnation = {1},
+                                         .state_epoch = {1}},
+                                        0,
+                                        MapEpoch{1}}));
+      proto::DaemonStatus& status = statuses.emplace_back();
+      status.set_name(make_name(index));
+      status.set_incarnation(1);
+      status.set_map_epoch(1);
+    }
+    ASSERT_TRUE(daemon_map.apply_update(update));
+  }
+
+  // Returns the verdicts of the last evaluation.
+  std::vector<Verdict> run_for(Duration duration) {
+    std::vector<Verdict> verdicts;
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      now += kEvaluationInterval;
+      for (const proto::DaemonStatus& status : statuses) detector.record_status(status, now);
+      verdicts = detector.evaluate_daemons(now);
+    }
+    return verdicts;
+  }
+
+  TimePoint now{1h};
+  DaemonMap daemon_map;
+  std::vector<proto::DaemonStatus> statuses;
+  FailureDetector detector{daemon_map, now};
+};
+
+TEST_F(FailureDetectorTest, LastingAddressReportsDoNotDisplaceTheQueryOfAnUnheardDaemon) {
+  constexpr std::size_t kDaemonCount = 1200;
+  add_daemons(kDaemonCount);
+  statuses.pop_back();
+  for (std::size_t index = 1; index < statuses.size(); ++index)
+    statuses[index].add_client_unreachable_peers(make_name(index - 1));
+  const std::vector<Verdict> verdicts = run_for(10s);
+  EXPECT_EQ(detector.get_queried_daemons().size(), 1000);
+  const auto verdict = std::ranges::find(verdicts, make_name(kDaemonCount - 1), &Verdict::name);
+  ASSERT_NE(verdict, verdicts.end());
+  EXPECT_EQ(verdict->cause, StateCause::silence);
+}
+
+TEST_F(FailureDetectorTest, DaemonWithBadPathsToTenThousandPeersIsTheOnlyOneBlamed) {
+  constexpr std::size_t kDaemonCount = 10'000;
+  add_daemons(kDaemonCount);
+  run_for(kWitnessHoldTime);
+  for (std::size_t index = 1; index < kDaemonCount; ++index) {
+    statuses[index].add_silent_peers(make_name(0));
+    statuses[index].add_heard_peers(make_name(index % (kDaemonCount - 1) + 1));
+  }
+  const std::vector<Verdict> verdicts = run_for(2s);
+  ASSERT_EQ(verdicts.size(), 1);
+  EXPECT_EQ(verdicts[0].name, make_name(0));
+  EXPECT_EQ(verdicts[0].state, DaemonState::down);
+}
+
+}  // namespace
+}  // namespace seqlink::map
