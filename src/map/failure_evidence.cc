@@ -196,15 +196,22 @@ void FailureDetector::add_reports(Evaluation& evaluation) const {
     }
   };
   std::vector<PathFlags> incoming_flags(observations_.size());
-  visit_reports([&](DaemonIndex, DaemonIndex peer, PathFlags flags) { incoming_flags[peer] |= flags; });
+  std::vector<bool> has_impaired_path(graph.host_count);  // For each host.
+  visit_reports([&](DaemonIndex reporter, DaemonIndex peer, PathFlags flags) {
+    incoming_flags[peer] |= flags;
+    if ((flags & kImpairedFlags) == 0) return;
+    has_impaired_path[graph.daemons[reporter].host] = true;
+    has_impaired_path[graph.daemons[peer].host] = true;
+  });
   for (const PathFlags flags : incoming_flags)
     evaluation.has_address_report.push_back((flags & (kUnreachable | kClientUnreachable)) != 0);
-  if (std::ranges::none_of(incoming_flags, [](PathFlags flags) { return (flags & kImpairedFlags) != 0; }))
-    return;
+  if (std::ranges::count(has_impaired_path, true) == 0) return;
 
   visit_reports([&](DaemonIndex reporter, DaemonIndex peer, PathFlags flags) {
-    // No work depends on a daemon's route to a client_address, so that counts only if no daemon has one.
     const DaemonNode& daemon = graph.daemons[peer];
+    // A good path matters only to a host that may be accused, or be a witness.
+    if (!has_impaired_path[daemon.host] && !has_impaired_path[graph.daemons[reporter].host]) return;
+    // No work depends on a daemon's route to a client_address, so that counts only if no daemon has one.
     if ((incoming_flags[peer] & kClientReachable) != 0) flags &= static_cast<PathFlags>(~kClientUnreachable);
     if ((flags & kClientUnreachable) != 0 && daemon.is_up() && !daemon.is_query_complete) {
       flags ^= kClientUnreachable;

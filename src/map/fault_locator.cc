@@ -49,7 +49,15 @@ std::vector<bool> find_vertex_cover(const std::vector<std::vector<std::uint32_t>
   std::vector<bool> is_covered(neighbors.size());
   std::vector<std::size_t> degrees(neighbors.size());
   std::ranges::transform(neighbors, degrees.begin(), std::ranges::size);
-  for (std::size_t degree = degrees.empty() ? 0 : std::ranges::max(degrees); degree > 0; --degree) {
+  // One pass for each degree that occurs. A pass for every degree would be quadratic for a star.
+  const auto find_max_degree = [&] {
+    std::size_t degree = 0;
+    for (std::size_t vertex = 0; vertex < neighbors.size(); ++vertex) {
+      if (!is_covered[vertex]) degree = std::max(degree, degrees[vertex]);
+    }
+    return degree;
+  };
+  while (const std::size_t degree = find_max_degree()) {
     std::vector<std::size_t> highest;
     for (std::size_t vertex = 0; vertex < neighbors.size(); ++vertex) {
       if (!is_covered[vertex] && degrees[vertex] == degree) highest.push_back(vertex);

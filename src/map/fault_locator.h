@@ -5,8 +5,7 @@
 // 2. Any other daemon has only good paths, except to suspects, and is a witness. It stays disqualified for
 //    kWitnessHoldTime after it was a suspect, because the paths of one outage recover at different times.
 // 3. A suspect is blamed if witnesses on several hosts and racks, and on a third of its peers' hosts, have
-// the
-//    same kind of bad path to it, and each of those hosts has a good path of that kind to a third host.
+//    the same kind of bad path to it, and each of those hosts has a good path of that kind to a third host.
 // 4. Nobody is blamed unless the suspects are fewer than their witnesses, and the blamed are no majority.
 //
 // Safety: a host on which some kind of traffic fails altogether has no good path of that kind, so it accuses
