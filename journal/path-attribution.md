@@ -50,9 +50,21 @@ Not built: a probe that checks the name at an address. It needs a certificate ha
 | Refusals from 5 hosts suffice, not from a third of the peers | The redials of idle sessions, now spread over 2 s |
 | A burst of six epochs, 10 ms apart, not three, 40 ms apart | Up to 30 ms for the last of several crashes |
 
-None was timed by itself. On real sockets, one killed daemon of six is down after 30 to 60 ms. In a trace of `crash` on a saturated
-machine, a daemon's first refusal led to a proposal in about 20 ms, the commit took 12, and the median handler ran 5 to 20 ms later;
-but the 20 killed processes closed their sockets over 600 ms.
+None was timed by itself, and **the target of 100 ms is missed.** On a virtual machine with 32 cores, `crash` has a `detection_ms` of
+164 to 187 (3 seeds, 2 faults each, no false mark-down); 0.2.0 had about 200. One killed daemon of six is down after 30 ms.
+Three traced runs of its first fault, in which 20 daemons are killed together, took 113, 155 and 230 ms:
+
+| Step | Time |
+| --- | --- |
+| From the kill to the first refusal, by subtraction | 10 to 40 ms |
+| Until the last killed process refuses dials | 60 to 90 ms more |
+| From there to the last proposal, which waits for the previous commit | 25 to 55 ms |
+| A commit during the crash | 5 to 53 ms |
+| From the commit to the slowest peer's handler | 10 to 30 ms |
+
+So about half of the time passes before the last process has closed its sockets. Why that takes so long was not found; the host also
+withheld 14 to 47% as much CPU time as the runs used. Not tried: a mark-down on the monitor's closed connection alone, and several
+proposals in flight.
 
 A map change goes at once only to the daemons that may wait for it. The first rule, "it concerns a peer", woke every daemon in a storm,
 because each has a peer among 5% of them.
