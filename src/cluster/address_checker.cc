@@ -51,7 +51,8 @@ void AddressChecker::schedule_probes(TimePoint now) {
     if (target.peer.is_heard && !target.is_probing && now - target.success_time >= kMinSuccessAge)
       candidates.push_back(&item);
   }
-  std::ranges::stable_sort(candidates, {}, [](const auto* item) { return item->second.probe_time; });
+  std::ranges::sort(candidates, {},
+                    [](const auto* item) { return std::tie(item->second.probe_time, item->first); });
   std::size_t probe_count = 0;
   for (auto* item : candidates) {
     auto& [key, target] = *item;

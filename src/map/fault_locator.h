@@ -62,7 +62,7 @@ template <typename Predicate>
     if (graph.daemons[path.peer].host != daemon.host && predicate(path)) peers.push_back(path.peer);
   }
   const auto get_host = [&](DaemonIndex peer) { return graph.daemons[peer].host; };
-  std::ranges::stable_sort(peers, {}, get_host);
+  std::ranges::sort(peers, {}, [&](DaemonIndex peer) { return std::pair(get_host(peer), peer); });
   peers.erase(std::ranges::unique(peers, {}, get_host).begin(), peers.end());
   return peers;
 }
