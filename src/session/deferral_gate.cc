@@ -1,8 +1,16 @@
 #include "session/deferral_gate.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace seqlink::session {
+
+DeferralGate::DeferralGate(std::size_t limit_bytes, const wire::MessageLimits& limits,
+                           const Watermarks& watermarks)
+    : limit_bytes_(limit_bytes), watermarks_(watermarks) {
+  for (Channel channel = 0; channel < kChannelCount; ++channel)
+    max_message_cost_ = std::max(max_message_cost_, get_max_message_cost(limits, channel));
+}
 
 void DeferralGate::add_deferred_bytes(Channel channel, std::size_t bytes) {
   const MutexLock lock(mutex_);
@@ -24,7 +32,9 @@ void DeferralGate::update_gate(const std::atomic<std::size_t>& used_bytes) {
     const Channel channel = closed_count - 1;
     // The hysteresis lets several waiters pass for each wakeup of all of them.
     const std::size_t hysteresis_bytes = is_closed(channel) ? watermarks_[0] / 64 : 0;
-    if (used_bytes + hysteresis_bytes > watermarks_[channel]) break;
+    // Beside stuck peers that hold a watermark, one deferred message must not stop all small ones.
+    const std::size_t max_bytes = total_bytes_ > max_message_cost_ ? watermarks_[channel] : limit_bytes_;
+    if (used_bytes + hysteresis_bytes > max_bytes) break;
   }
   if (closed_channel_count_.exchange(closed_count) <= closed_count) return;
   for (const auto& [ticket, handler] : std::exchange(waiters_, {})) handler->schedule_wakeup();

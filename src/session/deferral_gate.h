@@ -17,7 +17,7 @@ namespace seqlink::session {
 // Thread-safe. Its mutex is held during WakeupHandler::schedule_wakeup.
 class DeferralGate {
  public:
-  explicit DeferralGate(const Watermarks& watermarks) : watermarks_(watermarks) {}
+  DeferralGate(std::size_t limit_bytes, const wire::MessageLimits& limits, const Watermarks& watermarks);
 
   // Each of these is followed by update_gate.
   void add_deferred_bytes(Channel channel, std::size_t bytes);
@@ -39,6 +39,8 @@ class DeferralGate {
   // These two change only with mutex_ held.
   std::atomic<std::size_t> total_bytes_ = 0;
   std::atomic<Channel> closed_channel_count_ = 0;
+  const std::size_t limit_bytes_;
+  std::size_t max_message_cost_ = 0;
   const Watermarks watermarks_;
 
   mutable Mutex mutex_;

@@ -11,6 +11,8 @@ constexpr std::size_t kSharesDivisor = 32;
 // Large windows add up to less than this, so 40 stuck peers with messages of 1/64 of the limit hold less than
 // three quarters of it. One account can still hold two messages of 1/16.
 constexpr std::size_t kLargeWindowDivisor = 7;
+// A session's channels take 5 of its 6 parts, which leaves slack for new and ended sessions.
+constexpr std::size_t kPartsPerSession = 6;
 
 // 100 stuck accounts that take this fraction of the free pool, one after another, leave a fifth of it.
 constexpr std::size_t kSmallWindowDivisor = 64;
@@ -39,8 +41,6 @@ MemoryBudget::MemoryBudget(std::size_t limit_bytes, std::size_t max_message_byte
 }
 
 std::size_t MemoryBudget::get_standing_bytes(Channel channel) const {
-  // A session's channels take 5 of its 6 parts, which leaves slack for new and ended sessions.
-  constexpr std::size_t kPartsPerSession = 6;
   constexpr std::size_t kMinSessionCount = 200;
   const std::size_t session_count =
       std::max(kMinSessionCount, session_count_.load(std::memory_order_relaxed));
@@ -48,7 +48,13 @@ std::size_t MemoryBudget::get_standing_bytes(Channel channel) const {
 }
 
 std::size_t MemoryBudget::get_share_bytes(Channel channel) const {
-  return get_standing_bytes(channel) / (kSharesDivisor / kStandingDivisor);
+  // A small limit with few sessions still guarantees a message of 4 KiB, or the standing bytes.
+  const std::size_t standing_bytes = get_standing_bytes(channel);
+  const std::size_t session_count = std::max<std::size_t>(1, session_count_.load(std::memory_order_relaxed));
+  const std::size_t small_share_bytes = get_channel_share(
+      std::min(get_message_cost(4096), limit_bytes_ / (kSharesDivisor * kPartsPerSession * session_count)),
+      channel);
+  return std::clamp(small_share_bytes, standing_bytes / (kSharesDivisor / kStandingDivisor), standing_bytes);
 }
 
 std::size_t MemoryBudget::get_borrowed_bytes() const {

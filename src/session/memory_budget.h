@@ -146,7 +146,7 @@ class MemoryBudget {
   const std::size_t limit_bytes_;
   const wire::MessageLimits limits_;
   const Watermarks watermarks_;
-  DeferralGate gate_{watermarks_};
+  DeferralGate gate_{limit_bytes_, limits_, watermarks_};
 
   mutable Mutex mutex_;
   std::size_t free_share_bytes_ ABSL_GUARDED_BY(mutex_);

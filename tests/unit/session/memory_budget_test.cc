@@ -247,6 +247,20 @@ TEST_F(MemoryBudgetTest, DeferredMessagesCloseTheGateOfLowerChannelsUntilMemoryI
   EXPECT_FALSE(gate.is_closed(0));
 }
 
+TEST_F(MemoryBudgetTest, OneDeferredMessageBesideStuckPeersStopsNoDispatch) {
+  fill_with_stuck_peers(1, kMaxCost);
+  add_account(1).add_deferred_bytes(kMaxCost);
+  EXPECT_FALSE(budget.get_deferral_gate().is_closed(0));
+  add_account(1).add_deferred_bytes(kMiB);
+  EXPECT_TRUE(budget.get_deferral_gate().is_closed(0));
+}
+
+TEST(MemoryShareTest, SmallLimitWithFewSessionsGuaranteesSmallMessages) {
+  MemoryBudget budget(8 * kMiB, kMiB);
+  for (int count = 0; count < 20; ++count) budget.add_session();
+  EXPECT_GE(budget.get_share_bytes(0), get_message_cost(1024));
+}
+
 TEST_F(MemoryBudgetTest, SharesAreDividedAmongLiveSessions) {
   const std::size_t share_bytes = budget.get_share_bytes(0);
   for (int count = 0; count < 2000; ++count) budget.add_session();
