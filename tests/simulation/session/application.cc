@@ -221,9 +221,13 @@ void Application::start_send(Send send) {
   refused_sends_.push_back(send);
 }
 
-bool Application::has_refused_send(const SessionRecord& session, Channel channel) const {
-  return std::ranges::any_of(
-      refused_sends_, [&](const Send& send) { return send.session == &session && send.channel == channel; });
+std::size_t Application::get_refused_bytes(const SessionRecord& session, Channel channel) const {
+  std::size_t bytes = 0;
+  for (const Send& send : refused_sends_) {
+    const std::size_t cost = get_message_cost(send.payload_bytes + send.metadata_bytes);
+    if (send.session == &session && send.channel == channel && (bytes == 0 || cost < bytes)) bytes = cost;
+  }
+  return bytes;
 }
 
 void Application::retry_refused_sends(const SessionRecord& session) {

@@ -34,7 +34,8 @@ class Application {
   [[nodiscard]] Duration get_dispatch_stall() const;
   [[nodiscard]] bool has_refused_send() const { return !refused_sends_.empty(); }
 
-  [[nodiscard]] bool has_refused_send(const SessionRecord& session, Channel channel) const;
+  // The cost of the smallest refused message, or 0.
+  [[nodiscard]] std::size_t get_refused_bytes(const SessionRecord& session, Channel channel) const;
 
   [[nodiscard]] CallWorkload& get_calls() { return calls_; }
   [[nodiscard]] bool has_work() const { return has_refused_send() || calls_.has_work(); }

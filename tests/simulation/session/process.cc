@@ -431,7 +431,18 @@ void Process::remove_link(const Link& link) {
   std::erase_if(links_, [&](const auto& entry) { return entry.second == &link; });
 }
 
+// The messages of a channel and those below it leave room for one message of each higher channel.
+void Process::check_watermarks() const {
+  std::size_t bytes = queued_bytes;
+  for (Channel channel = kChannelCount - 1; channel > 0; --channel) {
+    for (const auto& [peer_name, link] : links_) bytes -= link->queued_bytes[channel];
+    bytes += get_max_message_cost(send_budget.get_limits(), channel);
+    check_that(bytes <= world.options.limit_bytes, "P4: {} leaves no room for channel {}", label, channel);
+  }
+}
+
 void Process::check_budgets() const {
+  if (queued_bytes > world.options.limit_bytes / 2) check_watermarks();
   check_that(send_budget.get_used_bytes() - send_budget.get_deferred_bytes() == queued_bytes,
              "P4: {} counts {} bytes in send queues, expected {}", label, send_budget.get_used_bytes(),
              queued_bytes);

@@ -144,6 +144,7 @@ class Process final : public SocketOwner, public ProcessRecord {
 
  private:
   void handle_tick();
+  void check_watermarks() const;
   void update_batches();
   void change_identity(std::optional<Incarnation> incarnation, ResetReason reason);
   void accept_connection(Socket& socket, wire::Bytes frames);

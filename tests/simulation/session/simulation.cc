@@ -168,12 +168,13 @@ void Simulation::stop_daemons(std::size_t count, StopKind kind) {
   }
 }
 
-// The one exception of P3: their accepted messages leave no room for one message of this channel and of each
-// higher one, beside the guaranteed shares.
-bool Simulation::is_filled_by_stuck_daemons(const Process& sender, Channel channel) const {
+// The one exception of P3: their accepted messages leave no room for the refused message and one of each
+// higher channel, beside the guaranteed shares.
+bool Simulation::is_filled_by_stuck_daemons(const Process& sender, Channel channel,
+                                            std::size_t refused_bytes) const {
   const Options& options = world_.options;
-  std::size_t bytes = options.limit_bytes / 32;
-  for (Channel higher = channel; higher < kChannelCount; ++higher)
+  std::size_t bytes = refused_bytes + options.limit_bytes / 32;
+  for (Channel higher = channel + 1; higher < kChannelCount; ++higher)
     bytes += get_max_message_cost(sender.settings.limits, higher);
   const auto healthy_names =
       std::span(world_.daemon_names).first(options.daemon_count - options.stuck_daemon_count);
@@ -203,9 +204,10 @@ void Simulation::wait_for_deliveries(std::size_t daemon_count, Duration max_gap,
         if (session == nullptr) continue;
         const SessionRecord::Stream& stream = session->streams[channel];
         delivery_count += stream.dispatched_count;
+        const std::size_t refused_bytes = sender.application.get_refused_bytes(*session, channel);
         has_work |= stream.dispatched_count < stream.messages.size() ||
-                    (sender.application.has_refused_send(*session, channel) &&
-                     !(may_fill_send_limit && is_filled_by_stuck_daemons(sender, channel)));
+                    (refused_bytes > 0 &&
+                     !(may_fill_send_limit && is_filled_by_stuck_daemons(sender, channel, refused_bytes)));
       }
       const TimePoint now = world_.scheduler.get_time();
       if (!has_work || delivery_count != progress[channel].delivery_count)

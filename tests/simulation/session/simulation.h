@@ -40,7 +40,8 @@ class Simulation {
   // Whether the link's peer can still connect. A client instance that has ended cannot.
   [[nodiscard]] bool has_live_peer(const Link& link);
   [[nodiscard]] bool is_connected(const Link& link);
-  [[nodiscard]] bool is_filled_by_stuck_daemons(const Process& sender, Channel channel) const;
+  [[nodiscard]] bool is_filled_by_stuck_daemons(const Process& sender, Channel channel,
+                                                std::size_t refused_bytes) const;
   void wait_for_deliveries(std::size_t daemon_count, Duration max_gap, bool may_fill_send_limit);
   // Whether only an idle keepalive can show the link that its connection is dead.
   [[nodiscard]] bool is_idle(const Link& link);
