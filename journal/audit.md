@@ -4,12 +4,13 @@
 model, wrote none of the product or of its history checker, and read none of their source: only `include/seqlink`, `docs/`,
 the README and the design brief. The code is in `tests/audit`. The [second check](#the-second-check) also read the
 product's changes since 19c9532. The [audit of 0.2.0](#the-audit-of-020) is by another model that wrote none of the product. It also
-read the changes to the tests and the history checker, and product source only to locate a finding.
+read the changes to the tests and the history checker, and product source only to locate a finding. So is the
+[audit of 0.3.0](audit-0.3.0.md).
 
 ## Design
 
-Two C++ clients use the public API: `audit_daemon` (a standalone messenger, an `is_client` messenger or a cluster member) and
-`audit_store_client`. Python starts them and real monitors in new network, mount and PID namespaces, injects faults, and
+Three C++ clients use the public API: `audit_daemon` (a standalone messenger, an `is_client` messenger or a cluster member),
+`audit_replication` (a client, primary or replica) and `audit_store_client`. Python starts them and real monitors in new network, mount and PID namespaces, injects faults, and
 checks the record afterwards. The kernel ends every process with the namespace. It needs root: in a user namespace, the
 kernel refuses both the rule that alters packets and loop mounts.
 
@@ -30,7 +31,7 @@ third seed shrinks the socket buffers. It does not reproduce the timing, so a fa
 | --- | --- | --- |
 | P1: deliveries are an unaltered prefix of the accepted messages, in one session and channel | Brief, guarantees | `sequence_number`, `duplicate`, `gap_or_reordering`, `altered_message`, `wrong_session`, `refused_message_delivered` |
 | Confirmed means that the token was released | guarantees | `early_confirmation` (`flush`, `get_confirmed_sequence`), `confirmed_message_lost` |
-| Nothing is lost silently: one notice for each session, with exactly the unconfirmed messages | Brief, guarantees | `missing_notice`, `repeated_notice`, `wrong_unconfirmed_list`, `never_sent_delivered`, `never_confirmed` |
+| Nothing is lost silently: one notice for each session, with exactly the unconfirmed messages. It may omit a call that the receiver has confirmed | Brief, guarantees | `missing_notice`, `repeated_notice`, `wrong_unconfirmed_list`, `never_sent_delivered`, `never_confirmed` |
 | A notice comes between its session's last message and any use of the next | messenger.h | `delivery_outside_session`, `session_opened_before_notice` |
 | Only the listed causes end a session; a 30 s pause, a cut, a rebind or a mark-down never does | guarantees | `reset_without_cause` |
 | Handlers for one peer never overlap; a paused channel delivers nothing | messenger.h | `handler_overlap`, `delivery_while_paused` |
@@ -43,16 +44,21 @@ third seed shrinks the socket buffers. It does not reproduce the timing, so a fa
 | Acks and sends continue while a handler blocks; a confirmation takes at most 2 s | guarantees | `late_confirmation`, `delivery_stopped`, `send_blocked` |
 | P4: both limits hold, computed from the record and as reported; memory and descriptors are bounded | Brief, guarantees | `send_queue_limit`, `inbox_limit`, `process_memory`, `descriptor_count` |
 | Refusals are the documented ones; `on_writable` follows within 5 s, or 10 s after a fault; a maximum-size message gets through | guarantees | `wrong_send_result`, `early_timeout`, `missing_on_writable`, `late_on_writable`, `send_starved` |
+| A send is `unavailable` only if its peer is stuck: a fault affects that link, or the receiver has confirmed nothing for 0.5 s. `on_writable` follows | guarantees (P3) | `wrong_send_result`, `missing_on_writable`, `late_on_writable` |
+| A stuck replica or client stops no healthy one: small and large writes to healthy replicas succeed after a gap of at most 1 s, also on a session that carries writes for stuck ones. The check allows 1 s more for scheduling | guarantees (P3) | `delivery_stopped`, `healthy_write_failed`, `reset_without_cause` |
+| No replica misses a write unless its primary is told: by a refusal, by a withdrawal's callback before the next write arrives, or by the reset notice. A withdrawn call is never dispatched | guarantees (P1) | `silent_missed_write`, `never_sent_delivered`, `gap_or_reordering`, `duplicate`, `altered_message` |
+| A rejection reaches the caller with its error, and `cancel` returns true exactly if the result is `cancelled` | messenger.h | `wrong_call_result`, `call_result_count` |
 | Handlers that follow the channel rule never stall and are never reset, at any size | guarantees | `delivery_stopped`, `reset_without_cause`, `never_confirmed` |
 | However many peers stop at once, maximum-size messages reach the others after at most 1 s. The check allows 1 s more for scheduling | guarantees (P3) | `delivery_stopped` |
 | `send_or_defer` is never refused for space, keeps its order, and loses nothing silently | messenger.h | `wrong_send_result`, `sequence_number` and those of P1 |
 | A call's callback runs exactly once and in time, with its own reply or a justified error | messenger.h | `call_result_count`, `wrong_call_result`, `late_call_result`, `late_reply` |
 | A dropped confirmation resets the session, and the sender gets the message back | messenger.h | `abandoned_without_reset`, `confirmed_message_lost`, `early_confirmation` |
-| A watch reports every change once and in order, or ends with `not_found` | monitor_client.h | `watch_gap`, `unexpected_watch_change`, `watch_stalled`, `wrong_result`, `wrong_error` |
+| A watch reports every change once and in order, or ends with `not_found`. It is `unavailable` only during a fault or the 10 s after it | monitor_client.h | `watch_gap`, `unexpected_watch_change`, `watch_stalled`, `wrong_result`, `wrong_error` |
 | A revoked grant or certificate gives no access; a denied write has no effect; a revoked daemon neither joins, delivers nor evicts | renewing-certificates | `access_after_revocation`, `unexplained_version`, `altered_message`, `reset_without_cause` |
 | No write is lost to any minority of empty or stale disks, an edited member list, a duplicate monitor or a member change | fault-budget | Those of the next row |
 | Get, put, delete, compare-and-set and list pages are linearizable; a retry is applied once; `unavailable`, `would_block` and `shutting_down` have no effect; a callback runs once; no confirmed write is lost | monitor_client.h, fault-budget | `stale_index`, `reused_index`, `unexplained_version`, `wrong_result`, `wrong_error`, `request_exceeds_timeout` |
 | P5: every store is a committed prefix. The disk of each stopped monitor is dumped and checked as a read | Brief, guarantees | The same, and `digest_mismatch`, `store_index_decreased`, `sync_from_incomplete_store`, `two_leaders`, `monitor_failed` |
+| After a forced recovery, versions exceed all earlier ones. A request that a follower forwards obeys the rules of any other | fault-budget | Those of the two rows above |
 | The monitors commit and recover with no operator inside the budget, and wait outside it | fault-budget | `store_unavailable`, `orchestration_failure` |
 | One map for each epoch; down within 10 s; `stalled`; no healthy daemon down; retired only after 60 s | failure-detection | `map_diverged`, `map_regressed`, `late_detection`, `state_without_cause`, `daemon_not_recovered` |
 | A mark-down keeps the port | Brief | `port_changed` |
@@ -73,6 +79,7 @@ majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused
 | `overload` | Limits of 8 to 128 MiB, slow handlers, a ring, 2 of 6 peers paused for 30 s, tokens kept across resets |
 | `ring`, `cycles` | Saturated forwarding of random shape, with sizes up to the maximum: a one-lap ring on two channels, or any peer on the next channel. The last fault starts a paced replay |
 | `paused_peers` | Maximum-size messages to 12 peers, of which 9 or 10 are paused, partitioned or killed at once |
+| `replication` | 3 clients, a primary and 6 replicas with default limits. 600 writes a second, one in seven of 1 to 4 MiB, each to 2 replicas by `call_or_defer`. 1 to 3 replicas are blocked, partitioned, killed or paused, while clients are paused and killed |
 | `idle` | One message a second from each of 9 processes, under connection faults and restarts |
 | `replay_deep`, `replay_shallow`, `replay_pause` | 128 sessions over [a link of limited capacity](#replay-over-a-limited-link), 112 of them cut off or paused for 30 s |
 | `replay_faults` | 8 messengers, 4 channels and 2 MiB messages over a limited link. Three partitions of 10 s, and during each replay a pause, kill, shutdown, close, new incarnation, rebind, abort, blocked handler, held token and paused delivery |
@@ -182,7 +189,10 @@ The replaced tests were compared with those of fb4590c, and the history checker'
 - The 2 s that another channel waits for a replay turn, other than by the 5 s gap limit. Links that differ by less than a factor of 8.
 - Network delay other than queueing, and reordering (the kernel has no netem), IPv6, and clock steps while a process runs.
 - Power loss of a daemon's disk. Role refusals. Backup and restore. A real reboot: the boot ID never changes.
-- Metadata, channel weights, `call_or_defer`, `fork`, host names, `ClusterClient`, holds and maintenance.
+- That memory is short when a send is `unavailable`. The eviction of a client, the queueing delay under overload, `get_deadline` and `hold_later_messages`.
+- A forced recovery that loses writes, and a second cluster under the same ID. Peers and monitors of release 0.2.0.
+- The detector's rules for racks, `no_progress`, `unreachable_address` and a shortage of CPU. The 20 s keepalive interval of an idle session.
+- Metadata, channel weights, `fork`, host names, `ClusterClient`, holds and maintenance.
 - That a crash is detected at once, other than within 10 s, and that idle memory returns to the system.
 - Torn writes inside one `write` call: a power loss drops all unsynced pages that the kernel has not begun to write.
 - The Python module, the metrics endpoint and `schedule_task`.
