@@ -93,8 +93,8 @@ def check_write_results(history: History) -> Iterator[Violation]:
                 yield Violation("wrong_call_result", evidence)
 
 
-def check_write_progress(history: History) -> Iterator[Violation]:
-    """Each healthy client's small and large writes to each healthy group keep succeeding."""
+def list_write_gaps(history: History) -> Iterator[tuple[int, str]]:
+    """Yields the length and description of each gap in a healthy client's successes with a healthy group."""
     results = group_events(history, "write_result", "write_id")
     success_times: dict[tuple[tuple[str, ...], bool], list[int]] = defaultdict(list)
     for write_id, (write,) in group_events(history, "write", "write_id").items():
@@ -105,10 +105,17 @@ def check_write_progress(history: History) -> Iterator[Violation]:
         load_interval = (history.load_start_ns, history.load_end_ns)
         for window in subtract_intervals(load_interval, list_fault_intervals(history, list(names))):
             for start_ns, end_ns in find_gaps(times, window):
-                if end_ns - start_ns > ISOLATION_GAP_LIMIT_NS + SCHEDULING_TOLERANCE_NS:
-                    interval = f"from {format_time(start_ns)} to {format_time(end_ns)}"
-                    evidence = f"{names}: no {'large' if is_large else 'small'} write succeeded {interval}"
-                    yield Violation("delivery_stopped", evidence)
+                size, start = "large" if is_large else "small", format_time(start_ns)
+                yield (
+                    end_ns - start_ns,
+                    f"{names}: no {size} write succeeded from {start} for {format_time(end_ns - start_ns)}",
+                )
+
+
+def check_write_progress(history: History) -> Iterator[Violation]:
+    for length_ns, description in list_write_gaps(history):
+        if length_ns > ISOLATION_GAP_LIMIT_NS + SCHEDULING_TOLERANCE_NS:
+            yield Violation("delivery_stopped", description)
 
 
 def check_replication_resets(history: History) -> Iterator[Violation]:

@@ -12,7 +12,7 @@ import check_store
 from check_calls import check_calls
 from check_execution import check_execution, count_observations, get_longest_sampling_gap
 from check_pipe import check_pipe_transfers
-from check_replication import check_replication
+from check_replication import check_replication, list_write_gaps
 from check_watches import check_watches
 from history import History, Violation, format_time
 from traffic_index import TrafficIndex
@@ -89,6 +89,8 @@ def print_report(history: History) -> bool:
     print("Observed:", format_counts(count_observations(history)))
     for line in check_bottleneck.describe_recovery(history):
         print(line)
+    if longest_gap := max(list_write_gaps(history), default=None):
+        print("Longest gap in healthy writes:", longest_gap[1])
     counts: Counter[str] = Counter()
     for violation in violations:
         counts[violation.check] += 1
