@@ -57,6 +57,7 @@ void Agent::handle_map_changes(const MapChanges& changes, TimePoint now) {
   // This precedes mark_joined, so that the first handshake already refuses a peer's old incarnations.
   for (const map::MapEntry* entry : map_.get_contact_changes()) {
     if (entry->name == config_.name) continue;
+    observer_.handle_contact_change(entry->name);
     host_.update_peer(entry->name,
                       {entry->address, entry->incarnation, entry->state == DaemonState::retired});
   }

@@ -218,6 +218,11 @@ bool PeerObserver::handle_connection(std::string_view peer_name) {
   return withdrawn != 0;
 }
 
+void PeerObserver::handle_contact_change(std::string_view peer_name) {
+  if (const auto found = peers_.find(peer_name); found != peers_.end())
+    found->second.flags &= static_cast<PathFlags>(~(map::kUnreachable | map::kRefusing));
+}
+
 void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) const {
   status.set_peer_count(up_peer_count_);
   status.set_peer_filter(peer_filter_);

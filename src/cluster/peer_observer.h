@@ -41,6 +41,8 @@ class PeerObserver {
   // Each amends the last measurement, and returns whether the leader should know at once.
   [[nodiscard]] bool handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation);
   [[nodiscard]] bool handle_connection(std::string_view peer_name);
+  // Withdraws the reports about the peer's previous address.
+  void handle_contact_change(std::string_view peer_name);
   // Fills in peer_count, peer_filter, the path reports and is_discounted.
   void add_reports(map::proto::DaemonStatus& status, TimePoint now) const;
 

@@ -188,7 +188,8 @@ void FailureDetector::add_reports(Evaluation& evaluation) const {
         const Observation& peer = observations_[peer_index];
         // A report made before the peer's latest boot or mark-up is about an earlier failure.
         if (graph.daemons[peer_index].is_up() && peer.timers.epoch > reporter.status->map_epoch) continue;
-        if (peer.address_epoch > reporter.status->map_epoch) flags &= static_cast<PathFlags>(~kUnreachable);
+        if (peer.address_epoch > reporter.status->map_epoch)
+          flags &= static_cast<PathFlags>(~(kUnreachable | kRefusing));
         // A handler or worker that is known to be stalled explains a slow path.
         if (peer.status && peer.status->stall_cause) flags &= static_cast<PathFlags>(~kSlow);
         visit(index, peer_index, flags);

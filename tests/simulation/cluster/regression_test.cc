@@ -135,6 +135,23 @@ TEST_P(ClusterScenarioTest, RejectedDialsOfTheOnlyOtherHostAreNoCrashOfAnUnheard
   EXPECT_EQ(count_mark_downs(), 0);
 }
 
+// Seed 7007923.
+TEST_P(ClusterScenarioTest, RefusalsOfAnOldPortAreNoCrash) {
+  for (int step_count = 1; step_count <= 10; ++step_count) {
+    start_cluster({.monitor_count = GetParam() % 2 * 2 + 1, .host_count = 3, .daemons_per_host = 1});
+    DaemonProcess& process = world->get_process(1);
+    world->get_slot(1).status_delay = 100ms;  // The peers' refused dials precede the new address.
+    process.rebind_listener();
+    world->reject_host_dials(1, 1min);
+    ASSERT_TRUE(world->run_until([&] { return world->get_entry(1).address.port == process.get_port(); }, 1s));
+    world->get_slot(1).status_delay = {};
+    world->run_for(step_count * kStep);
+    process.abort_monitor_connections();
+    world->run_for(3s);
+    EXPECT_EQ(count_mark_downs(), 0) << step_count << " steps";
+  }
+}
+
 // Seed 602.
 TEST_P(ClusterScenarioTest, TwoHostsWithASmallMtuDoNotMarkTheirCommonPeerDown) {
   for (const bool is_idle_between_them : {false, true}) {
