@@ -28,12 +28,12 @@ void apply_next_epoch(map::DaemonMap& daemon_map, const std::vector<SessionStatu
 
 // A name of this length is on the heap, and an update of its entry frees that buffer.
 TEST(PeerObserverTest, EvidenceAboutPeersWithLongNamesOutlastsUpdatesOfTheirEntries) {
-  std::vector<SessionStatus> sessions;
-  for (int index = 0; index < 8; ++index) {
-    sessions.push_back({.peer_name = fmt::format("daemon.{}-in-rack-12-of-the-second-site", index),
-                        .peer_incarnation = {1},
-                        .connection = {.connection_count = 1},
-                        .unanswered_probe_age = 1min});
+  std::vector<SessionStatus> sessions(8);
+  for (std::size_t index = 0; index < sessions.size(); ++index) {
+    sessions[index] = {.peer_name = fmt::format("daemon.{}-in-rack-12-of-the-second-site", index),
+                       .peer_incarnation = {1},
+                       .connection = {.connection_count = 1},
+                       .unanswered_probe_age = 1min};
   }
   map::DaemonMap daemon_map;
   PeerObserver observer(daemon_map, {.name = "daemon.9", .host = "host.9"}, 10s);
