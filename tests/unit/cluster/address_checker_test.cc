@@ -1,0 +1,29 @@
+// The lifetime of an AddressChecker's results. tests/simulation/cluster covers its schedule.
+#include "cluster/address_checker.h"
+
+#include <gtest/gtest.h>
+
+namespace seqlink::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(AddressCheckerTest, ProbesFromBeforeAReconnectDoNotMakeAnAddressUnreachable) {
+  const map::MapEntry entry{{.name = "daemon.1", .address = {"192.0.2.1", 7000}}};
+  AddressChecker checker;
+  TimePoint now = TimePoint() + 1h;
+  const auto start_probe = [&](std::uint64_t connection_count) {
+    checker.set_peers({{.entry = &entry, .connection_count = connection_count, .is_heard = true}}, now += 1s);
+    return checker.take_probes().at(0);
+  };
+  checker.handle_probe_result(start_probe(1), false);
+  EXPECT_EQ(checker.get_flags(entry.name, now), map::kUnreachable);
+
+  const AddressProbe probe = start_probe(2);
+  EXPECT_EQ(checker.get_flags(entry.name, now), map::kOverdue);
+  checker.handle_probe_result(probe, false);
+  EXPECT_EQ(checker.get_flags(entry.name, now), map::kUnreachable);
+}
+
+}  // namespace
+}  // namespace seqlink::cluster
