@@ -45,6 +45,16 @@ bool has_peer_name(const Event& event, const std::string& peer_name) {
       event);
 }
 
+// Keeps the order of the peer's events, and that of the others.
+void move_events_to_front(std::deque<Event>& events, const std::string& peer_name) {
+  std::deque<Event> reordered;
+  for (const bool is_of_peer : {true, false}) {
+    std::ranges::copy_if(events, std::back_inserter(reordered),
+                         [&](const Event& event) { return has_peer_name(event, peer_name) == is_of_peer; });
+  }
+  events.swap(reordered);
+}
+
 }  // namespace
 
 QueuedCallResult::QueuedCallResult(QueueSession target, Channel request_channel)
@@ -101,8 +111,7 @@ void EventQueue::push_event(Event event) {
     } else if (const auto* reset = get_event_if<SessionReset>(events_.back());
                reset != nullptr && reset->notice.reason != ResetReason::shutdown &&
                reset->count_messages() > 0) {
-      std::ranges::stable_partition(
-          events_, [&](const Event& other) { return has_peer_name(other, reset->session.get_peer_name()); });
+      move_events_to_front(events_, reset->session.get_peer_name());
     }
     signal_wakeup_descriptors();
   }

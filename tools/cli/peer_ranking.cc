@@ -57,8 +57,11 @@ Report PeerRanking::make_report(std::size_t row_limit) const {
                                 own_stall == delivery_stalls_us_.end() ? 0 : own_stall->second)});
   }
   // A daemon that did not answer has delayed this command by its whole timeout.
-  std::ranges::stable_sort(ranking, std::greater(), [&](const RankedPeer& peer) {
+  const auto get_rank = [&](const RankedPeer& peer) {
     return std::tuple(errors_.contains(peer.name), peer.delay_us / 1000, peer.totals->queued_bytes);
+  };
+  std::ranges::sort(ranking, [&](const RankedPeer& left, const RankedPeer& right) {
+    return get_rank(left) != get_rank(right) ? get_rank(left) > get_rank(right) : left.name < right.name;
   });
   ranking.resize(std::min(ranking.size(), row_limit));
 

@@ -43,9 +43,13 @@ Json to_json(const SessionRow& row) {
 Report make_sessions_report(SessionReport& source) {
   auto& sessions = *source.mutable_sessions();
   // The peer to investigate comes first.
-  std::ranges::stable_sort(sessions, std::greater(), [](const SessionRow& row) {
+  const auto get_rank = [](const SessionRow& row) {
     return std::tuple(std::max(get_delay_us(row), row.delivery_stall_us()) / 1'000'000,
                       row.connection_state() != "connected", row.queued_bytes());
+  };
+  std::ranges::sort(sessions, [&](const SessionRow& left, const SessionRow& right) {
+    return get_rank(left) != get_rank(right) ? get_rank(left) > get_rank(right)
+                                             : left.peer_name() < right.peer_name();
   });
   Report report{.json = {{"name", source.name()},
                          {"incarnation", source.incarnation()},
