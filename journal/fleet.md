@@ -138,7 +138,7 @@ All runs, those that tuned on single machines included, took 492 core-hours.
 | 24 | Those of run 23 | Wire version 2, I/O threads | p99 20 ms, `peak` 34 ms; 0.56 packets a message |
 | 25 | 25 of one core | `fleet-10k` with 250 daemons | 46% CPU, 34% when idle. 2,129 `slow_reconnect` and 696 `stalled`; the power loss took 26 s ([dial-congestion.md](dial-congestion.md)) |
 | 26 | 200 | Final; `fleet.toml` | No violation. 1.79 million `peak` operations refused, 599,059 in quiet seconds |
-| 27 | 994 of one core | Final; `fleet-10k.toml` | Failed; see docs/performance-fleet.md |
+| 27 | 994 of one core | Final; `fleet-10k.toml` | Failed; see below |
 
 - The `peak` refusals did not reproduce on 19 machines, so their cause is open. The guess was the packet limit. In run 26 the busiest
   machines sent 16,000 to 21,000 packets/s, with the tunnel at 55 to 72% of a core, which does not support it.
@@ -162,3 +162,63 @@ The connector therefore has its policy back. That change alone gave 31 against 3
 
 One run without `SCHED_BATCH` counted 16,135 messages as `lost`, and its details were not kept. Of seven heavier runs, one counted
 51,754: its drain did not finish, its examples were unconfirmed at the final close, and in neither run did a stream diverge.
+
+### Figures of runs 26 and 27
+
+| | `fleet.toml` | `fleet-10k.toml` |
+| --- | --- | --- |
+| Daemons; machines; cores of each | 2,400; 200; 4 | 9,940; 994; 1 |
+| **Violations** | 0 | 69,537 `slow_reconnect`, 67,794 `stalled`, 36,647 `lost` |
+| Messages checked | 287 million | 49 million |
+| Messages/s | 1,547,000 | 392,000 |
+| Sessions that connected | All 240,000, in 4.0 s | 992,098 of 994,000 |
+| Longest reconnect | 3.6 s | 90 s |
+| Mark-downs without an injected fault | 0 | 753 |
+| Median machine CPU, inside the guest and from its host | 45%, 76% | 62%, 100% |
+| Busiest monitor | 0.24 core, 203 MiB | 0.43 core, 137 MiB |
+| Next commit after all monitors restart | 2.9 s, one with an empty disk | 7.3 s |
+
+#### 2,400 daemons
+
+p99 is that of the `replication` stream in the fault's worst second. It includes operations on the fault's targets.
+
+| Seconds | p99, ms | Detection, s | Recovery, s |
+| --- | ---: | ---: | ---: |
+| All without a fault | 50 | | |
+| 5% marked down | 41 | 0.06 | 0.18 |
+| The same, with their sessions reset | 63 | | 0.32 |
+| 5% rebind (the target for recovery is 0.5 s) | 90 | | 1.0 |
+| 5% paused for 30 s | 33,286 | 5.3 | 7.8 |
+| Power loss on 5% for 16 s | 15,838 | 1.1 | 4.5 |
+| 10% partitioned for 21 s | Over 1% refused | 6.9 | 11.7 |
+
+The `peak` stream, 8 daemons at 40,000 messages/s each way, does not keep up: 6.3% of its operations were refused, a third of
+them in seconds without a fault. The cause is not established.
+
+#### 9,940 daemons
+
+p99 was 0.9 to 1.5 s before any fault, 1.8 s after the mark-down and 2.7 s after the rebind. The power loss took 19 s to detect.
+No fault on daemons had fully recovered when the run ended.
+
+The network affects all of these figures. Above 256 machines it delays the first packets between two of them by up to seconds, and
+four machines lacked some of their links throughout. No stream diverged, so no confirmed or skipped message is among those counted as
+`lost`. The five that the report describes were unconfirmed at the final close, which returned them to their senders.
+
+## Release 0.3.0
+
+| Run | Daemon machines | Code and load | Result |
+| --- | --- | --- | --- |
+| 28 | 25 of one core | c113c58; `fleet-10k` with 250 daemons of 200 peers, and its faults | 13 `slow_reconnect`, and no other violation |
+
+This repeats run 25, once, on a commit before the release's last changes.
+
+| | Run 25 | Run 28 |
+| --- | --- | --- |
+| `slow_reconnect` | 2,129 | 13, of 10.0 to 10.2 s, after the power loss of one machine |
+| `stalled` | 696 | 0 |
+| Idle CPU under load | 54% | About 62% |
+| Idle CPU without load | 66% | About 85% |
+
+Run 28 checked 1.24 million messages. Its quiet p99 was 14 ms, and it had no false mark-down.
+
+**Open:** the rehearsal still breaks P3, and 0.3.0 has no run at full size.

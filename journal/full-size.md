@@ -1,6 +1,6 @@
 # 2,400 and 10,000 daemons on one machine
 
-[Sizing](../docs/operating/sizing.md) has the current figures. The bottlenecks, in the order in which they appeared:
+[The last section](#release-020) has the latest figures. The bottlenecks, in the order in which they appeared:
 
 | Bottleneck | Entry |
 | --- | --- |
@@ -110,3 +110,51 @@ for the host, against 5 to 7 s in the others, and one daemon was falsely marked 
 | 32.1 | 2.7, 3.0, 6.2 | 7.8 | 24.0 |
 | 26.1 | 3.1, 3.3, 7.2 | 7.1 | 27.6 |
 | 26.6 | 2.9, 3.2, 6.1 | 5.9 | 22.8 |
+
+## Release 0.2.0
+
+### 2,400 daemons on one machine
+
+One run on [the benchmark machine](../docs/performance.md). `storm-full` has 240,000 sessions, 5 monitors and 302,000 messages/s, and each
+of its faults hits 120 daemons.
+
+```sh
+seqlink bench workloads/storm-full.toml --json --idle-time 5
+```
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| Violations, refused operations, false mark-downs | 0 | 0 |
+| Longest reconnect | 6.9 s | 10 s |
+| Cold start, until all sessions are up | 31 s | 20 s, **missed** |
+| Recovery from `mark_down` | 0.37 s | 0.5 s |
+| Recovery from `mark_down_reset` | 0.81 s | 0.5 s, **missed** |
+| Recovery from `restart` | 7.3 s | 3 s, **missed** |
+| Longest wait between healthy daemons | 8.4 s | |
+| Largest daemon at any time, queues included | 64 MiB | |
+| CPU of the 5 monitors together | 0.5 core | |
+
+Each core serves 75 daemons. The cold start takes 940 CPU-seconds, or 29 s of the whole machine.
+
+### The monitors under 10,000 daemons
+
+`seqlink-map-benchmark` runs the daemons in one process, with no peers. Each has its own certificate and session, and uses
+5 real monitors. A client writes a key every 10 ms throughout.
+
+```sh
+ulimit -n 20000
+build/release/bin/seqlink-map-benchmark /tmp/map-10000
+```
+
+One run, on a busy host. All daemons start at once, and three storms each mark 5% of them down.
+
+| Measure | Start | Storm |
+| --- | --- | --- |
+| Until all are up | 3.3 s | 1.1 s |
+| Map bytes to each daemon | 623 kB | 65 kB |
+| Busiest monitor | 1.4 cores | 0.5 core |
+| Commit of the mark-down | | 12-17 ms |
+| Write latency, median and maximum | 2.8 and 60 ms | 2.0 and 75 ms |
+| False mark-downs | 0 | 0 |
+
+In that release the leader left 0.1 ms for each daemon between two map epochs, so a mark-up took at least 1 s with 10,000 daemons.

@@ -125,3 +125,8 @@ These changes were measured only together on the idle machine, so the second col
 thread and answered on the consensus thread, under one mutex, which is the price of the peer groups. A lone write makes
 the same crossing. The cause of the slower sync was not found. Its
 chunks are an eighth of those of 0.1.0, and large values come from blob files.
+
+**Ranges and the largest store.** With 64 B values over 10,000 keys, 1 and 256 in flight: 743 (689 to 782) and 53,300 (48,600 to 54,500)
+writes/s, and 2,920 (2,830 to 3,000) and 106,000 (102,000 to 114,000) reads/s. With 0.2.0 on a busy machine, a store of 15.5 GiB, with
+values from 1 KiB to 16 MiB, synced under 1,000 writes/s with 233 MiB resident in the requester and 426 MiB in the provider. Loading its
+16 MiB values peaked at 573 MiB.
