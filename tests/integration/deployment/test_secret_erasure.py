@@ -9,7 +9,7 @@ from pathlib import Path
 from processes import BINARY_DIRECTORY, SEQLINK, run_program
 
 CONNECTION_COUNT = 40
-# A larger mapping is the shadow memory of a sanitizer, or reserved address space.
+# A larger mapping is reserved address space.
 MAX_MAPPING_BYTES = 256 << 20
 
 

@@ -109,7 +109,7 @@ TEST_F(MonitorCommandTest, MonitorAtAWrongAddressVotesOnlyAfterItsCorrection) {
   nlohmann::json member;
   wait_until("the leader has tried the address", [&] {
     member = run_json({"monitor", "list"}).at("monitors").at(1);
-    return member.at("is_voter") == true || member.at("address_error") != "";
+    return member.at("is_voter") == true || !member.at("address_error").get<std::string>().empty();
   });
   EXPECT_FALSE(member.at("is_voter"));
   EXPECT_THAT(member.at("address_error").get<std::string>(), HasSubstr(to_string(addresses[1])));
