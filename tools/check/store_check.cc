@@ -114,6 +114,7 @@ struct StoreEntry {
 
 struct ParsedDump {
   std::uint64_t applied_index = 0;
+  std::uint64_t version = 0;  // Exceeds applied_index after a forced recovery.
   std::string digest;
   std::unordered_map<std::uint64_t, StoreEntry> entries;  // Only the keys of the load.
 };
@@ -125,6 +126,7 @@ std::optional<ParsedDump> parse_dump(const std::string& text) {
   std::string tag;
   for (input >> tag; input && tag != "end"; input >> tag) {
     if (tag == "applied_index") input >> dump.applied_index;
+    if (tag == "version") input >> dump.version;
     if (tag == "digest") input >> dump.digest;
     if (std::string family, key_hex; tag == "entry" && input >> family && family == "kv") {
       StoreEntry entry;
@@ -134,6 +136,7 @@ std::optional<ParsedDump> parse_dump(const std::string& text) {
     }
     input.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
   }
+  if (dump.version == 0) dump.version = dump.applied_index;  // Releases before 0.3.0 print no version.
   return input && !dump.digest.empty() ? std::optional(std::move(dump)) : std::nullopt;
 }
 
@@ -142,12 +145,12 @@ bool has_value(const StoreEntry& entry, const RequestRecord& request) {
   return entry.value_hash == fmt::format("{}:{:016x}", value.size(), XXH3_64bits(value.data(), value.size()));
 }
 
-// Whether `entry` (null if the key is absent) is what the writes up to `applied_index` leave.
-bool is_expected_entry(const StoreEntry* entry, std::uint64_t applied_index, const RequestList& requests) {
+// Whether `entry` (null if the key is absent) is what the writes up to `store_version` leave.
+bool is_expected_entry(const StoreEntry* entry, std::uint64_t store_version, const RequestList& requests) {
   // A read also proves that a write with its version and value was committed.
   const RequestRecord* latest = nullptr;
   for (const RequestRecord* request : requests) {
-    if (request->outcome == RequestOutcome::succeeded && request->version <= applied_index &&
+    if (request->outcome == RequestOutcome::succeeded && request->version <= store_version &&
         request->version > (latest != nullptr ? latest->version : 0)) {
       latest = request;
     }
@@ -156,7 +159,7 @@ bool is_expected_entry(const StoreEntry* entry, std::uint64_t applied_index, con
   if (latest != nullptr && entry->version <= latest->version) {
     return entry->version == latest->version && has_value(*entry, *latest);
   }
-  return entry->version <= applied_index && std::ranges::any_of(requests, [&](const RequestRecord* request) {
+  return entry->version <= store_version && std::ranges::any_of(requests, [&](const RequestRecord* request) {
            return is_unknown_write(*request) && has_value(*entry, *request);
          });
 }
@@ -165,10 +168,10 @@ void check_dump_entries(const std::string& name, ParsedDump dump,
                         const std::map<std::uint64_t, RequestList>& groups, Findings& findings) {
   for (const auto& [key, requests] : groups) {
     const auto node = dump.entries.extract(key);
-    if (is_expected_entry(node ? &node.mapped() : nullptr, dump.applied_index, requests)) continue;
+    if (is_expected_entry(node ? &node.mapped() : nullptr, dump.version, requests)) continue;
     findings.add_violation(Violation::monitor_prefix, 1,
-                           "{}: {} (version {}, 0 if absent) differs from the writes up to applied_index {}",
-                           name, format_store_key(key), node ? node.mapped().version : 0, dump.applied_index);
+                           "{}: {} (version {}, 0 if absent) differs from the writes up to version {}", name,
+                           format_store_key(key), node ? node.mapped().version : 0, dump.version);
   }
   findings.add_violation(Violation::monitor_prefix, dump.entries.size(), "{}: {} keys that no client wrote",
                          name, dump.entries.size());
@@ -212,6 +215,7 @@ void check_monitor_dumps(std::span<const RequestRecord> requests, std::span<cons
                          bool has_all_monitors, Findings& findings) {
   const auto groups = group_by_key(requests);
   std::map<std::uint64_t, std::string> digests_by_index;
+  std::uint64_t highest_version = 0;
   for (const auto& [name, text] : dumps) {
     auto dump = parse_dump(text);
     if (!dump) {
@@ -223,16 +227,16 @@ void check_monitor_dumps(std::span<const RequestRecord> requests, std::span<cons
     findings.add_violation(Violation::monitor_prefix, first_digest != dump->digest ? 1 : 0,
                            "{}: digest {} differs from another monitor's {} at applied_index {}", name,
                            dump->digest, first_digest, dump->applied_index);
+    highest_version = std::max(highest_version, dump->version);
     check_dump_entries(name, *std::move(dump), groups, findings);
   }
   if (!has_all_monitors || digests_by_index.empty()) return;
-  const std::uint64_t newest_index = digests_by_index.rbegin()->first;
   const auto missing_count = std::ranges::count_if(requests, [&](const RequestRecord& request) {
-    return is_confirmed_write(request) && request.version > newest_index;
+    return is_confirmed_write(request) && request.version > highest_version;
   });
   findings.add_violation(Violation::monitor_prefix, missing_count,
-                         "{} confirmed writes are above the highest applied_index, {}", missing_count,
-                         newest_index);
+                         "{} confirmed writes are above the highest store version, {}", missing_count,
+                         highest_version);
 }
 
 std::optional<std::int64_t> find_next_commit_us(const History& history, std::int64_t time_us) {

@@ -194,6 +194,19 @@ TEST_F(MonitorDumpTest, DetectsConfirmedWriteThatNoMonitorHolds) {
   EXPECT_EQ(count_violations({make_dump(15, 1, 10), make_dump(12, 1, 10)}, true), 1U);
 }
 
+// After a forced recovery, the version of a store exceeds its applied_index.
+TEST_F(MonitorDumpTest, ComparesWritesWithTheVersionLine) {
+  const auto add_version_line = [](MonitorDump dump, std::uint64_t store_version) {
+    dump.text.insert(dump.text.find("key_count"), fmt::format("version {}\n", store_version));
+    return dump;
+  };
+  EXPECT_EQ(count_violations({add_version_line(make_dump(5, 2, 20), 20)}, true), 0U);
+  EXPECT_EQ(count_violations({add_version_line(make_dump(5, 3, 25), 30)}, true), 0U);
+  EXPECT_EQ(count_violations({add_version_line(make_dump(5, 0, 0), 20)}), 1U);
+  EXPECT_EQ(count_violations({add_version_line(make_dump(5, 1, 10), 15)}, true), 1U);
+  EXPECT_EQ(findings.error_count, 0U);
+}
+
 TEST_F(MonitorDumpTest, ReportsATruncatedDumpAsAnError) {
   MonitorDump dump = make_dump(20, 2, 20);
   dump.text.resize(dump.text.size() - 4);
