@@ -45,6 +45,12 @@ examined, the version preceded the fork. A deposed leader can be the only surviv
 that the lost majority had committed. Its disk cannot tell them from confirmed entries, whose versions must not change. They keep their
 versions, the manual says so, and the property exempts them. Watches are safe: every position before a fork is refused, kept or not.
 A stale compare-and-set needs both writes to have the same key and the same index.
+In a scripted run with such a pair, it applied. This is open:
+
+| Option | Outcome |
+| --- | --- |
+| The fork gives a new version to every key above the survivor's commit index (argued) | Safe. But the commit index is not stored, so confirmed writes would change their versions after a plain power loss too. The store has no index by version, so applying the fork would scan all of it |
+| A compare-and-set that matches such a version fails, and gives the key a new one (argued) | No scan, but reads still return the reused version, and the key changes without a watch event |
 
 A restore used to refuse a clock behind the backup, so one restore with a clock that was ahead blocked all later ones. It now continues
 2^40 above the backup. Adding the clock modulo 2^40 separates two such restores.
