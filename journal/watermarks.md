@@ -53,6 +53,17 @@ Three quarters cannot hold for every size: four messages of 64 MiB and four of 4
 | 500 ms, a half | 0.47 s | 1.0 s | 1.6 to 2.0 s |
 | **250 ms, a quarter** | 0.27 s | 0.65 s | 1.2 to 1.6 s |
 
+The final code, one run each on that machine while other work used part of it:
+
+| Rate | Writes/s in each 5 s | p99 of admitted writes, with up to 0.5 s in the generator | Largest daemon |
+| --- | --- | --- | --- |
+| 0.5 | 734 to 766 | 0.02 s | 50 MiB |
+| 1 | 1,429 to 1,522 | 0.91 s | 196 MiB |
+| 3 | 2,078, 2,106, 1,968, 1,412 | 1.54 s | 245 MiB |
+
+With 100 of 200 peers paused, the longest gap of the others was 709 ms at 16 MiB and 429 ms at 64 MiB. In a profile of `mesh.toml`, the functions
+of the budget and of payload allocation take about 1% of the samples, of which the delay samples take 0.2%.
+
 ## Limits
 
 - At 20 times the capacity, the burst of 64 MiB alone takes several seconds, and admitted writes took 8 s at p99.
@@ -61,4 +72,5 @@ Three quarters cannot hold for every size: four messages of 64 MiB and four of 4
 - If large messages become more than 500 ms slower without a queue, throughput falls for about 10 s until that delay is the base. If rare
   fast messages keep lowering the base, that can repeat every 40 s.
 - Each peer that stops is a gap of its own. A request behind 20 clients that do not read, at one FIFO worker, waited 18 s.
+- Random seeds do not catch the loss of the guaranteed share, a late abandonment or a gate that closes its own channel. Unit tests do.
 - A session that is new cannot be told from a rejected client that retries on a new session, so its first large request queues with those.

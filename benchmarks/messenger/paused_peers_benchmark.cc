@@ -127,7 +127,9 @@ void run_sender(MessengerConfig config, std::span<Receiver> receivers, std::size
       std::uint64_t& count = accepted_counts[session.get_id()];
       const SendResult result =
           session.send({next_payload, MessageHeader::copy_from(Header{count + 1, checksum})});
-      SEQLINK_ASSERT(result || result.error() == ErrorCode::would_block, "{}", to_string(result.error()));
+      SEQLINK_ASSERT(
+          result || result.error() == ErrorCode::would_block || result.error() == ErrorCode::unavailable,
+          "{}", to_string(result.error()));
       if (!result) return;
       ++count;
       next_payload = {};

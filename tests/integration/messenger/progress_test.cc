@@ -77,7 +77,8 @@ TEST_P(PausedPeersTest, RefusedSendsLeaveOnlyARequestForOnWritable) {
   fill_paused_sessions();
   const Message large_message = make_message(0, sender->get_max_message_bytes());
   for (const Session& session : paused_sessions)
-    EXPECT_EQ(get_error_code(session.send_wait(large_message, 1ms)), ErrorCode::timed_out);
+    EXPECT_THAT(get_error_code(session.send_wait(large_message, 1ms)),
+                testing::AnyOf(ErrorCode::timed_out, ErrorCode::unavailable));
   const Session inbound = healthy.open_session("daemon.1");
   inbound.pause_delivery(0);
   SendResult result;

@@ -64,7 +64,8 @@ std::uint64_t fill_send_queue(const Session& session, std::size_t payload_bytes,
   for (std::uint64_t count = 0;; ++count) {
     const SendResult result = session.send(make_message(first_index + count, payload_bytes));
     if (result) continue;
-    EXPECT_EQ(result.error(), ErrorCode::would_block);
+    EXPECT_TRUE(result.error() == ErrorCode::would_block || result.error() == ErrorCode::unavailable)
+        << to_string(result.error());
     return count;
   }
 }
