@@ -71,3 +71,44 @@ Most restart mutations are caught by an invariant of the proof (`voter_behind`, 
 
 All 36 mutations were repeated on the final code. Each failed at the seed in the table above;
 `no_map_reload_after_sync` was reported as `diverged_store`.
+
+## What a random run does, and what it checks
+
+| Subject | Production code | Workload |
+| --- | --- | --- |
+| `core` | `src/consensus`, under a minimal host | Proposals and reads at every monitor that acts as leader |
+| `node` | Also the store, chunked sync, key-value service, retry records and map, on `MemoryDisk` | Clients that write, read, watch, pause and retry, one of them only through followers; daemons that boot; sync requests sent straight to incomplete monitors |
+
+### A random run
+
+1. **Settings.** 1 to 5 monitors, spare and second machines, and byte limits of a few entries.
+2. **Fifty phases** of kills, pauses, reboots, full, empty and rolled-back disks, partitions and message faults, within the
+   [fault budget](../docs/concepts/fault-budget.md). Meanwhile an operator adds and removes monitors, edits configured lists,
+   starts duplicate processes, moves directories away and back, and initializes a separate cluster under a member's name.
+3. **Directed sequences**, which independent faults almost never form: a reply that becomes false, a replaced process with
+   a majority of its own, and competing member lists.
+4. **Liveness.** Faults stop. Some runs first lose a majority, force a recovery, and bring back monitors with given-up writes.
+   Within 10 s, every running member must vote and apply a new entry.
+
+### Properties
+
+| Name | Violated when |
+| --- | --- |
+| `two_leaders` | A term is won twice |
+| `lost_entry` | A later leader lacks a committed entry, or two commits conflict |
+| `entry_on_minority`, `vote_on_minority` | No majority remembers the last commit or election, counting damaged monitors as remembering |
+| `replaceable_entry` | A log lacks the last committed entry, yet would win an election against it |
+| `voter_behind` | A monitor leaves `recovering` without an entry committed before it started |
+| `early_promotion`, `unreached_voter` | A learner becomes a voter before it has a log, or before its address was reached |
+| `slow_failover` | A monitor keeps following a leader that receives nothing |
+| `diverged_store`, `store_regression` | A store is not a committed prefix (P5), or goes back |
+| `incomplete_provider` | A monitor starts a transfer that was requested while it was empty, copying or syncing |
+| `stale_read`, `misordered_write`, `not_linearizable`, `applied_twice` | A response disagrees with real time, with a sequential model, or with an earlier response |
+| `diverged_map` | Monitors with equal stores have different map epochs in memory |
+| `unexpected_stop`, `failed_start` | A monitor stops on a working disk, or refuses a disk that it wrote |
+| `lost_proof` | A monitor that has recovered in this boot, and was not replaced, counts its disk as unproven |
+| `false_conflict`, `second_cluster` | A monitor stops although no leader lacks its entries, or a separate cluster serves beside the real one |
+| `reused_version`, `reused_epoch` | A new history continues the numbers of the old one |
+| `no_progress` | Step 4 fails |
+
+`scenario.h` drives the same cluster and checker from a script.
