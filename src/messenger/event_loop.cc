@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "common/allocation.h"
 #include "common/cpu_count.h"
 #include "common/thread.h"
+#include "messenger/allocation_retry.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/visit_links.h"
 
@@ -154,9 +156,9 @@ void EventLoop::request_batch(std::shared_ptr<session::PacedLink> link, session:
   poller_.wake_waiter();
 }
 
-void EventLoop::retire_connection(std::unique_ptr<LinkConnection> connection) {
+void EventLoop::retire_connection(LinkConnections& connections, LinkConnections::iterator position) {
   const MutexLock lock(mutex_);
-  retired_.push_back(std::move(connection));
+  retired_.splice(retired_.end(), connections, position);
 }
 
 TaskKey EventLoop::schedule_task(TimePoint time, Task task) {
@@ -271,14 +273,17 @@ TimePoint EventLoop::begin_sleep(TimePoint deadline) {
 
 void EventLoop::collect_work(TimePoint now) {
   dispatching_.swap(ready_);
-  tasks_.visit_due_tasks(now, [&](TaskKey key) { due_tasks_.push_back(key); });
+  // A task that is not collected stays due.
+  tasks_.visit_due_tasks(now, [&, is_collecting = true](TaskKey key) mutable {
+    is_collecting = is_collecting && try_allocating([&] { due_tasks_.push_back(key); });
+  });
 }
 
 std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
   const auto events =
       poller_.wait_for_events_until(std::min(deadline, replay_scheduler_.get_next_deadline()));
   Links woken;
-  std::vector<std::unique_ptr<LinkConnection>> retired;  // Destroyed after this batch of events.
+  LinkConnections retired;  // Destroyed after this batch of events.
   {
     const MutexLock lock(mutex_);
     if (is_dispatch_thread) sleep_deadline_ = TimePoint::min();
@@ -326,8 +331,11 @@ void EventLoop::handle_socket_events(std::span<const epoll_event> events, TimePo
 void EventLoop::handle_timers(TimePoint now) {
   next_tick_at_ = now + tick_interval_;
   const Duration dispatch_stall = get_dispatch_stall(now);
-  visit_links(deadline_queue_.list_due_links(now),
-              [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
+  // After a failed allocation, the remaining links are still due at the next tick.
+  try_allocating([&] {
+    visit_links(deadline_queue_.list_due_links(now),
+                [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
+  });
   last_tick_at_ = now;
 }
 
@@ -360,7 +368,7 @@ void EventLoop::dispatch_time_slices(PeerLink& link, TimePoint now) {
   TimePoint slice_end = now + kTimeSlice;
   std::uint32_t slice_count = 0;
   bool is_slice_over = false;
-  while (auto event = link.take_event(is_slice_over || is_stopping_)) {
+  while (auto event = retry_allocation([&] { return link.take_event(is_slice_over || is_stopping_); })) {
     const Channel channel = event->message.channel;
     run_handler([&] { dispatch_event(handlers_, *event); });
     if (Clock::now() < slice_end) continue;
@@ -373,10 +381,11 @@ void EventLoop::dispatch_time_slices(PeerLink& link, TimePoint now) {
 }
 
 void EventLoop::dispatch_final_events() {
-  const Links links = *get_links();
-  for (const auto& link : links) link->change_identity(std::nullopt, ResetReason::shutdown);
-  for (const auto& link : links) {
-    while (auto event = link->take_event(false)) run_handler([&] { dispatch_event(handlers_, *event); });
+  const auto links = retry_allocation([&] { return get_links(); });
+  for (const auto& link : *links) link->change_identity(std::nullopt, ResetReason::shutdown);
+  for (const auto& link : *links) {
+    while (auto event = retry_allocation([&] { return link->take_event(false); }))
+      run_handler([&] { dispatch_event(handlers_, *event); });
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <list>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -30,6 +31,7 @@ namespace seqlink::detail {
 
 class PeerLink;
 struct LinkConnection;
+using LinkConnections = std::list<std::unique_ptr<LinkConnection>>;
 
 class EventLoop {
  public:
@@ -67,7 +69,7 @@ class EventLoop {
   void queue_wakeup(std::shared_ptr<PeerLink> link);
   void request_batch(std::shared_ptr<session::PacedLink> link, session::ConnectionId connection);
   // Destroys a closed connection once no epoll event can refer to it.
-  void retire_connection(std::unique_ptr<LinkConnection> connection);
+  void retire_connection(LinkConnections& connections, LinkConnections::iterator position);
   // A loop that is stopping discards the task.
   TaskKey schedule_task(TimePoint time, Task task);
   // Returns true if the task had not started. It is then destroyed, and never runs.
@@ -138,7 +140,7 @@ class EventLoop {
   std::shared_ptr<const Links> links_snapshot_ ABSL_GUARDED_BY(mutex_);  // Null after a change.
   Links ready_ ABSL_GUARDED_BY(mutex_);
   Links woken_ ABSL_GUARDED_BY(mutex_);
-  std::vector<std::unique_ptr<LinkConnection>> retired_ ABSL_GUARDED_BY(mutex_);
+  LinkConnections retired_ ABSL_GUARDED_BY(mutex_);
   TaskQueue tasks_ ABSL_GUARDED_BY(mutex_);
   // The minimum while the dispatch thread is awake.
   TimePoint sleep_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();

@@ -143,10 +143,13 @@ void PeerLink::queue_events(bool wakes_waiters) {
     peer_.set_byte_budget(0);  // The next tick asks again.
     set_deadline(TimePoint::min());
   }
-  if (!is_dispatch_queued_ && peer_.has_event()) {
-    is_dispatch_queued_ = try_allocating([&] { loop_.queue_dispatch(shared_from_this()); });
-    if (!is_dispatch_queued_) set_deadline(TimePoint::min());  // The next tick tries again.
-  }
+  const auto queue_dispatch = [&]() ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    if (!peer_.has_event()) return;
+    loop_.queue_dispatch(shared_from_this());
+    is_dispatch_queued_ = true;
+  };
+  if (!is_dispatch_queued_ && !try_allocating(queue_dispatch))
+    set_deadline(TimePoint::min());  // The next tick tries again.
   if (!wakes_waiters || wakeup_conditions_.empty()) return;
   if (is_shutting_down_ ||
       std::ranges::any_of(wakeup_conditions_, [](const auto* condition) { return (*condition)(); }))

@@ -162,7 +162,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   session::Peer peer_ ABSL_GUARDED_BY(mutex_);
 
-  std::vector<std::unique_ptr<LinkConnection>> connections_ ABSL_GUARDED_BY(mutex_);
+  LinkConnections connections_ ABSL_GUARDED_BY(mutex_);
   session::ConnectionId last_connection_id_ ABSL_GUARDED_BY(mutex_);
   std::optional<Address> address_ ABSL_GUARDED_BY(mutex_);
   bool is_address_configured_ ABSL_GUARDED_BY(mutex_) = false;

@@ -1,6 +1,7 @@
 // A PeerLink's connections: its address, dials, and the sockets that it adds and closes.
 #include <algorithm>
 
+#include "common/allocation.h"
 #include "common/incarnation.h"
 #include "common/log.h"
 #include "messenger/peer_link.h"
@@ -20,15 +21,18 @@ void PeerLink::abort_connection(const SessionHandle* session) {
 
 LinkConnection* PeerLink::register_connection(std::unique_ptr<transport::Connection> connection) {
   last_connection_id_ = last_connection_id_.get_next();
-  auto added = std::make_unique<LinkConnection>(LinkConnection{
+  LinkConnections entry(1);  // Allocated before the poller has a pointer to the connection.
+  entry.front() = std::make_unique<LinkConnection>(LinkConnection{
       .link = shared_from_this(), .id = last_connection_id_, .connection = std::move(connection)});
+  LinkConnection* added = entry.front().get();
   if (!may_connect_ || is_shutting_down_) return nullptr;
-  if (auto result = loop_.get_poller().add_descriptor(added->connection->get_socket(), EPOLLIN, added.get());
+  if (auto result = loop_.get_poller().add_descriptor(added->connection->get_socket(), EPOLLIN, added);
       !result) {
     SEQLINK_LOG(warning, "connection with {}: {}", get_name(), result.error().message);
     return nullptr;
   }
-  return connections_.emplace_back(std::move(added)).get();
+  connections_.splice(connections_.end(), entry);
+  return added;
 }
 
 void PeerLink::add_dialed_connection(transport::EstablishedConnection established) {
@@ -109,7 +113,10 @@ Duration PeerLink::get_send_idle_time() {
                                        : transport::get_send_idle_time(connection.get_socket());
 }
 
-void PeerLink::cancel_dial() { runtime_->get_connector().cancel_dial(get_name()); }
+// After a failed allocation the dial continues, and the Peer closes its connection.
+void PeerLink::cancel_dial() {
+  try_allocating([&] { runtime_->get_connector().cancel_dial(get_name()); });
+}
 
 void PeerLink::close_connection(session::ConnectionId id) {
   LinkConnection* connection = find_connection(id);
@@ -119,8 +126,7 @@ void PeerLink::close_connection(session::ConnectionId id) {
   loop_.get_poller().remove_descriptor(connection->connection->get_socket());
   connection->connection->close_socket();
   const auto position = std::ranges::find(connections_, id, &LinkConnection::id);
-  loop_.retire_connection(std::move(*position));
-  connections_.erase(position);
+  loop_.retire_connection(connections_, position);
 }
 
 void PeerLink::handle_connection_activated() {

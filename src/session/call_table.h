@@ -30,6 +30,7 @@ class CallTable {
     deadlines_.insert(deadlines_.end(), std::move(spare_deadline_));
   }
 
+  [[nodiscard]] std::size_t get_call_count() const { return calls_.size(); }
   [[nodiscard]] bool has_call(CallId id) const { return calls_.contains(id); }
 
   // Removes the call. Returns an empty function if it has already ended.

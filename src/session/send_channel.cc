@@ -21,15 +21,16 @@ bool SendChannel::try_end_refusal(const PeerLiveness& peer, TimePoint now) {
   return has_ended;
 }
 
-ResetNotice::ChannelNotice SendChannel::take_unconfirmed() {
-  ResetNotice::ChannelNotice notice{.last_confirmed = confirmed_};
+// Allocates nothing if `storage`, which is empty, has a capacity of get_queued_count().
+ResetNotice::ChannelNotice SendChannel::take_unconfirmed(std::vector<UnconfirmedMessage> storage) {
+  ResetNotice::ChannelNotice notice{.last_confirmed = confirmed_, .unconfirmed = std::move(storage)};
+  notice.unconfirmed.reserve(get_queued_count());
   if (overtaken_) {
     overtaken_->plain.merge(overtaken_->tagged);
     for (auto& [sequence, message] : overtaken_->plain)
       notice.unconfirmed.push_back({sequence, DeliveryState::maybe_delivered, std::move(message)});
     overtaken_.reset();
   }
-  notice.unconfirmed.reserve(notice.unconfirmed.size() + messages_.size());
   for (SequenceNumber sequence = std::exchange(last_overtaken_, confirmed_).get_next(); !messages_.empty();
        sequence = sequence.get_next()) {
     const auto state = sequence <= started_ ? DeliveryState::maybe_delivered : DeliveryState::never_sent;

@@ -10,6 +10,8 @@ namespace {
 // Allocations of this thread that succeed before all further ones fail.
 thread_local std::optional<int> remaining_allocation_count;
 thread_local int failed_allocation_count = 0;
+// If set, allocations succeed again after the first failure.
+thread_local bool is_failure_transient = false;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ void* allocate_or_fail(std::size_t size) asm("__wrap__Znwm");
 void* allocate_or_fail(std::size_t size) {
   if (remaining_allocation_count && (*remaining_allocation_count)-- <= 0) {
     ++failed_allocation_count;
+    if (is_failure_transient) remaining_allocation_count.reset();
     throw std::bad_alloc();
   }
   return call_operator_new(size);
@@ -133,6 +136,64 @@ TEST_F(AllocationTest, DeferredMessagesAreAcceptedOnce) {
     EXPECT_EQ(server->get_metrics().deferred_bytes, 0U);
   }
   request.confirm();
+}
+
+// Fails each allocation of the dispatch thread in turn, from close() to the last callback of the reset.
+class ResetAllocationTest : public MessengerTest {
+ protected:
+  static constexpr std::uint64_t kMessageCount = 6;  // On each channel. Those of channel 0 are calls.
+
+  // Returns false if the reset needed at most `allowed_count` allocations.
+  bool run_reset(int allowed_count) {
+    std::atomic<bool> has_failed = false;
+    std::atomic<std::uint64_t> callback_count = 0;
+    std::vector<ResetNotice> notices;
+    Handlers handlers;
+    handlers.on_reset = [&](const Session&, const ResetNotice& notice) {
+      const std::optional<int> remaining_count = std::exchange(remaining_allocation_count, std::nullopt);
+      notices.push_back(notice);
+      remaining_allocation_count = remaining_count;
+    };
+    const auto count_callback = [&](CallResult& result) {
+      EXPECT_FALSE(result);
+      if (callback_count == kMessageCount - 1) {
+        remaining_allocation_count.reset();
+        has_failed = failed_allocation_count > 0;
+      }
+      ++callback_count;
+    };
+    const TestNode receiver(make_config(2));
+    const auto sender = Messenger::create(make_config(1), handlers).value();
+    sender->update_peer("daemon.2", {.address = receiver->get_listen_address()});
+    const Session session = establish_session(sender->open_session("daemon.2").value());
+    for (const Channel channel : {0, 1}) receiver.open_session("daemon.1").pause_delivery(channel);
+    for (std::uint64_t index = 0; index < kMessageCount; ++index) {
+      EXPECT_TRUE(session.call(make_message(index), 1h, count_callback));
+      EXPECT_TRUE(session.send(make_message(index, 16, 1)));
+    }
+    sender->schedule_task(session, Clock::now(), [&] {
+      is_failure_transient = true;
+      remaining_allocation_count = allowed_count;
+      session.close();
+    });
+    EXPECT_TRUE(wait_until([&] { return callback_count == kMessageCount; }));
+    sender->shutdown();
+    EXPECT_EQ(callback_count, kMessageCount);
+    EXPECT_EQ(notices.size(), 1U);
+    for (const Channel channel : {0, 1}) {
+      std::vector<std::uint64_t> indexes;
+      for (const UnconfirmedMessage& unconfirmed : notices.at(0).channels[channel].unconfirmed)
+        indexes.push_back(get_message_index(unconfirmed.message));
+      EXPECT_THAT(indexes, testing::ElementsAre(0, 1, 2, 3, 4, 5));
+    }
+    return has_failed;
+  }
+};
+
+TEST_F(ResetAllocationTest, NoticeIsComplete) {
+  int allowed_count = 0;
+  while (run_reset(allowed_count)) ++allowed_count;
+  EXPECT_GE(allowed_count, 5);  // The notice, its two lists, the completions and their list.
 }
 
 }  // namespace
