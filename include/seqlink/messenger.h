@@ -9,6 +9,9 @@
 // follows it cannot deadlock. send_or_defer, call and reply do the waiting.
 //
 // A function that sends or flushes fails with resource_exhausted, and has no effect, if an allocation fails.
+// open_session fails with that code too. close and confirm succeed. cancel, update_peer without a host name,
+// request_confirmation, pause_delivery and resume_delivery wait until the allocation succeeds, and so does a
+// reset notice. Other functions, such as those that return a container or a string, can throw std::bad_alloc.
 //
 // After fork, the child holds no socket or lock of the parent's messengers. There, their functions fail with
 // used_after_fork or have no effect, and their destructors do nothing. The child may create its own.

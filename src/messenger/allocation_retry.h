@@ -1,4 +1,4 @@
-// For the allocations without which a dispatch thread would lose an event.
+// For the allocations whose failure cannot be reported: those of an event, or of a function without a Result.
 #pragma once
 
 #include <chrono>
@@ -7,8 +7,8 @@
 
 namespace seqlink::detail {
 
-// Repeats `function`, which has no effect if it throws std::bad_alloc, until it returns. The caller holds no
-// lock, so connections continue meanwhile, as they do while a handler blocks.
+// Repeats `function`, which must be safe to repeat after std::bad_alloc, until it returns. The caller holds
+// no lock, so connections continue meanwhile, as they do while a handler blocks.
 template <typename Function>
 auto retry_allocation(const Function& function) {
   constexpr std::chrono::milliseconds kRetryDelay(1);

@@ -1,6 +1,7 @@
 #include "messenger/event_loop.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/allocation.h"
 #include "common/cpu_count.h"
@@ -97,8 +98,9 @@ void EventLoop::join_threads() {
 }
 
 void EventLoop::add_link(std::shared_ptr<PeerLink> link) {
-  deadline_queue_.add_link(link);
   const MutexLock lock(mutex_);
+  links_.reserve(std::bit_ceil(links_.size() + 1));  // So that std::bad_alloc has no effect.
+  deadline_queue_.add_link(link);
   links_.push_back(std::move(link));
   links_snapshot_.reset();
 }

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/address.h"
 #include "common/deadline.h"
+#include "messenger/allocation_retry.h"
 #include "messenger/memory_fit.h"
 #include "messenger/runtime.h"
 #include "messenger/visit_links.h"
@@ -73,6 +75,10 @@ Result<void> validate_config(const MessengerConfig& config) {
   return check_timeout("session_timeout", config.session_timeout);
 }
 
+tl::unexpected<Error> make_allocation_error() {
+  return make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
+}
+
 bool is_in_child(const detail::Runtime& runtime) { return runtime.get_fork_detector().is_in_child(); }
 
 }  // namespace
@@ -87,7 +93,7 @@ Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Han
   SEQLINK_RETURN_IF_ERROR(messenger->runtime_->start_threads(*messenger));
   return messenger;
 } catch (const std::bad_alloc&) {
-  return make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
+  return make_allocation_error();
 }
 
 Messenger::Messenger(std::shared_ptr<detail::Runtime> runtime) : runtime_(std::move(runtime)) {}
@@ -98,14 +104,18 @@ Messenger::~Messenger() {
   if (is_in_child(*runtime_) || runtime_->is_on_dispatch_thread()) leak_object(std::move(runtime_));
 }
 
-Result<Session> Messenger::open_session(std::string_view peer_name) {
+Result<Session> Messenger::open_session(std::string_view peer_name) try {
   SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("open_session"));
   return runtime_->open_session(peer_name);
+} catch (const std::bad_alloc&) {
+  return make_allocation_error();
 }
 
 void Messenger::update_peer(std::string_view peer_name, const PeerInfo& info) {
   if (is_in_child(*runtime_)) return;
-  runtime_->update_peer(peer_name, info);
+  // The resolver's registration of a host name is not safe to repeat.
+  if (info.address && is_host_name(info.address->ip)) return runtime_->update_peer(peer_name, info);
+  detail::retry_allocation([&] { runtime_->update_peer(peer_name, info); });
 }
 
 Result<Address> Messenger::rebind(std::uint16_t port) {

@@ -161,15 +161,16 @@ Result<std::shared_ptr<PeerLink>> Runtime::create_link(std::string_view peer_nam
   PeerGroupState& group = get_group(peer_name);
   EventLoop& loop = *loops_[group.first_loop_index + group.created_link_count++ % config_.dispatch_threads];
   if (group.first_loop_index != 0) SEQLINK_RETURN_IF_ERROR(loop.start_threads());
-  ++group.link_count;
   auto link = std::make_shared<PeerLink>(shared_from_this(), loop, std::string(peer_name), identity_);
-  if (const auto entry = address_book_.find(peer_name); entry != address_book_.end()) {
-    apply_peer_info(*link, entry->second);
-    address_book_.erase(entry);
-  }
+  const auto entry = address_book_.find(peer_name);
+  if (entry != address_book_.end()) apply_peer_info(*link, entry->second);
   link->set_may_connect(may_connect_to(peer_name));
-  links_.emplace(peer_name, link);
+  // The allocations come first, so that std::bad_alloc leaves no link that only one table has.
+  decltype(links_) added{{std::string(peer_name), link}};
   loop.add_link(link);
+  links_.merge(added);
+  ++group.link_count;
+  if (entry != address_book_.end()) address_book_.erase(entry);
   return link;
 }
 

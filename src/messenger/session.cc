@@ -1,6 +1,7 @@
 // The public Session.
 #include "common/allocation.h"
 #include "common/deadline.h"
+#include "messenger/allocation_retry.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/pending_delivery.h"
 #include "messenger/runtime.h"
@@ -10,6 +11,12 @@ namespace {
 
 bool is_in_child(const std::shared_ptr<detail::SessionHandle>& handle) {
   return handle->fork_detector.is_in_child();
+}
+
+// `function` must be safe to repeat after std::bad_alloc.
+template <typename Function>
+void update_peer_with_retry(const detail::SessionHandle& handle, const Function& function) {
+  detail::retry_allocation([&] { handle.link->update_peer(function); });
 }
 
 }  // namespace
@@ -38,8 +45,9 @@ bool CallHandle::cancel() const {
   const std::shared_ptr<detail::SessionHandle> handle = session_.lock();
   if (!handle || is_in_child(handle)) return false;
   bool is_cancelled = false;
-  handle->link->update_peer(
-      [&](session::Peer& peer) { is_cancelled = peer.end_call(*handle, {id_}, ErrorCode::cancelled); });
+  update_peer_with_retry(*handle, [&](session::Peer& peer) {
+    is_cancelled = peer.end_call(*handle, {id_}, ErrorCode::cancelled);
+  });
   return is_cancelled;
 }
 
@@ -52,7 +60,7 @@ Expected<void, ErrorCode> Session::flush(Duration timeout) const {
 
 void Session::request_confirmation() const {
   if (is_in_child(handle_)) return;
-  handle_->link->update_peer([&](session::Peer& peer) {
+  update_peer_with_retry(*handle_, [&](session::Peer& peer) {
     session::Peer::request_confirmation(*handle_);
     peer.update_dial();
   });
@@ -60,14 +68,14 @@ void Session::request_confirmation() const {
 
 void Session::pause_delivery(Channel channel) const {
   if (is_in_child(handle_)) return;
-  handle_->link->update_peer(
-      [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, true); });
+  update_peer_with_retry(*handle_,
+                         [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, true); });
 }
 
 void Session::resume_delivery(Channel channel) const {
   if (is_in_child(handle_)) return;
-  handle_->link->update_peer(
-      [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, false); });
+  update_peer_with_retry(*handle_,
+                         [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, false); });
 }
 
 void Session::close() const {

@@ -138,6 +138,40 @@ TEST_F(AllocationTest, DeferredMessagesAreAcceptedOnce) {
   request.confirm();
 }
 
+TEST_F(AllocationTest, SessionFunctionsDoNotThrow) {
+  constexpr int kMaxAllowedCount = 30;
+  for (int allowed_count = 0; allowed_count < kMaxAllowedCount; ++allowed_count) {
+    const TestNode sender(make_config(3 + allowed_count));
+    const TestNode receiver(make_config(100 + allowed_count));
+    const auto run_with_failure = [&](const auto& operation) {
+      is_failure_transient = true;
+      remaining_allocation_count = allowed_count;
+      operation();
+      remaining_allocation_count.reset();
+      is_failure_transient = false;
+    };
+    const std::string& name = receiver->get_name();
+    const PeerInfo info{.address = receiver->get_listen_address()};
+    run_with_failure([&] { sender->update_peer(name, info); });
+    run_with_failure([&] {
+      EXPECT_EQ(get_error_code(sender->open_session(name)).value_or(ErrorCode::resource_exhausted),
+                ErrorCode::resource_exhausted);
+    });
+    const Session session = sender.open_session(name);
+    send_messages(session, 0, 1);
+    run_with_failure([&] { session.request_confirmation(); });
+    expect_clean_delivery(sender, session, receiver, 1);
+    const Session receiver_session = receiver.open_session(sender->get_name());
+    run_with_failure([&] { receiver_session.pause_delivery(2); });
+    EXPECT_TRUE(receiver_session.get_status().is_paused);
+    const CallHandle call = session.call(make_message(1, 16, 2), 1h, make_recording_callback());
+    run_with_failure([&] { EXPECT_TRUE(call.cancel()); });
+    EXPECT_THAT(replies.take_values(1), testing::ElementsAre(0));
+    run_with_failure([&] { session.close(); });
+    EXPECT_EQ(sender.wait_for_reset().channels[2].unconfirmed.size(), 1U);
+  }
+}
+
 // Fails each allocation of the dispatch thread in turn, from close() to the last callback of the reset.
 class ResetAllocationTest : public MessengerTest {
  protected:
