@@ -22,6 +22,7 @@ constexpr Duration kFloorTimeout = 5s;
 constexpr Duration kFixedBaseInterval = 30s;
 constexpr Duration kBurstStallTimeout = 450ms;  // Every account has had a tick without progress.
 constexpr std::size_t kBurstDivisor = 16;
+constexpr std::size_t kBurstGrowthFactor = 4;
 constexpr std::size_t kFloorDivisor = 128;
 // The budget admits one message whenever all others have stalled, so up to this many remain at the floor.
 constexpr std::size_t kFloorMessageCount = 16;
@@ -76,23 +77,25 @@ void DelayLimiter::update_rate(std::size_t released_bytes, TimePoint now) {
   bytes_per_second_ += static_cast<double>(released_bytes);
 }
 
-// What a doubling has added lasts as long as it is used.
+// What a stall has added lasts as long as it is used.
 void DelayLimiter::update_burst_bytes(std::size_t queued_bytes) {
   const Duration base_delay = std::min({min_delays_[0], min_delays_[1], kBasePeriod});
   const auto expected_bytes = static_cast<std::size_t>(bytes_per_second_ * Seconds(base_delay + 1s).count());
-  burst_bytes_ =
-      std::max({max_bytes_ / kBurstDivisor, expected_bytes, std::min(burst_bytes_, 2 * queued_bytes)});
+  burst_bytes_ = std::max({max_bytes_ / kBurstDivisor, expected_bytes,
+                           std::min(burst_bytes_, kBurstGrowthFactor * queued_bytes)});
 }
 
 void DelayLimiter::handle_tick(bool has_progress, std::size_t queued_bytes, TimePoint now) {
+  // Late ticks show that this process waits for a CPU, not that its messages wait for a peer.
+  if (now - std::exchange(ticked_at_, now) >= kBurstStallTimeout) progress_at_ = now;
   update_rate(0, now);
   update_burst_bytes(queued_bytes);
   if (has_progress) progress_at_ = now;
   // Bytes of which none move wait for stuck peers or for the application, and are no queue.
-  if (now - progress_at_ >= kBurstStallTimeout && now - burst_doubled_at_ >= kBurstStallTimeout / 2) {
-    burst_bytes_ = std::min(max_bytes_, 2 * std::max(burst_bytes_, queued_bytes));
-    limit_bytes_ = std::max(limit_bytes_, burst_bytes_);
-    burst_doubled_at_ = now;
+  if (now - progress_at_ >= kBurstStallTimeout && now - burst_raised_at_ >= kBurstStallTimeout / 2) {
+    burst_bytes_ = std::max(burst_bytes_, kBurstGrowthFactor * queued_bytes);
+    limit_bytes_ = std::min(max_bytes_, std::max(limit_bytes_, 2 * queued_bytes));
+    burst_raised_at_ = now;
   }
   for (; is_limiting() && now >= doubles_at_; doubles_at_ += kDoublingInterval)
     limit_bytes_ = std::min(max_bytes_, 2 * limit_bytes_ + 1);

@@ -40,8 +40,9 @@ class DelayLimiter {
   std::size_t burst_bytes_ = 0;
   double bytes_per_second_ = 0;  // A moving average, as of updated_at_.
   TimePoint updated_at_;
+  TimePoint ticked_at_;
   TimePoint progress_at_;
-  TimePoint burst_doubled_at_;
+  TimePoint burst_raised_at_;
   TimePoint slow_since_ = TimePoint::max();  // The first release after the last prompt one.
   TimePoint late_at_;
   TimePoint doubles_at_;

@@ -73,11 +73,14 @@ void MemoryAccount::set_pool_bytes(std::size_t bytes) {
   needed_bytes_ = std::clamp(needed_bytes_, used_bytes_, share_bytes_ + bytes);
   if (activity_ != Activity::abandoned) {
     loan.returning_bytes = loan.borrowed_bytes;
-    loan.queued_bytes =
-        std::min(loan.borrowed_bytes, subtract_saturating(needed_bytes_, get_standing_bytes()));
+    // An overtaken message is in no FIFO queue.
+    const std::size_t queued_bytes =
+        subtract_saturating(needed_bytes_, get_standing_bytes() + overtaken_bytes_);
+    loan.queued_bytes = std::min(loan.borrowed_bytes, queued_bytes);
   }
   if (activity_ == Activity::active)
-    loan.active_bytes = subtract_saturating(loan.queued_bytes, get_exempt_bytes());
+    loan.active_bytes =
+        subtract_saturating(loan.queued_bytes, subtract_saturating(stalled_bytes_, overtaken_bytes_));
   budget_.replace_loan(channel_, std::exchange(loan_, loan), loan);
 }
 

@@ -78,7 +78,7 @@ class MemoryBudget {
     std::size_t pool_bytes = 0;
     std::size_t borrowed_bytes = 0;   // The part above the standing bytes.
     std::size_t active_bytes = 0;     // The part of borrowed_bytes that messages need.
-    std::size_t queued_bytes = 0;     // The same with stalled accounts and exempt bytes.
+    std::size_t queued_bytes = 0;     // The same with stalled accounts and stalled messages.
     std::size_t returning_bytes = 0;  // borrowed_bytes, unless the account is abandoned.
   };
 

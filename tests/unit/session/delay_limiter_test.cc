@@ -74,12 +74,12 @@ TEST_F(DelayLimiterTest, LimitEndsAfterTheOverload) {
   EXPECT_FALSE(limiter.is_limiting());
 }
 
-TEST_F(DelayLimiterTest, BurstLimitFollowsThroughputAndDoublesWhileNothingMoves) {
+TEST_F(DelayLimiterTest, BurstLimitFollowsThroughputAndRisesWhileNothingMoves) {
   for (int tick = 0; tick < 6; ++tick)
     limiter.handle_tick(true, tick > 0 ? 64 * kMiB : 0, now += kTickInterval);
   EXPECT_EQ(limiter.get_burst_bytes(), 64 * kMiB);
   for (int tick = 0; tick < 2; ++tick) limiter.handle_tick(false, 64 * kMiB, now += kTickInterval);
-  EXPECT_EQ(limiter.get_burst_bytes(), 128 * kMiB);
+  EXPECT_EQ(limiter.get_burst_bytes(), 256 * kMiB);
   run_fifo_worker(5s, 4ms);
   EXPECT_GT(limiter.get_burst_bytes(), 900 * kMiB);
   limiter.handle_tick(true, 0, now + 10s);
