@@ -43,6 +43,7 @@ Three quarters cannot hold for every size: four messages of 64 MiB and four of 4
 | Held requests may count toward the delay limit | With replicas that paused in turn, they kept it closed, and a healthy client waited 6.5 s | If nothing moves, the limit rises |
 | A replica is probed once a message waits for it | One whose queue was empty was found a second later than the others: 71 of 1,000,000 seeds | Recent targets are probed under pressure, and a reported pause counts despite writes |
 | Held calls may leave the window once it has stalled | A client with writes for healthy and stuck replicas filled it again and again, and waited 2 to 3 s | A call leaves it as soon as a later one is answered |
+| A stall may raise the delay limit to the burst limit | At the floor, 450 ms often pass without progress. On 6 cores at 12 times the capacity, queues reached 680 MiB, goodput fell to 12 to 39 writes/s, and p99 was 26 s | Only to twice what is queued, and late ticks are no stall: 215 to 462 writes/s, p99 2.6 to 3.2 s |
 
 ## The target delay
 
@@ -53,7 +54,7 @@ Three quarters cannot hold for every size: four messages of 64 MiB and four of 4
 | 500 ms, a half | 0.47 s | 1.0 s | 1.6 to 2.0 s |
 | **250 ms, a quarter** | 0.27 s | 0.65 s | 1.2 to 1.6 s |
 
-The final code, one run each on that machine while other work used part of it:
+Before the last row of the table above, one run each on that machine while other work used part of it:
 
 | Rate | Writes/s in each 5 s | p99 of admitted writes, with up to 0.5 s in the generator | Largest daemon |
 | --- | --- | --- | --- |
@@ -66,7 +67,8 @@ of the budget and of payload allocation take about 1% of the samples, of which t
 
 ## Limits
 
-- At 20 times the capacity, the burst of 64 MiB alone takes several seconds, and admitted writes took 8 s at p99.
+- At 12 times the capacity, the first 5 s have 50 to 60% of the peak goodput, and one of two runs had a stall of over 10 s.
+- A client with writes for healthy and stuck replicas on one session saw gaps of 0.9 to 1.7 s.
 - A worker that takes over 450 ms for each request looks like a stuck one, so only the active limit bounds its queue.
 - Clients that die silently at 10 a second, among 12 readers of maximum-size messages, made a healthy one wait 1.15 s in 1 of 6,000 seeds.
 - If large messages become more than 500 ms slower without a queue, throughput falls for about 10 s until that delay is the base. If rare
