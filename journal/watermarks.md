@@ -76,3 +76,45 @@ of the budget and of payload allocation take about 1% of the samples, of which t
 - Each peer that stops is a gap of its own. A request behind 20 clients that do not read, at one FIFO worker, waited 18 s.
 - Random seeds do not catch the loss of the guaranteed share, a late abandonment or a gate that closes its own channel. Unit tests do.
 - A session that is new cannot be told from a rejected client that retries on a new session, so its first large request queues with those.
+
+## The rules of 0.3.0 with their constants
+
+The manual gives these rules without most of their numbers. Figures are for a limit of 1 GiB.
+
+Unless memory is short, a call that a later one has overtaken does not count toward a window. Shares and standing bytes are a quarter as large on channels 4-7, and shrink in proportion above 200 sessions. With few sessions, a share is at least 4 KiB or the standing bytes.
+
+An account with a full window waits for its own messages. Any other waits in its channel's queue, for one message at a time:
+
+1. Higher channels are served first. In the inboxes, sessions whose last request got a reply, a rejection or neither have a FIFO queue
+   each, and the three take turns.
+2. A waiter's peer gets a `PING` at once and at each tick. It is skipped while no frame has followed, or the `PONG` says that its channel is paused
+   or that a handler has run for 1 s. While any account waits, each peer that got a large message in the last 2 s is probed too.
+3. A holder stops counting as active after three ticks without progress, or two if its peer does not answer (one for a client). If it holds calls and its
+   peer answers, they also stop counting toward its window, so later calls can pass them.
+4. A message that cannot fit beside the stalled holders is skipped: at once if their peers do not answer, and otherwise after 10 s.
+5. Memory for a refused send is held for 50 to 300 ms after `on_writable` is queued. If no retry comes, all waiters of that channel get
+   `on_writable`, and only those that retry keep their position.
+
+For example, 100 of 200 peers pause while 392 MiB is in flight to them. Within 750 ms it no longer counts as active, the paused waiters
+have missed a `PING`, and the healthy peers take turns in half of the rest.
+
+Deferred messages count toward the send limit. While some exist above a channel and more than its watermark is in use, its messages
+are not dispatched. Up to one maximum-size deferred message, the limit itself applies. While memory is short, neither are those of a client that does not answer.
+
+A partly received message survives a reconnect. It is discarded, and later replayed, once its peer is disconnected and silent for 3 s, or
+for 500 ms while memory is short.
+
+### Admission
+
+While 8 or more accounts of a channel hold large messages, they may queue 64 MiB, or what is released in the base delay plus 1 s. So an
+overload queues little before it is noticed. If none of them moves for 450 ms, this and the limit below rise to twice what is queued.
+
+Each channel of a limit measures how long accounts hold the messages above their standing bytes. The base delay is the lowest of the
+last 10 to 20 s. A message is late if it takes 500 ms longer. Rejected requests do not count.
+
+| Event | The channel's limit on queued bytes |
+| --- | --- |
+| A late message, after 250 ms of messages that all took 100 ms over the base | Falls to what is released in the base delay plus 250 ms, and at least 8 MiB |
+| A message within 250 ms of the base | Grows by a quarter of its size. Within 100 ms, and 500 ms after the last late one, at least to what is queued |
+| 2 s without a decrease | Doubles |
+| Late messages for 5 s at 8 MiB, with a short queue | Grows again, because that delay becomes the base |
