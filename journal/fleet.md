@@ -222,3 +222,8 @@ This repeats run 25, once, on a commit before the release's last changes.
 Run 28 checked 1.24 million messages. Its quiet p99 was 14 ms, and it had no false mark-down.
 
 **Open:** the rehearsal still breaks P3, and 0.3.0 has no run at full size.
+
+The same rehearsal at e0bcaef, after the dial throttle replaced the window, failed too: 29 `slow_reconnect` of up to 10.5 s after the power loss, and no other
+violation or false mark-down. The restarted machine had no idle time for 10 s, with 26% steal. The cold start fell from 22.5 to 11.0 s, on other machines. The
+mark-down's second had a p99 of 9.4 ms and the rebind's 42 ms, against a quiet 10 ms. Three sampled machines were 48 to 74% idle under load. The
+full size was not run, because the rehearsal failed. Five daemons a machine were not tried.
