@@ -63,3 +63,5 @@ After the second attempt the daemons' nice value was raised by 15. Its effect at
 - **Samples** are spread over 950 ms. Comparisons give 0.2.0 the same harness.
 - **Upgrade.** A new fault kind would have been refused by the old daemons, which parse the workload file too. `--upgrade-from` therefore adds
   the restarts outside the file.
+  At e0bcaef, seeds 11 to 13 had no violation, a slowest write of 70 to 88 ms, and a longest pause of monitor writes of 46 to 69 ms. The same seeds beside
+  the sanitizer tests, which filled the machine, had no violation either, but waits of 1.5 to 2.3 s and 2 refused writes.
