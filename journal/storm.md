@@ -114,3 +114,75 @@ On the new library, `SCHED_BATCH` saved 3 to 5% (65.2, 65.5, 64.9 against 67.5, 
 main number does not need it, and it is the option `batch_scheduling`. It was not measured beside CPU-bound application threads.
 
 The limit on bulk reads stays. By itself it took the replication p99 of `recovery` from 2.16, 2.36 and 2.82 ms to 1.87, 2.03 and 2.10.
+
+## Release 0.3.0 against 0.2.0
+
+32 vCPUs of family 25, default settings, alternating runs. 0.2.0 is ce9c69e with the current harness. No run had a violation or a false mark-down, and
+only `client-write-4m` had refused operations. Times are in ms, and pairs are `replication`/`peak`.
+
+The storms, on 9bfbd34. The three faults' cells are their worst-second p99, in the file's order; the second is the reset.
+
+| Workload | Seed | Release | Fault 1 | Fault 2 | Fault 3 | Quiet p99 | Recovery | CPU, us | `reset` | Steal, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `storm` | 9300 | 0.2.0 | 4.33/10.5 | 29.9/35.7 | 13.6/46.1 | 3.41/4.85 | 168 | 64.3 | 58 | 6.3 |
+|  | 9300 | 0.3.0 | 4.06/5.77 | 4.46/11 | 5.64/13.9 | 2.69/4.13 | 1609 | 66.4 | 25 | 4.6 |
+|  | 9301 | 0.2.0 | 2.42/6.95 | 14.9/26.7 | 9.7/16.8 | 1.54/2.62 | 127 | 64.1 | 63 | 0.7 |
+|  | 9301 | 0.3.0 | 2.03/3.6 | 4.59/12.6 | 4.46/6.42 | 1.9/3.41 | 1628 | 65.6 | 63 | 1.4 |
+|  | 9302 | 0.2.0 | 3.28/4.46 | 16/23.6 | 9.44/64 | 1.31/1.87 | 127 | 64.0 | 66 | 0.6 |
+|  | 9302 | 0.3.0 | 2.03/3.87 | 9.18/16.5 | 16/151 | 6.03/10.5 | 1610 | 65.8 | 75 | 7.1 |
+|  | 9303 | 0.2.0 | 3.34/11.8 | 15.2/17.8 | 12.3/18.4 | 1.74/3.28 | 146 | 65.7 | 52 | 0.6 |
+|  | 9303 | 0.3.0 | 1.61/3.74 | 4.46/11.3 | 5.9/20.4 | 1.64/3.21 | 1623 | 66.8 | 31 | 0.3 |
+|  | 9304 | 0.2.0 | 1.54/5.77 | 17.3/35.7 | 12.8/19.4 | 1.11/1.44 | 126 | 62.0 | 25 | 0.1 |
+|  | 9304 | 0.3.0 | 1.25/1.77 | 4.33/9.7 | 5.11/9.44 | 1.18/1.54 | 1617 | 64.8 | 32 | 0.1 |
+| `storm-rebind` | 9300 | 0.2.0 | 5.64/13.9 | 18.9/22 | 5.5/21.5 | 2.16/3.54 | 343 | 65.3 | 48 | 2.5 |
+|  | 9300 | 0.3.0 | 2/4 | 5.9/12.3 | 2.69/4.33 | 2/3.54 | 1634 | 66.6 | 41 | 1.3 |
+|  | 9301 | 0.2.0 | 5.64/8.38 | 16/24.6 | 8.26/12.8 | 1.67/2.75 | 405 | 65.4 | 53 | 1.1 |
+|  | 9301 | 0.3.0 | 2.16/4.33 | 6.03/14.4 | 2.29/4.46 | 1.7/3.02 | 1521 | 66.0 | 46 | 0.6 |
+|  | 9302 | 0.2.0 | 4.98/21.5 | 16.3/45.1 | 5.9/23.6 | 1.51/2.23 | 304 | 64.9 | 58 | 1.1 |
+|  | 9302 | 0.3.0 | 5.64/11.5 | 8.65/14.9 | 34.6/64 | 16.3/32.5 | 1665 | 64.8 | 36 | 8.8 |
+|  | 9303 | 0.2.0 | 7.73/24.6 | 17.8/31.5 | 6.03/12.8 | 1.54/2.75 | 333 | 65.2 | 66 | 0.3 |
+|  | 9303 | 0.3.0 | 2.16/4.59 | 5.5/19.9 | 2/3.8 | 1.51/2.95 | 1605 | 67.2 | 50 | 0.2 |
+|  | 9304 | 0.2.0 | 4.72/16.5 | 14.2/8.91 | 4.72/13.9 | 1.08/1.38 | 304 | 62.2 | 44 | 0.1 |
+|  | 9304 | 0.3.0 | 1.41/2.03 | 4.59/10.5 | 1.41/1.97 | 1.15/1.54 | 1597 | 65.1 | 55 | 0.1 |
+| `storm-threads` | 9300 | 0.2.0 | 4.19/43 | 20.4/105 | 16.5/94.4 | 4.19/16.5 | 184 | 69.2 | 128 | 6.1 |
+|  | 9300 | 0.3.0 | 2.69/5.11 | 7.08/38.8 | 6.55/44 | 2.75/5.24 | 1595 | 71.1 | 68 | 2.2 |
+|  | 9301 | 0.2.0 | 4.19/15.2 | 17.8/57.7 | 17.3/73.4 | 3.34/9.44 | 151 | 70.3 | 257 | 3.6 |
+|  | 9301 | 0.3.0 | 1.93/3.54 | 5.11/14.7 | 6.16/22.5 | 2.1/3.93 | 1620 | 70.6 | 66 | 0.8 |
+|  | 9302 | 0.2.0 | 2.69/13.1 | 31.5/81.8 | 75.5/277 | 264/453 | 389 | 70.1 | 164 | 3.3 |
+|  | 9302 | 0.3.0 | 2.82/6.03 | 7.73/24.6 | 5.77/83.9 | 2.75/5.24 | 1592 | 72.2 | 82 | 1.1 |
+|  | 9303 | 0.2.0 | 2.56/9.7 | 16.8/64 | 18.4/88.1 | 1.54/4.19 | 179 | 71.3 | 74 | 0.5 |
+|  | 9303 | 0.3.0 | 1.8/3.21 | 5.64/11.5 | 5.5/14.2 | 1.67/3.08 | 1607 | 71.2 | 54 | 0.1 |
+|  | 9304 | 0.2.0 | 2.36/13.6 | 16.3/56.6 | 14.4/69.2 | 1.15/1.9 | 167 | 69.1 | 73 | 0.1 |
+|  | 9304 | 0.3.0 | 1.44/2.06 | 4.85/14.4 | 5.37/16.8 | 1.31/1.87 | 1599 | 70.0 | 40 | 0.0 |
+
+The worst second of 0.2.0's `storm-threads` with seed 9302 came after its faults: 436/621.
+
+The rest is on e0bcaef, with seeds 9310, 9311 and 9312, and at most 0.4% steal time. `storm` without faults lasts 5 s, and the other steady loads 3 s.
+
+| Measure | 0.2.0 | 0.3.0 | `tcp` |
+| --- | --- | --- | --- |
+| `failover`: worst-second p99, always at a restart | 503/554, 461/403, 453/453 | 310/201, 294/755, 294/260 | |
+| The same within 3 s of a crash, worse stream | 88, 58, 66 | 44, 41, 43 | |
+| Slowest detection | 188, 193, 188 | 120, 127, 130 | |
+| Slowest recovery | 979, 954, 900 | 1618, 1571, 1695 | |
+| Healthy p99 | 16/132, 13.6/36.7, 14.2/64 | 12.6/69.2, 10.2/46.1, 11.8/101 | |
+| Its worst second | 39.8/361, 33/65, 29.9/164 | 56.6/197, 45.1/180, 64/210 | |
+| `crash`: healthy p99 | 14.7/79.7, 13.9/73.4, 13.6/172 | 10.2/96.5, 10.7/69.2, 10.5/90.2 | |
+| Its worst second, always at a restart | 36.7/277, 39.8/206, 39.8/361 | 52.4/247, 61.9/302, 48.2/264 | |
+| Slowest detection | 164, 197, 190 | 158, 146, 148 | |
+| `reset` operations | 38016, 32415, 38943 | 34355, 31292, 37964 | |
+| `storm` without faults: CPU, us | 62.2, 63.7, 59.2 | 65.7, 63.8, 64.2 | 43.0, 41.6, 42.4 |
+| p99 | 1.11/1.44, 1.28/1.93, 1.03/1.28 | 3.28/3.74, 1.18/1.67, 1.18/1.54 | 0.74/1.54, 0.72/1.9, 0.72/1.48 |
+| `mesh`: p99 | 1.05, 1.18, 1.02 | 1.25, 1.15, 1.18 | |
+| At 2.4 times its rate | 5.24, 5.5, 4.72 | 7.08, 4.98, 6.29 | 3.74, 2.49, 2.49 |
+| Maximum messages/s, seed 9312 | | 835,000 | 1,037,000 |
+| `peak`: p99; cores | 1.0, 0.85, 0.92; 0.96, 0.92, 0.94 | 0.85, 0.87, 0.67; 0.95, 0.98, 0.93 | |
+| `recovery`: replication p99; GB/s | 3.28, 2.56, 2.36; 4.02, 4.91, 4.57 | 3.21, 2.69, 2.62; 3.98, 4.67, 4.52 | |
+
+One run each, of 0.3.0 only:
+
+- `client-write-4m`, writes/s in each 5 s and the admitted p99. At 0.5 times its rate: 747, 760, 761, 761 and 71. At its rate: 1066, 1155, 1149, 1173
+  and 1275, with 7,319 refused. At 3 times: 1030, 1062, 1093, 1115 and 1879, with 68,597 refused.
+- `storm-overlap`: healthy writes waited up to 609/938, and the monitors' logs show only the first election. **Its `drop_connections` has
+  `recovered` false**, which was not investigated. The other two faults recovered in 1861 and 1466.
+- `storm-full`: a cold start of 28.6 s, and a recovery from the restart of 6.3 s, in which healthy writes waited up to 1412/5383.
