@@ -4,27 +4,14 @@ Each scenario runs in its own user, network, mount and PID namespaces, whose end
 """
 
 import json
-import os
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-import pytest
 from processes import BINARY_DIRECTORY, SEQLINK, Process, ProcessGroup, run_program, wait_until
 
-UNSHARE = [
-    "unshare",
-    "--map-root-user",
-    "--net",
-    "--mount",
-    "--pid",
-    "--fork",
-    "--kill-child",
-    "--mount-proc",
-]
 POLL_INTERVAL_SECONDS = 0.25
 
 
@@ -159,23 +146,3 @@ def assert_no_state_change(seconds: float) -> None:
     state_epochs = [daemon["state_epoch"] for daemon in list_daemons()]
     time.sleep(seconds)
     assert [daemon["state_epoch"] for daemon in list_daemons()] == state_epochs
-
-
-def run_isolated(script_path: str, scenario_name: str, directory: Path) -> None:
-    """Runs the script with the argument scenario_name, in new namespaces."""
-    if subprocess.run([*UNSHARE, "true"]).returncode != 0:
-        pytest.skip("needs user namespaces")
-    environment = {
-        "PYTHONPATH": os.pathsep.join(sys.path),
-        "SEQLINK_DIRECTORY": "cluster",
-        "SEQLINK_LOG": "info",
-        "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin",
-    }
-    result = subprocess.run(
-        [*UNSHARE, sys.executable, "-B", script_path, scenario_name],
-        cwd=directory,
-        env=os.environ | environment,
-    )
-    logs = "".join(path.read_text() for path in sorted(directory.glob("*.err")))
-    assert result.returncode == 0, logs
-    assert "Sanitizer" not in logs

@@ -16,8 +16,8 @@ from host_network import (
     poll_until,
     read_json,
     remove_bridge_rules,
-    run_isolated,
 )
+from namespaces import run_isolated
 from processes import run_program
 
 
@@ -84,7 +84,7 @@ SCENARIOS = {name: function for name, function in globals().items() if name.star
 
 @pytest.mark.parametrize("scenario_name", SCENARIOS)
 def test_map_follows_fault(scenario_name, tmp_path):
-    run_isolated(__file__, scenario_name, tmp_path)
+    run_isolated(__file__, tmp_path, scenario_name)
 
 
 if __name__ == "__main__":

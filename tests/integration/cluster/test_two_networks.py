@@ -13,8 +13,8 @@ from host_network import (
     poll_until,
     remove_bridge_rules,
     run_ip,
-    run_isolated,
 )
+from namespaces import run_isolated
 from processes import SEQLINK, run_program
 
 
@@ -62,7 +62,7 @@ SCENARIOS = {name: function for name, function in globals().items() if name.star
 
 @pytest.mark.parametrize("scenario_name", SCENARIOS)
 def test_map_follows_fault(scenario_name, tmp_path):
-    run_isolated(__file__, scenario_name, tmp_path)
+    run_isolated(__file__, tmp_path, scenario_name)
 
 
 if __name__ == "__main__":

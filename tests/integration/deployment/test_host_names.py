@@ -4,26 +4,13 @@ The scenario runs in its own user, network, mount and PID namespaces, with its o
 """
 
 import contextlib
-import os
 import socket
-import subprocess
-import sys
 import threading
 from pathlib import Path
 
-import pytest
+from namespaces import run_isolated
 from processes import BINARY_DIRECTORY, SEQLINK, ProcessGroup, run_program, wait_until
 
-UNSHARE = [
-    "unshare",
-    "--map-root-user",
-    "--net",
-    "--mount",
-    "--pid",
-    "--fork",
-    "--kill-child",
-    "--mount-proc",
-]
 NO_ANSWER = "no answer"
 
 
@@ -92,16 +79,7 @@ def run_scenario(process_group):
 
 
 def test_cluster_survives_missing_hung_and_changed_names(tmp_path):
-    if subprocess.run([*UNSHARE, "true"]).returncode != 0:
-        pytest.skip("needs user namespaces")
-    environment = {
-        "PYTHONPATH": os.pathsep.join(sys.path),
-        "SEQLINK_DIRECTORY": "cluster",
-        "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin",
-    }
-    subprocess.run(
-        [*UNSHARE, sys.executable, "-B", __file__], cwd=tmp_path, env=os.environ | environment, check=True
-    )
+    run_isolated(__file__, tmp_path)
 
 
 if __name__ == "__main__":

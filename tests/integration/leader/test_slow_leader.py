@@ -1,15 +1,12 @@
 """Leaders behind faulty paths, on real sockets in private namespaces."""
 
 import json
-import os
-import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from namespaces import run_isolated
 from processes import BINARY_DIRECTORY, SEQLINK, ProcessGroup, run_program, wait_until
-
-UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 
 def start_cluster():
@@ -73,20 +70,7 @@ SCENARIOS = {
 
 @pytest.mark.parametrize("scenario_name", SCENARIOS)
 def test_clients_are_served(scenario_name, tmp_path):
-    if subprocess.run([*UNSHARE, "true"]).returncode != 0:
-        pytest.skip("needs user namespaces")
-    environment = {
-        "PYTHONPATH": os.pathsep.join(sys.path),
-        "SEQLINK_DIRECTORY": "cluster",
-        "SEQLINK_LOG": "info",
-        "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin",
-    }
-    result = subprocess.run(
-        [*UNSHARE, sys.executable, "-B", __file__, scenario_name], cwd=tmp_path, env=os.environ | environment
-    )
-    logs = "".join(path.read_text() for path in sorted(tmp_path.glob("*.err")))
-    assert result.returncode == 0, logs
-    assert "Sanitizer" not in logs
+    run_isolated(__file__, tmp_path, scenario_name)
 
 
 if __name__ == "__main__":
