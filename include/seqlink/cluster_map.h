@@ -99,6 +99,9 @@ struct DaemonList {
   MapEpoch epoch;
   std::vector<DaemonInfo> daemons;
   ClusterSettings settings;
+  // Set only by MonitorClient::list_daemons: up to 1,000 daemons that are up, and from which the leader has
+  // had no status for status_timeout.
+  std::vector<std::string> unheard_daemons;
 };
 
 }  // namespace seqlink

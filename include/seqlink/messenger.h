@@ -369,7 +369,7 @@ class Messenger {
   // The largest payload that `channel` carries. Precondition: channel < kChannelCount.
   [[nodiscard]] std::size_t get_max_message_bytes(Channel channel = 0) const;
   // One entry for each session that has not ended. Like get_metrics, it takes time linear in the peer count.
-  // The round-trip time costs a system call for each session.
+  // round_trip_time and remote_ip cost two system calls for each session, and `false` omits both.
   [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time = true) const;
   [[nodiscard]] MessengerMetrics get_metrics() const;
   // Sets only dispatch_stall and last_pause_end, and takes constant time.

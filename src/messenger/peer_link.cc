@@ -73,8 +73,11 @@ std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
   if (state == nullptr) return std::nullopt;
   SessionStatus status = peer_.get_status(*state, loop_.get_last_tick_time());
   status.peer_address = address_;
-  if (active_ != nullptr && include_round_trip_time)
-    status.round_trip_time = transport::get_round_trip_time(active_->connection->get_socket());
+  if (active_ != nullptr && include_round_trip_time) {
+    const int socket = active_->connection->get_socket();
+    status.round_trip_time = transport::get_round_trip_time(socket);
+    status.remote_ip = transport::get_remote_address(socket).value_or(Address{}).ip;
+  }
   return status;
 }
 

@@ -91,6 +91,7 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
   // Ends what has expired by `wall_time`. Returns the time until the next expiry.
   Duration expire_associations(std::chrono::sys_seconds wall_time);
 
+  [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::shared_ptr<const TlsContext> get_tls_context() const;
   // The process's certificate, its intermediates, then its authorities.
   [[nodiscard]] std::vector<CertificateInfo> list_certificates() const;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "transport/name_query.h"
+
 namespace seqlink::transport {
 namespace {
 
@@ -44,6 +46,7 @@ Result<ConnectionSetup::State> ConnectionSetup::receive_input() {
   has_received_input_ = true;
   input_.insert(input_.end(), buffer.begin(), buffer.begin() + size);
   if (tls_) return State::needs_tls_step;
+  if (std::ranges::equal(input_, std::as_bytes(std::span(kNameQuery)))) return answer_name_query();
   // No TLS record starts with the first byte of a request.
   if (input_.front() != static_cast<std::byte>(ResumeRequest::kMagic.front()))
     return is_partial_tls_record(input_) ? State::needs_input : State::needs_tls_step;
@@ -52,6 +55,12 @@ Result<ConnectionSetup::State> ConnectionSetup::receive_input() {
 
 bool ConnectionSetup::has_server_marker() const {
   return !std::ranges::search(input_, std::as_bytes(std::span(kServerMarker))).empty();
+}
+
+Result<ConnectionSetup::State> ConnectionSetup::answer_name_query() {
+  const std::string answer = make_name_answer(authenticator_->get_name());
+  // The answer shares a packet with the close.
+  return send_flight(std::as_bytes(std::span(answer)), MSG_MORE).map([] { return State::answered; });
 }
 
 Result<ConnectionSetup::State> ConnectionSetup::accept_request() {

@@ -404,6 +404,8 @@ void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state)
   } else if (*state == State::needs_refusal) {
     attempt.setup.refuse_secret();
     close_after_refusal(attempt);
+  } else if (*state == State::answered) {
+    remove_attempt(attempt);
   } else {
     finish_attempt(attempt);
   }
