@@ -1,17 +1,20 @@
 #!/usr/bin/env python3
 """Runs the messenger benchmarks and prints each figure beside its target, as a Markdown table.
 
-The runs that a ratio compares alternate, and each ratio is taken within one repetition.
+The runs that a ratio compares alternate, and each ratio is taken within one repetition. A row that fails does
+not stop the others, and results.md in the output directory is rewritten after each row.
 Exit status: 0 if every target was met, 1 if one was missed, 2 if a run failed or had a violation.
 """
 
 import argparse
 import json
 import math
+import os
 import re
 import statistics
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -19,6 +22,10 @@ from pathlib import Path
 from typing import Any
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
+
+# Replace the duration_s of workloads without faults. A rate search makes about six runs.
+STEADY_DURATION_S = 5
+SEARCH_DURATION_S = 3
 
 ONE_SESSION_WORKLOAD = """\
 name = "one-session"
@@ -79,7 +86,21 @@ class Runner:
     def read_workload(self, name: str) -> str:
         return (self.workload_directory / f"{name}.toml").read_text()
 
-    def run_workload(self, label: str, text: str, *options: str, transport: str = "seqlink") -> Report:
+    def read_steady_workload(self, name: str, duration_s: int = STEADY_DURATION_S) -> str:
+        return re.sub(
+            r"(?m)^duration_s = .*", f"duration_s = {duration_s}", self.read_workload(name), count=1
+        )
+
+    def run_program(self, label: str, *command: str | Path) -> subprocess.CompletedProcess[str]:
+        self.run_count += 1
+        environment = os.environ | {"SEQLINK_BUILD_DIRECTORY": str(self.binary_directory.parent)}
+        result = subprocess.run(command, stdout=subprocess.PIPE, text=True, env=environment, check=False)
+        (self.output_directory / f"{self.run_count:03}-{label}.txt").write_text(result.stdout)
+        return result
+
+    def run_workload(
+        self, label: str, text: str, *options: str, transport: str = "seqlink", cpu_count: int | None = None
+    ) -> Report:
         self.run_count += 1
         workload_path = self.output_directory / f"{self.run_count:03}-{label}-{transport}.toml"
         workload_path.write_text(text)
@@ -88,6 +109,9 @@ class Runner:
             command += ["--transport", transport, "--monitors", "0"]
         if self.seed is not None:
             command += ["--seed", str(self.seed)]
+        if cpu_count is not None:
+            cpus = sorted(os.sched_getaffinity(0))[:cpu_count]
+            command = ["taskset", "--cpu-list", ",".join(map(str, cpus)), *command]
         print(" ".join(command), file=sys.stderr)
         report_path = workload_path.with_suffix(".json")
         log_path = workload_path.with_suffix(".log")
@@ -155,7 +179,7 @@ def measure_storm(name: str, limit_ms: float, runner: Runner) -> list[Figure]:
 
 
 def measure_storm_cpu(runner: Runner) -> list[Figure]:
-    text = remove_tables(runner.read_workload("storm"), r"^\[\[fault\]\]")
+    text = remove_tables(runner.read_steady_workload("storm"), r"^\[\[fault\]\]")
     cpu_us = {
         name: runner.run_workload("storm-cpu", text, transport=name)["cpu_us_per_message"]
         for name in ("seqlink", "tcp")
@@ -193,9 +217,12 @@ def measure_client_writes(runner: Runner) -> list[Figure]:
         )
         counts = report["timeline"]["traffic"]["writes"]["completed"]
         rates = [statistics.mean(counts[start : start + 5]) for start in range(0, len(counts), 5)]
+        writes = report["traffic"]["writes"]
         prefix = f"rate x {rate_scale}:"
         figures += [
-            Figure(f"{prefix} writes/s", statistics.mean(counts)),
+            Figure(f"{prefix} writes/s, worst 5 s", min(rates)),
+            Figure(f"{prefix} writes/s, best 5 s", max(rates)),
+            Figure(f"{prefix} refused, %", 100 * divide(writes["refused"], writes["refused"] + sum(counts))),
             Figure(f"{prefix} worst 5 s, ratio to the best", divide(min(rates), max(rates)), at_least=0.8),
             Figure(f"{prefix} admitted p99, ms", get_worst_figure(report, "admitted_p99_ms"), at_most=2000),
             Figure(f"{prefix} false mark-downs", report["false_mark_downs"], at_most=0),
@@ -209,6 +236,11 @@ def measure_overlapping_storms(runner: Runner) -> list[Figure]:
     return [Figure("longest wait between healthy daemons, ms", longest_wait_ms, at_most=1000)]
 
 
+def measure_saturated_pause(runner: Runner) -> list[Figure]:
+    report = runner.run_workload("pause-saturated", runner.read_workload("pause-saturated"), cpu_count=2)
+    return list_recoveries(report, 6000)
+
+
 def measure_full_storm(runner: Runner) -> list[Figure]:
     report = runner.run_workload("storm-full", runner.read_workload("storm-full"))
     return [
@@ -217,10 +249,17 @@ def measure_full_storm(runner: Runner) -> list[Figure]:
     ]
 
 
+def find_max_rate(runner: Runner, name: str, transport: str) -> Report:
+    text = runner.read_steady_workload(name, SEARCH_DURATION_S)
+    return runner.run_workload(
+        f"{name}-max-rate", text, "--find-max-rate", "--rate-scale", "2", transport=transport
+    )
+
+
 def measure_latency_against_load(name: str, runner: Runner) -> list[Figure]:
     """Compares the p99 of three transports at fractions of the maximum rate of tcp."""
-    text = runner.read_workload(name)
-    maximum = runner.run_workload(f"{name}-max-rate", text, "--find-max-rate", transport="tcp")
+    text = runner.read_steady_workload(name)
+    maximum = find_max_rate(runner, name, "tcp")
     figures = [Figure("maximum messages/s, tcp", maximum["messages_per_s"])]
     for percent in (20, 40, 60, 80):
         rate_scale = str(maximum["rate_scale"] * percent / 100)
@@ -237,26 +276,41 @@ def measure_latency_against_load(name: str, runner: Runner) -> list[Figure]:
     return figures
 
 
-def measure_max_rate(runner: Runner) -> list[Figure]:
-    text = runner.read_workload("mesh")
+def measure_max_rate(alternatives: tuple[str, ...], min_ratio: float, runner: Runner) -> list[Figure]:
     rates = {
-        transport: runner.run_workload("max-rate", text, "--find-max-rate", transport=transport)[
-            "messages_per_s"
-        ]
-        for transport in ("seqlink", "tcp", "zeromq", "grpc")
+        transport: find_max_rate(runner, "mesh", transport)["messages_per_s"]
+        for transport in ("seqlink", *alternatives)
     }
-    best_alternative = max(rates["zeromq"], rates["grpc"])
     return [
         *(Figure(f"messages/s, {transport}", rate) for transport, rate in rates.items()),
-        Figure(
-            "ratio to the better of ZeroMQ and gRPC", divide(rates["seqlink"], best_alternative), at_least=2
+        *(
+            Figure(f"ratio to {transport}", divide(rates["seqlink"], rates[transport]), at_least=min_ratio)
+            for transport in alternatives
         ),
-        Figure("ratio to tcp", divide(rates["seqlink"], rates["tcp"]), at_least=0.95),
     ]
 
 
+def measure_loaded_mesh(runner: Runner) -> list[Figure]:
+    text = runner.read_steady_workload("mesh")
+    p99_ms = {
+        name: get_worst_figure(
+            runner.run_workload("mesh-loaded", text, "--rate-scale", "2.4", transport=name), "p99_ms"
+        )
+        for name in ("seqlink", "tcp")
+    }
+    return [
+        *(Figure(f"p99 at 2.4 times the rate, ms, {name}", value) for name, value in p99_ms.items()),
+        Figure("p99, ratio to tcp", divide(p99_ms["seqlink"], p99_ms["tcp"]), at_most=2),
+    ]
+
+
+def measure_idle_cost(runner: Runner) -> list[Figure]:
+    report = runner.run_workload("idle", runner.read_steady_workload("mesh", 1), "--idle-time", "10")
+    return [Figure("% of a core, with 200 sessions", 100 * report["idle_cores_per_daemon"], at_most=0.1)]
+
+
 def measure_mesh(runner: Runner) -> list[Figure]:
-    text = runner.read_workload("mesh")
+    text = runner.read_steady_workload("mesh")
     reports = {
         name: runner.run_workload("mesh", text, transport=name) for name in ("seqlink", "tcp", "zeromq")
     }
@@ -271,7 +325,7 @@ def measure_mesh(runner: Runner) -> list[Figure]:
 
 
 def measure_peak(runner: Runner) -> list[Figure]:
-    report = runner.run_workload("peak", runner.read_workload("peak"))
+    report = runner.run_workload("peak", runner.read_steady_workload("peak"))
     return [
         Figure("messages/s delivered to the hottest daemon", report["hottest_daemon_messages_per_s"]),
         Figure("cores of the hottest daemon", report["hottest_daemon_cores"], at_most=1.2),
@@ -281,7 +335,7 @@ def measure_peak(runner: Runner) -> list[Figure]:
 
 
 def measure_peak_reserve(runner: Runner) -> list[Figure]:
-    report = runner.run_workload("peak-reserve", runner.read_workload("peak"), "--rate-scale", "4")
+    report = runner.run_workload("peak-reserve", runner.read_steady_workload("peak"), "--rate-scale", "4")
     return [
         Figure("messages/s delivered to the hottest daemon", report["hottest_daemon_messages_per_s"]),
         Figure("cores of the hottest daemon", report["hottest_daemon_cores"]),
@@ -291,7 +345,7 @@ def measure_peak_reserve(runner: Runner) -> list[Figure]:
 
 
 def measure_peak_threads(runner: Runner) -> list[Figure]:
-    text = f"{runner.read_workload('peak')}\n[application]\nsender_threads = 4\n"
+    text = f"{runner.read_steady_workload('peak')}\n[application]\nsender_threads = 4\n"
     report = runner.run_workload("peak-threads", text)
     reserve_report = runner.run_workload("peak-threads", text, "--rate-scale", "4")
     return [
@@ -331,7 +385,7 @@ def measure_one_session(runner: Runner) -> list[Figure]:
 
 def compare_designs(runner: Runner, setting: str, rate_scales: tuple[float, ...]) -> list[Figure]:
     """Runs `mesh` with the defaults and with the [application] line `setting`."""
-    text = runner.read_workload("mesh")
+    text = runner.read_steady_workload("mesh")
     designs = {"default": text, setting: f"{text}\n[application]\n{setting}\n"}
     figures = []
     for rate_scale in rate_scales:
@@ -352,24 +406,62 @@ def measure_wakeup_limit(runner: Runner) -> list[Figure]:
     return compare_designs(runner, "limit_wakeups = false", (1, 2.5))
 
 
-ROWS: dict[str, Callable[[Runner], list[Figure]]] = {
+def measure_handshakes(runner: Runner) -> list[Figure]:
+    result = runner.run_program("handshake", runner.binary_directory / "seqlink-handshake-benchmark")
+    medians = re.findall(r"(?m)^(.+?) +(\d+) MiB overwritten: median (\d+) us$", result.stdout)
+    if result.returncode != 0 or not medians:
+        raise BenchmarkError(f"the benchmark exited with {result.returncode} after {len(medians)} figures")
+    return [
+        Figure(f"{design}, {mib} MiB overwritten, us", int(us), at_most=200 if design == "resumed" else None)
+        for design, mib, us in medians
+    ]
+
+
+def measure_isolation(runner: Runner) -> list[Figure]:
+    """The figures of each case are in the run's file in the output directory."""
+    result = runner.run_program(
+        "isolation", REPOSITORY_DIRECTORY / "benchmarks/messenger/isolation/run_matrix.sh"
+    )
+    cases = re.findall(r"(?m)^(PASS|MISS) .*; (\d+) violations$", result.stdout)
+    miss_count = sum(verdict == "MISS" for verdict, _ in cases)
+    violation_count = sum(int(count) for _, count in cases)
+    # xargs exits with 123 if a case did with 1, which is a miss.
+    if not cases or violation_count > 0 or result.returncode != (123 if miss_count > 0 else 0):
+        raise BenchmarkError(
+            f"the matrix exited with {result.returncode}: {len(cases)} cases, {violation_count} violations"
+        )
+    return [Figure("cases", len(cases)), Figure("cases that missed their target", miss_count, at_most=0)]
+
+
+Row = Callable[[Runner], list[Figure]]
+
+DEFAULT_ROWS: dict[str, Row] = {
     "storm": partial(measure_storm, "storm", 8),
     "storm-rebind": partial(measure_storm, "storm-rebind", 8),
     "storm-threads": partial(measure_storm, "storm-threads", 10),
-    "storm-cpu": measure_storm_cpu,
     "failover": measure_failover,
     "crash": measure_crash,
-    "client-write-4m": measure_client_writes,
     "storm-overlap": measure_overlapping_storms,
+    "pause-saturated": measure_saturated_pause,
+    "storm-cpu": measure_storm_cpu,
+    "peak": measure_peak,
+    "peak-threads": measure_peak_threads,
+    "mesh-loaded": measure_loaded_mesh,
+    "max-rate": partial(measure_max_rate, ("tcp",), 0.95),
+    "idle": measure_idle_cost,
+    "client-write-4m": measure_client_writes,
+    "handshake": measure_handshakes,
+}
+
+ROWS: dict[str, Row] = DEFAULT_ROWS | {
     "storm-full": measure_full_storm,
-    "max-rate": measure_max_rate,
+    "isolation": measure_isolation,
+    "max-rate-libraries": partial(measure_max_rate, ("zeromq", "grpc"), 2),
     "mesh": measure_mesh,
     "load-mesh": partial(measure_latency_against_load, "mesh"),
     "load-mixed-large": partial(measure_latency_against_load, "mixed-large"),
     "load-mixed-small": partial(measure_latency_against_load, "mixed-small"),
-    "peak": measure_peak,
     "peak-reserve": measure_peak_reserve,
-    "peak-threads": measure_peak_threads,
     "pause-overload": measure_pause_overload,
     "recovery": measure_recovery,
     "one-session": measure_one_session,
@@ -378,12 +470,26 @@ ROWS: dict[str, Callable[[Runner], list[Figure]]] = {
 }
 
 
-def repeat_row(row: str, runner: Runner, repeat_count: int, first_seed: int | None) -> list[list[Figure]]:
-    repetitions = []
+def repeat_row(
+    row: str, runner: Runner, repeat_count: int, first_seed: int | None
+) -> tuple[list[list[Figure]], list[str]]:
+    """Returns the figures of each repetition that succeeded, and the error of each that failed."""
+    repetitions, errors = [], []
     for index in range(repeat_count):
         runner.seed = None if first_seed is None else first_seed + index
-        repetitions.append(ROWS[row](runner))
-    return repetitions
+        try:
+            repetitions.append(ROWS[row](runner))
+        except (BenchmarkError, OSError) as error:
+            errors.append(str(error))
+        except (LookupError, TypeError, ValueError) as error:
+            errors.append(f"the report of run {runner.run_count} lacks a figure: {error!r}")
+    return repetitions, errors
+
+
+def read_cpu_ticks() -> tuple[int, int]:
+    """Returns the machine's steal time and total time. See proc_stat(5)."""
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    return ticks[7], sum(ticks)
 
 
 def format_value(value: float) -> str:
@@ -418,10 +524,11 @@ def parse_arguments() -> argparse.Namespace:
         "--rows",
         nargs="+",
         choices=ROWS,
-        default=[row for row in ROWS if row != "storm-full"],
-        help="default: all except storm-full, which starts 2,400 daemons",
+        default=list(DEFAULT_ROWS),
+        metavar="ROW",
+        help=f"default: {' '.join(DEFAULT_ROWS)}; others: {' '.join(list(ROWS)[len(DEFAULT_ROWS) :])}",
     )
-    parser.add_argument("--repeats", type=int, default=3, help="repetitions of each row (default: 3)")
+    parser.add_argument("--repeats", type=int, default=1, help="repetitions of each row (default: 1)")
     parser.add_argument(
         "--seed", type=int, help="replaces the seed of every workload, and increases by 1 in each repetition"
     )
@@ -441,18 +548,21 @@ def main() -> int:
     ]
     exit_status = 0
     for row in arguments.rows:
-        try:
-            repetitions = repeat_row(row, runner, arguments.repeats, arguments.seed)
-        except (BenchmarkError, OSError) as error:
-            lines.append(f"| {row} | {error} | | | | failed |")
-            exit_status = 2
-            continue
+        start_time = time.monotonic()
+        start_steal_ticks, start_ticks = read_cpu_ticks()
+        repetitions, errors = repeat_row(row, runner, arguments.repeats, arguments.seed)
+        steal_ticks, ticks = read_cpu_ticks()
+        steal_percent = 100 * divide(steal_ticks - start_steal_ticks, ticks - start_ticks)
+        print(f"{row} took {time.monotonic() - start_time:.0f} s", file=sys.stderr)
         lines += [format_line(row, samples) for samples in zip(*repetitions, strict=True)]
-        if not all(figure.meets_target() for figures in repetitions for figure in figures):
+        lines.append(format_line(row, (Figure("steal time, %", steal_percent),)))
+        lines += [f"| {row} | {error} | | | | failed |" for error in errors]
+        if errors:
+            exit_status = 2
+        elif not all(figure.meets_target() for figures in repetitions for figure in figures):
             exit_status = max(exit_status, 1)
-    table = "\n".join(lines) + "\n"
-    (arguments.output_directory / "results.md").write_text(table)
-    print(table, end="")
+        (arguments.output_directory / "results.md").write_text("\n".join(lines) + "\n")
+    print("\n".join(lines))
     return exit_status
 
 

@@ -38,6 +38,10 @@ void print_table(const Samples& samples, const std::vector<std::string>& systems
   for (const auto& [figure, samples_by_system] : samples) {
     fmt::print("| {} |", figure);
     for (const std::string& system : systems) {
+      if (!samples_by_system.contains(system)) {
+        fmt::print(" failed |");
+        continue;
+      }
       const auto format_percentile = [&](double fraction) {
         return format_figure(compute_percentile(samples_by_system.at(system), fraction));
       };
@@ -47,22 +51,41 @@ void print_table(const Samples& samples, const std::vector<std::string>& systems
   }
 }
 
-Samples run_scenarios(const Arguments& arguments, const fs::path& directory) {
+// Returns nothing, and keeps `directory`, if the run fails.
+std::optional<Figures> run_scenario(const std::string& scenario, const std::string& system,
+                                    const ScenarioOptions& options, const fs::path& directory) {
+  try {
+    fs::create_directories(directory);
+    const Figures figures = kScenarios.at(scenario)(*kSystems.at(system)(directory), options);
+    fs::remove_all(directory);
+    return figures;
+  } catch (const std::exception& error) {
+    fmt::print("A {} run of {} failed: {}. The members' logs and data are in {}\n", scenario, system,
+               error.what(), directory.string());
+    return std::nullopt;
+  }
+}
+
+// Returns the exit status.
+int run_scenarios(const Arguments& arguments) {
   Samples samples;
+  int failure_count = 0;
   for (const std::string& scenario : arguments.scenarios) {
     for (int run = 1; run <= arguments.run_count; ++run) {
       for (const std::string& system : arguments.systems) {
-        fs::create_directories(directory);
-        const Figures figures = kScenarios.at(scenario)(*kSystems.at(system)(directory), arguments.options);
-        fs::remove_all(directory);
-        for (const auto& [figure, value] : figures) {
+        const std::optional<Figures> figures = run_scenario(
+            scenario, system, arguments.options,
+            arguments.parent_directory / fmt::format("seqlink-benchmark-{}-{}", ::getpid(), failure_count));
+        if (!figures) ++failure_count;
+        for (const auto& [figure, value] : figures.value_or(Figures())) {
           fmt::print(stderr, "run {} {} {} {}\n", run, system, figure, format_figure(value));
           samples[figure][system].push_back(value);
         }
       }
     }
   }
-  return samples;
+  print_table(samples, arguments.systems);
+  return failure_count == 0 ? 0 : 1;
 }
 
 }  // namespace
@@ -92,18 +115,14 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--watches", arguments.options.watch_count,
                  "For --scenario watches, which needs --system seqlink");
+  app.add_option("--watch-duration", arguments.options.watch_duration_s,
+                 "Seconds for each rate of that scenario")
+      ->check(CLI::Range(0.1, 3600.0));
   app.add_option("--store-mib", arguments.options.store_mib, "Size of the store to sync")
       ->check(CLI::Range(1, 1 << 20));
   app.add_option("--preload-value-bytes", arguments.options.preload_value_bytes)
       ->check(CLI::Range(1, 1 << 20));
   CLI11_PARSE(app, argc, argv);
   seqlink::set_log_level(seqlink::LogLevel::error);
-  const auto directory = arguments.parent_directory / fmt::format("seqlink-benchmark-{}", ::getpid());
-  try {
-    print_table(run_scenarios(arguments, directory), arguments.systems);
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "benchmark failed: {}. The members' logs and data are in {}\n", error.what(),
-               directory.string());
-    return 1;
-  }
+  return run_scenarios(arguments);
 }

@@ -13,6 +13,7 @@
 #include <random>
 #include <thread>
 
+#include "client/protocol.h"
 #include "common/file.h"
 #include "support/cluster/unwrap_result.h"
 
@@ -233,15 +234,18 @@ Figures measure_watches(StoreCluster& cluster, const ScenarioOptions& options) {
   start_members(cluster);
   const Operation write = make_write_operation(cluster, "key", kKeyCount, kValueBytes);
   run_operation_count(write, 256, 10 * kKeyCount);
-  const auto measure_rate = [&](std::size_t watch_count) {
+  const auto measure_rate = [&](std::size_t watch_count, double warmup_s) {
     cluster.set_watch_count(watch_count);
+    ClosedLoop().run_operations(write, 256, UINT64_MAX, warmup_s);
     const TimePoint start_time = Clock::now();
-    const auto latencies_ms = ClosedLoop().run_operations(write, 256, UINT64_MAX, options.duration_s);
+    const auto latencies_ms = ClosedLoop().run_operations(write, 256, UINT64_MAX, options.watch_duration_s);
     return static_cast<double>(latencies_ms.size()) / get_seconds_since(start_time);
   };
-  const double rate_before = measure_rate(0);
-  const double rate_with_watches = measure_rate(options.watch_count);
-  const double rate_without_watches = (rate_before + measure_rate(0)) / 2;
+  // A watch renews its request after half of kMaxWatchWait or more, and the last one outlives the watch.
+  const double max_wait_s = std::chrono::duration<double>(client::kMaxWatchWait).count();
+  const double rate_before = measure_rate(0, 0);
+  const double rate_with_watches = measure_rate(options.watch_count, max_wait_s / 2);
+  const double rate_without_watches = (rate_before + measure_rate(0, max_wait_s)) / 2;
   return {{"writes_with_watches_per_s", rate_with_watches},
           {"writes_without_watches_per_s", rate_without_watches},
           {"writes_with_watches_percent", 100 * rate_with_watches / rate_without_watches}};

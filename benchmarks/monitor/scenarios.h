@@ -12,14 +12,15 @@ namespace seqlink::benchmark {
 using Figures = std::map<std::string, double>;
 
 struct ScenarioOptions {
-  double duration_s = 5;
+  double duration_s = 1;
   std::size_t value_bytes = 1024;
   std::size_t key_count = 10000;
   std::vector<std::size_t> concurrencies{1, 256};
-  std::size_t store_mib = 4096;
+  std::size_t store_mib = 1024;
   std::size_t preload_value_bytes = 65536;
-  std::size_t kill_count = 5;
+  std::size_t kill_count = 3;
   std::size_t watch_count = 10000;
+  double watch_duration_s = 4;
 };
 
 // Closed-loop writes and reads of value_bytes, at each of the concurrencies.
