@@ -15,6 +15,8 @@ set(SEQLINK_ON_DEMAND_DIRECTORIES "^$" CACHE STRING
 
 include(cmake/targets.cmake)
 
+# The libraries that a host program links are declared while this is set. See src/common/allocation.h.
+set(SEQLINK_ALLOCATION_WRAPPERS ${PROJECT_SOURCE_DIR}/src/common/allocation_wrappers.cc)
 add_subdirectory(src/common)
 add_subdirectory(src/wire)
 add_subdirectory(src/session)
@@ -23,12 +25,24 @@ add_subdirectory(src/messenger)
 
 if(SEQLINK_BUILD_MONITOR)
   find_package(Protobuf REQUIRED)
+  if(Protobuf_VERSION MATCHES "^3\\.21\\.")
+    list(APPEND SEQLINK_ALLOCATION_WRAPPERS ${PROJECT_SOURCE_DIR}/src/common/protobuf_wrappers.cc)
+    seqlink_add_library(protobuf_wrappers SOURCES src/common/protobuf_wrappers.cc
+                        PUBLIC seqlink::common protobuf::libprotobuf-lite)
+  else()
+    message(WARNING "src/common/protobuf_wrappers.cc is for protobuf 3.21. With ${Protobuf_VERSION}, an "
+                    "allocation that fails inside protobuf ends the process.")
+  endif()
   add_subdirectory(src/metrics)
   add_subdirectory(src/map)
   add_subdirectory(src/config)
   add_subdirectory(src/client)
   add_subdirectory(src/cluster)
 endif()
+if(SEQLINK_BUILD_PYTHON)
+  add_subdirectory(python)
+endif()
+unset(SEQLINK_ALLOCATION_WRAPPERS)
 
 if(SEQLINK_BUILD_TOOLS)
   add_subdirectory(src/consensus)
@@ -40,10 +54,6 @@ if(SEQLINK_BUILD_TOOLS)
   add_subdirectory(tools/bench)
   get_property(programs GLOBAL PROPERTY SEQLINK_PROGRAMS)
   add_custom_target(programs DEPENDS ${programs})
-endif()
-
-if(SEQLINK_BUILD_PYTHON)
-  add_subdirectory(python)
 endif()
 
 if(SEQLINK_BUILD_TESTS)

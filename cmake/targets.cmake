@@ -32,6 +32,15 @@ function(seqlink_add_library name)
   target_compile_features(seqlink_${name} PUBLIC cxx_std_20)
   target_include_directories(seqlink_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
   target_link_libraries(seqlink_${name} PUBLIC ${ARG_PUBLIC} PRIVATE ${ARG_PRIVATE})
+  if(SEQLINK_ALLOCATION_WRAPPERS)
+    set(script ${PROJECT_SOURCE_DIR}/cmake/redirect_allocations.sh)
+    add_custom_command(TARGET seqlink_${name} POST_BUILD VERBATIM
+                       COMMAND sh ${script} ${CMAKE_READELF} ${CMAKE_OBJCOPY} $<TARGET_FILE:seqlink_${name}>
+                               ${SEQLINK_ALLOCATION_WRAPPERS})
+    list(GET ARG_SOURCES 0 first_source)  # A change of the script's inputs then rebuilds the archive.
+    set_property(SOURCE ${first_source} APPEND PROPERTY OBJECT_DEPENDS ${script} ${SEQLINK_ALLOCATION_WRAPPERS})
+    target_compile_options(seqlink_${name} PRIVATE -fno-lto)  # objcopy cannot rename the symbols of LTO code.
+  endif()
 endfunction()
 
 # seqlink_add_executable(NAME SOURCES ... LIBRARIES ...)
@@ -61,6 +70,9 @@ function(seqlink_add_proto_library name proto_file)
                      DEPENDS ${source})
   seqlink_add_library(${name} SOURCES ${output_directory}/${stem}.pb.cc
                       PUBLIC protobuf::libprotobuf-lite ${ARG_PUBLIC})
+  if(TARGET seqlink_protobuf_wrappers)
+    target_link_libraries(seqlink_${name} PUBLIC seqlink::protobuf_wrappers)
+  endif()
   target_compile_options(seqlink_${name} PRIVATE -w)
 endfunction()
 

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "common/allocation.h"
 #include "common/result.h"
 #include "messenger/memory_fit.h"
 
@@ -150,11 +151,12 @@ Message make_message(MessageType type, Payload payload, Channel channel) {
 }
 
 Message encode_message(MessageType type, const google::protobuf::MessageLite& body, Channel channel) {
-  PayloadBuffer buffer(body.ByteSizeLong());
-  if (!buffer.get_bytes().empty()) {
-    body.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(buffer.get_bytes().data()));
-  }
-  return make_message(type, std::move(buffer).to_payload(), channel);
+  return retry_allocation([&] {
+    PayloadBuffer buffer(body.ByteSizeLong());
+    if (!buffer.get_bytes().empty())
+      body.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(buffer.get_bytes().data()));
+    return make_message(type, std::move(buffer).to_payload(), channel);
+  });
 }
 
 Result<MessageType> get_message_type(const Message& message) {

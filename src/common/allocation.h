@@ -1,27 +1,56 @@
-// Converts std::bad_alloc, for the functions that promise no exception.
+// What the library does when an allocation fails. Thread-safe, lock-free and usable in a forked child.
+//
+// The library's own allocations do not throw, so its code has no error path for them: the build redirects
+// them to retry_allocation (see allocation_wrappers.h). A failed one frees a part of the process's memory
+// reserve and is repeated. Once the reserve is empty, it waits for memory.
+//
+// Waiting is the last resort, because the waiting thread may hold a lock. So the library takes no new work
+// until the reserve is restored, and payloads, whose size others choose, do not use the reserve.
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <new>
-
-#include "seqlink/error.h"
 
 namespace seqlink {
 
-// For work that is optional or is repeated later. Returns false if an allocation has ended it.
+// Frees a part of the reserve, or sleeps briefly if it is empty. Preserves errno.
+void handle_allocation_failure();
+
+// Repeats `function` until it does not throw std::bad_alloc. Only a call into a dependency needs this.
 template <typename Function>
-bool try_allocating(Function&& function) try {
-  function();
-  return true;
-} catch (const std::bad_alloc&) {
-  return false;
+decltype(auto) retry_allocation(const Function& function) {
+  while (true) {
+    try {
+      return function();
+    } catch (const std::bad_alloc&) {
+      handle_allocation_failure();
+    }
+  }
 }
 
-// For a function that has no effect if it throws, and that returns a value or an ErrorCode.
-template <typename Function>
-[[nodiscard]] auto report_allocation_failure(Function&& function) -> decltype(function()) try {
-  return function();
-} catch (const std::bad_alloc&) {
-  return tl::unexpected(ErrorCode::resource_exhausted);
+// For payloads. Throws std::bad_alloc.
+[[nodiscard]] inline void* allocate_or_throw(std::size_t size, auto... alignment) {
+  void* block = ::operator new(size, alignment..., std::nothrow);  // This overload is not redirected.
+  if (block == nullptr) throw std::bad_alloc();
+  return block;
 }
+
+namespace detail {
+extern std::atomic<int> missing_reserve_part_count;
+[[nodiscard]] bool allocate_reserve_parts();
+}  // namespace detail
+
+// Returns false if the reserve stays incomplete. The caller then refuses new work with resource_exhausted.
+[[nodiscard]] inline bool restore_memory_reserve() {
+  return detail::missing_reserve_part_count.load(std::memory_order_relaxed) <= 0 ||
+         detail::allocate_reserve_parts();
+}
+
+// Restores the reserve, and logs the failures since the previous call. handle_allocation_failure cannot log,
+// because the log allocates.
+void report_allocation_failures();
+
+[[nodiscard]] std::uint64_t get_allocation_failure_count();
 
 }  // namespace seqlink

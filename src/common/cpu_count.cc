@@ -7,6 +7,7 @@
 #include <sstream>
 #include <string>
 
+#include "common/allocation.h"
 #include "common/file.h"
 
 namespace seqlink {
@@ -24,14 +25,11 @@ std::size_t read_cpu_quota(const std::filesystem::path& group) {
                                        : CPU_SETSIZE;
 }
 
-}  // namespace
-
-std::size_t count_usable_cpus(const std::filesystem::path& root) {
-  cpu_set_t cpus;
-  // The call fails only if the machine has more CPUs than the set holds.
-  std::size_t count = ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+std::size_t read_lowest_cpu_quota(const std::filesystem::path& root) {
+  std::size_t count = CPU_SETSIZE;
   // Each line is ID:CONTROLLERS:PATH, and that of version 2 has no controllers.
   std::istringstream lines(read_file(root / "proc/self/cgroup").value_or(""));
+  lines.exceptions(std::ios::badbit);  // getline would hide std::bad_alloc.
   for (std::string id, controllers, path;
        std::getline(lines, id, ':') && std::getline(lines, controllers, ':') && std::getline(lines, path);) {
     if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos) continue;
@@ -41,6 +39,15 @@ std::size_t count_usable_cpus(const std::filesystem::path& root) {
       count = std::min(count, read_cpu_quota(group /= name));
   }
   return count;
+}
+
+}  // namespace
+
+std::size_t count_usable_cpus(const std::filesystem::path& root) {
+  cpu_set_t cpus;
+  // The call fails only if the machine has more CPUs than the set holds.
+  const std::size_t count = ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+  return std::min(count, retry_allocation([&] { return read_lowest_cpu_quota(root); }));
 }
 
 }  // namespace seqlink

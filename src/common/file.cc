@@ -9,6 +9,8 @@
 #include <chrono>
 #include <system_error>
 
+#include "common/allocation.h"
+
 namespace seqlink {
 namespace {
 
@@ -39,8 +41,9 @@ void FileDescriptor::close() {
 }
 
 tl::unexpected<Error> make_system_error(std::string_view operation, int error_number) {
+  const std::string cause = retry_allocation([&] { return std::generic_category().message(error_number); });
   return make_error(error_number == ENOENT ? ErrorCode::not_found : ErrorCode::io_error,
-                    fmt::format("{}: {}", operation, std::generic_category().message(error_number)));
+                    fmt::format("{}: {}", operation, cause));
 }
 
 Result<std::string> read_file(const std::filesystem::path& path) {

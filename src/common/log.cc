@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "common/allocation.h"
 #include "common/log_queue.h"
 
 namespace seqlink {
@@ -26,7 +27,10 @@ spdlog::level::level_enum to_spdlog_level(LogLevel level) {
 class StandardErrorSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {
     spdlog::memory_buf_t line;
-    formatter_->format(message, line);
+    retry_allocation([&] {
+      line.clear();
+      formatter_->format(message, line);
+    });
     for (std::string_view rest(line.data(), line.size()); !rest.empty();) {
       const ssize_t size = TEMP_FAILURE_RETRY(::write(STDERR_FILENO, rest.data(), rest.size()));
       if (size >= 0) {
@@ -53,7 +57,7 @@ std::shared_ptr<spdlog::logger> create_logger() {
 
 spdlog::logger& get_logger() {
   // Never destroyed: a messenger thread may log while static destructors run.
-  static const auto* const logger = new std::shared_ptr<spdlog::logger>(create_logger());
+  static const auto* const logger = new std::shared_ptr<spdlog::logger>(retry_allocation(create_logger));
   return **logger;
 }
 
@@ -80,6 +84,10 @@ LogQueue& get_or_create_log_queue() {
 
 void flush_log() {
   if (LogQueue* queue = find_log_queue()) queue->flush_lines();
+}
+
+void resume_log() {
+  if (LogQueue* queue = find_log_queue()) queue->resume_writing();
 }
 
 std::uint64_t get_dropped_log_line_count() {

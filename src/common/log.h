@@ -17,6 +17,8 @@ namespace seqlink {
 [[nodiscard]] bool is_log_level_enabled(LogLevel level);
 // Queues the line, and never waits for the log's destination until the process exits.
 void write_log_line(LogLevel level, std::string_view text, std::uint64_t suppressed_count);
+// Starts the log's thread if lines are queued because it could not start.
+void resume_log();
 [[nodiscard]] std::uint64_t get_dropped_log_line_count();
 
 // Lock-free, so that it stays usable in a forked child.

@@ -11,6 +11,7 @@
 #include <deque>
 #include <string>
 
+#include "common/allocation.h"
 #include "common/fork.h"
 #include "common/mutex.h"
 #include "common/thread.h"
@@ -36,8 +37,13 @@ class LogQueue {
       ++lines_.back().following_drop_count;
       ++dropped_count_;
     }
-    // After a failure, the lines stay queued, and the next line or flush tries again.
     start_thread();
+  }
+
+  // Lines stay queued while no thread can be created.
+  void resume_writing() {
+    const MutexLock lock(mutex_);
+    if (!lines_.empty()) start_thread();
   }
 
   // Waits until the lines that are queued now have been written, or for kFlushTimeout. Returns at once if the
@@ -75,6 +81,10 @@ class LogQueue {
     if (thread) thread->detach();
   }
 
+  void write_line(const Line& line) {
+    retry_allocation([&] { logger_.log(line.time, {}, line.level, line.text); });
+  }
+
   void write_lines() {
     const MutexLock lock(mutex_);
     while (!lines_.empty()) {
@@ -82,9 +92,11 @@ class LogQueue {
       lines_.pop_front();
       queued_bytes_ -= sizeof(Line) + line.text.size();
       mutex_.unlock();
-      logger_.log(line.time, {}, line.level, line.text);
-      if (line.following_drop_count > 0)
-        logger_.error("{} log lines were dropped, because the log was blocked", line.following_drop_count);
+      write_line(line);
+      if (const std::uint64_t count = line.following_drop_count; count > 0) {
+        write_line({spdlog::log_clock::now(), spdlog::level::err,
+                    fmt::format("{} log lines were dropped, because the log was blocked", count)});
+      }
       mutex_.lock();
       ++written_count_;
       is_sink_blocked_ = false;

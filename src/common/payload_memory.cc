@@ -64,7 +64,7 @@ struct SmallAllocator {
     const std::size_t size = count * sizeof(T);
     if (memory != nullptr) return reinterpret_cast<T*>(memory->slabs.allocate_block(size, alignment_bytes));
     void* block = alignment_bytes == 1 ? BlockCache::allocate_block(size)
-                                       : ::operator new(size, std::align_val_t{alignment_bytes});
+                                       : allocate_or_throw(size, std::align_val_t{alignment_bytes});
     heap_bytes.fetch_add(size, std::memory_order_relaxed);
     return static_cast<T*>(block);
   }

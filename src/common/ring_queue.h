@@ -7,7 +7,6 @@
 #include <memory>
 #include <utility>
 
-#include "common/allocation.h"
 #include "common/payload_memory.h"
 
 namespace seqlink {
@@ -20,13 +19,8 @@ class RingQueue {
   T& operator[](std::size_t index) { return slots_[(head_ + index) & (capacity_ - 1)].value; }
   const T& operator[](std::size_t index) const { return slots_[(head_ + index) & (capacity_ - 1)].value; }
 
-  // The next push_back then allocates nothing.
-  void reserve_slot() {
-    if (size_ == capacity_) reallocate_slots(std::max(capacity_ * 2, std::uint32_t{2}));
-  }
-
   void push_back(T value) {
-    reserve_slot();
+    if (size_ == capacity_) reallocate_slots(std::max(capacity_ * 2, std::uint32_t{2}));
     (*this)[size_++] = std::move(value);
   }
 
@@ -35,8 +29,7 @@ class RingQueue {
     T value = std::move((*this)[0]);
     // Restarting at slot 0 keeps a queue that is usually short in the same cache lines.
     head_ = --size_ == 0 ? 0 : head_ + 1;
-    if (capacity_ > kRetainedCapacity && size_ < capacity_ / 8)
-      try_allocating([this] { reallocate_slots(capacity_ / 2); });
+    if (capacity_ > kRetainedCapacity && size_ < capacity_ / 8) reallocate_slots(capacity_ / 2);
     return value;
   }
 

@@ -20,16 +20,12 @@ std::byte* SlabPool::allocate_block(std::size_t size, std::size_t alignment_byte
   auto key = partial_slabs_.lower_bound({slot_bytes, nullptr});
   if (key == partial_slabs_.end() || key->first != slot_bytes) {
     const std::size_t slot_count = std::max(kMinSlotCount, kMinSlabBytes / slot_bytes);
-    // The nodes are allocated first, so that std::bad_alloc leaks no extent.
-    auto slab = decltype(slabs_){{nullptr, {slot_bytes, slot_count}}}.extract(nullptr);
-    auto key_node = std::set<SlabKey>{SlabKey()}.extract(SlabKey());
-    slab.mapped().free_slots.reserve(slot_count);
-    slab.key() = extents_.allocate_extent(slot_count * slot_bytes);
+    std::byte* address = extents_.allocate_extent(slot_count * slot_bytes);
+    Slab& slab = slabs_[address] = {slot_bytes, slot_count};
+    slab.free_slots.reserve(slot_count);
     for (std::size_t index = slot_count; index-- > 0;)
-      slab.mapped().free_slots.push_back(slab.key() + index * slot_bytes);
-    key_node.value() = {slot_bytes, slab.key()};
-    slabs_.insert(std::move(slab));
-    key = partial_slabs_.insert(std::move(key_node)).position;
+      slab.free_slots.push_back(address + index * slot_bytes);
+    key = partial_slabs_.emplace(slot_bytes, address).first;
   }
   std::vector<std::byte*>& free_slots = slabs_.at(key->second).free_slots;
   std::byte* block = free_slots.back();

@@ -1,6 +1,5 @@
 #include "messenger/deferral_holds.h"
 
-#include "common/allocation.h"
 #include "messenger/peer_link.h"
 #include "messenger/pending_delivery.h"
 
@@ -49,9 +48,7 @@ void ConfirmationHold::handle_source_reset() {
 }
 
 void ConfirmationHold::withdraw_if_source_reset(session::Peer& target_peer) {
-  // After a failure, the call stays deferred.
-  if (is_source_reset_)
-    try_allocating([&] { target_peer.withdraw_call(*target_, call_id_, ErrorCode::cancelled); });
+  if (is_source_reset_) target_peer.withdraw_call(*target_, call_id_, ErrorCode::cancelled);
 }
 
 }  // namespace seqlink::detail

@@ -1,6 +1,5 @@
 #include "messenger/event_dispatch.h"
 
-#include "messenger/allocation_retry.h"
 #include "messenger/peer_link.h"
 #include "messenger/pending_delivery.h"
 
@@ -46,8 +45,7 @@ void run_message_handler(const Handlers& handlers, const std::shared_ptr<Pending
 
 void dispatch_message(const Handlers& handlers, std::shared_ptr<SessionHandle> handle,
                       session::Event& event) {
-  const auto state = retry_allocation(
-      [&] { return std::make_shared<PendingDelivery>(std::move(handle), event.sequence, event.message); });
+  const auto state = std::make_shared<PendingDelivery>(std::move(handle), event.sequence, event.message);
   if (!session::is_reply_tag(event.message.call_tag) && !handlers.on_message)
     return;  // The destructor of `state` resets the session.
   running_delivery = state.get();
@@ -61,16 +59,15 @@ void dispatch_completions(const std::shared_ptr<SessionHandle>& handle,
                           std::unique_ptr<session::Completions> completions) {
   if (!completions) return;
   for (session::FailedCall& call : completions->failed_calls) {
-    const auto create_hold = [&] { return std::make_shared<WithdrawalHold>(handle, call.id); };
     CallResult result(call.error, call.is_never_sent ? CallFailure::never_sent : CallFailure::unanswered,
-                      call.is_never_sent ? retry_allocation(create_hold) : nullptr);
+                      call.is_never_sent ? std::make_shared<WithdrawalHold>(handle, call.id) : nullptr);
     std::exchange(call.callback, nullptr)(result);
   }
 }
 
 void dispatch_reset(const Handlers& handlers, const std::shared_ptr<SessionHandle>& handle,
                     ResetNotice& notice) {
-  retry_allocation([&] { handle->handle_reset(); });
+  handle->handle_reset();
   for (ResetNotice::ChannelNotice& channel : notice.channels) {
     std::erase_if(channel.unconfirmed, [](const UnconfirmedMessage& unconfirmed) {
       return session::is_rejection_tag(unconfirmed.message.call_tag);

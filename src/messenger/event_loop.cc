@@ -1,12 +1,9 @@
 #include "messenger/event_loop.h"
 
 #include <algorithm>
-#include <bit>
 
-#include "common/allocation.h"
 #include "common/cpu_count.h"
 #include "common/thread.h"
-#include "messenger/allocation_retry.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/visit_links.h"
 
@@ -99,7 +96,6 @@ void EventLoop::join_threads() {
 
 void EventLoop::add_link(std::shared_ptr<PeerLink> link) {
   const MutexLock lock(mutex_);
-  links_.reserve(std::bit_ceil(links_.size() + 1));  // So that std::bad_alloc has no effect.
   deadline_queue_.add_link(link);
   links_.push_back(std::move(link));
   links_snapshot_.reset();
@@ -275,10 +271,7 @@ TimePoint EventLoop::begin_sleep(TimePoint deadline) {
 
 void EventLoop::collect_work(TimePoint now) {
   dispatching_.swap(ready_);
-  // A task that is not collected stays due.
-  tasks_.visit_due_tasks(now, [&, is_collecting = true](TaskKey key) mutable {
-    is_collecting = is_collecting && try_allocating([&] { due_tasks_.push_back(key); });
-  });
+  tasks_.visit_due_tasks(now, [&](TaskKey key) { due_tasks_.push_back(key); });
 }
 
 std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
@@ -333,11 +326,8 @@ void EventLoop::handle_socket_events(std::span<const epoll_event> events, TimePo
 void EventLoop::handle_timers(TimePoint now) {
   next_tick_at_ = now + tick_interval_;
   const Duration dispatch_stall = get_dispatch_stall(now);
-  // After a failed allocation, the remaining links are still due at the next tick.
-  try_allocating([&] {
-    visit_links(deadline_queue_.list_due_links(now),
-                [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
-  });
+  visit_links(deadline_queue_.list_due_links(now),
+              [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
   last_tick_at_ = now;
 }
 
@@ -370,7 +360,7 @@ void EventLoop::dispatch_time_slices(PeerLink& link, TimePoint now) {
   TimePoint slice_end = now + kTimeSlice;
   std::uint32_t slice_count = 0;
   bool is_slice_over = false;
-  while (auto event = retry_allocation([&] { return link.take_event(is_slice_over || is_stopping_); })) {
+  while (auto event = link.take_event(is_slice_over || is_stopping_)) {
     const Channel channel = event->message.channel;
     run_handler([&] { dispatch_event(handlers_, *event); });
     if (Clock::now() < slice_end) continue;
@@ -383,11 +373,10 @@ void EventLoop::dispatch_time_slices(PeerLink& link, TimePoint now) {
 }
 
 void EventLoop::dispatch_final_events() {
-  const auto links = retry_allocation([&] { return get_links(); });
+  const auto links = get_links();
   for (const auto& link : *links) link->change_identity(std::nullopt, ResetReason::shutdown);
   for (const auto& link : *links) {
-    while (auto event = retry_allocation([&] { return link->take_event(false); }))
-      run_handler([&] { dispatch_event(handlers_, *event); });
+    while (auto event = link->take_event(false)) run_handler([&] { dispatch_event(handlers_, *event); });
   }
 }
 

@@ -5,7 +5,10 @@
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
+#include "common/allocation.h"
+#include "common/file.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "session/message_limits.h"
@@ -43,7 +46,8 @@ void read_resource_limits(const std::filesystem::path& root, MemoryLimit& tighte
 // Each line of /proc/self/cgroup is ID:CONTROLLERS:PATH. Version 2 has no controllers, and "max" for no
 // limit.
 void read_control_group_limits(const std::filesystem::path& root, MemoryLimit& tightest) {
-  std::ifstream groups(root / "proc/self/cgroup");
+  std::istringstream groups(read_file(root / "proc/self/cgroup").value_or(""));
+  groups.exceptions(std::ios::badbit);  // getline would hide std::bad_alloc.
   for (std::string id, controllers, path; std::getline(groups, id, ':') &&
                                           std::getline(groups, controllers, ':') &&
                                           std::getline(groups, path);) {
@@ -75,8 +79,10 @@ std::array<std::size_t, 2> get_fitted_limits(const MessengerConfig& config, cons
 
 MemoryLimit read_memory_limit(const std::filesystem::path& root) {
   MemoryLimit tightest;
-  read_resource_limits(root, tightest);
-  read_control_group_limits(root, tightest);
+  retry_allocation([&] {
+    read_resource_limits(root, tightest);
+    read_control_group_limits(root, tightest);
+  });
   return tightest;
 }
 

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "common/address.h"
+#include "common/allocation.h"
 #include "common/deadline.h"
-#include "messenger/allocation_retry.h"
 #include "messenger/memory_fit.h"
 #include "messenger/runtime.h"
 #include "messenger/visit_links.h"
@@ -75,7 +74,8 @@ Result<void> validate_config(const MessengerConfig& config) {
   return check_timeout("session_timeout", config.session_timeout);
 }
 
-tl::unexpected<Error> make_allocation_error() {
+Result<void> check_memory_reserve() {
+  if (restore_memory_reserve()) return {};
   return make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
 }
 
@@ -83,7 +83,8 @@ bool is_in_child(const detail::Runtime& runtime) { return runtime.get_fork_detec
 
 }  // namespace
 
-Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) try {
+Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) {
+  SEQLINK_RETURN_IF_ERROR(check_memory_reserve());
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
   SEQLINK_RETURN_IF_ERROR(detail::fit_limits_to_memory(config, detail::read_memory_limit()));
   for (Duration* timeout : {&config.handshake_timeout, &config.connection_timeout, &config.session_timeout})
@@ -92,8 +93,6 @@ Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Han
       new Messenger(std::make_shared<detail::Runtime>(std::move(config), std::move(handlers))));
   SEQLINK_RETURN_IF_ERROR(messenger->runtime_->start_threads(*messenger));
   return messenger;
-} catch (const std::bad_alloc&) {
-  return make_allocation_error();
 }
 
 Messenger::Messenger(std::shared_ptr<detail::Runtime> runtime) : runtime_(std::move(runtime)) {}
@@ -104,18 +103,14 @@ Messenger::~Messenger() {
   if (is_in_child(*runtime_) || runtime_->is_on_dispatch_thread()) leak_object(std::move(runtime_));
 }
 
-Result<Session> Messenger::open_session(std::string_view peer_name) try {
+Result<Session> Messenger::open_session(std::string_view peer_name) {
   SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("open_session"));
+  SEQLINK_RETURN_IF_ERROR(check_memory_reserve());
   return runtime_->open_session(peer_name);
-} catch (const std::bad_alloc&) {
-  return make_allocation_error();
 }
 
 void Messenger::update_peer(std::string_view peer_name, const PeerInfo& info) {
-  if (is_in_child(*runtime_)) return;
-  // The resolver's registration of a host name is not safe to repeat.
-  if (info.address && is_host_name(info.address->ip)) return runtime_->update_peer(peer_name, info);
-  detail::retry_allocation([&] { runtime_->update_peer(peer_name, info); });
+  if (!is_in_child(*runtime_)) runtime_->update_peer(peer_name, info);
 }
 
 Result<Address> Messenger::rebind(std::uint16_t port) {

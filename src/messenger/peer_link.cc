@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/allocation.h"
 #include "common/log.h"
 #include "messenger/runtime.h"
 #include "transport/socket.h"
@@ -103,7 +102,7 @@ void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
       return !connection.is_closed;
     });
   } catch (const std::bad_alloc&) {
-    // The peer replays the message on the next connection.
+    // Only a payload's allocation throws. The peer replays the message on the next connection.
     result = make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
     SEQLINK_LOG(warning, "no memory for a message from {}; lower inbox_limit_bytes or raise the memory limit",
                 get_name());
@@ -140,19 +139,11 @@ void PeerLink::queue_events(bool wakes_waiters) {
     const bool is_busy = ++deadline_update_count_ % kMaxDeadlineUpdateCount == 0;
     set_deadline(is_busy ? TimePoint::min() : std::min(deadline_, peer_.get_next_deadline()));
   }
-  if (peer_.take_budget_request() && !try_allocating([this, connection = peer_.get_active_connection()] {
-        loop_.request_batch(shared_from_this(), connection);
-      })) {
-    peer_.set_byte_budget(0);  // The next tick asks again.
-    set_deadline(TimePoint::min());
-  }
-  const auto queue_dispatch = [&]() ABSL_NO_THREAD_SAFETY_ANALYSIS {
-    if (!peer_.has_event()) return;
+  if (peer_.take_budget_request()) loop_.request_batch(shared_from_this(), peer_.get_active_connection());
+  if (!is_dispatch_queued_ && peer_.has_event()) {
     loop_.queue_dispatch(shared_from_this());
     is_dispatch_queued_ = true;
-  };
-  if (!is_dispatch_queued_ && !try_allocating(queue_dispatch))
-    set_deadline(TimePoint::min());  // The next tick tries again.
+  }
   if (!wakes_waiters || wakeup_conditions_.empty()) return;
   if (is_shutting_down_ ||
       std::ranges::any_of(wakeup_conditions_, [](const auto* condition) { return (*condition)(); }))
@@ -175,9 +166,6 @@ std::shared_ptr<session::SessionState> PeerLink::create_session() {
 }
 
 // The caller holds the mutex of any link, so the polling thread takes this link's later.
-// A tick does the work of a wakeup too.
-void PeerLink::schedule_wakeup() {
-  try_allocating([&] { loop_.queue_wakeup(shared_from_this()); });
-}
+void PeerLink::schedule_wakeup() { loop_.queue_wakeup(shared_from_this()); }
 
 }  // namespace seqlink::detail

@@ -1,7 +1,6 @@
 // A PeerLink's connections: its address, dials, and the sockets that it adds and closes.
 #include <algorithm>
 
-#include "common/allocation.h"
 #include "common/incarnation.h"
 #include "common/log.h"
 #include "messenger/peer_link.h"
@@ -113,10 +112,7 @@ Duration PeerLink::get_send_idle_time() {
                                        : transport::get_send_idle_time(connection.get_socket());
 }
 
-// After a failed allocation the dial continues, and the Peer closes its connection.
-void PeerLink::cancel_dial() {
-  try_allocating([&] { runtime_->get_connector().cancel_dial(get_name()); });
-}
+void PeerLink::cancel_dial() { runtime_->get_connector().cancel_dial(get_name()); }
 
 void PeerLink::close_connection(session::ConnectionId id) {
   LinkConnection* connection = find_connection(id);

@@ -1,9 +1,6 @@
 // A link's output, and the socket events and deadlines that drive it.
-#include <sys/socket.h>
-
 #include <algorithm>
 
-#include "common/allocation.h"
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
 #include "transport/send_rate.h"
@@ -122,19 +119,15 @@ Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFET
     send_mutex_.lock();
     ++socket_write_count_;
     transport::Connection& connection = *active_->connection;
-    bool is_unlocked = false;
     const auto write_record = [&](wire::FrameWriter& frames) ABSL_NO_THREAD_SAFETY_ANALYSIS {
       peer_.write_frames(frames, Clock::now());
       if (--record_count > 0 && peer_.has_output()) return true;
-      is_unlocked = !keeps_mutex;
-      if (is_unlocked) mutex_.unlock();
+      if (!keeps_mutex) mutex_.unlock();
       return false;
     };
-    // The shutdown makes the socket readable, which ends the connection. The next one replays the messages.
-    if (!try_allocating([&] { outcome.sent_bytes = connection.send_records(write_record); }))
-      ::shutdown(connection.get_socket(), SHUT_RDWR);
+    outcome.sent_bytes = connection.send_records(write_record);
     send_mutex_.unlock();
-    if (is_unlocked) mutex_.lock();
+    if (!keeps_mutex) mutex_.lock();
     is_sending_ = was_sending;
     // Another thread may have replaced the connection or added output during the send.
     if (active_ == nullptr) return outcome;
@@ -179,8 +172,8 @@ void PeerLink::finish_refusal() {
 
 void PeerLink::queue_transmit(EventLoop& loop) {
   if (is_transmit_queued_ || !peer_.has_output()) return;
-  is_transmit_queued_ = try_allocating([&] { loop.queue_transmit(shared_from_this()); });
-  if (!is_transmit_queued_) set_deadline(TimePoint::min());  // The next tick writes.
+  is_transmit_queued_ = true;
+  loop.queue_transmit(shared_from_this());
 }
 
 // Sends before the session or the connection closes, after which no other thread would.

@@ -51,6 +51,11 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
     select_ip(peer_name, peer, next_ip == host.ips.end() ? host.ips.front() : *next_ip);
   }
 
+  void resume_lookups() {
+    const MutexLock lock(mutex_);
+    if (!is_stopped_) keep_one_thread_idle();
+  }
+
   void stop_resolving() {
     const MutexLock lock(mutex_);
     is_stopped_ = true;
@@ -186,6 +191,8 @@ bool PeerResolver::set_peer_address(const std::string& peer_name, const Address&
 void PeerResolver::handle_dial_failure(const std::string& peer_name) {
   state_->handle_dial_failure(peer_name);
 }
+
+void PeerResolver::resume_lookups() { state_->resume_lookups(); }
 
 void PeerResolver::stop_resolving() { state_->stop_resolving(); }
 

@@ -35,6 +35,8 @@ class PeerResolver {
   [[nodiscard]] bool set_peer_address(const std::string& peer_name, const Address& address);
   // Moves the peer to the next IP address of its host, and resolves the name again soon.
   void handle_dial_failure(const std::string& peer_name);
+  // Starts a thread if an earlier attempt failed.
+  void resume_lookups();
   // The handler is not called after this returns.
   void stop_resolving();
 

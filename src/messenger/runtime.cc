@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/allocation.h"
 #include "common/incarnation.h"
 #include "common/log.h"
 #include "common/payload_memory.h"
@@ -90,7 +91,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
     SEQLINK_RETURN_IF_ERROR(address);
     listen_port_ = address->port;
   }
-  release_idle_memory();
+  run_maintenance();
   if (handlers_.on_start) handlers_.on_start(messenger);
   // The loops of a peer group start with their first link.
   for (std::size_t index = 0; index < config_.dispatch_threads; ++index)
@@ -98,9 +99,11 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
   return connector_->start_thread();
 }
 
-void Runtime::release_idle_memory() {
-  get_first_loop().schedule_task(release_idle_payload_memory(Clock::now()),
-                                 [this] { release_idle_memory(); });
+void Runtime::run_maintenance() {
+  report_allocation_failures();
+  resume_log();
+  resolver_.resume_lookups();
+  get_first_loop().schedule_task(release_idle_payload_memory(Clock::now()), [this] { run_maintenance(); });
 }
 
 TaskHandle Runtime::schedule_task(EventLoop& loop, TimePoint time, Task task) {
@@ -165,10 +168,8 @@ Result<std::shared_ptr<PeerLink>> Runtime::create_link(std::string_view peer_nam
   const auto entry = address_book_.find(peer_name);
   if (entry != address_book_.end()) apply_peer_info(*link, entry->second);
   link->set_may_connect(may_connect_to(peer_name));
-  // The allocations come first, so that std::bad_alloc leaves no link that only one table has.
-  decltype(links_) added{{std::string(peer_name), link}};
   loop.add_link(link);
-  links_.merge(added);
+  links_.emplace(peer_name, link);
   ++group.link_count;
   if (entry != address_book_.end()) address_book_.erase(entry);
   return link;

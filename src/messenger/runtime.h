@@ -77,7 +77,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] bool may_supersede(std::string_view reporter_name) const;
   [[nodiscard]] Incarnation get_known_incarnation(std::string_view peer_name) const;
   // Reschedules itself until shutdown.
-  void release_idle_memory();
+  void run_maintenance();
   // Precondition: info.address, if set, is no host name.
   void update_resolved_peer(std::string_view peer_name, const PeerInfo& info);
   void handle_dialed(transport::EstablishedConnection established);

@@ -1,7 +1,6 @@
 // The public Session.
 #include "common/allocation.h"
 #include "common/deadline.h"
-#include "messenger/allocation_retry.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/pending_delivery.h"
 #include "messenger/runtime.h"
@@ -13,31 +12,26 @@ bool is_in_child(const std::shared_ptr<detail::SessionHandle>& handle) {
   return handle->fork_detector.is_in_child();
 }
 
-// `function` must be safe to repeat after std::bad_alloc.
-template <typename Function>
-void update_peer_with_retry(const detail::SessionHandle& handle, const Function& function) {
-  detail::retry_allocation([&] { handle.link->update_peer(function); });
-}
-
 }  // namespace
 
 SendResult Session::send(const Message& message) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
-  return report_allocation_failure(
-      [&] { return handle_->link->send_message(*handle_, message, std::nullopt); });
+  if (!restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
+  return handle_->link->send_message(*handle_, message, std::nullopt);
 }
 
 SendResult Session::send_wait(const Message& message, Duration timeout) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
-  return report_allocation_failure(
-      [&] { return handle_->link->send_message(*handle_, message, make_deadline(timeout)); });
+  if (!restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
+  return handle_->link->send_message(*handle_, message, make_deadline(timeout));
 }
 
 CallHandle Session::call(const Message& request, Duration timeout, CallCallback callback) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   detail::PendingDelivery* source = detail::get_running_delivery();
   if (source != nullptr && request.channel <= source->channel) source = nullptr;
+  if (source == nullptr && !restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
   return handle_->start_call(request, timeout, std::move(callback), source, {});
 }
 
@@ -45,22 +39,20 @@ bool CallHandle::cancel() const {
   const std::shared_ptr<detail::SessionHandle> handle = session_.lock();
   if (!handle || is_in_child(handle)) return false;
   bool is_cancelled = false;
-  update_peer_with_retry(*handle, [&](session::Peer& peer) {
-    is_cancelled = peer.end_call(*handle, {id_}, ErrorCode::cancelled);
-  });
+  handle->link->update_peer(
+      [&](session::Peer& peer) { is_cancelled = peer.end_call(*handle, {id_}, ErrorCode::cancelled); });
   return is_cancelled;
 }
 
 Expected<void, ErrorCode> Session::flush(Duration timeout) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
-  return report_allocation_failure(
-      [&] { return handle_->link->flush_session(*handle_, make_deadline(timeout)); });
+  return handle_->link->flush_session(*handle_, make_deadline(timeout));
 }
 
 void Session::request_confirmation() const {
   if (is_in_child(handle_)) return;
-  update_peer_with_retry(*handle_, [&](session::Peer& peer) {
+  handle_->link->update_peer([&](session::Peer& peer) {
     session::Peer::request_confirmation(*handle_);
     peer.update_dial();
   });
@@ -68,14 +60,14 @@ void Session::request_confirmation() const {
 
 void Session::pause_delivery(Channel channel) const {
   if (is_in_child(handle_)) return;
-  update_peer_with_retry(*handle_,
-                         [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, true); });
+  handle_->link->update_peer(
+      [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, true); });
 }
 
 void Session::resume_delivery(Channel channel) const {
   if (is_in_child(handle_)) return;
-  update_peer_with_retry(*handle_,
-                         [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, false); });
+  handle_->link->update_peer(
+      [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, false); });
 }
 
 void Session::close() const {

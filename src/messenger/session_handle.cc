@@ -41,7 +41,7 @@ void SessionHandle::update_pause(session::Peer& peer, Channel channel) {
 }
 
 Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, PendingDelivery& source,
-                                                       Duration max_wait) try {
+                                                       Duration max_wait) {
   const SendResult result = link->send_message(*this, message, std::nullopt);
   if (result) return {};
   if (!is_refusal(result.error())) return tl::unexpected(result.error());
@@ -51,17 +51,15 @@ Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, P
   return link->retry_until_writable(*this, make_deadline(max_wait), [&](session::Peer& peer) {
     return peer.send_or_defer(*this, message, holds, get_overdraft_of_thread(message.channel));
   });
-} catch (const std::bad_alloc&) {
-  return tl::unexpected(ErrorCode::resource_exhausted);
 }
 
 CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCallback callback,
-                                     PendingDelivery* source, Duration max_wait) try {
+                                     PendingDelivery* source, Duration max_wait) {
   if (!callback) return tl::unexpected(ErrorCode::invalid_argument);
   const TimePoint deadline = timeout < kMaxTimeout ? make_deadline(timeout) : TimePoint::max();
   Expected<session::CallId, ErrorCode> call_id;
   const auto try_start = [&](session::Peer& peer, const session::DeferralHolds* holds, Overdraft overdraft) {
-    advance_call_timer(deadline);  // First, because it can throw.
+    advance_call_timer(deadline);
     call_id = peer.start_call(*this, request, deadline, callback, holds, overdraft);
   };
   link->update_peer([&](session::Peer& peer) { try_start(peer, nullptr, Overdraft::none); });
@@ -78,8 +76,6 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
   }
   if (!call_id) return tl::unexpected(call_id.error());
   return {weak_from_this(), call_id->value};
-} catch (const std::bad_alloc&) {
-  return tl::unexpected(ErrorCode::resource_exhausted);
 }
 
 void SessionHandle::record_reply(Channel channel) {

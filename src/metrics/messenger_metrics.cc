@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "common/allocation.h"
 #include "common/log.h"
 #include "seqlink/version.h"
 
@@ -76,6 +77,8 @@ std::vector<Metric> collect_process_metrics(const Messenger& messenger) {
   std::vector<Metric> metrics = {
       make_counter("dropped_log_lines", "Log lines dropped because the log was blocked.",
                    get_dropped_log_line_count()),
+      make_counter("failed_allocations", "Attempts of the library to allocate that found no memory.",
+                   get_allocation_failure_count()),
       make_gauge("build_info", "Always 1. The label is the library's version.", 1),
   };
   metrics.back().labels = {{"version", std::string(kVersion)}};

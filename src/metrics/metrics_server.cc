@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <sstream>
 
+#include "common/allocation.h"
 #include "common/fork.h"
 #include "common/log.h"
 #include "common/result.h"
@@ -60,7 +62,12 @@ std::string format_metrics(const Messenger& messenger, const MetricsCollector& c
                               collector ? collector() : std::vector<Metric>()}) {
     for (const Metric& metric : metrics) add_metric(families, metric);
   }
-  return prometheus::TextSerializer().Serialize(families);
+  return retry_allocation([&] {
+    std::ostringstream text;
+    text.exceptions(std::ios::badbit);  // The stream would hide std::bad_alloc, and truncate the text.
+    prometheus::TextSerializer().Serialize(text, families);
+    return std::move(text).str();
+  });
 }
 
 class PrometheusServer final : public MetricsServer {

@@ -18,7 +18,7 @@ class CallTable {
  public:
   [[nodiscard]] CallId allocate_id() { return last_id_ = last_id_.get_next(); }
 
-  // Moves from `callback`, unless it throws std::bad_alloc.
+  // Moves from `callback`.
   void add_call(CallId id, TimePoint deadline, CallCallback& callback) {
     if (!spare_call_) spare_call_ = calls_.extract(calls_.emplace_hint(calls_.end(), id, Call()));
     if (!spare_deadline_) spare_deadline_ = deadlines_.extract(deadlines_.emplace(deadline, id).first);

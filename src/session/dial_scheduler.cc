@@ -30,7 +30,6 @@ std::optional<DialedConnection> DialScheduler::request_dial(Side side, bool has_
   } else {
     host_.start_dial(std::min(max_delay_, draw_idle_delay(side)), false);
   }
-  // After the host's call, so that the next request repeats one that threw std::bad_alloc.
   is_dialing_ = true;
   is_idle_ = !is_urgent && failure_count_ == 0;
   is_outdated_ = false;

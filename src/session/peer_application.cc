@@ -1,7 +1,6 @@
 // The application's side of a Peer: sessions, sends and the ordered events.
 #include <algorithm>
 
-#include "common/allocation.h"
 #include "common/log.h"
 #include "session/peer.h"
 
@@ -14,11 +13,6 @@ std::size_t count_unconfirmed_messages(const SessionState& session) {
   std::size_t count = 0;
   for (const ChannelState& channel : session.channels) count += channel.sender.get_queued_count();
   return count;
-}
-
-// After a failed allocation, the messages are dispatched before the reset notice.
-void try_discard_undispatched(ChannelState& channel) {
-  try_allocating([&] { channel.receiver.discard_undispatched(); });
 }
 
 }  // namespace
@@ -58,7 +52,6 @@ std::shared_ptr<SessionState> Peer::open_session(TimePoint now) {
 }
 
 void Peer::create_current_session(TimePoint now) {
-  ended_.reserve_slot();  // So that end_current_session cannot fail.
   current_ = host_.create_session();
   use_channel(*current_, 0);
   current_->connection.changed_at = last_heard_at_ = waiting_since_ = last_tick_at_ = now;
@@ -88,7 +81,7 @@ void Peer::close_session(SessionState& session, ResetReason reason, TimePoint no
     reset_session(reason, Disposal::keep_as_spare, now);
     update_dial();
   }
-  for (ChannelState& channel : session.channels) try_discard_undispatched(channel);
+  for (ChannelState& channel : session.channels) channel.receiver.discard_undispatched();
 }
 
 void Peer::end_current_session(ResetReason reason, TimePoint now) {
@@ -103,7 +96,7 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
   for (ChannelState& channel : session->channels) {
     channel.sender.close_channel();
     channel.receiver.close_channel();
-    if (reason == ResetReason::shutdown) try_discard_undispatched(channel);
+    if (reason == ResetReason::shutdown) channel.receiver.discard_undispatched();
   }
   const std::size_t unconfirmed_count = count_unconfirmed_messages(*session);
   session->has_lost_messages = unconfirmed_count + session->get_deferred_count() > 0;
@@ -113,15 +106,13 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
     return fmt::format("{}: session with {} reset: {}, {} messages unconfirmed", settings_.local_name,
                        peer_name_, to_string(reason), unconfirmed_count);
   };
-  try_allocating([&] {
-    if (is_requested && is_peer_client_) {
-      SEQLINK_LOG(debug, "{}", describe_reset());
-    } else if (is_requested || reason == ResetReason::evicted) {
-      SEQLINK_LOG(info, "{}", describe_reset());
-    } else {
-      SEQLINK_LOG(warning, "{}", describe_reset());
-    }
-  });
+  if (is_requested && is_peer_client_) {
+    SEQLINK_LOG(debug, "{}", describe_reset());
+  } else if (is_requested || reason == ResetReason::evicted) {
+    SEQLINK_LOG(info, "{}", describe_reset());
+  } else {
+    SEQLINK_LOG(warning, "{}", describe_reset());
+  }
   // A session that the application never saw, and that has no message for it, needs no notice.
   if (session->is_observed || session->channels.has_channel(can_dispatch))
     ended_.push_back(std::move(session));
@@ -141,23 +132,10 @@ void Peer::set_connection_state(ConnectionState state, TimePoint now) {
 
 std::unique_ptr<ResetNotice> Peer::make_reset_notice(SessionState& session) {
   auto notice = std::make_unique<ResetNotice>(ResetNotice{.reason = *session.reset_reason});
-  // The allocations come first, so that the host can repeat take_event after std::bad_alloc.
   for (ChannelState& channel : session.channels) {
     channel.receiver.discard_undispatched();  // What remains is paused or limited.
-    const std::size_t deferred_count =
-        session.deferrals ? session.deferrals->queues[channel.index].messages.size() : 0;
-    notice->channels[channel.index].unconfirmed.reserve(channel.sender.get_queued_count() + deferred_count);
-  }
-  if (session.deferrals || session.calls.get_call_count() > 0) {
-    auto completions = std::make_unique<Completions>();
-    completions->failed_calls.reserve(session.calls.get_call_count());
-    completions->holds.reserve(2 * session.get_deferred_count());
-    session.completions = std::move(completions);  // take_event has returned the earlier ones.
-  }
-  for (ChannelState& channel : session.channels) {
     const SequenceNumber last_accepted = channel.sender.get_last_accepted();
-    notice->channels[channel.index] =
-        channel.sender.take_unconfirmed(std::move(notice->channels[channel.index].unconfirmed));
+    notice->channels[channel.index] = channel.sender.take_unconfirmed();
     return_deferred_messages(session, channel.index, last_accepted,
                              notice->channels[channel.index].unconfirmed);
   }

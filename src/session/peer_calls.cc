@@ -5,7 +5,6 @@
 // every later message, until the host reports that the callback has run.
 #include <algorithm>
 
-#include "common/allocation.h"
 #include "session/peer.h"
 
 namespace seqlink::session {
@@ -20,12 +19,6 @@ void return_hold(SessionState& session, std::shared_ptr<void>& hold) {
   if (hold) use_completions(session).holds.push_back(std::move(hold));
 }
 
-// The next return_holds then allocates nothing.
-void reserve_holds(SessionState& session) {
-  std::vector<std::shared_ptr<void>>& holds = use_completions(session).holds;
-  if (holds.capacity() < holds.size() + 2) holds.reserve(2 * holds.size() + 2);
-}
-
 void return_holds(SessionState& session, DeferralHolds& holds) {
   return_hold(session, holds.pause);
   return_hold(session, holds.confirmation);
@@ -33,9 +26,8 @@ void return_holds(SessionState& session, DeferralHolds& holds) {
 
 void fail_call(SessionState& session, CallId id, ErrorCode error, bool is_never_sent) {
   if (!session.calls.has_call(id)) return;
-  FailedCall& call =
-      use_completions(session).failed_calls.emplace_back(FailedCall{id, nullptr, error, is_never_sent});
-  call.callback = session.calls.take_callback(id);
+  use_completions(session).failed_calls.push_back(
+      {id, session.calls.take_callback(id), error, is_never_sent});
 }
 
 // Returns null unless the call is deferred or withdrawn.
@@ -80,20 +72,16 @@ Expected<void, ErrorCode> Peer::send_or_defer(SessionState& session, const Messa
     if (overdraft == Overdraft::one_message && budget.get_used_bytes() > budget.get_limit_bytes())
       return tl::unexpected(ErrorCode::resource_exhausted);
   }
-  // The allocations come first, so that std::bad_alloc has no effect.
-  std::list<DeferredMessage> entry{{message, holds, ++session.last_deferral_ticket}};
-  decltype(Deferrals::calls) call_entry;
-  if (is_call) call_entry.emplace(get_call_id(message.call_tag), entry.begin());
-  if (!session.deferrals) session.deferrals = std::make_unique<Deferrals>();
   if (!try_charge_deferred(session, message, is_exempt || overdraft != Overdraft::none))
     return tl::unexpected(result.error());
+  if (!session.deferrals) session.deferrals = std::make_unique<Deferrals>();
   DeferredQueue& queue = session.deferrals->queues[message.channel];
-  queue.messages.splice(queue.messages.end(), entry);
+  queue.messages.push_back({message, holds, ++session.last_deferral_ticket});
   if (is_call) {
-    session.deferrals->calls.merge(call_entry);
+    session.deferrals->calls.emplace(get_call_id(message.call_tag), std::prev(queue.messages.end()));
     ++queue.call_count;
     ++queue.new_call_count;
-    try_allocating([&] { update_stuck_calls(session, message.channel); });  // Or at the next tick.
+    update_stuck_calls(session, message.channel);
   }
   return {};
 }
@@ -106,10 +94,9 @@ Expected<CallId, ErrorCode> Peer::start_call(SessionState& session, Message& req
   const CallId id = session.calls.allocate_id();
   request.call_tag = make_request_tag(id, deadline);
   session.calls.add_call(id, deadline, callback);
-  const auto result = report_allocation_failure([&]() -> Expected<void, ErrorCode> {
-    if (holds != nullptr) return send_or_defer(session, request, *holds, overdraft);
-    return send_message(session, request).map([](SequenceNumber) {});
-  });
+  const auto result =
+      holds != nullptr ? send_or_defer(session, request, *holds, overdraft)
+                       : Expected<void, ErrorCode>(send_message(session, request).map([](SequenceNumber) {}));
   if (result) return id;
   callback = session.calls.take_callback(id);
   return tl::unexpected(result.error());
@@ -118,8 +105,6 @@ Expected<CallId, ErrorCode> Peer::start_call(SessionState& session, Message& req
 bool Peer::withdraw_call(SessionState& session, CallId id, ErrorCode error) {
   DeferredMessage* entry = find_deferred_call(session, id);
   if (entry == nullptr || entry->is_withdrawn) return false;
-  // The allocations come first, so that std::bad_alloc cannot release the source of a deferred call.
-  reserve_holds(session);
   fail_call(session, id, error, /*is_never_sent=*/true);
   return_holds(session, entry->holds);
   release_deferred(session, entry->message);
@@ -174,19 +159,14 @@ void Peer::update_deferrals(TimePoint now) {
   SessionState& session = *current_;
   // Higher channels first: their messages complete work that is already in progress.
   for (Channel channel = kChannelCount; channel-- > 0;) {
-    bool is_within_limits = true;
-    // The next tick repeats a failed attempt.
-    try_allocating([&] {
-      is_within_limits = try_accept_deferred_messages(session, channel);
-      if (!is_within_limits) return;
-      DeferredQueue& queue = session.deferrals->queues[channel];
-      if (!queue.is_first_withdrawn()) {
-        for (const CallId id : queue.overdue_calls) end_call(session, id, ErrorCode::timed_out);
-        queue.overdue_calls.clear();
-      }
-      update_stuck_calls(session, channel);
-    });
-    if (!is_within_limits) return close_session(session, ResetReason::message_too_large, now);
+    if (!try_accept_deferred_messages(session, channel))
+      return close_session(session, ResetReason::message_too_large, now);
+    DeferredQueue& queue = session.deferrals->queues[channel];
+    if (!queue.is_first_withdrawn()) {
+      for (const CallId id : queue.overdue_calls) end_call(session, id, ErrorCode::timed_out);
+      queue.overdue_calls.clear();
+    }
+    update_stuck_calls(session, channel);
   }
   if (session.completions && session.completions->is_empty()) session.completions.reset();
   if (std::ranges::all_of(session.deferrals->queues, [](const DeferredQueue& queue) {
@@ -205,7 +185,6 @@ bool Peer::try_accept_deferred_messages(SessionState& session, Channel channel) 
     // The peer's limit is unknown until the session first connects.
     if (!is_within_send_limits(entry.message))
       return withdraw_call(session, id, ErrorCode::message_too_large);
-    reserve_holds(session);  // An accepted message must leave the queue, or it would be accepted again.
     if (!accept_message(session, entry.message)) break;
     release_deferred(session, entry.message);
     return_holds(session, entry.holds);

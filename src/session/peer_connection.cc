@@ -1,7 +1,6 @@
 // A Peer's connections: handshakes and resets. See docs/internals/sessions.md#handshake.
 #include <algorithm>
 
-#include "common/allocation.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "seqlink/version.h"
@@ -340,10 +339,8 @@ void Peer::close_connection(ConnectionId connection, const Error& error, TimePoi
       if (current_) current_->connection.is_dial_refused = false;
     }
   }
-  try_allocating([&] {
-    last_connection_error_ = error;
-    SEQLINK_LOG(debug, "{}: connection with {} closed: {}", settings_.local_name, peer_name_, error.message);
-  });
+  last_connection_error_ = error;
+  SEQLINK_LOG(debug, "{}: connection with {} closed: {}", settings_.local_name, peer_name_, error.message);
   host_.close_connection(connection);
 }
 
@@ -369,18 +366,15 @@ void Peer::reset_session(ResetReason reason, Disposal disposal, TimePoint now) {
   if (const ConnectionId connection = active_.id; connection.value != 0) {
     ControlBuffer buffer;
     wire::FrameWriter writer(buffer);
-    // After a failed allocation, the peer learns of the reset from the next handshake.
-    const bool has_sent_frames = try_allocating([&] {
-      if (active_.is_resume_pending) write_resume(writer, false, now);
-      for (ChannelState& channel : current_->channels) channel.receiver.write_ack(writer);
-      if (const auto cause = get_close_cause(reason)) writer.write_frame(wire::Close{*cause});
-      if (!writer.get_written_bytes().empty()) host_.send_frames(connection, writer.get_written_bytes());
-    });
+    if (active_.is_resume_pending) write_resume(writer, false, now);
+    for (ChannelState& channel : current_->channels) channel.receiver.write_ack(writer);
+    if (const auto cause = get_close_cause(reason)) writer.write_frame(wire::Close{*cause});
+    if (!writer.get_written_bytes().empty()) host_.send_frames(connection, writer.get_written_bytes());
     // A client's next session has another name, so it needs another connection.
     const bool is_kept =
         disposal == Disposal::keep_as_spare && is_streaming() && !has_client && !liveness_.is_silent();
     deactivate_connection();
-    if (is_kept && has_sent_frames && try_allocating([&] { candidates_.reserve(candidates_.size() + 1); })) {
+    if (is_kept) {
       candidates_.push_back({.id = connection,
                              .state = Candidate::State::spare,
                              .started_at = now,

@@ -2,7 +2,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "common/allocation.h"
 #include "session/peer.h"
 
 namespace seqlink::session {
@@ -36,7 +35,7 @@ SendResult Peer::accept_message(SessionState& session, const Message& message) {
   if (sender.get_account().is_borrowing()) probe_tick_count_ = kRecentTickCount;
   ++counters_.messages_accepted;
   counters_.payload_bytes_accepted += message.payload.size();
-  if (active_.id.value == 0 && !try_allocating([&] { update_dial(); })) dialer_.handle_dial_failure();
+  if (active_.id.value == 0) update_dial();
   return sender.get_last_accepted();
 }
 
@@ -89,8 +88,7 @@ void Peer::record_answer(SessionState& session, CallTag tag) {
 }
 
 void Peer::update_receiver(ReceiveChannel& receiver) {
-  // The next tick repeats a failed attempt.
-  if (receiver.has_credit_request()) try_allocating([&] { receiver.serve_credit_request(liveness_); });
+  if (receiver.has_credit_request()) receiver.serve_credit_request(liveness_);
 }
 
 void Peer::update_channels(TimePoint now) {

@@ -1,5 +1,7 @@
 #include "session/receive_channel.h"
 
+#include "common/allocation.h"
+
 namespace seqlink::session {
 namespace {
 
@@ -53,6 +55,8 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, std::size_t ali
   entry.message.header = MessageHeader(data.header);
   entry.message.channel = data.channel;
   entry.message.call_tag = {data.call_tag, deadline};
+  // After std::bad_alloc, the host closes the connection, and the peer replays the message.
+  if (!restore_memory_reserve()) throw std::bad_alloc();
   PayloadBuffer payload(data.payload_size, data.payload_size >= alignment_bytes ? alignment_bytes : 1);
   if (data.metadata_size > 0 || data.fragment.size() < data.payload_size) {
     partial_ = std::make_unique<PartialMessage>(
@@ -87,12 +91,7 @@ Result<void> ReceiveChannel::handle_continuation(wire::Bytes fragment) {
   if (get_message_cost(offset) < entry.cost) return {};
   entry.message.metadata = std::move(metadata).to_payload();
   entry.message.payload = std::move(payload).to_payload();
-  try {
-    entries_.push_back(std::move(entry));
-  } catch (const std::bad_alloc&) {
-    discard_partial_message();  // The host closes the connection.
-    throw;
-  }
+  entries_.push_back(std::move(entry));
   partial_.reset();
   return {};
 }

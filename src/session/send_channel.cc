@@ -4,7 +4,6 @@ namespace seqlink::session {
 
 bool SendChannel::try_accept_message(const Message& message, const PeerLiveness& peer) {
   const std::size_t cost = get_message_cost(message);
-  messages_.reserve_slot();  // So that std::bad_alloc leaves nothing counted.
   const bool is_accepted = quota_.try_admit_message(cost, peer);
   if (is_accepted) messages_.push_back(message);
   // A delayed ack would hold memory that this sender or another one needs.
@@ -21,9 +20,8 @@ bool SendChannel::try_end_refusal(const PeerLiveness& peer, TimePoint now) {
   return has_ended;
 }
 
-// Allocates nothing if `storage`, which is empty, has a capacity of get_queued_count().
-ResetNotice::ChannelNotice SendChannel::take_unconfirmed(std::vector<UnconfirmedMessage> storage) {
-  ResetNotice::ChannelNotice notice{.last_confirmed = confirmed_, .unconfirmed = std::move(storage)};
+ResetNotice::ChannelNotice SendChannel::take_unconfirmed() {
+  ResetNotice::ChannelNotice notice{.last_confirmed = confirmed_};
   notice.unconfirmed.reserve(get_queued_count());
   if (overtaken_) {
     overtaken_->plain.merge(overtaken_->tagged);
@@ -86,7 +84,6 @@ Result<void> SendChannel::handle_selective_ack(const wire::SelectiveAck& ack) {
     const bool is_plain = is_plain_tag(messages_[0].call_tag);
     const std::size_t cost = get_message_cost(messages_[0]);
     const bool is_kept = is_plain || sequence < ack.first;
-    // The message leaves messages_ after the allocation, so that std::bad_alloc loses nothing.
     if (is_kept) (is_plain ? plain : tagged).emplace(sequence, std::move(messages_[0]));
     messages_.pop_front();
     last_overtaken_ = sequence;

@@ -33,7 +33,7 @@ class SendChannel {
   [[nodiscard]] bool try_end_refusal(const PeerLiveness& peer, TimePoint now);
   void request_confirmation() { ack_requested_ = get_last_accepted(); }
   void close_channel() { get_account().close_account(); }
-  [[nodiscard]] ResetNotice::ChannelNotice take_unconfirmed(std::vector<UnconfirmedMessage> storage = {});
+  [[nodiscard]] ResetNotice::ChannelNotice take_unconfirmed();
 
   // The active connection. A function that fails changes nothing.
 

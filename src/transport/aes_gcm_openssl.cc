@@ -1,3 +1,4 @@
+#include "common/allocation.h"
 #include "transport/aes_gcm.h"
 #include "transport/openssl.h"
 #include "transport/tls_provider.h"
@@ -9,8 +10,12 @@ namespace {
 class OpenSslAesGcm final : public AesGcm {
  public:
   explicit OpenSslAesGcm(const Key& key) {
-    const int status = EVP_EncryptInit_ex(context_.get(), get_aes_gcm_cipher(), nullptr, key.data(), nullptr);
-    SEQLINK_ASSERT(status == 1, "{}", take_openssl_error());
+    // With a fixed algorithm and key size, only an allocation can fail.
+    while (!context_ ||
+           EVP_EncryptInit_ex(context_.get(), get_aes_gcm_cipher(), nullptr, key.data(), nullptr) != 1) {
+      handle_allocation_failure();
+      context_.reset(EVP_CIPHER_CTX_new());
+    }
   }
 
   Tag encrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes) override {

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/socket.h>
 
+#include "common/allocation.h"
 #include "transport/socket.h"
 
 namespace seqlink::transport {
@@ -14,15 +15,14 @@ template <std::size_t kSize>
 wire::MutableBytes get_thread_buffer() {
   static const pthread_key_t key = [] {
     pthread_key_t created = 0;
-    const int status = ::pthread_key_create(&created, &std::free);
+    const int status = ::pthread_key_create(&created, [](void* buffer) { ::operator delete(buffer); });
     SEQLINK_ASSERT(status == 0, "pthread_key_create: error {}", status);
     return created;
   }();
   void* buffer = ::pthread_getspecific(key);
   if (buffer == nullptr) [[unlikely]] {
-    buffer = std::malloc(kSize);
-    SEQLINK_ASSERT(buffer != nullptr, "allocate {} bytes", kSize);
-    ::pthread_setspecific(key, buffer);
+    buffer = ::operator new(kSize);
+    while (::pthread_setspecific(key, buffer) != 0) handle_allocation_failure();
   }
   return {static_cast<std::byte*>(buffer), kSize};
 }

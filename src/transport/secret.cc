@@ -6,6 +6,7 @@
 #include <memory>
 #include <new>
 
+#include "common/allocation.h"
 #include "transport/tls_provider.h"
 
 namespace seqlink::transport {
@@ -21,11 +22,9 @@ void add_input(EVP_MAC_CTX* hmac, wire::Bytes bytes) {
                    1);
 }
 
-}  // namespace
-
 // OpenSSL's own HKDF looks its algorithms up by name in each call, which needs the state that exit() frees.
-void expand_secret(const Secret& secret, std::string_view label, wire::Bytes context,
-                   wire::MutableBytes output) {
+void compute_hkdf_expand(const Secret& secret, std::string_view label, wire::Bytes context,
+                         wire::MutableBytes output) {
   // Freeing it erases the key.
   const std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> hmac(EVP_MAC_CTX_dup(get_hmac_template()),
                                                                        &EVP_MAC_CTX_free);
@@ -43,6 +42,13 @@ void expand_secret(const Secret& secret, std::string_view label, wire::Bytes con
     std::memcpy(output.data(), block.data(), size);
     output = output.subspan(size);
   }
+}
+
+}  // namespace
+
+void expand_secret(const Secret& secret, std::string_view label, wire::Bytes context,
+                   wire::MutableBytes output) {
+  retry_allocation([&] { compute_hkdf_expand(secret, label, context, output); });
 }
 
 }  // namespace seqlink::transport

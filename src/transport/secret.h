@@ -21,7 +21,7 @@ template <typename T>
   return std::as_bytes(std::span(&object, 1));
 }
 
-// HKDF-Expand (RFC 5869) with SHA-256. Its `info` is `label` followed by `context`. Throws std::bad_alloc.
+// HKDF-Expand (RFC 5869) with SHA-256. Its `info` is `label` followed by `context`.
 void expand_secret(const Secret& secret, std::string_view label, wire::Bytes context,
                    wire::MutableBytes output);
 

@@ -4,14 +4,15 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
+#include <sstream>
 
+#include "common/file.h"
 #include "common/log.h"
 
 namespace seqlink::transport {
 
 std::uint64_t read_sysctl_field(std::string_view name, int field_index) {
-  std::ifstream file(fmt::format("/proc/sys/{}", name));
+  std::istringstream file(read_file(fmt::format("/proc/sys/{}", name)).value_or(""));
   std::uint64_t value = 0;
   for (int index = 0; index <= field_index; ++index) file >> value;
   return file ? value : kUnlimited;

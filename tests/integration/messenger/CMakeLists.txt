@@ -4,10 +4,6 @@ seqlink_add_test(messenger_test LABEL integration
                          security_test.cc
                  LIBRARIES seqlink::messenger_test_support)
 
-seqlink_add_test(messenger_allocation_test LABEL integration SOURCES allocation_test.cc
-                 LIBRARIES seqlink::messenger_test_support)
-target_link_options(messenger_allocation_test PRIVATE -Wl,--wrap=_Znwm)
-
 seqlink_add_executable(messenger_idle_daemon SOURCES idle_daemon.cc LIBRARIES seqlink::messenger)
 seqlink_add_executable(messenger_process_scenarios SOURCES process_scenarios.cc LIBRARIES seqlink::messenger)
 target_include_directories(messenger_process_scenarios PRIVATE ${PROJECT_SOURCE_DIR}/tests)

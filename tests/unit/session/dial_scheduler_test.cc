@@ -15,10 +15,7 @@ using Side = DialScheduler::Side;
 class DialSchedulerTest : public testing::Test, public PeerHost {
  public:
   std::shared_ptr<SessionState> create_session() override { return nullptr; }
-  void start_dial(Duration delay, bool /*is_urgent*/) override {
-    if (std::exchange(should_fail_allocation, false)) throw std::bad_alloc();
-    delays.push_back(delay);
-  }
+  void start_dial(Duration delay, bool /*is_urgent*/) override { delays.push_back(delay); }
   void cancel_dial() override { ++cancel_count; }
   [[nodiscard]] TimePoint get_time() const override { return {}; }
   void send_frames(ConnectionId /*connection*/, wire::Bytes /*frames*/) override {}
@@ -33,7 +30,6 @@ class DialSchedulerTest : public testing::Test, public PeerHost {
 
   std::vector<Duration> delays;
   int cancel_count = 0;
-  bool should_fail_allocation = false;
   std::minstd_rand random{1};
   std::shared_ptr<DialSpread> spread = std::make_shared<DialSpread>();
   DialScheduler dialer{*this, random, spread};
@@ -45,14 +41,6 @@ TEST_F(DialSchedulerTest, UrgentRequestExpeditesADialOnce) {
   for (int count = 0; count < 2; ++count) request_dial(Side::second, false);
   for (int count = 0; count < 2; ++count) request_dial(Side::first, true);
   EXPECT_THAT(delays, ElementsAre(AllOf(Ge(100ms), Le(200ms)), 0s));
-}
-
-TEST_F(DialSchedulerTest, RequestIsRepeatedAfterAFailedAllocation) {
-  dialer.set_enabled(true);
-  should_fail_allocation = true;
-  EXPECT_THROW(request_dial(Side::first, true), std::bad_alloc);
-  request_dial(Side::first, true);
-  EXPECT_THAT(delays, ElementsAre(0s));
 }
 
 TEST_F(DialSchedulerTest, IdleDialsOfManyPeersFillTheWindowAndTheSidesDoNotOverlap) {
