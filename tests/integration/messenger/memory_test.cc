@@ -17,6 +17,25 @@ constexpr std::size_t kLimitBytes = 8 * kMiB;
 
 using MemoryTest = MessengerTest;
 
+// Starts to send before the handshake. Only a handshake that lasts long enough to make `receiver` stuck may
+// cause a refusal.
+Session connect_and_send(const TestNode& sender, const TestNode& receiver, std::uint64_t count,
+                         std::size_t payload_bytes) {
+  const TimePoint stuck_time = get_earliest_stuck_time();
+  Session session = sender.connect_to(receiver);
+  std::uint64_t index = 0;
+  for (; index < count && !is_connected(session); ++index) {
+    const SendResult result = session.send_wait(make_message(index, payload_bytes), kTestTimeout);
+    if (result) continue;
+    EXPECT_EQ(result.error(), ErrorCode::unavailable);
+    EXPECT_GE(Clock::now(), stuck_time);
+    break;
+  }
+  EXPECT_TRUE(wait_until([&] { return is_connected(session); }));
+  send_messages(session, index, count - index, payload_bytes);
+  return session;
+}
+
 TEST_F(MemoryTest, StuckPeersLeaveSendQueueSpaceForAHealthyOne) {
   const TestNode node(make_limited_config(0, kLimitBytes));
   TcpRelay blackhole(node->get_listen_address());
@@ -24,15 +43,14 @@ TEST_F(MemoryTest, StuckPeersLeaveSendQueueSpaceForAHealthyOne) {
   std::vector<Session> stuck_sessions;
   std::uint64_t accepted_count = 0;
   for (std::size_t index = 0; index < kStuckPeerCount; ++index) {
+    const TimePoint stuck_time = get_earliest_stuck_time();
     stuck_sessions.push_back(node.connect_to("stuck." + std::to_string(index), blackhole.get_address()));
-    const std::uint64_t count = fill_send_queue(stuck_sessions.back(), kKiB);
+    const std::uint64_t count = fill_send_queue(stuck_sessions.back(), kKiB, stuck_time);
     EXPECT_GT(count, 0U);
     accepted_count += count;
   }
   const TestNode healthy(make_config(1));
-  const Session session = node.connect_to(healthy);
-  ASSERT_TRUE(wait_until([&] { return is_connected(session); }));  // After 1 s it would count as stuck.
-  send_messages(session, 0, 5000, kKiB);
+  const Session session = connect_and_send(node, healthy, 5000, kKiB);
   send_messages(session, 5000, 2, node->get_max_message_bytes());
   expect_clean_delivery(node, session, healthy, 5002);
   EXPECT_LE(node->get_metrics().peak_send_queue_bytes, kLimitBytes);
@@ -112,9 +130,7 @@ TEST_F(MemoryTest, LargestMessagesToStuckPeersDoNotStopThoseToAHealthyOne) {
     std::ignore = node.open_session("stuck." + std::to_string(index)).send(message);
   ASSERT_GT(node->get_metrics().would_block_count, 0U);
   const TestNode healthy(make_config(1));
-  const Session session = node.connect_to(healthy);
-  ASSERT_TRUE(wait_until([&] { return is_connected(session); }));
-  send_messages(session, 0, 20, message.payload.size());
+  const Session session = connect_and_send(node, healthy, 20, message.payload.size());
   expect_clean_delivery(node, session, healthy, 20);
 }
 

@@ -27,8 +27,7 @@ TEST_P(StuckPeerTest, OthersKeepDeliveringWhenHalfOfTheDaemonsStopAtOnce) {
   options.stuck_daemon_count = 10;
   Simulation simulation(1, options);
   simulation.run_for(options.fault_phase);
-  // Each busy channel can send one message beyond the active limit, so four can fill the send limit.
-  simulation.check_isolation(/*may_fill_send_limit=*/options.channel_count > 1);
+  simulation.check_isolation();
   EXPECT_THAT(simulation.finish_run().notices, IsEmpty());
 }
 
@@ -36,6 +35,40 @@ INSTANTIATE_TEST_SUITE_P(KindAndSize, StuckPeerTest,
                          testing::Combine(testing::Values(StopKind::pause, StopKind::partition,
                                                           StopKind::pause_delivery),
                                           testing::Values(1 << 10, 16 << 10), testing::Values(1, 4)));
+
+// Daemons stop one after another, and take ever smaller messages until nothing more is accepted.
+TEST(FlowControlTest, SmallMessagesFlowWhenStuckDaemonsHoldAllTheyCan) {
+  constexpr std::size_t kDaemonCount = 40;
+  constexpr std::size_t kMaxMessageBytes = 1 << 20;
+  Simulation simulation(1, {.daemon_count = kDaemonCount,
+                            .limit_bytes = 16 * kMaxMessageBytes,
+                            .max_message_bytes = kMaxMessageBytes,
+                            .record_bytes = wire::kMaxRecordFrameBytes,
+                            .send_interval = 1'000'000h});
+  Process& sender = simulation.get_process(0);
+  const auto send_message = [&](std::size_t index, std::size_t payload_bytes) {
+    const std::size_t queued_bytes = sender.queued_bytes;
+    sender.application.send_message(sender.get_link(simulation.get_process(index).name), 0, payload_bytes);
+    return sender.queued_bytes - queued_bytes;
+  };
+  for (std::size_t index = 1; index < kDaemonCount; ++index) send_message(index, 0);
+  simulation.run_for(3s);
+  for (std::size_t index = 2; index < kDaemonCount; ++index) {
+    simulation.get_process(index).pause_process();
+    for (std::size_t payload_bytes = kMaxMessageBytes; payload_bytes > 0; payload_bytes /= 2) {
+      while (send_message(index, payload_bytes) > 0) {
+      }
+    }
+    simulation.run_for(750ms);
+  }
+  ASSERT_GT(sender.queued_bytes, 11 * kMaxMessageBytes);
+  for (int count = 0; count < 10; ++count) {
+    const std::uint64_t delivery_count = simulation.get_statistics().deliveries;
+    ASSERT_GT(send_message(1, 1000), 0U);
+    simulation.run_for(1s);
+    ASSERT_EQ(simulation.get_statistics().deliveries, delivery_count + 1);
+  }
+}
 
 TEST(FlowControlTest, EveryPairOfAnOverloadedMeshIsServed) {
   constexpr std::size_t kDaemonCount = 12;

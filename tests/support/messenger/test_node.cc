@@ -60,12 +60,16 @@ void send_messages(const Session& session, std::uint64_t first_index, std::uint6
   }
 }
 
-std::uint64_t fill_send_queue(const Session& session, std::size_t payload_bytes, std::uint64_t first_index) {
+void expect_refusal(const SendResult& result, ErrorCode expected_code, TimePoint stuck_time) {
+  if (get_error_code(result) == ErrorCode::unavailable && Clock::now() >= stuck_time) return;
+  EXPECT_EQ(get_error_code(result), expected_code);
+}
+
+std::uint64_t fill_send_queue(const Session& session, std::size_t payload_bytes, TimePoint stuck_time) {
   for (std::uint64_t count = 0;; ++count) {
-    const SendResult result = session.send(make_message(first_index + count, payload_bytes));
+    const SendResult result = session.send(make_message(count, payload_bytes));
     if (result) continue;
-    EXPECT_TRUE(result.error() == ErrorCode::would_block || result.error() == ErrorCode::unavailable)
-        << to_string(result.error());
+    expect_refusal(result, ErrorCode::would_block, stuck_time);
     return count;
   }
 }

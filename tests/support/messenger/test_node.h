@@ -40,9 +40,14 @@ std::optional<ErrorCode> get_error_code(const tl::expected<T, E>& result) {
 // Sends the indexes [first_index, first_index + count), and waits for queue space.
 void send_messages(const Session& session, std::uint64_t first_index, std::uint64_t count,
                    std::size_t payload_bytes = 16, Channel channel = 0);
-// Sends indexes from `first_index` until the result is would_block. Returns the accepted count.
+// The earliest time at which a peer that makes progress now can count as stuck.
+[[nodiscard]] inline TimePoint get_earliest_stuck_time() { return Clock::now() + 700ms; }
+// Expects `expected_code`. From `stuck_time` on, unavailable is valid too.
+void expect_refusal(const SendResult& result, ErrorCode expected_code, TimePoint stuck_time);
+// Sends indexes from 0 until a refusal, and expects would_block as expect_refusal does. Returns the accepted
+// count.
 std::uint64_t fill_send_queue(const Session& session, std::size_t payload_bytes,
-                              std::uint64_t first_index = 0);
+                              TimePoint stuck_time = TimePoint::max());
 [[nodiscard]] bool is_connected(const Session& session);
 
 // A certificate authority and a temporary directory for data directories.

@@ -25,6 +25,7 @@ class Mutation:
     old: str
     new: str
     subject: str = ""  # The value of the simulator's --subject, if it has that option.
+    test: str = ""  # A GoogleTest target that runs in place of the seeds, for a state that no seed reaches.
 
 
 def apply_mutation(text: str, mutation: Mutation) -> str:
@@ -42,14 +43,15 @@ class Simulator:
     target: str
     job_count: int
 
-    def find_violation(self, subject: str, seed_count: int) -> tuple[int, str] | None:
-        """Builds the simulator and returns the lowest failing seed with its property."""
-        build_command = ["ninja", "-C", "build/release", f"-j{self.job_count}", self.target]
+    def find_violation(self, subject: str, test: str, seed_count: int) -> tuple[int | None, str] | None:
+        """Builds the simulator or `test`, and returns the lowest failing seed with its property."""
+        target = test or self.target
+        build_command = ["ninja", "-C", "build/release", f"-j{self.job_count}", target]
         build = subprocess.run(build_command, cwd=self.tree, capture_output=True, text=True, check=False)
         if build.returncode != 0:
             sys.exit(build.stdout)
-        if self.target == CLUSTER_TARGET:
-            return self.find_failing_test()
+        if test or target == CLUSTER_TARGET:
+            return self.find_failing_test(target)
         command = [
             str(self.tree / "build/release/bin" / self.target),
             f"--seed-count={seed_count}",
@@ -63,14 +65,14 @@ class Simulator:
         matches = re.findall(r"^seed (\d+): (\w+)", result.stdout, re.M)
         return min((int(seed), name) for seed, name in matches)
 
-    def find_failing_test(self) -> tuple[int, str] | None:
-        """Runs a GoogleTest simulator, and returns the seed and the name of its first failing test."""
-        command = [str(self.tree / "build/release/bin" / self.target), "--gtest_fail_fast"]
+    def find_failing_test(self, target: str) -> tuple[int | None, str] | None:
+        """Runs a GoogleTest program, and returns the seed, if any, and the name of its first failing test."""
+        command = [str(self.tree / "build/release/bin" / target), "--gtest_fail_fast"]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         if result.returncode == 0:
             return None
         seeds = re.findall(r"(?:SEQLINK_FIRST_SEED=|GetParam\(\) = |^seed )(\d+)", result.stdout, re.M)
-        return int(seeds[0]), re.findall(r"FAILED +\] \S+\.(\w+)", result.stdout)[0]
+        return int(seeds[0]) if seeds else None, re.findall(r"FAILED +\] \S+\.(\w+)", result.stdout)[0]
 
 
 def run_mutations(simulator: Simulator, mutations: list[Mutation], seed_count: int) -> bool:
@@ -81,10 +83,10 @@ def run_mutations(simulator: Simulator, mutations: list[Mutation], seed_count: i
         path = simulator.tree / mutation.file
         original_text = path.read_text()
         path.write_text(apply_mutation(original_text, mutation))
-        violation = simulator.find_violation(mutation.subject, seed_count)
+        violation = simulator.find_violation(mutation.subject, mutation.test, seed_count)
         path.write_text(original_text)
         seed, name = violation or (f"none of {seed_count}", "")
-        print(f"| `{mutation.name}` | {seed} | {name} |", flush=True)
+        print(f"| `{mutation.name}` | {'scripted' if seed is None else seed} | {name} |", flush=True)
         survivor_count += violation is None
     return survivor_count == 0
 
@@ -116,9 +118,9 @@ def main() -> int:
         subprocess.run(configure_command, cwd=tree, stdout=subprocess.DEVNULL, check=True)
         target = CLUSTER_TARGET if arguments.simulator == "cluster" else f"{arguments.simulator}_simulator"
         simulator = Simulator(tree, target, arguments.jobs)
-        for subject in sorted({mutation.subject for mutation in selected}):
-            if violation := simulator.find_violation(subject, 200):
-                sys.exit(f"seed {violation[0]} fails without a mutation")
+        for subject, test in sorted({(mutation.subject, mutation.test) for mutation in selected}):
+            if violation := simulator.find_violation(subject, test, 200):
+                sys.exit(f"{violation[1]} (seed {violation[0]}) fails without a mutation")
         return 0 if run_mutations(simulator, selected, arguments.seed_count) else 1
 
 
