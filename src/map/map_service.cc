@@ -322,8 +322,8 @@ void MapService::handle_tick(TimePoint now) {
   if (!state.leader_name_.empty()) state.subscriptions_.publish_epoch(now);
 }
 
-std::string MapService::make_history_command(MapEpoch first_epoch) const {
-  return state_->store_.make_history_command(first_epoch);
+std::string MapService::make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const {
+  return state_->store_.make_history_command(first_epoch, is_epoch_settled);
 }
 
 MapEpoch MapService::get_epoch() const { return state_->store_.get_map().get_epoch(); }

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/result.h"
+#include "map/daemon_requests.h"
 
 namespace seqlink::map {
 namespace {
@@ -84,7 +85,7 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
   }
   const proto::MapUpdate& update = body->update();
   const MapEpoch epoch{update.epoch()};
-  const bool starts_history = epoch > map_.get_epoch().get_next() && update.records().empty();
+  const bool starts_history = epoch > map_.get_epoch().get_next() && !update.cluster_record().empty();
   if (update.base_epoch() != map_.get_epoch().value ||
       (epoch != map_.get_epoch().get_next() && !starts_history) ||
       (update.records().empty() && update.cluster_record().empty())) {
@@ -141,16 +142,30 @@ std::uint64_t MapStore::get_digest(MapEpoch epoch) const {
 
 bool MapStore::is_skipped_epoch(MapEpoch epoch) const {
   const auto skip = skips_.upper_bound(epoch);
-  return skip != skips_.end() && epoch > skip->second;
+  if (skip == skips_.end() || epoch == MapEpoch{}) return false;
+  return epoch > skip->second || (epoch == skip->second && !digests_.contains(epoch));
 }
 
-std::string MapStore::make_history_command(MapEpoch first_epoch) const {
+std::string MapStore::make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const {
   proto::MapMessage body;
   proto::MapUpdate& update = *body.mutable_update();
   update.set_base_epoch(map_.get_epoch().value);
   update.set_epoch(first_epoch.value);
-  update.set_cluster_record(
-      encode_cluster_record(make_first_cluster_record(map_, first_epoch, {first_epoch.value})));
+  const ClusterRecord cluster = make_first_cluster_record(map_, first_epoch, {first_epoch.value});
+  update.set_cluster_record(encode_cluster_record(cluster));
+  for (auto [name, entry] : map_.get_entries()) {
+    if (is_epoch_settled || entry.changed_epoch != map_.get_epoch()) continue;
+    if (entry.state_epoch == map_.get_epoch()) {
+      entry.state_epoch = first_epoch;
+      // Another process may have booted with this incarnation in the history that was given up.
+      if (entry.cause == StateCause::boot || entry.cause == StateCause::hold) {
+        entry = change_state(entry, DaemonState::retired, StateCause::history_lost, first_epoch);
+        entry.incarnation = cluster.incarnation_floor;
+      }
+    }
+    entry.changed_epoch = first_epoch;
+    update.add_records(encode_record(entry));
+  }
   return std::string(encode_map_message(std::move(body)).payload.get_text());
 }
 

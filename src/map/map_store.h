@@ -33,10 +33,10 @@ class MapStore {
   // Identifies the command that created `epoch`. 0 unless the epoch is retained.
   [[nodiscard]] std::uint64_t get_digest(MapEpoch epoch) const;
 
-  // Whether only a history that was given up can have had `epoch`.
+  // Whether a history that was given up can have had `epoch`, and no digest tells it from a kept one.
   [[nodiscard]] bool is_skipped_epoch(MapEpoch epoch) const;
   // See MapService::make_history_command.
-  [[nodiscard]] std::string make_history_command(MapEpoch first_epoch) const;
+  [[nodiscard]] std::string make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const;
 
   [[nodiscard]] const DaemonMap& get_map() const { return map_; }
 

@@ -36,7 +36,7 @@ void Node::start_map_history_if_due() {
   const consensus::Term term = handled_status_.term;
   if (!is_leader() || store_state_.applied.term != term || has_current_map() || map_history_term_ == term)
     return;
-  const std::string command = map_service_.make_history_command({store_state_.first_version});
+  const std::string command = map_service_.make_history_command({store_state_.first_version}, true);
   if (!replica_->propose_entry(encode_command(CommandKind::map, command))) return;
   map_history_term_ = term;
   environment_.write_log(LogLevel::warning,

@@ -225,10 +225,30 @@ TEST_F(MapServiceTest, RestoredMapExceedsTheOldEpochsAndIncarnations) {
   EXPECT_EQ(service.get_summary().up_count, 1);
 }
 
+TEST_F(MapServiceTest, HistoryRetiresOnlyTheBootsOfAnUnsettledEpoch) {
+  for (const std::string name : {"daemon.0", "daemon.1"}) {
+    send_status(make_boot(name));
+    commit_proposals();
+  }
+  proposals.push_back(service.make_history_command({1000}, /*is_epoch_settled=*/false));
+  commit_proposals();
+  MapStore loaded;
+  ASSERT_TRUE(loaded.load_map([&](const StoreVisitor& visit) -> Result<void> {
+    for (const auto& [key, value] : store) visit(key, value);
+    return {};
+  }));
+  EXPECT_EQ(loaded.get_map().find_entry("daemon.0")->state, DaemonState::up);
+  const MapEntry& unsettled = *loaded.get_map().find_entry("daemon.1");
+  EXPECT_EQ(unsettled.state, DaemonState::retired);
+  EXPECT_EQ(unsettled.state_epoch, MapEpoch{1000});
+  EXPECT_GT(unsettled.incarnation.value, std::uint64_t{1} << 48);
+  EXPECT_FALSE(loaded.is_skipped_epoch({2}));
+}
+
 TEST_F(MapServiceTest, EpochsThatAHistorySkippedStayRefusedAfterARestart) {
   send_status(make_boot("daemon.0"));
   commit_proposals();
-  proposals.push_back(service.make_history_command({1000}));
+  proposals.push_back(service.make_history_command({1000}, /*is_epoch_settled=*/true));
   commit_proposals();
   ASSERT_EQ(service.get_epoch(), MapEpoch{1000});
   // The history's first epoch is no longer retained.
@@ -241,9 +261,9 @@ TEST_F(MapServiceTest, EpochsThatAHistorySkippedStayRefusedAfterARestart) {
     for (const auto& [key, value] : store) visit(key, value);
     return {};
   }));
-  for (const std::uint64_t epoch : {0, 1, 1000, 1001})
-    EXPECT_FALSE(loaded.is_skipped_epoch({epoch})) << epoch;
-  for (const std::uint64_t epoch : {2, 999}) EXPECT_TRUE(loaded.is_skipped_epoch({epoch})) << epoch;
+  for (const std::uint64_t epoch : {0, 1000, 1001}) EXPECT_FALSE(loaded.is_skipped_epoch({epoch})) << epoch;
+  // Without its digest, the last kept epoch cannot be told from one that was given up.
+  for (const std::uint64_t epoch : {1, 2, 999}) EXPECT_TRUE(loaded.is_skipped_epoch({epoch})) << epoch;
   EXPECT_GT(loaded.get_map().get_boot_floor("daemon.1").value, std::uint64_t{1} << 48);
 }
 
