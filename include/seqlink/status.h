@@ -138,8 +138,7 @@ struct MessengerMetrics {
   std::uint64_t protocol_errors = 0;
   std::uint64_t accept_errors = 0;  // For example, at the descriptor limit.
   std::uint64_t socket_writes = 0;
-  // The longest attempt, finished or failed. A pause of this process counts only if it falls in the TLS
-  // handshake and is shorter than handshake_timeout.
+  // The longest attempt, finished or failed. At most 1 s of a pause of this process counts.
   Duration max_handshake_duration{};
   LatencyHistogram confirmation_latency;  // From the first write to the confirmation, for 1 message in 16.
 

@@ -106,6 +106,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   std::optional<session::DialedConnection> dial_now() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void cancel_dial() override;
   TimePoint get_time() const override { return Clock::now(); }
+  TimePoint get_running_time(TimePoint now) const override;
   Duration get_send_idle_time() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_frames(session::ConnectionId id, wire::Bytes frames) override
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -8,13 +8,28 @@
 #include "transport/socket.h"
 
 namespace seqlink::detail {
+namespace {
+
+// handle_local_pause does not reach an attempt while the connector has it.
+TimePoint get_attempt_start(const transport::EstablishedConnection& established, const EventLoop& loop) {
+  return std::max(established.started_at, loop.get_last_pause_end());
+}
+
+}  // namespace
+
+// Another thread can run after a pause before the loop has polled.
+TimePoint PeerLink::get_running_time(TimePoint now) const {
+  constexpr Duration kMaxTickAge = std::chrono::seconds(1);
+  return std::min(now, loop_.get_last_tick_time() + kMaxTickAge);
+}
 
 void PeerLink::abort_connection(const SessionHandle* session) {
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    if (active_ == nullptr || (session != nullptr && session->reset_reason)) return;
-    transport::set_abortive_close(active_->connection->get_socket());
-    peer.handle_connection_error(active_->id, {ErrorCode::cancelled, "aborted by the application"},
-                                 Clock::now());
+    // Unlike active_, this includes a first flight, on which the peer may already be connected.
+    const session::ConnectionId id = peer.get_active_connection();
+    if (id.value == 0 || (session != nullptr && session->reset_reason)) return;
+    transport::set_abortive_close(find_connection(id)->connection->get_socket());
+    peer.handle_connection_error(id, {ErrorCode::cancelled, "aborted by the application"}, Clock::now());
   });
 }
 
@@ -37,8 +52,8 @@ LinkConnection* PeerLink::register_connection(std::unique_ptr<transport::Connect
 void PeerLink::add_dialed_connection(transport::EstablishedConnection established) {
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (const LinkConnection* added = register_connection(std::move(established.connection))) {
-      peer.add_dialed_connection(added->id, runtime_->get_listen_port(), established.started_at,
-                                 Clock::now());
+      peer.add_dialed_connection(added->id, runtime_->get_listen_port(),
+                                 get_attempt_start(established, loop_), Clock::now());
     } else {
       peer.handle_dial_failure({ErrorCode::unavailable, "this process cannot take the connection"});
     }
@@ -53,7 +68,7 @@ void PeerLink::add_accepted_connection(transport::EstablishedConnection establis
     if (added == nullptr) return;
     const session::ConnectionId id = added->id;
     const TimePoint now = Clock::now();
-    peer.add_accepted_connection(id, identify, established.started_at);
+    peer.add_accepted_connection(id, identify, get_attempt_start(established, loop_));
     peer.handle_frames(id, frames, now);
     if (!is_address_configured_ && identify.listen_port != 0 && source)
       update_address({source->ip, identify.listen_port});

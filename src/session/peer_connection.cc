@@ -329,7 +329,7 @@ void Peer::close_connection(ConnectionId connection, const Error& error, TimePoi
   }
   if (failed_attempt_start) {
     counters_.max_handshake_duration =
-        std::max(counters_.max_handshake_duration, now - *failed_attempt_start);
+        std::max(counters_.max_handshake_duration, host_.get_running_time(now) - *failed_attempt_start);
     ++counters_.failed_handshakes;
     if (error.code == ErrorCode::unavailable) {
       dialer_.reset_backoff();

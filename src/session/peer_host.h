@@ -43,6 +43,8 @@ class PeerHost : public WakeupHandler {
   virtual void cancel_dial() = 0;
   // Only for starting a connection, so that a send on a connected session reads no clock.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // `now`, or the approximate start of a pause of the process that handle_local_pause has not reported yet.
+  [[nodiscard]] virtual TimePoint get_running_time(TimePoint now) const { return now; }
   // The time since the last write to the active connection, or 0 unless TCP has delivered all of it.
   [[nodiscard]] virtual Duration get_send_idle_time() { return {}; }
   // While this is false, no session starts on a spare connection. The host calls set_dial_enabled after a

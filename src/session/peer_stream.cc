@@ -149,7 +149,8 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   if (handshake_.is_controller() && !needs_replacement_) close_candidates({Candidate::State::requested});
 
   if (std::exchange(last_established_connection_, active_.id) != active_.id) ++counters_.handshakes;
-  counters_.max_handshake_duration = std::max(counters_.max_handshake_duration, now - active_.started_at);
+  counters_.max_handshake_duration =
+      std::max(counters_.max_handshake_duration, host_.get_running_time(now) - active_.started_at);
   if (resume.is_early == 0)
     min_round_trip_time_ =
         std::min(min_round_trip_time_.value_or(Duration::max()), now - active_.requested_at);
