@@ -4,3 +4,6 @@ seqlink_add_executable(seqlink-map-benchmark SOURCES light_daemon.cc main.cc mon
                        LIBRARIES seqlink::cluster_agent seqlink::deploy seqlink::session seqlink::transport
                                  CLI11::CLI11 OpenSSL::SSL)
 target_include_directories(seqlink-map-benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+
+seqlink_add_executable(seqlink-detector-benchmark SOURCES detector_benchmark.cc
+                       LIBRARIES seqlink::cluster_agent CLI11::CLI11)
