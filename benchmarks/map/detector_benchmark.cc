@@ -1,6 +1,7 @@
-// Runs the leader's map service and each daemon's PeerObserver on virtual time, for a cluster that is too large
-// for tests/simulation/cluster. All daemons share one map, and a session's state follows from its peer's fault.
-// Prints the leader's CPU time in each phase. Exits with 1 if the wrong set of daemons is down after a phase.
+// Runs the leader's map service and each daemon's PeerObserver on virtual time, for a cluster that is too
+// large for tests/simulation/cluster. All daemons share one map, and a session's state follows from its
+// peer's fault. Prints the leader's CPU time in each phase. Exits with 1 if the wrong set of daemons is down
+// after a phase.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -91,7 +92,8 @@ class DetectorBenchmark final : private map::MapHost {
     service_.set_leader("monitor.0", 2, now_);
     for (Daemon& daemon : daemons_) daemon.monitor_contact_time = now_ + random_() % 20'000 * 1ms;
     run_phase("Restart of the monitors; daemons return over 20 s", 24s);
-    for (std::size_t index = 2; index < daemons_.size(); index += kTargetStride) crash_daemon(daemons_[index]);
+    for (std::size_t index = 2; index < daemons_.size(); index += kTargetStride)
+      crash_daemon(daemons_[index]);
     run_phase("Crash of 5%", 3s);
     return is_correct_;
   }
@@ -111,7 +113,9 @@ class DetectorBenchmark final : private map::MapHost {
   }
   void propose_map_command(std::string command) override { commands_.push_back(std::move(command)); }
 
-  Daemon& find_daemon(const std::string& name) { return daemons_[std::stoul(name.substr(name.find('.') + 1))]; }
+  Daemon& find_daemon(const std::string& name) {
+    return daemons_[std::stoul(name.substr(name.find('.') + 1))];
+  }
 
   void mark_daemons_down() {
     map::proto::AdminRequest request;
@@ -157,12 +161,15 @@ class DetectorBenchmark final : private map::MapHost {
 
   void measure_paths(Daemon& daemon) {
     sessions_.clear();
-    for (const std::size_t index : daemon.peer_indexes) sessions_.push_back(describe_session(daemons_[index]));
+    for (const std::size_t index : daemon.peer_indexes)
+      sessions_.push_back(describe_session(daemons_[index]));
     std::ignore = daemon.observer.measure_paths(sessions_, {}, now_);
     cluster::AddressChecker& checker = daemon.observer.get_address_checker();
     for (const cluster::AddressProbe& probe : checker.take_probes()) {
       const Daemon& peer = find_daemon(probe.peer_name);
-      checker.handle_probe_result(probe, !peer.death_time && peer.info.address == probe.address);
+      const bool is_reached = !peer.death_time && peer.info.address == probe.address;
+      checker.handle_probe_result(probe,
+                                  is_reached ? cluster::ProbeResult::reached : cluster::ProbeResult::failed);
     }
   }
 

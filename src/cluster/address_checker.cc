@@ -20,8 +20,9 @@ constexpr Duration kMinSuccessAge = map::kStatusInterval * 3 / 2;
 
 void AddressChecker::set_peers(const std::vector<ObservedPeer>& peers, TimePoint now) {
   std::map<TargetKey, Target> previous_targets = std::exchange(targets_, {});
-  const auto add_target = [&](const ObservedPeer& peer, const Address& address, bool is_client_address) {
-    const TargetKey key{peer.entry->name, is_client_address};
+  const auto add_target = [&](const ObservedPeer& peer, const Address& address,
+                              AddressKind kind) -> const Target& {
+    const TargetKey key{peer.entry->name, kind};
     targets_.insert(previous_targets.extract(key));
     Target& target = targets_[key];
     // A new connection can end an outage, whose failed probes say nothing about the address.
@@ -31,13 +32,15 @@ void AddressChecker::set_peers(const std::vector<ObservedPeer>& peers, TimePoint
       target = {.address = address, .incarnation = peer.entry->incarnation};
     } else if (has_reconnected) {
       target.is_probing = false;
-      target.is_failure_outdated = target.has_failed;
+      target.is_failure_outdated = target.has_failed();
     }
     target.peer = peer;
+    return target;
   };
   for (const ObservedPeer& peer : peers) {
-    add_target(peer, peer.entry->address, false);
-    if (peer.entry->client_address) add_target(peer, *peer.entry->client_address, true);
+    if (add_target(peer, peer.entry->address, AddressKind::peer).has_failed())
+      add_target(peer, peer.entry->address, AddressKind::source);
+    if (peer.entry->client_address) add_target(peer, *peer.entry->client_address, AddressKind::client);
   }
   schedule_probes(now);
 }
@@ -47,7 +50,7 @@ void AddressChecker::schedule_probes(TimePoint now) {
   bool has_failure = false;
   for (auto& item : targets_) {
     const auto& [key, target] = item;
-    has_failure |= target.has_failed;
+    has_failure |= target.has_failed() && target.peer.is_heard;
     if (target.peer.is_heard && !target.is_probing && now - target.success_time >= kMinSuccessAge)
       candidates.push_back(&item);
   }
@@ -60,32 +63,52 @@ void AddressChecker::schedule_probes(TimePoint now) {
       continue;
     target.is_probing = true;
     target.probe_time = now;
-    probes_.push_back({key.first, target.address, key.second});
+    probes_.push_back(
+        {key.first, target.address, key.second, !target.peer.entry->version.starts_with("0.2.")});
     if (++probe_count == kMaxProbeCount) break;
   }
 }
 
-void AddressChecker::handle_probe_result(const AddressProbe& probe, bool is_reachable) {
-  has_reached_client_network_ |= probe.is_client_address && is_reachable;
-  const auto found = targets_.find({probe.peer_name, probe.is_client_address});
+void AddressChecker::handle_probe_result(const AddressProbe& probe, ProbeResult result) {
+  const bool is_client_address = probe.kind == AddressKind::client;
+  has_reached_client_network_ |= is_client_address && result != ProbeResult::failed;
+  const auto found = targets_.find({probe.peer_name, probe.kind});
   if (found == targets_.end()) return;
   Target& target = found->second;
   if (target.address != probe.address || !std::exchange(target.is_probing, false)) return;
-  target.has_failed = !is_reachable && (!probe.is_client_address || has_reached_client_network_);
+  if (!is_client_address || has_reached_client_network_) target.result = result;
   target.is_failure_outdated = false;
-  target.success_time = is_reachable ? target.probe_time : TimePoint();
+  if (result == ProbeResult::reached) {
+    if (std::exchange(target.success_time, target.probe_time) == TimePoint())
+      target.first_success_time = target.probe_time;
+  } else {
+    target.success_time = {};
+    target.failure_time = target.probe_time;
+  }
+}
+
+// A success must precede the failure, or the end of an outage could lie between them.
+bool AddressChecker::is_reachable_at_source(const std::string& peer_name, TimePoint failure_time,
+                                            TimePoint now) const {
+  const auto source = targets_.find({peer_name, AddressKind::source});
+  return source != targets_.end() && now - source->second.success_time < kSuccessLifetime &&
+         source->second.first_success_time < failure_time;
 }
 
 map::PathFlags AddressChecker::get_flags(const std::string& peer_name, TimePoint now) const {
   map::PathFlags flags = 0;
-  for (auto item = targets_.lower_bound({peer_name, false});
-       item != targets_.end() && item->first.first == peer_name; ++item) {
-    const bool is_client_address = item->first.second;
+  for (auto item = targets_.lower_bound({peer_name, AddressKind::peer});
+       item != targets_.end() && item->first.first == peer_name && item->first.second != AddressKind::source;
+       ++item) {
+    const bool is_client_address = item->first.second == AddressKind::client;
     const Target& target = item->second;
     if (target.is_failure_outdated && target.peer.is_heard) {
       flags |= map::kOverdue;
-    } else if (target.has_failed && target.peer.is_heard) {
+    } else if (target.has_failed() && target.peer.is_heard) {
       flags |= is_client_address ? map::kClientUnreachable : map::kUnreachable;
+      if (target.result == ProbeResult::other_name ||
+          (!is_client_address && is_reachable_at_source(peer_name, target.failure_time, now)))
+        flags |= is_client_address ? map::kClientMisaddressed : map::kMisaddressed;
     } else if (now - target.success_time < kSuccessLifetime) {
       flags |= is_client_address ? map::kClientReachable : map::kReachable;
     }

@@ -17,14 +17,25 @@
 
 namespace seqlink::cluster {
 
-// Includes one retransmission of the SYN.
+// For the connect, with one retransmission of the SYN, and again for the answer.
 inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
+
+enum class AddressKind : std::uint8_t {
+  peer,
+  client,
+  // The advertised port at the IP that the session's connection comes from. It is probed while the advertised
+  // address fails: an answer there shows that the advertised IP is wrong, and that no firewall is the cause.
+  source,
+};
 
 struct AddressProbe {
   std::string peer_name;
-  Address address;
-  bool is_client_address = false;
+  Address address;  // The advertised one. The owner replaces its IP for AddressKind::source.
+  AddressKind kind = AddressKind::peer;
+  bool can_query_name = true;  // Release 0.2.0 has no name query.
 };
+
+enum class ProbeResult : std::uint8_t { reached, failed, other_name };
 
 class AddressChecker {
  public:
@@ -42,7 +53,7 @@ class AddressChecker {
 
   // The owner runs each probe, and passes its result to handle_probe_result.
   [[nodiscard]] std::vector<AddressProbe> take_probes() { return std::exchange(probes_, {}); }
-  void handle_probe_result(const AddressProbe& probe, bool is_reachable);
+  void handle_probe_result(const AddressProbe& probe, ProbeResult result);
   void clear_results() { targets_.clear(); }
 
  private:
@@ -51,15 +62,21 @@ class AddressChecker {
     Incarnation incarnation;
     ObservedPeer peer;
     bool is_probing = false;
-    bool has_failed = false;
-    bool is_failure_outdated = false;  // The session has reconnected since.
+    ProbeResult result = ProbeResult::reached;  // The latest one that counts.
+    bool is_failure_outdated = false;           // The session has reconnected since.
     // Each is the start of a probe.
     TimePoint probe_time;
-    TimePoint success_time;
+    TimePoint success_time;        // Of the latest result, if that is a success.
+    TimePoint first_success_time;  // Of the successes since the last failure.
+    TimePoint failure_time;
+
+    [[nodiscard]] bool has_failed() const { return result != ProbeResult::reached; }
   };
-  using TargetKey = std::pair<std::string, bool>;  // The peer's name, and AddressProbe::is_client_address.
+  using TargetKey = std::pair<std::string, AddressKind>;  // The peer's name comes first.
 
   void schedule_probes(TimePoint now);
+  [[nodiscard]] bool is_reachable_at_source(const std::string& peer_name, TimePoint failure_time,
+                                            TimePoint now) const;
 
   std::map<TargetKey, Target> targets_;
   std::vector<AddressProbe> probes_;

@@ -1,28 +1,91 @@
 #include "cluster/address_prober.h"
 
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+
+#include "transport/name_query.h"
 #include "transport/socket.h"
 
 namespace seqlink::cluster {
+namespace {
 
-void AddressProber::run_probes(AddressChecker& checker, TimePoint now) {
-  std::erase_if(probes_, [&](const RunningProbe& running) {
-    const bool has_ended = transport::has_connect_ended(running.socket.get());
-    if (!has_ended && now < running.deadline) return false;
-    // A proxy without a backend accepts the connection and closes it.
-    checker.handle_probe_result(running.probe, has_ended &&
-                                                   transport::get_connect_result(running.socket.get()) &&
-                                                   transport::is_connected(running.socket.get()));
-    return true;
-  });
+// One poll serves a connect within a site, and a second one a connect between continents.
+constexpr Duration kMinPollDelay = std::chrono::milliseconds(20);
+constexpr int kPollDelayFactor = 15;
+constexpr Duration kMaxPolledAge = std::chrono::milliseconds(100);
+
+// Returns nothing while no byte has arrived. An answer fits in one packet.
+std::optional<ProbeResult> receive_answer(int socket, std::string_view peer_name) {
+  std::array<char, 512> buffer{};
+  const ssize_t size = ::recv(socket, buffer.data(), buffer.size(), 0);
+  if (size < 0 && errno == EAGAIN) return std::nullopt;
+  const std::string_view answer(buffer.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0)));
+  if (answer == transport::make_name_answer(peer_name)) return ProbeResult::reached;
+  // Any other answer can also come from a proxy on this host's route, so it proves nothing about the peer.
+  return answer.starts_with(transport::kNameAnswerPrefix) && answer.ends_with('\n') ? ProbeResult::other_name
+                                                                                    : ProbeResult::failed;
+}
+
+}  // namespace
+
+std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, TimePoint now) {
+  const int socket = running.socket.get();
+  const Duration age = now - running.start_time;
+  if (running.has_sent_query) {
+    if (const auto result = receive_answer(socket, running.probe.peer_name)) return result;
+  } else if (transport::has_connect_ended(socket)) {
+    if (!running.probe.can_query_name) {
+      return transport::get_connect_result(socket) && transport::is_connected(socket) ? ProbeResult::reached
+                                                                                      : ProbeResult::failed;
+    }
+    constexpr std::string_view kQuery = transport::kNameQuery;
+    if (::send(socket, kQuery.data(), kQuery.size(), MSG_NOSIGNAL) != std::ssize(kQuery))
+      return ProbeResult::failed;
+    running.has_sent_query = true;
+    running.start_time = now;
+    return std::nullopt;
+  } else if (age < kMaxPolledAge) {
+    poll_time_ = std::min(poll_time_, now + std::max(kMinPollDelay, age * kPollDelayFactor));
+  }
+  return age < kProbeTimeout ? std::nullopt : std::optional(ProbeResult::failed);
+}
+
+void AddressProber::start_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now) {
+  std::optional<std::vector<SessionStatus>> sessions;
+  const auto find_source_address = [&](const AddressProbe& probe) -> std::optional<Address> {
+    if (!sessions) sessions = messenger.list_sessions();
+    const auto session = std::ranges::find(*sessions, probe.peer_name, &SessionStatus::peer_name);
+    if (session == sessions->end() || session->remote_ip.empty() || session->remote_ip == probe.address.ip)
+      return std::nullopt;
+    return Address{session->remote_ip, probe.address.port};
+  };
   for (AddressProbe& probe : checker.take_probes()) {
-    auto socket = transport::start_connect(probe.is_client_address ? "0.0.0.0" : source_ip_, probe.address);
+    const std::optional<Address> address =
+        probe.kind == AddressKind::source ? find_source_address(probe) : probe.address;
+    auto socket = address ? transport::start_connect(
+                                probe.kind == AddressKind::client ? "0.0.0.0" : source_ip_, *address)
+                          : make_error(ErrorCode::not_found, "the session has no other IP address");
     if (!socket) {
-      checker.handle_probe_result(probe, false);
+      checker.handle_probe_result(probe, ProbeResult::failed);
       continue;
     }
     transport::set_abortive_close(socket->get());  // Leaves no socket in TIME_WAIT.
-    probes_.push_back({std::move(probe), std::move(*socket), now + kProbeTimeout});
+    probes_.push_back({std::move(probe), std::move(*socket), now});
   }
+}
+
+void AddressProber::run_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now) {
+  start_probes(checker, messenger, now);
+  poll_time_ = TimePoint::max();
+  for (RunningProbe& running : probes_) {
+    const std::optional<ProbeResult> result = advance_probe(running, now);
+    if (!result) continue;
+    checker.handle_probe_result(running.probe, *result);
+    running.socket.close();
+  }
+  std::erase_if(probes_, [](const RunningProbe& running) { return !running.socket; });
 }
 
 }  // namespace seqlink::cluster

@@ -1,11 +1,14 @@
-// Runs an AddressChecker's probes: TCP connects that send nothing. One thread owns it, and no call blocks.
+// Runs an AddressChecker's probes: each connects, and asks for the listener's name. One thread owns it, and
+// no call blocks.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/address_checker.h"
 #include "common/file.h"
+#include "seqlink/messenger.h"
 
 namespace seqlink::cluster {
 
@@ -16,17 +19,24 @@ class AddressProber {
   explicit AddressProber(std::string source_ip) : source_ip_(std::move(source_ip)) {}
 
   // Reports the probes that have ended, and starts those that `checker` has scheduled.
-  void run_probes(AddressChecker& checker, TimePoint now);
+  void run_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now);
+  // When a connect should be polled, so that its query leaves. An answer waits for the next status interval.
+  [[nodiscard]] TimePoint get_next_deadline() const { return poll_time_; }
 
  private:
   struct RunningProbe {
     AddressProbe probe;
     FileDescriptor socket;
-    TimePoint deadline;
+    TimePoint start_time;  // Of the connect, and then of the query.
+    bool has_sent_query = false;
   };
+
+  [[nodiscard]] std::optional<ProbeResult> advance_probe(RunningProbe& running, TimePoint now);
+  void start_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now);
 
   std::string source_ip_;
   std::vector<RunningProbe> probes_;
+  TimePoint poll_time_ = TimePoint::max();
 };
 
 }  // namespace seqlink::cluster

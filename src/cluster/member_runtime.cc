@@ -43,7 +43,7 @@ void hide_admin_sessions(std::function<void(const Session&, Arguments...)>& hand
 }  // namespace
 
 MemberRuntime::MemberRuntime(ClusterConfig config, ClusterHandlers cluster_handlers)
-    : MapRuntime(make_process_config(config), cluster_handlers.on_map_change),
+    : MapRuntime(make_process_config(config), std::move(cluster_handlers.on_map_change)),
       config_(std::move(config)),
       cluster_handlers_(std::move(cluster_handlers)),
       prober_(config_.messenger.listen_address.ip) {}
@@ -230,17 +230,20 @@ void MemberRuntime::start_protocol(const std::vector<std::string>& monitor_names
 }
 
 TimePoint MemberRuntime::run_timers(TimePoint now) {
+  const auto get_deadline = [this] {
+    return std::min(agent_->get_next_deadline(), prober_.get_next_deadline());
+  };
   // A map update reaches every daemon at the same moment, so it must cause none of this work.
-  if (now < agent_->get_next_deadline() && !advertised_ip_.empty()) return agent_->get_next_deadline();
+  if (now < get_deadline() && !advertised_ip_.empty()) return get_deadline();
   if (now >= next_address_check_time_ || advertised_ip_.empty()) update_address(now);
-  prober_.run_probes(agent_->get_address_checker(), now);
+  prober_.run_probes(agent_->get_address_checker(), *messenger_, now);
   if (now >= agent_->get_next_deadline()) {
     agent_->handle_timeout(now);
     awaited_peers_ = agent_->get_awaited_peers();
-    prober_.run_probes(agent_->get_address_checker(), now);
+    prober_.run_probes(agent_->get_address_checker(), *messenger_, now);
   }
   warn_about_slow_boot(now);
-  return agent_->get_next_deadline();
+  return get_deadline();
 }
 
 void MemberRuntime::warn_about_slow_boot(TimePoint now) {

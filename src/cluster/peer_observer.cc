@@ -94,7 +94,11 @@ PathFlags PeerObserver::find_faults(const PeerState& peer, TimePoint now) const 
   const Duration evidence_age = now - peer.evidence_start_time;
   // Data also stalls toward a dead or paused peer, so this counts only up to the peer's last frame.
   const Duration data_age = session.transmit_stall - session.silence;
-  PathFlags flags = 0;
+  // Without a session there is no probe, and the dial shows the same.
+  const bool has_met_other_name = session.connection.connection_count == 0 &&
+                                  session.connection.is_dial_refused &&
+                                  session.last_connection_error_code == ErrorCode::not_found;
+  PathFlags flags = has_met_other_name ? map::kUnreachable | map::kMisaddressed : 0;
   if (peer.entry->state != DaemonState::up) {
     if (!may_recover(*peer.entry)) return 0;
     if (session.connection.state == ConnectionState::disconnected || probe_age >= map::kHeardThreshold)
@@ -167,8 +171,8 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     }
     const bool is_peer_heard =
         is_heard_since_pause(session, last_pause_end, now) && session.peer_incarnation == entry.incarnation;
-    if (is_peer_heard && (is_observed || is_queried || entry.state == DaemonState::down))
-      peer.flags |= map::kHeard;
+    peer.is_in_doubt = is_queried || entry.state == DaemonState::down;
+    if (is_peer_heard && (is_observed || peer.is_in_doubt)) peer.flags |= map::kHeard;
     if (is_observed && entry.host != self_.host)
       probed_peers.push_back({&entry, session.connection.connection_count, is_peer_heard, is_queried});
     up_peer_count_ += entry.state == DaemonState::up ? 1 : 0;
@@ -220,7 +224,7 @@ bool PeerObserver::handle_connection(std::string_view peer_name) {
 
 void PeerObserver::handle_contact_change(std::string_view peer_name) {
   if (const auto found = peers_.find(peer_name); found != peers_.end())
-    found->second.flags &= static_cast<PathFlags>(~(map::kUnreachable | map::kRefusing));
+    found->second.flags &= static_cast<PathFlags>(~(map::kUnreachable | map::kMisaddressed | map::kRefusing));
 }
 
 void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) const {
@@ -229,9 +233,11 @@ void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) 
   status.set_is_discounted(now < discount_end_time_);
   for (const auto& [name, peer] : peers_) {
     // The status carries the current epoch, and the flags are about the state that was measured.
-    if (peer.flags != 0 &&
-        (peer.entry->state != DaemonState::up || peer.state_epoch == peer.entry->state_epoch))
-      map::add_path_report(status, peer.entry->name, peer.flags);
+    if (peer.flags == 0 ||
+        (peer.entry->state == DaemonState::up && peer.state_epoch != peer.entry->state_epoch))
+      continue;
+    map::add_path_report(status, name, peer.flags);
+    if (peer.is_in_doubt && (peer.flags & map::kHeard) != 0) status.add_heard_peers(name);
   }
 }
 

@@ -85,6 +85,7 @@ std::optional<MapEntry> make_requested_entry(const DaemonMap& map, const DaemonS
   // A delayed status must not undo a later change.
   if (status.map_epoch() < current->changed_epoch.value) return std::nullopt;
 
+  if (status.ip().empty() && status.request() != DaemonStatus::MARK_UP) return std::nullopt;
   MapEntry entry = *current;
   if (!status.ip().empty()) entry.address = get_address(status);
   if (!is_up && status.request() == DaemonStatus::MARK_UP && !is_suspected(entry) && !entry.is_held) {

@@ -59,18 +59,21 @@ std::optional<Verdict> FailureDetector::check_up_daemon(DaemonIndex index, const
 
 // The unheard daemons come first, because reports of addresses can last indefinitely.
 void FailureDetector::update_queries(const Evaluation& evaluation) {
-  queried_daemons_.clear();
+  queries_.names.clear();
   for (const bool is_silence_query : {true, false}) {
     for (DaemonIndex index = 0; index < observations_.size(); ++index) {
       Observation& observation = observations_[index];
       if (observation.entry->state != DaemonState::up || is_unheard(observation) != is_silence_query)
         continue;
-      const bool is_queried = (is_silence_query || evaluation.has_address_report[index]) &&
-                              queried_daemons_.size() < kMaxQueriedDaemons;
-      if (is_queried) queried_daemons_.push_back(observation.entry->name);
+      const bool has_address_report =
+          (evaluation.graph.daemons[index].incoming_flags & (kUnreachable | kClientUnreachable)) != 0;
+      const bool is_queried =
+          (is_silence_query || has_address_report) && queries_.names.size() < kMaxQueriedDaemons;
+      if (is_queried) queries_.names.push_back(observation.entry->name);
       track_condition(observation.timers.query_time, is_queried, clock_);
       track_condition(observation.timers.silence_query_time, is_queried && is_silence_query, clock_);
     }
+    if (is_silence_query) queries_.unheard_count = queries_.names.size();
   }
 }
 
@@ -81,11 +84,12 @@ Verdict FailureDetector::make_mark_down(const Observation& observation, const Bl
                       blame.symptom, to_seconds(clock_ - observation.timers.status_time))};
 }
 
-// Against a daemon that the monitors have lost, they are a witness themselves, so fewer peers are needed.
+// The closed connection is one witness, so fewer peers are needed. A daemon that is only unheard is not
+// enough: a fault of the monitors, and a firewall on the reporters' hosts, give the same evidence.
 std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Evaluation& evaluation) {
   Observation& observation = observations_[index];
   const DaemonNode& daemon = evaluation.graph.daemons[index];
-  if (daemon.is_heard) {
+  if (!observation.disconnect_time) {
     observation.timers.crash_time.reset();
     return std::nullopt;
   }
@@ -94,19 +98,16 @@ std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Eva
   };
   Blame blame{StateCause::crash, "have their dials refused",
               list_peers_by_host(evaluation.graph, daemon, is_refused)};
-  const std::size_t other_host_count = evaluation.count_other_up_hosts(daemon.host);
   if (const auto local = std::ranges::find_if(daemon.paths, is_refused);
-      other_host_count == 0 && local != daemon.paths.end()) {
+      evaluation.graph.count_other_up_hosts(daemon.host) == 0 && local != daemon.paths.end()) {
     blame.witnesses = {local->peer};
   }
   const std::size_t peer_host_count = list_peers_by_host(evaluation.graph, daemon, [&](const Path& path) {
                                         return !evaluation.findings[path.peer].is_suspect;
                                       }).size();
   const bool is_immediate =
-      observation.disconnect_time &&
       blame.witnesses.size() >= std::clamp(peer_host_count, kRequiredHostCount, kImmediateCrashHostCount);
-  const bool has_witnesses =
-      blame.witnesses.size() >= std::clamp<std::size_t>(other_host_count, 1, kRequiredHostCount);
+  const bool has_witnesses = blame.witnesses.size() >= evaluation.graph.count_required_witnesses(daemon.host);
   const Duration duration = track_condition(observation.timers.crash_time, has_witnesses, clock_);
   if (!is_immediate && duration < kCrashConfirmationTime) return std::nullopt;
   return make_mark_down(observation, blame);
@@ -116,8 +117,9 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
   const Observation& observation = observations_[index];
   const DaemonNode& daemon = evaluation.graph.daemons[index];
   const Duration status_age = clock_ - observation.timers.status_time;
-  if (!is_unheard(observation) || (daemon.is_overloaded && status_age < kOverloadTimeout))
-    return std::nullopt;
+  // A shortage of CPU does not explain a refused dial.
+  const bool may_wait_for_cpu = daemon.is_overloaded && (daemon.incoming_flags & kRefusing) == 0;
+  if (!is_unheard(observation) || (may_wait_for_cpu && status_age < kOverloadTimeout)) return std::nullopt;
 
   const auto is_reported = [](const Path& path) { return (path.incoming & kSilent) != 0; };
   const Blame blame{StateCause::peer_reports, "do not hear it",
@@ -125,17 +127,17 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
                       return is_reported(path) && !evaluation.findings[path.peer].is_suspect &&
                              !evaluation.graph.daemons[path.peer].is_discounted;
                     })};
-  if (blame.witnesses.size() >=
-      std::clamp<std::size_t>(evaluation.count_other_up_hosts(daemon.host), 1, kRequiredHostCount)) {
+  if (blame.witnesses.size() >= evaluation.graph.count_required_witnesses(daemon.host)) {
     return make_mark_down(observation, blame);
   }
 
   const StateTimers& timers = observation.timers;
   if (!timers.silence_query_time || clock_ - timers.peer_heard_time < kHeardLifetime) return std::nullopt;
   // A leader that is cut off from the daemons would otherwise mark all of them down and then retire them,
-  // which ends sessions that are working. A daemon without peers has no such sessions.
-  const bool is_corroborated = evaluation.is_hearing_most || std::ranges::any_of(daemon.paths, is_reported) ||
-                               (observation.status && !observation.status->has_peers);
+  // which ends sessions that are working. A daemon without peers has no witness but its closed connection.
+  const bool is_corroborated =
+      evaluation.is_hearing_most || (daemon.incoming_flags & kSilent) != 0 ||
+      (observation.disconnect_time && observation.status && !observation.status->has_peers);
   const ClusterSettings& settings = map_.get_settings();
   const Duration timeout = is_corroborated
                                ? settings.peer_query_timeout

@@ -27,6 +27,14 @@ struct Verdict {
   std::vector<std::string> stalled_peers;
 };
 
+// The daemons that their peers should be asked about.
+struct Queries {
+  std::vector<std::string> names;
+  std::size_t unheard_count = 0;  // These come first. The others have a report about an address.
+
+  friend bool operator==(const Queries&, const Queries&) = default;
+};
+
 class FailureDetector {
  public:
   // `map` must outlive the detector.
@@ -38,8 +46,8 @@ class FailureDetector {
   // Takes time linear in the number of daemons and reports.
   [[nodiscard]] std::vector<Verdict> evaluate_daemons(TimePoint now);
 
-  // The daemons that the peers should be asked about, as of the last evaluation.
-  [[nodiscard]] const std::vector<std::string>& get_queried_daemons() const { return queried_daemons_; }
+  // As of the last evaluation.
+  [[nodiscard]] const Queries& get_queries() const { return queries_; }
 
  private:
   static constexpr Duration kNever = -std::chrono::days(365);
@@ -81,7 +89,6 @@ class FailureDetector {
 
   struct Observation {
     const MapEntry* entry = nullptr;
-    MapEpoch changed_epoch;  // Of `entry`, when the next five members were last compared with it.
     std::uint64_t boot_nonce = 0;
     Incarnation incarnation;
     HostIndex host = 0;
@@ -89,7 +96,7 @@ class FailureDetector {
     MapEpoch address_epoch;
     std::optional<Status> status;
     Duration contact_time = kNever;           // Of the last status, in any state.
-    std::optional<Duration> disconnect_time;  // Of the connection that carried its latest status.
+    std::optional<Duration> disconnect_time;  // See DaemonStatus.is_disconnected.
     StateTimers timers;
   };
 
@@ -97,27 +104,21 @@ class FailureDetector {
   struct Evaluation {
     PathGraph graph;
     std::vector<Finding> findings;
-    std::vector<bool> has_address_report;  // For each daemon.
-    std::vector<bool> is_host_up;          // It has a daemon that is up, and not disconnected.
-    std::size_t up_host_count = 0;
     bool is_hearing_most = false;
-
-    [[nodiscard]] std::size_t count_other_up_hosts(HostIndex host) const {
-      return up_host_count - (is_host_up[host] ? 1 : 0);
-    }
   };
 
   // failure_evidence.cc
   void advance_clock(TimePoint now);
-  // Also brings the observation up to date with `entry`.
-  DaemonIndex find_index(const MapEntry& entry);
-  [[nodiscard]] std::vector<Report> read_reports(const proto::DaemonStatus& status, const MapEntry& sender);
+  void follow_map();
+  void update_observation(const MapEntry& entry);
+  void read_reports(const proto::DaemonStatus& status, DaemonIndex sender_index,
+                    std::vector<Report>& reports);
   [[nodiscard]] bool is_unheard(const Observation& observation) const;
   [[nodiscard]] bool has_current_status(const Observation& observation) const;
   [[nodiscard]] Evaluation collect_evidence();
   void add_daemons(Evaluation& evaluation);
   void mark_overloaded_daemons(PathGraph& graph) const;
-  void add_reports(Evaluation& evaluation) const;
+  void add_reports(PathGraph& graph) const;
 
   // failure_detector.cc
   [[nodiscard]] std::optional<Verdict> check_up_daemon(DaemonIndex index, const Evaluation& evaluation);
@@ -136,10 +137,11 @@ class FailureDetector {
   Duration resume_time_{};                // The end of this monitor's latest pause.
   MapEpoch observed_epoch_;               // observations_ follows every entry of the map at this epoch.
   std::deque<Observation> observations_;  // By DaemonIndex.
-  std::unordered_map<const MapEntry*, DaemonIndex> indexes_;  // Never iterated.
-  std::unordered_map<std::string, HostIndex> host_indexes_;   // Likewise.
+  std::unordered_map<const MapEntry*, DaemonIndex> indexes_;       // Never iterated.
+  std::unordered_map<std::uint64_t, DaemonIndex> indexes_by_key_;  // Likewise.
+  std::unordered_map<std::string, HostIndex> host_indexes_;        // Likewise.
   FaultLocator locator_;
-  std::vector<std::string> queried_daemons_;
+  Queries queries_;
 };
 
 }  // namespace seqlink::map

@@ -1,5 +1,6 @@
 // How a FailureDetector records statuses, and turns them into a PathGraph.
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "map/failure_detector.h"
@@ -21,13 +22,21 @@ void FailureDetector::advance_clock(TimePoint now) {
   last_call_time_ = now;
 }
 
-DaemonIndex FailureDetector::find_index(const MapEntry& entry) {
-  const auto [found, is_new] = indexes_.try_emplace(&entry, static_cast<DaemonIndex>(observations_.size()));
-  if (is_new) observations_.push_back({.entry = &entry});
-  Observation& observation = observations_[found->second];
-  if (std::exchange(observation.changed_epoch, entry.changed_epoch) == entry.changed_epoch)
-    return found->second;
+void FailureDetector::follow_map() {
+  const MapEpoch previous_epoch = std::exchange(observed_epoch_, map_.get_epoch());
+  if (previous_epoch == map_.get_epoch()) return;
+  for (const auto& [name, entry] : map_.get_entries()) {
+    if (entry.changed_epoch > previous_epoch) update_observation(entry);
+  }
+}
 
+void FailureDetector::update_observation(const MapEntry& entry) {
+  const auto [found, is_new] = indexes_.try_emplace(&entry, static_cast<DaemonIndex>(observations_.size()));
+  if (is_new) {
+    observations_.push_back({.entry = &entry});
+    indexes_by_key_.emplace(get_peer_key(entry.name), found->second);
+  }
+  Observation& observation = observations_[found->second];
   if (observation.incarnation != entry.incarnation || observation.boot_nonce != entry.boot_nonce) {
     observation.incarnation = entry.incarnation;
     observation.boot_nonce = entry.boot_nonce;
@@ -45,7 +54,6 @@ DaemonIndex FailureDetector::find_index(const MapEntry& entry) {
                           .map_progress_time = clock_,
                           .last_stall_time = clock_};
   }
-  return found->second;
 }
 
 bool FailureDetector::is_unheard(const Observation& observation) const {
@@ -61,7 +69,9 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
   advance_clock(now);
   const MapEntry* sender = map_.find_entry(status.name());
   if (sender == nullptr || !is_status_of_entry(status, *sender)) return;
-  Observation& observation = observations_[find_index(*sender)];
+  follow_map();
+  const DaemonIndex index = indexes_.at(sender);
+  Observation& observation = observations_[index];
   // The daemon has changed its monitor, and the previous one passed this on late.
   if (observation.status && status.sequence() < observation.status->sequence) return;
   if (status.is_disconnected()) {
@@ -73,13 +83,16 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
       clock_ - observation.contact_time > kMaxStatusGap) {
     observation.timers.map_progress_time = clock_;
   }
+  std::vector<Report> reports =
+      observation.status ? std::move(observation.status->reports) : std::vector<Report>();
+  read_reports(status, index, reports);
   observation.status = {.sequence = status.sequence(),
                         .map_epoch = map_epoch,
                         .requests_mark_up = status.request() == proto::DaemonStatus::MARK_UP,
                         .has_peers = status.peer_count() > 0,
                         .is_discounted = status.is_discounted(),
                         .is_overloaded = status.is_overloaded(),
-                        .reports = read_reports(status, *sender),
+                        .reports = std::move(reports),
                         .expiry = now + kReportLifetime};
   if (status.is_stalled() && status.stall_cause() != proto::NETWORK)
     observation.status->stall_cause = static_cast<StallCause>(status.stall_cause());
@@ -88,35 +101,29 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
   observation.contact_time = clock_;
 }
 
-std::vector<FailureDetector::Report> FailureDetector::read_reports(const proto::DaemonStatus& status,
-                                                                   const MapEntry& sender) {
-  std::vector<Report> reports;
-  visit_path_reports(status, [&](const std::string& name, PathFlags flag) {
-    const MapEntry* peer = map_.find_entry(name);
-    if (peer == nullptr || peer == &sender) return;
-    reports.push_back({find_index(*peer), flag});
-    if (flag != kHeard) return;
-    StateTimers& timers = observations_[reports.back().peer].timers;
-    timers.peer_heard_time = clock_;
-    if (peer->host != sender.host) timers.remote_peer_heard_time = clock_;
+void FailureDetector::read_reports(const proto::DaemonStatus& status, DaemonIndex sender_index,
+                                   std::vector<Report>& reports) {
+  reports.clear();
+  visit_path_reports(status, [&](std::uint64_t peer_key, PathFlags flags) {
+    const auto peer = indexes_by_key_.find(peer_key);
+    if (peer != indexes_by_key_.end() && peer->second != sender_index)
+      reports.push_back({peer->second, flags});
   });
-  std::ranges::sort(reports, {}, &Report::peer);
-  std::vector<Report> merged;
+  const HostIndex sender_host = observations_[sender_index].host;
   for (const Report& report : reports) {
-    if (merged.empty() || merged.back().peer != report.peer) merged.push_back({.peer = report.peer});
-    merged.back().flags |= report.flags;
+    if ((report.flags & kHeard) == 0) continue;
+    Observation& peer = observations_[report.peer];
+    peer.timers.peer_heard_time = clock_;
+    if (peer.host != sender_host) peer.timers.remote_peer_heard_time = clock_;
   }
-  return merged;
 }
 
 FailureDetector::Evaluation FailureDetector::collect_evidence() {
-  if (std::exchange(observed_epoch_, map_.get_epoch()) != map_.get_epoch()) {
-    for (const auto& [name, entry] : map_.get_entries()) find_index(entry);
-  }
+  follow_map();
   Evaluation evaluation;
   add_daemons(evaluation);
   mark_overloaded_daemons(evaluation.graph);
-  add_reports(evaluation);
+  add_reports(evaluation.graph);
   evaluation.findings = locator_.locate_faults(evaluation.graph, clock_);
   return evaluation;
 }
@@ -126,7 +133,7 @@ void FailureDetector::add_daemons(Evaluation& evaluation) {
   PathGraph& graph = evaluation.graph;
   graph.host_count = host_indexes_.size();
   graph.daemons.reserve(observations_.size());
-  evaluation.is_host_up.resize(graph.host_count);
+  graph.is_host_up.resize(graph.host_count);
   std::size_t heard_count = 0;
   std::size_t unheard_up_count = 0;
   std::set<std::string_view> domains;
@@ -137,18 +144,19 @@ void FailureDetector::add_daemons(Evaluation& evaluation) {
         is_up ? !is_unheard(observation) : clock_ - observation.contact_time < settings.status_timeout;
     heard_count += is_heard ? 1 : 0;
     unheard_up_count += is_up && !is_heard ? 1 : 0;
-    if (is_up && !observation.disconnect_time) evaluation.is_host_up[observation.host] = true;
+    if (is_up && !observation.disconnect_time) graph.is_host_up[observation.host] = true;
     if (entry.state != DaemonState::retired && domains.size() <= kRequiredHostCount)
       domains.insert(get_failure_domain(entry));
     graph.daemons.push_back(
         {.entry = &entry,
          .host = observation.host,
+         .state = entry.state,
          .is_heard = is_heard && !observation.disconnect_time,
          .is_discounted = !has_current_status(observation) || observation.status->is_discounted,
          .is_query_complete = clock_ - observation.timers.query_time.value_or(clock_) >= kAddressQueryTime});
   }
   graph.failure_domain_count = domains.size();
-  evaluation.up_host_count = static_cast<std::size_t>(std::ranges::count(evaluation.is_host_up, true));
+  graph.up_host_count = static_cast<std::size_t>(std::ranges::count(graph.is_host_up, true));
   // After a partition, the daemons return one by one, and none has seen the peer query yet.
   if (heard_count < unheard_up_count) isolation_time_ = clock_;
   evaluation.is_hearing_most = clock_ - isolation_time_ >= settings.peer_query_timeout;
@@ -178,48 +186,68 @@ void FailureDetector::mark_overloaded_daemons(PathGraph& graph) const {
     daemon.is_overloaded |= is_overloaded(cluster) || is_overloaded(hosts[daemon.host]);
 }
 
-void FailureDetector::add_reports(Evaluation& evaluation) const {
-  PathGraph& graph = evaluation.graph;
+void FailureDetector::add_reports(PathGraph& graph) const {
+  // What the reports about one daemon depend on. An Observation is too large to be read for each report.
+  struct Subject {
+    MapEpoch up_epoch;
+    MapEpoch address_epoch;
+    bool is_stalled = false;
+  };
+  std::vector<Subject> subjects;
+  std::vector<DaemonIndex> reporters;
+  for (DaemonIndex index = 0; index < observations_.size(); ++index) {
+    const Observation& observation = observations_[index];
+    subjects.push_back({graph.daemons[index].is_up() ? observation.timers.epoch : MapEpoch(),
+                        observation.address_epoch, observation.status && observation.status->stall_cause});
+    if (has_current_status(observation) && graph.daemons[index].state != DaemonState::retired)
+      reporters.push_back(index);
+  }
   const auto visit_reports = [&](const auto& visit) {
-    for (DaemonIndex index = 0; index < observations_.size(); ++index) {
-      const Observation& reporter = observations_[index];
-      if (!has_current_status(reporter) || reporter.entry->state == DaemonState::retired) continue;
-      for (auto [peer_index, flags] : reporter.status->reports) {
-        const Observation& peer = observations_[peer_index];
+    for (const DaemonIndex index : reporters) {
+      const Status& status = *observations_[index].status;
+      for (auto [peer_index, flags] : status.reports) {
+        const Subject& peer = subjects[peer_index];
         // A report made before the peer's latest boot or mark-up is about an earlier failure.
-        if (graph.daemons[peer_index].is_up() && peer.timers.epoch > reporter.status->map_epoch) continue;
-        if (peer.address_epoch > reporter.status->map_epoch)
-          flags &= static_cast<PathFlags>(~(kUnreachable | kRefusing));
+        if (peer.up_epoch > status.map_epoch) continue;
+        if (peer.address_epoch > status.map_epoch)
+          flags &= static_cast<PathFlags>(~(kUnreachable | kMisaddressed | kRefusing));
         // A handler or worker that is known to be stalled explains a slow path.
-        if (peer.status && peer.status->stall_cause) flags &= static_cast<PathFlags>(~kSlow);
+        if (peer.is_stalled) flags &= static_cast<PathFlags>(~kSlow);
         visit(index, peer_index, flags);
       }
     }
   };
-  std::vector<PathFlags> incoming_flags(observations_.size());
-  std::vector<bool> has_impaired_path(graph.host_count);  // For each host.
+  std::vector<std::uint8_t> has_impaired_path(graph.host_count);  // For each host.
+  std::vector<std::size_t> path_ends(
+      observations_.size());  // At first, an upper bound of each one's path count.
   visit_reports([&](DaemonIndex reporter, DaemonIndex peer, PathFlags flags) {
-    incoming_flags[peer] |= flags;
+    graph.daemons[peer].incoming_flags |= flags;
+    ++path_ends[reporter];
+    ++path_ends[peer];
     if ((flags & kImpairedFlags) == 0) return;
-    has_impaired_path[graph.daemons[reporter].host] = true;
-    has_impaired_path[graph.daemons[peer].host] = true;
+    has_impaired_path[graph.daemons[reporter].host] = 1;
+    has_impaired_path[graph.daemons[peer].host] = 1;
   });
-  for (const PathFlags flags : incoming_flags)
-    evaluation.has_address_report.push_back((flags & (kUnreachable | kClientUnreachable)) != 0);
-  if (std::ranges::count(has_impaired_path, true) == 0) return;
+  if (std::ranges::count(has_impaired_path, 1) == 0) return;
 
+  graph.paths.resize(std::reduce(path_ends.begin(), path_ends.end()));
+  std::exclusive_scan(path_ends.begin(), path_ends.end(), path_ends.begin(), std::size_t{0});
+  const std::vector<std::size_t> path_starts = path_ends;
   visit_reports([&](DaemonIndex reporter, DaemonIndex peer, PathFlags flags) {
     const DaemonNode& daemon = graph.daemons[peer];
     // A good path matters only to a host that may be accused, or be a witness.
-    if (!has_impaired_path[daemon.host] && !has_impaired_path[graph.daemons[reporter].host]) return;
+    if (has_impaired_path[daemon.host] == 0 && has_impaired_path[graph.daemons[reporter].host] == 0) return;
     // No work depends on a daemon's route to a client_address, so that counts only if no daemon has one.
-    if ((incoming_flags[peer] & kClientReachable) != 0) flags &= static_cast<PathFlags>(~kClientUnreachable);
+    if ((daemon.incoming_flags & kClientReachable) != 0) flags &= static_cast<PathFlags>(~kClientUnreachable);
     if ((flags & kClientUnreachable) != 0 && daemon.is_up() && !daemon.is_query_complete) {
       flags ^= kClientUnreachable;
       if (daemon.entry->is_stalled) flags |= kOverdue;  // The stall must not end while a query restarts.
     }
-    graph.add_report(reporter, peer, flags);
+    graph.paths[path_ends[reporter]++] = {.peer = peer, .outgoing = flags};
+    graph.paths[path_ends[peer]++] = {.peer = reporter, .incoming = flags};
   });
+  for (DaemonIndex index = 0; index < observations_.size(); ++index)
+    graph.daemons[index].paths = std::span(graph.paths).first(path_ends[index]).subspan(path_starts[index]);
 }
 
 }  // namespace seqlink::map

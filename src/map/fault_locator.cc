@@ -44,6 +44,14 @@ constexpr std::array<PathKind, 5> kPathKinds{{
      "cannot connect to its client_address"},
 }};
 
+// These show by themselves which end is faulty, so any daemon is a witness.
+constexpr std::array<PathKind, 2> kWrongAddressKinds{{
+    {Reporter::peer, kMisaddressed, kReachable, StateCause::unreachable_address,
+     "meet another name at its address, or reach it only at another IP address"},
+    {Reporter::peer, kClientMisaddressed, kClientReachable, StateCause::unreachable_address,
+     "meet another name at its client_address"},
+}};
+
 // Returns whether each vertex is in the cover.
 std::vector<bool> find_vertex_cover(const std::vector<std::vector<std::uint32_t>>& neighbors) {
   std::vector<bool> is_covered(neighbors.size());
@@ -90,6 +98,7 @@ class FaultSearch {
     record_good_paths();
   }
 
+  void blame_wrong_addresses();
   void blame_suspects(Level level, std::vector<Duration>& suspect_times, Duration clock);
   std::vector<Finding> complete_findings();
 
@@ -104,7 +113,9 @@ class FaultSearch {
   [[nodiscard]] bool has_good_path(std::size_t kind_index, HostIndex host, HostIndex accused_host) const;
   [[nodiscard]] bool has_several_domains(const std::vector<DaemonIndex>& witnesses) const;
   [[nodiscard]] std::optional<Blame> find_blame(DaemonIndex index, const std::vector<bool>& is_witness) const;
+  [[nodiscard]] std::optional<Blame> find_wrong_address(const DaemonNode& daemon) const;
   [[nodiscard]] bool is_majority(std::size_t blamed_count) const;
+  void record_blames(std::vector<std::pair<DaemonIndex, Blame>> blames);
 
   const PathGraph& graph_;
   std::vector<Finding> findings_;
@@ -196,6 +207,17 @@ std::optional<Blame> FaultSearch::find_blame(DaemonIndex index, const std::vecto
   return std::nullopt;
 }
 
+std::optional<Blame> FaultSearch::find_wrong_address(const DaemonNode& daemon) const {
+  for (const PathKind& kind : kWrongAddressKinds) {
+    if ((daemon.incoming_flags & (kind.bad_flag | kind.good_flag)) != kind.bad_flag) continue;
+    std::vector<DaemonIndex> witnesses = list_peers_by_host(
+        graph_, daemon, [&](const Path& path) { return kind.has_flag(path, kind.bad_flag); });
+    if (witnesses.size() >= graph_.count_required_witnesses(daemon.host))
+      return Blame{kind.cause, kind.symptom, std::move(witnesses)};
+  }
+  return std::nullopt;
+}
+
 // Of the running daemons, with those that are already down for a fault of their paths.
 bool FaultSearch::is_majority(std::size_t blamed_count) const {
   std::size_t running_count = 0;
@@ -206,6 +228,21 @@ bool FaultSearch::is_majority(std::size_t blamed_count) const {
       ++blamed_count;
   }
   return 2 * blamed_count > running_count;
+}
+
+void FaultSearch::record_blames(std::vector<std::pair<DaemonIndex, Blame>> blames) {
+  if (blames.empty() || is_majority(blames.size())) return;
+  for (auto& [index, blame] : blames) findings_[index].blame = std::move(blame);
+}
+
+void FaultSearch::blame_wrong_addresses() {
+  std::vector<std::pair<DaemonIndex, Blame>> blames;
+  for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
+    const DaemonNode& daemon = graph_.daemons[index];
+    if (!daemon.is_up() || !daemon.is_query_complete) continue;
+    if (auto blame = find_wrong_address(daemon)) blames.emplace_back(index, std::move(*blame));
+  }
+  record_blames(std::move(blames));
 }
 
 void FaultSearch::blame_suspects(Level level, std::vector<Duration>& suspect_times, Duration clock) {
@@ -232,8 +269,7 @@ void FaultSearch::blame_suspects(Level level, std::vector<Duration>& suspect_tim
     if ((daemon.is_heard && !is_clear) || (level == Level::daemon && !has_witness[daemon.host])) continue;
     if (auto blame = find_blame(index, is_witness)) blames.emplace_back(index, std::move(*blame));
   }
-  if (is_majority(blames.size())) return;
-  for (auto& [index, blame] : blames) findings_[index].blame = std::move(blame);
+  record_blames(std::move(blames));
 }
 
 std::vector<Finding> FaultSearch::complete_findings() {
@@ -243,7 +279,10 @@ std::vector<Finding> FaultSearch::complete_findings() {
   for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
     const DaemonNode& daemon = graph_.daemons[index];
     Finding& finding = findings_[index];
-    if (daemon.entry->state == DaemonState::down) finding.blame = find_blame(index, is_witness);
+    if (daemon.state == DaemonState::down) {
+      finding.blame = find_wrong_address(daemon);
+      if (!finding.blame) finding.blame = find_blame(index, is_witness);
+    }
     if (!daemon.is_up()) continue;
     for (const Path& path : daemon.paths) {
       const DaemonNode& peer = graph_.daemons[path.peer];
@@ -264,6 +303,7 @@ std::vector<Finding> FaultSearch::complete_findings() {
 
 std::vector<Finding> FaultLocator::locate_faults(const PathGraph& graph, Duration clock) {
   FaultSearch search(graph);
+  search.blame_wrong_addresses();
   for (const Level level : {Level::daemon, Level::host})
     search.blame_suspects(level, suspect_times_.at(static_cast<std::size_t>(level)), clock);
   return search.complete_findings();

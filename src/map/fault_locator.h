@@ -12,8 +12,8 @@
 // nobody. A healthy daemon is blamed only if several hosts fail toward it and not toward each other, which no
 // measurement can distinguish from a fault of its own.
 //
-// The steps run for single daemons first, and then for hosts. Sans-I/O, and owned by the map service's
-// thread.
+// A provably wrong address is blamed first. The steps then run for single daemons, and then for hosts.
+// Sans-I/O, and owned by the map service's thread.
 #pragma once
 
 #include <algorithm>

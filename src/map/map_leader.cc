@@ -61,14 +61,21 @@ void MapLeader::enqueue_admin_request(std::string_view peer_name, proto::AdminRe
   admin_calls_.push_back({std::string(peer_name), std::move(request), std::move(callback)});
 }
 
-void MapLeader::handle_tick(TimePoint now) {
+bool MapLeader::handle_tick(TimePoint now) {
   const Duration urgent_interval = kUrgentEvaluationIntervalPerDaemon * std::ssize(map_.get_entries());
   const Duration elapsed = now - last_evaluation_time_;
-  if (elapsed >= kEvaluationInterval || (has_urgent_status_ && elapsed >= urgent_interval)) {
+  const bool is_evaluation_due =
+      elapsed >= kEvaluationInterval || (has_urgent_status_ && elapsed >= urgent_interval);
+  if (is_evaluation_due) {
     last_evaluation_time_ = now;
     has_urgent_status_ = false;
     verdicts_ = detector_.evaluate_daemons(now);
   }
+  advance_proposal(now);
+  return is_evaluation_due;
+}
+
+void MapLeader::advance_proposal(TimePoint now) {
   if (proposal_) {
     if (now < proposal_->retry_time) return;
     proposal_->retry_time = now + kProposalRetryInterval;

@@ -27,13 +27,12 @@ class MapLeader {
   void enqueue_admin_request(std::string_view peer_name, proto::AdminRequest request, AdminCallback callback);
   // Call after each committed command has been applied or found stale.
   void handle_applied_command(std::string_view command);
-  void handle_tick(TimePoint now);
+  // Returns whether get_queries may have changed.
+  bool handle_tick(TimePoint now);
   // Answers every waiting administrator. Call it when the leadership ends.
   void fail_admin_requests();
 
-  [[nodiscard]] const std::vector<std::string>& get_queried_daemons() const {
-    return detector_.get_queried_daemons();
-  }
+  [[nodiscard]] const Queries& get_queries() const { return detector_.get_queries(); }
 
  private:
   struct AdminCall {
@@ -52,6 +51,7 @@ class MapLeader {
   };
 
   void schedule_next_proposal(std::size_t daemon_count, TimePoint now);
+  void advance_proposal(TimePoint now);
   void start_proposal(TimePoint now);
 
   const DaemonMap& map_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <span>
 #include <unordered_map>
 #include <utility>
 
@@ -27,11 +28,15 @@ std::uint64_t get_heartbeat_time_ms(TimePoint now) {
       std::chrono::milliseconds(1));
 }
 
-void drop_late_reports(proto::DaemonStatus& status, std::uint64_t echoed_time_ms, TimePoint now) {
+bool is_echo_recent(std::uint64_t echoed_time_ms, TimePoint now) {
   const std::uint64_t age_ms = get_heartbeat_time_ms(now) - echoed_time_ms;  // A future time wraps around.
-  if (echoed_time_ms != 0 && std::cmp_less_equal(age_ms, kMaxEchoAge / std::chrono::milliseconds(1))) return;
+  return echoed_time_ms != 0 && std::cmp_less_equal(age_ms, kMaxEchoAge / std::chrono::milliseconds(1));
+}
+
+void drop_late_reports(proto::DaemonStatus& status, std::uint64_t echoed_time_ms, TimePoint now) {
+  if (is_echo_recent(echoed_time_ms, now)) return;
   // A late claim to hear a peer only delays that peer's mark-down.
-  clear_path_reports(status, static_cast<PathFlags>(~kHeard));
+  clear_path_reports(status);
   status.set_is_discounted(true);
 }
 
@@ -67,6 +72,7 @@ class MapService::State {
     std::uint64_t incarnation = 0;
     std::uint64_t boot_nonce = 0;
     std::uint64_t sequence = 0;
+    std::uint64_t contact_time_ms = 0;  // The latest echo, or else the arrival of the first status.
     TimePoint disconnect_time = TimePoint::min();
   };
 
@@ -79,7 +85,7 @@ class MapService::State {
     leader_contact_time_ = now;
     leader_epoch_ = {};
     leader_time_ms_ = 0;
-    set_queried_daemons({});
+    set_queries({});
   }
 
   // A monitor that cannot pass statuses on, or that lags, stays silent, so that its daemons choose another.
@@ -87,8 +93,9 @@ class MapService::State {
     return leader_ || (!leader_name_.empty() && now - leader_contact_time_ < kLeaderContactTimeout);
   }
 
-  void set_queried_daemons(std::vector<std::string> names) {
-    queried_daemons_ = std::move(names);
+  void set_queries(const Queries& queries) {
+    if (queries == queries_) return;
+    queries_ = queries;
     heartbeat_.reset();
   }
 
@@ -99,8 +106,9 @@ class MapService::State {
       body.set_cluster_id(cluster_id_);
       body.mutable_heartbeat()->set_epoch(store_.get_map().get_epoch().value);
       body.mutable_heartbeat()->set_time_ms(heartbeat_time_ms_);
-      body.mutable_heartbeat()->mutable_queried_daemons()->Assign(queried_daemons_.begin(),
-                                                                  queried_daemons_.end());
+      body.mutable_heartbeat()->mutable_queried_daemons()->Assign(queries_.names.begin(),
+                                                                  queries_.names.end());
+      body.mutable_heartbeat()->set_unheard_count(static_cast<std::uint32_t>(queries_.unheard_count));
       heartbeat_ = encode_map_message(std::move(body));
     }
     host_.send_map_message(peer_name, *heartbeat_);
@@ -162,10 +170,12 @@ class MapService::State {
     }
     SEQLINK_RETURN_IF_ERROR(validate_status(status));
     DaemonSession& session = daemon_sessions_[peer_name];
-    session = {status.incarnation(), status.boot_nonce(), status.sequence(), session.disconnect_time};
+    const std::uint64_t previous_time_ms =
+        session.contact_time_ms == 0 ? get_heartbeat_time_ms(now) : session.contact_time_ms;
+    session = {status.incarnation(), status.boot_nonce(), status.sequence(),
+               std::max(status.echoed_time_ms(), previous_time_ms), session.disconnect_time};
     if (!is_serving(now)) return {};
-    Interest interest{std::exchange(*status.mutable_peer_filter(), {}),
-                      has_path_report(status, kImpairedFlags)};
+    Interest interest{std::exchange(*status.mutable_peer_filter(), {}), has_impaired_path(status)};
     drop_late_reports(status, status.echoed_time_ms(), now);
     status.set_is_disconnected(now < session.disconnect_time + kLateDeliveryInterval);
     const MapEntry* entry = store_.get_map().find_entry(status.name());
@@ -201,7 +211,9 @@ class MapService::State {
       leader_epoch_ = {body->heartbeat().epoch()};
       leader_time_ms_ = body->heartbeat().time_ms();
       const auto& names = body->heartbeat().queried_daemons();
-      if (!std::ranges::equal(names, queried_daemons_)) set_queried_daemons({names.begin(), names.end()});
+      set_queries(
+          {{names.begin(), names.end()},
+           std::min<std::size_t>(body->heartbeat().unheard_count(), static_cast<std::size_t>(names.size()))});
     }
     return {};
   }
@@ -233,7 +245,7 @@ class MapService::State {
   MapEpoch leader_epoch_;
   std::uint64_t leader_time_ms_ = 0;
 
-  std::vector<std::string> queried_daemons_;
+  Queries queries_;
   std::optional<Message> heartbeat_;
   std::uint64_t heartbeat_time_ms_ = 0;
 };
@@ -277,6 +289,8 @@ void MapService::handle_client_message(const std::string& peer_name, const Messa
 void MapService::handle_disconnect(const std::string& peer_name, TimePoint now) {
   const auto session = state_->daemon_sessions_.find(peer_name);
   if (session == state_->daemon_sessions_.end() || !state_->is_serving(now)) return;
+  // A connection that had stopped working has timed out on one side, which says nothing about the process.
+  if (!is_echo_recent(session->second.contact_time_ms, now)) return;
   session->second.disconnect_time = now;
   proto::DaemonStatus status;
   status.set_name(std::string(get_certificate_name(peer_name)));
@@ -298,7 +312,11 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
     callback(make_error(ErrorCode::invalid_argument,
                         fmt::format("map operation {} is unknown", static_cast<int>(request.operation()))));
   } else if (request.operation() == proto::AdminRequest::LIST) {
-    callback(list_records(state_->store_.get_map(), request));
+    auto reply = list_records(state_->store_.get_map(), request);
+    if (reply && request.names().empty()) {
+      for (std::string& name : list_unheard_daemons()) reply->add_unheard_daemons(std::move(name));
+    }
+    callback(std::move(reply));
   } else if (request.operation() == proto::AdminRequest::READ_EPOCH) {
     callback(state_->store_.read_epoch({request.epoch()}));
   } else if (const auto validation = validate_admin_change(peer_name, request); !validation) {
@@ -313,9 +331,7 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
 void MapService::handle_tick(TimePoint now) {
   State& state = *state_;
   if (state.leader_) {
-    state.leader_->handle_tick(now);
-    const auto& queried_daemons = state.leader_->get_queried_daemons();
-    if (queried_daemons != state.queried_daemons_) state.set_queried_daemons(queried_daemons);
+    if (state.leader_->handle_tick(now)) state.set_queries(state.leader_->get_queries());
   } else if (!state.leader_name_.empty() && now >= state.next_forward_time_) {
     state.forward_statuses(now);
   }
@@ -327,6 +343,15 @@ std::string MapService::make_history_command(MapEpoch first_epoch, bool is_epoch
 }
 
 MapEpoch MapService::get_epoch() const { return state_->store_.get_map().get_epoch(); }
+
+std::vector<std::string> MapService::list_unheard_daemons() const {
+  std::vector<std::string> names;
+  for (const std::string& name : std::span(state_->queries_.names).first(state_->queries_.unheard_count)) {
+    const MapEntry* entry = state_->store_.get_map().find_entry(name);
+    if (entry != nullptr && entry->state == DaemonState::up) names.push_back(name);
+  }
+  return names;
+}
 
 MapSummary MapService::get_summary() const {
   const DaemonMap& map = state_->store_.get_map();
@@ -340,6 +365,8 @@ MapSummary MapService::get_summary() const {
     summary.missing_count +=
         entry.state == DaemonState::retired && !is_retired_by_administrator(entry) ? 1 : 0;
   }
+  for (const std::string& name : list_unheard_daemons())
+    summary.unheard_count += map.find_entry(name)->is_stalled ? 0 : 1;
   return summary;
 }
 

@@ -61,6 +61,8 @@ class MapService {
   [[nodiscard]] std::string make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const;
 
   [[nodiscard]] MapEpoch get_epoch() const;
+  // See DaemonList::unheard_daemons.
+  [[nodiscard]] std::vector<std::string> list_unheard_daemons() const;
   [[nodiscard]] MapSummary get_summary() const;
 
  private:

@@ -111,7 +111,8 @@ bool ClusterStatus::is_healthy(const std::vector<std::string>& allowed_down_name
   const auto is_acceptable = [&](const MonitorMember& member) {
     return is_following(member.name) || std::ranges::count(allowed_down_names, member.name) > 0;
   };
-  return daemons && std::ranges::none_of(monitors, &MonitorStatus::is_rollback_reported) &&
+  return daemons && daemons->unheard_daemons.empty() &&
+         std::ranges::none_of(monitors, &MonitorStatus::is_rollback_reported) &&
          std::ranges::all_of(members->members, is_acceptable) &&
          std::ranges::all_of(daemons->daemons, is_daemon_healthy);
 }

@@ -1,5 +1,6 @@
 """Faults of one process, host or address, on real sockets."""
 
+import subprocess
 import sys
 
 import pytest
@@ -9,6 +10,7 @@ from host_network import (
     add_host_rule,
     assert_no_state_change,
     count_connected_peers,
+    is_healthy,
     list_causes,
     list_daemons,
     list_states,
@@ -63,6 +65,24 @@ def check_wrong_advertised_addresses():
     network.start_daemon(3, 'advertised_ip = "198.19.0.1"')
     poll_until(lambda: list_causes() == ["boot", "boot", "boot", "unreachable_address"])
     assert_no_state_change(5)
+
+
+def check_wrong_advertised_address_with_one_other_host():
+    network = Network(2)
+    network.start_mesh(range(1))
+    network.start_daemon(1, 'advertised_ip = "198.18.0.50"')
+    poll_until(lambda: list_causes() == ["boot", "unreachable_address"])
+    assert_no_state_change(5)
+
+
+def check_host_cut_from_the_monitor_is_up_and_unhealthy():
+    network = Network(3)
+    network.start_mesh(range(3))
+    add_host_rule(0, "output", f"ip daddr {network.format_ip(99)} drop")
+    poll_until(lambda: not is_healthy())
+    assert_no_state_change(8)
+    status = subprocess.run([SEQLINK, "status", "--timeout=100"], capture_output=True, text=True)
+    assert "up without a status for 3 s: daemon.0" in status.stdout
 
 
 def check_late_and_changed_address():

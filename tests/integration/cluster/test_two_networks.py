@@ -17,6 +17,8 @@ from host_network import (
 from namespaces import run_isolated
 from processes import SEQLINK, run_program
 
+HOST_0_PREFIX = ("nsenter", "--net=/run/netns/host0")
+
 
 def start_two_networks(is_monitor_on_client_network):
     """Returns a network whose first bridge has the monitor."""
@@ -49,6 +51,28 @@ def check_client_network_with_the_monitor_fails():
     start_two_networks(is_monitor_on_client_network=True)
     run_ip("link set port0 nomaster")
     assert_down_until_repair(lambda: run_ip("link set port0 master bridge0"))
+
+
+def redirect_client_address(port):
+    """Sends new connections for the client address of daemon 0 to another port of its host."""
+    chain = f"type nat hook prerouting priority 0; tcp dport 7300 redirect to :{port};"
+    run_program(*HOST_0_PREFIX, "nft", f"table ip fault {{ chain prerouting {{ {chain} }}; }}")
+
+
+def assert_other_program_is_detected(handler):
+    network = start_two_networks(is_monitor_on_client_network=False)
+    server = f"import socket\nserver = socket.create_server(('', 7400))\nheld = []\nwhile True: {handler}"
+    network.process_group.start_program(*HOST_0_PREFIX, sys.executable, "-c", server)
+    redirect_client_address(7400)
+    assert_down_until_repair(lambda: run_program(*HOST_0_PREFIX, "nft", "delete table ip fault"))
+
+
+def check_program_that_never_answers_at_the_client_address():
+    assert_other_program_is_detected("held.append(server.accept())")
+
+
+def check_proxy_that_accepts_and_closes_at_the_client_address():
+    assert_other_program_is_detected("server.accept()[0].close()")
 
 
 def check_firewall_that_blocks_only_new_connections():

@@ -159,6 +159,19 @@ TEST_P(ClusterScenarioTest, DaemonsThatWaitLongForACpuStayUpAndADeadOneDoesNot) 
   EXPECT_EQ(count_mark_downs(), 1);
 }
 
+TEST_P(ClusterScenarioTest, OverloadDoesNotHideARefusingDaemonWhoseCloseNoMonitorSaw) {
+  start_cluster({.monitor_count = 1, .host_count = 5, .daemons_per_host = 1});
+  for (const std::size_t index : {0, 1, 2}) {
+    for (Duration start{}; start < 40s; start += 3s)
+      world->schedule_action(start, [=, this] { world->pause_daemon(index, 500ms); });
+  }
+  world->run_for(15s);
+  ASSERT_TRUE(world->get_process(0).has_reported_overload());
+  world->restart_monitor(0, 1s);
+  world->kill_daemon(0);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down, 12s));
+}
+
 TEST_P(ClusterScenarioTest, EachDaemonObservesSixteenPeersOnDifferentHostsAndIsObservedBySeveral) {
   start_cluster({.host_count = 24, .daemons_per_host = 3, .hosts_per_rack = 3, .traffic_percent = 0});
   const std::size_t daemon_count = world->get_daemon_count();

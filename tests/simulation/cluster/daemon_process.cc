@@ -66,8 +66,7 @@ void DaemonProcess::abort_monitor_connections() {
     if (!std::exchange(session->is_connected, false)) continue;
     SimulatedMonitor& monitor = monitors_.get_monitor(monitor_index);
     agent_.handle_connection_change(monitor.name, false, get_local_time());
-    if (monitor.is_running() && environment_.can_send(slot_.machine, monitor_index))
-      monitor.service->handle_disconnect(session->client_name, environment_.get_time());
+    if (monitor.is_running()) monitor.check_connection(*session);
   }
 }
 
@@ -132,7 +131,7 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
       agent_.handle_connection_change(monitor.name, false, get_local_time());
       return;
     }
-    session.is_connected = true;
+    session.is_connected = session.is_open_at_monitor = true;
     session.next_dial_time = {};  // The first dial after a loss has no backoff.
     monitor.sessions[session.client_name] = monitor_sessions_[monitor_index];
     agent_.handle_connection_change(monitor.name, true, get_local_time());
@@ -144,6 +143,7 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
     if (slot_.update_loss_count > 0 &&
         map::decode_map_message(session.to_daemon.front().payload.get_text())->has_update())
       break;
+    heartbeat_time_ = now;
     agent_.handle_message(monitor.name, session.to_daemon.front(), get_local_time());
     session.to_daemon.pop_front();
   }
@@ -164,6 +164,7 @@ void DaemonProcess::queue_status(const std::string& monitor_name, const Message&
   auto& session = monitor_sessions_[parse_name_index(monitor_name)];
   if (!session) {
     session = std::make_shared<MonitorSession>();
+    session->machine = slot_.machine;
     session->client_name = fmt::format("{}#{:x}", slot_.name, environment_.draw_number());
   }
   if (session->is_connected || session->to_monitor.empty()) session->to_monitor.push_back(message);

@@ -29,7 +29,8 @@ struct DaemonSlot {
   Incarnation stored_incarnation;
   Duration wall_clock_offset{};
   DaemonLabels labels;
-  Duration status_delay{};  // Of its messages to the monitors.
+  Duration status_delay{};               // Of its messages to the monitors.
+  bool is_wrong_address_in_use = false;  // Another name answers there, and dials do not time out.
   // Each counts overlapping faults.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
   int update_loss_count = 0;    // Its path from the monitors passes handshakes and no map update.
@@ -66,6 +67,10 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] bool can_open_connection(std::size_t peer_index, bool is_client_address) const;
   [[nodiscard]] bool is_observing(std::size_t peer_index) const { return peers_[peer_index].is_observed; }
   [[nodiscard]] bool has_reached_client_network() const { return has_reached_client_network_; }
+  // Whether a monitor has answered its latest statuses.
+  [[nodiscard]] bool has_monitor_contact() const {
+    return environment_.get_time() - heartbeat_time_ < 1500ms;
+  }
   [[nodiscard]] bool has_reported_overload() const { return has_reported_overload_; }
   [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
@@ -91,6 +96,7 @@ class DaemonProcess final : public AgentHost {
     Duration backlog{};        // Of a path with too little bandwidth.
     std::uint64_t confirmed_count = 0;
     bool is_dial_refused = false;
+    bool has_met_other_name = false;
     TimePoint established_time;
     TimePoint last_failure_time;
     TimePoint next_keepalive_time;
@@ -114,6 +120,9 @@ class DaemonProcess final : public AgentHost {
   void run_connection(std::size_t peer_index);
   void run_peer_session(std::size_t peer_index);
   void run_probes();
+  [[nodiscard]] ProbeResult run_probe(const AddressProbe& probe) const;
+  [[nodiscard]] bool has_other_name_at_address(std::size_t peer_index) const;
+  [[nodiscard]] bool can_reach_address(std::size_t peer_index) const;
   [[nodiscard]] bool can_reach_host(std::size_t peer_index) const;
   [[nodiscard]] bool has_listener(std::size_t peer_index, std::uint16_t port) const;
   void dial_peer(std::size_t peer_index);
@@ -150,11 +159,12 @@ class DaemonProcess final : public AgentHost {
   int pause_count_ = 0;
   Duration running_time_{};
   TimePoint last_step_time_;
+  TimePoint heartbeat_time_;
   Duration clock_offset_{};
   TimePoint last_pause_end_;
   std::optional<TimePoint> handler_start_time_;
   std::vector<Peer> peers_;
-  std::multimap<Duration, std::pair<AddressProbe, bool>> probe_results_;  // By running time.
+  std::multimap<Duration, std::pair<AddressProbe, ProbeResult>> probe_results_;  // By running time.
   std::map<Machine, std::shared_ptr<MonitorSession>> monitor_sessions_;
   std::multimap<TimePoint, std::pair<std::string, Message>> delayed_statuses_;
   std::size_t update_count_ = 0;

@@ -45,9 +45,13 @@ void DaemonProcess::set_closely_observed(const std::string& name, bool is_observ
   peer.next_keepalive_time = std::min(peer.next_keepalive_time, environment_.get_time());
 }
 
+bool DaemonProcess::can_reach_address(std::size_t peer_index) const {
+  return slots_[peer_index].wrong_address_count == 0 && can_reach_host(peer_index);
+}
+
 bool DaemonProcess::can_reach_host(std::size_t peer_index) const {
   const Machine machine = slots_[peer_index].machine;
-  return slots_[peer_index].wrong_address_count == 0 && environment_.can_connect(slot_.machine, machine) &&
+  return environment_.can_connect(slot_.machine, machine) &&
          !environment_.has_fault(PathFault::dropped_dials, slot_.machine, machine) &&
          !environment_.has_fault(PathFault::rejected_dials, slot_.machine, machine);
 }
@@ -58,29 +62,47 @@ bool DaemonProcess::has_listener(std::size_t peer_index, std::uint16_t port) con
 }
 
 bool DaemonProcess::can_open_connection(std::size_t peer_index, bool is_client_address) const {
-  if (!is_client_address) return can_reach_host(peer_index);
+  if (!is_client_address) return can_reach_address(peer_index);
   const Machine machine = slots_[peer_index].machine;
   return !environment_.has_fault(PathFault::client_dials, slot_.machine, machine) &&
          !environment_.has_fault(PathFault::client_packets, slot_.machine, machine) &&
          !environment_.has_fault(PathFault::client_packets, machine, slot_.machine);
 }
 
+// Each daemon dials from another IP address than it advertises. A paused process accepts, and does not
+// answer.
+ProbeResult DaemonProcess::run_probe(const AddressProbe& probe) const {
+  const std::size_t peer_index = parse_name_index(probe.peer_name);
+  const DaemonSlot& slot = slots_[peer_index];
+  const bool is_client_address = probe.kind == AddressKind::client;
+  const auto is_answering = [&](const auto& remote) {
+    return remote->is_running() && (is_client_address || remote->port_ == probe.address.port);
+  };
+  const bool can_connect = probe.kind == AddressKind::source
+                               ? can_reach_host(peer_index)
+                               : can_open_connection(peer_index, is_client_address);
+  if (can_connect && std::ranges::any_of(slot.processes, is_answering)) return ProbeResult::reached;
+  return probe.kind == AddressKind::peer && has_other_name_at_address(peer_index) ? ProbeResult::other_name
+                                                                                  : ProbeResult::failed;
+}
+
+bool DaemonProcess::has_other_name_at_address(std::size_t peer_index) const {
+  const DaemonSlot& slot = slots_[peer_index];
+  return slot.wrong_address_count > 0 && slot.is_wrong_address_in_use && can_reach_host(peer_index);
+}
+
 // A failure takes a timeout.
 void DaemonProcess::run_probes() {
   AddressChecker& checker = agent_.get_address_checker();
   for (const AddressProbe& probe : checker.take_probes()) {
-    const std::size_t peer_index = parse_name_index(probe.peer_name);
-    const bool is_reachable =
-        can_open_connection(peer_index, probe.is_client_address) &&
-        (probe.is_client_address ? std::ranges::any_of(slots_[peer_index].processes, &DaemonProcess::is_alive)
-                                 : has_listener(peer_index, probe.address.port));
-    has_reached_client_network_ |= probe.is_client_address && is_reachable;
-    probe_results_.emplace(running_time_ + (is_reachable ? kStep : kProbeTimeout),
-                           std::pair(probe, is_reachable));
+    const ProbeResult result = run_probe(probe);
+    has_reached_client_network_ |= probe.kind == AddressKind::client && result == ProbeResult::reached;
+    probe_results_.emplace(running_time_ + (result == ProbeResult::failed ? kProbeTimeout : kStep),
+                           std::pair(probe, result));
   }
   while (!probe_results_.empty() && probe_results_.begin()->first <= running_time_) {
-    const auto [probe, is_reachable] = probe_results_.extract(probe_results_.begin()).mapped();
-    checker.handle_probe_result(probe, is_reachable);
+    const auto [probe, result] = probe_results_.extract(probe_results_.begin()).mapped();
+    checker.handle_probe_result(probe, result);
   }
 }
 
@@ -137,12 +159,15 @@ void DaemonProcess::dial_peer(std::size_t peer_index) {
   const DaemonSlot& slot = slots_[peer_index];
   const bool has_power = !slot.processes.empty() &&
                          (slot.processes.back()->is_alive_ || slot.processes.back()->has_closed_sockets_);
-  const bool is_refused = peer.remote == nullptr &&
-                          (environment_.has_fault(PathFault::rejected_dials, slot_.machine, slot.machine) ||
-                           (can_reach_host(peer_index) && has_power && !has_listener(peer_index, peer.port)));
+  peer.has_met_other_name = has_other_name_at_address(peer_index);
+  const bool is_refused =
+      peer.remote == nullptr &&
+      (peer.has_met_other_name ||
+       environment_.has_fault(PathFault::rejected_dials, slot_.machine, slot.machine) ||
+       (can_reach_address(peer_index) && has_power && !has_listener(peer_index, peer.port)));
   if (!std::exchange(peer.is_dial_refused, is_refused) && is_refused)
     agent_.handle_refused_dial(slot.name, peer.incarnation, get_local_time());
-  if (!can_reach_host(peer_index)) return;
+  if (!can_reach_address(peer_index)) return;
   for (const auto& remote : slot.processes) {
     if (!remote->is_running() || !remote->is_joined_ || remote->port_ != peer.port) continue;
     if (remote->incarnation_ < peer.lowest_accepted) continue;
@@ -199,6 +224,7 @@ std::vector<SessionStatus> DaemonProcess::list_sessions() const {
         .established_at = peer.established_time,
         .connection_count = peer.connection_count,
         .is_dial_refused = peer.is_dial_refused};
+    if (peer.has_met_other_name) session.last_connection_error_code = ErrorCode::not_found;
     session.is_closely_observed = peer.is_observed;
     session.messages_accepted = peer.confirmed_count;
     session.payload_bytes_accepted = peer.confirmed_count * kMessageBytes;

@@ -7,6 +7,7 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <cstdlib>
 #include <optional>
 #include <random>
 #include <string>
@@ -67,6 +68,14 @@ class Environment {
     return can_send(first, second) && can_send(second, first);
   }
 
+  // The log has a rate limit, and shows the real time.
+  template <typename... Arguments>
+  void write_trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    if (!is_tracing_) return;
+    fmt::print(stderr, "at {} ms: {}\n", (now_ - kStartTime) / 1ms,
+               fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
   template <typename... Arguments>
   void require_invariant(bool holds, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     if (holds || violation_) return;
@@ -76,6 +85,7 @@ class Environment {
   [[nodiscard]] const std::optional<std::string>& get_violation() const { return violation_; }
 
  private:
+  bool is_tracing_ = std::getenv("SEQLINK_LOG") != nullptr;
   TimePoint now_ = kStartTime;
   std::mt19937_64 random_;
   std::array<std::array<std::array<int, kMaxMachines>, kMaxMachines>, kPathFaultCount> fault_counts_{};

@@ -39,6 +39,15 @@ void SimulatedMonitor::propose_map_command(std::string command) {
                               std::move(command)});
 }
 
+void SimulatedMonitor::check_connection(MonitorSession& session) {
+  const TimePoint now = group.environment_.get_time();
+  const bool has_received_close =
+      !session.is_connected && group.environment_.can_send(session.machine, machine);
+  if ((has_received_close || now - session.last_contact_time > kConnectionTimeout) &&
+      std::exchange(session.is_open_at_monitor, false))
+    service->handle_disconnect(session.client_name, now);
+}
+
 MonitorGroup::MonitorGroup(Environment& environment, std::size_t monitor_count) : environment_(environment) {
   for (Machine index = 0; index < monitor_count; ++index) {
     monitors_.push_back(std::make_unique<SimulatedMonitor>(*this, index));
@@ -93,6 +102,7 @@ void MonitorGroup::elect_leader() {
   if (!has_quorum(candidate)) return;
   leader_ = candidate;
   ++term_;
+  environment_.write_trace("monitor {} leads", candidate);
   // The new leader's log holds a prefix of the uncommitted entries.
   proposals_.resize(environment_.draw_index(proposals_.size() + 1));
   for (Proposal& proposal : proposals_) proposal.commit_time = now + environment_.draw_duration(1ms, 200ms);
@@ -153,6 +163,7 @@ void MonitorGroup::run_step() {
     // The tick comes first, so that a deposed leader acts once more after a pause.
     monitor->service->handle_tick(now);
     follow_leader(*monitor);
+    for (const auto& [name, session] : monitor->sessions) monitor->check_connection(*session);
     for (auto& [sender, messages] : monitor->messages_by_sender) {
       if (messages.empty() || !environment_.can_send(sender, monitor->machine)) continue;
       for (const Message& message : std::exchange(messages, {})) {

@@ -20,7 +20,9 @@ struct MonitorSession {
   std::string client_name;
   std::deque<Message> to_monitor;
   std::deque<Message> to_daemon;
-  bool is_connected = false;
+  Machine machine = 0;        // The daemon's.
+  bool is_connected = false;  // On the daemon's side.
+  bool is_open_at_monitor = false;
   bool is_reset = false;
   TimePoint last_contact_time;
   TimePoint next_dial_time;
@@ -32,6 +34,8 @@ struct SimulatedMonitor final : map::MapHost {
   SimulatedMonitor(MonitorGroup& owner, Machine index);
   bool send_map_message(const std::string& peer_name, const Message& message) override;
   void propose_map_command(std::string command) override;
+  // Reports a connection that the daemon's side has closed, or that has timed out.
+  void check_connection(MonitorSession& session);
   [[nodiscard]] bool is_running() const { return service != nullptr && pause_count == 0; }
 
   MonitorGroup& group;
@@ -61,6 +65,7 @@ class MonitorGroup {
   [[nodiscard]] std::size_t get_count() const { return monitors_.size(); }
   [[nodiscard]] SimulatedMonitor& get_monitor(Machine index) { return *monitors_[index]; }
   [[nodiscard]] std::optional<Machine> get_leader() const { return leader_; }
+  [[nodiscard]] bool can_commit() const { return leader_ && has_quorum(*leader_); }
   // Element i is the committed map at epoch i.
   [[nodiscard]] const std::deque<map::DaemonMap>& get_history() const { return history_; }
   // An entry can commit long after its leader's decision.

@@ -22,13 +22,22 @@ TEST_P(ClusterScenarioTest, CrashedDaemonsAreDownWithoutATimeout) {
 
 TEST_P(ClusterScenarioTest, RepeatedRefusalsOfOnePeerCauseOneUrgentReport) {
   start_cluster({.host_count = 1, .daemons_per_host = 30});
-  world->cut_host(0, Scope::monitors, kStep);  // Its monitor does not see the connection close.
+  // A mark-down would end the reports. The monitors ignore the close of a connection that had stopped
+  // working.
+  map::proto::AdminRequest request;
+  request.set_operation(map::proto::AdminRequest::SET_TIMERS);
+  map::proto::Timer& timer = *request.add_timers();
+  timer.set_name("status_timeout_s");
+  timer.set_value_ms(60'000);
+  world->change_settings(request);
+  world->pause_daemon(0, 1min);
+  world->run_for(map::kMaxEchoAge + kStep);
   world->kill_daemon(0);
   world->run_for(1s);
   const std::size_t message_count = world->get_monitors().get_monitor_message_count();
-  world->run_for(1s);
+  world->run_for(5s);
   ASSERT_EQ(world->get_entry(0).state, DaemonState::up);
-  EXPECT_LE(world->get_monitors().get_monitor_message_count() - message_count, 4 * 4 * 2);
+  EXPECT_LE(world->get_monitors().get_monitor_message_count() - message_count, 4 * 4 * 2 * 5);
 }
 
 TEST_P(ClusterScenarioTest, RefusedDialsOfOneHostMarkNoDaemonDown) {
@@ -75,6 +84,15 @@ TEST_P(ClusterScenarioTest, DaemonThatReconnectsToItsMonitorDisprovesACrashInTim
     world->get_process(1).abort_monitor_connections();
   }
   EXPECT_EQ(count_mark_downs(), 0);
+}
+
+TEST_P(ClusterScenarioTest, RefusedDialsAreNoCrashOfADaemonWhoseMonitorConnectionTimesOut) {
+  start_cluster({.monitor_count = 1, .host_count = 3, .daemons_per_host = 1});
+  world->cut_host(2, Scope::monitors, 7s);
+  world->run_for(2500ms);
+  for (const std::size_t host : {0, 1, 2}) world->reject_host_dials(host, 6s);
+  world->run_for(20s);
+  EXPECT_EQ(world->count_changes(StateCause::crash), 0);
 }
 
 TEST_P(ClusterScenarioTest, GroupCutFromItsPeersIsDownOnceAndUpOnce) {
@@ -168,6 +186,35 @@ TEST_P(ClusterScenarioTest, DaemonWithAWrongAddressIsDownAlthoughItsOwnDialsSucc
   EXPECT_FALSE(wait_until_state(0, DaemonState::up, 98s));
   world->require_convergence();
   EXPECT_EQ(count_mark_downs(), 1);
+}
+
+TEST_P(ClusterScenarioTest, WrongAddressIsDownWithOnlyOneOtherHost) {
+  enum class Symptom { timeout, other_name, other_name_without_a_session };
+  for (const Symptom symptom :
+       {Symptom::timeout, Symptom::other_name, Symptom::other_name_without_a_session}) {
+    create_world({.host_count = 2, .daemons_per_host = 1 + GetParam() % 2});
+    DaemonSlot& slot = world->get_slot(0);
+    slot.is_wrong_address_in_use = symptom != Symptom::timeout;
+    if (symptom == Symptom::other_name_without_a_session) slot.peer_indexes.clear();
+    world->make_address_wrong(0, 50s);
+    world->start_all_daemons();
+    world->run_for(kUnhealthyBound);
+    EXPECT_EQ(world->get_entry(0).cause, StateCause::unreachable_address);
+    EXPECT_FALSE(wait_until_state(0, DaemonState::up, 33s));
+    world->require_convergence();
+    EXPECT_EQ(count_mark_downs(), 1);
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
+TEST_P(ClusterScenarioTest, FirewallOfTheOnlyOtherHostIsNoWrongAddress) {
+  start_cluster({.host_count = 2, .daemons_per_host = 1});
+  for (int round = 0; round < 20; ++round) {
+    const Duration duration = 20s + round * 100ms;  // Each round ends in another phase of the probes.
+    world->add_host_fault({1, PathFault::dropped_dials, Direction::outgoing}, duration);
+    world->run_for(duration + 10s);
+  }
+  EXPECT_EQ(count_mark_downs(), 0);
 }
 
 }  // namespace

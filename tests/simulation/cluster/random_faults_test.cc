@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "common/log.h"
 #include "simulation/cluster/world.h"
 
 namespace seqlink::cluster::simulation {
@@ -15,15 +14,19 @@ using map::proto::AdminRequest;
 
 constexpr std::uint64_t kShardCount = 8;
 constexpr std::uint64_t kDefaultSeedCount = 2000;
+constexpr std::size_t kMaxFailureCount = 10;  // In one shard.
 
 class RandomRun {
  public:
   explicit RandomRun(std::uint64_t seed) : topology_(draw_topology(seed)), world_(seed, topology_) {}
 
   World& run_faults() {
+    environment_.write_trace("{} monitors, and {} hosts of {} daemons with {}% peers and {}% traffic",
+                             topology_.monitor_count, topology_.host_count, topology_.daemons_per_host,
+                             topology_.peer_percent, topology_.traffic_percent);
     world_.start_all_daemons();
     if (environment_.draw_index(4) != 0) world_.require_convergence();
-    // A run has only some kinds of fault, so that the checks that other kinds excuse stay in force.
+    // A run has only some kinds of fault, so that the stricter checks stay in force.
     const bool has_monitor_faults = environment_.draw_boolean();
     const bool has_network_faults = environment_.draw_index(4) != 0;
     for (std::size_t count = 1 + environment_.draw_index(10); count > 0; --count) {
@@ -76,9 +79,7 @@ class RandomRun {
   }
 
   void write_trace(std::string_view fault, Duration duration) const {
-    SEQLINK_LOG(info, "at {} ms, among {} hosts of {} daemons with {}% peers: {} for {} ms",
-                (environment_.get_time() - kStartTime) / 1ms, topology_.host_count,
-                topology_.daemons_per_host, topology_.peer_percent, fault, duration / 1ms);
+    environment_.write_trace("{} for {} ms", fault, duration / 1ms);
   }
 
   Scope draw_scope() { return static_cast<Scope>(environment_.draw_index(3)); }
@@ -120,8 +121,7 @@ class RandomRun {
         if (process->is_running()) process->rebind_listener();
         break;
       case 7:
-        process->abort_connections();
-        process->abort_monitor_connections();
+        world_.abort_connections(index);
         break;
       case 8:
         world_.kill_daemon(index);
@@ -174,6 +174,7 @@ class RandomRun {
                             fmt::underlying(scope)),
                 duration);
     if (kind == 4) {
+      world_.get_slot(index).is_wrong_address_in_use = environment_.draw_boolean();
       world_.make_address_wrong(index, duration);
     } else if (kind == 5) {
       world_.reject_host_dials(host_index, duration);
@@ -192,9 +193,13 @@ class RandomRun {
       world_.run_for(environment_.draw_duration({}, 3 * kStep));
     }
     const Duration duration = draw_fault_duration();
-    write_trace(fmt::format("fault of monitor {}", index), duration);
     const bool is_variant = environment_.draw_boolean();
-    switch (environment_.draw_index(3)) {
+    const std::size_t kind = environment_.draw_index(3);
+    const Scope scope = draw_scope();
+    write_trace(fmt::format("fault {} of monitor {}, variant {}, scope {}", kind, index, is_variant,
+                            fmt::underlying(scope)),
+                duration);
+    switch (kind) {
       case 0:
         world_.restart_monitor(index, duration, is_variant);
         break;
@@ -202,7 +207,7 @@ class RandomRun {
         world_.pause_monitor(index, duration);
         break;
       default:
-        world_.cut_monitor(index, draw_scope(), duration, is_variant);
+        world_.cut_monitor(index, scope, duration, is_variant);
     }
   }
 
@@ -238,12 +243,16 @@ TEST_P(ClusterSimulationTest, KeepsSafetyAndLivenessUnderRandomFaults) {
       {StateCause::recovery, 0},    {StateCause::peer_reports, 0},       {StateCause::silence, 0},
       {StateCause::crash, 0},       {StateCause::administrator, 0},      {StateCause::down_timeout, 0},
       {StateCause::no_progress, 0}, {StateCause::unreachable_address, 0}};
+  std::size_t failure_count = 0;
   for (std::uint64_t seed = first_seed + GetParam(); seed < first_seed + seed_count; seed += kShardCount) {
     RandomRun run(seed);
     World& world = run.run_faults();
-    ASSERT_EQ(world.get_environment().get_violation(), std::nullopt)
-        << "replay: SEQLINK_LOG=info SEQLINK_FIRST_SEED=" << seed
-        << " SEQLINK_SEED_COUNT=1 cluster_simulation_test";
+    if (const auto& violation = world.get_environment().get_violation()) {
+      ADD_FAILURE() << "seed " << seed << " " << *violation
+                    << "\nreplay: SEQLINK_LOG=info SEQLINK_FIRST_SEED=" << seed
+                    << " SEQLINK_SEED_COUNT=1 cluster_simulation_test";
+      if (++failure_count == kMaxFailureCount) return;
+    }
     for (auto& [cause, count] : change_counts) count += world.count_changes(cause);
   }
   if (seed_count < kDefaultSeedCount) return;

@@ -90,6 +90,20 @@ TEST_P(ClusterScenarioTest, IsolatedReportersDoNotConfirmThatAnUnheardDaemonIsSi
   EXPECT_EQ(world->count_changes(StateCause::peer_reports), 0);
 }
 
+// Seed 70721. The bound counts from the daemon's last step, even if that lies between two checks of the
+// World.
+TEST_P(ClusterScenarioTest, DaemonThatRunsBrieflyBetweenTwoPausesIsDownInTime) {
+  for (int step_count = 1; step_count <= 5; ++step_count) {
+    start_cluster({.host_count = 3, .daemons_per_host = 1, .peer_percent = 0});
+    world->pause_daemon(0, 5s + step_count * kStep);
+    world->run_for(5s + (step_count + 2) * kStep);
+    world->pause_daemon(0, 1min);
+    EXPECT_FALSE(wait_until_state(0, DaemonState::down, 7s)) << "its status must restart the timeout";
+    EXPECT_TRUE(wait_until_state(0, DaemonState::down, 3s - 2 * kStep));
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
 // Seed 207324.
 TEST_P(ClusterScenarioTest, DaemonsThatReturnLastFromAPartitionFromTheMonitorsStayUp) {
   create_world({.daemons_per_host = 2, .peer_percent = 0});

@@ -271,6 +271,21 @@ TEST_P(ClusterScenarioTest, MonitorsCutFromEveryDaemonMarkNoneDown) {
   EXPECT_EQ(world->get_process(0).get_monitor_session_count(), 1);
 }
 
+TEST_P(ClusterScenarioTest, MonitorsCutFromDaemonsWithoutPeersMarkNoneDownAndAreUnhealthy) {
+  start_cluster({.peer_percent = 0});
+  for (Machine index = 0; index < 5; ++index)
+    world->cut_monitor(index, Scope::peers, 1min, GetParam() % 2 == 0);
+  world->run_for(kUnhealthyBound);
+  EXPECT_FALSE(world->run_until([&] { return world->is_healthy(); }, 40s));
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
+TEST_P(ClusterScenarioTest, CrashOfEveryDaemonWithoutPeersIsDetected) {
+  start_cluster({.peer_percent = 0});
+  for (std::size_t index = 0; index < world->get_daemon_count(); ++index) world->kill_daemon(index);
+  world->require_convergence();
+}
+
 TEST_P(ClusterScenarioTest, PausedLeaderDoesNotCountItsPauseAsSilence) {
   start_cluster({.monitor_count = 1, .peer_percent = 0});
   world->kill_daemon(0);

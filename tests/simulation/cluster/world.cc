@@ -48,6 +48,7 @@ void World::run_step() {
     actions_.extract(actions_.begin()).mapped()();
   }
   monitors_.run_step();
+  if (!monitors_.can_commit()) no_quorum_time_ = environment_.get_time();
   const auto& history = monitors_.get_history();
   for (; checked_epoch_ + 1 < history.size(); ++checked_epoch_) {
     for (const auto& [name, entry] : history[checked_epoch_ + 1].get_entries()) {
@@ -124,6 +125,7 @@ std::size_t World::count_changes(StateCause cause) const {
 }
 
 void World::check_transition(const MapEntry* previous, const MapEntry& entry) {
+  environment_.write_trace("{} is {}, cause {}", entry.name, to_string(entry.state), to_string(entry.cause));
   ++change_counts_[entry.cause];
   DaemonRecord& record = records_[parse_name_index(entry.name)];
   if (entry.state == DaemonState::up) record.up_time = record.last_running_time = environment_.get_time();
@@ -152,15 +154,11 @@ void World::check_mark_down(const MapEntry& entry) {
   const TimePoint fault_start = monitors_.get_proposal_time(entry.state_epoch) - kLivenessBound;
   const DaemonRecord& record = records_[parse_name_index(entry.name)];
   if (record.fault_end_time >= fault_start) return;
-  // A daemon that can reach neither a peer nor a monitor cannot disprove a crash.
-  if (entry.cause == StateCause::crash &&
-      std::min(record.isolated_time, monitor_fault_end_time_) >= fault_start)
-    return;
-  // Nothing shows that a daemon is alive while both its monitors and its peers are failing.
-  const bool is_unobservable = entry.cause == StateCause::silence && monitor_fault_end_time_ >= fault_start &&
-                               (topology_.peer_percent < 100 || network_fault_end_time_ >= fault_start);
-  environment_.require_invariant(is_unobservable, "healthy {} was marked down, cause {}", entry.name,
-                                 to_string(entry.cause));
+  const TimePoint unobserved_time =
+      entry.cause == StateCause::crash ? record.isolated_time : record.unreported_time;
+  const bool is_lost = entry.cause == StateCause::crash || entry.cause == StateCause::silence;
+  environment_.require_invariant(is_lost && std::min(record.hidden_time, unobserved_time) >= fault_start,
+                                 "healthy {} was marked down, cause {}", entry.name, to_string(entry.cause));
 }
 
 void World::check_retirement(const MapEntry& previous) {
@@ -183,8 +181,16 @@ void World::check_retirement(const MapEntry& previous) {
   }
 }
 
+void World::record_monitor_health() {
+  if (!monitors_.can_commit()) return;
+  for (const std::string& name :
+       monitors_.get_monitor(*monitors_.get_leader()).service->list_unheard_daemons())
+    unheard_time_ = records_[parse_name_index(name)].unheard_time = environment_.get_time();
+}
+
 void World::check_detection() {
   const TimePoint now = environment_.get_time();
+  record_monitor_health();
   std::size_t running_count = 0;
   Duration bound = kLivenessBound;
   for (const auto& [name, entry] : get_map().get_entries()) {
@@ -203,10 +209,15 @@ void World::check_detection() {
   if (2 * running_count < get_map().get_entries().size())
     monitor_fault_end_time_ = std::max(monitor_fault_end_time_, now);
   for (const auto& [name, entry] : get_map().get_entries()) {
-    const TimePoint start =
-        std::max(records_[parse_name_index(name)].last_running_time, monitor_fault_end_time_);
+    const DaemonRecord& record = records_[parse_name_index(name)];
+    const TimePoint start = std::max(record.last_running_time, monitor_fault_end_time_);
     environment_.require_invariant(entry.state != DaemonState::up || now - start <= bound,
                                    "{} is up {} s after it stopped running", name, bound / 1s);
+    environment_.require_invariant(
+        !is_up_and_working(entry) ||
+            now - std::max({record.last_running_time, record.unheard_time, no_quorum_time_}) <=
+                kUnhealthyBound,
+        "{} has not run for 15 s, and is healthy", name);
     const DaemonProcess* process = find_process(entry);
     if (process == nullptr) continue;
     const DaemonSlot& slot = slots_[parse_name_index(name)];
@@ -218,30 +229,34 @@ void World::check_detection() {
 }
 
 bool World::is_healthy() const {
-  return std::ranges::all_of(get_map().get_entries(),
+  return monitors_.can_commit() && environment_.get_time() - unheard_time_ >= 100ms &&
+         std::ranges::all_of(get_map().get_entries(),
                              [](const auto& item) { return is_up_and_working(item.second); });
 }
 
 void World::record_isolation(const DaemonSlot& slot, const DaemonProcess& process) {
-  const auto is_connected = [&](std::size_t peer_index) {
-    const MapEntry* peer = get_map().find_entry(slots_[peer_index].name);
-    return peer != nullptr && peer->host != slot.host &&
-           process.get_connected_duration(peer_index, *peer) > 100ms;
-  };
+  const TimePoint now = environment_.get_time();
   DaemonRecord& record = records_[slot.index];
-  if (std::ranges::any_of(slot.peer_indexes, is_connected)) record.connected_time = environment_.get_time();
-  if (environment_.get_time() - record.connected_time >= 500ms)
-    record.isolated_time = environment_.get_time();
+  bool has_reporter = false;
+  for (const std::size_t peer_index : slot.peer_indexes) {
+    const MapEntry* peer = get_map().find_entry(slots_[peer_index].name);
+    if (peer == nullptr || process.get_connected_duration(peer_index, *peer) <= 100ms) continue;
+    if (peer->host != slot.host) record.connected_time = now;
+    has_reporter |= find_process(*peer)->has_monitor_contact();
+  }
+  if (now - record.connected_time >= 500ms) record.isolated_time = now;
+  if (!has_reporter) record.unreported_time = now;
 }
 
 // One of the two ends must show it.
 void World::check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& process) {
   const TimePoint latest_start = environment_.get_time() - kUnhealthyBound;
-  if (std::max(monitor_fault_end_time_, records_[slot.index].up_time) > latest_start) return;
+  const auto was_unhealthy = [&](std::size_t index) {
+    return std::max({no_quorum_time_, records_[index].up_time, records_[index].unheard_time}) > latest_start;
+  };
+  if (was_unhealthy(slot.index)) return;
   for (const std::size_t peer_index : slot.peer_indexes) {
-    if (process.get_message_wait(peer_index) <= kUnhealthyBound ||
-        records_[peer_index].up_time > latest_start)
-      continue;
+    if (process.get_message_wait(peer_index) <= kUnhealthyBound || was_unhealthy(peer_index)) continue;
     const MapEntry* peer = get_map().find_entry(slots_[peer_index].name);
     environment_.require_invariant(
         peer == nullptr || !is_up_and_working(*peer) || !is_up_and_working(get_entry(slot.index)),
@@ -265,7 +280,8 @@ void World::check_address(const DaemonSlot& slot, bool is_client_address) {
                     (!is_client_address || peer.has_reached_client_network());
   }
   if (!has_observer) reachable_time = now;
-  const TimePoint start = std::max({reachable_time, monitor_fault_end_time_, records_[slot.index].up_time});
+  const TimePoint start =
+      std::max({reachable_time, no_quorum_time_, unheard_time_, records_[slot.index].up_time});
   environment_.require_invariant(now - start <= kUnhealthyBound || !is_healthy(),
                                  "no peer has reached the {} of {} for 15 s, and the cluster is healthy",
                                  is_client_address ? "client address" : "address", slot.name);

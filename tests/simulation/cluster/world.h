@@ -2,9 +2,9 @@
 //
 // After each step it checks every new epoch: incarnations only grow, retirement is final and comes only after
 // the timeout and outside maintenance, a held daemon is never up, and no daemon is marked down unless a
-// recent fault hit it. While the monitors are healthy, it also checks that a dead or paused daemon is down
-// within 10 s, and that the cluster is unhealthy within 15 s of a fault that stops messages or new
-// connections.
+// recent fault was injected at it or its host. Under any faults, the cluster is never healthy for 15 s while
+// a daemon does not run, or messages or new connections stop. While the monitors have no fault, a dead or
+// paused daemon is also down within 10 s.
 #pragma once
 
 #include <functional>
@@ -68,6 +68,8 @@ class World {
   // Its connections also close, so that it has to dial. By itself, this justifies no mark-down.
   void reject_host_dials(std::size_t host_index, Duration duration);
   void make_address_wrong(std::size_t index, Duration duration);
+  // Closes its connections with peers and monitors. By itself, this justifies no mark-down.
+  void abort_connections(std::size_t index);
   void fill_disk(std::size_t index, Duration duration);
   void restart_monitor(Machine index, Duration downtime, bool is_wiped = false);
   void pause_monitor(Machine index, Duration duration);
@@ -89,14 +91,20 @@ class World {
   [[nodiscard]] const map::MapEntry& get_entry(std::size_t index) const;
   // The number of times that any daemon entered a state for `cause`.
   [[nodiscard]] std::size_t count_changes(StateCause cause) const;
+  // As `seqlink status` judges it, except that a minority of the monitors may be faulty.
   [[nodiscard]] bool is_healthy() const;
   [[nodiscard]] std::optional<std::string> find_unconverged_daemon() const;
 
  private:
   struct DaemonRecord {
     TimePoint fault_end_time;  // Of the latest fault that justifies a mark-down.
-    TimePoint connected_time;  // When it last had a working connection to another host.
-    TimePoint isolated_time;   // When it last had had none for 500 ms.
+    // Of the latest fault of its own that hides it from the monitors. That justifies a mark-down only
+    // together with one of the next two.
+    TimePoint hidden_time;
+    TimePoint isolated_time;    // When it last had had no working connection to another host for 500 ms.
+    TimePoint unreported_time;  // When it last had none to a peer that a monitor answers.
+    TimePoint connected_time;   // When it last had a working connection to another host.
+    TimePoint unheard_time;     // When the leader last listed it as unheard, which is unhealthy.
     TimePoint down_time;
     TimePoint up_time;
     std::array<TimePoint, 2> reachable_times;  // Of its address and its client address.
@@ -114,6 +122,7 @@ class World {
   void check_transition(const map::MapEntry* previous, const map::MapEntry& entry);
   void check_mark_down(const map::MapEntry& entry);
   void check_retirement(const map::MapEntry& previous);
+  void record_monitor_health();
   void check_detection();
   void record_isolation(const DaemonSlot& slot, const DaemonProcess& process);
   void check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& process);
@@ -128,7 +137,8 @@ class World {
   std::map<StateCause, std::size_t> change_counts_;
   std::size_t checked_epoch_ = 0;
   TimePoint monitor_fault_end_time_;  // Includes cuts between daemons and monitors.
-  TimePoint network_fault_end_time_;
+  TimePoint no_quorum_time_;          // When the monitors last could not commit, which is unhealthy.
+  TimePoint unheard_time_;            // The latest of any DaemonRecord.
   // For each host, and each other host with a fault toward only some hosts, including that one.
   std::map<std::size_t, std::map<std::size_t, TimePoint>> partial_fault_end_times_;
   MonitorGroup monitors_;

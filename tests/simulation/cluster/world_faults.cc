@@ -66,7 +66,6 @@ void World::add_path_fault(PathFault kind, Machine from, Machine to, Duration du
   if (from == to) return;
   environment_.add_fault(kind, from, to, 1);
   schedule_action(duration, [=, this] { environment_.add_fault(kind, from, to, -1); });
-  network_fault_end_time_ = std::max(network_fault_end_time_, environment_.get_time() + duration);
 }
 
 void World::add_host_fault(const HostFault& fault, Duration duration) {
@@ -93,6 +92,10 @@ void World::cut_host(std::size_t host_index, Scope scope, Duration duration, boo
   if (scope != Scope::peers) {
     cut_machines(machine, 0, topology_.monitor_count, duration, is_one_way);
     record_monitor_fault(duration);
+    for (const DaemonSlot& slot : slots_) {
+      TimePoint& hidden_time = records_[slot.index].hidden_time;
+      if (slot.machine == machine) hidden_time = std::max(hidden_time, environment_.get_time() + duration);
+    }
   }
   if (scope == Scope::monitors) return;
   add_host_fault({.host_index = host_index, .direction = is_one_way ? Direction::outgoing : Direction::both},
@@ -131,6 +134,14 @@ void World::reject_host_dials(std::size_t host_index, Duration duration) {
 void World::make_address_wrong(std::size_t index, Duration duration) {
   record_daemon_fault(index, duration);
   increment_for(slots_[index].wrong_address_count, duration);
+}
+
+// The monitors take the close as their latest evidence until the daemon reaches one of them again.
+void World::abort_connections(std::size_t index) {
+  get_process(index).abort_connections();
+  get_process(index).abort_monitor_connections();
+  records_[index].hidden_time =
+      std::max({records_[index].hidden_time, environment_.get_time(), monitor_fault_end_time_});
 }
 
 void World::fill_disk(std::size_t index, Duration duration) {

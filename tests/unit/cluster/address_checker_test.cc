@@ -14,15 +14,25 @@ TEST(AddressCheckerTest, ProbesFromBeforeAReconnectDoNotMakeAnAddressUnreachable
   TimePoint now = TimePoint() + 1h;
   const auto start_probe = [&](std::uint64_t connection_count) {
     checker.set_peers({{.entry = &entry, .connection_count = connection_count, .is_heard = true}}, now += 1s);
-    return checker.take_probes().at(0);
+    const std::vector<AddressProbe> probes = checker.take_probes();
+    return probes.at(std::ranges::find(probes, AddressKind::peer, &AddressProbe::kind) - probes.begin());
   };
-  checker.handle_probe_result(start_probe(1), false);
+  checker.handle_probe_result(start_probe(1), ProbeResult::failed);
   EXPECT_EQ(checker.get_flags(entry.name, now), map::kUnreachable);
 
   const AddressProbe probe = start_probe(2);
   EXPECT_EQ(checker.get_flags(entry.name, now), map::kOverdue);
-  checker.handle_probe_result(probe, false);
+  checker.handle_probe_result(probe, ProbeResult::failed);
   EXPECT_EQ(checker.get_flags(entry.name, now), map::kUnreachable);
+}
+
+TEST(AddressCheckerTest, PeerOfThePreviousReleaseGetsNoNameQuery) {
+  for (const std::string version : {"0.2.0", "0.3.0"}) {
+    const map::MapEntry entry{{.name = "daemon.1", .address = {"192.0.2.1", 7000}, .version = version}};
+    AddressChecker checker;
+    checker.set_peers({{.entry = &entry, .is_heard = true}}, TimePoint() + 1h);
+    EXPECT_EQ(checker.take_probes().at(0).can_query_name, version == "0.3.0");
+  }
 }
 
 }  // namespace

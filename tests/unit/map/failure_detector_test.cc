@@ -59,7 +59,7 @@ TEST_F(FailureDetectorTest, LastingAddressReportsDoNotDisplaceTheQueryOfAnUnhear
   for (std::size_t index = 1; index < statuses.size(); ++index)
     statuses[index].add_client_unreachable_peers(make_name(index - 1));
   const std::vector<Verdict> verdicts = run_for(10s);
-  EXPECT_EQ(detector.get_queried_daemons().size(), 1000);
+  EXPECT_EQ(detector.get_queries().names.size(), 1000);
   const auto verdict = std::ranges::find(verdicts, make_name(kDaemonCount - 1), &Verdict::name);
   ASSERT_NE(verdict, verdicts.end());
   EXPECT_EQ(verdict->cause, StateCause::silence);
