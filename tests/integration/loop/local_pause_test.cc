@@ -62,7 +62,8 @@ TEST_F(LocalPauseTest, PauseDuringTheCertificateHandshakeIsNoHandshakeTime) {
 
 TEST_F(LocalPauseTest, AttemptThatEndsBeforeTheLoopNoticesThePauseDoesNotCountIt) {
   RelayedPair pair(make_long_timeout_config(1), make_long_timeout_config(2));
-  pair.relay_to_first.set_refusing(true);
+  const TcpSocket unused_socket = TcpSocket::bind_free_port();
+  pair.second->update_peer("daemon.1", {.address = unused_socket.get_local_address()});
   const Session session = establish_session(pair.open_first_session());
   pair.relay_to_second.set_stalled(Direction::to_dialer, true);
   session.abort_connection();

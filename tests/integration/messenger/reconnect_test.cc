@@ -302,6 +302,28 @@ TEST_F(ReconnectTest, AbortedConnectionsReconnectAndReportIt) {
   expect_clean_delivery(sender, session, receiver, 6);
 }
 
+TEST_F(ReconnectTest, AbortEndsAConnectionThatOnlyThePeerHasEstablished) {
+  for (const std::size_t dialer_index : {1, 3}) {  // The controller, and the follower.
+    MessengerConfig config = make_config(dialer_index);
+    MessengerConfig acceptor_config = make_config(2);
+    config.handshake_timeout = acceptor_config.connection_timeout = 1h;
+    RelayedPair pair(config, acceptor_config);
+    const TcpSocket unused_socket = TcpSocket::bind_free_port();
+    pair.second->update_peer(config.name, {.address = unused_socket.get_local_address()});
+    const Session session = establish_session(pair.open_first_session());
+    const Session inbound = pair.open_second_session();
+    pair.relay_to_second.set_stalled(Direction::to_dialer, true);
+    session.abort_connection();
+    // The first flight establishes the connection, and the relay holds the answer.
+    ASSERT_TRUE(wait_until([&] { return get_connection_count(inbound) == 2; }));
+    pair.first->abort_connections();
+    pair.relay_to_second.set_stalled(Direction::to_dialer, false);
+    send_messages(session, 1, 1);
+    expect_clean_delivery(pair.first, session, pair.second, 2);
+    EXPECT_GT(get_connection_count(inbound), 2U) << "dialer_index " << dialer_index;
+  }
+}
+
 TEST_F(ReconnectTest, BacklogsOfALongOutageTakeTurnsAcrossDispatchThreads) {
   constexpr std::uint64_t kMessageCount = 200;
   constexpr std::size_t kPayloadBytes = 5000;
