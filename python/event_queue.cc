@@ -84,6 +84,18 @@ std::size_t SessionReset::count_bytes() const {
   return byte_count;
 }
 
+Handlers make_handlers(const std::shared_ptr<EventQueue>& queue) {
+  const auto push_delivery = [&queue](Delivery& delivery) {
+    queue->push_event(std::make_shared<QueuedDelivery>(delivery, queue));
+  };
+  const auto push_reset = [&queue](const Session& session, ResetNotice& notice) {
+    queue->push_event(std::make_shared<SessionReset>(SessionReset{{session, queue}, std::move(notice)}));
+  };
+  return {.on_message = push_delivery, .on_reset = push_reset, .on_writable = [&queue](const Session&) {
+            queue->record_writable();
+          }};
+}
+
 CallCallback make_call_callback(std::shared_ptr<QueuedCallResult> result,
                                 std::weak_ptr<EventQueue> result_queue, bool confirms_reply) {
   return [result = std::move(result), result_queue = std::move(result_queue),

@@ -131,6 +131,9 @@ class EventQueue {
   bool is_closed_ = false;
 };
 
+// Returns handlers that push their events to `queue`, which must outlive the messenger.
+[[nodiscard]] Handlers make_handlers(const std::shared_ptr<EventQueue>& queue);
+
 // Returns a callback that fills `result`, and pushes it to `result_queue`.
 [[nodiscard]] CallCallback make_call_callback(std::shared_ptr<QueuedCallResult> result,
                                               std::weak_ptr<EventQueue> result_queue, bool confirms_reply);

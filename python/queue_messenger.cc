@@ -38,16 +38,7 @@ QueueMessenger::QueueMessenger(MessengerConfig config, bool confirm_on_receive,
                                std::optional<double> flush_timeout_seconds)
     : confirm_on_receive_(confirm_on_receive), flush_timeout_seconds_(flush_timeout_seconds) {
   if (flush_timeout_seconds) std::ignore = convert_seconds("flush_timeout", *flush_timeout_seconds);
-  Handlers handlers{.on_message =
-                        [this](Delivery& delivery) {
-                          queue_->push_event(std::make_shared<QueuedDelivery>(delivery, queue_));
-                        },
-                    .on_reset =
-                        [this](const Session& session, ResetNotice& notice) {
-                          queue_->push_event(std::make_shared<SessionReset>(
-                              SessionReset{{session, queue_}, std::move(notice)}));
-                        },
-                    .on_writable = [this](const Session&) { queue_->record_writable(); }};
+  Handlers handlers = make_handlers(queue_);
   messenger_ = get_value_or_raise(
       call_without_gil([&] { return Messenger::create(std::move(config), std::move(handlers)); }));
 }

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "common/address.h"
+#include "common/allocation.h"
 #include "common/result.h"
 
 namespace seqlink::config {
@@ -145,7 +146,8 @@ Result<ProcessConfig> read_process_config(const fs::path& path,
                                           const std::function<void(const TomlTable&)>& read_role_table) {
   const auto root = TomlTable::parse_file(path);
   SEQLINK_RETURN_IF_ERROR(root);
-  ProcessConfig config{.path = fs::absolute(path)};
+  ProcessConfig config{
+      .path = path.is_absolute() ? path : retry_allocation([] { return fs::current_path(); }) / path};
   MessengerConfig& messenger = config.messenger;
   root->require_keys({"cluster_id", "name", "credentials_directory", "monitors"});
   config.cluster_id = root->get_string("cluster_id").value_or("");

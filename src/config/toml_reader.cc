@@ -6,6 +6,7 @@
 #include <set>
 #include <sstream>
 
+#include "common/allocation.h"
 #include "common/result.h"
 #include "config/limited_file.h"
 
@@ -76,7 +77,7 @@ Result<TomlTable> TomlTable::parse_text(std::string_view text, std::string file_
   auto document = std::make_shared<Document>();
   document->file_name = std::move(file_name);
   try {
-    document->root = toml::parse(text);
+    document->root = retry_allocation([&] { return toml::parse(text); });
   } catch (const toml::parse_error& error) {
     return make_error(
         ErrorCode::invalid_argument,

@@ -56,7 +56,7 @@ void read_control_group_limits(const std::filesystem::path& root, MemoryLimit& t
       const std::filesystem::path file = root / "sys/fs/cgroup" / controllers / group /
                                          (controllers.empty() ? "memory.max" : "memory.limit_in_bytes");
       if (std::size_t limit_bytes = 0; std::ifstream(file) >> limit_bytes)
-        lower_limit(tightest, file.lexically_normal(), limit_bytes, 0);
+        lower_limit(tightest, file.string(), limit_bytes, 0);
       if (group.empty()) break;
     }
   }

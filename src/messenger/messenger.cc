@@ -74,17 +74,13 @@ Result<void> validate_config(const MessengerConfig& config) {
   return check_timeout("session_timeout", config.session_timeout);
 }
 
-Result<void> check_memory_reserve() {
-  if (restore_memory_reserve()) return {};
-  return make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
-}
-
 bool is_in_child(const detail::Runtime& runtime) { return runtime.get_fork_detector().is_in_child(); }
 
 }  // namespace
 
 Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) {
-  SEQLINK_RETURN_IF_ERROR(check_memory_reserve());
+  if (!restore_memory_reserve())
+    return make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
   SEQLINK_RETURN_IF_ERROR(detail::fit_limits_to_memory(config, detail::read_memory_limit()));
   for (Duration* timeout : {&config.handshake_timeout, &config.connection_timeout, &config.session_timeout})
@@ -105,7 +101,6 @@ Messenger::~Messenger() {
 
 Result<Session> Messenger::open_session(std::string_view peer_name) {
   SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("open_session"));
-  SEQLINK_RETURN_IF_ERROR(check_memory_reserve());
   return runtime_->open_session(peer_name);
 }
 

@@ -92,21 +92,14 @@ void PeerLink::begin_shutdown() {
 }
 
 void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
-  Result<void> result;
   std::size_t received_bytes = 0;
-  try {
-    result = connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
-      mutex_.assume_locked();
-      received_bytes += frames.size();
-      peer_.handle_frames(connection.id, frames, now);
-      return !connection.is_closed;
-    });
-  } catch (const std::bad_alloc&) {
-    // Only a payload's allocation throws. The peer replays the message on the next connection.
-    result = make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
-    SEQLINK_LOG(warning, "no memory for a message from {}; lower inbox_limit_bytes or raise the memory limit",
-                get_name());
-  }
+  const Result<void> result =
+      connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
+        mutex_.assume_locked();
+        received_bytes += frames.size();
+        peer_.handle_frames(connection.id, frames, now);
+        return !connection.is_closed;
+      });
   connection.is_receiving_bulk = received_bytes > wire::kMaxRecordFrameBytes;
   if (result) return;
   if (result.error().code == ErrorCode::protocol_error)

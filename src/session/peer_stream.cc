@@ -38,12 +38,18 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
       // taken.
       return connection == active_.id ? handle_session_frame(frame, now) : Result<void>();
     });
-    if (!result) {
+    if (result) continue;
+    if (result.error().code == ErrorCode::resource_exhausted) {
+      // The peer replays the message on the next connection.
+      SEQLINK_LOG(warning,
+                  "{}: no memory for a message from {}; lower inbox_limit_bytes or raise the memory limit",
+                  settings_.local_name, peer_name_);
+    } else {
       ++counters_.protocol_errors;
       SEQLINK_LOG(warning, "{}: protocol error from {}: {}", settings_.local_name, peer_name_,
                   result.error().message);
-      close_connection(connection, result.error(), now);
     }
+    close_connection(connection, result.error(), now);
   }
   if (connection == active_.id && is_streaming()) handle_stream_activity(now);
   update_deferrals(now);

@@ -9,6 +9,17 @@ std::size_t get_data_cost(const wire::Data& data) {
   return get_message_cost(std::size_t{data.metadata_size} + data.payload_size);
 }
 
+// Returns false if memory is short. The peer chooses the sizes, so they neither use the reserve nor wait.
+bool try_allocate_buffers(const wire::Data& data, std::size_t alignment_bytes, PayloadBuffer& metadata,
+                          PayloadBuffer& payload) try {
+  if (!restore_memory_reserve()) return false;
+  if (data.metadata_size > 0) metadata = PayloadBuffer(data.metadata_size);
+  payload = PayloadBuffer(data.payload_size, data.payload_size >= alignment_bytes ? alignment_bytes : 1);
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
 }  // namespace
 
 wire::ChannelPosition ReceiveChannel::take_position() {
@@ -55,18 +66,18 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, std::size_t ali
   entry.message.header = MessageHeader(data.header);
   entry.message.channel = data.channel;
   entry.message.call_tag = {data.call_tag, deadline};
-  // After std::bad_alloc, the host closes the connection, and the peer replays the message.
-  if (!restore_memory_reserve()) throw std::bad_alloc();
-  PayloadBuffer payload(data.payload_size, data.payload_size >= alignment_bytes ? alignment_bytes : 1);
+  PayloadBuffer metadata;
+  PayloadBuffer payload;
+  if (!try_allocate_buffers(data, alignment_bytes, metadata, payload))
+    return make_error(ErrorCode::resource_exhausted, "out of memory");
   if (data.metadata_size > 0 || data.fragment.size() < data.payload_size) {
     partial_ = std::make_unique<PartialMessage>(
-        PartialMessage{PayloadBuffer(data.metadata_size), std::move(payload), std::move(entry)});
+        PartialMessage{std::move(metadata), std::move(payload), std::move(entry)});
   } else {
     std::copy(data.fragment.begin(), data.fragment.end(), payload.get_bytes().begin());
     entry.message.payload = std::move(payload).to_payload();
     entries_.push_back(std::move(entry));
   }
-  // After the allocations, so that std::bad_alloc leaves nothing behind.
   granted_bytes_ -= cost;
   account_.add_used_bytes(cost);
   account_.record_progress();
