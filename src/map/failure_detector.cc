@@ -57,23 +57,27 @@ std::optional<Verdict> FailureDetector::check_up_daemon(DaemonIndex index, const
   return check_stall(observation, finding);
 }
 
-// The unheard daemons come first, because reports of addresses can last indefinitely.
+// The order is that of urgency, because late statuses and reports of addresses can last indefinitely.
 void FailureDetector::update_queries(const Evaluation& evaluation) {
+  enum class Reason { silence, late_statuses, address };
+  const auto get_reason = [&](const Observation& observation) {
+    if (is_unheard(observation)) return Reason::silence;
+    return lacks_reports(observation) ? Reason::late_statuses : Reason::address;
+  };
   queries_.names.clear();
-  for (const bool is_silence_query : {true, false}) {
+  for (const Reason reason : {Reason::silence, Reason::late_statuses, Reason::address}) {
+    if (reason == Reason::address) queries_.unheard_count = queries_.names.size();
     for (DaemonIndex index = 0; index < observations_.size(); ++index) {
+      const DaemonNode& daemon = evaluation.graph.daemons[index];
       Observation& observation = observations_[index];
-      if (observation.entry->state != DaemonState::up || is_unheard(observation) != is_silence_query)
-        continue;
-      const bool has_address_report =
-          (evaluation.graph.daemons[index].incoming_flags & (kUnreachable | kClientUnreachable)) != 0;
+      if (!daemon.is_up() || get_reason(observation) != reason) continue;
+      const bool has_address_report = (daemon.incoming_flags & (kUnreachable | kClientUnreachable)) != 0;
       const bool is_queried =
-          (is_silence_query || has_address_report) && queries_.names.size() < kMaxQueriedDaemons;
+          (reason != Reason::address || has_address_report) && queries_.names.size() < kMaxQueriedDaemons;
       if (is_queried) queries_.names.push_back(observation.entry->name);
       track_condition(observation.timers.query_time, is_queried, clock_);
-      track_condition(observation.timers.silence_query_time, is_queried && is_silence_query, clock_);
+      track_condition(observation.timers.silence_query_time, is_queried && reason == Reason::silence, clock_);
     }
-    if (is_silence_query) queries_.unheard_count = queries_.names.size();
   }
 }
 
@@ -133,6 +137,8 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
 
   const StateTimers& timers = observation.timers;
   if (!timers.silence_query_time || clock_ - timers.peer_heard_time < kHeardLifetime) return std::nullopt;
+  // The daemon may have returned during a pause of this monitor.
+  if (clock_ < resume_time_ + kReportCollectionTime) return std::nullopt;
   // A leader that is cut off from the daemons would otherwise mark all of them down and then retire them,
   // which ends sessions that are working. A daemon without peers has no witness but its closed connection.
   const bool is_corroborated =

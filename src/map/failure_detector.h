@@ -66,7 +66,8 @@ class FailureDetector {
     bool is_discounted = false;
     bool is_overloaded = false;
     std::optional<StallCause> stall_cause;  // Never StallCause::network.
-    std::vector<Report> reports;
+    std::vector<Report> impaired_reports;
+    std::vector<Report> good_reports;
     TimePoint expiry;  // Not a value of clock_: a report also ages during a pause of this monitor.
   };
 
@@ -75,6 +76,7 @@ class FailureDetector {
     MapEpoch epoch;
     Duration start_time{};   // When the leader first saw `epoch`, or last saw a reason not to retire it.
     Duration status_time{};  // Of the last status, or start_time if that is later.
+    Duration report_time{};  // The same, without late statuses.
     Duration map_progress_time{};  // Of the last status whose map_epoch was current or had advanced.
     // Each is the start of a condition that still holds.
     std::optional<Duration> query_time;
@@ -111,9 +113,10 @@ class FailureDetector {
   void advance_clock(TimePoint now);
   void follow_map();
   void update_observation(const MapEntry& entry);
-  void read_reports(const proto::DaemonStatus& status, DaemonIndex sender_index,
-                    std::vector<Report>& reports);
+  void read_reports(const proto::DaemonStatus& message, DaemonIndex sender_index);
   [[nodiscard]] bool is_unheard(const Observation& observation) const;
+  // Also true if only late statuses arrive, as when the monitors' packets do not reach the daemon.
+  [[nodiscard]] bool lacks_reports(const Observation& observation) const;
   [[nodiscard]] bool has_current_status(const Observation& observation) const;
   [[nodiscard]] Evaluation collect_evidence();
   void add_daemons(Evaluation& evaluation);

@@ -14,6 +14,39 @@ constexpr Duration kMaxClockStep = 2 * kEvaluationInterval;
 // The whole cluster counts as overloaded if 1 in this many daemons is.
 constexpr std::size_t kOverloadShareDivisor = 4;
 
+struct Edge {
+  DaemonIndex reporter = 0;
+  DaemonIndex peer = 0;
+  PathFlags flags = 0;
+};
+
+// A counting sort, with one path for each end of an edge.
+void set_paths(PathGraph& graph, const std::vector<Edge>& edges) {
+  std::vector<std::size_t> offsets(graph.daemons.size() + 1);
+  for (const Edge& edge : edges) {
+    ++offsets[edge.reporter];
+    ++offsets[edge.peer];
+  }
+  std::inclusive_scan(offsets.begin(), offsets.end(), offsets.begin());
+  graph.paths.resize(offsets.back());
+  for (const Edge& edge : edges) {
+    graph.paths[--offsets[edge.reporter]] = {.peer = edge.peer, .outgoing = edge.flags};
+    graph.paths[--offsets[edge.peer]] = {.peer = edge.reporter, .incoming = edge.flags};
+  }
+  for (DaemonIndex index = 0; index < graph.daemons.size(); ++index)
+    graph.daemons[index].paths = std::span(graph.paths).first(offsets[index + 1]).subspan(offsets[index]);
+}
+
+// No work depends on a daemon's route to a client_address, so that counts only if no daemon has one.
+void filter_client_report(Edge& edge, const DaemonNode& peer) {
+  if ((edge.flags & kClientUnreachable) == 0) return;
+  if ((peer.incoming_flags & kClientReachable) != 0) {
+    edge.flags = 0;
+  } else if (peer.is_up() && !peer.is_query_complete) {
+    edge.flags = peer.entry->is_stalled ? kOverdue : 0;  // The stall must not end while a query restarts.
+  }
+}
+
 }  // namespace
 
 void FailureDetector::advance_clock(TimePoint now) {
@@ -51,6 +84,7 @@ void FailureDetector::update_observation(const MapEntry& entry) {
     observation.timers = {.epoch = entry.state_epoch,
                           .start_time = clock_,
                           .status_time = clock_,
+                          .report_time = clock_,
                           .map_progress_time = clock_,
                           .last_stall_time = clock_};
   }
@@ -58,6 +92,10 @@ void FailureDetector::update_observation(const MapEntry& entry) {
 
 bool FailureDetector::is_unheard(const Observation& observation) const {
   return clock_ - observation.timers.status_time >= map_.get_settings().status_timeout;
+}
+
+bool FailureDetector::lacks_reports(const Observation& observation) const {
+  return clock_ - observation.timers.report_time >= map_.get_settings().status_timeout;
 }
 
 bool FailureDetector::has_current_status(const Observation& observation) const {
@@ -83,34 +121,37 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
       clock_ - observation.contact_time > kMaxStatusGap) {
     observation.timers.map_progress_time = clock_;
   }
-  std::vector<Report> reports =
-      observation.status ? std::move(observation.status->reports) : std::vector<Report>();
-  read_reports(status, index, reports);
+  Status previous = std::move(observation.status).value_or(Status());  // Its buffers are reused.
   observation.status = {.sequence = status.sequence(),
                         .map_epoch = map_epoch,
                         .requests_mark_up = status.request() == proto::DaemonStatus::MARK_UP,
                         .has_peers = status.peer_count() > 0,
                         .is_discounted = status.is_discounted(),
                         .is_overloaded = status.is_overloaded(),
-                        .reports = std::move(reports),
+                        .impaired_reports = std::move(previous.impaired_reports),
+                        .good_reports = std::move(previous.good_reports),
                         .expiry = now + kReportLifetime};
+  read_reports(status, index);
   if (status.is_stalled() && status.stall_cause() != proto::NETWORK)
     observation.status->stall_cause = static_cast<StallCause>(status.stall_cause());
   observation.disconnect_time.reset();
   observation.timers.status_time = clock_;
+  if (!status.is_late()) observation.timers.report_time = clock_;
   observation.contact_time = clock_;
 }
 
-void FailureDetector::read_reports(const proto::DaemonStatus& status, DaemonIndex sender_index,
-                                   std::vector<Report>& reports) {
-  reports.clear();
-  visit_path_reports(status, [&](std::uint64_t peer_key, PathFlags flags) {
+void FailureDetector::read_reports(const proto::DaemonStatus& message, DaemonIndex sender_index) {
+  Status& status = *observations_[sender_index].status;
+  status.impaired_reports.clear();
+  status.good_reports.clear();
+  visit_path_reports(message, [&](std::uint64_t peer_key, PathFlags flags) {
     const auto peer = indexes_by_key_.find(peer_key);
-    if (peer != indexes_by_key_.end() && peer->second != sender_index)
-      reports.push_back({peer->second, flags});
+    if (peer == indexes_by_key_.end() || peer->second == sender_index) return;
+    ((flags & ~kGoodFlags) == 0 ? status.good_reports : status.impaired_reports)
+        .push_back({peer->second, flags});
   });
   const HostIndex sender_host = observations_[sender_index].host;
-  for (const Report& report : reports) {
+  for (const Report& report : status.good_reports) {
     if ((report.flags & kHeard) == 0) continue;
     Observation& peer = observations_[report.peer];
     peer.timers.peer_heard_time = clock_;
@@ -131,9 +172,8 @@ FailureDetector::Evaluation FailureDetector::collect_evidence() {
 void FailureDetector::add_daemons(Evaluation& evaluation) {
   const ClusterSettings& settings = map_.get_settings();
   PathGraph& graph = evaluation.graph;
-  graph.host_count = host_indexes_.size();
+  graph.hosts.resize(host_indexes_.size());
   graph.daemons.reserve(observations_.size());
-  graph.is_host_up.resize(graph.host_count);
   std::size_t heard_count = 0;
   std::size_t unheard_up_count = 0;
   std::set<std::string_view> domains;
@@ -142,9 +182,10 @@ void FailureDetector::add_daemons(Evaluation& evaluation) {
     const bool is_up = entry.state == DaemonState::up;
     const bool is_heard =
         is_up ? !is_unheard(observation) : clock_ - observation.contact_time < settings.status_timeout;
-    heard_count += is_heard ? 1 : 0;
-    unheard_up_count += is_up && !is_heard ? 1 : 0;
-    if (is_up && !observation.disconnect_time) graph.is_host_up[observation.host] = true;
+    const bool is_reporting = is_heard && !lacks_reports(observation);
+    heard_count += is_reporting ? 1 : 0;
+    unheard_up_count += is_up && !is_reporting ? 1 : 0;
+    if (is_up && !observation.disconnect_time) graph.hosts[observation.host].is_up = true;
     if (entry.state != DaemonState::retired && domains.size() <= kRequiredHostCount)
       domains.insert(get_failure_domain(entry));
     graph.daemons.push_back(
@@ -156,7 +197,7 @@ void FailureDetector::add_daemons(Evaluation& evaluation) {
          .is_query_complete = clock_ - observation.timers.query_time.value_or(clock_) >= kAddressQueryTime});
   }
   graph.failure_domain_count = domains.size();
-  graph.up_host_count = static_cast<std::size_t>(std::ranges::count(graph.is_host_up, true));
+  graph.up_host_count = static_cast<std::size_t>(std::ranges::count(graph.hosts, true, &HostNode::is_up));
   // After a partition, the daemons return one by one, and none has seen the peer query yet.
   if (heard_count < unheard_up_count) isolation_time_ = clock_;
   evaluation.is_hearing_most = clock_ - isolation_time_ >= settings.peer_query_timeout;
@@ -169,7 +210,7 @@ void FailureDetector::mark_overloaded_daemons(PathGraph& graph) const {
     std::size_t overloaded = 0;
   };
   Counts cluster;
-  std::vector<Counts> hosts(graph.host_count);
+  std::vector<Counts> hosts(graph.hosts.size());
   for (DaemonIndex index = 0; index < observations_.size(); ++index) {
     const Observation& observation = observations_[index];
     if (!observation.status || clock_ - observation.contact_time > kOverloadTimeout) continue;
@@ -202,10 +243,10 @@ void FailureDetector::add_reports(PathGraph& graph) const {
     if (has_current_status(observation) && graph.daemons[index].state != DaemonState::retired)
       reporters.push_back(index);
   }
-  const auto visit_reports = [&](const auto& visit) {
+  const auto visit_reports = [&](std::vector<Report> Status::* reports, const auto& visit) {
     for (const DaemonIndex index : reporters) {
       const Status& status = *observations_[index].status;
-      for (auto [peer_index, flags] : status.reports) {
+      for (auto [peer_index, flags] : status.*reports) {
         const Subject& peer = subjects[peer_index];
         // A report made before the peer's latest boot or mark-up is about an earlier failure.
         if (peer.up_epoch > status.map_epoch) continue;
@@ -213,41 +254,34 @@ void FailureDetector::add_reports(PathGraph& graph) const {
           flags &= static_cast<PathFlags>(~(kUnreachable | kMisaddressed | kRefusing));
         // A handler or worker that is known to be stalled explains a slow path.
         if (peer.is_stalled) flags &= static_cast<PathFlags>(~kSlow);
-        visit(index, peer_index, flags);
+        graph.daemons[peer_index].incoming_flags |= flags;
+        if (flags != 0) visit(Edge{index, peer_index, flags});
       }
     }
   };
-  std::vector<std::uint8_t> has_impaired_path(graph.host_count);  // For each host.
-  std::vector<std::size_t> path_ends(
-      observations_.size());  // At first, an upper bound of each one's path count.
-  visit_reports([&](DaemonIndex reporter, DaemonIndex peer, PathFlags flags) {
-    graph.daemons[peer].incoming_flags |= flags;
-    ++path_ends[reporter];
-    ++path_ends[peer];
-    if ((flags & kImpairedFlags) == 0) return;
-    has_impaired_path[graph.daemons[reporter].host] = 1;
-    has_impaired_path[graph.daemons[peer].host] = 1;
+  std::vector<Edge> edges;
+  // A dead daemon's peers cannot be blamed for their paths to it. After a power loss, they are the whole
+  // cluster.
+  std::vector<bool> may_be_blamed(observations_.size());
+  visit_reports(&Status::impaired_reports, [&](const Edge& edge) {
+    edges.push_back(edge);
+    const bool is_reporter_active = graph.daemons[edge.reporter].is_active();
+    const bool is_peer_active = graph.daemons[edge.peer].is_active();
+    if (is_reporter_active || !is_peer_active) may_be_blamed[edge.peer] = true;
+    if (is_peer_active || !is_reporter_active) may_be_blamed[edge.reporter] = true;
   });
-  if (std::ranges::count(has_impaired_path, 1) == 0) return;
+  if (edges.empty()) return;
 
-  graph.paths.resize(std::reduce(path_ends.begin(), path_ends.end()));
-  std::exclusive_scan(path_ends.begin(), path_ends.end(), path_ends.begin(), std::size_t{0});
-  const std::vector<std::size_t> path_starts = path_ends;
-  visit_reports([&](DaemonIndex reporter, DaemonIndex peer, PathFlags flags) {
-    const DaemonNode& daemon = graph.daemons[peer];
-    // A good path matters only to a host that may be accused, or be a witness.
-    if (has_impaired_path[daemon.host] == 0 && has_impaired_path[graph.daemons[reporter].host] == 0) return;
-    // No work depends on a daemon's route to a client_address, so that counts only if no daemon has one.
-    if ((daemon.incoming_flags & kClientReachable) != 0) flags &= static_cast<PathFlags>(~kClientUnreachable);
-    if ((flags & kClientUnreachable) != 0 && daemon.is_up() && !daemon.is_query_complete) {
-      flags ^= kClientUnreachable;
-      if (daemon.entry->is_stalled) flags |= kOverdue;  // The stall must not end while a query restarts.
-    }
-    graph.paths[path_ends[reporter]++] = {.peer = peer, .outgoing = flags};
-    graph.paths[path_ends[peer]++] = {.peer = reporter, .incoming = flags};
+  visit_reports(&Status::good_reports, [&](const Edge& edge) {
+    if (may_be_blamed[edge.reporter] || may_be_blamed[edge.peer]) edges.push_back(edge);
+    const HostIndex reporter_host = graph.daemons[edge.reporter].host;
+    const HostIndex peer_host = graph.daemons[edge.peer].host;
+    if (reporter_host == peer_host) return;
+    graph.hosts[reporter_host].outgoing.add_host(peer_host, edge.flags);
+    graph.hosts[peer_host].incoming.add_host(reporter_host, edge.flags);
   });
-  for (DaemonIndex index = 0; index < observations_.size(); ++index)
-    graph.daemons[index].paths = std::span(graph.paths).first(path_ends[index]).subspan(path_starts[index]);
+  for (Edge& edge : edges) filter_client_report(edge, graph.daemons[edge.peer]);
+  set_paths(graph, edges);
 }
 
 }  // namespace seqlink::map

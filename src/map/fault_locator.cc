@@ -28,6 +28,10 @@ struct PathKind {
   [[nodiscard]] bool has_flag(const Path& path, PathFlags flag) const {
     return ((reporter == Reporter::accused ? path.outgoing : path.incoming) & flag) != 0;
   }
+  [[nodiscard]] bool has_good_path(const HostNode& witness_host, HostIndex accused_host) const {
+    return (reporter == Reporter::peer ? witness_host.outgoing : witness_host.incoming)
+        .has_host_other_than(accused_host, good_flag);
+  }
   [[nodiscard]] bool is_address() const { return cause == StateCause::unreachable_address; }
 };
 
@@ -94,23 +98,16 @@ bool is_clearly_smallest(const std::vector<std::vector<std::uint32_t>>& neighbor
 // The state of one call of locate_faults.
 class FaultSearch {
  public:
-  explicit FaultSearch(const PathGraph& graph) : graph_(graph), findings_(graph.daemons.size()) {
-    record_good_paths();
-  }
+  explicit FaultSearch(const PathGraph& graph) : graph_(graph), findings_(graph.daemons.size()) {}
 
   void blame_wrong_addresses();
   void blame_suspects(Level level, std::vector<Duration>& suspect_times, Duration clock);
   std::vector<Finding> complete_findings();
 
  private:
-  // Up to two hosts with which one host has a good path of one kind.
-  using GoodHosts = std::array<std::optional<HostIndex>, 2>;
-
-  void record_good_paths();
   [[nodiscard]] bool is_unexplained(DaemonIndex index, const Path& path, PathFlags flags) const;
   // Returns whether the suspects are clearly the smallest explanation.
   bool mark_suspects(Level level);
-  [[nodiscard]] bool has_good_path(std::size_t kind_index, HostIndex host, HostIndex accused_host) const;
   [[nodiscard]] bool has_several_domains(const std::vector<DaemonIndex>& witnesses) const;
   [[nodiscard]] std::optional<Blame> find_blame(DaemonIndex index, const std::vector<bool>& is_witness) const;
   [[nodiscard]] std::optional<Blame> find_wrong_address(const DaemonNode& daemon) const;
@@ -119,29 +116,7 @@ class FaultSearch {
 
   const PathGraph& graph_;
   std::vector<Finding> findings_;
-  std::vector<std::array<GoodHosts, kPathKinds.size()>> good_hosts_;  // By the host that would be a witness.
 };
-
-void FaultSearch::record_good_paths() {
-  good_hosts_.resize(graph_.host_count);
-  for (const DaemonNode& daemon : graph_.daemons) {
-    for (const Path& path : daemon.paths) {
-      const HostIndex peer_host = graph_.daemons[path.peer].host;
-      if (peer_host == daemon.host) continue;
-      for (std::size_t kind_index = 0; kind_index < kPathKinds.size(); ++kind_index) {
-        if (!kPathKinds[kind_index].has_flag(path, kPathKinds[kind_index].good_flag)) continue;
-        GoodHosts& hosts = good_hosts_[peer_host][kind_index];
-        hosts[hosts[0].value_or(daemon.host) == daemon.host ? 0 : 1] = daemon.host;
-      }
-    }
-  }
-}
-
-bool FaultSearch::has_good_path(std::size_t kind_index, HostIndex host, HostIndex accused_host) const {
-  return std::ranges::any_of(good_hosts_[host][kind_index], [&](const std::optional<HostIndex>& other) {
-    return other.value_or(accused_host) != accused_host;
-  });
-}
 
 bool FaultSearch::is_unexplained(DaemonIndex index, const Path& path, PathFlags flags) const {
   const DaemonNode& daemon = graph_.daemons[index];
@@ -154,7 +129,7 @@ bool FaultSearch::mark_suspects(Level level) {
   const auto get_vertex = [&](DaemonIndex index) {
     return level == Level::host ? graph_.daemons[index].host : index;
   };
-  std::vector<std::vector<std::uint32_t>> neighbors(level == Level::host ? graph_.host_count
+  std::vector<std::vector<std::uint32_t>> neighbors(level == Level::host ? graph_.hosts.size()
                                                                          : graph_.daemons.size());
   for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
     for (const Path& path : graph_.daemons[index].paths) {
@@ -184,11 +159,11 @@ bool FaultSearch::has_several_domains(const std::vector<DaemonIndex>& witnesses)
 
 std::optional<Blame> FaultSearch::find_blame(DaemonIndex index, const std::vector<bool>& is_witness) const {
   const DaemonNode& daemon = graph_.daemons[index];
-  for (std::size_t kind_index = 0; kind_index < kPathKinds.size(); ++kind_index) {
-    const PathKind& kind = kPathKinds[kind_index];
+  for (const PathKind& kind : kPathKinds) {
     std::vector<DaemonIndex> witnesses = list_peers_by_host(graph_, daemon, [&](const Path& path) {
       return kind.has_flag(path, kind.bad_flag) && is_witness[path.peer] &&
-             (!daemon.is_up() || has_good_path(kind_index, graph_.daemons[path.peer].host, daemon.host));
+             (!daemon.is_up() ||
+              kind.has_good_path(graph_.hosts[graph_.daemons[path.peer].host], daemon.host));
     });
     if (witnesses.size() < kRequiredHostCount || (daemon.is_up() && !has_several_domains(witnesses)))
       continue;
@@ -249,7 +224,7 @@ void FaultSearch::blame_suspects(Level level, std::vector<Duration>& suspect_tim
   const bool is_clear = mark_suspects(level);
   suspect_times.resize(graph_.daemons.size());
   std::vector<bool> is_witness(graph_.daemons.size());
-  std::vector<bool> has_witness(graph_.host_count);
+  std::vector<bool> has_witness(graph_.hosts.size());
   for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
     const DaemonNode& daemon = graph_.daemons[index];
     const auto is_bad = [&](const Path& path) { return is_unexplained(index, path, kBadFlags); };

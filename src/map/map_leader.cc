@@ -19,7 +19,7 @@ constexpr Duration kEpochIntervalPerDaemon = std::chrono::microseconds(100);
 constexpr int kEpochBurstCount = 6;
 // An evaluation takes time linear in the cluster's size, and urgent statuses must not fill the leader's
 // thread.
-constexpr Duration kUrgentEvaluationIntervalPerDaemon = std::chrono::microseconds(20);
+constexpr Duration kUrgentEvaluationIntervalPerDaemon = std::chrono::microseconds(10);
 
 void log_change(const MapEntry& entry, std::string_view evidence) {
   const auto describe_change = [&] {

@@ -38,6 +38,7 @@ void drop_late_reports(proto::DaemonStatus& status, std::uint64_t echoed_time_ms
   // A late claim to hear a peer only delays that peer's mark-down.
   clear_path_reports(status);
   status.set_is_discounted(true);
+  status.set_is_late(true);
 }
 
 Result<void> validate_status(const proto::DaemonStatus& status) {

@@ -2,8 +2,12 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "map/daemon_map.h"
@@ -34,22 +38,48 @@ struct DaemonNode {
   bool is_overloaded = false;      // It, most of its host or much of the cluster is short of CPU.
   bool is_query_complete = false;  // Its observers have had the time to probe its addresses.
   PathFlags incoming_flags = 0;    // Of all reports about it.
-  std::span<const Path> paths;     // In PathGraph::paths. A peer can occur several times.
+  // In PathGraph::paths. A peer can occur several times. The good ones are complete only if it may be blamed.
+  std::span<const Path> paths;
 
   [[nodiscard]] bool is_up() const { return state == DaemonState::up; }
   [[nodiscard]] bool is_active() const { return is_up() && is_heard; }
 };
 
+// The other hosts with which one host has good paths. It tells apart only none, one and several.
+class GoodHosts {
+ public:
+  void add_host(HostIndex host, PathFlags flags) {
+    for (unsigned rest = flags & ~several_flags_; rest != 0; rest &= rest - 1) {
+      const int bit = std::countr_zero(rest);
+      std::optional<HostIndex>& first_host = first_hosts_.at(static_cast<std::size_t>(bit));
+      if (std::exchange(first_host, host).value_or(host) != host) several_flags_ |= 1U << bit;
+    }
+  }
+  [[nodiscard]] bool has_host_other_than(HostIndex host, PathFlags flag) const {
+    return (several_flags_ & flag) != 0 ||
+           first_hosts_.at(static_cast<std::size_t>(std::countr_zero(flag))).value_or(host) != host;
+  }
+
+ private:
+  std::array<std::optional<HostIndex>, std::popcount(kGoodFlags)> first_hosts_;  // By flag.
+  unsigned several_flags_ = 0;
+};
+
+struct HostNode {
+  bool is_up = false;  // It has a daemon that is up, and not disconnected.
+  GoodHosts outgoing;  // As its daemons report.
+  GoodHosts incoming;  // As their peers report.
+};
+
 struct PathGraph {
   std::vector<DaemonNode> daemons;
   std::vector<Path> paths;
-  std::size_t host_count = 0;
-  std::vector<bool> is_host_up;  // It has a daemon that is up, and not disconnected.
+  std::vector<HostNode> hosts;
   std::size_t up_host_count = 0;
   std::size_t failure_domain_count = 0;  // At most 3 are counted.
 
   [[nodiscard]] std::size_t count_other_up_hosts(HostIndex host) const {
-    return up_host_count - (is_host_up[host] ? 1 : 0);
+    return up_host_count - (hosts[host].is_up ? 1 : 0);
   }
   // The number of hosts whose reports must agree.
   [[nodiscard]] std::size_t count_required_witnesses(HostIndex host) const {

@@ -81,6 +81,30 @@ TEST_P(ClusterScenarioTest, ReportsAgeWhileTheLeaderIsPaused) {
   }
 }
 
+// Seed 2515.
+TEST_P(ClusterScenarioTest, SilenceFromBeforeTheLeadersPauseDoesNotCount) {
+  for (Duration delay = 6500ms; delay <= 8s; delay += 250ms) {
+    start_cluster({.monitor_count = 1, .daemons_per_host = 1, .peer_percent = 0});
+    world->cut_host(0, Scope::monitors, delay);
+    world->run_for(delay);
+    world->pause_monitor(0, 20s);
+    world->run_for(30s);
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
+// Seeds 13845, 23649 and 23986. The statuses still arrive for 6 s.
+TEST_P(ClusterScenarioTest, LeaderWhosePacketsAreDroppedIsIsolatedAndUnhealthy) {
+  start_cluster({.monitor_count = 1, .daemons_per_host = 1, .peer_percent = 0});
+  world->cut_host(0, Scope::monitors, 1s);
+  world->run_for(500ms);
+  world->cut_monitor(0, Scope::peers, 30s, true);
+  world->run_for(6500ms);
+  EXPECT_EQ(world->get_monitors().get_monitor(0).service->list_unheard_daemons().size(), 5);
+  world->run_for(20s);
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
 // Seed 12693.
 TEST_P(ClusterScenarioTest, IsolatedReportersDoNotConfirmThatAnUnheardDaemonIsSilent) {
   start_cluster({.host_count = 5, .daemons_per_host = 1});
