@@ -91,11 +91,12 @@ ClusterDirectory::ClusterDirectory(const ProcessConfig& config)
   const std::filesystem::path& data_directory = config.messenger.data_directory;
   const std::filesystem::path directory = data_directory.empty() ? config.path.parent_path() : data_directory;
   if (!directory.empty() && !cluster_id_.empty()) {
-    const std::filesystem::path path = directory / kFileName;
-    if (const Result<void> loaded = load_file(path); !loaded && loaded.error().code != ErrorCode::not_found) {
-      SEQLINK_LOG(warning, "ignoring {}: {}", path.string(), loaded.error().message);
+    path_ = directory / kFileName;
+    if (const Result<void> loaded = load_file(path_);
+        !loaded && loaded.error().code != ErrorCode::not_found) {
+      SEQLINK_LOG(warning, "ignoring {}: {}", path_.string(), loaded.error().message);
     }
-    file_writer_ = std::make_unique<FileWriter>(path);
+    file_writer_ = std::make_unique<FileWriter>(path_);
   }
   apply_configured_monitors(config.messenger.peer_addresses);
 }
@@ -121,7 +122,16 @@ Result<bool> ClusterDirectory::apply_message(const std::string& monitor_name, co
   proto::Directory update;
   SEQLINK_RETURN_IF_ERROR(decode_message(message, MessageType::directory, update));
   conflicts_.erase(monitor_name);
-  if (update.cluster_id() != cluster_id_ || !is_separate_cluster(update)) return apply_update(update);
+  if (update.cluster_id() != cluster_id_) return apply_update(update);
+  if (!is_separate_cluster(update)) {
+    if (!log_id_ || !update.has_log_id() || update.log_id() == log_id_) return apply_update(update);
+    conflicts_[monitor_name] = fmt::format(
+        "it has log ID {:016x}, and this process has seen {:016x}, so the cluster was initialized again and "
+        "has lost "
+        "confirmed writes; to accept the loss, discard saved versions and restart this process{}",
+        update.log_id(), *log_id_, path_.empty() ? "" : " without " + path_.string());
+    return make_error(ErrorCode::permission_denied, conflicts_[monitor_name]);
+  }
   std::set<std::string> names;
   for (const auto& [name, address] : update.addresses()) names.insert(name);
   conflicts_[monitor_name] = fmt::format(
@@ -168,6 +178,10 @@ Result<bool> ClusterDirectory::merge_update(const proto::Directory& update) {
   const std::size_t old_revocation_count = revoked_keys_.size();
   revoked_keys_.insert(update.revoked_keys().begin(), update.revoked_keys().end());
   bool has_changed = revoked_keys_.size() != old_revocation_count;
+  if (update.has_log_id() && !log_id_) {
+    log_id_ = update.log_id();
+    has_changed = true;
+  }
   if (update.member_list_version() == 0) {
     for (const auto& monitor : *addresses) has_changed |= monitors_.insert(monitor).second;
   } else if (!addresses->empty() && update.member_list_version() >= member_list_version_) {
@@ -204,6 +218,7 @@ proto::Directory ClusterDirectory::encode_directory() const {
   directory.set_cluster_id(cluster_id_);
   directory.set_member_list_version(member_list_version_);
   directory.set_origin(origin_);
+  if (log_id_) directory.set_log_id(*log_id_);
   encode_addresses(monitors_, *directory.mutable_addresses());
   directory.mutable_revoked_keys()->Add(revoked_keys_.begin(), revoked_keys_.end());
   return directory;

@@ -7,6 +7,8 @@
 //
 // A monitor of a separately formed cluster is refused: its origin differs from the known one, or its initial
 // list omits most of the known monitors. An edit of the configured monitors clears the known origin.
+// So is a monitor with another log ID, until the file is deleted: its versions and epochs repeat earlier
+// ones.
 //
 // The owner serializes all calls. Only the constructor and the destructor wait for the disk.
 #pragma once
@@ -14,6 +16,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -62,6 +65,8 @@ class ClusterDirectory {
   std::map<std::string, Address> monitors_;
   std::uint64_t member_list_version_ = 0;
   std::uint64_t origin_ = 0;
+  std::optional<std::uint64_t> log_id_;
+  std::filesystem::path path_;                    // Empty if nothing is saved.
   std::map<std::string, std::string> conflicts_;  // By monitor name.
   std::set<std::string> revoked_keys_;
   std::unique_ptr<FileWriter> file_writer_;  // Null if nothing is saved.

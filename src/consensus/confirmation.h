@@ -26,6 +26,9 @@ struct Reply {
   Generation recorded_generation;  // The collector's generation, as the sender's disk holds it.
   std::uint64_t origin = 0;
   std::shared_ptr<const MemberLists> lists;
+  LogIdentity log_identity;
+  LogIndex settled_index;
+  bool is_from_release_0_2 = false;
 };
 using Replies = std::map<MonitorId, Reply>;
 

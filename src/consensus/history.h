@@ -31,6 +31,9 @@ inline constexpr std::size_t kMaxForkCount = 256;
 struct Fork {
   Position parent;  // The last entry that was kept.
   Term term;        // Of the entry after it.
+  // The entries through it were committed before the fork. At a later kept index, the lost majority may have
+  // committed another entry.
+  LogIndex settled_index;
 
   friend bool operator==(const Fork&, const Fork&) = default;
 };

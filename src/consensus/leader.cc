@@ -27,13 +27,13 @@ Leader::Leader(State& state)
   update_followers();
   const Position parent = state_.log.get_last_position();
   if (get_history_id(parent.term) == get_history_id(state_.get_term())) {
-    append_entry({});
+    append_entry(parent == Position{} ? state_.draw_first_entry() : Payload());
     return;
   }
   // The members stay the same, so this list need not wait for the previous one.
   Membership membership = state_.get_membership();
   if (membership.forks.size() == kMaxForkCount) membership.forks.erase(membership.forks.begin());
-  membership.forks.push_back({parent, state_.get_term()});
+  membership.forks.push_back({parent, state_.get_term(), state_.get_settled_index()});
   append_membership(std::move(membership));
 }
 

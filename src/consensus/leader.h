@@ -15,7 +15,8 @@ namespace seqlink::consensus {
 
 class Leader {
  public:
-  // Appends the term's first entry, which is a Fork if the log ends in an earlier history.
+  // Appends the term's first entry: a Fork if the log ends in an earlier history, or else the ID of an empty
+  // log.
   explicit Leader(State& state);
 
   Position append_entry(Payload data);

@@ -134,6 +134,7 @@ void Log::put_entry(const Entry& entry) {
   if (entry.term != term_starts_.back().term) term_starts_.push_back(entry.get_position());
   end_offsets_.push_back(get_end_offset(get_last_index()) + get_charged_bytes(entry));
   cache_.push_back(entry);
+  if (entry.index.value == 1) id_ = decode_log_id(entry);
   if (is_membership_entry(entry)) memberships_.push_back(decode_membership(entry.data.get_text()).value());
 }
 
@@ -159,8 +160,15 @@ void Log::restart_at(Position position) {
   written_index_ = durable_index_ = position.index;
 }
 
+void Log::discard_entries() {
+  SEQLINK_ASSERT(base_ == Position{}, "base {}", base_.index.value);
+  truncate_after({});
+  id_ = {};
+}
+
 bool Log::has_unwritten_changes() const {
-  return written_index_ != get_last_index() || disk_base_index_ != base_.index;
+  return written_index_ != get_last_index() || disk_last_index_ != get_last_index() ||
+         disk_base_index_ != base_.index;
 }
 
 void Log::start_write(LogWrite& write) {

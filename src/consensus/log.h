@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "consensus/log_id.h"
 #include "consensus/storage.h"
 
 namespace seqlink::consensus {
@@ -20,6 +21,9 @@ class Log {
   [[nodiscard]] static Result<Log> load_entries(const LogMetadata& metadata, LogReader& reader,
                                                 const Config& config);
 
+  // That of entry 1. The store supplies it if that entry is trimmed.
+  [[nodiscard]] LogId get_id() const { return id_; }
+  void set_id(LogId id) { id_ = id; }
   [[nodiscard]] Position get_base() const { return base_; }
   [[nodiscard]] LogIndex get_last_index() const { return {base_.index.value + end_offsets_.size()}; }
   [[nodiscard]] Position get_last_position() const { return get_position(get_last_index()); }
@@ -48,6 +52,8 @@ class Log {
   void trim_through(LogIndex index);
   // Removes every entry. Precondition: position.index is above the base.
   void restart_at(Position position);
+  // Precondition: the base is 0.
+  void discard_entries();
 
   [[nodiscard]] bool has_unwritten_changes() const;
   // Sets write.removed, write.entries and the log's part of write.metadata.
@@ -65,6 +71,7 @@ class Log {
 
   LogReader* reader_;
   std::size_t max_cache_bytes_;
+  LogId id_;
   Position base_;
   std::deque<Position> term_starts_;       // Ascending. The first is at or before the base.
   std::uint64_t base_offset_ = 0;          // Offsets are running sums of charged bytes.

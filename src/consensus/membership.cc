@@ -72,6 +72,7 @@ std::string encode_membership(const Membership& membership) {
     item.set_parent_term(fork.parent.term.value);
     item.set_parent_index(fork.parent.index.value);
     item.set_term(fork.term.value);
+    item.set_settled_index(fork.settled_index.value);
   }
   return kMembershipTag + record.SerializeAsString();
 }
@@ -89,8 +90,11 @@ std::optional<Membership> decode_membership(std::string_view encoded) {
     const Member member{item.name(), item.address(), item.is_voter()};
     if (!membership.members.emplace(get_monitor_id(member.name), member).second) return std::nullopt;
   }
-  for (const proto::Fork& item : record.forks())
-    membership.forks.push_back({{{item.parent_term()}, {item.parent_index()}}, {item.term()}});
+  for (const proto::Fork& item : record.forks()) {
+    if (item.settled_index() > item.parent_index()) return std::nullopt;
+    membership.forks.push_back(
+        {{{item.parent_term()}, {item.parent_index()}}, {item.term()}, {item.settled_index()}});
+  }
   if (!std::ranges::is_sorted(membership.forks, {}, &Fork::term)) return std::nullopt;
   return membership;
 }

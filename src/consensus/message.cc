@@ -12,10 +12,13 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
 
 constexpr std::uint8_t kWireVersion = 2;
-// A u64 count and that many Forks follow the header. Release 0.2.0 refuses it, as it must: it would compute
-// other versions.
-constexpr std::uint8_t kForkedWireVersion = 3;
-static_assert(sizeof(Fork) == 24);
+// A WireHistory and its Forks follow the header. Release 0.2.0 refuses it, as it must: it would compute other
+// versions, and take the log for its own.
+constexpr std::uint8_t kHistoryWireVersion = 3;
+static_assert(sizeof(Fork) == 32);
+// The initial list, which is empty in all but probe replies, ends with this byte and the sender's LogState.
+// Release 0.2.0 skips them as field 15 of the list.
+constexpr char kLogStateTag = 15 << 3;
 // Leaves room for arithmetic on a peer's terms and indexes.
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
 
@@ -37,6 +40,11 @@ struct WireHeader {
   std::uint16_t latest_list_bytes;
 };
 static_assert(sizeof(WireHeader) == 104);
+
+struct WireHistory {
+  LogId log_id;
+  std::uint64_t fork_count;
+};
 
 struct WireRegistration {
   MonitorId id;
@@ -74,15 +82,18 @@ tl::unexpected<Error> make_decode_error(const std::string& reason) {
 }
 
 // Returns the offset of the registrations.
-Result<std::size_t> decode_forks(const Payload& payload, const WireHeader& header, Forks& forks) {
-  if (header.version != kForkedWireVersion) return sizeof(header);
-  std::uint64_t count = 0;
-  const std::size_t offset = sizeof(header) + sizeof(count);
-  if (payload.size() >= offset) std::memcpy(&count, payload.data() + sizeof(header), sizeof(count));
-  if (count == 0 || count > kMaxForkCount || payload.size() < offset + count * sizeof(Fork))
+Result<std::size_t> decode_history(const Payload& payload, const WireHeader& header, PeerMessage& message) {
+  if (header.version != kHistoryWireVersion) return sizeof(header);
+  WireHistory history{};
+  const std::size_t offset = sizeof(header) + sizeof(history);
+  if (payload.size() >= offset) std::memcpy(&history, payload.data() + sizeof(header), sizeof(history));
+  const std::uint64_t count = history.fork_count;
+  if (count > kMaxForkCount || payload.size() < offset + count * sizeof(Fork))
     return make_decode_error(fmt::format("fork count {} is invalid for size {}", count, payload.size()));
+  message.log_identity.id = history.log_id;
+  Forks& forks = message.forks;
   forks.resize(count);
-  std::memcpy(forks.data(), payload.data() + offset, count * sizeof(Fork));
+  if (count > 0) std::memcpy(forks.data(), payload.data() + offset, count * sizeof(Fork));
   if (!std::ranges::is_sorted(forks, {}, &Fork::term)) return make_decode_error("the forks are out of order");
   return offset + count * sizeof(Fork);
 }
@@ -104,8 +115,13 @@ Result<std::size_t> decode_member_state(const Payload& payload, std::size_t star
     }
     message.registrations[item.id] = {item.generation, item.is_confirmed != 0};
   }
-  if (message.type != MessageType::probe_reply) return end_offset;
   const std::string_view lists = payload.get_text().substr(lists_offset);
+  const std::size_t size = header.initial_list_bytes;
+  message.is_from_release_0_2 = size < 2 || lists[size - 2] != kLogStateTag;
+  message.log_identity.state =
+      message.is_from_release_0_2 ? LogState::committed : static_cast<LogState>(lists[size - 1]);
+  if (message.log_identity.state > LogState::committed) return make_decode_error("unknown log state");
+  if (message.type != MessageType::probe_reply) return end_offset;
   auto initial = decode_membership(lists.substr(0, header.initial_list_bytes));
   auto latest = decode_membership(lists.substr(header.initial_list_bytes, header.latest_list_bytes));
   if (!initial || !latest || initial->count_voters() == 0)
@@ -148,12 +164,15 @@ Result<void> decode_entries(const Payload& payload, std::size_t offset, std::uin
 }  // namespace
 
 Payload encode_message(const PeerMessage& message) {
-  const std::string initial_list = message.lists ? encode_membership(message.lists->initial) : "";
+  std::string initial_list = message.lists ? encode_membership(message.lists->initial) : "";
+  if (!message.is_from_release_0_2)
+    initial_list += {kLogStateTag, static_cast<char>(message.log_identity.state)};
   const std::string latest_list = message.lists ? encode_membership(message.lists->latest) : "";
   std::size_t size = sizeof(WireHeader) + message.registrations.size() * sizeof(WireRegistration) +
                      initial_list.size() + latest_list.size();
-  const std::uint64_t fork_count = message.forks.size();
-  if (fork_count > 0) size += sizeof(fork_count) + fork_count * sizeof(Fork);
+  const WireHistory history{message.log_identity.id, message.forks.size()};
+  const bool has_history = history.log_id != LogId{} || history.fork_count > 0;
+  if (has_history) size += sizeof(history) + history.fork_count * sizeof(Fork);
   for (const Entry& entry : message.entries) size += sizeof(WireEntryHeader) + entry.data.size();
   PayloadBuffer buffer(size);
   std::byte* output = buffer.get_bytes().data();
@@ -161,7 +180,7 @@ Payload encode_message(const PeerMessage& message) {
     std::memcpy(output, bytes, byte_count);
     output += byte_count;
   };
-  const WireHeader header{fork_count > 0 ? kForkedWireVersion : kWireVersion,
+  const WireHeader header{has_history ? kHistoryWireVersion : kWireVersion,
                           static_cast<std::uint8_t>(message.type),
                           encode_flags(message),
                           static_cast<std::uint32_t>(message.entries.size()),
@@ -177,10 +196,8 @@ Payload encode_message(const PeerMessage& message) {
                           static_cast<std::uint16_t>(initial_list.size()),
                           static_cast<std::uint16_t>(latest_list.size())};
   append_bytes(&header, sizeof(header));
-  if (fork_count > 0) {
-    append_bytes(&fork_count, sizeof(fork_count));
-    append_bytes(message.forks.data(), fork_count * sizeof(Fork));
-  }
+  if (has_history) append_bytes(&history, sizeof(history));
+  for (const Fork& fork : message.forks) append_bytes(&fork, sizeof(fork));
   for (const auto& [id, registration] : message.registrations) {
     const WireRegistration item{id, registration.is_confirmed, registration.generation};
     append_bytes(&item, sizeof(item));
@@ -202,9 +219,9 @@ Result<PeerMessage> decode_message(const Payload& payload) {
         fmt::format("size {} is below the header size {}", payload.size(), sizeof(header)));
   }
   std::memcpy(&header, payload.data(), sizeof(header));
-  if (header.version != kWireVersion && header.version != kForkedWireVersion) {
+  if (header.version != kWireVersion && header.version != kHistoryWireVersion) {
     return make_decode_error(fmt::format("version {} is not the supported {} or {}", header.version,
-                                         kWireVersion, kForkedWireVersion));
+                                         kWireVersion, kHistoryWireVersion));
   }
   if (header.type >= kTypeNames.size()) return make_decode_error(fmt::format("unknown type {}", header.type));
   if (header.flags >> kFlags.size() != 0) {
@@ -228,7 +245,7 @@ Result<PeerMessage> decode_message(const Payload& payload) {
                       .generation = header.generation,
                       .origin = header.origin};
   for (std::size_t bit = 0; bit < kFlags.size(); ++bit) message.*kFlags[bit] = (header.flags >> bit & 1) != 0;
-  return decode_forks(payload, header, message.forks)
+  return decode_history(payload, header, message)
       .and_then([&](std::size_t offset) { return decode_member_state(payload, offset, header, message); })
       .and_then(
           [&](std::size_t offset) { return decode_entries(payload, offset, header.entry_count, message); })

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "consensus/log_id.h"
 #include "consensus/membership.h"
 #include "seqlink/error.h"
 
@@ -58,6 +59,8 @@ struct PeerMessage {
   Forks forks;                  // The committed ones. In an append, all in the sender's log.
   std::shared_ptr<const MemberLists> lists;  // Set in exactly the probe replies.
   std::vector<Entry> entries;                // They follow `position`.
+  LogIdentity log_identity;                  // The sender's.
+  bool is_from_release_0_2 = false;  // Set by decode_message. Such a monitor knows no fork and no log ID.
 };
 
 [[nodiscard]] Payload encode_message(const PeerMessage& message);

@@ -27,7 +27,9 @@ Reply describe_monitor(const State& state) {
           .recorded_generation = metadata.generation,
           .origin = state.get_origin(),
           .lists = std::make_shared<MemberLists>(
-              MemberLists{state.get_initial_membership(), state.get_membership()})};
+              MemberLists{state.get_initial_membership(), state.get_membership()}),
+          .log_identity = state.get_log_identity(),
+          .settled_index = state.get_settled_index()};
 }
 
 // A learner can be the only holder of an entry that removes this monitor. It cannot win an election to commit
@@ -51,6 +53,7 @@ void answer_probe(State& state, MonitorId sender, const PeerMessage& request) {
                                    .echoed_run_id = request.run_id,
                                    .round = request.round,
                                    .position = reply.position,
+                                   .index = reply.settled_index,
                                    .lists = reply.lists});
 }
 
@@ -92,6 +95,12 @@ std::vector<MonitorId> Recovery::get_awaited_monitors() const {
   return awaited;
 }
 
+std::optional<MonitorId> Recovery::find_outdated_monitor() const {
+  const auto found =
+      std::ranges::find_if(replies_, [](const auto& item) { return item.second.is_from_release_0_2; });
+  return found != replies_.end() ? std::optional(found->first) : std::nullopt;
+}
+
 std::vector<MonitorId> Recovery::list_peers() const {
   std::set<MonitorId> ids(forced_monitors_.begin(), forced_monitors_.end());
   const auto add_members = [&ids](const Membership& membership) {
@@ -131,7 +140,10 @@ void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
                      .recorded_generation =
                          recorded != reply.registrations.end() ? recorded->second.generation : Generation{},
                      .origin = reply.origin,
-                     .lists = reply.lists});
+                     .lists = reply.lists,
+                     .log_identity = reply.log_identity,
+                     .settled_index = reply.index,
+                     .is_from_release_0_2 = reply.is_from_release_0_2});
   has_new_reply_ |=
       previous.run_id != reply.run_id || previous.recorded_generation != replies_[sender].recorded_generation;
   reply_times_[sender] = state_.now;
@@ -154,12 +166,15 @@ void Recovery::evaluate_round(const Round& round) {
     if (reply.position > copy.target) {
       copy.provider = id;
       copy.target = reply.position;
+      copy.log_id = reply.log_identity.id;
+      copy.settled_index = reply.settled_index;
     }
   }
   if (quorum == RecoveryQuorum::forced) {
     // The most recent reachable log wins, even if the operator could not reach it.
     const auto is_more_recent = [&](const auto& item) { return item.second.position > copy.target; };
     if (std::ranges::any_of(replies_, is_more_recent)) return;
+    if (find_outdated_monitor()) return forced_monitors_.clear();
     copy.term = get_next_history_term(copy.term, forced_time_);
   }
   state_.set_initial_membership(select_member_lists(round.counted, state_.config.id)->initial);
@@ -207,7 +222,9 @@ void Recovery::handle_copy_reply(MonitorId sender, const PeerMessage& reply) {
   const LogIndex commit_index = std::min(reply.index, end.index);
   if (!merge_staged_entries(has_reached_target ? end.index : commit_index)) return restart_probing();
   state_.raise_commit_index(commit_index);
-  if (has_reached_target) install_copy(copy_->term);
+  if (!has_reached_target) return;
+  state_.raise_settled_index(std::min(copy_->settled_index, end.index));
+  install_copy(copy_->term);
 }
 
 void Recovery::install_copy(Term term) {
@@ -250,6 +267,58 @@ void Recovery::broadcast_request() {
   }
 }
 
+bool Recovery::is_sufficient(const Replies& replies) const {
+  return evaluate_recovery_quorum(replies, state_.config, forced_monitors_) != RecoveryQuorum::none &&
+         !is_adoption_blocked(replies);
+}
+
+std::optional<LogId> Recovery::select_log_id() const {
+  const LogIdentity own = state_.get_log_identity();
+  if (own.is_committed()) return own.id;
+  std::optional<LogId> selected = state_.get_adopted_log_id();
+  std::size_t selected_count = 0;
+  for (const auto& [id, reply] : replies_) {
+    if (!reply.log_identity.is_committed()) continue;
+    // A log whose ID is not committed counts for any, because its monitor may need the same replies to
+    // discard it.
+    Replies compatible = replies_;
+    std::erase_if(compatible, [candidate = reply.log_identity](const auto& item) {
+      return item.second.log_identity.conflicts_with(candidate);
+    });
+    if (compatible.size() <= selected_count || !is_sufficient(compatible)) continue;
+    selected = reply.log_identity.id;
+    selected_count = compatible.size();
+  }
+  return selected;
+}
+
+bool Recovery::adopt_cluster() {
+  const std::optional<LogId> log_id = select_log_id();
+  const bool is_log_id_new =
+      !state_.get_log_identity().is_committed() && log_id != state_.get_adopted_log_id();
+  if (!log_id &&
+      std::ranges::any_of(replies_, [](const auto& item) { return item.second.log_identity.is_committed(); }))
+    return false;
+  if (log_id) {
+    std::erase_if(replies_, [&](const auto& item) {
+      const LogIdentity& peer = item.second.log_identity;
+      return item.first != state_.config.id && peer.differs_from(*log_id) &&
+             (peer.is_committed() || !is_log_id_new);
+    });
+  }
+  const auto has_stored_list = [](const auto& item) { return item.second.origin != 0; };
+  const bool is_list_new = state_.get_origin() == 0 && std::ranges::any_of(replies_, has_stored_list);
+  if (!is_list_new && !is_log_id_new) return true;
+  if (!is_sufficient(replies_)) return false;
+  if (is_list_new) state_.set_initial_membership(select_member_lists(replies_, state_.config.id)->initial);
+  if (is_log_id_new) state_.adopt_log_id(*log_id);
+  // The generations in these replies were not recorded, so they must be requested again.
+  replies_.clear();
+  confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
+  broadcast_request();
+  return false;
+}
+
 void Recovery::evaluate_replies() {
   const Config& config = state_.config;
   std::erase_if(replies_, [&](const auto& item) {
@@ -257,19 +326,7 @@ void Recovery::evaluate_replies() {
   });
   replies_[config.id] = describe_monitor(state_);
   discard_removal_by_learners(replies_, config.id);
-  const auto is_sufficient = [&](const Replies& replies) {
-    return evaluate_recovery_quorum(replies, config, forced_monitors_) != RecoveryQuorum::none &&
-           !is_adoption_blocked(replies);
-  };
-  const auto has_stored_list = [](const auto& item) { return item.second.origin != 0; };
-  if (state_.get_origin() == 0 && std::ranges::any_of(replies_, has_stored_list)) {
-    if (!is_sufficient(replies_)) return;
-    // The generations in these replies were not recorded, so they must be requested again.
-    state_.set_initial_membership(select_member_lists(replies_, config.id)->initial);
-    replies_.clear();
-    confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
-    return broadcast_request();
-  }
+  if (!adopt_cluster()) return;
   const bool is_forced =
       evaluate_recovery_quorum(replies_, config, forced_monitors_) == RecoveryQuorum::forced;
   if (state_.get_metadata().generation == Generation{} ||

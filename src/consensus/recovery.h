@@ -38,6 +38,12 @@ class Recovery {
     forced_monitors_ = std::move(monitors);
     forced_time_ = time;
   }
+  // Whether the messages of a peer with this log count. Precondition: the own log's ID is not committed.
+  [[nodiscard]] bool accepts_log(const LogIdentity& peer) const {
+    if (copy_ && !peer.differs_from(copy_->log_id)) return true;
+    const std::optional<LogId> adopted_id = state_.get_adopted_log_id();
+    return adopted_id ? !peer.differs_from(*adopted_id) : !peer.is_committed();
+  }
   // Sends what is due. Call once after each batch of inputs.
   void advance_recovery();
 
@@ -47,6 +53,8 @@ class Recovery {
   }
   [[nodiscard]] std::optional<MonitorId> get_copy_provider() const;
   [[nodiscard]] std::vector<MonitorId> get_awaited_monitors() const;
+  // See ReplicaStatus::outdated_monitor.
+  [[nodiscard]] std::optional<MonitorId> find_outdated_monitor() const;
   [[nodiscard]] bool needs_list_confirmation() const {
     return !has_omitted_monitor_ && is_adoption_blocked(replies_);
   }
@@ -56,6 +64,9 @@ class Recovery {
     MonitorId provider = 0;
     Position target;
     Term term;  // The highest in the counted replies.
+                // The provider's.
+    LogId log_id;
+    LogIndex settled_index;
     std::vector<Entry> staged_entries;
     std::optional<std::uint64_t> request;  // The round number of the unanswered request.
     bool is_request_lost = false;          // The provider has answered a probe that followed the request.
@@ -68,6 +79,12 @@ class Recovery {
   [[nodiscard]] std::vector<MonitorId> list_peers() const;
   // Whether no disk in `replies` stores a member list, and the configured one may omit a member.
   [[nodiscard]] bool is_adoption_blocked(const Replies& replies) const;
+  [[nodiscard]] bool is_sufficient(const Replies& replies) const;
+  // The committed ID with the most replies, if they suffice, or else the adopted one.
+  [[nodiscard]] std::optional<LogId> select_log_id() const;
+  // Takes the initial member list and the log ID from the replies, where this disk lacks them, and drops the
+  // replies of other logs. Returns whether recovery can continue with the rest.
+  [[nodiscard]] bool adopt_cluster();
   void broadcast_request();
   void evaluate_replies();
   [[nodiscard]] Position get_copy_end() const;
@@ -82,6 +99,7 @@ class Recovery {
   WallTime forced_time_;
   TimePoint broadcast_time_;
   bool has_forced_claim_ = false;
+
   std::set<MonitorId> contacts_;
   // A monitor outside the configured list has replied from an initialized disk without a member list. It
   // stays set, because the operator may stop that monitor first.

@@ -19,6 +19,9 @@ constexpr int kVoteTimeoutFactor = 4;
 
 struct Follower {};
 
+// Whether the log of a peer belongs to the same cluster.
+enum class Affinity : std::uint8_t { compatible, foreign, undecided };
+
 // Routes inputs to the current role, and implements the follower and the changes of role.
 class RaftReplica final : public Replica {
  public:
@@ -29,6 +32,7 @@ class RaftReplica final : public Replica {
         returned_index_(store.position.index),
         applied_index_(store.position.index) {
     state_.adopt_store(store);
+    if (!metadata.settled_index) state_.raise_settled_index(store.position.index);
     // The process may have stopped between a write and its marker.
     state_.set_disk_current(
         write_marker != 0 && metadata.generation != Generation{} &&
@@ -47,9 +51,18 @@ class RaftReplica final : public Replica {
       if (message.type == MessageType::probe) answer_probe(state_, sender, message);
       return;
     }
+    state_.has_met_release_0_2 |= message.is_from_release_0_2;
+    const Affinity affinity = classify_sender(message.log_identity);
+    if (affinity == Affinity::foreign) {
+      // From the answer, a sender whose ID is not committed learns to discard its log.
+      if (message.type == MessageType::probe) answer_probe(state_, sender, message);
+      return;
+    }
+    if (affinity == Affinity::undecided && get_role() != Role::recovering) start_recovery({});
     if (const Fork* fork = state_.find_conflict(message)) return handle_conflict(*fork);
-    // The sender's generations may be those of a separate cluster, until this monitor has adopted its list.
-    if (message.origin != 0 && state_.get_origin() == 0) {
+    // The sender's generations may be those of a separate cluster, until this monitor has adopted its list
+    // and log ID.
+    if (affinity == Affinity::undecided || (message.origin != 0 && state_.get_origin() == 0)) {
       if (message.type <= MessageType::probe_reply || message.type == MessageType::confirm)
         handle_restart_message(sender, message);
       return;
@@ -60,6 +73,9 @@ class RaftReplica final : public Replica {
       return handle_supersession();
     }
     if (message.generation != Generation{} && state_.is_superseded(sender, message.generation)) {
+      // Until the sender has adopted the log ID from probe replies, it records no registration.
+      if (message.type == MessageType::probe && !message.log_identity.is_committed())
+        answer_probe(state_, sender, message);
       // The answer only carries the registrations, from which the sender learns of its successor.
       if (message.echoed_run_id == RunId{}) answer_confirm(sender, {.run_id = message.run_id});
       return;
@@ -169,6 +185,8 @@ class RaftReplica final : public Replica {
   Result<Position> propose_entry(Payload data) override {
     auto* leader = std::get_if<Leader>(&role_);
     if (leader == nullptr) return make_role_error();
+    if (!state_.get_log_identity().is_committed())
+      return make_error(ErrorCode::would_block, "the log's ID is not committed yet");
     const std::uint64_t pending_bytes =
         state_.log.get_bytes_after(std::min(applied_index_, state_.log.get_durable_index()));
     if (pending_bytes >= state_.config.max_pending_bytes) {
@@ -219,7 +237,9 @@ class RaftReplica final : public Replica {
             .base = state_.log.get_base(),
             .last_position = state_.log.get_last_position(),
             .commit_index = state_.get_commit_index(),
-            .log_bytes = state_.log.get_bytes_after({})};
+            .log_bytes = state_.log.get_bytes_after({}),
+            .log_identity = state_.get_log_identity(),
+            .outdated_monitor = recovery != nullptr ? recovery->find_outdated_monitor() : std::nullopt};
   }
 
   [[nodiscard]] const LogMetadata& get_metadata() const override { return state_.get_metadata(); }
@@ -247,6 +267,17 @@ class RaftReplica final : public Replica {
   }
 
   [[nodiscard]] bool is_halted() const { return is_fenced_ || excluding_fork_; }
+
+  [[nodiscard]] Affinity classify_sender(const LogIdentity& sender) const {
+    const LogIdentity own = state_.get_log_identity();
+    if (own.is_committed()) return sender.differs_from(own.id) ? Affinity::foreign : Affinity::compatible;
+    // This monitor may hear two clusters, and only recovery can tell which of them has a quorum.
+    if (const auto* recovery = std::get_if<Recovery>(&role_))
+      return recovery->accepts_log(sender) ? Affinity::compatible : Affinity::undecided;
+    const bool is_known =
+        own.state == LogState::empty ? sender.id == state_.get_adopted_log_id() : sender.id == own.id;
+    return is_known || !sender.is_committed() ? Affinity::compatible : Affinity::undecided;
+  }
 
   [[nodiscard]] Role get_role() const {
     if (const auto* election = std::get_if<Election>(&role_)) {
@@ -301,14 +332,17 @@ class RaftReplica final : public Replica {
                                ? state_.draw_duration(state_.config.heartbeat_interval)
                                : state_.config.election_timeout;
     state_.release_generation();
+    start_recovery(delay);
+  }
+
+  void start_recovery(Duration delay) {
     role_.emplace<Recovery>(state_, delay);
     leader_.reset();
   }
 
   void handle_conflict(const Fork& fork) {
     excluding_fork_ = fork;
-    role_.emplace<Recovery>(state_, Duration{});
-    leader_.reset();
+    start_recovery({});
   }
 
   void answer_confirm(MonitorId sender, const PeerMessage& request) {

@@ -38,11 +38,13 @@ struct SyncRequest {
   LogIndex minimum_index;  // A store below this index leads to another request.
   Term term;               // This monitor's, which is not below the provider's.
   Forks forks;             // The provider's.
+  LogId log_id;            // The provider's.
 
   // Whether the store of `source` at `applied` belongs to the provider's history. Install no other.
   // An entry of an earlier term is no proof of that, unless the provider itself has applied it.
-  [[nodiscard]] bool accepts_store(MonitorId source, Position applied) const {
-    return find_excluding_fork(forks, applied) == nullptr && (source == provider || applied.term >= term);
+  [[nodiscard]] bool accepts_store(MonitorId source, Position applied, LogId store_log_id) const {
+    return store_log_id == log_id && find_excluding_fork(forks, applied) == nullptr &&
+           (source == provider || applied.term >= term);
   }
 };
 
@@ -50,6 +52,7 @@ struct SyncRequest {
 struct AppliedState {
   Position position;
   std::optional<Membership> membership;  // That of the last membership entry, if there was one.
+  LogId log_id;
 };
 
 // A batch of work. Only write_marker has an order, because the replica holds back each message that
@@ -89,6 +92,9 @@ struct ReplicaStatus {
   Position last_position;
   LogIndex commit_index;
   std::uint64_t log_bytes = 0;
+  LogIdentity log_identity;
+  // It runs release 0.2.0 and answers this monitor's probes, so recovery starts no new history.
+  std::optional<MonitorId> outdated_monitor;
 };
 
 struct FollowerStatus {
@@ -135,7 +141,8 @@ class Replica {
   virtual void resign_leadership(MonitorId successor) = 0;
 
   // Returns the new entry's position. The entry is committed if and only if that position appears in
-  // committed_entries. Returns unavailable if this is not the leader, and would_block at max_pending_bytes.
+  // committed_entries. Returns unavailable if this is not the leader, and would_block at max_pending_bytes
+  // or until the log's ID is committed.
   [[nodiscard]] virtual Result<Position> propose_entry(Payload data) = 0;
   // Like propose_entry. `membership` takes effect at once. It may add and remove learners, which the leader
   // promotes when they have caught up, and remove one voter other than the leader. Returns invalid_argument

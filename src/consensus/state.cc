@@ -28,7 +28,8 @@ State::State(const Config& initial_config, const LogMetadata& metadata, Log init
       written_metadata_(metadata),
       origin_(metadata.initial_membership.compute_fingerprint()),
       next_write_id_(draw_random_() / 2 + 1),
-      commit_index_(metadata.base.index) {
+      settled_index_(metadata.settled_index.value_or(LogIndex{})),
+      commit_index_(std::max(metadata.base.index, settled_index_)) {
   draw_run_id();
 }
 
@@ -54,6 +55,21 @@ const Membership& State::get_initial_membership() const {
 void State::set_initial_membership(const Membership& membership) {
   metadata_.initial_membership = membership;
   origin_ = membership.compute_fingerprint();
+}
+
+LogIdentity State::get_log_identity() const {
+  if (log.get_last_index() == LogIndex{}) return {};
+  const bool is_committed = commit_index_ != LogIndex{} || log.get_id() == LogId{};
+  return {is_committed ? LogState::committed : LogState::uncommitted, log.get_id()};
+}
+
+void State::adopt_log_id(LogId id) {
+  adopted_log_id_ = id;
+  if (get_log_identity().differs_from(id)) log.discard_entries();
+}
+
+Payload State::draw_first_entry() {
+  return has_met_release_0_2 ? Payload() : encode_log_id({draw_random_() | 1});
 }
 
 const Fork* State::find_conflict(const PeerMessage& message) const {
@@ -132,15 +148,30 @@ Duration State::draw_duration(Duration limit) {
 void State::raise_commit_index(LogIndex index) {
   SEQLINK_ASSERT(index <= log.get_last_index(), "index {} last {}", index.value, log.get_last_index().value);
   commit_index_ = std::max(commit_index_, index);
+  // No client knows entry 1 by its number, and a restart must find the log's ID committed.
+  const bool is_current =
+      index > settled_index_ && index >= log.get_base().index && log.get_position(index).term == get_term();
+  settled_index_ = std::max(settled_index_, is_current ? index : std::min(index, LogIndex{1}));
+}
+
+void State::raise_settled_index(LogIndex index) {
+  raise_commit_index(index);
+  settled_index_ = std::max(settled_index_, index);
 }
 
 void State::adopt_store(const AppliedState& store) {
   const Position position = store.position;
   store_membership_ = store.membership;
+  if (position != Position{}) {
+    // The process may have stopped before it had discarded the log on disk.
+    if (log.get_base() == Position{}) adopt_log_id(store.log_id);
+    log.set_id(store.log_id);
+  }
   // Entries after a contained position stay, because this monitor may have acknowledged them.
   if (!log.contains_position(position)) log.restart_at(position);
   raise_term(position.term);
   commit_index_ = std::min(std::max(commit_index_, position.index), log.get_last_index());
+  settled_index_ = std::min(settled_index_, commit_index_);
 }
 
 bool State::merge_entries(std::span<const Entry> entries) {
@@ -163,13 +194,14 @@ std::vector<Entry> State::read_message_entries(LogIndex previous) {
 
 void State::request_sync(MonitorId provider, const PeerMessage& message) {
   is_syncing_ = true;
-  ready.sync_request = {provider, message.position.index, get_term(), message.forks};
+  ready.sync_request = {provider, message.position.index, get_term(), message.forks, message.log_identity.id};
 }
 
 void State::describe_sender(PeerMessage& message) const {
   message.run_id = run_id_;
   message.generation = metadata_.generation;
   message.origin = origin_;
+  message.log_identity = get_log_identity();
   message.forks =
       get_membership_at(message.type == MessageType::append ? log.get_last_index() : commit_index_).forks;
   if (message.type < MessageType::pre_vote) message.registrations = metadata_.registrations;
@@ -219,6 +251,7 @@ void State::start_write() {
   if (!is_write_completed(started_write_count_) || !has_unwritten_changes()) return;
   is_disk_probe_due_ = false;
   metadata_.previous_write_id = std::exchange(metadata_.write_id, next_write_id_++);
+  metadata_.settled_index = settled_index_;
   LogWrite& write = ready.write.emplace(LogWrite{.metadata = metadata_});
   log.start_write(write);
   written_metadata_ = metadata_ = write.metadata;

@@ -42,6 +42,16 @@ class State {
   void set_initial_membership(const Membership& membership);
   [[nodiscard]] std::uint64_t get_origin() const { return origin_; }
 
+  [[nodiscard]] LogIdentity get_log_identity() const;
+  // Recovery has found a quorum with this committed ID. Discards a log with another.
+  // Precondition: the own log's ID is not committed.
+  void adopt_log_id(LogId id);
+  [[nodiscard]] std::optional<LogId> get_adopted_log_id() const { return adopted_log_id_; }
+  // The first entry of an empty log.
+  [[nodiscard]] Payload draw_first_entry();
+  // Whether a monitor of release 0.2.0 has sent a message. It could not follow a log that has an ID.
+  bool has_met_release_0_2 = false;
+
   // The fork in `message` that gave up an entry which this monitor has committed, or nullptr.
   [[nodiscard]] const Fork* find_conflict(const PeerMessage& message) const;
 
@@ -74,6 +84,11 @@ class State {
 
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
   void raise_commit_index(LogIndex index);
+  // The entries through it are committed, and no fork that this log lacks has renumbered them. The commit
+  // index has only the first property: it can stop among the kept entries of a fork that has yet to arrive.
+  // Each write stores it, and it causes none.
+  [[nodiscard]] LogIndex get_settled_index() const { return settled_index_; }
+  void raise_settled_index(LogIndex index);
   // Makes the log and the commit index agree with `store`.
   void adopt_store(const AppliedState& store);
   // Puts each entry that the log lacks. Returns false, and changes nothing, if one of them contradicts a
@@ -133,6 +148,8 @@ class State {
   bool is_disk_current_ = false;
   bool is_disk_probe_due_ = false;
   std::uint64_t next_write_id_;
+  std::optional<LogId> adopted_log_id_;
+  LogIndex settled_index_;
   LogIndex commit_index_;
   bool is_syncing_ = false;
   std::optional<Error> read_error_;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <vector>
 
 #include "consensus/config.h"
@@ -25,6 +26,8 @@ struct LogMetadata {
   // Each write has a new ID. See Ready::write_marker.
   std::uint64_t write_id = 0;
   std::uint64_t previous_write_id = 0;
+  // See State::get_settled_index. If absent, the store has seen no fork, and its index is settled.
+  std::optional<LogIndex> settled_index;
 
   friend bool operator==(const LogMetadata&, const LogMetadata&) = default;
 };

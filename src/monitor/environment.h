@@ -42,6 +42,7 @@ struct MemberAddresses {
   std::uint64_t version = 0;                     // The list's log index plus 1. A configured list has 0.
   std::map<std::string, std::string> addresses;  // Name to HOST:PORT.
   std::uint64_t origin = 0;                      // The fingerprint of the initial list.
+  std::optional<std::uint64_t> log_id;           // Known once this process has had a leader.
 
   friend bool operator==(const MemberAddresses&, const MemberAddresses&) = default;
 };

@@ -36,7 +36,13 @@ void Node::start_map_history_if_due() {
   const consensus::Term term = handled_status_.term;
   if (!is_leader() || store_state_.applied.term != term || has_current_map() || map_history_term_ == term)
     return;
-  const std::string command = map_service_.make_history_command({store_state_.first_version}, true);
+  const bool is_epoch_settled =
+      std::ranges::none_of(store_state_.version_ranges, [this](const VersionRange& range) {
+        const bool is_pending = range.settled_index + range.offset >= map_service_.get_epoch().value;
+        return is_pending && range.settled_index < last_map_change_index_.value;
+      });
+  const std::string command =
+      map_service_.make_history_command({store_state_.first_version}, is_epoch_settled);
   if (!replica_->propose_entry(encode_command(CommandKind::map, command))) return;
   map_history_term_ = term;
   environment_.write_log(LogLevel::warning,

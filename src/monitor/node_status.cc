@@ -105,7 +105,10 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
   if (status.leader) return "";
   const std::vector<std::string> awaited = list_awaited_monitors(status);
   const std::string names = awaited.empty() ? "" : fmt::format("; waiting for {}", fmt::join(awaited, ", "));
+  if (const std::string conflict = directory_->describe_log_conflict(); !conflict.empty())
+    return conflict + names;
   if (status.role != Role::recovering) return "no leader is elected" + names;
+
   if (status.needs_list_confirmation) {
     return fmt::format("no disk stores a member list, so an operator must confirm [{}]{}",
                        fmt::join(replica_->get_membership().list_names(), ", "), names);

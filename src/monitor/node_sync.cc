@@ -80,7 +80,7 @@ void Node::complete_sync(std::optional<SyncedStore> synced) {
 
 void Node::adopt_synced_store(const StoreState& state) {
   store_state_ = state;
-  submitted_index_ = flushed_index_ = state.applied.index;
+  submitted_index_ = flushed_index_ = last_map_change_index_ = state.applied.index;
   const Duration elapsed = environment_.get_time() - *sync_start_time_;
   ++counters_.sync_count;
   counters_.sync_bytes += state.digest.byte_count;
@@ -120,6 +120,11 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
   // A separately formed cluster must not provide a store.
   if (announcement.origin() != 0 &&
       announcement.origin() != replica_->get_metadata().initial_membership.compute_fingerprint()) {
+    return;
+  }
+  if (announcement.state().applied_index() > 0 &&
+      handled_status_.log_identity.conflicts_with(
+          {consensus::LogState::committed, {announcement.state().log_id()}})) {
     return;
   }
   peers_[directory_->get_name(sender)] = {announcement, environment_.get_time()};

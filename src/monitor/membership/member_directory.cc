@@ -37,7 +37,7 @@ bool MemberDirectory::is_member(const std::string& name) const {
   const auto member = members.find(consensus::get_monitor_id(name));
   if (member == members.end() || member->second.name != name) return false;
   const auto peer = peer_lists_.find(name);
-  return peer == peer_lists_.end() || !is_conflicting(peer->second);
+  return peer == peer_lists_.end() || (!is_conflicting(peer->second) && !has_other_log(name));
 }
 
 std::set<std::string> MemberDirectory::list_contacts() const {
@@ -84,10 +84,15 @@ void MemberDirectory::publish_changes() {
   const Membership& committed = replica_.get_committed_membership();
   // A partial copy of the log can end at a list of monitors that are all gone, which would strand a client.
   // A list under which no leader was ever elected may be a wrong `init`, and a client would keep its origin.
-  if (!is_stored() || published_ == committed || !has_entries()) return;
+  // Likewise, only a leader shows that a log is the cluster's, and not that of a disk from before an `init`.
+  const consensus::ReplicaStatus status = replica_.get_status();
+  const bool has_new_log_id = !published_log_id_ && status.leader && status.log_identity.is_committed();
+  if (!is_stored() || (published_ == committed && !has_new_log_id) || !has_entries()) return;
+  if (has_new_log_id) published_log_id_ = status.log_identity.id.value;
+  const bool is_list_new = published_ != committed;
   add_contacts(committed);
   // The lists that a recovery copies may be older than the configuration file.
-  if (published_ && replica_.get_status().role != consensus::Role::recovering) {
+  if (published_ && status.role != consensus::Role::recovering) {
     for (const auto& [id, member] : committed.members) {
       if (published_->members[id].address == member.address || id == own_id_) continue;
       addresses_[member.name] = member.address;
@@ -96,10 +101,12 @@ void MemberDirectory::publish_changes() {
   }
   const bool is_configuration_new = !std::exchange(published_, committed);
   MemberAddresses members{.version = committed.index.value + 1,
-                          .origin = get_initial_membership().compute_fingerprint()};
+                          .origin = get_initial_membership().compute_fingerprint(),
+                          .log_id = published_log_id_};
   for (const auto& [id, member] : committed.members)
     members.addresses[member.name] = addresses_.at(member.name);
   if (committed.members.contains(own_id_)) environment_.announce_members(members);
+  if (!is_list_new) return;
   environment_.write_log(LogLevel::info,
                          fmt::format("member list {}: {}, of which {} vote", committed.index.value,
                                      format_names(committed), committed.count_voters()));
@@ -121,6 +128,9 @@ const Membership& MemberDirectory::get_initial_membership() const {
 void MemberDirectory::describe_lists(proto::PeerProbe& probe) const {
   probe.set_is_membership_stored(is_stored());
   probe.set_has_entries(has_entries());
+  const consensus::LogIdentity identity = replica_.get_status().log_identity;
+  probe.set_log_id(identity.id.value);
+  probe.set_is_log_id_undecided(!identity.is_committed());
   probe.set_initial_membership(encode_membership(get_initial_membership()));
   probe.set_committed_membership(encode_membership(replica_.get_committed_membership()));
 }
@@ -129,8 +139,14 @@ void MemberDirectory::record_peer_lists(const std::string& name, const proto::Pe
   auto initial = consensus::decode_membership(probe.initial_membership());
   auto committed = consensus::decode_membership(probe.committed_membership());
   if (!initial || !committed) return;
-  peer_lists_[name] = {probe.is_membership_stored(), probe.has_entries(), std::move(*initial),
-                       std::move(*committed), environment_.get_time()};
+  peer_lists_[name] = {
+      probe.is_membership_stored(),
+      probe.has_entries(),
+      std::move(*initial),
+      std::move(*committed),
+      environment_.get_time(),
+      {probe.is_log_id_undecided() ? consensus::LogState::empty : consensus::LogState::committed,
+       {probe.log_id()}}};
 }
 
 bool MemberDirectory::is_recent(const PeerLists& peer) const {
@@ -144,10 +160,26 @@ bool MemberDirectory::is_conflicting(const PeerLists& peer) const {
          !std::ranges::equal(peer.initial.members, get_initial_membership().members, has_same_id);
 }
 
+bool MemberDirectory::has_other_log(const std::string& name) const {
+  const auto peer = peer_lists_.find(name);
+  return peer != peer_lists_.end() && is_recent(peer->second) && !is_conflicting(peer->second) &&
+         peer->second.log_identity.conflicts_with(replica_.get_status().log_identity);
+}
+
+std::string MemberDirectory::describe_log_conflict() const {
+  std::vector<std::string> peers;
+  for (const auto& [name, peer] : peer_lists_) {
+    if (has_other_log(name)) peers.push_back(fmt::format("{} has {:016x}", name, peer.log_identity.id.value));
+  }
+  if (peers.empty()) return "";
+  return fmt::format("the disks come from separate `init` or `restore` runs: {} has log ID {:016x}, but {}",
+                     own_name_, replica_.get_status().log_identity.id.value, fmt::join(peers, ", "));
+}
+
 std::string MemberDirectory::describe_exclusion() const {
   const Membership* latest = is_stored() ? &replica_.get_membership() : nullptr;
   for (const auto& [name, peer] : peer_lists_) {
-    if (!peer.is_stored || !is_recent(peer) || is_conflicting(peer)) continue;
+    if (!peer.is_stored || !is_recent(peer) || is_conflicting(peer) || has_other_log(name)) continue;
     if (latest == nullptr || peer.committed.index > latest->index) latest = &peer.committed;
   }
   if (latest == nullptr || latest->members.contains(own_id_)) return "";
@@ -170,10 +202,15 @@ std::string MemberDirectory::describe_peer_conflict() const {
                        is_stored() ? "initial" : "configured", format_names(peer.initial), own_name_,
                        format_names(get_initial_membership()));
   }
-  return "";
+  return describe_log_conflict();
 }
 
 std::string MemberDirectory::describe_second_cluster() const {
+  // This monitor can never have a quorum, and the others can.
+  const Membership& membership = replica_.get_membership();
+  if (membership.has_majority(
+          [&](consensus::MonitorId id) { return has_other_log(membership.members.at(id).name); }))
+    return describe_log_conflict();
   // The other cluster's monitors ignore this one, so only the side with the shorter list stops.
   for (const auto& [name, peer] : peer_lists_) {
     if (!peer.is_stored || !peer.has_entries || !is_conflicting(peer) || !peer.committed.has_voter(own_id_) ||

@@ -45,8 +45,11 @@ class MemberDirectory {
   // Each of these is empty, or names the lists that disagree.
   [[nodiscard]] std::string describe_exclusion() const;  // The most recent known list lacks this monitor.
   [[nodiscard]] std::string describe_peer_conflict() const;
+  [[nodiscard]] std::string describe_log_conflict() const;  // Peers have committed another log ID.
   [[nodiscard]] std::string describe_configuration_mismatch() const;
-  // This monitor's cluster omits a peer that counts it as a voter of a separately formed one.
+  // This monitor's cluster omits a peer that counts it as a voter of a separately formed one, or a majority
+  // of its voters
+  // has another log.
   [[nodiscard]] std::string describe_second_cluster() const;
   // The list of a disk that has never run omits a majority of the configured one.
   [[nodiscard]] std::string describe_wrong_initialization() const;
@@ -58,6 +61,7 @@ class MemberDirectory {
     consensus::Membership initial;
     consensus::Membership committed;
     TimePoint time;
+    consensus::LogIdentity log_identity;
   };
 
   [[nodiscard]] bool is_stored() const { return !replica_.get_metadata().initial_membership.members.empty(); }
@@ -65,6 +69,7 @@ class MemberDirectory {
   [[nodiscard]] bool has_entries() const;
   [[nodiscard]] bool is_recent(const PeerLists& peer) const;
   [[nodiscard]] bool is_conflicting(const PeerLists& peer) const;
+  [[nodiscard]] bool has_other_log(const std::string& name) const;
 
   const std::string own_name_;
   const consensus::MonitorId own_id_ = consensus::get_monitor_id(own_name_);
@@ -76,6 +81,7 @@ class MemberDirectory {
   std::map<std::string, PeerLists> peer_lists_;
   consensus::Membership known_latest_;  // At the last publish_changes.
   std::optional<consensus::Membership> published_;
+  std::optional<std::uint64_t> published_log_id_;
 };
 
 }  // namespace seqlink::monitor

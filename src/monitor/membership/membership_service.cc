@@ -84,6 +84,12 @@ Result<void> MembershipService::start_request(PendingRequest pending) {
 }
 
 Result<void> MembershipService::force_recovery(const PendingRequest& pending) {
+  if (const consensus::ReplicaStatus status = replica_.get_status();
+      status.outdated_monitor && !status.needs_list_confirmation) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("{} runs release 0.2.0; upgrade it before a recovery",
+                                  directory_.get_name(*status.outdated_monitor)));
+  }
   std::vector<MonitorId> ids{own_id_};
   for (const std::string& name : pending.request.reachable_names()) {
     if (const std::optional<MonitorId> id = directory_.register_peer(name)) ids.push_back(*id);

@@ -10,6 +10,7 @@
 #include "common/result.h"
 #include "map/map_store.h"
 #include "monitor/state/first_version.h"
+#include "monitor/state/state_machine.h"
 #include "monitor/storage/encoding.h"
 #include "monitor/sync/record_stream.h"
 
@@ -67,8 +68,11 @@ Result<void> write_backup_file(const CompleteVolume& source, const std::filesyst
 // Writes the store of the new cluster: the backup's records, with a restored map and no member list.
 class StoreRestorer {
  public:
-  StoreRestorer(const std::shared_ptr<Database>& store, consensus::Position position)
-      : loader_(store), state_{.applied = position} {}
+  StoreRestorer(const std::shared_ptr<Database>& store, consensus::Position position,
+                VersionRanges old_ranges)
+      : loader_(store),
+        state_{.applied = position, .log_id = {position.index.value}},
+        old_ranges_(std::move(old_ranges)) {}
 
   Result<StoreState> load_backup(std::istream& input, const Digest& expected_digest) {
     Digest digest;
@@ -93,6 +97,10 @@ class StoreRestorer {
   Result<void> restore_record(std::string_view key, std::string_view value) {
     const auto family = static_cast<Family>(key.front());
     if (family > Family::map) SEQLINK_RETURN_IF_ERROR(write_map_once());
+    if (family == Family::key_value && !old_ranges_.empty()) {
+      const VersionedValue decoded = decode_versioned_value(value, old_ranges_);
+      return write_record(key, concatenate(encode_integer(decoded.version), decoded.value));
+    }
     if (family == Family::map) old_map_.emplace_back(key.substr(1), value);
     return family == Family::map || family == Family::membership ? Result<void>{} : write_record(key, value);
   }
@@ -120,6 +128,7 @@ class StoreRestorer {
 
   StoreLoader loader_;
   StoreState state_;
+  VersionRanges old_ranges_;
   std::vector<std::pair<std::string, std::string>> old_map_;
   bool is_map_written_ = false;
 };
@@ -185,7 +194,7 @@ Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
                 compute_first_version(backup.get_version(), static_cast<std::uint64_t>(time_us)))}};
   StoreState state;
   const auto initialize = [&](const std::shared_ptr<Database>& store) {
-    return StoreRestorer(store, position)
+    return StoreRestorer(store, position, backup.version_ranges)
         .load_backup(input, backup.digest)
         .map([&](const StoreState& restored) {
           state = restored;

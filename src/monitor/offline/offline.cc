@@ -37,10 +37,11 @@ std::string_view get_family_name(Family family) {
   return "unknown";
 }
 
-std::string format_entry(std::string_view key, std::string_view stored, DumpDetail detail) {
+std::string format_entry(std::string_view key, std::string_view stored, const VersionRanges& ranges,
+                         DumpDetail detail) {
   const auto family = static_cast<Family>(key.front());
   const VersionedValue entry =
-      family == Family::key_value ? decode_versioned_value(stored) : VersionedValue{0, stored};
+      family == Family::key_value ? decode_versioned_value(stored, ranges) : VersionedValue{0, stored};
   std::string line = fmt::format("entry {} ", get_family_name(family));
   append_hex(line, key.substr(1));
   line += fmt::format(" {} ", entry.version);
@@ -76,7 +77,8 @@ Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output
   SEQLINK_RETURN_IF_ERROR(
       source->snapshot->scan_records("", [&](std::string_view key, std::string_view value) {
         digest.add_record(key, value);
-        if (detail != DumpDetail::summary && !key.empty()) output << format_entry(key, value, detail);
+        if (detail != DumpDetail::summary && !key.empty())
+          output << format_entry(key, value, state.version_ranges, detail);
         return true;
       }));
   SEQLINK_RETURN_IF_ERROR(verify_digest(digest, state.digest));

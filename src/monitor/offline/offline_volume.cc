@@ -49,7 +49,7 @@ Result<LogSuffix> find_log_suffix(const CompleteVolume& source) {
     for (const Entry& entry : entries) {
       continues_store |= entry.get_position() == flushed;
       if (entry.index <= flushed.index) continue;
-      if (!entry.data.empty()) ++suffix.command_count;
+      if (!entry.data.empty() && !is_log_id_entry(entry)) ++suffix.command_count;
       if (entry.term != applied.term || entry.index > applied.index) continue;
       suffix.commit_index = entry.index;
       suffix.command_count = 0;

@@ -275,6 +275,8 @@ class MessengerServer final : public Server, Environment {
     client::proto::Directory directory = saved_directory_.encode_directory();
     directory.set_member_list_version(members_.version);
     directory.set_origin(members_.origin);
+    directory.clear_log_id();
+    if (members_.log_id) directory.set_log_id(*members_.log_id);
     *directory.mutable_addresses() = {members_.addresses.begin(), members_.addresses.end()};
     clients_.publish_directory(client::encode_message(client::MessageType::directory, directory));
   }

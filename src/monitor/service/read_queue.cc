@@ -201,7 +201,7 @@ std::optional<Message> ReadQueue::read_from_cache(const Request& request) const 
   if (!request.has_get()) return std::nullopt;
   Response response = host_.make_applied_response(request);
   // The store runs ahead of handle_applied_entry.
-  if (!execute_cached_get(*volume_.get_store(), request.get(), response) ||
+  if (!execute_cached_get(*volume_.get_store(), store_state_.version_ranges, request.get(), response) ||
       response.entries(0).version() > response.index())
     return std::nullopt;
   return client::encode_message(client::MessageType::response, response, client::kReadChannel);
@@ -228,7 +228,7 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
         request.has_watch() ? change_reader.read_changes(request.watch(), read.plan, response)
         : request.has_find_leader()
             ? verify_seen_position(*snapshot, request.find_leader().seen_position(), response)
-            : execute_read(*snapshot, request, response);
+            : execute_read(*snapshot, state->version_ranges, request, response);
     if (!executed && request.has_watch() && executed.error().code == ErrorCode::not_found) {
       response = client::make_error_response(request, executed.error());
       continue;

@@ -20,13 +20,14 @@ Result<WriteResult> apply_write(StoreTransaction& transaction, const Write& writ
                                 consensus::LogIndex index) {
   const Result<RecordSummary> old = transaction.read_summary(Family::key_value, write.key());
   SEQLINK_RETURN_IF_ERROR(old);
-  WriteResult result{.index = index, .previous_version = old->leading_integer};
+  const VersionRanges& ranges = transaction.get_state().version_ranges;
+  WriteResult result{.index = index, .previous_version = get_current_version(ranges, old->leading_integer)};
   if (write.has_expected_version() && write.expected_version() != result.previous_version) return result;
   if ((write.has_expected_value() || !write.has_value()) && !old->has_record()) return result;
   if (write.has_expected_value()) {
     const auto stored = transaction.read_value(Family::key_value, write.key());
     SEQLINK_RETURN_IF_ERROR(stored);
-    if (write.expected_value() != decode_versioned_value(***stored).value) return result;
+    if (write.expected_value() != decode_versioned_value(***stored, ranges).value) return result;
   }
 
   std::optional<std::string> value;
@@ -85,6 +86,11 @@ Result<WriteResult> apply_request(StoreTransaction& transaction, const Request& 
                                  request.first_pending_number(),
                                  {request.first_seen_index()}};
   Result<WriteResult> result = apply_once(transaction, identity, index, std::cref(execute_request));
+  // The stored result of a retried write may precede a fork.
+  if (const VersionRanges& ranges = transaction.get_state().version_ranges; result) {
+    result->index = {get_current_version(ranges, result->index.value)};
+    result->previous_version = get_current_version(ranges, result->previous_version);
+  }
   if (request.has_proposal() && applied.changed_key.empty())
     SEQLINK_RETURN_IF_ERROR(record_write_without_change(transaction, index));
   return result;
@@ -94,13 +100,15 @@ Result<WriteResult> apply_request(StoreTransaction& transaction, const Request& 
 Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEntry& committed,
                                 Request& request, AppliedEntry& applied) {
   const consensus::Entry& entry = committed.entry;
-  if (entry.data.empty()) return {};
+  if (entry.index.value == 1) transaction.set_log_id(decode_log_id(entry));
+  if (entry.data.empty() || is_log_id_entry(entry)) return {};
   const std::uint64_t last_version = transaction.get_state().get_version();
   if (is_membership_entry(entry)) {
     const consensus::Forks forks =
         consensus::decode_membership(entry.data.get_text()).value_or(consensus::Membership{}).forks;
     if (!forks.empty() && forks.back().parent == transaction.get_state().applied)
-      transaction.start_history(compute_first_version(last_version, entry.term.value));
+      transaction.start_history(forks.back().settled_index,
+                                compute_first_version(last_version, entry.term.value));
     SEQLINK_RETURN_IF_ERROR(
         transaction.write_value(Family::membership, "", std::string(entry.data.get_text())));
     return {};
@@ -129,15 +137,15 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
   return apply_request(transaction, request, {last_version + 1}, applied);
 }
 
-void add_entry(Response& response, std::string_view key, std::string_view stored, bool is_key_only) {
-  const VersionedValue decoded = decode_versioned_value(stored);
+void add_entry(Response& response, std::string_view key, const VersionedValue& decoded, bool is_key_only) {
   client::proto::Entry& entry = *response.add_entries();
   entry.mutable_key()->assign(key);
   entry.set_version(decoded.version);
   if (!is_key_only) entry.mutable_value()->assign(decoded.value);
 }
 
-Result<void> list_entries(const Snapshot& snapshot, const client::proto::List& list, Response& response) {
+Result<void> list_entries(const Snapshot& snapshot, const VersionRanges& ranges,
+                          const client::proto::List& list, Response& response) {
   const std::uint32_t limit = list.limit() == 0 ? kMaxListEntries : std::min(list.limit(), kMaxListEntries);
   const std::string start_key = std::max(list.prefix(), list.start_after() + '\0');
   std::size_t visited_bytes = 0;  // Includes omitted values, which cost as much to scan.
@@ -149,7 +157,7 @@ Result<void> list_entries(const Snapshot& snapshot, const client::proto::List& l
           response.set_has_more(true);
           return false;
         }
-        add_entry(response, key, stored, list.keys_only());
+        add_entry(response, key, decode_versioned_value(stored, ranges), list.keys_only());
         visited_bytes += key.size() + stored.size();
         return true;
       });
@@ -201,24 +209,26 @@ Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vect
   return applied;
 }
 
-VersionedValue decode_versioned_value(std::string_view stored) {
+VersionedValue decode_versioned_value(std::string_view stored, const VersionRanges& ranges) {
   const std::uint64_t version = consume_integer<std::uint64_t>(stored).value_or(0);
-  return {version, stored};
+  return {get_current_version(ranges, version), stored};
 }
 
-Result<void> execute_read(const Snapshot& snapshot, const Request& request, Response& response) {
-  if (request.has_list()) return list_entries(snapshot, request.list(), response);
+Result<void> execute_read(const Snapshot& snapshot, const VersionRanges& ranges, const Request& request,
+                          Response& response) {
+  if (request.has_list()) return list_entries(snapshot, ranges, request.list(), response);
   const std::string& key = request.get().key();
   const auto stored = snapshot.read_value(make_store_key(Family::key_value, key));
   SEQLINK_RETURN_IF_ERROR(stored);
-  if (*stored) add_entry(response, key, **stored, /*is_key_only=*/false);
+  if (*stored) add_entry(response, key, decode_versioned_value(**stored, ranges), /*is_key_only=*/false);
   return {};
 }
 
-bool execute_cached_get(const Database& store, const client::proto::Get& get, Response& response) {
+bool execute_cached_get(const Database& store, const VersionRanges& ranges, const client::proto::Get& get,
+                        Response& response) {
   const std::optional<std::string> stored =
       store.find_cached_value(make_store_key(Family::key_value, get.key()));
-  if (stored) add_entry(response, get.key(), *stored, /*is_key_only=*/false);
+  if (stored) add_entry(response, get.key(), decode_versioned_value(*stored, ranges), /*is_key_only=*/false);
   return stored.has_value();
 }
 

@@ -46,14 +46,15 @@ struct VersionedValue {
   std::string_view value;
 };
 
-// Decodes a record of Family::key_value.
-[[nodiscard]] VersionedValue decode_versioned_value(std::string_view stored);
+// Decodes a record of Family::key_value. `ranges` are the store's.
+[[nodiscard]] VersionedValue decode_versioned_value(std::string_view stored, const VersionRanges& ranges);
 
 // Adds the entries of a Get or a List to `response`.
-[[nodiscard]] Result<void> execute_read(const Snapshot& snapshot, const client::proto::Request& request,
+[[nodiscard]] Result<void> execute_read(const Snapshot& snapshot, const VersionRanges& ranges,
+                                        const client::proto::Request& request,
                                         client::proto::Response& response);
 // Adds the key's latest entry to `response`, or returns false if memory does not hold it. Never blocks.
-[[nodiscard]] bool execute_cached_get(const Database& store, const client::proto::Get& get,
-                                      client::proto::Response& response);
+[[nodiscard]] bool execute_cached_get(const Database& store, const VersionRanges& ranges,
+                                      const client::proto::Get& get, client::proto::Response& response);
 
 }  // namespace seqlink::monitor

@@ -41,6 +41,7 @@ std::string encode_log_metadata(const consensus::LogMetadata& metadata) {
   }
   record.set_write_id(metadata.write_id);
   record.set_previous_write_id(metadata.previous_write_id);
+  if (metadata.settled_index) record.set_settled_index(metadata.settled_index->value);
   return record.SerializeAsString();
 }
 
@@ -57,17 +58,20 @@ Result<consensus::LogMetadata> decode_log_metadata(std::string_view encoded) {
   for (const proto::Registration& item : record->registrations()) {
     registrations[item.monitor_id()] = {{item.generation()}, item.is_confirmed()};
   }
-  return consensus::LogMetadata{.is_initialized = record->is_initialized(),
-
-                                .term = {record->term()},
-                                .voted_for = record->voted_for(),
-                                .base = {{record->base_term()}, {record->base_index()}},
-                                .last_index = {record->last_index()},
-                                .initial_membership = std::move(*membership),
-                                .generation = {record->generation()},
-                                .registrations = std::move(registrations),
-                                .write_id = record->write_id(),
-                                .previous_write_id = record->previous_write_id()};
+  return consensus::LogMetadata{
+      .is_initialized = record->is_initialized(),
+      .term = {record->term()},
+      .voted_for = record->voted_for(),
+      .base = {{record->base_term()}, {record->base_index()}},
+      .last_index = {record->last_index()},
+      .initial_membership = std::move(*membership),
+      .generation = {record->generation()},
+      .registrations = std::move(registrations),
+      .write_id = record->write_id(),
+      .previous_write_id = record->previous_write_id(),
+      .settled_index = record->has_settled_index()
+                           ? std::optional(consensus::LogIndex{record->settled_index()})
+                           : std::nullopt};
 }
 
 }  // namespace seqlink::monitor

@@ -37,14 +37,25 @@ proto::StoreState encode_store_state(const StoreState& state) {
   record.set_digest_low(state.digest.low);
   record.set_first_version(state.first_version);
   record.set_version_offset(state.version_offset);
+  for (const VersionRange& range : state.version_ranges) {
+    proto::VersionRange& item = *record.add_version_ranges();
+    item.set_settled_index(range.settled_index);
+    item.set_offset(range.offset);
+  }
+  record.set_log_id(state.log_id.value);
   return record;
 }
 
 StoreState decode_store_state(const proto::StoreState& record) {
+  VersionRanges ranges;
+  for (const proto::VersionRange& item : record.version_ranges())
+    ranges.push_back({item.settled_index(), item.offset()});
   return {.applied = {{record.applied_term()}, {record.applied_index()}},
           .digest = {record.digest_high(), record.digest_low(), record.key_count(), record.byte_count()},
           .first_version = record.first_version(),
-          .version_offset = record.version_offset()};
+          .version_offset = record.version_offset(),
+          .version_ranges = std::move(ranges),
+          .log_id = {record.log_id()}};
 }
 
 Result<StoreState> read_store_state(const Snapshot& snapshot) {
@@ -60,7 +71,8 @@ Result<consensus::AppliedState> read_applied_state(const Snapshot& snapshot) {
   SEQLINK_RETURN_IF_ERROR(state);
   const auto record = snapshot.read_value(make_store_key(Family::membership, ""));
   SEQLINK_RETURN_IF_ERROR(record);
-  consensus::AppliedState applied{state->applied, consensus::decode_membership(record->value_or(""))};
+  consensus::AppliedState applied{state->applied, consensus::decode_membership(record->value_or("")),
+                                  state->log_id};
   if (*record && !applied.membership)
     return make_error(ErrorCode::corrupt_data, "the store's member list is malformed");
   return applied;

@@ -9,6 +9,7 @@
 #include "consensus/replica.h"
 #include "monitor/monitor.pb.h"
 #include "monitor/storage/storage.h"
+#include "monitor/storage/version_ranges.h"
 
 namespace seqlink::monitor {
 
@@ -37,6 +38,8 @@ struct StoreState {
   // Clients see versions, which are log indexes until a fork makes them skip ahead to first_version.
   std::uint64_t first_version = 0;
   std::uint64_t version_offset = 0;
+  VersionRanges version_ranges;
+  consensus::LogId log_id;
 
   [[nodiscard]] std::uint64_t get_version() const { return applied.index.value + version_offset; }
 
@@ -62,11 +65,14 @@ class StoreTransaction {
   [[nodiscard]] Result<void> write_value(Family family, std::string_view key,
                                          std::optional<std::string> value);
 
-  // The next entry has `first_version`.
-  void start_history(std::uint64_t first_version) {
-    state_.first_version = first_version;
-    state_.version_offset = first_version - state_.applied.index.get_next().value;
+  // The next entry is a fork. Versions continue from `lowest_version` after `settled_index`.
+  void start_history(consensus::LogIndex settled_index, std::uint64_t lowest_version) {
+    const std::uint64_t offset = lowest_version - settled_index.get_next().value;
+    state_.version_ranges.push_back({settled_index.value, offset});
+    state_.version_offset = offset;
+    state_.first_version = state_.applied.index.get_next().value + offset;
   }
+  void set_log_id(consensus::LogId id) { state_.log_id = id; }
   void set_applied(consensus::Position position) { state_.applied = position; }
   [[nodiscard]] const StoreState& get_state() const { return state_; }
   [[nodiscard]] Result<void> commit() &&;

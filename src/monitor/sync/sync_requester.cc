@@ -138,7 +138,7 @@ void SyncRequester::handle_manifest(const std::string& provider, const proto::Sy
     return abandon_attempt(fmt::format("its applied_index {} is below minimum_index {}",
                                        state.applied.index.value, request_.minimum_index.value));
   }
-  if (!request_.accepts_store(consensus::get_monitor_id(provider), state.applied)) {
+  if (!request_.accepts_store(consensus::get_monitor_id(provider), state.applied, state.log_id)) {
     return abandon_attempt(
         fmt::format("its store, at term {} index {}, may be outside the history of term {}",
                     state.applied.term.value, state.applied.index.value, request_.term.value));

@@ -41,6 +41,16 @@ void Checker::observe_start(MonitorId id, Damage damage) {
              .may_hold_given_up_entries = damage == Damage::none && monitor.may_hold_given_up_entries};
 }
 
+void Checker::forget_history() {
+  ++coverage.second_init_count;
+  claims_ = generations_ = {};
+  monitors_ = {};
+  terms_.clear();
+  committed_ = {};
+  forks_.clear();
+  digests_.clear();
+}
+
 Damage Checker::get_budget_damage(MonitorId monitor_id) const {
   Damage damage = Damage::none;
   int machine_count = 0;
@@ -146,7 +156,7 @@ void Checker::check_commit(MonitorId id, const ReplicaStatus& status, MonitorSet
     ++coverage.membership_change_count;
   }
   coverage.commit_count = position.index.value;
-  record_forks(position);
+  record_forks(position, members.forks);
   terms_[status.term].committed = committed_ = position;
   for (auto later = terms_.upper_bound(status.term); later != terms_.end(); ++later) {
     if (contains_position(later->second.parent, position)) continue;
@@ -157,12 +167,20 @@ void Checker::check_commit(MonitorId id, const ReplicaStatus& status, MonitorSet
   }
 }
 
-void Checker::record_forks(Position committed) {
+void Checker::record_forks(Position committed, const consensus::Forks& leader_forks) {
   if (get_history_id(committed.term) == get_history_id(committed_.term)) return;
   const Position parent = terms_.at(committed.term).parent;
-  record_forks(parent);
+  record_forks(parent, leader_forks);
   if (get_history_id(parent.term) == get_history_id(committed.term)) return;
-  forks_.push_back({parent, committed.term});
+  const auto recorded = std::ranges::find(leader_forks, committed.term, &consensus::Fork::term);
+  const LogIndex settled_index = recorded != leader_forks.end() ? recorded->settled_index : LogIndex{};
+  // committed_ is the last entry that both histories have committed.
+  if (settled_index > committed_.index) {
+    scheduler_.report_violation(
+        fmt::format("reused_version: the fork keeps the version of index {}, above {}", settled_index.value,
+                    format_position(committed_)));
+  }
+  forks_.push_back({parent, committed.term, settled_index});
   ++coverage.fork_count;
 }
 

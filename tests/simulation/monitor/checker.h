@@ -25,6 +25,7 @@ struct Coverage {
   std::uint64_t fenced_count = 0;
   std::uint64_t fork_count = 0;
   std::uint64_t conflict_count = 0;
+  std::uint64_t second_init_count = 0;
 
   Coverage& operator+=(const Coverage& other) {
     commit_count += other.commit_count;
@@ -37,6 +38,7 @@ struct Coverage {
     fenced_count += other.fenced_count;
     fork_count += other.fork_count;
     conflict_count += other.conflict_count;
+    second_init_count += other.second_init_count;
     return *this;
   }
 };
@@ -46,6 +48,7 @@ struct MemberSets {
   consensus::LogIndex index;
   MonitorSet all;
   MonitorSet voters;
+  consensus::Forks forks;
 };
 
 class Checker {
@@ -63,11 +66,15 @@ class Checker {
   void observe_reboot(MonitorId id) { monitors_[id].proven_generation.reset(); }
   void observe_retirement(MonitorId id) { monitors_[id].is_in_use = false; }
 
+  // A new log replaces that of every disk.
+  void forget_history();
+
   // The operator accepts that the next history lacks committed entries. Until it commits, the properties that
   // protect them are suspended.
   void allow_loss() { is_loss_allowed_ = true; }
 
   [[nodiscard]] std::uint64_t get_committed_history_id() const { return get_history_id(committed_.term); }
+  [[nodiscard]] bool is_loss_allowed() const { return is_loss_allowed_; }
   [[nodiscard]] bool has_given_up_entries() const { return given_up_.has_value(); }
   [[nodiscard]] const consensus::Forks& get_committed_forks() const { return forks_; }
   [[nodiscard]] Damage get_damage(MonitorId id) const { return monitors_[id].damage; }
@@ -111,7 +118,7 @@ class Checker {
   [[nodiscard]] bool contains_position(consensus::Position last, consensus::Position position) const;
   void check_election(MonitorId id, consensus::Term term, consensus::Position parent);
   void check_commit(MonitorId id, const consensus::ReplicaStatus& status, MonitorSet previous_voters);
-  void record_forks(consensus::Position committed);
+  void record_forks(consensus::Position committed, const consensus::Forks& leader_forks);
   [[nodiscard]] bool is_permitted_given_up_position(MonitorId id, consensus::Position position) const;
   void check_conflict(MonitorId id, const consensus::ReplicaStatus& status);
   void check_promotion(MonitorId id, const MemberSets& previous);

@@ -81,7 +81,7 @@ std::optional<MonitorId> Cluster::find_leader() const {
 
 bool Cluster::has_converged(consensus::LogIndex index) const {
   for (MonitorId id = 0; id < get_machine_count(); ++id) {
-    if (!is_running(id) || !checker.get_members().all[get_monitor_id(id)]) continue;
+    if (!is_running(id) || has_old_disk(id) || !checker.get_members().all[get_monitor_id(id)]) continue;
     if (machines_[id].process->get_store_summary().applied.index < index ||
         get_status(id).role == Role::recovering || !checker.get_members().voters[get_monitor_id(id)]) {
       return false;
@@ -99,7 +99,7 @@ void Cluster::send_to_monitor(Packet packet) {
 void Cluster::observe_step(MonitorId id) {
   if (is_foreign(id)) return;
   const consensus::Replica& replica = get_process(id).get_replica();
-  MemberSets members{.index = replica.get_membership().index};
+  MemberSets members{.index = replica.get_membership().index, .forks = replica.get_membership().forks};
   for (const auto& [member_id, member] : replica.get_membership().members) {
     members.all.set(member_id);
     members.voters.set(member_id, member.is_voter);
@@ -190,6 +190,7 @@ void Cluster::restart_monitor(MonitorId id, Damage damage, std::size_t image) {
   if (damage == Damage::empty) machine.process->erase_disk();
   if (damage == Damage::stale) machine.process->restore_disk_image(image);
   machine.is_foreign &= damage == Damage::none;
+  machine.has_old_disk &= damage == Damage::none;
   start_monitor(id, damage);
 }
 
@@ -213,6 +214,28 @@ void Cluster::start_foreign_monitor(MonitorId id, MonitorSet other_ids) {
   get_process(id).initialize_disk(make_membership(other_ids.set(get_monitor_id(id))));
   machines_[id].is_foreign = true;
   start_monitor(id, Damage::none);
+}
+
+void Cluster::initialize_again(MonitorSet skipped) {
+  if (scheduler.trace) scheduler.trace("second init, except on " + skipped.to_string());
+  for (MonitorId id = 0; id < get_machine_count(); ++id) {
+    machines_[id].is_foreign = machines_[id].has_old_disk = skipped[id];
+    if (!is_in_use(id) || skipped[id]) continue;
+    kill_monitor(id);
+    get_process(id).initialize_disk(make_membership(checker.get_members().voters));
+  }
+  checker.forget_history();
+  for (MonitorId id = 0; id < get_machine_count(); ++id) {
+    if (is_in_use(id) && !skipped[id]) start_monitor(id, Damage::none);
+  }
+}
+
+void Cluster::restart_on_old_disk(MonitorId id) {
+  kill_monitor(id);
+  get_process(id).restore_disk_image(get_image_count(id) - 1);
+  machines_[id].is_foreign = machines_[id].has_old_disk = true;
+  checker.observe_start(id, Damage::empty);
+  start_monitor(id, Damage::stale);
 }
 
 void Cluster::retire_machine(MonitorId id) {

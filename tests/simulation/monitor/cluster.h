@@ -58,6 +58,8 @@ class Cluster {
   [[nodiscard]] bool is_in_use(MonitorId id) const { return machines_[id].is_in_use; }
   [[nodiscard]] bool has_started(MonitorId id) const { return machines_[id].run_number > 0; }
   [[nodiscard]] bool is_foreign(MonitorId id) const { return machines_[id].is_foreign; }
+  // Such a machine is also foreign.
+  [[nodiscard]] bool has_old_disk(MonitorId id) const { return machines_[id].has_old_disk; }
   [[nodiscard]] bool is_leading(MonitorId id) const;
   [[nodiscard]] Process& get_process(MonitorId id) { return *machines_[id].process; }
   [[nodiscard]] bool is_running(MonitorId id) const { return machines_[id].is_running; }
@@ -88,6 +90,10 @@ class Cluster {
   // Starts a separate cluster under the same cluster ID and name, whose list also has `other_ids`. The
   // checker ignores it.
   void start_foreign_monitor(MonitorId id, MonitorSet other_ids = {});
+  // Runs `init` on every machine in use except `skipped`, whose monitors keep running on their old disks.
+  void initialize_again(MonitorSet skipped);
+  // Restores the last image, which must precede initialize_again.
+  void restart_on_old_disk(MonitorId id);
   // Kills the monitor, and takes the machine out of use until its next start.
   void retire_machine(MonitorId id);
   void report_disconnect(MonitorId observer, MonitorId peer);
@@ -114,6 +120,7 @@ class Cluster {
     std::unique_ptr<Process> process;
     bool is_in_use = false;
     bool is_foreign = false;
+    bool has_old_disk = false;
     MonitorSet edited_list;
     bool is_running = false;
     bool is_paused = false;

@@ -20,7 +20,7 @@ struct CoreStore {
   std::string membership;  // The last applied membership entry.
 
   [[nodiscard]] consensus::AppliedState get_applied_state() const {
-    return {summary.applied, consensus::decode_membership(membership)};
+    return {summary.applied, consensus::decode_membership(membership), summary.log_id};
   }
 };
 
@@ -65,7 +65,7 @@ class CoreProcess final : public Process {
 
   void handle_packet(const Packet& packet) override {
     if (packet.kind == kSyncRequestKind) {
-      if (!replica_->can_provide_copy() || cluster_.is_foreign(id_)) return;
+      if (!replica_->can_provide_copy() || (cluster_.is_foreign(id_) && !cluster_.has_old_disk(id_))) return;
       return cluster_.network.send_packet({id_,
                                            packet.sender,
                                            kSyncChunkKind,
@@ -112,7 +112,7 @@ class CoreProcess final : public Process {
       sync_ = {*ready->sync_request, get_time() + cluster_.settings.consensus.copy_timeout};
       // After a fork, any monitor may answer, as any that announces a store does in a node.
       for (MonitorId peer = 0; peer < cluster_.get_name_count(); ++peer) {
-        if (peer == sync_->request.provider ||
+        if (peer == sync_->request.provider || cluster_.has_old_disk(peer) ||
             (get_history_id(sync_->request.term) > 0 && peer != cluster_.get_monitor_id(id_)))
           cluster_.send_to_monitor({id_, peer, kSyncRequestKind, {}});
       }
@@ -169,8 +169,10 @@ class CoreProcess final : public Process {
         [this, should_flush, entries = std::move(entries)] {
           for (const consensus::Entry& entry : entries) {
             if (is_membership_entry(entry)) store_.membership = entry.data.get_text();
-            store_.summary = {entry.get_position(), std::rotl(store_.summary.digest, 1) +
-                                                        std::hash<std::string_view>()(entry.data.get_text())};
+            store_.summary = {
+                entry.get_position(),
+                std::rotl(store_.summary.digest, 1) + std::hash<std::string_view>()(entry.data.get_text()),
+                entry.index.value == 1 ? decode_log_id(entry) : store_.summary.log_id};
           }
           if (should_flush) disk_.store = store_;
         },
@@ -198,7 +200,8 @@ class CoreProcess final : public Process {
     CoreStore store{.membership = std::string(message.payload.get_text())};
     if (sync_ && message.header.copy_to(store.summary) &&
         store.summary.applied.index >= sync_->request.minimum_index &&
-        sync_->request.accepts_store(cluster_.get_monitor_id(packet.sender), store.summary.applied)) {
+        sync_->request.accepts_store(cluster_.get_monitor_id(packet.sender), store.summary.applied,
+                                     store.summary.log_id)) {
       end_sync(true, store);
     }
   }

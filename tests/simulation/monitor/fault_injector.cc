@@ -21,6 +21,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
     stale_limit_ = 0;
   } else if (has_fixed_members_ && tolerated_count_ > 0) {
     gives_up_history_ = random_.draw_chance(150);
+    initializes_again_ = !gives_up_history_ && random_.draw_chance(150);
   }
 }
 
@@ -54,10 +55,10 @@ bool FaultInjector::end_faults() {
   for (MonitorId id = 0; id < machine_count_; ++id) {
     if (full_disks_[id] && cluster_.is_in_use(id)) cluster_.restart_monitor(id);
   }
-  if (gives_up_history_ && stabilize_cluster()) {
+  if ((gives_up_history_ || initializes_again_) && stabilize_cluster()) {
     // The clients' history is linearizable only until writes are given up.
     workload_.verify_history(cluster_);
-    if (stabilize_cluster()) return give_up_history();
+    if (stabilize_cluster()) return gives_up_history_ ? give_up_history() : initialize_again();
   }
   if (loses_majority_) {
     const MonitorSet wiped = extend_group({}, tolerated_count_ + 1);

@@ -68,6 +68,13 @@ class FaultInjector {
   void replace_running_monitor();
   void propose_competing_lists(MonitorId leader);
 
+  // A second `init` (second_init_faults.cc). Precondition: the cluster is stable.
+  bool initialize_again();
+  // Returns whether every member has applied it in time.
+  bool commit_next_entry();
+  void check_old_monitor(MonitorId id, consensus::Position old_position, bool has_kept_running);
+  void require_progress_beside(MonitorSet old);
+
   Cluster& cluster_;
   Scheduler& random_;
   Workload& workload_;
@@ -95,6 +102,7 @@ class FaultInjector {
   MonitorSet full_disks_;
   bool loses_majority_ = false;  // At the end, too many disks are wiped for a recovery without the operator.
   bool gives_up_history_ = false;
+  bool initializes_again_ = false;
   bool has_ended_ = false;
 };
 

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,8 @@ struct History {
   std::vector<Operation> operations;
   // The user keys that monitors held, by applied index.
   std::multimap<std::uint64_t, KeyValues> store_samples;
+  // The commands that monitors held for each map epoch. Only given-up entries cause a second one.
+  std::map<std::uint64_t, std::set<std::string>> epoch_commands;
 };
 
 // Returns the first violation, or an empty string. Precondition: every operation has a response.

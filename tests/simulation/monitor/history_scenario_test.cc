@@ -21,11 +21,50 @@ class HistoryScenarioTest : public ScenarioTest {
     wait_until([&] { return !cluster->checker.get_committed_forks().empty(); });
   }
 
+  // The request has a client of its own.
+  void send_request(MonitorId id, char client_letter, client::proto::Request request) {
+    workload->intercept_response = [this](const client::proto::Response& received) { response = received; };
+    request.set_client_id(std::string(client::kClientIdBytes, client_letter));
+    request.set_request_number(1);
+    response.reset();
+    cluster->deliver_input(id, [&] {
+      get_node(id).handle_client_message(fmt::format("admin.client{}", client_letter),
+                                         client::encode_message(client::MessageType::request, request));
+    });
+  }
+
+  client::proto::Response call_leader(char client_letter, const client::proto::Request& request) {
+    wait_until([&] {
+      return cluster->find_leader() &&
+             cluster->has_converged(cluster->get_status(*cluster->find_leader()).last_position.index);
+    });
+    send_request(*cluster->find_leader(), client_letter, request);
+    wait_until([&] { return response && response->code() == client::proto::OK; });
+    return *response;
+  }
+
+  static client::proto::Request make_write(const std::string& key, const std::string& value,
+                                           std::optional<std::uint64_t> expected_version = {}) {
+    client::proto::Request request;
+    request.mutable_write()->set_key(key);
+    request.mutable_write()->set_value(value);
+    if (expected_version) request.mutable_write()->set_expected_version(*expected_version);
+    return request;
+  }
+
+  client::proto::Entry read_entry(const std::string& key) {
+    client::proto::Request request;
+    request.mutable_get()->set_key(key);
+    return call_leader('r', request).entries().at(0);
+  }
+
   void wait_for_conflict(MonitorId id, const std::string& reason) {
     wait_until([&] { return get_node(id).is_stopped(); });
     EXPECT_EQ(get_node(id).get_status().state(), "failed");
     EXPECT_THAT(get_node(id).get_status().wait_reason(), HasSubstr(reason));
   }
+
+  std::optional<client::proto::Response> response;
 };
 
 TEST_F(HistoryScenarioTest, StoreWithGivenUpWritesIsNeverInstalled) {
@@ -74,6 +113,77 @@ TEST_F(HistoryScenarioTest, KeptEntriesOfADeposedLeaderConflictWithCommittedOnes
   force_recovery({ids[0]}, {ids[2], ids[3], ids[4]});
   cluster->network.heal_partitions();
   wait_for_conflict(ids[1], "gave up");
+}
+
+TEST_F(HistoryScenarioTest, CompareAndSetWithAGivenUpVersionFails) {
+  start_cluster();
+  const std::uint64_t settled_version = call_leader('s', make_write("settled", "value")).index();
+  cluster->network.partition_monitors(make_group({ids[0]}));
+  send_request(ids[0], 'a', make_write("key", "first"));
+  send_request(ids[0], 'b', make_write("key", "kept"));
+  wait_until([&] { return cluster->checker.coverage.election_count == 2; });
+  cluster->kill_monitor(ids[0]);
+  const std::uint64_t given_up_version = call_leader('c', make_write("key", "given up")).index();
+  ASSERT_EQ(given_up_version, settled_version + 2);
+  for (const MonitorId id : ids) cluster->kill_monitor(id);
+  cluster->network.drop_held_packets();
+  cluster->network.heal_partitions();
+  force_recovery({ids[0]}, {ids[1], ids[2], ids[3], ids[4]});
+
+  const client::proto::Entry kept = read_entry("key");
+  EXPECT_EQ(kept.value(), "kept");
+  EXPECT_GT(kept.version(), given_up_version);
+  EXPECT_EQ(read_entry("settled").version(), settled_version);
+  const client::proto::Response retried = call_leader('b', make_write("key", "kept"));
+  EXPECT_EQ(retried.index(), kept.version());
+  EXPECT_EQ(retried.previous_version(), kept.version() - 1);
+  EXPECT_FALSE(call_leader('d', make_write("key", "stale", given_up_version)).is_applied());
+  EXPECT_TRUE(call_leader('e', make_write("key", "current", kept.version())).is_applied());
+}
+
+TEST_F(HistoryScenarioTest, RecoveryAfterAPowerLossKeepsTheVersionsOfAnIdleCluster) {
+  start_cluster();
+  const std::uint64_t version = call_leader('a', make_write("key", "value")).index();
+  cluster->scheduler.run_for(settings.consensus.disk_probe_interval + 100ms);
+  for (const MonitorId id : ids) cluster->reboot_machine(id);
+  force_recovery({ids[1], ids[2], ids[3]}, {ids[4]});
+  EXPECT_EQ(read_entry("key").version(), version);
+}
+
+TEST_F(HistoryScenarioTest, DiskFromBeforeASecondInitStopsAndBothLogsRemain) {
+  start_cluster();
+  put_keys(50);
+  wait_until([&] { return cluster->has_converged(cluster->checker.get_commit_index()); });
+  cluster->save_disk_image(ids[4]);
+  const consensus::Position old_position = cluster->get_status(ids[4]).last_position;
+  cluster->initialize_again({});
+  workload->forget_history();
+  const std::uint64_t version = call_leader('a', make_write("key", "new")).index();
+  cluster->restart_on_old_disk(ids[4]);
+  wait_for_conflict(ids[4], "the disks come from separate `init`");
+  EXPECT_EQ(cluster->get_status(ids[4]).last_position, old_position);
+  cluster->scheduler.run_for(10s);
+  EXPECT_EQ(read_entry("key").version(), version);
+  for (const MonitorId id : {ids[0], ids[1], ids[2], ids[3]})
+    EXPECT_EQ(get_node(id).get_status().wait_reason(), "");
+}
+
+TEST_F(HistoryScenarioTest, TwoLogsWithoutAMajorityServeNoOneAndSayWhy) {
+  start_cluster();
+  put_keys(50);
+  for (const MonitorId id : ids) cluster->save_disk_image(id);
+  cluster->initialize_again({});
+  workload->forget_history();
+  call_leader('a', make_write("key", "new"));
+  cluster->kill_monitor(ids[2]);
+  for (const MonitorId id : {ids[3], ids[4]}) cluster->restart_on_old_disk(id);
+  cluster->scheduler.run_for(10s);
+  for (const MonitorId id : {ids[0], ids[1], ids[3], ids[4]}) {
+    EXPECT_EQ(get_node(id).get_status().leader_name(), "");
+    EXPECT_THAT(get_node(id).get_status().wait_reason(), HasSubstr("separate `init`"));
+  }
+  cluster->restart_monitor(ids[2]);
+  EXPECT_EQ(read_entry("key").value(), "new");
 }
 
 TEST_F(HistoryScenarioTest, AnnouncedStateThatIsGivenUpFailsNoCrossCheck) {

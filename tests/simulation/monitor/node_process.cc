@@ -95,7 +95,8 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
   if (!node) return write_log(LogLevel::error, node.error().message);
   node_ = std::move(*node);
   is_stopped_at_start_ = node_->is_stopped();
-  if (cluster_.is_foreign(id_) && configured.members.size() > 2 && !node_->is_stopped())
+  if (cluster_.is_foreign(id_) && !cluster_.has_old_disk(id_) && configured.members.size() > 2 &&
+      !node_->is_stopped())
     cluster_.scheduler.report_violation(
         fmt::format("second_cluster: machine {} ignores its configured list", id_));
   sample_store();
@@ -107,6 +108,11 @@ bool NodeProcess::has_conflict() const {
   const bool has_wrong_list = cluster_.has_edited_list(id_) && get_replica().get_metadata().write_id == 0;
   return get_replica().get_status().excluding_fork || cluster_.is_foreign(id_) || has_wrong_list ||
          (is_stopped_at_start_ && cluster_.checker.coverage.conflict_count > 0);
+}
+
+bool NodeProcess::ignores_other_log() const {
+  return !node_ || !node_->is_stopped() ||
+         node_->get_status().wait_reason().find("separate `init`") == std::string::npos;
 }
 
 // A separate cluster must stop once another monitor of a running one reports that its name votes there.
@@ -125,6 +131,7 @@ void NodeProcess::check_foreign_monitor(const Packet& packet) {
 }
 
 void NodeProcess::kill_process() {
+  if (cluster_.checker.is_loss_allowed() && !has_failed()) sample_store();
   node_.reset();
   disk_.crash();
   permitted_transfers_.clear();
@@ -143,7 +150,7 @@ void NodeProcess::handle_packet(const Packet& packet) {
     permitted_transfers_.insert(get_transfer_id<monitor::proto::SyncRequest>(packet.message));
   }
   node_->handle_monitor_message(names_[packet.sender], packet.message);
-  if (cluster_.is_foreign(id_)) check_foreign_monitor(packet);
+  if (cluster_.is_foreign(id_) && !cluster_.has_old_disk(id_)) check_foreign_monitor(packet);
 }
 
 void NodeProcess::request_transfer(MonitorId requester) {
@@ -212,12 +219,17 @@ void NodeProcess::sample_store() {
                     state.applied.index.value));
   }
   KeyValues& sample = history_.store_samples.emplace(state.get_version(), KeyValues())->second;
-  const auto add_record = [&sample](std::string_view key, std::string_view stored) {
-    const monitor::VersionedValue decoded = monitor::decode_versioned_value(stored);
+  const auto add_record = [&](std::string_view key, std::string_view stored) {
+    const monitor::VersionedValue decoded = monitor::decode_versioned_value(stored, state.version_ranges);
     sample[std::string(key)] = {decoded.version, std::string(decoded.value)};
     return true;
   };
   SEQLINK_ASSERT(monitor::scan_family(*snapshot, monitor::Family::key_value, "", add_record).has_value());
+  const auto add_epoch = [this](std::string_view key, std::string_view command) {
+    history_.epoch_commands[std::stoull(std::string(key.substr(key.find('/') + 1)))].emplace(command);
+    return true;
+  };
+  SEQLINK_ASSERT(monitor::scan_prefix(*snapshot, monitor::Family::map, "epoch/", "", add_epoch).has_value());
 }
 
 void NodeProcess::write_log(LogLevel /*level*/, std::string_view text) {

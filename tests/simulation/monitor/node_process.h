@@ -23,6 +23,7 @@ class NodeProcess final : public Process, monitor::Environment {
     return !node_ || (node_->is_stopped() && !get_replica().get_status().is_fenced && !has_conflict());
   }
   [[nodiscard]] bool has_conflict() const override;
+  [[nodiscard]] bool ignores_other_log() const override;
   void save_disk_image() override { images_.push_back(disk_.get_durable_image()); }
   void restore_disk_image(std::size_t number) override { disk_ = monitor::MemoryDisk(images_.at(number)); }
   void erase_disk() override { disk_ = monitor::MemoryDisk(); }

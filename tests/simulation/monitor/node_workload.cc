@@ -3,8 +3,9 @@
 #include <fmt/core.h>
 
 #include "common/assert.h"
-#include "monitor/state/first_version.h"
+#include "map/map_message.h"
 #include "monitor/storage/encoding.h"
+#include "simulation/monitor/version_model.h"
 
 namespace seqlink::monitor_simulation {
 namespace {
@@ -27,27 +28,21 @@ std::string make_suspended_client_id(std::size_t index) {
   return fmt::format("{:0{}}", index, client::kClientIdBytes);
 }
 
-// Returns the first version of the committed history, or 0 before any fork, and what it adds to an index.
-std::pair<std::uint64_t, std::uint64_t> compute_versions(const Cluster& cluster) {
-  std::uint64_t first_version = 0;
-  std::uint64_t offset = 0;
-  for (const auto& [parent, term] : cluster.checker.get_committed_forks()) {
-    first_version = monitor::compute_first_version(parent.index.value + offset, term.value);
-    offset = first_version - parent.index.get_next().value;
-  }
-  return {first_version, offset};
+VersionModel make_version_model(const Cluster& cluster) {
+  return VersionModel(cluster.checker.get_committed_forks());
 }
 
 std::uint64_t get_commit_version(const Cluster& cluster) {
-  return cluster.checker.get_commit_index().value + compute_versions(cluster).second;
+  return cluster.checker.get_commit_index().value + make_version_model(cluster).get_offset();
 }
 
 }  // namespace
 
 std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorId id) {
   auto process = std::make_unique<NodeProcess>(
-      cluster, id, history_, [this, &cluster](const std::string& client_name, const Message& message) {
-        if (client_name.starts_with(kClientPrefix)) handle_response(cluster, message);
+      cluster, id, history_, [this, &cluster, id](const std::string& client_name, const Message& message) {
+        if (client_name.starts_with(kClientPrefix) && !cluster.has_old_disk(id))
+          handle_response(cluster, message);
       });
   processes_.push_back(process.get());
   return process;
@@ -158,21 +153,67 @@ void NodeWorkload::handle_outdated_request(Cluster& cluster, const Response& res
 // These properties also hold if the operator has given up entries.
 void NodeWorkload::check_versions(Cluster& cluster, std::size_t index, const Response& response) {
   const Request& request = history_.operations[index].request;
-  // A deposed leader's entry keeps its version, also if a lost one was committed at its index.
-  const bool is_kept_entry =
-      cluster.checker.has_given_up_entries() &&
-      response.index() <= cluster.checker.get_committed_forks().front().parent.index.value;
-  if (request.has_write() && !is_kept_entry &&
-      version_owners_.try_emplace(response.index(), index).first->second != index)
+  if (request.has_write() && version_owners_.try_emplace(response.index(), index).first->second != index)
     cluster.scheduler.report_violation(
         fmt::format("reused_version: two writes have version {}", response.index()));
-  const std::uint64_t first_version = compute_versions(cluster).first;
+  const std::uint64_t first_version = make_version_model(cluster).get_first_version();
   if (request.has_watch() && request.watch().after_version() < first_version &&
       response.index() >= first_version) {
     cluster.scheduler.report_violation(
         fmt::format("wrong_changes: a watch continues from version {} into a new history",
                     request.watch().after_version()));
   }
+}
+
+// The stores of the last history must show no version that a client got for another write.
+void NodeWorkload::check_sampled_versions(Cluster& cluster) {
+  const auto& samples = history_.store_samples;
+  for (auto sample = samples.lower_bound(make_version_model(cluster).get_first_version());
+       sample != samples.end(); ++sample) {
+    for (const auto& [key, entry] : sample->second) {
+      const auto owner = version_owners_.find(entry.version);
+      if (owner == version_owners_.end()) continue;
+      const client::proto::Write& write = history_.operations[owner->second].request.write();
+      if (write.key() != key || write.value() != entry.value)
+        cluster.scheduler.report_violation(
+            fmt::format("reused_version: {} has version {} of another write", key, entry.version));
+    }
+  }
+}
+
+// The map must show no epoch that a given-up command had too, and no live incarnation that booted in one.
+void NodeWorkload::check_map_epochs(Cluster& cluster, MonitorId id) {
+  std::set<std::pair<std::string, std::uint64_t>> doubtful_incarnations;
+  for (const auto& [epoch, commands] : history_.epoch_commands) {
+    if (commands.size() < 2) continue;
+    for (const std::string& command : commands) {
+      const map::proto::MapMessage body = map::decode_map_message(command).value();
+      for (const std::string& record : body.update().records()) {
+        const map::MapEntry entry = map::decode_record(record).value();
+        if (entry.cause == StateCause::boot && entry.state_epoch.value == epoch)
+          doubtful_incarnations.emplace(entry.name, entry.incarnation.value);
+      }
+    }
+  }
+  const auto check_record = [&](std::string_view, std::string_view record) {
+    const map::MapEntry entry = map::decode_record(record).value();
+    if (history_.epoch_commands[entry.changed_epoch.value].size() > 1 ||
+        history_.epoch_commands[entry.state_epoch.value].size() > 1 ||
+        doubtful_incarnations.contains({entry.name, entry.incarnation.value}))
+      cluster.scheduler.report_violation(
+          fmt::format("reused_epoch: {} has an epoch or incarnation that was given up", entry.name));
+    return true;
+  };
+  SEQLINK_ASSERT(monitor::scan_prefix(*processes_[id]->get_node().get_store()->create_snapshot(),
+                                      monitor::Family::map, "daemon/", "", check_record)
+                     .has_value());
+}
+
+void NodeWorkload::forget_history() {
+  history_ = {};
+  send_times_.clear();
+  suspended_indexes_.clear();
+  version_owners_.clear();
 }
 
 void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
@@ -195,7 +236,8 @@ void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
   if (operation.response) {
     send_times_.erase(index);
     if (!is_write || cluster.checker.has_given_up_entries() ||
-        operation.response->SerializeAsString() == response.SerializeAsString())
+        make_version_model(cluster).renumber_response(*operation.response).SerializeAsString() ==
+            make_version_model(cluster).renumber_response(response).SerializeAsString())
       return;
     return cluster.scheduler.report_violation(fmt::format("applied_twice: request {} got indexes {} and {}",
                                                           index + 1, operation.response->index(),
@@ -285,8 +327,8 @@ void NodeWorkload::verify_history(Cluster& cluster) {
   response_loss_per_mille = loss_per_mille;
   const auto has_new_epoch = [&] {
     const std::optional<MonitorId> leader = cluster.find_leader();
-    return leader &&
-           processes_[*leader]->get_node().get_map_summary().epoch.value >= compute_versions(cluster).first;
+    return leader && processes_[*leader]->get_node().get_map_summary().epoch.value >=
+                         make_version_model(cluster).get_first_version();
   };
   if (!scheduler.run_until(has_new_epoch, 10s))
     return scheduler.report_violation("reused_epoch: the map continues the old history");
@@ -298,11 +340,14 @@ void NodeWorkload::verify_history(Cluster& cluster) {
   for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
     if (!cluster.is_running(id) || !cluster.checker.get_members().all[cluster.get_monitor_id(id)]) continue;
     processes_[id]->sample_store();
+    check_map_epochs(cluster, id);
     epochs.insert(processes_[id]->get_node().get_map_summary().epoch);
   }
   if (epochs.size() > 1)
     scheduler.report_violation("diverged_map: equal stores have maps at different epochs");
-  if (!cluster.checker.has_given_up_entries()) scheduler.report_violation(find_violation(history_));
+  check_sampled_versions(cluster);
+  if (!cluster.checker.has_given_up_entries())
+    scheduler.report_violation(find_violation(make_version_model(cluster).renumber_history(history_)));
 }
 
 }  // namespace seqlink::monitor_simulation

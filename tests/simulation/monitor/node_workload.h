@@ -16,6 +16,7 @@ class NodeWorkload final : public Workload {
   // Also retries the unanswered operations.
   void submit_operation(Cluster& cluster) override;
   void verify_history(Cluster& cluster) override;
+  void forget_history() override;
 
   // For scripted runs.
   void submit_put(Cluster& cluster, const std::string& key, const std::string& value);
@@ -44,6 +45,8 @@ class NodeWorkload final : public Workload {
   void expire_retry_record(Cluster& cluster, std::size_t index);
   void handle_outdated_request(Cluster& cluster, const client::proto::Response& response);
   void check_versions(Cluster& cluster, std::size_t index, const client::proto::Response& response);
+  void check_sampled_versions(Cluster& cluster);
+  void check_map_epochs(Cluster& cluster, MonitorId id);
   void handle_response(Cluster& cluster, const Message& message);
 
   std::vector<NodeProcess*> processes_;

@@ -13,6 +13,7 @@ class Cluster;
 struct StoreSummary {
   consensus::Position applied;
   std::uint64_t digest = 0;
+  consensus::LogId log_id;
 };
 
 // One monitor's disk and, while it runs, its process. The disk starts empty.
@@ -29,6 +30,9 @@ class Process {
   [[nodiscard]] virtual bool has_conflict() const {
     return !has_failed() && get_replica().get_status().excluding_fork;
   }
+
+  // Whether it has yet to stop and to say that its peers have another log. The core leaves that to its host.
+  [[nodiscard]] virtual bool ignores_other_log() const { return false; }
 
   // Images are numbered from 0. The functions that replace the disk need a killed process.
   virtual void save_disk_image() = 0;
@@ -64,6 +68,8 @@ class Workload {
   virtual void submit_operation(Cluster& cluster) = 0;
   // Waits for the outcome of every operation and checks the history. Precondition: no fault is active.
   virtual void verify_history(Cluster& cluster) = 0;
+  // New clients replace those of the cluster that was initialized again.
+  virtual void forget_history() {}
 };
 
 // The consensus core with a minimal host, whose store is a hash of the applied entries.

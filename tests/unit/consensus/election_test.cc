@@ -112,6 +112,7 @@ TEST_F(ElectionTest, LeaderStepsDownWithoutAQuorum) {
 
 TEST_F(ElectionTest, LeaderStepsDownWhenItsDiskStalls) {
   start_leader();
+  commit_log();
   is_disk_stalled = true;
   propose_entries(1);
   for (Duration elapsed{}; elapsed < config.disk_stall_timeout; elapsed += 1s) {

@@ -31,15 +31,21 @@ TEST(HistoryTest, ForkExcludesWhatFollowsItsParentInAnEarlierHistory) {
 
 TEST(HistoryTest, OnlyTheNamedProviderMaySupplyAStoreOfAnEarlierTerm) {
   const SyncRequest request{.provider = 1, .term = {kForkTerm}, .forks = make_forks()};
-  EXPECT_TRUE(request.accepts_store(1, make_position(3, 10)));
-  EXPECT_FALSE(request.accepts_store(1, make_position(3, 11)));
-  EXPECT_FALSE(request.accepts_store(2, make_position(2, 9)));
-  EXPECT_TRUE(request.accepts_store(2, make_position(kForkTerm, 11)));
+  EXPECT_TRUE(request.accepts_store(1, make_position(3, 10), {}));
+  EXPECT_FALSE(request.accepts_store(1, make_position(3, 11), {}));
+  EXPECT_FALSE(request.accepts_store(2, make_position(2, 9), {}));
+  EXPECT_TRUE(request.accepts_store(2, make_position(kForkTerm, 11), {}));
+  EXPECT_FALSE(request.accepts_store(1, make_position(kForkTerm, 11), {7}));
 }
 
-TEST(HistoryTest, OnlyAMessageWithForksHasVersion3) {
+TEST(HistoryTest, OnlyAMessageWithForksOrALogIdHasVersion3) {
   PeerMessage message{.run_id = {1, 1}, .registrations = {{2, {{9}}}}};
   EXPECT_EQ(encode_message(message).get_text().front(), 2);
+  message.log_identity = {LogState::uncommitted, {7}};
+  EXPECT_EQ(encode_message(message).get_text().front(), 3);
+  EXPECT_EQ(decode_message(encode_message(message)).value().log_identity.id, LogId{7});
+  EXPECT_EQ(decode_message(encode_message(message)).value().log_identity.state, LogState::uncommitted);
+  message.log_identity = {};
   message.forks = make_forks();
   const Payload encoded = encode_message(message);
   EXPECT_EQ(encoded.get_text().front(), 3);
@@ -85,6 +91,43 @@ TEST_F(HistoryReplicaTest, LeaderOfANewHistorySendsItsForkBeforeItCommits) {
   start_leader();
   EXPECT_EQ(get_last_sent(1, MessageType::append).forks, Forks({{make_position(3, 1), {kForkTerm}}}));
   EXPECT_THAT(get_last_sent(1, MessageType::confirm).forks, testing::IsEmpty());
+}
+
+TEST_F(HistoryReplicaTest, OnlyACommitInTheCurrentTermSettlesEntries) {
+  write_log({3, 3, 3});
+  start_follower();
+  receive_append(1, kForkTerm, make_position(3, 3), {3}, 4);
+  EXPECT_EQ(get_commit_index(), 4);
+  EXPECT_EQ(disk.metadata.settled_index, LogIndex{1});
+  receive_append(1, kForkTerm, make_position(3, 4), {kForkTerm, kForkTerm}, 5);
+  EXPECT_EQ(disk.metadata.settled_index, LogIndex{5});
+}
+
+TEST_F(HistoryReplicaTest, FirstLeaderAcceptsNoProposalUntilItsLogIdIsCommitted) {
+  start_leader();
+  EXPECT_EQ(replica->propose_entry(Payload::copy_from("data")).error().code, ErrorCode::would_block);
+  commit_log();
+  propose_entries(1);
+  const LogId id = get_status().log_identity.id;
+  EXPECT_NE(id, LogId{});
+  start_replica();
+  EXPECT_TRUE(get_status().log_identity.is_committed());
+  EXPECT_EQ(get_status().log_identity.id, id);
+}
+
+TEST_F(HistoryReplicaTest, ForcedRecoveryIsDroppedIfAMonitorOfRelease02Answers) {
+  write_log({1});
+  for (const bool is_outdated : {true, false}) {
+    start_replica();
+    replica->force_recovery({0, 1, 2}, kEarliestWallTime);
+    for (int count = 0; count < 3; ++count) {
+      answer_probe_with({1, 2}, {.is_from_release_0_2 = is_outdated});
+      advance_time(config.heartbeat_interval);
+    }
+    answer_confirm({1, 2});
+    EXPECT_EQ(get_status().role == Role::recovering, is_outdated);
+    EXPECT_EQ(get_status().outdated_monitor.has_value(), is_outdated);
+  }
 }
 
 TEST_F(HistoryReplicaTest, RecoveryProbesALeaderThatNoKnownListHas) {

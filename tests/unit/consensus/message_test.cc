@@ -51,8 +51,8 @@ TEST(ConsensusMessageTest, NamesTheBadField) {
   EXPECT_THAT(decode_with_byte(1, 14), HasSubstr("unknown type 14"));
   EXPECT_THAT(decode_with_byte(3, 1), HasSubstr("unknown flags"));
   EXPECT_THAT(decode_with_byte(15, 127), HasSubstr("term or index"));
-  EXPECT_THAT(decode_with_byte(104, 5), HasSubstr("entry term 5"));
-  EXPECT_THAT(decode_with_byte(104, 1), HasSubstr("entry term 1"));
+  EXPECT_THAT(decode_with_byte(106, 5), HasSubstr("entry term 5"));
+  EXPECT_THAT(decode_with_byte(106, 1), HasSubstr("entry term 1"));
 }
 
 }  // namespace

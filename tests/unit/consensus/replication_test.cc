@@ -119,11 +119,12 @@ TEST_F(ReplicationTest, IgnoresMessagesThatNoCorrectPeerSends) {
   start_leader();
   acknowledge_index({1, 2, 3}, 1000);
   answer_confirm({1, 2, 3});
-  EXPECT_EQ(get_commit_index(), 0);
+  EXPECT_EQ(get_commit_index(), 1);
 }
 
 TEST_F(ReplicationTest, GroupsTheEntriesOfAnOutstandingWriteIntoOne) {
   start_leader();
+  commit_log();
   write_count = 0;
   is_disk_stalled = true;
   for (int count = 0; count < 100; ++count) propose_entries(1);

@@ -48,6 +48,7 @@ TEST_F(TrimTest, RetainsTheLogForARecoveringPeerWithinTheBound) {
 
 TEST_F(TrimTest, LeaderRetainsTheLogOnlyForActiveFollowers) {
   start_leader();
+  commit_log();
   propose_entries(29);
   commit_log();
   report_store_durable(30);

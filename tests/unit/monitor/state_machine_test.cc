@@ -13,7 +13,7 @@ class StateMachineTest : public testing::Test {
   WriteResult write(const Request& request) { return require_value(apply_request(*store, request).result); }
   Response read(const Request& request) {
     Response response;
-    require_value(execute_read(*store->create_snapshot(), request, response));
+    require_value(execute_read(*store->create_snapshot(), {}, request, response));
     return response;
   }
   std::vector<std::string> list_keys(const std::string& prefix, const std::string& start_after,
