@@ -132,14 +132,15 @@ void EventQueue::push_event(Event event) {
 
 void EventQueue::add_call(const QueuedCallResult& result, CallHandle call) {
   const std::lock_guard lock(mutex_);
-  if (!result.is_finished) unfinished_calls_.emplace(result.call_id, std::move(call));
+  if (!result.is_finished)
+    unfinished_calls_.emplace(result.call_id, UnfinishedCall{std::move(call), result.session.get_id()});
 }
 
 bool EventQueue::cancel_call(std::uint64_t call_id) {
   std::unique_lock lock(mutex_);
   const auto node = unfinished_calls_.extract(call_id);
   lock.unlock();
-  return node && node.mapped().cancel();
+  return node && node.mapped().handle.cancel();
 }
 
 void EventQueue::release_received_withdrawal(const Session* session) {
@@ -217,6 +218,7 @@ void EventQueue::record_popped_event(const Event& event) {
   } else if (const auto* reset = get_event_if<SessionReset>(event)) {
     const auto entry = known_sessions_.find(reset->session.get_peer_name());
     if (entry != known_sessions_.end() && entry->second == reset->session) known_sessions_.erase(entry);
+    unreported_sends_.erase_session(reset->session);
   }
 }
 
@@ -224,8 +226,10 @@ void EventQueue::restore_events(std::vector<Event> events) {
   const std::lock_guard lock(mutex_);
   received_withdrawal_.reset();
   for (Event& event : events | std::views::reverse) {
-    if (const auto* reset = get_event_if<SessionReset>(event))
+    if (const auto* reset = get_event_if<SessionReset>(event)) {
       known_sessions_.insert_or_assign(reset->session.get_peer_name(), reset->session);
+      unreported_sends_.record_send(reset->session, 0, UnreportedSends::kUnknownSequence);
+    }
     events_.push_front(std::move(event));
   }
   signal_wakeup_descriptors();
@@ -253,12 +257,38 @@ void EventQueue::signal_wakeup_descriptors() {
   wakeup_descriptors_.clear();
 }
 
-std::vector<Session> EventQueue::list_known_sessions() {
+std::unordered_set<std::uint64_t> EventQueue::list_sessions_with_calls() {
   const std::lock_guard lock(mutex_);
+  std::unordered_set<std::uint64_t> session_ids;
+  for (const auto& [call_id, call] : unfinished_calls_) session_ids.insert(call.session_id);
+  for (const Event& event : events_) {
+    const auto* result = get_event_if<QueuedCallResult>(event);
+    if (result != nullptr && !result->reply) session_ids.insert(result->session.get_id());
+  }
+  return session_ids;
+}
+
+std::vector<Session> EventQueue::list_sessions_to_flush() {
+  const std::unordered_set<std::uint64_t> ids_with_calls = list_sessions_with_calls();
   std::vector<Session> sessions;
-  sessions.reserve(known_sessions_.size());
-  for (const auto& [peer_name, session] : known_sessions_) sessions.push_back(session);
+  {
+    const std::lock_guard lock(mutex_);
+    std::ranges::copy(known_sessions_ | std::views::values, std::back_inserter(sessions));
+  }
+  std::erase_if(sessions, [&](const Session& session) {
+    return !ids_with_calls.contains(session.get_id()) && !unreported_sends_.may_have_unconfirmed(session);
+  });
   return sessions;
+}
+
+std::vector<std::shared_ptr<SessionReset>> EventQueue::list_unreported_resets() {
+  const std::unordered_set<std::uint64_t> ids_with_calls = list_sessions_with_calls();
+  std::vector<std::shared_ptr<SessionReset>> resets = list_resets_with_messages();
+  std::erase_if(resets, [&](const std::shared_ptr<SessionReset>& reset) {
+    return !ids_with_calls.contains(reset->session.get_id()) &&
+           !unreported_sends_.may_have_unconfirmed(reset->session);
+  });
+  return resets;
 }
 
 std::vector<std::shared_ptr<SessionReset>> EventQueue::list_resets_with_messages() {

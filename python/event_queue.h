@@ -10,10 +10,12 @@
 #include <mutex>
 #include <thread>
 #include <unordered_map>
+#include <unordered_set>
 #include <variant>
 #include <vector>
 
 #include "seqlink/messenger.h"
+#include "unreported_sends.h"
 
 namespace seqlink::python {
 
@@ -97,8 +99,11 @@ class EventQueue {
   // Returns false if the call has ended.
   bool cancel_call(std::uint64_t call_id);
 
-  // The sessions that the application has a handle to, and has received no reset notice for.
-  [[nodiscard]] std::vector<Session> list_known_sessions();
+  [[nodiscard]] UnreportedSends& get_unreported_sends() { return unreported_sends_; }
+  // The sessions that may have an unconfirmed message whose failure the application has not been told of.
+  [[nodiscard]] std::vector<Session> list_sessions_to_flush();
+  // The queued reset notices that may return such a message.
+  [[nodiscard]] std::vector<std::shared_ptr<SessionReset>> list_unreported_resets();
   // The queued reset notices that return at least one message.
   [[nodiscard]] std::vector<std::shared_ptr<SessionReset>> list_resets_with_messages();
 
@@ -117,13 +122,21 @@ class EventQueue {
   [[nodiscard]] bool is_receivable() const { return is_closed_ || !events_.empty(); }
   void signal_wakeup_descriptors();
   void record_popped_event(const Event& event);
+  // The IDs of the sessions with a call that is unfinished, or whose failure is queued.
+  [[nodiscard]] std::unordered_set<std::uint64_t> list_sessions_with_calls();
 
+  struct UnfinishedCall {
+    CallHandle handle;
+    std::uint64_t session_id = 0;
+  };
+
+  UnreportedSends unreported_sends_;
   std::mutex mutex_;  // Guards every member below.
   std::condition_variable event_available_;
   std::condition_variable session_writable_;
   std::deque<Event> events_;
   std::vector<int> wakeup_descriptors_;
-  std::unordered_map<std::uint64_t, CallHandle> unfinished_calls_;  // By call_id.
+  std::unordered_map<std::uint64_t, UnfinishedCall> unfinished_calls_;  // By call_id.
   std::weak_ptr<QueuedCallResult> received_withdrawal_;
   std::thread::id receiving_thread_;
   std::unordered_map<std::string, Session> known_sessions_;  // By peer name. See open_session.

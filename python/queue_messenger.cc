@@ -49,7 +49,7 @@ QueueMessenger::~QueueMessenger() {
     return;
   }
   messenger_->shutdown();
-  const auto resets = queue_->list_resets_with_messages();
+  const auto resets = queue_->list_unreported_resets();
   if (resets.empty() || has_exited_context_) return;
   if (PyErr_WarnEx(PyExc_RuntimeWarning, describe_returned_messages(resets).c_str(), 1) != 0)
     PyErr_WriteUnraisable(nullptr);
@@ -138,7 +138,7 @@ void QueueMessenger::close() {
 // A session that fails to flush returns its messages in a reset notice, at the latest in close.
 void QueueMessenger::flush_sessions() {
   queue_->release_received_withdrawal(nullptr);
-  std::vector<Session> sessions = queue_->list_known_sessions();
+  std::vector<Session> sessions = queue_->list_sessions_to_flush();
   for (const Session& session : sessions) session.request_confirmation();
   retry_until_timeout(flush_timeout_seconds_, [&](Duration wait_timeout) {
     for (; !sessions.empty(); sessions.pop_back()) {
@@ -160,7 +160,7 @@ void QueueMessenger::exit_context(const py::object& exception) {
   close();
   has_exited_context_ = true;
 
-  if (const auto resets = queue_->list_resets_with_messages(); !resets.empty()) {
+  if (const auto resets = queue_->list_unreported_resets(); !resets.empty()) {
     const std::string description = describe_returned_messages(resets);
     if (!interruption && is_normal_exit(exception))
       raise_unconfirmed_messages_error(description, py::cast(resets));

@@ -8,14 +8,23 @@ namespace {
 // From this size, a copy takes longer than releasing the GIL and taking it again.
 constexpr std::size_t kMinUnlockedCopyBytes = std::size_t{1} << 20;
 
-Error describe_error(const char* operation, const Session& session, ErrorCode code) {
+// Returns the error that the caller is about to raise.
+Error report_error(const char* operation, const QueueSession& session, ErrorCode code) {
+  if (const auto queue = session.queue.lock(); queue && code == ErrorCode::session_reset)
+    queue->get_unreported_sends().erase_session(session);
   return {code,
           fmt::format("{} on the session with {}: {}", operation, session.get_peer_name(), to_string(code))};
 }
 
-void raise_if_error(const char* operation, const Session& session, const auto& result) {
+void record_send(const QueueSession& session, Channel channel,
+                 SequenceNumber sequence = UnreportedSends::kUnknownSequence) {
+  if (const auto queue = session.queue.lock())
+    queue->get_unreported_sends().record_send(session, channel, sequence);
+}
+
+void raise_if_error(const char* operation, const QueueSession& session, const auto& result) {
   if (result) return;
-  const Error error = describe_error(operation, session, result.error());
+  const Error error = report_error(operation, session, result.error());
   if (error.code == ErrorCode::unavailable) raise_peer_stuck_error(error);
   raise_error(error);
 }
@@ -153,14 +162,18 @@ std::uint64_t send_message(const QueueSession& session, const Message& message,
     }
   }
   raise_if_error("send", session, result);
+  record_send(session, message.channel, *result);
   return result->value;
 }
 
 void flush_session(const QueueSession& session, std::optional<double> timeout) {
   if (!session.is_reset()) prepare_wait(session);
-  raise_if_error("flush", session,
-                 wait_for_result("flush", session, std::nullopt, timeout,
-                                 [&](Duration wait_timeout) { return session.flush(wait_timeout); }));
+  const auto queue = session.queue.lock();
+  const std::uint64_t send_count = queue ? queue->get_unreported_sends().get_send_count(session) : 0;
+  const auto result = wait_for_result("flush", session, std::nullopt, timeout,
+                                      [&](Duration wait_timeout) { return session.flush(wait_timeout); });
+  if (queue) queue->get_unreported_sends().record_outcome(session, send_count);
+  raise_if_error("flush", session, result);
 }
 
 std::uint64_t start_call(const QueueSession& session, const Message& request, double timeout) {
@@ -180,7 +193,7 @@ std::shared_ptr<QueuedDelivery> run_call(const QueueSession& session, const Mess
       std::nullopt, [&](Duration wait_timeout) { result_queue->wait_for_event(wait_timeout); },
       [&] { return result_queue->pop_events(events, 1); });
   if (result->reply) return result->reply;
-  const Error error = describe_error("call", session, result->error);
+  const Error error = report_error("call", session, result->error);
   if (result->is_rejected) raise_rejected_error({error.code, error.message + " (rejected by the peer)"});
   raise_error(error);
 }
@@ -190,6 +203,7 @@ void send_or_defer(const QueuedDelivery& delivery, const QueueSession& target, c
   raise_if_error("send_or_defer", target, wait_for_memory(timeout, [&](Duration max_wait) {
                    return delivery.confirmation.send_or_defer(target, message, max_wait);
                  }));
+  record_send(target, message.channel);
 }
 
 std::uint64_t call_or_defer(const QueuedDelivery& delivery, const QueueSession& target,
@@ -219,6 +233,7 @@ bool send_reply(const QueuedDelivery& delivery, py::handle payload, py::handle h
   } else if (had_ended || !has_error(result, ErrorCode::session_reset)) {
     raise_if_error("reply", delivery.session, result);
   }
+  if (result) record_send(delivery.session, message.channel);
   return result.has_value();
 }
 
@@ -227,6 +242,7 @@ bool reject_call(const QueuedDelivery& delivery, std::string_view error_name) {
   if (has_error(result, ErrorCode::already_exists) || has_error(result, ErrorCode::session_reset))
     return false;
   raise_if_error("reject", delivery.session, result);
+  record_send(delivery.session, 0);  // It must be flushed, whichever channel it takes.
   return true;
 }
 

@@ -294,6 +294,9 @@ class Messenger:
 
         Raises UnconfirmedMessagesError if a ResetNotice that was not received returns a message. If the block
         raised an exception, closes at once and adds a note to that exception instead.
+
+        Skips a session whose failure has been reported: by flush, by SessionResetError, or as the failure of
+        each call that is unconfirmed.
         """
     async def __aenter__(self) -> Self: ...
     async def __aexit__(self, *exception_info: object) -> None: ...

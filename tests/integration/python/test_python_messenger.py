@@ -7,7 +7,7 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import cast
@@ -353,6 +353,64 @@ def test_exit_of_with_block_raises_with_the_returned_messages(server: seqlink.Me
         client.open_session("server").send(b"not received")
     payloads = {item.payload for notice in raised.value.notices for item in notice.unconfirmed}
     assert payloads == {b"reset earlier", b"not received"}
+
+
+def fail_flush(_: seqlink.Messenger, session: seqlink.Session) -> None:
+    session.send(b"")
+    with pytest.raises(TimeoutError):
+        session.flush(0.01)
+
+
+def fail_call(_: seqlink.Messenger, session: seqlink.Session) -> None:
+    with pytest.raises(TimeoutError):
+        session.call(b"", timeout=0.01)
+
+
+def receive_failed_call(client: seqlink.Messenger, session: seqlink.Session) -> None:
+    session.start_call(b"", timeout=0.01)
+    assert isinstance(client.receive(TIMEOUT_SECONDS), seqlink.CallResult)
+
+
+def fail_send(_: seqlink.Messenger, session: seqlink.Session) -> None:
+    session.send(b"")
+    session.close()
+    with pytest.raises(seqlink.SessionResetError):
+        session.send(b"")
+
+
+Operation = Callable[[seqlink.Messenger, seqlink.Session], object]
+
+
+@pytest.mark.parametrize("fail", [fail_flush, fail_call, receive_failed_call, fail_send])
+def test_exit_of_with_block_does_not_repeat_a_reported_failure(
+    server: seqlink.Messenger, fail: Operation
+) -> None:
+    start_time = time.monotonic()
+    with create_client(server) as client:
+        fail(client, client.open_session("absent"))
+    assert time.monotonic() - start_time < TIMEOUT_SECONDS, "the exit has waited for flush_timeout"
+
+
+@pytest.mark.parametrize("fail", [fail_flush, fail_call, receive_failed_call])
+@pytest.mark.parametrize("is_call", [False, True])
+def test_exit_of_with_block_raises_for_a_message_after_a_reported_failure(
+    server: seqlink.Messenger, fail: Operation, is_call: bool
+) -> None:
+    with pytest.raises(seqlink.UnconfirmedMessagesError), create_client(server, flush_timeout=0.05) as client:
+        session = client.open_session("absent")
+        fail(client, session)
+        if is_call:
+            session.start_call(b"", timeout=0.01)
+        else:
+            session.send(b"")
+
+
+def test_failed_call_and_receive_timeout_do_not_report_an_earlier_message(server: seqlink.Messenger) -> None:
+    with pytest.raises(seqlink.UnconfirmedMessagesError), create_client(server, flush_timeout=0.05) as client:
+        session = client.open_session("absent")
+        session.send(b"")
+        fail_call(client, session)
+        assert client.receive(0.01) is None
 
 
 def test_exception_in_with_block_names_the_returned_messages(server: seqlink.Messenger) -> None:
