@@ -165,7 +165,8 @@ class SegmentLog final : public LogStorage {
     const LogIndex previous_index{extent.indexes.first.value - 1};
     if (!extents_.empty()) {
       Extent& last = extents_.back();
-      if (last.indexes.last == previous_index && last.start.segment_number == extent.start.segment_number &&
+      if (!std::exchange(has_evicted_extent_, false) && last.indexes.last == previous_index &&
+          last.start.segment_number == extent.start.segment_number &&
           last.start.offset + last.byte_count == extent.start.offset && last.byte_count < kLogRecordBytes) {
         last.indexes.last = extent.indexes.last;
         last.byte_count += extent.byte_count;
@@ -223,6 +224,7 @@ class SegmentLog final : public LogStorage {
     SEQLINK_RETURN_IF_ERROR(write_at_end(buffer_).and_then([&] { return sync_file(); }));
     file_bytes_ = std::max(file_bytes_, end_.offset + buffer_.size());
     end_.offset += byte_count;
+    last_write_time_ = Clock::now();  // Not its start: a slow disk must not look idle.
     add_write(records, write.metadata);
     // Without the seal, damage to the last write would look like a torn write. The next write replaces it.
     std::ignore = write_at_end(encode_log_seal(end_));
@@ -232,12 +234,12 @@ class SegmentLog final : public LogStorage {
   // An earlier large write may have left the end of the log in a folio of up to kMaxFolioBytes. The kernel
   // counts all of it as written for each small write, and some file systems do write all of it.
   void evict_large_folio_if_idle() {
-    const TimePoint now = Clock::now();
-    if (now - std::exchange(last_write_time_, now) < kIdleInterval) return;
+    if (Clock::now() - last_write_time_ < kIdleInterval) return;
     const std::pair page(end_.segment_number, end_.offset / kPageBytes);
     if (std::exchange(last_evicted_page_, page) == page) return;
     ::posix_fadvise(file_.get(), static_cast<off_t>(end_.offset / kMaxFolioBytes * kMaxFolioBytes),
                     kMaxFolioBytes, POSIX_FADV_DONTNEED);
+    has_evicted_extent_ = true;
   }
 
   Result<void> start_segment() {
@@ -297,6 +299,8 @@ class SegmentLog final : public LogStorage {
   std::string buffer_;
   TimePoint last_write_time_;
   std::pair<std::uint64_t, std::uint64_t> last_evicted_page_;  // A segment number and a page number.
+  // A read covers a whole extent, so a new entry in the last one would have to wait for the disk.
+  bool has_evicted_extent_ = false;
 
   mutable std::mutex mutex_;  // Guards the members below, and is never held during I/O.
   consensus::LogMetadata metadata_;

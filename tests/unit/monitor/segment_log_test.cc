@@ -3,6 +3,7 @@
 #include <fstream>
 #include <map>
 #include <random>
+#include <thread>
 
 #include "common/file.h"
 #include "common/result.h"
@@ -199,6 +200,24 @@ TEST_F(SegmentLogTest, MissingSegmentDoesNotReviveTheEntriesThatItReplaced) {
   append_entries(1, 10);
   fs::remove(replacing_path);
   EXPECT_EQ(get_error_code(reopen_log()), ErrorCode::corrupt_data);
+}
+
+// A watch reads each new entry, also while the disk is slow.
+TEST_F(SegmentLogTest, NewEntryOfAnIdleLogIsReadFromThePageCache) {
+  const auto get_disk_read_bytes = [] {
+    const std::string text = require_value(read_file("/proc/thread-self/io"));
+    return std::stoull(text.substr(text.find(' ', text.find("read_bytes"))));
+  };
+  if (!fs::exists("/proc/thread-self/io")) GTEST_SKIP() << "the kernel has no I/O accounting";
+  create_log(1 << 20);
+  for (int count = 0; count < 110; ++count) append_entries(4, 2000);
+  ASSERT_TRUE(read_contents());  // Loads the code.
+  std::this_thread::sleep_for(std::chrono::milliseconds(250));
+  append_entries(1, 10);
+  const consensus::LogIndex index = expected.metadata.last_index;
+  const std::uint64_t read_bytes = get_disk_read_bytes();
+  EXPECT_EQ(require_value(log->read_entries({index, index}, 1000)).size(), 1U);
+  EXPECT_EQ(get_disk_read_bytes(), read_bytes);
 }
 
 TEST_F(SegmentLogTest, TrimmedSegmentsAreReusedOrDeleted) {
