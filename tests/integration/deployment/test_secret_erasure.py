@@ -11,10 +11,12 @@ from processes import BINARY_DIRECTORY, SEQLINK, run_program
 CONNECTION_COUNT = 40
 # A larger mapping is reserved address space.
 MAX_MAPPING_BYTES = 256 << 20
+CHUNK_BYTES = 1 << 16
 
 
 def find_in_memory(process_id, patterns):
     found = set()
+    empty_chunk = bytes(CHUNK_BYTES)
     with open(f"/proc/{process_id}/mem", "rb", buffering=0) as memory:
         mappings = Path(f"/proc/{process_id}/maps").read_text()
         for bounds in re.findall(r"^(\w+)-(\w+) rw-p", mappings, re.MULTILINE):
@@ -23,7 +25,11 @@ def find_in_memory(process_id, patterns):
                 continue
             with contextlib.suppress(OSError):  # The mapping has been removed.
                 memory.seek(start)
-                data = memory.read(end - start)
+                chunks = (
+                    memory.read(min(CHUNK_BYTES, end - offset)) for offset in range(start, end, CHUNK_BYTES)
+                )
+                # A sanitizer maps gigabytes that it never writes.
+                data = b"".join(chunk for chunk in chunks if chunk != empty_chunk)
                 found.update(pattern for pattern in patterns if pattern in data)
     return found
 
@@ -32,6 +38,8 @@ def test_monitor_erases_the_exporter_secrets_of_concurrent_handshakes(process_gr
     directory = tmp_path / "cluster"
     run_program(SEQLINK, "cluster", "init", "--monitors=1", "--daemons=0", "-d", directory)
     config_path = directory / "monitor.0/seqlink.toml"
+    # The handshakes stay open during the first search.
+    config_path.write_text(config_path.read_text() + "\n[messenger]\nhandshake_timeout_s = 600\n")
     monitor = process_group.start_program(
         BINARY_DIRECTORY / "seqlink-monitor", "run", "--config", config_path
     )

@@ -223,7 +223,12 @@ def test_reply_to_a_stuck_daemon_fails_and_keeps_the_session(network: Network, i
     assert not requests[0].session.is_reset
 
 
-def test_evictions_during_batches_leave_the_returned_messages_bounded(network: Network) -> None:
+@pytest.mark.parametrize("waits_for_notice", [False, True])
+def test_evictions_during_batches_leave_the_returned_messages_bounded(
+    network: Network, waits_for_notice: bool
+) -> None:
+    # A notice that is queued only after the next receive adds the previous client's messages to that batch's.
+    max_returned_bytes = (1 if waits_for_notice else 2) * QUEUE_LIMIT_BYTES
     server = network.create_messenger("server")
     sessions = []
     for _ in range(5):
@@ -239,7 +244,7 @@ def test_evictions_during_batches_leave_the_returned_messages_bounded(network: N
         for event in server.receive_batch(timeout=TIMEOUT_SECONDS):
             if isinstance(event, seqlink.Delivery):
                 is_finished = event.payload == b"last"
-                event.reply(payload, timeout=TIMEOUT_SECONDS)
-                # The notice of the previous client can be queued just after this batch was received.
-                assert server.get_metrics().returned_bytes <= 2 * QUEUE_LIMIT_BYTES
+                if not event.reply(payload, timeout=TIMEOUT_SECONDS) and waits_for_notice:
+                    wait_until(lambda: server.get_metrics().returned_bytes > 0)
+                assert server.get_metrics().returned_bytes <= max_returned_bytes
     assert server.get_metrics().session_resets >= 3
