@@ -73,7 +73,7 @@ std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
   SessionStatus status = peer_.get_status(*state, loop_.get_last_tick_time());
   status.peer_address = address_;
   if (active_ != nullptr && include_round_trip_time) {
-    const int socket = active_->connection->get_socket();
+    const int socket = active_->connection.get_socket();
     status.round_trip_time = transport::get_round_trip_time(socket);
     status.remote_ip = transport::get_remote_address(socket).value_or(Address{}).ip;
   }
@@ -94,7 +94,7 @@ void PeerLink::begin_shutdown() {
 void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
   std::size_t received_bytes = 0;
   const Result<void> result =
-      connection.connection->receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
+      connection.connection.receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
         mutex_.assume_locked();
         received_bytes += frames.size();
         peer_.handle_frames(connection.id, frames, now);

@@ -31,7 +31,7 @@ struct LinkConnection {
   bool is_receiving_bulk = false;   // The last read exceeded one full record. Owned by the polling thread.
   bool has_collapsed_rate = false;  // Its replacement has been requested.
   std::uint64_t written_bytes = 0;
-  std::unique_ptr<transport::Connection> connection;
+  transport::Connection connection;
 };
 
 class PeerLink final : public std::enable_shared_from_this<PeerLink>,

@@ -28,7 +28,7 @@ void PeerLink::abort_connection(const SessionHandle* session) {
     // Unlike active_, this includes a first flight, on which the peer may already be connected.
     const session::ConnectionId id = peer.get_active_connection();
     if (id.value == 0 || (session != nullptr && session->reset_reason)) return;
-    transport::set_abortive_close(find_connection(id)->connection->get_socket());
+    transport::set_abortive_close(find_connection(id)->connection.get_socket());
     peer.handle_connection_error(id, {ErrorCode::cancelled, "aborted by the application"}, Clock::now());
   });
 }
@@ -37,10 +37,10 @@ LinkConnection* PeerLink::register_connection(std::unique_ptr<transport::Connect
   last_connection_id_ = last_connection_id_.get_next();
   LinkConnections entry(1);  // Allocated before the poller has a pointer to the connection.
   entry.front() = std::make_unique<LinkConnection>(LinkConnection{
-      .link = shared_from_this(), .id = last_connection_id_, .connection = std::move(connection)});
+      .link = shared_from_this(), .id = last_connection_id_, .connection = std::move(*connection)});
   LinkConnection* added = entry.front().get();
   if (!may_connect_ || is_shutting_down_) return nullptr;
-  if (auto result = loop_.get_poller().add_descriptor(added->connection->get_socket(), EPOLLIN, added);
+  if (auto result = loop_.get_poller().add_descriptor(added->connection.get_socket(), EPOLLIN, added);
       !result) {
     SEQLINK_LOG(warning, "connection with {}: {}", get_name(), result.error().message);
     return nullptr;
@@ -122,7 +122,7 @@ std::optional<session::DialedConnection> PeerLink::dial_now() {
 
 Duration PeerLink::get_send_idle_time() {
   wait_for_running_send();
-  const transport::Connection& connection = *active_->connection;
+  const transport::Connection& connection = active_->connection;
   return connection.has_unsent_bytes() ? Duration::zero()
                                        : transport::get_send_idle_time(connection.get_socket());
 }
@@ -134,8 +134,8 @@ void PeerLink::close_connection(session::ConnectionId id) {
   wait_for_running_send();
   if (connection == active_) active_ = nullptr;
   connection->is_closed = true;
-  loop_.get_poller().remove_descriptor(connection->connection->get_socket());
-  connection->connection->close_socket();
+  loop_.get_poller().remove_descriptor(connection->connection.get_socket());
+  connection->connection.close_socket();
   const auto position = std::ranges::find(connections_, id, &LinkConnection::id);
   loop_.retire_connection(connections_, position);
 }

@@ -36,13 +36,13 @@ bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
   if ((events & ~std::uint32_t{EPOLLOUT}) != 0) receive_frames(connection, now);
   if ((events & EPOLLOUT) != 0 && !connection.is_closed) {
     wait_for_running_send();
-    if (connection.connection->has_unsent_bytes()) connection.connection->send_unsent_bytes();
-    set_polling_write(connection, connection.connection->has_unsent_bytes());
+    if (connection.connection.has_unsent_bytes()) connection.connection.send_unsent_bytes();
+    set_polling_write(connection, connection.connection.has_unsent_bytes());
   }
   queue_transmit(loop_);
   queue_events();
   return (events & EPOLLOUT) != 0 || connection.is_receiving_bulk ||
-         connection.connection->has_partial_record();
+         connection.connection.has_partial_record();
 }
 
 void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
@@ -63,7 +63,7 @@ void PeerLink::replace_collapsed_connection() {
   constexpr Duration kMinMessageAge = std::chrono::seconds(3);  // Above that of a delayed ack.
   if (active_ == nullptr || active_->has_collapsed_rate || peer_.get_unconfirmed_age() < kMinMessageAge)
     return;
-  active_->has_collapsed_rate = transport::get_send_rate(active_->connection->get_socket()).is_collapsed();
+  active_->has_collapsed_rate = transport::get_send_rate(active_->connection.get_socket()).is_collapsed();
   if (active_->has_collapsed_rate) peer_.replace_connection();
 }
 
@@ -82,9 +82,9 @@ void PeerLink::handle_wakeup(TimePoint now) {
 std::optional<session::TcpStatus> PeerLink::get_tcp_status(session::ConnectionId id) {
   const MutexLock lock(mutex_);
   if (active_ == nullptr || active_->id != id) return std::nullopt;
-  const int socket = active_->connection->get_socket();
+  const int socket = active_->connection.get_socket();
   return session::TcpStatus{
-      .has_output = is_sending_ || active_->connection->has_unsent_bytes() || peer_.has_output(),
+      .has_output = is_sending_ || active_->connection.has_unsent_bytes() || peer_.has_output(),
       .written_bytes = active_->written_bytes,
       .unacked_bytes = transport::count_unacked_bytes(socket),
       .retransmission_count = transport::count_retransmissions(socket),
@@ -112,13 +112,13 @@ Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFET
   const bool keeps_mutex = writer == Writer::closing_caller;
   if (active_ == nullptr || (is_sending_ && !keeps_mutex)) return {};
   Outcome outcome;
-  if (peer_.has_output() && !active_->connection->has_unsent_bytes()) {
+  if (peer_.has_output() && !active_->connection.has_unsent_bytes()) {
     const session::ConnectionId id = active_->id;
     std::size_t record_count = writer == Writer::loop ? kLoopRecordsPerSend : kMaxRecordsPerSend;
     const bool was_sending = std::exchange(is_sending_, true);
     send_mutex_.lock();
     ++socket_write_count_;
-    transport::Connection& connection = *active_->connection;
+    transport::Connection& connection = active_->connection;
     const auto write_record = [&](wire::FrameWriter& frames) ABSL_NO_THREAD_SAFETY_ANALYSIS {
       peer_.write_frames(frames, Clock::now());
       if (--record_count > 0 && peer_.has_output()) return true;
@@ -135,7 +135,7 @@ Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFET
   }
   const bool has_output = peer_.has_output();
   if (!has_output && outcome.sent_bytes == 0) return outcome;
-  const bool is_socket_full = active_->connection->has_unsent_bytes();
+  const bool is_socket_full = active_->connection.has_unsent_bytes();
   outcome.should_requeue = writer == Writer::io_thread && has_output && !is_socket_full;
   // Otherwise the loop continues after its next poll, so a bulk transfer alternates with other work.
   set_polling_write(*active_, is_socket_full || (has_output && !outcome.should_requeue));
@@ -184,7 +184,7 @@ void PeerLink::flush_frames() {
 
 void PeerLink::set_polling_write(LinkConnection& connection, bool is_polling) {
   if (std::exchange(connection.is_polling_write, is_polling) == is_polling) return;
-  loop_.get_poller().modify_descriptor(connection.connection->get_socket(),
+  loop_.get_poller().modify_descriptor(connection.connection.get_socket(),
                                        is_polling ? EPOLLIN | EPOLLOUT : EPOLLIN, &connection);
 }
 
@@ -193,8 +193,8 @@ void PeerLink::send_frames(session::ConnectionId id, wire::Bytes frames) {
   wait_for_running_send();
   ++socket_write_count_;
   connection.written_bytes +=
-      connection.connection->send_record([&](wire::FrameWriter& writer) { writer.write_bytes(frames); });
-  if (connection.connection->has_unsent_bytes()) set_polling_write(connection, true);
+      connection.connection.send_record([&](wire::FrameWriter& writer) { writer.write_bytes(frames); });
+  if (connection.connection.has_unsent_bytes()) set_polling_write(connection, true);
 }
 
 }  // namespace seqlink::detail

@@ -1,9 +1,12 @@
 // AES-128-GCM in place, with one key for one direction of a connection. Not thread-safe.
+//
+// The expanded key is a member, so that it shares its connection's pages. See journal/cache-misses.md.
 #pragma once
 
 #include <array>
-#include <memory>
+#include <bit>
 
+#include "transport/openssl.h"
 #include "wire/frames.h"
 
 namespace seqlink::transport {
@@ -14,28 +17,59 @@ class AesGcm {
   using Nonce = std::array<unsigned char, 12>;
   using Tag = std::array<unsigned char, 16>;
 
-  // The fastest implementation that this processor can run. All of them produce the same bytes.
-  [[nodiscard]] static std::unique_ptr<AesGcm> create(const Key& key);
-  [[nodiscard]] static std::unique_ptr<AesGcm> create_with_openssl(const Key& key);
-  // Returns null unless this is an x86-64 processor with AES-NI, and the kernel has enabled its AVX2.
-  [[nodiscard]] static std::unique_ptr<AesGcm> create_with_ipsec_mb(const Key& key);
+  // Both produce the same bytes.
+  enum class Library { openssl, ipsec_mb };
 
-  AesGcm() = default;
-  AesGcm(const AesGcm&) = delete;
-  AesGcm& operator=(const AesGcm&) = delete;
-  // Erases the key.
-  virtual ~AesGcm() = default;
+  // IPsec-MB needs an x86-64 processor with AES-NI, whose AVX2 the kernel has enabled.
+  [[nodiscard]] static Library get_fastest_library();
 
-  [[nodiscard]] virtual Tag encrypt_bytes(const Nonce& nonce, wire::Bytes associated_data,
-                                          wire::MutableBytes bytes) = 0;
+  // Precondition: `library` is openssl or get_fastest_library().
+  explicit AesGcm(const Key& key, Library library = get_fastest_library()) {
+    library == Library::openssl ? create_context(key) : expand_key(key);
+  }
+
+  [[nodiscard]] Tag encrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes) {
+    return context_ ? encrypt_with_openssl(nonce, associated_data, bytes)
+                    : transform_with_ipsec_mb(true, nonce, associated_data, bytes);
+  }
+
   // Returns false if `tag` does not match. The contents of `bytes` are then undefined.
-  [[nodiscard]] virtual bool decrypt_bytes(const Nonce& nonce, wire::Bytes associated_data,
-                                           wire::MutableBytes bytes, Tag tag) = 0;
-};
+  [[nodiscard]] bool decrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes,
+                                   Tag tag) {
+    return context_ ? decrypt_with_openssl(nonce, associated_data, bytes, tag)
+                    : are_tags_equal(transform_with_ipsec_mb(false, nonce, associated_data, bytes), tag);
+  }
 
-inline std::unique_ptr<AesGcm> AesGcm::create(const Key& key) {
-  auto cipher = create_with_ipsec_mb(key);
-  return cipher ? std::move(cipher) : create_with_openssl(key);
-}
+ private:
+  struct alignas(64) ExpandedKey : std::array<std::byte, 1024> {
+    ~ExpandedKey() { ::explicit_bzero(data(), size()); }
+  };
+
+  // In constant time. CRYPTO_memcmp would be the only page of libcrypto that a message touches.
+  [[nodiscard]] static bool are_tags_equal(Tag left, Tag right) {
+    using Words = std::array<std::uint64_t, 2>;
+    const auto left_words = std::bit_cast<Words>(left);
+    const auto right_words = std::bit_cast<Words>(right);
+    // `volatile` keeps the compiler from comparing one word at a time.
+    const volatile std::uint64_t difference =
+        (left_words[0] ^ right_words[0]) | (left_words[1] ^ right_words[1]);
+    return difference == 0;
+  }
+
+  // aes_gcm_openssl.cc
+  void create_context(const Key& key);
+  [[nodiscard]] Tag encrypt_with_openssl(const Nonce& nonce, wire::Bytes associated_data,
+                                         wire::MutableBytes bytes) const;
+  [[nodiscard]] bool decrypt_with_openssl(const Nonce& nonce, wire::Bytes associated_data,
+                                          wire::MutableBytes bytes, Tag tag) const;
+
+  // aes_gcm_ipsec_mb.cc
+  void expand_key(const Key& key);
+  [[nodiscard]] Tag transform_with_ipsec_mb(bool is_encrypting, const Nonce& nonce,
+                                            wire::Bytes associated_data, wire::MutableBytes bytes) const;
+
+  OpenSslPointer<EVP_CIPHER_CTX> context_;  // Null with IPsec-MB.
+  ExpandedKey expanded_key_{};              // Unused with OpenSSL.
+};
 
 }  // namespace seqlink::transport

@@ -5,7 +5,6 @@
 #ifdef __x86_64__
 
 #include <intel-ipsec-mb.h>
-#include <openssl/crypto.h>
 
 #include <optional>
 
@@ -35,44 +34,30 @@ std::optional<GcmFunctions> select_functions() {
   return GcmFunctions{manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
 }
 
-class IpsecMbAesGcm final : public AesGcm {
- public:
-  IpsecMbAesGcm(const GcmFunctions& functions, const Key& key) : functions_(functions) {
-    functions_.expand_key(key.data(), &key_);
-  }
-  ~IpsecMbAesGcm() override { ::explicit_bzero(&key_, sizeof(key_)); }
-
-  Tag encrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes) override {
-    return transform_bytes(functions_.encrypt, nonce, associated_data, bytes);
-  }
-
-  bool decrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes,
-                     Tag tag) override {
-    const Tag computed = transform_bytes(functions_.decrypt, nonce, associated_data, bytes);
-    return CRYPTO_memcmp(computed.data(), tag.data(), tag.size()) == 0;
-  }
-
- private:
-  [[nodiscard]] Tag transform_bytes(aes_gcm_enc_dec_t transform, const Nonce& nonce,
-                                    wire::Bytes associated_data, wire::MutableBytes bytes) const {
-    auto* data = reinterpret_cast<std::uint8_t*>(bytes.data());
-    gcm_context_data context;
-    Tag tag{};
-    transform(&key_, &context, data, data, bytes.size(), nonce.data(),
-              reinterpret_cast<const std::uint8_t*>(associated_data.data()), associated_data.size(),
-              tag.data(), tag.size());
-    return tag;
-  }
-
-  const GcmFunctions functions_;
-  alignas(64) gcm_key_data key_{};
-};
+const std::optional<GcmFunctions>& get_functions() {
+  static const std::optional<GcmFunctions> functions = select_functions();
+  return functions;
+}
 
 }  // namespace
 
-std::unique_ptr<AesGcm> AesGcm::create_with_ipsec_mb(const Key& key) {
-  static const std::optional<GcmFunctions> functions = select_functions();
-  return functions ? std::make_unique<IpsecMbAesGcm>(*functions, key) : nullptr;
+AesGcm::Library AesGcm::get_fastest_library() { return get_functions() ? Library::ipsec_mb : Library::openssl; }
+
+void AesGcm::expand_key(const Key& key) {
+  static_assert(sizeof(gcm_key_data) <= sizeof(ExpandedKey));
+  get_functions()->expand_key(key.data(), reinterpret_cast<gcm_key_data*>(&expanded_key_));
+}
+
+AesGcm::Tag AesGcm::transform_with_ipsec_mb(bool is_encrypting, const Nonce& nonce,
+                                            wire::Bytes associated_data, wire::MutableBytes bytes) const {
+  const aes_gcm_enc_dec_t transform = is_encrypting ? get_functions()->encrypt : get_functions()->decrypt;
+  auto* data = reinterpret_cast<std::uint8_t*>(bytes.data());
+  gcm_context_data context;
+  Tag tag{};
+  transform(reinterpret_cast<const gcm_key_data*>(&expanded_key_), &context, data, data, bytes.size(),
+            nonce.data(), reinterpret_cast<const std::uint8_t*>(associated_data.data()),
+            associated_data.size(), tag.data(), tag.size());
+  return tag;
 }
 
 }  // namespace seqlink::transport
@@ -81,7 +66,15 @@ std::unique_ptr<AesGcm> AesGcm::create_with_ipsec_mb(const Key& key) {
 
 namespace seqlink::transport {
 
-std::unique_ptr<AesGcm> AesGcm::create_with_ipsec_mb(const Key& /*key*/) { return nullptr; }
+AesGcm::Library AesGcm::get_fastest_library() { return Library::openssl; }
+
+void AesGcm::expand_key(const Key& /*key*/) { abort_on_assertion("library == Library::openssl", ""); }
+
+AesGcm::Tag AesGcm::transform_with_ipsec_mb(bool /*is_encrypting*/, const Nonce& /*nonce*/,
+                                            wire::Bytes /*associated_data*/,
+                                            wire::MutableBytes /*bytes*/) const {
+  abort_on_assertion("context_ != nullptr", "");
+}
 
 }  // namespace seqlink::transport
 

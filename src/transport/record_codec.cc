@@ -19,7 +19,7 @@ void RecordCodec::derive_next_key() {
   auto material = derive_keys<KeyMaterial>(secret_, "seqlink2 record");
   secret_ = material.next_secret;
   nonce_base_ = material.nonce_base;
-  cipher_ = AesGcm::create(material.key);
+  cipher_.emplace(material.key);
   ::explicit_bzero(material.key.data(), material.key.size());
 }
 

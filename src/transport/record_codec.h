@@ -7,7 +7,7 @@
 #pragma once
 
 #include <array>
-#include <memory>
+#include <optional>
 
 #include "seqlink/config.h"
 #include "transport/aes_gcm.h"
@@ -47,11 +47,11 @@ class RecordCodec {
   [[nodiscard]] std::uint32_t take_checksum(wire::MutableBytes bytes);
   void derive_next_key();
 
-  std::unique_ptr<AesGcm> cipher_;
   Security security_;
   std::uint64_t record_number_ = 0;
   AesGcm::Nonce nonce_base_{};
   Secret secret_;
+  std::optional<AesGcm> cipher_;  // Set by the constructor.
 };
 
 }  // namespace seqlink::transport

@@ -26,7 +26,7 @@ void use_transport_after_cleanup() {
   exit_state->wait_for_attempts();
   const bool is_resumed = is_next_dial_resumed(exit_state->first, exit_state->second);
   std::array<std::byte, 16> bytes{};
-  std::ignore = AesGcm::create_with_openssl({})->encrypt_bytes({}, {}, bytes);
+  std::ignore = AesGcm({}, AesGcm::Library::openssl).encrypt_bytes({}, {}, bytes);
   delete exit_state;
   std::_Exit(is_resumed && !testing::Test::HasFailure() ? 0 : 1);
 }

@@ -67,21 +67,22 @@ TEST(AesGcmTest, BothImplementationsAgreeAtEveryBlockBoundary) {
   const AesGcm::Key key{9, 8, 7};
   const AesGcm::Nonce nonce{1, 2, 3};
   const std::array<std::byte, 4> associated_data{std::byte{4}, std::byte{5}};
-  const std::array ciphers{AesGcm::create_with_openssl(key), AesGcm::create_with_ipsec_mb(key)};
-  if (!ciphers[1]) GTEST_SKIP() << "this processor cannot run IPsec-MB";
+  if (AesGcm::get_fastest_library() != AesGcm::Library::ipsec_mb)
+    GTEST_SKIP() << "this processor cannot run IPsec-MB";
+  std::array ciphers{AesGcm(key, AesGcm::Library::openssl), AesGcm(key, AesGcm::Library::ipsec_mb)};
   for (int size = 1; size < 70000; size += size < 1600 ? 1 : 4099) {
     std::vector<unsigned char> plaintext(size);
     std::iota(plaintext.begin(), plaintext.end(), 0);
     std::array texts{plaintext, plaintext};
     const std::array bytes{std::as_writable_bytes(std::span(texts[0])),
                            std::as_writable_bytes(std::span(texts[1]))};
-    const AesGcm::Tag tag = ciphers[0]->encrypt_bytes(nonce, associated_data, bytes[0]);
-    ASSERT_EQ(ciphers[1]->encrypt_bytes(nonce, associated_data, bytes[1]), tag) << size;
+    const AesGcm::Tag tag = ciphers[0].encrypt_bytes(nonce, associated_data, bytes[0]);
+    ASSERT_EQ(ciphers[1].encrypt_bytes(nonce, associated_data, bytes[1]), tag) << size;
     ASSERT_EQ(texts[0], texts[1]) << size;
     for (const std::size_t index : {0, 1}) {
-      ASSERT_TRUE(ciphers[index]->decrypt_bytes(nonce, associated_data, bytes[index], tag)) << size;
+      ASSERT_TRUE(ciphers[index].decrypt_bytes(nonce, associated_data, bytes[index], tag)) << size;
       ASSERT_EQ(texts[index], plaintext) << size;
-      ASSERT_FALSE(ciphers[index]->decrypt_bytes(nonce, associated_data, bytes[index], tag)) << size;
+      ASSERT_FALSE(ciphers[index].decrypt_bytes(nonce, associated_data, bytes[index], tag)) << size;
     }
   }
 }
