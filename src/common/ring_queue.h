@@ -1,5 +1,6 @@
-// A FIFO queue with indexing. Unlike std::deque, it allocates nothing until it is used and nothing in a
-// steady state. Not thread-safe.
+// A FIFO queue with indexing. Unlike std::deque, it allocates nothing in a steady state. Not thread-safe.
+//
+// An element that is added to an empty queue is stored inline, so a short queue touches no other allocation.
 #pragma once
 
 #include <algorithm>
@@ -14,19 +15,29 @@ namespace seqlink {
 template <typename T>
 class RingQueue {
  public:
-  [[nodiscard]] bool empty() const { return size_ == 0; }
-  [[nodiscard]] std::size_t size() const { return size_; }
-  T& operator[](std::size_t index) { return slots_[(head_ + index) & (capacity_ - 1)].value; }
-  const T& operator[](std::size_t index) const { return slots_[(head_ + index) & (capacity_ - 1)].value; }
+  [[nodiscard]] bool empty() const { return size() == 0; }
+  [[nodiscard]] std::size_t size() const { return inline_count_ + size_; }
+  T& operator[](std::size_t index) {
+    return index < inline_count_ ? first_ : get_slot(index - inline_count_);
+  }
+  const T& operator[](std::size_t index) const {
+    return index < inline_count_ ? first_ : get_slot(index - inline_count_);
+  }
 
   void push_back(T value) {
+    if (empty()) {
+      first_ = std::move(value);
+      inline_count_ = 1;
+      return;
+    }
     if (size_ == capacity_) reallocate_slots(std::max(capacity_ * 2, std::uint32_t{2}));
-    (*this)[size_++] = std::move(value);
+    get_slot(size_++) = std::move(value);
   }
 
   // Precondition: !empty().
   T pop_front() {
-    T value = std::move((*this)[0]);
+    if (std::exchange(inline_count_, 0) != 0) return std::move(first_);
+    T value = std::move(get_slot(0));
     // Restarting at slot 0 keeps a queue that is usually short in the same cache lines.
     head_ = --size_ == 0 ? 0 : head_ + 1;
     if (capacity_ > kRetainedCapacity && size_ < capacity_ / 8) reallocate_slots(capacity_ / 2);
@@ -46,9 +57,13 @@ class RingQueue {
     T value;
   };
 
+  [[nodiscard]] T& get_slot(std::size_t index) const {
+    return slots_[(head_ + index) & (capacity_ - 1)].value;
+  }
+
   void reallocate_slots(std::uint32_t capacity) {
     auto slots = std::make_unique<Slot[]>(capacity);
-    for (std::uint32_t index = 0; index < size_; ++index) slots[index].value = std::move((*this)[index]);
+    for (std::uint32_t index = 0; index < size_; ++index) slots[index].value = std::move(get_slot(index));
     slots_ = std::move(slots);
     capacity_ = capacity;
     head_ = 0;
@@ -57,7 +72,9 @@ class RingQueue {
   std::unique_ptr<Slot[]> slots_;
   std::uint32_t capacity_ = 0;  // 0 or a power of two.
   std::uint32_t head_ = 0;
-  std::uint32_t size_ = 0;
+  std::uint32_t size_ = 0;          // Of the ring.
+  std::uint32_t inline_count_ = 0;  // 1 while first_ precedes the ring.
+  T first_{};
 };
 
 }  // namespace seqlink
