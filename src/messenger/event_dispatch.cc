@@ -1,5 +1,6 @@
 #include "messenger/event_dispatch.h"
 
+#include "common/recycling_allocator.h"
 #include "messenger/peer_link.h"
 #include "messenger/pending_delivery.h"
 
@@ -45,7 +46,8 @@ void run_message_handler(const Handlers& handlers, const std::shared_ptr<Pending
 
 void dispatch_message(const Handlers& handlers, std::shared_ptr<SessionHandle> handle,
                       session::Event& event) {
-  const auto state = std::make_shared<PendingDelivery>(std::move(handle), event.sequence, event.message);
+  const auto state = std::allocate_shared<PendingDelivery>(RecyclingAllocator<PendingDelivery>(),
+                                                           std::move(handle), event.sequence, event.message);
   if (!session::is_reply_tag(event.message.call_tag) && !handlers.on_message)
     return;  // The destructor of `state` resets the session.
   running_delivery = state.get();

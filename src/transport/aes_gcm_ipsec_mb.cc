@@ -41,7 +41,9 @@ const std::optional<GcmFunctions>& get_functions() {
 
 }  // namespace
 
-AesGcm::Library AesGcm::get_fastest_library() { return get_functions() ? Library::ipsec_mb : Library::openssl; }
+AesGcm::Library AesGcm::get_fastest_library() {
+  return get_functions() ? Library::ipsec_mb : Library::openssl;
+}
 
 void AesGcm::expand_key(const Key& key) {
   static_assert(sizeof(gcm_key_data) <= sizeof(ExpandedKey));

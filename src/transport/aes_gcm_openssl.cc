@@ -12,7 +12,8 @@ void transform_bytes(EVP_CIPHER_CTX* context, bool is_encrypting, const AesGcm::
   int size = 0;
   const bool has_succeeded =
       EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), is_encrypting ? 1 : 0) == 1 &&
-      EVP_CipherUpdate(context, nullptr, &size, reinterpret_cast<const unsigned char*>(associated_data.data()),
+      EVP_CipherUpdate(context, nullptr, &size,
+                       reinterpret_cast<const unsigned char*>(associated_data.data()),
                        static_cast<int>(associated_data.size())) == 1 &&
       EVP_CipherUpdate(context, data, &size, data, static_cast<int>(bytes.size())) == 1;
   SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
@@ -30,7 +31,8 @@ void AesGcm::create_context(const Key& key) {
   // With a fixed algorithm and key size, only an allocation can fail.
   while (true) {
     context_.reset(EVP_CIPHER_CTX_new());
-    if (context_ && EVP_EncryptInit_ex(context_.get(), get_aes_gcm_cipher(), nullptr, key.data(), nullptr) == 1)
+    if (context_ &&
+        EVP_EncryptInit_ex(context_.get(), get_aes_gcm_cipher(), nullptr, key.data(), nullptr) == 1)
       return;
     handle_allocation_failure();
   }

@@ -13,14 +13,15 @@ namespace {
 // pthread key's value alone, and the end of a thread destroys that after every thread_local object.
 template <std::size_t kSize>
 wire::MutableBytes get_thread_buffer() {
-  static const pthread_key_t key = [] {
-    pthread_key_t created = 0;
-    const int status = ::pthread_key_create(&created, [](void* buffer) { ::operator delete(buffer); });
-    SEQLINK_ASSERT(status == 0, "pthread_key_create: error {}", status);
-    return created;
-  }();
-  void* buffer = ::pthread_getspecific(key);
+  thread_local void* buffer = nullptr;
   if (buffer == nullptr) [[unlikely]] {
+    static const pthread_key_t key = [] {
+      pthread_key_t created = 0;
+      const int status =
+          ::pthread_key_create(&created, [](void*) { ::operator delete(std::exchange(buffer, nullptr)); });
+      SEQLINK_ASSERT(status == 0, "pthread_key_create: error {}", status);
+      return created;
+    }();
     buffer = ::operator new(kSize);
     while (::pthread_setspecific(key, buffer) != 0) handle_allocation_failure();
   }
