@@ -8,10 +8,9 @@
 // The channel rule: work for a message on channel c may wait only for channels above c. A program that
 // follows it cannot deadlock. send_or_defer, call and reply do the waiting.
 //
-// A function that sends or flushes fails with resource_exhausted, and has no effect, if an allocation fails.
-// open_session fails with that code too. close and confirm succeed. cancel, update_peer without a host name,
-// request_confirmation, pause_delivery and resume_delivery wait until the allocation succeeds, and so does a
-// reset notice. Other functions, such as those that return a container or a string, can throw std::bad_alloc.
+// No function throws std::bad_alloc. While the process is out of memory, Messenger::create and Session's
+// send, send_wait and call fail with resource_exhausted. Other work uses a reserve, and then waits for
+// memory.
 //
 // After fork, the child holds no socket or lock of the parent's messengers. There, their functions fail with
 // used_after_fork or have no effect, and their destructors do nothing. The child may create its own.

@@ -51,7 +51,8 @@ Result<std::shared_ptr<Authenticator>> Authenticator::create(std::string_view na
 }
 
 Result<void> Authenticator::replace_credentials(const Credentials& credentials) {
-  auto context = TlsContext::create(name_, credentials, security_, is_client_);
+  auto context =
+      retry_openssl_call([&] { return TlsContext::create(name_, credentials, security_, is_client_); });
   SEQLINK_RETURN_IF_ERROR(context);
   const MutexLock lock(mutex_);
   const auto previous_context = std::exchange(tls_context_, std::move(*context));

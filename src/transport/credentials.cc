@@ -17,6 +17,7 @@ namespace {
 
 using transport::get_bio_text;
 using transport::OpenSslPointer;
+using transport::retry_openssl_call;
 
 bool add_name_entry(X509* certificate, int nid, std::string_view text) {
   return X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), nid, MBSTRING_UTF8,
@@ -99,7 +100,7 @@ Result<void> validate_file_name(std::string_view name) {
 
 Result<CertificateAuthority> create_certificate_authority(std::string_view cluster_name,
                                                           CertificateValidity validity) {
-  return create_certificate(cluster_name, validity, nullptr, nullptr);
+  return retry_openssl_call([&] { return create_certificate(cluster_name, validity, nullptr, nullptr); });
 }
 
 Result<transport::CredentialsIssuer> transport::create_credentials_issuer(
@@ -125,20 +126,24 @@ Result<transport::CredentialsIssuer> transport::create_credentials_issuer(
 
 Result<Credentials> issue_credentials(const CertificateAuthority& authority, std::string_view name,
                                       CertificateValidity validity) {
-  const auto issuer = transport::create_credentials_issuer(authority);
-  SEQLINK_RETURN_IF_ERROR(issuer);
-  return (*issuer)(name, validity);
+  return retry_openssl_call([&]() -> Result<Credentials> {
+    const auto issuer = transport::create_credentials_issuer(authority);
+    SEQLINK_RETURN_IF_ERROR(issuer);
+    return (*issuer)(name, validity);
+  });
 }
 
 Result<std::vector<CertificateInfo>> describe_certificates(std::string_view pem) {
-  const transport::OpenSslScope scope;
-  SEQLINK_RETURN_IF_ERROR(scope);
-  std::vector<CertificateInfo> descriptions;
-  for (const auto& certificate : transport::parse_certificates(pem, nullptr))
-    descriptions.push_back(transport::describe_certificate(certificate.get()));
-  if (descriptions.empty())
-    return make_error(ErrorCode::invalid_argument, "the text holds no PEM certificate");
-  return descriptions;
+  return retry_openssl_call([&]() -> Result<std::vector<CertificateInfo>> {
+    const transport::OpenSslScope scope;
+    SEQLINK_RETURN_IF_ERROR(scope);
+    std::vector<CertificateInfo> descriptions;
+    for (const auto& certificate : transport::parse_certificates(pem, nullptr))
+      descriptions.push_back(transport::describe_certificate(certificate.get()));
+    if (descriptions.empty())
+      return make_error(ErrorCode::invalid_argument, "the text holds no PEM certificate");
+    return descriptions;
+  });
 }
 
 Result<void> save_certificate_authority(const std::filesystem::path& directory,

@@ -66,6 +66,13 @@ OpenSslScope::~OpenSslScope() {
   if (is_usable_ && --scope_depth == 0) --open_scope_count;
 }
 
+void wait_for_openssl_memory() {
+  constexpr std::size_t kBlockBytes = std::size_t{64} << 10;  // Below the size at which malloc calls mmap.
+  std::array<void*, 32> blocks{};
+  for (void*& block : blocks) block = ::operator new(kBlockBytes);
+  for (void* block : blocks) ::operator delete(block);
+}
+
 std::vector<OpenSslPointer<X509>> parse_certificates(std::string_view pem, OSSL_LIB_CTX* library_context) {
   const auto bio = make_memory_bio(pem);
   std::vector<OpenSslPointer<X509>> certificates;

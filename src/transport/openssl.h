@@ -5,11 +5,13 @@
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
+#include <cerrno>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "common/allocation.h"
 #include "seqlink/credentials.h"
 
 namespace seqlink::transport {
@@ -54,6 +56,23 @@ struct OpenSslDeleter {
 
 template <typename T>
 using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter>;
+
+// Allocates and frees more than OpenSSL needs to initialize itself and to create a key or a TLS context.
+void wait_for_openssl_memory();
+
+// Repeats `function` until no allocation fails during it. Only errno shows that: OpenSSL reports many such
+// failures as invalid input, and ignores others. It does not recover from some, so the memory comes first.
+template <typename Function>
+auto retry_openssl_call(const Function& function) {
+  const int previous_error = errno;
+  while (true) {
+    wait_for_openssl_memory();
+    errno = 0;
+    auto result = function();
+    if (std::exchange(errno, previous_error) != ENOMEM) return result;
+    handle_allocation_failure();
+  }
+}
 
 // Empties this thread's error queue and describes its first entry.
 inline std::string take_openssl_error() {

@@ -41,8 +41,11 @@ Result<std::optional<TlsResult>> TlsHandshake::process_input(std::vector<std::by
   const OpenSslScope scope;
   SEQLINK_RETURN_IF_ERROR(scope);
   ERR_clear_error();
+  errno = 0;
   if (!ssl_) SEQLINK_RETURN_IF_ERROR(create_ssl());
-  if (!input.empty()) BIO_write(SSL_get_rbio(ssl_.get()), input.data(), static_cast<int>(input.size()));
+  if (!input.empty() &&
+      BIO_write(SSL_get_rbio(ssl_.get()), input.data(), static_cast<int>(input.size())) <= 0)
+    return tl::unexpected(describe_failure());
   const int status = SSL_get_error(ssl_.get(), SSL_do_handshake(ssl_.get()));
   // Without read-ahead, OpenSSL takes no byte beyond the handshake.
   input = take_bio_bytes(SSL_get_rbio(ssl_.get()));
@@ -54,6 +57,8 @@ Result<std::optional<TlsResult>> TlsHandshake::process_input(std::vector<std::by
 
 Error TlsHandshake::describe_failure() const {
   if (OpenSslScope::is_cleanup_waiting()) return OpenSslScope::error();
+  // OpenSSL may blame the peer's certificate for a failed allocation.
+  if (errno == ENOMEM) return {ErrorCode::resource_exhausted, "TLS handshake: out of memory"};
   const int reason = ERR_GET_REASON(ERR_peek_error());
   const std::string description = take_openssl_error();
   if (!refused_protocols_.empty() || reason == SSL_AD_REASON_OFFSET + SSL_AD_NO_APPLICATION_PROTOCOL)
