@@ -27,10 +27,10 @@ thread_local const EventLoop* polled_loop = nullptr;  // While this thread handl
 }  // namespace
 
 EventLoop::EventLoop(transport::Poller poller, FileDescriptor stall_timer, const Handlers& handlers,
-                     const MessengerConfig& config, Duration tick_interval)
+                     const MessengerConfig& config, const session::PeerSettings& peer_settings)
     : handlers_(handlers),
       config_(config),
-      tick_interval_(tick_interval),
+      peer_settings_(peer_settings),
       stall_timer_(std::move(stall_timer)),
       transmit_queue_(
           std::min(config.max_io_threads, count_usable_cpus() - 1)),  // The dispatch thread needs one.
@@ -48,8 +48,7 @@ bool EventLoop::can_defer_transmit(const EventLoop& link_loop) const {
 // No thread uses the timers yet. Locking io_mutex_ would invert its order with the caller's table mutex.
 Result<void> EventLoop::start_threads() ABSL_NO_THREAD_SAFETY_ANALYSIS {
   if (!dispatch_thread_.joinable()) {
-    last_poll_at_ = Clock::now();
-    next_tick_at_ = last_poll_at_ + tick_interval_;
+    last_tick_at_ = last_poll_at_ = Clock::now();
     auto thread = create_library_thread("seqlink-loop", [this] { run_dispatch_loop(); });
     SEQLINK_RETURN_IF_ERROR(thread);
     dispatch_thread_ = std::move(*thread);
@@ -217,7 +216,7 @@ void EventLoop::poll_for_dispatch() {
     io_mutex_.lock();
   }
   const MutexLock io_lock(io_mutex_, std::adopt_lock);
-  TimePoint deadline = begin_sleep(next_tick_at_);
+  TimePoint deadline = begin_sleep(get_next_tick_time());
   if (deadline != TimePoint::min() && sleep_until_next_poll()) deadline = TimePoint::min();
   const std::size_t event_count = poll_sockets(deadline, true);
   transmit_queue_.flush_links(iteration_work_);
@@ -289,13 +288,13 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
   const TimePoint now = Clock::now();
   // One of the two threads polls at least once a tick, so a long gap means that the process did not run.
   if (const Duration gap = now - std::exchange(last_poll_at_, now);
-      gap > std::min(kMinPauseDuration, 6 * tick_interval_)) {
+      gap > std::min(kMinPauseDuration, 6 * session::Peer::get_tick_interval(peer_settings_))) {
     if (gap > kMinPauseDuration) last_pause_end_ = now;
     visit_links(*get_links(), [&](PeerLink& link) { link.handle_local_pause(gap, now); });
   }
   handle_socket_events(events, now);
   for (const auto& link : woken) link->handle_wakeup(now);
-  if (now >= next_tick_at_) handle_timers(now);
+  if (now >= get_next_tick_time()) handle_timers(now);
   replay_scheduler_.update_batches(now);
   polled_loop = nullptr;
   return events.size();
@@ -323,8 +322,11 @@ void EventLoop::handle_socket_events(std::span<const epoll_event> events, TimePo
     handle_event(bulk_events_[bulk_read_count_++ % bulk_events_.size()]);
 }
 
+TimePoint EventLoop::get_next_tick_time() const {
+  return get_last_tick_time() + session::Peer::get_current_tick_interval(peer_settings_);
+}
+
 void EventLoop::handle_timers(TimePoint now) {
-  next_tick_at_ = now + tick_interval_;
   const Duration dispatch_stall = get_dispatch_stall(now);
   visit_links(deadline_queue_.list_due_links(now),
               [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
@@ -415,7 +417,7 @@ void EventLoop::poll_beside_handler() {
   }
   std::size_t iteration_work = 0;
   transmit_queue_.flush_links(iteration_work);  // The sends of a handler that has since blocked.
-  poll_sockets(std::min(next_tick_at_, now + StallTimer::kInterval), false);
+  poll_sockets(std::min(get_next_tick_time(), now + StallTimer::kInterval), false);
   transmit_queue_.flush_links(iteration_work);
 }
 

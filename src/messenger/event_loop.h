@@ -38,7 +38,7 @@ class EventLoop {
   using Links = std::vector<std::shared_ptr<PeerLink>>;
 
   EventLoop(transport::Poller poller, FileDescriptor stall_timer, const Handlers& handlers,
-            const MessengerConfig& config, Duration tick_interval);
+            const MessengerConfig& config, const session::PeerSettings& peer_settings);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
@@ -105,6 +105,7 @@ class EventLoop {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
   void handle_socket_events(std::span<const epoll_event> events, TimePoint now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
+  [[nodiscard]] TimePoint get_next_tick_time() const;
   void handle_timers(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
 
   // Runs application code, and counts it for the standby thread.
@@ -113,7 +114,7 @@ class EventLoop {
 
   const Handlers& handlers_;
   const MessengerConfig& config_;
-  const Duration tick_interval_;
+  const session::PeerSettings& peer_settings_;
   std::atomic<std::uint64_t> dispatch_phase_ = 0;  // Odd while the dispatch thread is not doing I/O.
   std::atomic<std::uint64_t> handler_serial_ = 0;  // Odd while a handler runs.
   std::atomic<std::uint64_t> stalled_serial_ = 0;
@@ -153,7 +154,6 @@ class EventLoop {
   std::size_t bulk_read_count_ ABSL_GUARDED_BY(io_mutex_) = 0;
   std::vector<epoll_event> bulk_events_ ABSL_GUARDED_BY(io_mutex_);
   TimePoint last_poll_at_ ABSL_GUARDED_BY(io_mutex_);
-  TimePoint next_tick_at_ ABSL_GUARDED_BY(io_mutex_);
   transport::Poller poller_;  // wait_for_events needs io_mutex_.
 
   std::thread dispatch_thread_;

@@ -11,8 +11,8 @@ struct PeerGroupState {
   PeerGroupState(const MessengerConfig& config, PeerGroup peer_group, std::size_t group_index)
       : group(std::move(peer_group)),
         first_loop_index(group_index * config.dispatch_threads),
-        send_budget(config.send_queue_limit_bytes, config.max_message_bytes,
-                    config.channel_max_message_bytes),
+        send_budget(config.send_queue_limit_bytes, config.max_message_bytes, config.channel_max_message_bytes,
+                    session::BudgetKind::send),
         inbox_budget(config.inbox_limit_bytes, config.max_message_bytes, config.channel_max_message_bytes),
         peer_settings{config.name,
                       config.is_client,

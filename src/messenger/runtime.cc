@@ -71,7 +71,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
     auto stall_timer = StallTimer::create_descriptor();
     SEQLINK_RETURN_IF_ERROR(stall_timer);
     loops_.push_back(std::make_unique<EventLoop>(std::move(*poller), std::move(*stall_timer), handlers_,
-                                                 config_, session::Peer::get_tick_interval(settings)));
+                                                 config_, settings));
   }
   auto poller = transport::Poller::create();
   SEQLINK_RETURN_IF_ERROR(poller);

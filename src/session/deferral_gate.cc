@@ -5,9 +5,9 @@
 
 namespace seqlink::session {
 
-DeferralGate::DeferralGate(std::size_t limit_bytes, const wire::MessageLimits& limits,
-                           const Watermarks& watermarks)
-    : limit_bytes_(limit_bytes), watermarks_(watermarks) {
+DeferralGate::DeferralGate(std::size_t limit_bytes, std::size_t min_closing_bytes,
+                           const wire::MessageLimits& limits, const Watermarks& watermarks)
+    : limit_bytes_(limit_bytes), min_closing_bytes_(min_closing_bytes), watermarks_(watermarks) {
   for (Channel channel = 0; channel < kChannelCount; ++channel)
     max_message_cost_ = std::max(max_message_cost_, get_max_message_cost(limits, channel));
 }
@@ -34,7 +34,7 @@ void DeferralGate::update_gate(const std::atomic<std::size_t>& used_bytes) {
     const std::size_t hysteresis_bytes = is_closed(channel) ? watermarks_[0] / 64 : 0;
     // Beside stuck peers that hold a watermark, one deferred message must not stop all small ones.
     const std::size_t max_bytes = total_bytes_ > max_message_cost_ ? watermarks_[channel] : limit_bytes_;
-    if (used_bytes + hysteresis_bytes > max_bytes) break;
+    if (used_bytes + hysteresis_bytes > max_bytes && used_bytes >= min_closing_bytes_) break;
   }
   if (closed_channel_count_.exchange(closed_count) <= closed_count) return;
   for (const auto& [ticket, handler] : std::exchange(waiters_, {})) handler->schedule_wakeup();

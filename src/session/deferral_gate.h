@@ -17,7 +17,9 @@ namespace seqlink::session {
 // Thread-safe. Its mutex is held during WakeupHandler::schedule_wakeup.
 class DeferralGate {
  public:
-  DeferralGate(std::size_t limit_bytes, const wire::MessageLimits& limits, const Watermarks& watermarks);
+  // No gate is closed while less than `min_closing_bytes` is in use.
+  DeferralGate(std::size_t limit_bytes, std::size_t min_closing_bytes, const wire::MessageLimits& limits,
+               const Watermarks& watermarks);
 
   // Each of these is followed by update_gate.
   void add_deferred_bytes(Channel channel, std::size_t bytes);
@@ -40,6 +42,7 @@ class DeferralGate {
   std::atomic<std::size_t> total_bytes_ = 0;
   std::atomic<Channel> closed_channel_count_ = 0;
   const std::size_t limit_bytes_;
+  const std::size_t min_closing_bytes_;
   std::size_t max_message_cost_ = 0;
   const Watermarks watermarks_;
 

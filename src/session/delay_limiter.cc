@@ -20,7 +20,7 @@ constexpr Duration kDoublingInterval = 2s;
 constexpr Duration kBasePeriod = 10s;
 constexpr Duration kFloorTimeout = 5s;
 constexpr Duration kFixedBaseInterval = 30s;
-constexpr Duration kBurstStallTimeout = 450ms;  // Every account has had a tick without progress.
+constexpr Duration kBurstStallTimeout = 300ms;  // Longer than a tick.
 constexpr std::size_t kBurstDivisor = 16;
 constexpr std::size_t kBurstGrowthFactor = 4;
 constexpr std::size_t kFloorDivisor = 128;
@@ -37,6 +37,7 @@ void DelayLimiter::record_release(std::size_t bytes, Duration delay, std::size_t
   update_burst_bytes(queued_bytes);
   const bool is_prompt = delay <= base_delay + kPromptDelay;
   slow_since_ = is_prompt ? TimePoint::max() : std::min(slow_since_, now);
+  if (is_prompt) prompt_at_ = now;
   if (delay > base_delay + kLateDelay) late_at_ = now;
   // Messages pass the queued bytes, so those wait for something else.
   if (is_prompt && now - late_at_ >= kLateDelay) limit_bytes_ = std::max(limit_bytes_, queued_bytes);
@@ -85,12 +86,16 @@ void DelayLimiter::update_burst_bytes(std::size_t queued_bytes) {
                            std::min(burst_bytes_, kBurstGrowthFactor * queued_bytes)});
 }
 
-void DelayLimiter::handle_tick(bool has_progress, std::size_t queued_bytes, TimePoint now) {
+void DelayLimiter::handle_tick(bool has_progress, std::size_t queued_bytes, std::size_t stalled_bytes,
+                               TimePoint now) {
   // Late ticks show that this process waits for a CPU, not that its messages wait for a peer.
   if (now - std::exchange(ticked_at_, now) >= kBurstStallTimeout) progress_at_ = now;
   update_rate(0, now);
   update_burst_bytes(queued_bytes);
   if (has_progress) progress_at_ = now;
+  // Prompt messages pass the stalled bytes, so those are no burst.
+  if (now - prompt_at_ < kLateDelay)
+    burst_bytes_ = std::max(burst_bytes_, stalled_bytes + max_bytes_ / kBurstDivisor);
   // Bytes of which none move wait for stuck peers or for the application, and are no queue.
   if (now - progress_at_ >= kBurstStallTimeout && now - burst_raised_at_ >= kBurstStallTimeout / 2) {
     burst_bytes_ = std::max(burst_bytes_, kBurstGrowthFactor * queued_bytes);

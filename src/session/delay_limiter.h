@@ -23,7 +23,8 @@ class DelayLimiter {
   // accounts.
   void record_release(std::size_t bytes, Duration delay, std::size_t queued_bytes, TimePoint now);
   // Raises the limits while no message is late. `has_progress` is that of one account since its last tick.
-  void handle_tick(bool has_progress, std::size_t queued_bytes, TimePoint now);
+  // `stalled_bytes` is a part of `queued_bytes`.
+  void handle_tick(bool has_progress, std::size_t queued_bytes, std::size_t stalled_bytes, TimePoint now);
 
   [[nodiscard]] std::size_t get_limit_bytes() const { return limit_bytes_; }
   // Bounds what many accounts queue before the first of their messages can be late.
@@ -44,6 +45,7 @@ class DelayLimiter {
   TimePoint progress_at_;
   TimePoint burst_raised_at_;
   TimePoint slow_since_ = TimePoint::max();  // The first release after the last prompt one.
+  TimePoint prompt_at_;
   TimePoint late_at_;
   TimePoint doubles_at_;
   TimePoint above_floor_at_;

@@ -14,9 +14,8 @@ constexpr Duration kAbandonTimeout = 10s;
 Activity get_activity(const PeerLiveness& peer, Duration stall_time) {
   if (!peer.is_connected() || stall_time >= kAbandonTimeout) return Activity::abandoned;
   // Memory that goes to a client which has stopped too returns by its eviction.
-  if (!peer.is_responsive() && (peer.is_client() || stall_time >= kUnresponsiveTimeout))
-    return Activity::abandoned;
-  return stall_time >= kStuckTimeout ? Activity::stalled : Activity::active;
+  if (!peer.is_responsive() && (peer.is_client() || stall_time >= kStallTimeout)) return Activity::abandoned;
+  return stall_time >= kStallTimeout ? Activity::stalled : Activity::active;
 }
 
 }  // namespace
@@ -81,11 +80,14 @@ void MemoryAccount::set_pool_bytes(std::size_t bytes) {
   if (activity_ == Activity::active)
     loan.active_bytes =
         subtract_saturating(loan.queued_bytes, subtract_saturating(stalled_bytes_, overtaken_bytes_));
+  if (activity_ != Activity::active && bytes > 0) loan.stalled_share_bytes = share_bytes_;
   budget_.replace_loan(channel_, std::exchange(loan_, loan), loan);
 }
 
 std::size_t MemoryAccount::get_window_bytes() const {
-  return get_exempt_bytes() == 0 || budget_.is_short() ? used_bytes_ : used_bytes_ - get_exempt_bytes();
+  return get_exempt_bytes() == 0 || budget_.is_short(budget_.active_bytes_)
+             ? used_bytes_
+             : used_bytes_ - get_exempt_bytes();
 }
 
 bool MemoryAccount::fits_window(std::size_t bytes, bool is_ready) const {
@@ -207,7 +209,7 @@ void MemoryAccount::dismiss_waiters() {
 
 void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool may_exempt, Duration elapsed,
                                 TimePoint now) {
-  is_peer_silent_ = !peer.is_responsive() && (peer.is_connected() || is_stuck());
+  is_peer_silent_ = !peer.is_responsive() && (peer.is_connected() || stall_time_ >= kStuckTimeout);
   if (!is_blocked && !is_borrowing()) return record_progress();
   if (!std::exchange(has_progress_, false)) stall_time_ += elapsed;
   const Activity activity = get_activity(peer, stall_time_);
@@ -215,7 +217,8 @@ void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool 
     stalled_bytes_ = used_bytes_;
   const MutexLock lock(budget_.mutex_);
   MemoryBudget::ChannelPool& pool = budget_.channels_[channel_];
-  pool.delay_limiter.handle_tick(loan_.queued_bytes > 0 && !is_stalling(), pool.queued_bytes, now);
+  pool.delay_limiter.handle_tick(loan_.queued_bytes > 0 && !is_stalling(), pool.queued_bytes,
+                                 pool.queued_bytes - pool.active_bytes, now);
   activity_ = activity;
   set_pool_bytes(loan_.pool_bytes);  // The standing bytes follow the number of sessions.
   budget_.serve_waiters();

@@ -9,12 +9,6 @@
 
 namespace seqlink::session {
 
-// A peer is stuck after three whole ticks without progress, which is at most 1 s after its last progress.
-inline constexpr Duration kStuckTimeout = std::chrono::milliseconds(700);
-// Two whole ticks. A waiter is passed over after one, so the room that an unresponsive holder leaves does not
-// go to peers that stopped with it.
-inline constexpr Duration kUnresponsiveTimeout = std::chrono::milliseconds(450);
-
 class MemoryAccount {
  public:
   enum class WaitResult { queued, granted, dismissed };
@@ -28,7 +22,8 @@ class MemoryAccount {
   void add_used_bytes(std::size_t bytes);
   // `is_oldest` is false for a message that is released while an earlier one is not.
   void remove_used_bytes(std::size_t bytes, bool is_oldest = true);
-  // The messages that are older than a released one. Unless memory is short, they do not fill the window.
+  // The messages that are older than a released one. Unless stalled messages make memory short, they do not
+  // fill the window.
   void set_overtaken_bytes(std::size_t bytes) { overtaken_bytes_ = bytes; }
   // Deferred messages count toward the budget, and need no capacity.
   void add_deferred_bytes(std::size_t bytes);
@@ -83,7 +78,7 @@ class MemoryAccount {
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // Whether the last tick saw a message or borrowed memory, and no progress.
   [[nodiscard]] bool is_stalling() const { return stall_time_ != Duration::zero(); }
-  [[nodiscard]] bool is_stuck() const { return stall_time_ >= kStuckTimeout; }
+  [[nodiscard]] Duration get_stall_time() const { return stall_time_; }
   // Whether other accounts depend on the liveness of this account's peer.
   [[nodiscard]] bool is_needed() const {
     return is_borrowing() && (budget_.is_contended(channel_) || budget_.is_short());

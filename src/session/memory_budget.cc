@@ -32,10 +32,12 @@ Watermarks derive_watermarks(std::size_t limit_bytes, const wire::MessageLimits&
 }  // namespace
 
 MemoryBudget::MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes,
-                           std::span<const std::size_t> channel_max_bytes)
+                           std::span<const std::size_t> channel_max_bytes, BudgetKind kind)
     : limit_bytes_(limit_bytes),
+      stuck_limit_bytes_(kind == BudgetKind::send ? limit_bytes - limit_bytes / 4 : 0),
       limits_(derive_message_limits(limit_bytes, max_message_bytes, channel_max_bytes)),
       watermarks_(derive_watermarks(limit_bytes, limits_)),
+      gate_(limit_bytes, stuck_limit_bytes_, limits_, watermarks_),
       free_share_bytes_(limit_bytes / kSharesDivisor) {
   for (ChannelPool& channel : channels_) channel.delay_limiter = DelayLimiter(limit_bytes);
 }
@@ -88,8 +90,9 @@ void MemoryBudget::remove_used_bytes(std::size_t bytes) {
 void MemoryBudget::replace_loan(Channel channel, const Loan& previous, const Loan& next) {
   pool_bytes_.store(pool_bytes_ + next.pool_bytes - previous.pool_bytes, std::memory_order_relaxed);
   borrowed_bytes_ += next.borrowed_bytes - previous.borrowed_bytes;
-  active_bytes_ += next.active_bytes - previous.active_bytes;
+  active_bytes_.store(active_bytes_ + next.active_bytes - previous.active_bytes, std::memory_order_relaxed);
   returning_bytes_ += next.returning_bytes - previous.returning_bytes;
+  stalled_share_bytes_ += next.stalled_share_bytes - previous.stalled_share_bytes;
   channels_[channel].pool_bytes += next.pool_bytes - previous.pool_bytes;
   channels_[channel].queued_bytes += next.queued_bytes - previous.queued_bytes;
   channels_[channel].queued_account_count +=
@@ -102,8 +105,17 @@ std::size_t MemoryBudget::get_free_bytes(Channel channel, bool is_deferred,
   // Deferred messages can exceed their watermark, and may wait for this channel. So they never stop it
   // wholly.
   const bool ignores_deferred = is_deferred || channels_[channel].pool_bytes == 0;
-  return subtract_saturating(watermarks_[channel] + returned_bytes,
-                             pool_bytes_ + (ignores_deferred ? 0 : get_deferred_bytes()));
+  const std::size_t held_bytes = pool_bytes_ + (ignores_deferred ? 0 : get_deferred_bytes());
+  const std::size_t max_cost = get_max_message_cost(limits_, channel);
+  // Lower channels that have passed their watermarks take no room from this one.
+  std::size_t lower_bytes = 0;
+  for (Channel lower = 0; lower < channel; ++lower) lower_bytes += channels_[lower].pool_bytes;
+  const std::size_t free_bytes = subtract_saturating(
+      std::max(watermarks_[channel], lower_bytes + max_cost) + returned_bytes, held_bytes);
+  const bool is_filled_by_stalled = held_bytes - active_bytes_ + max_cost > watermarks_[channel];
+  const bool may_overdraw =
+      is_filled_by_stalled && held_bytes + stalled_share_bytes_ - returned_bytes < stuck_limit_bytes_;
+  return may_overdraw ? std::max(free_bytes, max_cost) : free_bytes;
 }
 
 std::size_t MemoryBudget::get_active_room(Channel channel) const {

@@ -2,15 +2,16 @@
 //
 // 1/32 of the limit is divided into guaranteed shares. The rest is a pool, lent under three rules:
 // - Watermarks, against deadlock. A channel leaves room for one maximum-size message of each channel above
-//   it, so the highest channel drains, then the one below it.
+//   it, so the highest channel drains, then the one below it. In a send limit, stalled accounts that hold
+//   less than three quarters never keep a message out: it may pass its watermark, and those above it move up.
 // - Windows, against peers that stop one after another. The fuller the pool, the less an account may hold
 //   when it asks for one more message.
 // - The active limit, against peers that stop at once and against queueing delay. Active accounts hold at
-// most
-//   as much as is free, and a channel's at most what its DelayLimiter allows. A channel without any gets one
-//   message. Others wait in FIFO order, higher channels first.
+//   most as much as is free, and a channel's at most what its DelayLimiter allows. A channel without any gets
+//   one message. Others wait in FIFO order, higher channels first.
 //
-// Invariant: the capacities of all accounts add up to at most the limit.
+// Invariant: the capacities of all accounts add up to at most the limit or, in a send limit, three quarters
+// of it with the shares and one maximum-size message of each channel.
 #pragma once
 
 #include <atomic>
@@ -31,12 +32,14 @@ enum class Activity : std::uint8_t {
   abandoned,  // Not at all, so no waiter keeps its turn for it.
 };
 
+enum class BudgetKind : std::uint8_t { send, inbox };
+
 // Thread-safe. Its mutex is held during WakeupHandler::schedule_wakeup.
 class MemoryBudget {
  public:
   // Precondition: get_sufficient_limit returns `limit_bytes`.
   MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes,
-               std::span<const std::size_t> channel_max_bytes = {});
+               std::span<const std::size_t> channel_max_bytes = {}, BudgetKind kind = BudgetKind::inbox);
 
   void add_session() { session_count_.fetch_add(1, std::memory_order_relaxed); }
   void remove_session() { session_count_.fetch_sub(1, std::memory_order_relaxed); }
@@ -54,6 +57,9 @@ class MemoryBudget {
   }
   // Whether an account or a session waits for memory, or soon may.
   [[nodiscard]] bool is_under_pressure() const { return contended_channels_ != 0 || is_short(); }
+  // A client has lost its session because it held this budget's memory.
+  void record_eviction(TimePoint now) { evicted_at_ = now; }
+  [[nodiscard]] TimePoint get_eviction_time() const { return evicted_at_; }
   // Whether any account waits, or a session waits at the deferral gate, apart from those of `handler`.
   [[nodiscard]] bool has_other_waiter(const WakeupHandler& handler) const;
   // Whether more than half of channel 0's watermark is in use, apart from `excluded_bytes`.
@@ -76,10 +82,11 @@ class MemoryBudget {
   // What one account, or a grant that it has not taken yet, adds to the counters.
   struct Loan {
     std::size_t pool_bytes = 0;
-    std::size_t borrowed_bytes = 0;   // The part above the standing bytes.
-    std::size_t active_bytes = 0;     // The part of borrowed_bytes that messages need.
-    std::size_t queued_bytes = 0;     // The same with stalled accounts and stalled messages.
-    std::size_t returning_bytes = 0;  // borrowed_bytes, unless the account is abandoned.
+    std::size_t borrowed_bytes = 0;       // The part above the standing bytes.
+    std::size_t active_bytes = 0;         // The part of borrowed_bytes that messages need.
+    std::size_t queued_bytes = 0;         // The same with stalled accounts and stalled messages.
+    std::size_t returning_bytes = 0;      // borrowed_bytes, unless the account is abandoned.
+    std::size_t stalled_share_bytes = 0;  // What a stalled account holds beside pool_bytes.
   };
 
   struct Waiter {
@@ -107,7 +114,7 @@ class MemoryBudget {
     std::uint64_t served_ticket = 0;
     std::array<std::uint64_t, kAnswerCount> last_tickets{};
 
-    // The waiters of each Answer are in FIFO order, and those three queues take turns. So retries that are
+    // The waiters of each Answer are in FIFO order, and those queues take turns. So retries that are
     // rejected again, on the same or on new sessions, delay a session that gets replies by few messages.
     [[nodiscard]] std::uint64_t issue_ticket(Answer last_answer) {
       const auto index = static_cast<std::size_t>(last_answer);
@@ -140,19 +147,22 @@ class MemoryBudget {
   std::atomic<std::size_t> used_bytes_ = 0;
   std::atomic<std::size_t> peak_bytes_ = 0;
   std::atomic<std::size_t> session_count_ = 0;
-  // These two change only with mutex_ held.
+  std::atomic<TimePoint> evicted_at_{};
+  // These three change only with mutex_ held.
+  std::atomic<std::size_t> active_bytes_ = 0;
   std::atomic<std::size_t> pool_bytes_ = 0;
   std::atomic<unsigned> contended_channels_ = 0;
   const std::size_t limit_bytes_;
+  const std::size_t stuck_limit_bytes_;  // Three quarters of a send limit, or 0.
   const wire::MessageLimits limits_;
   const Watermarks watermarks_;
-  DeferralGate gate_{limit_bytes_, limits_, watermarks_};
+  DeferralGate gate_;
 
   mutable Mutex mutex_;
   std::size_t free_share_bytes_ ABSL_GUARDED_BY(mutex_);
   std::size_t borrowed_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::size_t active_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::size_t returning_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::size_t stalled_share_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::array<ChannelPool, kChannelCount> channels_ ABSL_GUARDED_BY(mutex_);
 };
 

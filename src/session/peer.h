@@ -66,7 +66,6 @@ class Peer {
   [[nodiscard]] bool try_charge_deferred(SessionState& session, const Message& message,
                                          bool may_exceed_limit);
   void release_deferred(SessionState& session, const Message& message);
-  [[nodiscard]] bool is_stuck(const SessionState& session, Channel channel) const;
   [[nodiscard]] ErrorCode get_refusal_code(const SessionState& session, Channel channel) const;
   static void request_confirmation(SessionState& session);
   void set_paused(SessionState& session, Channel channel, bool is_paused);
@@ -163,10 +162,11 @@ class Peer {
   // Timers (peer_timers.cc, peer_keepalive.cc).
 
   static constexpr Duration kMaxTickInterval = std::chrono::milliseconds(250);
+  static constexpr Duration kShortTickInterval = std::chrono::milliseconds(50);
 
   void set_closely_observed(bool is_observed) { is_closely_observed_ = is_observed; }
-  // The host ticks every get_tick_interval(). It calls handle_tick at its first tick at or after this time,
-  // after it has read its sockets. Any call on the Peer can change the result.
+  // The host ticks every get_current_tick_interval(). It calls handle_tick at its first tick at or after this
+  // time, after it has read its sockets. Any call on the Peer can change the result.
   [[nodiscard]] TimePoint get_next_deadline() const;
   // An early call is harmless.
   void handle_tick(TimePoint now, Duration dispatch_stall);
@@ -178,6 +178,8 @@ class Peer {
   // The process did not run for `duration`, which therefore does not count as the peer's silence.
   void handle_local_pause(Duration duration, TimePoint now);
   [[nodiscard]] static Duration get_tick_interval(const PeerSettings& settings);
+  // Shorter while something waits for memory, so that rounding adds little to that wait. Thread-safe.
+  [[nodiscard]] static Duration get_current_tick_interval(const PeerSettings& settings);
 
  private:
   // A connection that is not the active one. It is closed handshake_timeout after `started_at`.
@@ -316,6 +318,8 @@ class Peer {
   // peer_memory.cc
   // Precondition: the session is open, and the message is valid.
   [[nodiscard]] SendResult accept_message(SessionState& session, const Message& message);
+  // For how long the peer has made no progress on `channel`, or answered no probe.
+  [[nodiscard]] Duration get_stall_time(const SessionState& session, Channel channel) const;
   void update_sender(SendChannel& sender, TimePoint now);
   void update_receiver(ReceiveChannel& receiver);
   void probe_for_waiter(const SendChannel& sender);
@@ -336,9 +340,9 @@ class Peer {
     return is_peer_client_ && !liveness_.is_responsive() && settings_.send_budget->is_short();
   }
   [[nodiscard]] bool needs_memory_tick() const;
-  // May reset the session.
   void handle_memory_tick(Duration elapsed, TimePoint now);
-  [[nodiscard]] bool should_evict_client() const;
+  void update_probe(TimePoint now);
+  [[nodiscard]] bool should_evict_client(TimePoint now) const;
   void revoke_inbox_memory(TimePoint now);
   void handle_credit_tick(TimePoint now);
 
@@ -373,7 +377,7 @@ class Peer {
   Counters counters_;
   PeerLiveness liveness_;
   mutable std::uint64_t gate_ticket_ = 0;  // The position among the waiters of the deferral gate, or 0.
-  std::uint8_t probe_tick_count_ = 0;      // For how many more ticks a large message counts as recent.
+  Duration recent_message_time_{};         // For how much longer a large message counts as recent.
   Channel refused_deferral_channel_ = 0;   // The highest one on which try_charge_deferred has failed, or 0.
   std::minstd_rand random_;
 
@@ -408,6 +412,7 @@ class Peer {
 
   const Duration tick_interval_ = get_tick_interval(settings_);
   TimePoint last_tick_at_;
+  TimePoint session_created_at_;
   TimePoint disconnected_at_;                    // The start of session_timeout.
   TimePoint probe_started_at_;                   // The probe is unanswered if this is after last_heard_at_.
   TimePoint long_outage_at_ = TimePoint::min();  // When one was last seen.

@@ -61,7 +61,7 @@ void Peer::create_current_session(TimePoint now) {
   liveness_.set_silent(false);
   // A stuck peer stays stuck if the application closes its session, as it may after a withdrawal.
   if (last_reset_reason_ != ResetReason::local_close) liveness_.clear_probe();
-  disconnected_at_ = now;
+  disconnected_at_ = session_created_at_ = now;
   settings_.send_budget->add_session();
   settings_.inbox_budget->add_session();
 }

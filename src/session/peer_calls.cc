@@ -195,15 +195,20 @@ bool Peer::try_accept_deferred_messages(SessionState& session, Channel channel) 
   return true;
 }
 
-// The source's later requests may be for healthy peers, so a call for a stuck one does not keep them paused.
+// The source's later requests may be for healthy peers, so a call for a stalled one does not keep them
+// paused.
 void Peer::update_stuck_calls(SessionState& session, Channel channel) {
   DeferredQueue& queue = session.deferrals->queues[channel];
-  if (queue.call_count == 0 || !is_stuck(session, channel)) return;
+  if (queue.call_count == 0) return;
+  const Duration stall_time = get_stall_time(session, channel);
+  if (stall_time < kProbeTimeout) return;
   // Each call also holds its source, so a long queue is a shortage in the inboxes of the sources' sessions.
   constexpr std::size_t kMaxBacklogDivisor = 32;
   const std::size_t deferred_bytes = use_channel(session, channel).sender.get_account().get_deferred_bytes();
-  const bool is_unavailable = get_refusal_code(session, channel) == ErrorCode::unavailable ||
-                              deferred_bytes > settings_.send_budget->get_limit_bytes() / kMaxBacklogDivisor;
+  const bool is_unavailable =
+      get_refusal_code(session, channel) == ErrorCode::unavailable ||
+      (stall_time >= kStuckTimeout &&
+       deferred_bytes > settings_.send_budget->get_limit_bytes() / kMaxBacklogDivisor);
   // The calls that still have a pause are the newest ones.
   auto entry = queue.messages.end();
   for (std::size_t count = is_unavailable ? queue.call_count

@@ -30,6 +30,13 @@ Duration Peer::get_tick_interval(const PeerSettings& settings) {
                    settings.handshake_timeout / 4, settings.session_timeout / 4});
 }
 
+Duration Peer::get_current_tick_interval(const PeerSettings& settings) {
+  const bool has_waiter = settings.send_budget->is_under_pressure() ||
+                          settings.inbox_budget->is_under_pressure() ||
+                          settings.send_budget->get_deferred_bytes() > 0;
+  return std::min(get_tick_interval(settings), has_waiter ? kShortTickInterval : kMaxTickInterval);
+}
+
 void Peer::apply_peer_parameters() {
   const wire::Parameters& parameters = peer_parameters_;
   connection_timeout_ = get_effective_timeout(settings_.connection_timeout, parameters.connection_timeout);

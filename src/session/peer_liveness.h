@@ -1,6 +1,6 @@
 // Whether a peer runs and takes messages. Channels use it to decide how much memory they risk on that peer.
 //
-// A peer is probed by a Ping at each tick while a memory decision depends on it. Any frame answers a probe.
+// A peer is probed by Pings while a memory decision depends on it. Any frame answers a probe.
 #pragma once
 
 #include <algorithm>
@@ -10,9 +10,19 @@
 
 namespace seqlink::session {
 
-// How this process has answered a peer's latest request.
-enum class Answer : std::uint8_t { reply, none, rejection };
-inline constexpr std::size_t kAnswerCount = 3;
+// For how long a peer has made no progress, or answered no probe. Nothing fails before kStuckTimeout for a
+// peer that is connected and answers. Earlier steps only let other work pass.
+//
+// A peer that misses a probe gets no more memory, and held requests stop delaying later ones.
+inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
+// A holder's memory stops counting as active. By then, each waiter that stopped with it has missed a probe.
+inline constexpr Duration kStallTimeout = 2 * kProbeTimeout;
+// The rest of P3's 1 s is slack for the ticks and for the recovery.
+inline constexpr Duration kStuckTimeout = 3 * kProbeTimeout;
+
+// How this process has answered a peer's latest request. A new session may be the retry of a rejected one.
+enum class Answer : std::uint8_t { reply, none, none_in_new_session, rejection };
+inline constexpr std::size_t kAnswerCount = 4;
 
 class PeerLiveness {
  public:
@@ -42,12 +52,18 @@ class PeerLiveness {
     unanswered_time_ = {};
   }
   void record_disconnection() { is_connected_ = false; }
-  // `is_probing`: a Ping follows this tick. Its timeout runs even if a full socket keeps it from being
-  // written.
-  void handle_tick(bool is_probing, Duration elapsed) {
+  void handle_tick(Duration elapsed) {
     if (has_probe_) unanswered_time_ += elapsed;
-    has_probe_ |= is_probing || !is_connected_;
-    if (is_probing) return;
+    has_probe_ |= !is_connected_;
+  }
+  // Each tick ends with one of these two. Returns true if a Ping is due, `interval` after the last one. Its
+  // timeout runs even if a full socket keeps it from being written.
+  [[nodiscard]] bool continue_probing(Duration interval, TimePoint now) {
+    if (now - probed_at_ < interval) return false;
+    probed_at_ = now;
+    return has_probe_ = true;
+  }
+  void stop_probing() {
     ready_channels_ = kAllChannels;  // No Pong would report a change.
     has_recent_pong_ = has_first_ping_ = false;
   }
@@ -59,7 +75,7 @@ class PeerLiveness {
 
   [[nodiscard]] bool is_client() const { return is_client_; }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
-  [[nodiscard]] bool is_responsive() const { return is_connected_ && unanswered_time_ == Duration::zero(); }
+  [[nodiscard]] bool is_responsive() const { return is_connected_ && unanswered_time_ < kProbeTimeout; }
   [[nodiscard]] bool is_ready(Channel channel) const {
     return is_responsive() && (ready_channels_ >> channel & 1U) != 0;
   }
@@ -85,6 +101,7 @@ class PeerLiveness {
   Duration unanswered_time_{};
   WakeupHandler& handler_;
   TimePoint last_sent_at_;
+  TimePoint probed_at_;
 };
 
 }  // namespace seqlink::session

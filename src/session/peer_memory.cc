@@ -8,9 +8,9 @@ namespace seqlink::session {
 namespace {
 
 constexpr int kTicksPerCreditReturn = 8;
-constexpr std::uint8_t kRecentTickCount = 8;
-// One whole tick. A peer that runs and has work for this process reconnects sooner.
-constexpr Duration kReconnectTimeout = std::chrono::milliseconds(200);
+constexpr Duration kRecentMessageInterval = std::chrono::seconds(2);
+// Between the probes of a peer that others may soon wait for, and the stall that confirms an early eviction.
+constexpr Duration kShortProbeInterval = 2 * Peer::kShortTickInterval;
 
 void add_sample(LatencyHistogram& histogram, Duration latency) {
   const auto bound_count =
@@ -32,7 +32,7 @@ SendResult Peer::accept_message(SessionState& session, const Message& message) {
   }
   if (had_refusal && !sender.has_refusal()) session.has_writable_event = true;
   if (is_reply_tag(message.call_tag)) record_answer(session, message.call_tag);
-  if (sender.get_account().is_borrowing()) probe_tick_count_ = kRecentTickCount;
+  if (sender.get_account().is_borrowing()) recent_message_time_ = kRecentMessageInterval;
   ++counters_.messages_accepted;
   counters_.payload_bytes_accepted += message.payload.size();
   if (active_.id.value == 0) update_dial();
@@ -40,7 +40,7 @@ SendResult Peer::accept_message(SessionState& session, const Message& message) {
 }
 
 ErrorCode Peer::get_refusal_code(const SessionState& session, Channel channel) const {
-  if (!is_stuck(session, channel)) return ErrorCode::would_block;
+  if (get_stall_time(session, channel) < kStuckTimeout) return ErrorCode::would_block;
   // One stream to one stuck peer takes nothing from others, and a client that does is evicted.
   const MemoryAccount& account = session.channels.find_channel(channel)->sender.get_account();
   const std::size_t own_bytes = account.get_capacity() + (is_peer_client_ ? account.get_deferred_bytes() : 0);
@@ -48,14 +48,17 @@ ErrorCode Peer::get_refusal_code(const SessionState& session, Channel channel) c
   return is_short ? ErrorCode::unavailable : ErrorCode::would_block;
 }
 
-bool Peer::is_stuck(const SessionState& session, Channel channel) const {
+Duration Peer::get_stall_time(const SessionState& session, Channel channel) const {
   const ChannelState* state = session.channels.find_channel(channel);
-  return state != nullptr && (state->sender.is_stuck() || liveness_.get_unanswered_time() >= kStuckTimeout);
+  if (state == nullptr) return Duration::zero();
+  return std::max(state->sender.get_quota().get_stall_time(), liveness_.get_unanswered_time());
 }
 
 bool Peer::try_charge_deferred(SessionState& session, const Message& message, bool may_exceed_limit) {
   // The gate of the next lower channel is open if a maximum-size message of this one fits.
   if (!may_exceed_limit && !is_gate_open(message.channel - 1)) {
+    if (refused_deferral_channel_ == 0 && is_peer_client_)
+      host_.schedule_wakeup();  // It may be stuck already.
     refused_deferral_channel_ = std::max(refused_deferral_channel_, message.channel);
     return false;
   }
@@ -120,41 +123,34 @@ void Peer::handle_credit_request(const wire::CreditRequest& request, TimePoint n
     reset_session(ResetReason::message_too_large, Disposal::keep_as_spare, now);
     return;
   }
+  if (const Answer answer = liveness_.get_last_answer();
+      answer == Answer::none || answer == Answer::none_in_new_session)
+    liveness_.record_answer(now - session_created_at_ < kStuckTimeout ? Answer::none_in_new_session
+                                                                      : Answer::none);
   use_channel(*current_, request.channel).receiver.handle_credit_request(request, liveness_);
 }
 
 std::uint8_t Peer::get_ready_channels() const {
-  // A handler that has run this long may never return.
-  constexpr Duration kBlockedHandlerTime = std::chrono::seconds(1);
   std::uint8_t ready_channels = 0;
-  for (Channel index = 0; index < kChannelCount && dispatch_stall_ < kBlockedHandlerTime; ++index) {
+  for (Channel index = 0; index < kChannelCount && dispatch_stall_ < kStallTimeout; ++index) {
     if (!current_->is_paused(index)) ready_channels |= 1U << index;
   }
   return ready_channels;
 }
 
 bool Peer::needs_memory_tick() const {
-  return !liveness_.is_responsive() || gate_ticket_ != 0 || probe_tick_count_ > 0 ||
+  return !liveness_.is_responsive() || gate_ticket_ != 0 || recent_message_time_ > Duration::zero() ||
          current_->channels.has_channel([this](const ChannelState& channel) {
            return channel.sender.needs_tick() || channel.receiver.needs_tick() ||
+                  (is_peer_client_ && channel.receiver.get_account().get_used_bytes() > 0) ||
                   channel.sender.get_credit_bytes() >
                       get_channel_share(peer_standing_credit_bytes_, channel.index);
          });
 }
 
 void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
-  // Waiting requests may be for this peer. If it has stopped with others, they must not wait a second time.
-  const bool is_likely_target = probe_tick_count_ > 0 && (settings_.inbox_budget->is_under_pressure() ||
-                                                          settings_.send_budget->is_under_pressure());
-  if (probe_tick_count_ > 0) --probe_tick_count_;
-  const bool is_probing =
-      is_likely_target || current_->channels.has_channel([this](const ChannelState& channel) {
-        return gate_ticket_ != 0 || channel.sender.has_refusal() ||
-               channel.sender.get_account().is_stalling() || channel.sender.get_account().is_needed() ||
-               channel.receiver.has_credit_request() || channel.receiver.get_account().is_needed();
-      });
-  liveness_.handle_tick(is_probing, elapsed);
-  active_.is_ping_pending |= is_probing && is_streaming();
+  liveness_.handle_tick(elapsed);
+  recent_message_time_ -= std::min(recent_message_time_, elapsed);
   revoke_inbox_memory(now);
   sample_delays(now);
   for (ChannelState& channel : current_->channels) {
@@ -166,44 +162,77 @@ void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
     if (!std::exchange(channel.is_unavailable, is_unavailable) && is_unavailable)
       current_->has_writable_event = true;
   }
-  if (should_evict_client()) reset_session(ResetReason::evicted, Disposal::close, now);
+  update_probe(now);
 }
 
-bool Peer::should_evict_client() const {
+// Peers are probed before anything waits for them, so that those that stop together cost one timeout.
+void Peer::update_probe(TimePoint now) {
+  const MemoryBudget& budget = *settings_.send_budget;
+  // Waiting requests may be for this peer.
+  const bool is_likely_target = recent_message_time_ > Duration::zero() &&
+                                (settings_.inbox_budget->is_under_pressure() || budget.is_under_pressure());
+  bool is_probing = is_likely_target || gate_ticket_ != 0;
+  bool is_stalling = false;
+  for (const ChannelState& channel : current_->channels) {
+    const MemoryAccount& inbox = channel.receiver.get_account();
+    const bool awaits_reply = is_peer_client_ && inbox.get_used_bytes() > 0 && budget.is_short();
+    is_stalling |= channel.sender.get_account().is_stalling();
+    is_probing |= awaits_reply || channel.sender.has_refusal() || channel.sender.get_account().is_needed() ||
+                  channel.receiver.has_credit_request() || inbox.is_needed();
+  }
+  if (!is_probing && !is_stalling) return liveness_.stop_probing();
+  const bool is_suspected =
+      (is_stalling || (is_likely_target && !is_peer_client_)) && liveness_.is_responsive();
+  if (liveness_.continue_probing(is_suspected ? kShortProbeInterval : kProbeTimeout, now))
+    active_.is_ping_pending |= is_streaming();
+}
+
+bool Peer::should_evict_client(TimePoint now) const {
   const MemoryBudget& budget = *settings_.send_budget;
   if (!is_peer_client_ || !budget.is_short()) return false;
+  // Others have just waited kStuckTimeout for a stuck client, and must not wait as long for each further one.
+  // So the timeout of a client that shows no sign of reading has run since its last confirmation.
+  const bool follows_eviction = now - budget.get_eviction_time() < kStuckTimeout;
   bool holds_memory = false;
   bool is_stuck = false;
+  bool is_stuck_early = false;
   std::size_t inbox_bytes = 0;
   for (const ChannelState& channel : current_->channels) {
     inbox_bytes += channel.receiver.get_account().get_used_bytes();
     const MemoryAccount& account = channel.sender.get_account();
     if (account.get_used_bytes() + account.get_deferred_bytes() <= account.get_standing_bytes()) continue;
     holds_memory = true;
-    is_stuck |= account.is_stuck();
+    const TimePoint confirmed_at =
+        std::max(session_created_at_, channel.sender.get_quota().get_release_time(now));
+    const bool is_unproven = account.get_deferred_bytes() > 0 || channel.sender.get_confirmed().value == 0;
+    is_stuck |= account.get_stall_time() >= kStuckTimeout;
+    is_stuck_early |= follows_eviction && is_unproven && now - confirmed_at >= kStuckTimeout &&
+                      (account.get_stall_time() >= kShortProbeInterval || !liveness_.is_ready(channel.index));
   }
-  if (is_stuck && !liveness_.is_responsive()) return true;
-  // A client that answers may read its messages later, so it keeps them until another session waits.
-  const bool is_gone = liveness_.get_unanswered_time() >=
-                       (liveness_.is_connected() ? kUnresponsiveTimeout : kReconnectTimeout);
-  // A worker that waits to reply to this client does not get to the requests of other sessions.
+  // A peer that runs and has work for this process reconnects within kProbeTimeout.
+  const bool is_gone =
+      liveness_.get_unanswered_time() >= (liveness_.is_connected() ? kStallTimeout : kProbeTimeout);
+  if (is_stuck && is_gone) return true;
+  // A client that answers may read its messages later, so it keeps them until another session waits. A worker
+  // that waits to reply to this client does not get to the requests of other sessions.
   const bool blocks_worker =
       refused_deferral_channel_ != 0 && settings_.inbox_budget->get_used_bytes() > inbox_bytes;
-  return holds_memory && (is_stuck || is_gone) && (blocks_worker || budget.has_other_waiter(host_));
+  return holds_memory && (is_stuck || is_stuck_early || is_gone) &&
+         (blocks_worker || budget.has_other_waiter(host_));
 }
 
 // Credit belongs to a connection, so closing that is the only way to take it back. The session continues.
 void Peer::revoke_inbox_memory(TimePoint now) {
   const bool is_short = settings_.inbox_budget->is_short();
   const Duration unanswered_time = liveness_.get_unanswered_time();
-  if (is_streaming() && is_short && unanswered_time >= kUnresponsiveTimeout &&
+  if (is_streaming() && is_short && unanswered_time >= kStallTimeout &&
       current_->channels.has_channel(
           [](const ChannelState& channel) { return channel.receiver.has_revocable_memory(); })) {
     handle_connection_error(active_.id, {ErrorCode::timed_out, "a stuck peer holds credit that others need"},
                             now);
   }
   if (active_.id.value != 0) return;
-  if (liveness_.is_silent() || (is_short && unanswered_time >= kReconnectTimeout)) {
+  if (liveness_.is_silent() || (is_short && unanswered_time >= kProbeTimeout)) {
     for (ChannelState& channel : current_->channels) channel.receiver.discard_partial_message();
   }
 }

@@ -64,7 +64,8 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   }
   if (was_silent || liveness_.is_silent()) update_dial();
   record_message_ages(now);
-  handle_memory_tick(elapsed, now);
+  // A late tick shows that this process waited for a CPU, and may not have read the peer's progress.
+  handle_memory_tick(std::min(elapsed, kMaxTickInterval), now);
 
   if (is_streaming()) handle_connection_tick(now);
   handle_wakeup(now);
@@ -77,6 +78,10 @@ void Peer::handle_connection_tick(TimePoint now) {
 
 void Peer::handle_wakeup(TimePoint now) {
   if (!current_) return;
+  if (should_evict_client(now)) {
+    settings_.send_budget->record_eviction(now);
+    return reset_session(ResetReason::evicted, Disposal::close, now);
+  }
   if (active_.id.value == 0) use_spare_connection(now);  // Also beside a handshake, which may be half-open.
   update_channels(now);
   update_deferrals(now);

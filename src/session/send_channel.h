@@ -82,7 +82,7 @@ class SendChannel {
   [[nodiscard]] bool is_replaying() const { return cursor_.written < cursor_.replay_end; }
   [[nodiscard]] std::size_t get_credit_bytes() const { return cursor_.credit_bytes; }
   [[nodiscard]] bool has_credit_return() const { return cursor_.credit_return_bytes > 0; }
-  [[nodiscard]] bool is_stuck() const { return quota_.is_stuck(); }
+  [[nodiscard]] const SendQuota& get_quota() const { return quota_; }
   [[nodiscard]] bool has_refusal() const { return quota_.has_refusal(); }
   [[nodiscard]] MemoryAccount& get_account() { return quota_.get_account(); }
   [[nodiscard]] const MemoryAccount& get_account() const { return quota_.get_account(); }

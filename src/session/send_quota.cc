@@ -101,6 +101,7 @@ void SendQuota::handle_tick(const PeerLiveness& peer, bool may_exempt, Duration 
   }
   return_surplus();
   const bool is_paused = peer.is_responsive() && !peer.is_ready(account_.get_channel());
+  if (has_release_) released_at_ = now;
   paused_time_ = !std::exchange(has_release_, false) && is_paused ? paused_time_ + elapsed : Duration::zero();
   // A peer that has no message to confirm owes only its answer to a probe.
   if (account_.get_used_bytes() == 0 && peer.is_ready(account_.get_channel())) account_.record_progress();

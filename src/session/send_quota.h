@@ -17,7 +17,7 @@ namespace seqlink::session {
 class SendQuota {
  public:
   // Memory is held for a retry until the first tick after this time.
-  static constexpr Duration kRetryTimeout = std::chrono::milliseconds(50);
+  static constexpr Duration kRetryTimeout = std::chrono::milliseconds(150);
 
   SendQuota(MemoryBudget& budget, Channel channel) : account_(budget, channel) {}
 
@@ -34,7 +34,9 @@ class SendQuota {
     return has_refusal() || held_bytes_ > 0 || account_.is_borrowing() || paused_time_ != Duration::zero();
   }
   // A peer that has paused the channel may still receive messages, which the account takes for progress.
-  [[nodiscard]] bool is_stuck() const { return account_.is_stuck() || paused_time_ >= kStuckTimeout; }
+  [[nodiscard]] Duration get_stall_time() const { return std::max(account_.get_stall_time(), paused_time_); }
+  // The first tick after the last confirmation.
+  [[nodiscard]] TimePoint get_release_time(TimePoint now) const { return has_release_ ? now : released_at_; }
   [[nodiscard]] bool has_refusal() const { return max_refused_cost_ > 0; }
   [[nodiscard]] MemoryAccount& get_account() { return account_; }
   [[nodiscard]] const MemoryAccount& get_account() const { return account_; }
@@ -55,6 +57,7 @@ class SendQuota {
   // What remains of the messages that were queued at the refusal. Later, smaller ones do not delay it.
   std::size_t bytes_ahead_ = 0;
   TimePoint held_until_;
+  TimePoint released_at_;
   bool has_release_ = false;  // Since the last tick.
   Duration paused_time_{};    // For how long the peer has reported a pause, and has confirmed nothing.
 };

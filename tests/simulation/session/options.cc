@@ -63,12 +63,11 @@ void draw_calls(Random& random, Options& options) {
 }
 
 // Has the proportions of the default limits, and no other faults.
-Options draw_primary_scenario(Random& random) {
+Options draw_primary_scenario(Random& random, std::initializer_list<PrimaryTrouble> troubles) {
   Options options{.limit_bytes = 1 << 20, .max_message_bytes = 64 << 10};
-  options.primary_trouble = random.draw_from({PrimaryTrouble::stuck_replicas, PrimaryTrouble::stuck_replicas,
-                                              PrimaryTrouble::dying_readers, PrimaryTrouble::dying_writers,
-                                              PrimaryTrouble::overload});
-  if (options.primary_trouble == PrimaryTrouble::stuck_replicas)
+  options.primary_trouble = random.draw_from(troubles);
+  if (options.primary_trouble == PrimaryTrouble::stuck_replicas ||
+      options.primary_trouble == PrimaryTrouble::mixed_writes)
     options.stuck_daemon_count = 1 + random.draw_below(3);
   options.daemon_count = 2 + options.stuck_daemon_count;
   options.stop_kind = random.draw_from({StopKind::pause, StopKind::partition, StopKind::pause_delivery});
@@ -85,6 +84,8 @@ Options draw_primary_scenario(Random& random) {
     options.payload_bytes = options.max_message_bytes / 16;
     options.worker_percent = 100;
     options.worker_time = 50ms;
+  } else if (options.primary_trouble == PrimaryTrouble::unread_replies) {
+    options.burst_count = random.draw_from({1, 8, 24});
   }
   return options;
 }
@@ -148,7 +149,11 @@ Options draw_options(std::uint64_t seed) {
   options.observed_percent = random.draw_from({0, 30});
   if (random.draw_percent(50)) options.dial_window_per_peer = DialSpread::kMaxWindow;
   options.instant_dial_percent = random.draw_from({0, 80});
-  return random.draw_percent(2) ? draw_primary_scenario(random) : options;
+  using enum PrimaryTrouble;
+  if (random.draw_percent(2))
+    return draw_primary_scenario(random,
+                                 {stuck_replicas, stuck_replicas, dying_readers, dying_writers, overload});
+  return random.draw_percent(1) ? draw_primary_scenario(random, {mixed_writes, unread_replies}) : options;
 }
 
 std::string to_string(const Options& options) {

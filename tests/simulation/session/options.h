@@ -44,6 +44,8 @@ enum class StopKind { pause, partition, pause_delivery };
 enum class PrimaryTrouble {
   none,            // The run has no such scenario.
   stuck_replicas,  // They write to the stuck daemons.
+  mixed_writes,    // The same, and so does every second write of the healthy clients.
+  unread_replies,  // They pipeline reads at a worker, and stop like the stuck daemons.
   dying_readers,
   dying_writers,
   overload,  // They send more than the primary's worker answers.

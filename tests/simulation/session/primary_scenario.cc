@@ -20,7 +20,9 @@ Link& PrimaryScenario::choose_replica(const SessionRecord& client_session) {
   const auto& client = static_cast<const Process&>(*client_session.message_counterpart->link->process);
   const std::size_t client_index = client.get_node_index() - options_.daemon_count;
   const bool is_stuck =
-      options_.primary_trouble == PrimaryTrouble::stuck_replicas && client_index >= kHealthyClientCount;
+      options_.stuck_daemon_count > 0 &&
+      (client_index >= kHealthyClientCount || (options_.primary_trouble == PrimaryTrouble::mixed_writes &&
+                                               ++progress_[client_index].write_count % 2 == 0));
   return primary_.get_link(
       primary_.world.daemon_names[is_stuck ? 2 + client_index % options_.stuck_daemon_count : 1]);
 }
@@ -30,10 +32,12 @@ void PrimaryScenario::send_requests(std::size_t client_index) {
   Process& client = get_client(client_index);
   if (client.is_paused()) return;
   const PrimaryTrouble trouble = options_.primary_trouble;
-  const bool is_read = trouble == PrimaryTrouble::dying_readers;
+  const bool is_read = trouble == PrimaryTrouble::dying_readers || trouble == PrimaryTrouble::unread_replies;
   const bool is_forwarded = !is_read && trouble != PrimaryTrouble::overload;
   CallWorkload& calls = client.application.get_calls();
-  const std::size_t depth = client_index < kHealthyClientCount ? 1 : options_.burst_count;
+  std::size_t depth = client_index < kHealthyClientCount ? 1 : options_.burst_count;
+  if (client_index < kHealthyClientCount && trouble == PrimaryTrouble::mixed_writes)
+    depth = calls.get_open_call_count() + 2;  // An open loop.
   for (std::size_t count = calls.get_open_call_count(); count < depth; ++count)
     calls.send_request(client.get_link(primary_.name), is_read ? 0 : options_.payload_bytes,
                        is_forwarded ? 1 : 0);
@@ -41,7 +45,13 @@ void PrimaryScenario::send_requests(std::size_t client_index) {
 
 void PrimaryScenario::cause_trouble() {
   if (scheduler_.get_time() < next_trouble_at_) return;
-  if (options_.primary_trouble == PrimaryTrouble::stuck_replicas) {
+  if (options_.primary_trouble == PrimaryTrouble::unread_replies) {
+    next_trouble_at_ = TimePoint::max();
+    for (std::size_t index = kHealthyClientCount; index < options_.client_count; ++index)
+      scheduler_.schedule_step(options_.latency, [this, index] {
+        simulation_.stop_process(options_.daemon_count + index, options_.stop_kind);
+      });
+  } else if (options_.stuck_daemon_count > 0) {
     if (stopped_replica_count_ == options_.stuck_daemon_count) return;
     stopped_replica_count_ += 1 + scheduler_.draw_below(options_.stuck_daemon_count - stopped_replica_count_);
     simulation_.stop_daemons(stopped_replica_count_, options_.stop_kind);
@@ -64,8 +74,10 @@ Duration PrimaryScenario::get_longest_wait() {
   Duration longest_wait{};
   for (std::size_t index = 0; index < kHealthyClientCount; ++index) {
     const std::size_t reply_count = get_client(index).application.get_calls().get_reply_count();
-    if (progress_[index].reply_count != reply_count || progress_[index].time == TimePoint())
-      progress_[index] = {reply_count, scheduler_.get_time()};
+    if (progress_[index].reply_count != reply_count || progress_[index].time == TimePoint()) {
+      progress_[index].reply_count = reply_count;
+      progress_[index].time = scheduler_.get_time();
+    }
     longest_wait = std::max(longest_wait, scheduler_.get_time() - progress_[index].time);
   }
   return longest_wait;

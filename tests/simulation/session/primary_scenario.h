@@ -19,6 +19,7 @@ class PrimaryScenario {
   struct Progress {
     std::size_t reply_count = 0;
     TimePoint time;
+    std::size_t write_count = 0;  // That the primary has forwarded.
   };
 
   [[nodiscard]] Process& get_client(std::size_t index) {

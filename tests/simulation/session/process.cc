@@ -64,8 +64,10 @@ void Link::finish_step() {
   world.checker.check_link(*this);
   world.checker.check_committed(peer_name, peer.get_known_incarnation());
   check_urgency();
+  owner.record_stall(*this);
   healthy_connection_ = {};
   owner.check_budgets();
+  owner.schedule_tick();
   if (peer.has_event()) owner.application.schedule_dispatch();
   if (peer.is_removable()) owner.remove_link(*this);
   request_batch();
@@ -110,7 +112,7 @@ void Link::grant_batch(ConnectionId connection, std::size_t byte_budget) {
     update_peer([&](Peer&) { peer.set_byte_budget(byte_budget); });
 }
 
-void Link::check_unused_credit() {
+void Link::check_unused_credit(Duration elapsed) {
   std::size_t credit_bytes = 0;  // Above the shares.
   if (current_session != nullptr &&
       peer.get_status(*current_session, owner.world.scheduler.get_time()).send_credit_bytes > 0) {
@@ -120,9 +122,8 @@ void Link::check_unused_credit() {
     }
   }
   const bool is_unchanged = std::exchange(credit_bytes_, credit_bytes) == credit_bytes;
-
-  unused_credit_check_count_ = is_unchanged && credit_bytes > 0 ? unused_credit_check_count_ + 1 : 0;
-  check_that(unused_credit_check_count_ < 2 * 20,
+  unused_credit_time_ = is_unchanged && credit_bytes > 0 ? unused_credit_time_ + elapsed : Duration::zero();
+  check_that(unused_credit_time_ < 20 * Peer::get_tick_interval(owner.settings),
              "P4: {} keeps {} bytes of unused credit from {} for 20 ticks", owner.label, credit_bytes,
              peer_name);
 }
@@ -294,7 +295,7 @@ void Link::send_frames(ConnectionId connection, wire::Bytes frames) {
         owner.name, std::get<wire::Restart>(wire::decode_frame(input).value()).sender.incarnation);
   }
   if (current_session != nullptr && Checker::record_written_frames(*current_session, frames)) {
-    unused_credit_check_count_ = 0;
+    unused_credit_time_ = {};
     if (first_type == wire::kFrameType<wire::Identify>) ++owner.world.checker.statistics.early_messages;
   }
   owner.world.network.send_record(owner.world.network.get_socket(connection), frames);
@@ -333,7 +334,7 @@ void Link::handle_connection_activated() {
              owner.label);
   if (first_sessions_.try_emplace(socket.id, current_session).first->second != current_session)
     ++owner.world.checker.statistics.reused_connections;
-  unused_credit_check_count_ = 0;  // Credit belongs to a connection.
+  unused_credit_time_ = {};  // Credit belongs to a connection.
 }
 
 void Link::handle_connection_deactivated() {
@@ -377,7 +378,8 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                     .is_client = node_index >= shared_world.options.daemon_count,
                     .max_message_bytes = get_max_message_bytes(shared_world.options, node_index)},
       world(shared_world),
-      send_budget(world.options.limit_bytes, max_message_bytes, world.options.channel_max_message_bytes),
+      send_budget(world.options.limit_bytes, max_message_bytes, world.options.channel_max_message_bytes,
+                  BudgetKind::send),
       inbox_budget(world.options.limit_bytes, max_message_bytes, world.options.channel_max_message_bytes),
       settings{.local_name = name,
                .is_client = is_client,
@@ -397,7 +399,8 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
   settings.dial_spread->window_per_peer = world.options.dial_window_per_peer;
   world.checker.record_identity(*this);
   world.checker.record_commit(*this);
-  schedule_step(world.scheduler.draw_duration(Peer::get_tick_interval(settings)), [this] { handle_tick(); });
+  ticked_at_ = world.scheduler.get_time() - world.scheduler.draw_duration(Peer::get_tick_interval(settings));
+  schedule_tick();
   application.start_workload();
 }
 
@@ -431,14 +434,30 @@ void Process::remove_link(const Link& link) {
   std::erase_if(links_, [&](const auto& entry) { return entry.second == &link; });
 }
 
-// The messages of a channel and those below it leave room for one message of each higher channel.
+// The messages of a channel and those below it leave room for one message of each higher channel. That room
+// is within limit_bytes, unless stalled messages hold what a healthy peer needs below three quarters.
 void Process::check_watermarks() const {
+  const std::size_t limit_bytes = world.options.limit_bytes;
+  std::size_t max_bytes = has_had_stall_ ? limit_bytes - limit_bytes / 4 + limit_bytes / 32 : 0;
+  for (Channel channel = 0; channel < kChannelCount; ++channel)
+    max_bytes += get_max_message_cost(send_budget.get_limits(), channel);
+  max_bytes = std::max(max_bytes, limit_bytes);
   std::size_t bytes = queued_bytes;
+  check_that(bytes <= max_bytes, "P4: {} has {} bytes in send queues, above {}", label, bytes, max_bytes);
   for (Channel channel = kChannelCount - 1; channel > 0; --channel) {
     for (const auto& [peer_name, link] : links_) bytes -= link->queued_bytes[channel];
     bytes += get_max_message_cost(send_budget.get_limits(), channel);
-    check_that(bytes <= world.options.limit_bytes, "P4: {} leaves no room for channel {}", label, channel);
+    check_that(bytes <= max_bytes, "P4: {} leaves no room for channel {}", label, channel);
   }
+}
+
+void Process::record_stall(const Link& link) {
+  if (has_had_stall_ || std::ranges::max(link.queued_bytes) == 0) return;
+  const SessionRecord* session = link.current_session;
+  has_had_stall_ = session == nullptr || session->connection.state == ConnectionState::disconnected ||
+                   session->channels.has_channel([](const ChannelState& channel) {
+                     return channel.sender.get_account().is_stalling();
+                   });
 }
 
 void Process::check_budgets() const {
@@ -453,22 +472,33 @@ void Process::check_budgets() const {
   check_that(send_budget.get_used_bytes() <= max_bytes,
              "P4: {} exceeds limit_bytes with {} queued and {} deferred bytes", label, queued_bytes,
              send_budget.get_deferred_bytes());
-  check_that(std::max(queued_bytes, inbox_budget.get_peak_bytes()) <= world.options.limit_bytes,
-             "P4: {} exceeds limit_bytes with {} bytes in send queues and {} in inboxes", label, queued_bytes,
-             inbox_budget.get_peak_bytes());
+  check_that(inbox_budget.get_peak_bytes() <= world.options.limit_bytes,
+             "P4: {} exceeds limit_bytes with {} bytes in inboxes", label, inbox_budget.get_peak_bytes());
+}
+
+void Process::schedule_tick() {
+  const TimePoint time = ticked_at_ + Peer::get_current_tick_interval(settings);
+  if (time >= next_tick_at_) return;
+  next_tick_at_ = time;
+  schedule_step(std::max(Duration::zero(), time - world.scheduler.get_time()), [this, time] {
+    if (time == next_tick_at_) handle_tick();
+  });
 }
 
 void Process::handle_tick() {
   const Duration stall = application.get_dispatch_stall();
+  const Duration elapsed = next_tick_at_ - ticked_at_;  // Without a pause of the process.
   for (Link* link : list_links()) {
-    link->check_unused_credit();
+    link->check_unused_credit(elapsed);
     if (link->peer.get_next_deadline() <= world.scheduler.get_time()) {
       ++world.checker.statistics.link_ticks;
       link->update_peer([&](Peer& peer) { peer.handle_tick(world.scheduler.get_time(), stall); });
     }
-    link->check_unused_credit();
+    link->check_unused_credit(Duration::zero());
   }
-  schedule_step(Peer::get_tick_interval(settings), [this] { handle_tick(); });
+  ticked_at_ = world.scheduler.get_time();
+  next_tick_at_ = TimePoint::max();
+  schedule_tick();
 }
 
 void Process::request_batch(Link& link, ConnectionId connection) {

@@ -45,7 +45,7 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   void update_dial_enabled();
   // Credit above the guaranteed share must be used or returned. Called before and after each tick, so that a
   // return cannot cancel out a grant of the same size.
-  void check_unused_credit();
+  void check_unused_credit(Duration elapsed);
 
   std::shared_ptr<SessionState> create_session() override;
   void start_dial(Duration delay, bool is_urgent) override;
@@ -100,7 +100,7 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
       false;  // A start_dial reaches the connector only after the running dial has ended.
   bool is_write_scheduled_ = false;
   std::size_t credit_bytes_ = 0;  // At the last check.
-  std::size_t unused_credit_check_count_ = 0;
+  Duration unused_credit_time_{};
 };
 
 class Process final : public SocketOwner, public ProcessRecord {
@@ -113,7 +113,10 @@ class Process final : public SocketOwner, public ProcessRecord {
   Link& get_link(const std::string& peer_name);
   [[nodiscard]] std::vector<Link*> list_links() const;
   void remove_link(const Link& link);
+  void record_stall(const Link& link);
   void check_budgets() const;
+  // Brings the next tick forward if the tick interval has become shorter.
+  void schedule_tick();
   void request_batch(Link& link, ConnectionId connection);
 
   void pause_process();
@@ -154,6 +157,9 @@ class Process final : public SocketOwner, public ProcessRecord {
   std::map<std::string, Link*> links_;
   ReplayScheduler replay_scheduler_;
   std::uint64_t batch_update_count_ = 0;
+  bool has_had_stall_ = false;  // Whether a peer with queued messages has ever stopped.
+  TimePoint ticked_at_;
+  TimePoint next_tick_at_ = TimePoint::max();
   std::optional<TimePoint> paused_at_;
   std::vector<std::function<void()>> deferred_steps_;
 };

@@ -158,31 +158,29 @@ void Simulation::publish_incarnation(const Process& subject, bool is_retired) {
   }
 }
 
-void Simulation::stop_daemons(std::size_t count, StopKind kind) {
-  for (std::size_t index = world_.options.daemon_count - count; index < world_.options.daemon_count;
-       ++index) {
-    Process& process = *nodes_[index];
-    if (kind == StopKind::pause) process.pause_process();
-    if (kind == StopKind::partition) set_isolated(index, true);
-    if (kind == StopKind::pause_delivery) process.application.pause_all_deliveries();
-  }
+void Simulation::stop_process(std::size_t node_index, StopKind kind) {
+  Process& process = *nodes_[node_index];
+  if (kind == StopKind::pause) process.pause_process();
+  if (kind == StopKind::partition) set_isolated(node_index, true);
+  if (kind == StopKind::pause_delivery) process.application.pause_all_deliveries();
 }
 
-// The one exception of P3: their accepted messages leave no room for the refused message and one of each
-// higher channel, beside the guaranteed shares.
-bool Simulation::is_filled_by_stuck_daemons(const Process& sender, Channel channel,
-                                            std::size_t refused_bytes) const {
+void Simulation::stop_daemons(std::size_t count, StopKind kind) {
+  for (std::size_t index = world_.options.daemon_count - count; index < world_.options.daemon_count; ++index)
+    stop_process(index, kind);
+}
+
+// The one exception of P3: their accepted messages hold three quarters of the send limit.
+bool Simulation::is_filled_by_stuck_daemons(const Process& sender) const {
   const Options& options = world_.options;
-  std::size_t bytes = refused_bytes + options.limit_bytes / 32;
-  for (Channel higher = channel + 1; higher < kChannelCount; ++higher)
-    bytes += get_max_message_cost(sender.settings.limits, higher);
+  std::size_t bytes = 0;
   const auto healthy_names =
       std::span(world_.daemon_names).first(options.daemon_count - options.stuck_daemon_count);
   for (const Link* link : sender.list_links()) {
     if (std::ranges::count(healthy_names, link->peer_name) > 0) continue;
     for (const std::size_t queued_bytes : link->queued_bytes) bytes += queued_bytes;
   }
-  return bytes > options.limit_bytes;
+  return 4 * bytes >= 3 * options.limit_bytes;
 }
 
 // The daemons with the first `daemon_count` indexes have to deliver everything that they offer each other.
@@ -206,8 +204,7 @@ void Simulation::wait_for_deliveries(std::size_t daemon_count, Duration max_gap,
         delivery_count += stream.dispatched_count;
         const std::size_t refused_bytes = sender.application.get_refused_bytes(*session, channel);
         has_work |= stream.dispatched_count < stream.messages.size() ||
-                    (refused_bytes > 0 &&
-                     !(may_fill_send_limit && is_filled_by_stuck_daemons(sender, channel, refused_bytes)));
+                    (refused_bytes > 0 && !(may_fill_send_limit && is_filled_by_stuck_daemons(sender)));
       }
       const TimePoint now = world_.scheduler.get_time();
       if (!has_work || delivery_count != progress[channel].delivery_count)
@@ -222,8 +219,7 @@ void Simulation::wait_for_deliveries(std::size_t daemon_count, Duration max_gap,
 void Simulation::check_isolation(bool may_fill_send_limit) {
   const Options& options = world_.options;
   const std::size_t healthy_count = options.daemon_count - options.stuck_daemon_count;
-  // A peer that still answers pings is given one second for its handler.
-  const Duration max_gap = options.stop_kind == StopKind::pause_delivery ? 2s : 1s;
+  const Duration max_gap = 1s;
   stop_daemons(options.stuck_daemon_count, options.stop_kind);
   run_for(options.fault_phase);
   world_.is_workload_running = false;

@@ -25,7 +25,8 @@ class Simulation {
   void start_process(std::size_t node_index);
   void set_isolated(std::size_t node_index, bool is_isolated);
   void cut_all_connections();
-  // Stops the last `count` daemons, until the faults end.
+  // These stop one process, or the last `count` daemons, until the faults end.
+  void stop_process(std::size_t node_index, StopKind kind);
   void stop_daemons(std::size_t count, StopKind kind);
   void set_dial_fault(DialFault fault) { world_.dial_fault = fault; }
 
@@ -40,8 +41,7 @@ class Simulation {
   // Whether the link's peer can still connect. A client instance that has ended cannot.
   [[nodiscard]] bool has_live_peer(const Link& link);
   [[nodiscard]] bool is_connected(const Link& link);
-  [[nodiscard]] bool is_filled_by_stuck_daemons(const Process& sender, Channel channel,
-                                                std::size_t refused_bytes) const;
+  [[nodiscard]] bool is_filled_by_stuck_daemons(const Process& sender) const;
   void wait_for_deliveries(std::size_t daemon_count, Duration max_gap, bool may_fill_send_limit);
   // Whether only an idle keepalive can show the link that its connection is dead.
   [[nodiscard]] bool is_idle(const Link& link);

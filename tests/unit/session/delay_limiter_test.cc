@@ -30,7 +30,7 @@ class DelayLimiterTest : public testing::Test {
                                now);
         outcome = {outcome.release_count + 1, std::max(outcome.max_delay, now - messages.front().first)};
       }
-      limiter.handle_tick(true, messages.size() * kMessageBytes, now);
+      limiter.handle_tick(true, messages.size() * kMessageBytes, 0, now);
       while (messages.size() < std::min(kOfferedCount, limiter.get_limit_bytes() / kMessageBytes))
         messages.emplace_back(now, get_release_time());
     }
@@ -70,20 +70,28 @@ TEST_F(DelayLimiterTest, LongBacklogDoesNotCountAsTheTimeThatWorkTakes) {
 TEST_F(DelayLimiterTest, LimitEndsAfterTheOverload) {
   run_fifo_worker(10s, 50ms);
   EXPECT_TRUE(limiter.is_limiting());
-  limiter.handle_tick(true, 0, now + 15s);
+  limiter.handle_tick(true, 0, 0, now + 15s);
   EXPECT_FALSE(limiter.is_limiting());
 }
 
 TEST_F(DelayLimiterTest, BurstLimitFollowsThroughputAndRisesWhileNothingMoves) {
   for (int tick = 0; tick < 6; ++tick)
-    limiter.handle_tick(true, tick > 0 ? 64 * kMiB : 0, now += kTickInterval);
+    limiter.handle_tick(true, tick > 0 ? 64 * kMiB : 0, 0, now += kTickInterval);
   EXPECT_EQ(limiter.get_burst_bytes(), 64 * kMiB);
-  for (int tick = 0; tick < 2; ++tick) limiter.handle_tick(false, 64 * kMiB, now += kTickInterval);
+  for (int tick = 0; tick < 2; ++tick) limiter.handle_tick(false, 64 * kMiB, 0, now += kTickInterval);
   EXPECT_EQ(limiter.get_burst_bytes(), 256 * kMiB);
   run_fifo_worker(5s, 4ms);
   EXPECT_GT(limiter.get_burst_bytes(), 900 * kMiB);
-  limiter.handle_tick(true, 0, now + 10s);
+  limiter.handle_tick(true, 0, 0, now + 10s);
   EXPECT_EQ(limiter.get_burst_bytes(), 64 * kMiB);
+}
+
+TEST_F(DelayLimiterTest, StalledBytesThatPromptMessagesPassAreNoBurst) {
+  limiter.handle_tick(true, 64 * kMiB, 64 * kMiB, now += kTickInterval);
+  EXPECT_EQ(limiter.get_burst_bytes(), 64 * kMiB);
+  limiter.record_release(kMiB, 10ms, 64 * kMiB, now);
+  limiter.handle_tick(true, 64 * kMiB, 64 * kMiB, now += kTickInterval);
+  EXPECT_EQ(limiter.get_burst_bytes(), 128 * kMiB);
 }
 
 TEST_F(DelayLimiterTest, SlowHandlersAreNoQueue) {

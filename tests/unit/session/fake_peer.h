@@ -23,7 +23,8 @@ struct FakePeer final : WakeupHandler {
     SEQLINK_ASSERT(liveness.handle_pong({liveness.make_ping(kStartTime).identifier, ready_channels}));
   }
   void miss_probe() {
-    for (int count = 0; count < 2; ++count) liveness.handle_tick(/*is_probing=*/true, kTickInterval);
+    SEQLINK_ASSERT(liveness.continue_probing(Duration::zero(), kStartTime));
+    liveness.handle_tick(kProbeTimeout);
   }
 
   int wakeup_count = 0;

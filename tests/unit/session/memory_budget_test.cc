@@ -86,6 +86,49 @@ TEST_P(StuckPeersTest, HealthyPeerIsRefusedOnlyWhenStuckOnesHoldThreeQuarters) {
 INSTANTIATE_TEST_SUITE_P(PayloadBytes, StuckPeersTest,
                          testing::Values(kMiB, 4 * kMiB, 15 * kMiB, 16 * kMiB, 32 * kMiB, 64 * kMiB));
 
+// A send limit with the channel maxima of the parameter.
+class ThreeQuartersTest : public MemoryBudgetTest,
+                          public testing::WithParamInterface<std::vector<std::size_t>> {
+ protected:
+  MemoryAccount& add_send_account(Channel channel) {
+    return send_accounts.emplace_back(send_budget, channel);
+  }
+  [[nodiscard]] std::size_t get_max_cost(Channel channel) const {
+    return get_max_message_cost(send_budget.get_limits(), channel);
+  }
+
+  MemoryBudget send_budget{kLimitBytes, 64 * kMiB, GetParam(), BudgetKind::send};
+  std::deque<MemoryAccount> send_accounts;
+};
+
+TEST_P(ThreeQuartersTest, StuckPeersBelowItLeaveOneMessageForEachChannel) {
+  while (send_budget.get_used_bytes() + kMiB < kLimitBytes / 4 * 3) {
+    ASSERT_TRUE(try_add_message(add_send_account(0), kMiB));
+    run_ticks(send_accounts.back(), stopped_peer, 1s);
+  }
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    EXPECT_TRUE(try_add_message(add_send_account(channel), get_max_cost(channel)));
+    run_ticks(send_accounts.back(), stopped_peer, 1s);
+    EXPECT_FALSE(try_add_message(add_send_account(0), get_max_cost(0)));
+  }
+  if (GetParam().empty()) {
+    EXPECT_LE(send_budget.get_peak_bytes(), kLimitBytes + 17 * kMiB);
+  }
+}
+
+TEST_P(ThreeQuartersTest, ActivePeersNeverExceedTheLimit) {
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    while (try_add_message(add_send_account(channel), get_max_cost(channel))) {
+    }
+  }
+  EXPECT_LE(send_budget.get_peak_bytes(), kLimitBytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(ChannelMaxima, ThreeQuartersTest,
+                         testing::Values(std::vector<std::size_t>{}, std::vector<std::size_t>{448 * kMiB},
+                                         std::vector<std::size_t>{4 * kMiB, 448 * kMiB},
+                                         std::vector<std::size_t>(4, 113 * kMiB)));
+
 TEST_F(MemoryBudgetTest, FortyPeersThatStopWithFullWindowsOf16MiBMessagesLeaveRoomForMore) {
   const std::size_t cost = get_message_cost(16 * kMiB);
   for (int count = 0; count < 40; ++count) {
@@ -112,7 +155,7 @@ TEST_F(MemoryBudgetTest, ActiveAccountsLeaveHalfForTheTimeAfterTheyStall) {
   MemoryAccount& waiter = add_account();
   EXPECT_FALSE(try_wait(waiter));
   run_ticks(holder, stopped_peer, 500ms);
-  run_ticks(accounts[1], peer, 500ms);
+  run_ticks(accounts[1], peer, 250ms);
   EXPECT_EQ(peer.wakeup_count, 0);
   run_ticks(accounts[1], peer, 0ms);
   EXPECT_EQ(peer.wakeup_count, 1);
@@ -215,16 +258,31 @@ TEST_F(MemoryBudgetTest, StalledCallsStopCountingTowardTheWindowOnceForEachStall
   EXPECT_GT(fill_window(), 10U);
 }
 
+TEST_F(MemoryBudgetTest, OvertakenCallsFillTheWindowOnlyWhileStalledMessagesMakeMemoryShort) {
+  MemoryAccount& account = add_account();
+  ASSERT_TRUE(try_add_message(account));
+  account.set_overtaken_bytes(kMaxCost);
+  run_ticks(account, peer, 1s);
+  const std::size_t first_index = accounts.size();
+  fill_active_limit();
+  ASSERT_TRUE(try_add_message(add_account(1)));
+  ASSERT_TRUE(budget.is_short());
+  EXPECT_TRUE(account.should_queue(kMaxCost));
+  for (std::size_t index = first_index; index < accounts.size(); ++index)
+    run_ticks(accounts[index], peer, 1s);
+  EXPECT_FALSE(account.should_queue(kMaxCost));
+}
+
 TEST_F(MemoryBudgetTest, AccountIsStuckAfterThreeTicksWithoutProgress) {
   MemoryAccount& account = add_account();
   ASSERT_TRUE(try_add_message(account, kMiB));
   run_ticks(account, stopped_peer, 500ms);
-  EXPECT_FALSE(account.is_stuck());
+  EXPECT_LT(account.get_stall_time(), kStuckTimeout);
   run_ticks(account, stopped_peer, 0ms);
-  EXPECT_TRUE(account.is_stuck());
+  EXPECT_GE(account.get_stall_time(), kStuckTimeout);
   EXPECT_FALSE(try_add_message(account, 16 * kMiB, /*is_ready=*/false));
   account.record_progress();
-  EXPECT_FALSE(account.is_stuck());
+  EXPECT_LT(account.get_stall_time(), kStuckTimeout);
 }
 
 TEST_F(MemoryBudgetTest, DeferredMessagesCloseTheGateOfLowerChannelsUntilMemoryIsFree) {

@@ -31,7 +31,7 @@ class SendQuotaTest : public testing::Test {
 
   FakePeer peer;
   FakePeer stopped_peer;
-  MemoryBudget budget{1024 * kMiB, kLargeCost};
+  MemoryBudget budget{1024 * kMiB, kLargeCost, {}, BudgetKind::send};
   std::deque<SendQuota> stuck_quotas;
   SendQuota holder{budget, 0};
   SendQuota quota{budget, 0};
@@ -59,7 +59,11 @@ TEST_F(SendQuotaTest, StreamOfSmallMessagesDoesNotStarveALargeOne) {
     if (round == 2) holder.release_messages(kLargeCost);
     quota.release_messages(count * kSmallCost);
     EXPECT_TRUE(quota.try_end_refusal(peer.liveness, kStartTime));
-    EXPECT_GE(fill_share(), round == 2 ? 100 : count);  // Beside held memory, only the share is certain.
+    if (round < 2) {
+      EXPECT_EQ(fill_share(), count);
+    } else {  // Beside held memory, only the share is certain.
+      EXPECT_GE(fill_share(), budget.get_share_bytes(0) / kSmallCost);
+    }
     EXPECT_EQ(quota.try_admit_message(kLargeCost, peer.liveness), round == 2);
   }
 }
