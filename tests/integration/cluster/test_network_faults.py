@@ -52,7 +52,7 @@ def check_rejected_dials_and_crash():
     poll_until(lambda: list_causes() == ["network", "boot", "boot", "boot"])
     assert_no_state_change(8)
     network.daemons[3].kill_process()
-    poll_until(lambda: list_causes()[3] == "crash")
+    poll_until(lambda: list_causes() == ["network", "boot", "boot", "crash"])
 
 
 def check_wrong_advertised_addresses():
