@@ -26,11 +26,30 @@ message with forks has wire version 3. A cluster that was never forced therefore
 The range comes from the clock, so that two recoveries from disjoint survivors share no term and the later one wins. Safety inside
 the fault budget still uses no clock. The monitors of one command can each start a history, which is harmless.
 
-`init` has no identity beyond the cluster ID and the initial list. Wiping every disk and initializing the same list under the same ID
-is noticed only by clients and daemons that keep running. If a disk from before that then returns, its entries share positions with the
-new ones. In one trial it displaced the two other processes, won the next election, and their cross-checks stopped the cluster. The first
-leader could record a fork of the empty log (argued), but every new cluster would then have 16-digit terms, wire version 3, and no list
-of version 1 for the clients' rule below. `cluster init` draws a new cluster ID, so only a manual `init` with the old ID is exposed.
+## A second `init`
+
+At first `init` had no identity beyond the cluster ID and the initial list. After an `init` of every disk with the same ones, an old disk's
+entries shared positions with the new ones. In one trial it displaced the two other processes, won the next election, and their
+cross-checks stopped the cluster.
+
+| Option | Outcome |
+| --- | --- |
+| The first leader records a fork of the empty log (argued) | Reuses the forks, but every new cluster has 16-digit terms, and with a clock that is behind the old disk's fork stops the new cluster |
+| The ID in a member list at index 1 (argued) | Changes the list's version and the store's records, and a leader of 0.2.0 drops the field |
+| An ID that an upgraded cluster commits later (argued) | A lagging member could not be told from an old disk. Upgraded logs keep the ID 0 instead, which differs from every drawn one |
+| A random ID in entry 1, with no proposal until it commits | Kept |
+| Stop at the first append of a leader with another ID (argued) | A paused old leader that resumes would stop healthy monitors. A monitor stops only when a majority of its voters has another ID |
+
+Only a committed ID excludes a peer, because two first leaders can each append one. Two bytes in every message tell an empty log from one of
+0.2.0, which skips them. What failed in the simulator:
+
+| First version | Failure | Fix |
+| --- | --- | --- |
+| An empty monitor chose the ID with the most replies, and dropped the others | The old disk's reply came first and always won, so it never recovered | It chooses among the IDs whose replies suffice |
+| A follower with an empty log accepted any ID | One delayed message of the old cluster brought its generations, and healthy monitors lost their proofs | Such a follower recovers again |
+| A superseded monitor got no probe reply | With an uncommitted ID it recorded no generation, so it never learned of its successor | It gets one |
+
+An old disk that answers before the new log has a write cannot be told from the only current disk among stale ones, so its log returns.
 
 ## Raising the versions
 
@@ -42,15 +61,23 @@ of version 1 for the clients' rule below. `cluster init` draws a new cluster ID,
 
 The simulator's first property, that no two writes share a version, failed in 4 of the first 325 `node` seeds. In the one that was
 examined, the version preceded the fork. A deposed leader can be the only survivor, and its uncommitted entries then sit at indexes
-that the lost majority had committed. Its disk cannot tell them from confirmed entries, whose versions must not change. They keep their
-versions, the manual says so, and the property exempts them. Watches are safe: every position before a fork is refused, kept or not.
-A stale compare-and-set needs both writes to have the same key and the same index.
-In a scripted run with such a pair, it applied. This is open:
+that the lost majority had committed. In a scripted run, a stale compare-and-set then applied.
 
 | Option | Outcome |
 | --- | --- |
-| The fork gives a new version to every key above the survivor's commit index (argued) | Safe. But the commit index is not stored, so confirmed writes would change their versions after a plain power loss too. The store has no index by version, so applying the fork would scan all of it |
-| A compare-and-set that matches such a version fails, and gives the key a new one (argued) | No scan, but reads still return the reused version, and the key changes without a watch event |
+| A version from the term and the index (argued) | Never changes a confirmed version. But every election would skip versions and epochs, watches would need each term's offset, and monitors of 0.2.0 would compute others |
+| Every version before the fork reads as the fork's (argued) | Simplest, but a plain power loss would change every key's version |
+| The fork rewrites every key above the commit index (argued) | The store has no index by version, so applying the fork would scan all of it |
+| A compare-and-set that matches such a version fails, and gives the key a new one (argued) | Reads still return the reused version |
+| The fork's offset also applies above a stored *settled index*, and reads map stored versions | Kept. No scan and no extra write |
+
+The commit index cannot serve as that bound: it can stop among the kept entries of a fork that the log lacks, and a second recovery would
+then keep their old versions. A commit in the current term cannot. The cost is that confirmed writes of the last 2 s before a power loss can
+get new versions, because an idle monitor stores the index only with its disk probe. A write for the index alone would add an `fsync` to
+each isolated client write.
+
+A leader proposes an epoch only after it has applied the previous one, so at most the last kept epoch was reused. Its digest refuses the
+subscribers of the other one. If it is unsettled, its changes move to the new epoch and its boots are retired.
 
 A restore used to refuse a clock behind the backup, so one restore with a clock that was ahead blocked all later ones. It now continues
 2^40 above the backup. Adding the clock modulo 2^40 separates two such restores.

@@ -10,26 +10,62 @@
 #include <system_error>
 
 #include "common/allocation.h"
+#include "common/result.h"
 
 namespace seqlink {
 namespace {
 
-Result<void> write_and_rename(const FileDescriptor& file, const std::string& temporary_path,
-                              const std::filesystem::path& path, std::string_view contents) {
+// Gives `file` the owner of `path`, and makes `contents` durable in it.
+Result<void> write_replacement(const FileDescriptor& file, const std::filesystem::path& path,
+                               std::string_view contents) {
   if (struct stat replaced{}; ::geteuid() == 0 && ::stat(path.c_str(), &replaced) == 0 &&
                               replaced.st_uid != 0 &&
                               ::fchown(file.get(), replaced.st_uid, replaced.st_gid) != 0) {
-    return make_system_error("chown " + temporary_path);
+    return make_system_error("chown " + path.string());
   }
   while (!contents.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
-    if (size < 0) return make_system_error("write " + temporary_path);
+    if (size < 0) return make_system_error("write " + path.string());
     contents.remove_prefix(static_cast<std::size_t>(size));
   }
-  if (::fsync(file.get()) != 0) return make_system_error("fsync " + temporary_path);
-  if (::rename(temporary_path.c_str(), path.c_str()) != 0)
-    return make_system_error("replace " + path.string());
+  if (::fsync(file.get()) != 0) return make_system_error("fsync " + path.string());
   return {};
+}
+
+// The file has no name until it is complete, so a kill leaves nothing. Only a kill between the link and the
+// rename leaves the link, which the next writer renames first, as it does that of a concurrent writer.
+// Returns false if the file system has no O_TMPFILE, or /proc is not mounted.
+Result<bool> replace_with_unnamed_file(const std::filesystem::path& directory,
+                                       const std::filesystem::path& path, std::string_view contents,
+                                       mode_t mode) {
+  const FileDescriptor file(::open(directory.c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, mode));
+  if (!file) return false;
+  SEQLINK_RETURN_IF_ERROR(write_replacement(file, path, contents));
+  const std::string source = fmt::format("/proc/thread-self/fd/{}", file.get());
+  const std::string link_path = path.string() + ".seqlink.tmp";
+  for (bool is_linked = false; !is_linked;) {
+    is_linked = ::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, link_path.c_str(), AT_SYMLINK_FOLLOW) == 0;
+    if (!is_linked && errno != EEXIST) return false;
+    if (::rename(link_path.c_str(), path.c_str()) == 0 || errno == ENOENT) continue;
+    const int error_number = errno;
+    ::unlink(link_path.c_str());
+    return make_system_error("replace " + path.string(), error_number);
+  }
+  return true;
+}
+
+Result<void> replace_with_named_file(const std::filesystem::path& path, std::string_view contents,
+                                     mode_t mode) {
+  // Concurrent writers must not share a file, or one would rename what another is still writing.
+  const std::string temporary_path = fmt::format("{}.{}-{:x}.tmp", path.string(), ::gettid(),
+                                                 std::chrono::system_clock::now().time_since_epoch().count());
+  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!file) return make_system_error("create " + temporary_path);
+  Result<void> replaced = write_replacement(file, path, contents);
+  if (replaced && ::rename(temporary_path.c_str(), path.c_str()) != 0)
+    replaced = make_system_error("replace " + path.string());
+  if (!replaced) ::unlink(temporary_path.c_str());
+  return replaced;
 }
 
 }  // namespace
@@ -66,15 +102,10 @@ Result<void> write_file_atomically(const std::filesystem::path& path, std::strin
   std::filesystem::create_directories(directory, error);
   if (error) return make_system_error("create directory " + directory.string(), error.value());
 
-  // Concurrent writers must not share a file, or one would rename what another is still writing.
-  const std::string temporary_path = fmt::format("{}.{}-{:x}.tmp", path.string(), ::gettid(),
-                                                 std::chrono::system_clock::now().time_since_epoch().count());
-  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
-  if (!file) return make_system_error("create " + temporary_path);
-  Result<void> replaced = write_and_rename(file, temporary_path, path, contents);
-  if (replaced) return sync_directory(directory);
-  ::unlink(temporary_path.c_str());
-  return replaced;
+  const Result<bool> is_replaced = replace_with_unnamed_file(directory, path, contents, mode);
+  SEQLINK_RETURN_IF_ERROR(is_replaced);
+  if (!*is_replaced) SEQLINK_RETURN_IF_ERROR(replace_with_named_file(path, contents, mode));
+  return sync_directory(directory);
 }
 
 Result<void> sync_directory(const std::filesystem::path& directory) {

@@ -90,6 +90,9 @@ Result<void> MembershipService::force_recovery(const PendingRequest& pending) {
                       fmt::format("{} runs release 0.2.0; upgrade it before a recovery",
                                   directory_.get_name(*status.outdated_monitor)));
   }
+  if (const std::string conflict = directory_.describe_log_conflict(); !conflict.empty())
+    return make_error(ErrorCode::invalid_argument,
+                      conflict + "; stop the monitors of one log before a recovery");
   std::vector<MonitorId> ids{own_id_};
   for (const std::string& name : pending.request.reachable_names()) {
     if (const std::optional<MonitorId> id = directory_.register_peer(name)) ids.push_back(*id);

@@ -19,16 +19,27 @@ class HistoryTest : public CommandTest {
     run_json({"status", "--wait", "60", "--allow-down", "monitor.0"});
   }
 
-  // Replaces the disk of monitor.0 by that of a new cluster of `names`.
-  void initialize_separate_cluster(const std::vector<std::string>& names = {"monitor.0"}) {
-    Arguments arguments{deploy::get_sibling_program_path("seqlink-monitor"), "init", "--name=monitor.0",
-                        "--cluster-id=" + get_monitor_status("monitor.0").cluster_id,
-                        "--data-directory=" + get_layout().get_data_directory("monitor.0").string()};
+  // The arguments of `init` for a new cluster of `names`, with the ID and the addresses of the running one.
+  Arguments make_init_arguments(const std::vector<std::string>& names) {
+    Arguments arguments{deploy::get_sibling_program_path("seqlink-monitor"), "init",
+                        "--cluster-id=" + get_monitor_status("monitor.0").cluster_id};
     for (const std::string& name : names)
       arguments.push_back("--monitor=" + name + "=" + to_string(get_monitor_status(name).address));
-    wipe_disk("monitor.0");
+    return arguments;
+  }
+
+  void initialize_disk(const std::string& name, Arguments arguments) {
+    arguments.push_back("--name=" + name);
+    arguments.push_back("--data-directory=" + get_layout().get_data_directory(name).string());
     const auto result = unwrap_result(deploy::run_program(arguments));
     ASSERT_EQ(result.exit_status, 0) << result.standard_error;
+  }
+
+  // Replaces the disk of monitor.0 by that of a new cluster of `names`.
+  void initialize_separate_cluster(const std::vector<std::string>& names = {"monitor.0"}) {
+    const Arguments arguments = make_init_arguments(names);
+    wipe_disk("monitor.0");
+    initialize_disk("monitor.0", arguments);
   }
 
   void wait_for_failure(const std::string& reason) {
@@ -104,6 +115,41 @@ TEST_F(HistoryTest, DaemonThatSawNoGivenUpEpochStaysUp) {
   run_json({"status", "--wait", "60", "--daemons", "1"});
   EXPECT_EQ(run_json({"daemon", "list"}).at("daemons").at(0).at("incarnation"),
             old_map.at("daemons").at(0).at("incarnation"));
+}
+
+TEST_F(HistoryTest, SecondInitIsRefusedByEarlierClientsAndSurvivesAnOldDisk) {
+  start_cluster();
+  for (int count = 0; count < 5; ++count) run_json({"kv", "put", "key", "old"});
+  wait_for_convergence();
+  const std::vector<std::string> names{"monitor.0", "monitor.1", "monitor.2"};
+  const Arguments arguments = make_init_arguments(names);
+  const std::filesystem::path data_directory = get_layout().get_data_directory("monitor.0");
+  const std::filesystem::path old_disk = get_temporary_directory() / "old-disk";
+  stop_process("monitor.0");
+  std::filesystem::rename(data_directory, old_disk);
+  for (const char* name : {"monitor.1", "monitor.2"}) wipe_disk(name);
+  for (const std::string& name : names) {
+    initialize_disk(name, arguments);
+    start_process(name);
+  }
+  std::string error;
+  std::smatch match;
+  wait_until("the refusal", [&] {
+    const deploy::ProgramResult result = run_seqlink({"kv", "get", "key", "--timeout", "1"});
+    EXPECT_EQ(result.exit_status, 3);
+    error = result.standard_error;
+    return std::regex_search(error, match,
+                             std::regex(R"(initialized again.* without (\S+/cluster-directory))"));
+  });
+  ASSERT_TRUE(std::filesystem::remove(match.str(1)));
+  run_json({"kv", "put", "key", "new", "--timeout", "60"});
+  run_json({"status", "--wait", "60"});
+
+  wipe_disk("monitor.0");
+  std::filesystem::rename(old_disk, data_directory);
+  start_process("monitor.0");
+  wait_for_failure("the disks come from separate `init`");
+  EXPECT_EQ(run_json({"kv", "get", "key", "--timeout", "60"}).at("value"), "new");
 }
 
 TEST_F(HistoryTest, DiskThatWasInitializedWithAShortListServesNoOne) {

@@ -91,6 +91,11 @@ bool Cluster::has_converged(consensus::LogIndex index) const {
 }
 
 void Cluster::send_to_monitor(Packet packet) {
+  if (sends_as_release_0_2 && packet.kind < kSyncRequestKind) {
+    consensus::PeerMessage message = consensus::decode_message(packet.message.payload).value();
+    message.is_from_release_0_2 = true;
+    packet.message.payload = encode_message(message);
+  }
   for (; packet.recipient < get_machine_count(); packet.recipient += get_name_count()) {
     if (is_in_use(packet.recipient)) network.send_packet(packet);
   }

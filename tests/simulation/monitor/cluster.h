@@ -43,6 +43,8 @@ class Cluster {
   Checker checker;
   // Called after each packet that a running monitor has handled, if set.
   std::function<void(const Packet&)> observe_delivery;
+  // While it is set, messages have the encoding of release 0.2.0. A log that starts then has no ID.
+  bool sends_as_release_0_2 = false;
 
   [[nodiscard]] MonitorId get_name_count() const { return settings.monitor_count + settings.spare_count; }
   [[nodiscard]] MonitorId get_machine_count() const {

@@ -54,6 +54,17 @@ ClusterSettings draw_settings(Scheduler& random) {
   return settings;
 }
 
+// As in a cluster that was upgraded.
+void form_cluster_without_log_id(Cluster& cluster) {
+  cluster.sends_as_release_0_2 = true;
+  if (!cluster.scheduler.run_until([&] { return cluster.has_converged({1}); }, 60s)) {
+    cluster.scheduler.report_violation("no_progress: no cluster forms beside release 0.2.0");
+  } else if (cluster.get_status(0).log_identity.id != consensus::LogId{}) {
+    cluster.scheduler.report_violation("incompatible_log: release 0.2.0 cannot follow a log with an ID");
+  }
+  cluster.sends_as_release_0_2 = false;
+}
+
 // The leader can still send, but receives nothing.
 void require_failover_after_one_way_cut(Cluster& cluster) {
   const std::optional<MonitorId> leader = cluster.find_leader();
@@ -101,6 +112,7 @@ RunResult run_random_schedule(std::uint64_t seed, Workload& workload, bool is_tr
                  text);
     };
   }
+  if (cluster.settings.monitor_count > 1 && scheduler.draw_chance(250)) form_cluster_without_log_id(cluster);
   FaultInjector injector(cluster, workload);
   if (scheduler.draw_chance(900)) scheduler.run_for(400ms);
   for (int phase = 0; phase < kPhaseCount && scheduler.get_violation().empty(); ++phase) {

@@ -1,6 +1,8 @@
 #include "client/cluster_directory.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <thread>
 
@@ -93,6 +95,45 @@ TEST_F(ClusterDirectoryTest, RefusesAnotherOriginUntilTheConfigurationChanges) {
   EXPECT_TRUE(apply_origin(0));  // Release 0.2.0 sends none.
   config.messenger.peer_addresses["monitor.0"].port = 7001;
   EXPECT_TRUE(apply_origin(3));
+}
+
+TEST_F(ClusterDirectoryTest, RefusesAnotherLogIdUntilTheFileIsDeleted) {
+  const auto apply_log_id = [&](std::optional<std::uint64_t> log_id) {
+    proto::Directory update = make_update(5, "monitor.0", "a");
+    if (log_id) update.set_log_id(*log_id);
+    return ClusterDirectory(config)
+        .apply_message("monitor.0", encode_message(MessageType::directory, update))
+        .has_value();
+  };
+  EXPECT_TRUE(apply_log_id(std::nullopt));
+  EXPECT_TRUE(apply_log_id(0));  // A cluster that release 0.2.0 formed.
+  EXPECT_FALSE(apply_log_id(3));
+  EXPECT_TRUE(apply_log_id(std::nullopt));
+  std::filesystem::remove(temporary_directory.get_path() / ClusterDirectory::kFileName);
+  EXPECT_TRUE(apply_log_id(3));
+}
+
+// The file size limit kills the process in the middle of its write.
+TEST_F(ClusterDirectoryTest, KilledWriterLeavesNoTemporaryFile) {
+  const std::filesystem::path directory = temporary_directory.get_path();
+  const std::filesystem::path path = directory / ClusterDirectory::kFileName;
+  if (!FileDescriptor(::open(directory.c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, 0600)))
+    GTEST_SKIP() << directory << " has no O_TMPFILE";
+  ASSERT_TRUE(write_file_atomically(path, "old"));
+  const auto write_above_limit = [&] {
+    const rlimit no_bytes{};
+    ::setrlimit(RLIMIT_CORE, &no_bytes);
+    ::setrlimit(RLIMIT_FSIZE, &no_bytes);
+    std::ignore = write_file_atomically(path, "new");
+  };
+  EXPECT_EXIT(write_above_limit(), testing::KilledBySignal(SIGXFSZ), "");
+  EXPECT_EQ(read_file(path).value(), "old");
+  EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(directory)), 1);
+
+  std::filesystem::copy_file(path, path.string() + ".seqlink.tmp");
+  ASSERT_TRUE(write_file_atomically(path, "new"));
+  EXPECT_EQ(read_file(path).value(), "new");
+  EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(directory)), 1);
 }
 
 TEST_F(ClusterDirectoryTest, IgnoresAnotherClusterAndADamagedFile) {
