@@ -91,9 +91,10 @@ void Network::transmit_record(Socket& target, std::uint64_t end_offset, Duration
   const std::size_t source_index = target.remote->owner->get_node_index();
   const std::size_t target_index = target.owner->get_node_index();
   const TimePoint now = scheduler_.get_time();
+  const std::size_t fitted_bytes = drop_rule_ == DropRule::record_must_fit ? record->frames.size() : 0;
   if (const TimePoint* idle_at = find_link_idle_time(source_index, target_index);
       idle_at != nullptr &&
-      *idle_at + get_transmit_time(source_index, record->frames.size()) - now > options_.max_link_delay) {
+      *idle_at + get_transmit_time(source_index, fitted_bytes) - now > options_.max_link_delay) {
     ++drop_count_;
     return scheduler_.schedule_step(retransmission_timeout, [=, this, &target] {
       ++target.remote->retransmission_count;

@@ -54,6 +54,13 @@ struct Socket {
   std::size_t records_until_fault = 0;  // Counts the records that this end writes. 0 means never.
 };
 
+// When the limited link's queue, of Options::max_link_delay, drops a record.
+enum class DropRule {
+  record_must_fit,  // A queue of bytes, such as tbf, still takes a small record after it has dropped a large
+                    // one.
+  queue_is_overfull,  // A queue of packets drops records of every size alike.
+};
+
 class Network {
  public:
   Network(Scheduler& scheduler, const Options& options) : scheduler_(scheduler), options_(options) {}
@@ -71,6 +78,7 @@ class Network {
   [[nodiscard]] Duration enqueue_on_link(std::size_t source_index, std::size_t target_index,
                                          std::size_t bytes);
   [[nodiscard]] Duration get_max_link_delay() const { return max_link_delay_; }
+  void set_drop_rule(DropRule rule) { drop_rule_ = rule; }
   [[nodiscard]] std::size_t get_drop_count() const { return drop_count_; }
 
   void send_record(Socket& socket, wire::Bytes frames);
@@ -107,6 +115,7 @@ class Network {
   std::size_t max_record_bytes_ = wire::kMaxRecordFrameBytes;
   std::size_t record_count_ = 0;
   std::size_t drop_count_ = 0;
+  DropRule drop_rule_ = DropRule::record_must_fit;
   bool has_faults_ = true;
 };
 

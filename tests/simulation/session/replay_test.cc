@@ -74,7 +74,7 @@ INSTANTIATE_TEST_SUITE_P(Link, ReplayTest,
                                           testing::Values(Outage::partition, Outage::pause),
                                           testing::Values<std::uint64_t>(1, 2)));
 
-class ReplayLossTest : public testing::TestWithParam<std::uint64_t> {};
+class ReplayLossTest : public testing::TestWithParam<std::tuple<DropRule, std::uint64_t>> {};
 
 // The queue holds three batches, and there are 23 connections.
 TEST_P(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
@@ -82,8 +82,10 @@ TEST_P(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
   options.max_link_delay = 80ms;
   options.payload_bytes /= 4;
   options.send_interval /= 4;
-  Simulation simulation(GetParam(), options);
+  const auto [drop_rule, seed] = GetParam();
+  Simulation simulation(seed, options);
   Process& limited = simulation.get_process(0);
+  limited.world.network.set_drop_rule(drop_rule);
   simulation.set_isolated(0, true);
   simulation.run_for(kOutageDuration);
   const std::size_t backlog_bytes = sum_backlog_bytes(simulation);
@@ -93,11 +95,17 @@ TEST_P(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
   simulation.run_for(35s);
   EXPECT_EQ(simulation.get_statistics().activations, activation_count);
   EXPECT_LT(limited.queued_bytes, backlog_bytes / 10);
-  EXPECT_THAT(limited.world.network.get_drop_count(), testing::AllOf(testing::Gt(0), testing::Lt(1500)));
+  // Acks and keepalives are dropped too by the second rule.
+  const std::size_t max_drop_count = drop_rule == DropRule::record_must_fit ? 1500 : 2500;
+  EXPECT_THAT(limited.world.network.get_drop_count(),
+              testing::AllOf(testing::Gt(0), testing::Lt(max_drop_count)));
   EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, ReplayLossTest, testing::Range<std::uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(RuleAndSeed, ReplayLossTest,
+                         testing::Combine(testing::Values(DropRule::record_must_fit,
+                                                          DropRule::queue_is_overfull),
+                                          testing::Range<std::uint64_t>(1, 4)));
 
 TEST(ReplayProgressTest, ReceiverThatWaitsForACpuDoesNotSlowTheReplay) {
   Options options = make_options(Direction::none);
