@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 
 #include <array>
-#include <cerrno>
 #include <thread>
 
 #include "common/log.h"
@@ -78,10 +77,8 @@ bool detail::allocate_reserve_parts() {
 }
 
 void handle_allocation_failure() {
-  const int error_number = errno;
   ++failure_count;
   if (!free_next_part()) std::this_thread::sleep_for(kRetryDelay);
-  errno = error_number;
 }
 
 void report_allocation_failures() {

@@ -9,22 +9,25 @@
 #pragma once
 
 #include <atomic>
+#include <cerrno>
 #include <cstdint>
 #include <new>
 
 namespace seqlink {
 
-// Frees a part of the reserve, or sleeps briefly if it is empty. Preserves errno.
+// Frees a part of the reserve, or sleeps briefly if it is empty.
 void handle_allocation_failure();
 
 // Repeats `function` until it does not throw std::bad_alloc. Only a call into a dependency needs this.
 template <typename Function>
 decltype(auto) retry_allocation(const Function& function) {
+  const int error_number = errno;  // The caller may be building the message for it.
   while (true) {
     try {
       return function();
     } catch (const std::bad_alloc&) {
       handle_allocation_failure();
+      errno = error_number;
     }
   }
 }

@@ -4,6 +4,8 @@
 
 #include <pthread.h>
 
+#include <pthread.h>
+
 #include <array>
 #include <bit>
 #include <cstddef>
@@ -43,19 +45,27 @@ class BlockCache {
     std::size_t size = 0;
   };
 
-  ~BlockCache() {
-    is_destroyed = true;
-    for (const Slot& slot : slots_) ::operator delete(slot.block);
+  // Not a destructor, because glibc ends the process if it has no memory to register that of a thread_local.
+  static void free_blocks(void* pointer) {
+    auto& cache = *static_cast<BlockCache*>(pointer);
+    cache.is_registered_ = false;
+    for (Slot& slot : cache.slots_) ::operator delete(std::exchange(slot, {}).block);
+  }
+
+  [[nodiscard, gnu::cold]] bool register_for_thread_exit() {
+    static pthread_key_t key = 0;
+    static const bool has_key = ::pthread_key_create(&key, &free_blocks) == 0;
+    is_registered_ = has_key && ::pthread_setspecific(key, this) == 0;
+    return is_registered_;
   }
 
   [[nodiscard]] static Slot* find_slot(std::size_t index) {
-    // Another thread-local object may free a payload after the cache is destroyed.
-    if (is_destroyed) return nullptr;
     thread_local BlockCache cache;
+    if (!cache.is_registered_ && !cache.register_for_thread_exit()) return nullptr;
     return index < cache.slots_.size() ? &cache.slots_[index] : nullptr;
   }
 
-  static inline thread_local bool is_destroyed = false;
+  bool is_registered_ = false;
   std::array<Slot, 18> slots_;  // For blocks below 128 KiB.
 };
 

@@ -2,14 +2,15 @@
 
 #include <openssl/core_dispatch.h>
 #include <openssl/core_names.h>
+#include <openssl/kdf.h>
 #include <openssl/provider.h>
+#include <openssl/rand.h>
 
 #include <algorithm>
 #include <array>
 #include <map>
 #include <vector>
 
-#include "common/assert.h"
 #include "transport/openssl.h"
 
 namespace seqlink::transport {
@@ -32,12 +33,29 @@ OSSL_DISPATCH make_dispatch_entry(int function_id, Function* function) {
   return {function_id, reinterpret_cast<void (*)()>(function)};
 }
 
+// A context permanently lacks an algorithm if an allocation fails during the first fetch of its kind. So that
+// happens before the first handshake, while a new context can still replace it. A failed one is not freed,
+// because it may be half initialized.
+bool fetch_lazy_algorithms(OSSL_LIB_CTX* context) {
+  EVP_MD_free(EVP_MD_fetch(context, "SHA2-256", nullptr));
+  EVP_MAC_free(EVP_MAC_fetch(context, "HMAC", nullptr));
+  EVP_KDF_free(EVP_KDF_fetch(context, "TLS13-KDF", nullptr));
+  return RAND_get0_primary(context) != nullptr;
+}
+
+// Returns null after a failure.
+OSSL_PROVIDER* load_default_provider() {
+  OSSL_LIB_CTX* context = OSSL_LIB_CTX_new();
+  OSSL_PROVIDER* provider = context != nullptr ? OSSL_PROVIDER_load(context, "default") : nullptr;
+  return provider != nullptr && fetch_lazy_algorithms(context) ? provider : nullptr;
+}
+
 struct AlgorithmCatalog {
-  OSSL_PROVIDER* default_provider = OSSL_PROVIDER_load(OSSL_LIB_CTX_new(), "default");
+  OSSL_PROVIDER* default_provider = retry_openssl_call(load_default_provider);
   std::map<int, std::vector<OSSL_ALGORITHM>> algorithms_by_operation;  // Each list ends with a null entry.
 
   AlgorithmCatalog() {
-    SEQLINK_ASSERT(default_provider != nullptr, "{}", take_openssl_error());
+    if (default_provider == nullptr) return;
     for (const int operation : {OSSL_OP_DIGEST, OSSL_OP_CIPHER, OSSL_OP_MAC, OSSL_OP_KDF, OSSL_OP_RAND,
                                 OSSL_OP_KEYMGMT, OSSL_OP_KEYEXCH, OSSL_OP_SIGNATURE, OSSL_OP_DECODER}) {
       int is_uncacheable = 0;
@@ -94,22 +112,26 @@ const EVP_MAC_CTX* create_hmac_template(OSSL_LIB_CTX* context) {
                               OSSL_PARAM_construct_end()};
   // Only a context with a key can be copied.
   const unsigned char key = 0;
-  const bool has_succeeded = hmac != nullptr && EVP_MAC_init(hmac, &key, 1, parameters.data()) == 1;
-  SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
-  return hmac;
+  return hmac != nullptr && EVP_MAC_init(hmac, &key, 1, parameters.data()) == 1 ? hmac : nullptr;
+}
+
+// After a failure, its members are null.
+LibraryContext create_library_context() {
+  const OpenSslScope scope;
+  if (!scope || get_catalog().default_provider == nullptr) return {};
+  OSSL_LIB_CTX* context = OSSL_LIB_CTX_new();
+  if (context == nullptr || OSSL_PROVIDER_add_builtin(context, "seqlink", &initialize_provider) != 1 ||
+      OSSL_PROVIDER_load(context, "seqlink") == nullptr || !fetch_lazy_algorithms(context))
+    return {};
+  const LibraryContext created{context, EVP_CIPHER_fetch(context, "AES-128-GCM", nullptr),
+                               EVP_MD_fetch(context, "SHA2-256", nullptr), create_hmac_template(context)};
+  const bool is_complete = created.aes_gcm_cipher != nullptr && created.sha256_digest != nullptr &&
+                           created.hmac_template != nullptr;
+  return is_complete ? created : LibraryContext{};
 }
 
 const LibraryContext& get_library_context() {
-  static const LibraryContext library_context = [] {
-    const OpenSslScope scope;
-    OSSL_LIB_CTX* created = OSSL_LIB_CTX_new();
-    const bool has_succeeded = created != nullptr &&
-                               OSSL_PROVIDER_add_builtin(created, "seqlink", &initialize_provider) == 1 &&
-                               OSSL_PROVIDER_load(created, "seqlink") != nullptr;
-    SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
-    return LibraryContext{created, EVP_CIPHER_fetch(created, "AES-128-GCM", nullptr),
-                          EVP_MD_fetch(created, "SHA2-256", nullptr), create_hmac_template(created)};
-  }();
+  static const LibraryContext library_context = retry_openssl_call(create_library_context);
   return library_context;
 }
 

@@ -9,7 +9,7 @@
 
 namespace seqlink::transport {
 
-// Thread-safe. The results last as long as the process.
+// Thread-safe. The results last as long as the process. All are null if OpenSSL could not be initialized.
 [[nodiscard]] OSSL_LIB_CTX* get_tls_library_context();
 [[nodiscard]] const EVP_CIPHER* get_aes_gcm_cipher();
 [[nodiscard]] const EVP_MD* get_sha256_digest();

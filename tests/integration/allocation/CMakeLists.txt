@@ -1,5 +1,7 @@
 find_package(OpenSSL 3.0 REQUIRED)
 
+seqlink_add_pytest(test_imported_functions.py integration)
+
 # A program of its own, because it replaces operator new.
 seqlink_add_test(allocation_test LABEL integration PROCESSORS 2
   SOURCES cluster_test.cc failure_injection.cc memory_limit_test.cc messenger_test.cc
@@ -7,5 +9,6 @@ seqlink_add_test(allocation_test LABEL integration PROCESSORS 2
 add_dependencies(allocation_test seqlink_cli seqlink-monitor)
 target_compile_definitions(allocation_test PRIVATE SEQLINK_SANITIZERS="${SEQLINK_SANITIZERS}")
 if(SEQLINK_SANITIZERS MATCHES "thread")
-  target_link_options(allocation_test PRIVATE -fno-sanitize-link-c++-runtime)  # Its operator new is not weak.
+  # The C driver omits ThreadSanitizer's operator new, which is not a weak symbol.
+  set_target_properties(allocation_test PROPERTIES LINKER_LANGUAGE C)
 endif()
