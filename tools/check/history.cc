@@ -19,6 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunManifest, version, workload, transport, se
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, fault_index, kind, at_s, start_unix_s, end_unix_s, daemons,
                                    monitors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureRecord, host_index, descriptions, times_unix_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadRecord, host_index, busy_percents)
 
 namespace {
 
@@ -204,6 +205,10 @@ Result<void> append_failures(const fs::path& history_directory, const FailureRec
   return write_json(find_unused_path(history_directory, prefix, ".json"), failures);
 }
 
+Result<void> write_load(const fs::path& history_directory, const LoadRecord& load) {
+  return write_json(history_directory / fmt::format("load-{}.json", load.host_index), load);
+}
+
 fs::path get_monitor_dump_path(const fs::path& history_directory, std::uint32_t monitor_index) {
   return history_directory / fmt::format("monitor-{}.dump", monitor_index);
 }
@@ -261,6 +266,10 @@ Result<History> load_history(const std::vector<fs::path>& history_directories,
       auto failures = read_json<FailureRecord>(path);
       SEQLINK_RETURN_IF_ERROR(failures);
       history.failures.push_back(*std::move(failures));
+    } else if (has_file_name(path, "load-", ".json")) {
+      const auto load = read_json<LoadRecord>(path);
+      SEQLINK_RETURN_IF_ERROR(load);
+      history.loads[load->host_index] = *load;
     } else if (has_file_name(path, "monitor-", ".dump") || has_file_name(path, "monitor-", ".dump.zst")) {
       history.dump_paths.push_back(path);
     } else {

@@ -31,6 +31,7 @@ struct History {
   std::vector<ProcessHistory> clients;
   std::vector<Fault> faults;  // In order of their scheduled times.
   std::vector<FailureRecord> failures;
+  std::map<std::uint32_t, LoadRecord> loads;  // By host index.
   std::vector<std::filesystem::path> dump_paths;
 
   [[nodiscard]] std::int64_t get_start_us() const;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,12 @@ struct FailureRecord {
   std::vector<double> times_unix_s;       // One for each description. Empty in format 1.
 };
 
+struct LoadRecord {
+  std::uint32_t host_index = 0;
+  // The share of the machine's CPU time that was not idle, by second of the measured interval.
+  std::map<std::uint32_t, std::uint32_t> busy_percents;
+};
+
 // Writes or replaces manifest-HOST_INDEX.json, and creates `history_directory` if it is missing.
 [[nodiscard]] Result<void> write_manifest(const std::filesystem::path& history_directory,
                                           const RunManifest& manifest);
@@ -65,6 +72,9 @@ struct FailureRecord {
 
 [[nodiscard]] Result<void> append_failures(const std::filesystem::path& history_directory,
                                            const FailureRecord& failures);
+
+// Writes or replaces load-HOST_INDEX.json.
+[[nodiscard]] Result<void> write_load(const std::filesystem::path& history_directory, const LoadRecord& load);
 
 // Where the output of `seqlink-monitor dump` for `monitor_index` belongs.
 [[nodiscard]] std::filesystem::path get_monitor_dump_path(const std::filesystem::path& history_directory,

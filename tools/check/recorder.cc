@@ -293,6 +293,11 @@ void Recorder::record_peer_down(std::uint32_t peer_index, TimePoint now) {
   state_->append_event(EventKind::peer_down, now, peer_index);
 }
 
+void Recorder::record_refusals(std::uint32_t peer_index, std::uint32_t operation_count,
+                               TimePoint scheduled_time) {
+  state_->append_event(EventKind::refusal, scheduled_time, peer_index, operation_count);
+}
+
 void Recorder::record_backlog_end(TimePoint now) { state_->append_event(EventKind::backlog_end, now); }
 
 void Recorder::record_operation(std::size_t traffic_index, Duration scheduled_offset, Duration latency,

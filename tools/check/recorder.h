@@ -64,6 +64,8 @@ class Recorder {
   // Call when the cluster map first shows this daemon up, and at each later change.
   void record_map_state(bool is_up, TimePoint now);
   void record_peer_down(std::uint32_t peer_index, TimePoint now);
+  // The operations were scheduled in the same second as `scheduled_time`.
+  void record_refusals(std::uint32_t peer_index, std::uint32_t operation_count, TimePoint scheduled_time);
   // Call when a fault's target is up, and every request that it scheduled before that has ended.
   void record_backlog_end(TimePoint now);
 

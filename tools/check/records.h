@@ -80,6 +80,7 @@ enum class EventKind : std::uint16_t {
   peer_down,    // The map stopped showing `peer` up.
   backlog_end,  // After a fault, the daemon is up and its earlier requests are answered.
   withdrawal,   // value: handle * 2^32 + counter, of a call whose callback says that it was never sent.
+  refusal,      // value: operations of one second that were refused because of the queue for `peer`.
 };
 
 struct EventRecord {

@@ -136,6 +136,7 @@ Result<Report> build_report(const std::vector<std::filesystem::path>& history_di
   add_throughput(*history, report, timeline);
   report["faults"] = list_faults(*history, liveness);
   add_traffic(*history, liveness, report, timeline);
+  add_refusing_sessions(*history, liveness, report);
   add_process_totals(*history, liveness, report);
   report["monitor"] = *std::move(monitor);
   report["checked_messages"] = checked_count;

@@ -50,6 +50,25 @@ ReportSection make_traffic_section(const Report& report) {
   return section;
 }
 
+ReportSection make_refusal_section(const Report& report) {
+  ReportSection section{"Sessions that refused most",
+                        true,
+                        {{"daemons", "refused", "outside faults", "sender cores", "its machine (%)",
+                          "receiver cores", "its machine (%)"}}};
+  for (const Report& session : report.at("refusing_sessions")) {
+    auto& row = section.rows.emplace_back(
+        std::vector{fmt::format("{} to {}", session.at("sender").at("daemon").dump(),
+                                session.at("receiver").at("daemon").dump()),
+                    format_field(session, "refused"), format_field(session, "quiet_refused")});
+    for (const char* side : {"sender", "receiver"}) {
+      const Report& percent = session.at(side).at("host_busy_percent");
+      row.push_back(format_field(session.at(side), "cores"));
+      row.push_back(percent.is_null() ? "-" : format_number(percent));
+    }
+  }
+  return section;
+}
+
 ReportSection make_fault_section(const Report& report) {
   ReportSection section{
       "Faults", true, {{"kind", "at (s)", "duration (s)", "targets", "detection (ms)", "recovery (ms)"}}};
@@ -115,6 +134,7 @@ std::string format_number(double value) {
 std::vector<ReportSection> list_report_sections(const Report& report) {
   std::vector<ReportSection> sections{make_totals_section(report)};
   if (!report.at("traffic").empty()) sections.push_back(make_traffic_section(report));
+  if (!report.at("refusing_sessions").empty()) sections.push_back(make_refusal_section(report));
   if (!report.at("faults").empty()) sections.push_back(make_fault_section(report));
   if (report.at("monitors") != 0) sections.push_back(make_monitor_section(report.at("monitor")));
   ReportSection& violations = sections.emplace_back(ReportSection{"Violations"});

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <set>
 
 namespace seqlink::check {
 namespace {
@@ -90,6 +92,61 @@ std::vector<double> list_percentiles(const std::vector<LatencyHistogram>& histog
   for (const LatencyHistogram& histogram : histograms)
     percentiles.push_back(histogram.compute_percentile_ms(fraction));
   return percentiles;
+}
+
+struct SessionRefusals {
+  std::uint64_t count = 0;
+  std::uint64_t quiet_count = 0;
+  std::set<std::uint32_t> seconds;
+};
+
+// Null if the machine recorded none of `seconds`.
+Report compute_mean_busy_percent(const History& history, std::uint32_t host_index,
+                                 const std::set<std::uint32_t>& seconds) {
+  const auto load = history.loads.find(host_index);
+  if (load == history.loads.end()) return nullptr;
+  double sum = 0;
+  double count = 0;
+  for (const auto& [second, percent] : load->second.busy_percents) {
+    if (!seconds.contains(second)) continue;
+    sum += percent;
+    ++count;
+  }
+  return count > 0 ? Report(std::llround(sum / count)) : nullptr;
+}
+
+Report describe_daemon_load(const History& history, std::uint32_t daemon,
+                            const std::set<std::uint32_t>& seconds) {
+  Usage usage;
+  for (const std::int64_t second : seconds) {
+    const std::int64_t start_us = history.get_start_us() + second * kSecondUs;
+    add_usage(usage, history.daemons[daemon], start_us, start_us + kSecondUs);
+  }
+  Report description = {{"daemon", daemon},
+                        {"cores", round_figure(usage.cpu_us / 1e6 / static_cast<double>(seconds.size()))},
+                        {"host", nullptr},
+                        {"host_busy_percent", nullptr}};
+  for (const auto& [host_index, manifest] : history.manifests) {
+    if (std::ranges::count(manifest.local_daemons, daemon) == 0) continue;
+    description["host"] = host_index;
+    description["host_busy_percent"] = compute_mean_busy_percent(history, host_index, seconds);
+  }
+  return description;
+}
+
+void add_host_load(const History& history, const std::vector<bool>& is_faulted, Report& report) {
+  std::set<std::uint32_t> quiet_seconds;
+  for (std::uint32_t second = 0; second < is_faulted.size(); ++second) {
+    if (!is_faulted[second]) quiet_seconds.insert(second);
+  }
+  std::vector<Report> percents;
+  for (const auto& [host_index, manifest] : history.manifests) {
+    Report percent = compute_mean_busy_percent(history, host_index, quiet_seconds);
+    if (!manifest.local_daemons.empty() && !percent.is_null()) percents.push_back(std::move(percent));
+  }
+  if (percents.empty()) return;
+  std::ranges::sort(percents, std::less());
+  report["quiet_host_busy_percent"] = {{"median", percents[percents.size() / 2]}, {"max", percents.back()}};
 }
 
 }  // namespace
@@ -215,6 +272,44 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
       report["faults"][fault_index]["worst_second_p99_ms"][name] = p99_ms;
     }
   }
+}
+
+void add_refusing_sessions(const History& history, const LivenessSummary& liveness, Report& report) {
+  constexpr std::size_t kMaxSessionCount = 20;
+  const std::vector<bool> is_faulted =
+      find_faulted_seconds(history, liveness, [](const Fault&) { return true; });
+  using SenderAndReceiver = std::pair<std::uint32_t, std::uint32_t>;
+  std::map<SenderAndReceiver, SessionRefusals> sessions;
+  for (std::uint32_t daemon = 0; daemon < history.daemons.size(); ++daemon) {
+    for (const ProcessHistory& process : history.daemons[daemon]) {
+      for (const EventRecord& event : process.events) {
+        if (event.kind != EventKind::refusal || event.peer >= history.daemons.size() ||
+            event.time_us < history.get_start_us() || event.time_us >= history.get_end_us())
+          continue;
+        const auto second = static_cast<std::uint32_t>((event.time_us - history.get_start_us()) / kSecondUs);
+        SessionRefusals& refusals = sessions[{daemon, event.peer}];
+        refusals.count += event.value;
+        refusals.quiet_count += second < is_faulted.size() && !is_faulted[second] ? event.value : 0;
+        refusals.seconds.insert(second);
+      }
+    }
+  }
+  std::vector<std::pair<SenderAndReceiver, SessionRefusals>> ranking(sessions.begin(), sessions.end());
+  std::ranges::stable_sort(ranking, std::greater(), [](const auto& entry) {
+    return std::pair(entry.second.quiet_count, entry.second.count);
+  });
+  ranking.resize(std::min(ranking.size(), kMaxSessionCount));
+  report["refusing_session_count"] = sessions.size();
+  Report& entries = report["refusing_sessions"] = Report::array();
+  for (const auto& [daemons, refusals] : ranking) {
+    entries.push_back({{"refused", refusals.count},
+                       {"quiet_refused", refusals.quiet_count},
+                       {"first_second", *refusals.seconds.begin()},
+                       {"last_second", *refusals.seconds.rbegin()},
+                       {"sender", describe_daemon_load(history, daemons.first, refusals.seconds)},
+                       {"receiver", describe_daemon_load(history, daemons.second, refusals.seconds)}});
+  }
+  add_host_load(history, is_faulted, report);
 }
 
 }  // namespace seqlink::check

@@ -39,5 +39,7 @@ class LatencyHistogram {
 // Each adds its keys to `report`, and its series to `timeline`.
 void add_throughput(const History& history, Report& report, Report& timeline);
 void add_traffic(const History& history, const LivenessSummary& liveness, Report& report, Report& timeline);
+// Adds the sessions that refused the most operations, and the load of the machines.
+void add_refusing_sessions(const History& history, const LivenessSummary& liveness, Report& report);
 
 }  // namespace seqlink::check

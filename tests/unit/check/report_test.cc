@@ -83,6 +83,26 @@ TEST_F(ReportTest, CountsARefusedOperationAsSixtySeconds) {
   EXPECT_EQ(traffic["admitted_p99_ms"], 1);
 }
 
+TEST_F(ReportTest, NamesTheSessionsThatRefusedAndTheLoadOfTheirMachines) {
+  add_fault("pause", 5, 1.5, {0});
+  recorders[1]->record_refusals(0, 500, get_time(5.5));
+  recorders[0]->record_refusals(1, 1000, get_time(-0.5));  // In the warm-up.
+  recorders[0]->record_refusals(1, 3, get_time(2.5));
+  recorders[0]->record_refusals(1, 4, get_time(6.2));
+  ASSERT_TRUE(write_load(directory, {.busy_percents = {{1, 10}, {2, 80}, {6, 100}}}));
+  const Report report = finish_and_report();
+  ASSERT_EQ(report["refusing_sessions"].size(), 2U);
+  const Report& first = report["refusing_sessions"][0];
+  EXPECT_EQ(first["sender"]["daemon"], 0);
+  EXPECT_EQ(first["receiver"]["daemon"], 1);
+  EXPECT_EQ(first["refused"], 7);
+  EXPECT_EQ(first["quiet_refused"], 3);
+  EXPECT_EQ(first["receiver"]["host_busy_percent"], 90);
+  EXPECT_TRUE(report["refusing_sessions"][1]["sender"]["host_busy_percent"].is_null());
+  EXPECT_EQ(report["quiet_host_busy_percent"]["median"], 45);
+  EXPECT_THAT(format_report_table(report), HasSubstr("1 to 0"));
+}
+
 TEST_F(ReportTest, RatesCoverOnlyTheMeasuredInterval) {
   HandleState* handle = recorders[0]->open_handle(1);
   for (const Message& message : send_messages(0, handle, 1000)) deliver_message(message);

@@ -94,8 +94,10 @@ void OperationTracker::start_operation(const std::shared_ptr<Operation>& operati
     const std::lock_guard lock(link.mutex);
     if (link.queues.empty()) return false;
     StreamQueues& queues = link.queues[operation->stream_index];
-    refuse_expired_writes(queues);
-    return queues.requests.size() >= queue_capacity;
+    refuse_expired_writes(peer_index, queues);
+    const bool is_full = queues.requests.size() >= queue_capacity;
+    if (is_full) count_refusal(peer_index, *operation);
+    return is_full;
   });
   if (has_full_queue) return refuse_operation(*operation);
 
@@ -119,7 +121,7 @@ bool OperationTracker::submit_request(std::uint32_t peer_index, const std::share
 }
 
 // An open loop above the cluster's capacity would otherwise queue one second of its load for each peer.
-void OperationTracker::refuse_expired_writes(StreamQueues& queues) {
+void OperationTracker::refuse_expired_writes(std::uint32_t peer_index, StreamQueues& queues) {
   constexpr Duration kMaxAdmissionDelay = std::chrono::milliseconds(500);
   for (; !queues.requests.empty(); queues.requests.pop_front()) {
     Operation& operation = *queues.requests.front();
@@ -127,8 +129,26 @@ void OperationTracker::refuse_expired_writes(StreamQueues& queues) {
     if (traffic.pattern != TrafficPattern::client_write || traffic.concurrency > 0 ||
         context_.get_run_time() <= operation.scheduled_time + kMaxAdmissionDelay)
       return;
+    count_refusal(peer_index, operation);
     refuse_operation(operation);
   }
+}
+
+void OperationTracker::count_refusal(std::uint32_t peer_index, const Operation& operation) {
+  using std::chrono::floor, std::chrono::seconds;
+  Link& link = links_[peer_index];
+  if (floor<seconds>(operation.scheduled_time) != floor<seconds>(link.refusal_time))
+    record_refusals(peer_index);
+  link.refusal_time = operation.scheduled_time;
+  ++link.unrecorded_refusal_count;
+}
+
+void OperationTracker::record_refusals(std::uint32_t peer_index) {
+  Link& link = links_[peer_index];
+  if (link.unrecorded_refusal_count == 0) return;
+  context_.recorder->record_refusals(context_.get_peer_daemon_index(peer_index),
+                                     std::exchange(link.unrecorded_refusal_count, 0),
+                                     context_.get_start_time() + link.refusal_time);
 }
 
 void OperationTracker::refuse_operation(Operation& operation) {
@@ -216,7 +236,7 @@ void OperationTracker::handle_writable(std::uint32_t peer_index) {
       queues.replies.pop_front();
   }
   for (StreamQueues& queues : link.queues) {
-    refuse_expired_writes(queues);
+    refuse_expired_writes(peer_index, queues);
     while (!queues.requests.empty() && send_request(peer_index, queues.requests.front()))
       queues.requests.pop_front();
   }
@@ -293,6 +313,7 @@ bool OperationTracker::has_backlog(std::uint32_t peer_index, Duration time) {
 bool OperationTracker::update_confirmations(std::uint32_t peer_index, bool should_request_confirmation) {
   Link& link = links_[peer_index];
   const std::lock_guard lock(link.mutex);
+  record_refusals(peer_index);
   if (sessions_ == nullptr || link.handle == nullptr ||
       !check::Recorder::has_unconfirmed_messages(link.handle))
     return true;

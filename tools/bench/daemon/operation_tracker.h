@@ -111,11 +111,13 @@ class OperationTracker {
     std::uint64_t next_request_id = 1;
     std::unordered_map<std::uint64_t, std::shared_ptr<Operation>> unanswered_requests;
     std::vector<StreamQueues> queues;  // What met backpressure, by stream. Empty until something does.
+    std::uint32_t unrecorded_refusal_count = 0;  // All were scheduled in the second of refusal_time.
+    Duration refusal_time{};
   };
 
   struct PendingWrite;
 
-  // These six require the link's mutex.
+  // These eight require the link's mutex.
   bool send_stamped(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
                     Channel channel, absl::FunctionRef<bool(const Message&)> send);
   bool send_message(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
@@ -123,7 +125,9 @@ class OperationTracker {
   bool send_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation);
   bool send_reply(std::uint32_t peer_index, const LoadHeader& header);
   StreamQueues& get_queues(Link& link, std::uint16_t stream_index) const;
-  void refuse_expired_writes(StreamQueues& queues);
+  void refuse_expired_writes(std::uint32_t peer_index, StreamQueues& queues);
+  void count_refusal(std::uint32_t peer_index, const Operation& operation);
+  void record_refusals(std::uint32_t peer_index);
 
   // Sends or queues the request. Returns false, and does neither, if the peer is to be avoided.
   bool submit_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation,

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <numeric>
 #include <sstream>
 
 #include "bench/run/fault_injector.h"
@@ -65,6 +66,21 @@ double read_sent_segment_count() {
     }
   }
   return 0;
+}
+
+struct CpuTicks {
+  std::uint64_t total = 0;
+  std::uint64_t idle = 0;
+};
+
+// Of the whole machine. Stolen time is not idle.
+CpuTicks read_cpu_ticks() {
+  std::ifstream file("/proc/stat");
+  std::string label;
+  file >> label;
+  std::array<std::uint64_t, 8> fields{};  // user, nice, system, idle, iowait, irq, softirq, steal
+  for (std::uint64_t& field : fields) file >> field;
+  return {std::reduce(fields.begin(), fields.end()), fields[3] + fields[4]};
 }
 
 check::RunManifest make_manifest(const RunConfig& config, TimePoint start_time) {
@@ -281,7 +297,7 @@ class Orchestrator {
     const auto monitors = cluster_.get_local_monitors();
     const Duration monitor_cpu_time = sum_cpu_time(monitors);
     const double segment_count = read_sent_segment_count();
-    SEQLINK_RETURN_IF_ERROR(loop_.run_until(get_end_time()));
+    SEQLINK_RETURN_IF_ERROR(record_machine_load());
     outcome_.measurements["tcp_segments_per_s"] =
         std::round((read_sent_segment_count() - segment_count) / to_seconds(config_.workload.duration));
     if (!monitors.empty()) {
@@ -294,6 +310,21 @@ class Orchestrator {
       outcome_.measurements["max_mark_down_commit_ms"] = to_milliseconds(time);
     }
     return {};
+  }
+
+  // Runs events until the end of the measured interval.
+  Result<void> record_machine_load() {
+    check::LoadRecord load{.host_index = config_.placement.host_index};
+    for (CpuTicks ticks = read_cpu_ticks(); Clock::now() < get_end_time();) {
+      const auto second = std::chrono::floor<std::chrono::seconds>(Clock::now() - start_time_);
+      SEQLINK_RETURN_IF_ERROR(loop_.run_until(std::min(start_time_ + second + 1s, get_end_time())));
+      const CpuTicks previous = std::exchange(ticks, read_cpu_ticks());
+      if (ticks.total <= previous.total || ticks.idle < previous.idle) continue;
+      const std::uint64_t idle_percent = 100 * (ticks.idle - previous.idle) / (ticks.total - previous.total);
+      load.busy_percents[static_cast<std::uint32_t>(second.count())] =
+          static_cast<std::uint32_t>(100 - std::min<std::uint64_t>(100, idle_percent));
+    }
+    return check::write_load(config_.history_directory, load);
   }
 
   void schedule_progress(TimePoint time, std::uint64_t previous_count) {
