@@ -53,8 +53,13 @@ Result<ConnectionSetup::State> ConnectionSetup::receive_input() {
   return input_.size() < sizeof(ResumeRequest) ? State::needs_input : accept_request();
 }
 
-bool ConnectionSetup::has_server_marker() const {
-  return !std::ranges::search(input_, std::as_bytes(std::span(kServerMarker))).empty();
+std::string ConnectionSetup::find_claimed_name() const {
+  const std::string_view hello(reinterpret_cast<const char*>(input_.data()), input_.size());
+  const std::size_t offset = hello.find(kServerMarker, 1);
+  if (offset == std::string_view::npos) return {};
+  // An ALPN entry follows its size.
+  const std::string_view entry = hello.substr(offset, static_cast<unsigned char>(hello[offset - 1]));
+  return std::string(entry.substr(std::min(entry.size(), kServerMarker.size())));
 }
 
 Result<ConnectionSetup::State> ConnectionSetup::answer_name_query() {

@@ -49,6 +49,7 @@ Connector::Attempt::Attempt(std::shared_ptr<Authenticator> authenticator, FileDe
 Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator,
                      const MessengerConfig& config, Callbacks callbacks)
     : authenticator_(std::move(authenticator)),
+      name_(config.name),
       source_ip_(config.listen_address.ip),
       peer_prefix_before_join_(config.peer_prefix_before_join),
       handshake_timeout_(config.handshake_timeout),
@@ -170,10 +171,11 @@ void Connector::run_loop() {
     for (auto& task : tasks) std::exchange(task, nullptr)();
     const TimePoint now = Clock::now();
     while (accepts_.size() > max_accept_count_) evict_accepted_attempt(now);
+    const TimePoint close_deadline = close_unneeded_dials(now);
     begin_due_dials(now);
     TimePoint deadline =
-        std::min({run_tls_steps(), send_deferred_answers(now), close_cancelled_dials(now),
-                  expire_attempts(dials_, now), expire_attempts(accepts_, now), update_accepting(now),
+        std::min({close_deadline, run_tls_steps(), send_deferred_answers(now), expire_attempts(dials_, now),
+                  expire_attempts(accepts_, now), update_accepting(now),
                   now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
     for (const DialClass dial_class : kDialClasses) deadline = std::min(deadline, get_next_start(dial_class));
     // An event removes only its own attempt, so the other pointers in the batch stay valid.
@@ -206,15 +208,25 @@ void Connector::begin_due_dials(TimePoint now) {
   std::size_t dial_count = 0;
   for (const DialClass dial_class : kDialClasses) {
     for (; dial_count < kBatchSize && get_next_start(dial_class) <= now; ++dial_count) {
-      const auto [peer_name, address] = dial_queue_.take_earliest_dial(dial_class);
-      add_dial(peer_name, address, start_connect(source_ip_, address));
+      const auto [peer_name, address, has_yielded] = dial_queue_.take_earliest_dial(dial_class);
+      const bool may_yield = !has_yielded && dial_class != DialClass::resumption;
+      if (may_yield && yield_dial(peer_name, address, dial_class)) continue;
+      // Of two running dials, the follower's stays, because its session handshake has one flight less.
+      add_dial(peer_name, address, start_connect(source_ip_, address),
+               may_yield && name_ < peer_name ? std::optional(dial_class) : std::nullopt);
       if (dial_class != DialClass::resumption) dial_throttle_.record_dial(delay_reader_->read_delay(), now);
     }
   }
 }
 
-void Connector::add_dial(const std::string& peer_name, const Address& address,
-                         Result<FileDescriptor> socket) {
+bool Connector::yield_dial(const std::string& peer_name, const Address& address, DialClass dial_class) {
+  if (!accepts_by_claimed_name_.contains(peer_name)) return false;
+  dial_queue_.add_dial({peer_name, address, true}, dial_class, TimePoint::max());
+  return true;
+}
+
+void Connector::add_dial(const std::string& peer_name, const Address& address, Result<FileDescriptor> socket,
+                         std::optional<DialClass> yield_class) {
   if (!socket) {
     callbacks_.on_dial_failed(peer_name,
                               {socket.error().code, to_string(address) + ": " + socket.error().message});
@@ -222,6 +234,7 @@ void Connector::add_dial(const std::string& peer_name, const Address& address,
   }
   Attempt& attempt = add_attempt(dials_, std::move(*socket), peer_name);
   attempt.address = address;
+  attempt.yield_class = yield_class;
   attempt.stage = Stage::connecting;
   dials_by_name_[peer_name] = &attempt;
   has_running_dial_ = true;
@@ -259,7 +272,7 @@ void Connector::evict_accepted_attempt(TimePoint now) {
         (is_awaited && !attempt->setup.has_sent_flight() && !attempt->setup.is_resumed()))
       return std::pair(Rank::without_first_flight, -age);
     if (is_awaited && now - attempt->awaited_since >= kEvictionAge) return std::pair(Rank::stalled, -age);
-    return std::pair(attempt->is_from_client ? Rank::client : Rank::server, age);
+    return std::pair(attempt->claimed_name.empty() ? Rank::client : Rank::server, age);
   };
   fail_attempt(*std::ranges::min(accepts_, {}, get_rank),
                {ErrorCode::timed_out, "too many connections are in their handshake"});
@@ -310,11 +323,15 @@ TimePoint Connector::expire_attempts(Attempts& attempts, TimePoint now) {
   return TimePoint::max();
 }
 
-TimePoint Connector::close_cancelled_dials(TimePoint now) {
+TimePoint Connector::close_unneeded_dials(TimePoint now) {
   TimePoint deadline = TimePoint::max();
   for (auto next = dials_by_name_.begin(); next != dials_by_name_.end();) {
     Attempt& attempt = *(next++)->second;
-    if (!attempt.cancelled_at) continue;
+    if (!attempt.cancelled_at) {
+      if (attempt.yield_class && yield_dial(attempt.dialed_name, attempt.address, *attempt.yield_class))
+        remove_attempt(attempt);
+      continue;
+    }
     // A new connect sends its SYN at once, and the old one may be in TCP's backoff.
     const Duration lifetime = attempt.stage == Stage::connecting ? Duration{} : kCancelledDialLifetime;
     if (const TimePoint close_at = *attempt.cancelled_at + lifetime; close_at > now) {
@@ -396,8 +413,11 @@ void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state)
     if (attempt.dialed_name.empty() && !attempt.setup.has_sent_flight()) {
       // After a reset, the socket no longer has the address for the log line of a refused certificate.
       attempt.address = get_remote_address(attempt.socket).value_or(Address{});
-      attempt.is_from_client = !attempt.setup.has_server_marker();
-      step = attempt.is_from_client ? TlsStep::client_hello : TlsStep::server_hello;
+      if (attempt.claimed_name.empty()) attempt.claimed_name = attempt.setup.find_claimed_name();
+      if (!attempt.claimed_name.empty()) accepts_by_claimed_name_.emplace(attempt.claimed_name, &attempt);
+      step = attempt.claimed_name.empty() ? TlsStep::client_hello : TlsStep::server_hello;
+    } else if (attempt.setup.has_received_input()) {
+      attempt.yield_class.reset();  // The peer has already paid for its answer.
     }
     attempt.stage = Stage::awaiting_tls_step;
     attempt.tls_position = tls_queue_.emplace(std::pair(step, attempt.connected_at), &attempt);
@@ -475,6 +495,12 @@ std::shared_ptr<Connector::Attempt> Connector::remove_attempt(Attempt& attempt) 
   if (attempt.is_polled) poller_.remove_descriptor(attempt.socket);
   dials_by_name_.erase(attempt.dialed_name);
   has_running_dial_ = !dials_by_name_.empty();
+  if (const auto claim = accepts_by_claimed_name_.find(attempt.claimed_name);
+      claim != accepts_by_claimed_name_.end() && claim->second == &attempt) {
+    accepts_by_claimed_name_.erase(claim);
+    // After a success, on_accepted cancels the dial before it begins.
+    dial_queue_.resume_dial(attempt.claimed_name, Clock::now());
+  }
   std::shared_ptr<Attempt> owner = std::move(*attempt.position);
   std::exchange(attempt.list, nullptr)->erase(attempt.position);
   return owner;

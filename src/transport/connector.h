@@ -6,7 +6,11 @@
 //
 // A resumption is served at once. Certificate handshakes wait in a queue, those that have begun first: under
 // overload, serving all in turn would make all of them time out. Clients come last. The listeners are always
-// read, so that no kind of connection waits behind another in the kernel. See journal/dial-congestion.md.
+// read, so that no kind of connection waits behind another in the kernel.
+//
+// Two peers that dial each other with certificates need only one handshake. So a dial yields to a ClientHello
+// that claims its peer's name, and continues only if that handshake fails. The claim is not authenticated, so
+// a dial yields only once. See journal/dial-congestion.md.
 #pragma once
 
 #include <atomic>
@@ -36,7 +40,7 @@ class Connector {
     std::function<void(EstablishedConnection)> on_accepted;
   };
 
-  // Uses listen_address.ip, handshake_timeout and peer_prefix_before_join of `config`.
+  // Uses name, listen_address.ip, handshake_timeout and peer_prefix_before_join of `config`.
   Connector(Poller poller, std::shared_ptr<Authenticator> authenticator, const MessengerConfig& config,
             Callbacks callbacks);
   Connector(const Connector&) = delete;
@@ -87,12 +91,13 @@ class Connector {
     Address address;        // Empty for an accepted resumption.
     Stage stage = Stage::awaiting_input;
     bool is_polled = false;
-    bool is_from_client = false;  // By its ClientHello.
-    Attempts* list = nullptr;     // Null once it is removed.
+    std::string claimed_name;  // By its ClientHello. Empty for a client.
+    Attempts* list = nullptr;  // Null once it is removed.
     Attempts::iterator position;
     TlsQueue::iterator tls_position;          // In Stage::awaiting_tls_step.
     ConnectionSetup::State deferred_state{};  // In Stage::deferred.
     std::optional<TimePoint> cancelled_at;    // Dials only.
+    std::optional<DialClass> yield_class;     // Of a dial that may still yield.
     TimePoint connected_at = started_at;      // Before its time in the listener's backlog.
     TimePoint awaited_since = started_at;     // The peer has owed its next flight since then.
   };
@@ -105,13 +110,16 @@ class Connector {
   // These return when they next have work.
   [[nodiscard]] TimePoint run_tls_steps();
   [[nodiscard]] TimePoint expire_attempts(Attempts& attempts, TimePoint now);
-  [[nodiscard]] TimePoint close_cancelled_dials(TimePoint now);
+  [[nodiscard]] TimePoint close_unneeded_dials(TimePoint now);
   [[nodiscard]] TimePoint send_deferred_answers(TimePoint now);
   [[nodiscard]] TimePoint update_accepting(TimePoint now);
 
   [[nodiscard]] TimePoint get_next_start(DialClass dial_class) const;
   void begin_due_dials(TimePoint now);
-  void add_dial(const std::string& peer_name, const Address& address, Result<FileDescriptor> socket);
+  void add_dial(const std::string& peer_name, const Address& address, Result<FileDescriptor> socket,
+                std::optional<DialClass> yield_class = std::nullopt);
+  // Queues the dial until the handshake from its peer has ended. Returns false if there is none.
+  [[nodiscard]] bool yield_dial(const std::string& peer_name, const Address& address, DialClass dial_class);
   void accept_connections();
   void evict_accepted_attempt(TimePoint now);
   [[nodiscard]] Attempt& add_attempt(Attempts& attempts, FileDescriptor socket,
@@ -131,6 +139,7 @@ class Connector {
   std::shared_ptr<Attempt> remove_attempt(Attempt& attempt);
 
   const std::shared_ptr<Authenticator> authenticator_;
+  const std::string name_;
   const std::string source_ip_;
   const std::string peer_prefix_before_join_;
   const Duration handshake_timeout_;
@@ -154,6 +163,7 @@ class Connector {
   Attempts dials_;
   Attempts accepts_;
   std::map<std::string, Attempt*> dials_by_name_;
+  std::map<std::string, Attempt*> accepts_by_claimed_name_;  // The first of each name.
   TlsQueue tls_queue_;
   DialQueue dial_queue_;
   DialThrottle dial_throttle_;

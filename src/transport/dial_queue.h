@@ -19,6 +19,7 @@ class DialQueue {
   struct Dial {
     std::string peer_name;
     Address address;
+    bool has_yielded = false;  // To a handshake from that peer.
   };
 
   // Replaces the peer's queued dial.
@@ -31,6 +32,17 @@ class DialQueue {
 
   void remove_dial(const std::string& peer_name) {
     if (const auto node = positions_.extract(peer_name)) node.mapped().first->erase(node.mapped().second);
+  }
+
+  // Makes the peer's dial due if it has yielded.
+  void resume_dial(const std::string& peer_name, TimePoint now) {
+    const auto found = positions_.find(peer_name);
+    if (found == positions_.end()) return;
+    auto& [schedule, position] = found->second;
+    if (!position->second.has_yielded) return;
+    auto node = schedule->extract(position);
+    node.key() = now;
+    position = schedule->insert(std::move(node));
   }
 
   // TimePoint::max() if the class has no dial.

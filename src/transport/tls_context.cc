@@ -108,7 +108,8 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create(std::string_view na
   if (security == Security::crc) result->protocols_ = encode_protocol(kCrcProtocol);
   result->protocols_ += encode_protocol(kEncryptedProtocol);
   SSL_CTX_set_alpn_select_cb(context, &select_protocol, result.get());
-  const std::string offer = (is_client ? "" : encode_protocol(kServerMarker)) + result->protocols_;
+  const std::string offer =
+      (is_client ? "" : encode_protocol(fmt::format("{}{}", kServerMarker, name))) + result->protocols_;
   SSL_CTX_set_alpn_protos(context, reinterpret_cast<const unsigned char*>(offer.data()), offer.size());
   return result;
 }

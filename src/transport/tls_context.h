@@ -14,8 +14,9 @@ namespace seqlink::transport {
 inline constexpr int kWireVersion = 2;
 inline constexpr std::string_view kEncryptedProtocol = "seqlink/2";
 inline constexpr std::string_view kCrcProtocol = "seqlink-crc/2";
-// In the ALPN list of a dialer that is no client, and never selected. It only orders the acceptor's queue.
-inline constexpr std::string_view kServerMarker = "seqlink-server";
+// A dialer that is no client offers this prefix and its name. The entry is never selected, and proves
+// nothing: it only orders the acceptor's work.
+inline constexpr std::string_view kServerMarker = "seqlink-server/";
 
 class TlsContext {
  public:

@@ -67,6 +67,7 @@ class ConnectorTest : public SetupTest {
   void create_connector(Duration handshake_timeout, Connector::Callbacks callbacks = {},
                         const std::string& ip = "127.0.0.1") {
     MessengerConfig config;
+    config.name = first.name;
     config.handshake_timeout = handshake_timeout;
     config.peer_prefix_before_join = "monitor.";
     callbacks.on_accepted = [](EstablishedConnection accepted) {
@@ -359,6 +360,76 @@ TEST_F(ConnectorTest, RestartedDialKeepsItsConnectionUnlessThePortHasChanged) {
   const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
   EXPECT_TRUE(is_dial_continued(std::nullopt));
   EXPECT_FALSE(is_dial_continued(unwrap_result(get_local_address(listener.get())).port));
+}
+
+// The connector's dials reach a listener that never answers.
+class CrossingDialTest : public ConnectorTest {
+ protected:
+  void SetUp() override {
+    create_connector(1h, {.on_dial_failed = [](const std::string&, const Error&) {}});
+    unwrap_result(connector->start_thread());
+  }
+
+  void start_dial(const std::string& peer_name) {
+    connector->start_dial(peer_name, unwrap_result(get_local_address(listener_.get())), {}, true);
+  }
+  // Returns an empty descriptor if the connector has made no connection by its next iteration.
+  FileDescriptor accept_dial() {
+    wait_for_iterations();
+    return FileDescriptor(::accept(listener_.get(), nullptr, nullptr));
+  }
+  FileDescriptor wait_for_dial() {
+    wait_for_event(listener_.get(), POLLIN);
+    return accept_dial();
+  }
+  void wait_for_iterations() {
+    for (int count = 0; count < 2; ++count) {
+      std::promise<void> has_run;
+      connector->post_task([&] { has_run.set_value(); });
+      has_run.get_future().wait();
+    }
+  }
+
+ private:
+  const FileDescriptor listener_ = unwrap_result(open_listener({"127.0.0.1", 0}));
+};
+
+TEST_F(CrossingDialTest, DialWaitsUntilThePeersHandshakeFailsAndYieldsOnlyOnce) {
+  const int socket = queue_client_hello();
+  ASSERT_TRUE(is_flight_answered(socket));
+  start_dial(second.name);
+  EXPECT_FALSE(accept_dial());
+  ::shutdown(socket, SHUT_WR);
+  const FileDescriptor dial = wait_for_dial();
+  ASSERT_TRUE(is_flight_answered(queue_client_hello()));
+  wait_for_iterations();
+  EXPECT_TRUE(is_connected(dial.get()));
+}
+
+TEST_F(CrossingDialTest, CancellationRemovesADialThatHasYielded) {
+  const int socket = queue_client_hello();
+  ASSERT_TRUE(is_flight_answered(socket));
+  start_dial(second.name);
+  wait_for_iterations();
+  connector->cancel_dial(second.name);
+  wait_for_iterations();
+  ::shutdown(socket, SHUT_WR);
+  wait_for_event(socket, POLLRDHUP);
+  EXPECT_FALSE(accept_dial());
+}
+
+TEST_F(CrossingDialTest, OnlyTheLowerNameClosesItsRunningDial) {
+  start_dial("daemon.0");
+  const FileDescriptor winning_dial = wait_for_dial();
+  start_dial(second.name);
+  const FileDescriptor losing_dial = wait_for_dial();
+  ASSERT_TRUE(is_flight_answered(queue_first_flight(create_process("daemon.0"))));
+  const int socket = queue_client_hello();
+  wait_for_event(losing_dial.get(), POLLRDHUP);
+  EXPECT_TRUE(is_connected(winning_dial.get()));
+  EXPECT_FALSE(accept_dial());
+  ::shutdown(socket, SHUT_WR);
+  EXPECT_TRUE(wait_for_dial());
 }
 
 TEST_F(ConnectorTest, CancelledDialIsClosedWithoutACallback) {
