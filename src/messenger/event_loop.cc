@@ -83,7 +83,7 @@ void EventLoop::join_threads() {
   if (dispatch_thread_.joinable()) dispatch_thread_.join();
   if (standby_thread_.joinable()) standby_thread_.join();
   transmit_queue_.stop_threads();
-  deadline_queue_.clear_links();
+  deadline_table_.clear_links();
   replay_scheduler_.release_links();
   // Links and tasks may own the runtime, so they go now, and outside the lock.
   mutex_.lock();
@@ -95,13 +95,13 @@ void EventLoop::join_threads() {
 
 void EventLoop::add_link(std::shared_ptr<PeerLink> link) {
   const MutexLock lock(mutex_);
-  deadline_queue_.add_link(link);
+  link->set_deadline_index(deadline_table_.add_link(link));
   links_.push_back(std::move(link));
   links_snapshot_.reset();
 }
 
 void EventLoop::remove_link(const PeerLink* link) {
-  deadline_queue_.remove_link(link);
+  deadline_table_.remove_link(link);
   const MutexLock lock(mutex_);
   std::erase_if(links_, [link](const auto& candidate) { return candidate.get() == link; });
   links_snapshot_.reset();
@@ -281,7 +281,7 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
   {
     const MutexLock lock(mutex_);
     if (is_dispatch_thread) sleep_deadline_ = TimePoint::min();
-    retired.swap(retired_);
+    if (!retired_.empty()) retired.swap(retired_);  // The call would touch a page of libstdc++.
     woken.swap(woken_);
   }
   polled_loop = this;
@@ -328,7 +328,7 @@ TimePoint EventLoop::get_next_tick_time() const {
 
 void EventLoop::handle_timers(TimePoint now) {
   const Duration dispatch_stall = get_dispatch_stall(now);
-  visit_links(deadline_queue_.list_due_links(now),
+  visit_links(deadline_table_.list_due_links(now),
               [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
   last_tick_at_ = now;
 }

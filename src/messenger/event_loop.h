@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "common/mutex.h"
-#include "messenger/deadline_queue.h"
+#include "messenger/deadline_table.h"
 #include "messenger/stall_timer.h"
 #include "messenger/task_queue.h"
 #include "messenger/transmit_queue.h"
@@ -76,7 +76,7 @@ class EventLoop {
   bool cancel_task(TaskKey key);
 
   [[nodiscard]] const transport::Poller& get_poller() const { return poller_; }
-  [[nodiscard]] DeadlineQueue& get_deadline_queue() { return deadline_queue_; }
+  [[nodiscard]] DeadlineTable& get_deadline_table() { return deadline_table_; }
   // The links have been told of any pause of this process before that time.
   [[nodiscard]] TimePoint get_last_tick_time() const { return last_tick_at_; }
   [[nodiscard]] bool is_standby_active() const { return is_standby_active_.load(std::memory_order_relaxed); }
@@ -126,7 +126,7 @@ class EventLoop {
   std::atomic<bool> is_stopping_ = false;
   StallTimer stall_timer_;
   TransmitQueue transmit_queue_;
-  DeadlineQueue deadline_queue_;
+  DeadlineTable deadline_table_;
   session::ReplayScheduler replay_scheduler_;  // Updated with io_mutex_ held.
 
   // Owned by the dispatch thread.

@@ -121,14 +121,15 @@ std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
 }
 
 void PeerLink::set_deadline(TimePoint deadline) {
-  if (deadline != deadline_)
-    loop_.get_deadline_queue().move_deadline(this, std::exchange(deadline_, deadline), deadline);
+  if (std::exchange(deadline_, deadline) != deadline)
+    loop_.get_deadline_table().set_deadline(deadline_index_, this, deadline);
 }
 
 void PeerLink::queue_events(bool wakes_waiters) {
   // On a busy link, one early tick costs less than computing the deadline after each update.
   constexpr unsigned kMaxDeadlineUpdateCount = 256;
-  if (deadline_ != TimePoint::min()) {
+  // A queued transmit ends with another call.
+  if (deadline_ != TimePoint::min() && !is_transmit_queued_) {
     const bool is_busy = ++deadline_update_count_ % kMaxDeadlineUpdateCount == 0;
     set_deadline(is_busy ? TimePoint::min() : std::min(deadline_, peer_.get_next_deadline()));
   }
