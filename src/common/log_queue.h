@@ -109,7 +109,7 @@ class LogQueue {
   spdlog::logger& logger_;
   const ForkDetector fork_detector_;
   std::atomic<std::uint64_t> dropped_count_ = 0;
-  std::condition_variable condition_;
+  std::condition_variable_any condition_;
 
   Mutex mutex_;
   std::deque<Line> lines_ ABSL_GUARDED_BY(mutex_);

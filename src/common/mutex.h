@@ -1,39 +1,80 @@
-// std::mutex with Clang's thread-safety annotations, which libstdc++ lacks. Annotate fields with
-// ABSL_GUARDED_BY and functions with ABSL_EXCLUSIVE_LOCKS_REQUIRED; the lint stage checks them.
+// A mutex whose uncontended operations are inline, because a message takes about 25 of them. See
+// journal/cache-misses.md.
+//
+// It has Clang's thread-safety annotations. Annotate fields with ABSL_GUARDED_BY and functions with
+// ABSL_EXCLUSIVE_LOCKS_REQUIRED; the lint stage checks them. ThreadSanitizer checks its lock order.
 #pragma once
 
+#include <absl/base/config.h>
 #include <absl/base/thread_annotations.h>
 
+#include <atomic>
 #include <condition_variable>
+#include <cstdint>
 #include <mutex>
 
 #include "seqlink/types.h"
+
+#ifdef ABSL_HAVE_THREAD_SANITIZER
+#include <sanitizer/tsan_interface.h>
+#define SEQLINK_ANNOTATE_MUTEX(event, ...) __tsan_mutex_##event(this, __VA_ARGS__)
+#else
+#define SEQLINK_ANNOTATE_MUTEX(event, ...)
+#endif
 
 namespace seqlink {
 
 class ABSL_LOCKABLE Mutex {
  public:
-  // An adaptive mutex spins briefly before it sleeps. A sleep and a wake-up cost far more than a critical
-  // section.
-  Mutex() { *mutex_.native_handle() = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP; }
+  Mutex() = default;
+  Mutex(const Mutex&) = delete;
+  Mutex& operator=(const Mutex&) = delete;
 
-  void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() { mutex_.lock(); }
-  [[nodiscard]] bool try_lock() ABSL_EXCLUSIVE_TRYLOCK_FUNCTION(true) { return mutex_.try_lock(); }
-  void unlock() ABSL_UNLOCK_FUNCTION() { mutex_.unlock(); }
+  void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
+    SEQLINK_ANNOTATE_MUTEX(pre_lock, 0);
+    if (!try_acquire()) [[unlikely]]
+      wait_and_acquire();
+    SEQLINK_ANNOTATE_MUTEX(post_lock, 0, 0);
+  }
+
+  [[nodiscard]] bool try_lock() ABSL_EXCLUSIVE_TRYLOCK_FUNCTION(true) {
+    SEQLINK_ANNOTATE_MUTEX(pre_lock, __tsan_mutex_try_lock);
+    const bool is_acquired = try_acquire();
+    SEQLINK_ANNOTATE_MUTEX(post_lock,
+                           __tsan_mutex_try_lock | (is_acquired ? 0 : __tsan_mutex_try_lock_failed), 0);
+    return is_acquired;
+  }
+
+  void unlock() ABSL_UNLOCK_FUNCTION() {
+    SEQLINK_ANNOTATE_MUTEX(pre_unlock, 0);
+    if (state_.exchange(State::unlocked, std::memory_order_release) == State::contended) [[unlikely]]
+      wake_waiter(&state_);
+    SEQLINK_ANNOTATE_MUTEX(post_unlock, 0);
+  }
+
   // Informs the analysis, in a callback that runs under its creator's lock.
   void assume_locked() const ABSL_ASSERT_EXCLUSIVE_LOCK() {}
 
   // Releases the mutex during the wait, which can end spuriously.
-  std::cv_status wait_until(std::condition_variable& condition, TimePoint deadline)
+  std::cv_status wait_until(std::condition_variable_any& condition, TimePoint deadline)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(this) {
-    std::unique_lock lock(mutex_, std::adopt_lock);
-    const std::cv_status status = condition.wait_until(lock, deadline);
-    lock.release();
-    return status;
+    return condition.wait_until(*this, deadline);
   }
 
  private:
-  std::mutex mutex_;
+  // A futex word. It is `contended` whenever a thread may be asleep on it.
+  enum class State : std::uint32_t { unlocked, locked, contended };
+
+  [[nodiscard]] bool try_acquire() {
+    State expected = State::unlocked;
+    return state_.compare_exchange_strong(expected, State::locked, std::memory_order_acquire);
+  }
+  // These two preserve errno.
+  void wait_and_acquire();
+  // Another thread may have destroyed the mutex since its release, so this uses only the address.
+  static void wake_waiter(const std::atomic<State>* state);
+
+  std::atomic<State> state_ = State::unlocked;
 };
 
 class ABSL_SCOPED_LOCKABLE MutexLock {

@@ -146,7 +146,7 @@ class EventLoop {
   // The minimum while the dispatch thread is awake.
   TimePoint sleep_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
   bool has_dispatch_ended_ ABSL_GUARDED_BY(mutex_) = false;
-  std::condition_variable dispatch_condition_;  // Only with separate_handler_thread.
+  std::condition_variable_any dispatch_condition_;  // Only with separate_handler_thread.
 
   Mutex io_mutex_ ABSL_ACQUIRED_BEFORE(mutex_);
   // The last poll left a bulk transfer with more to do.

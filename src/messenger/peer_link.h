@@ -172,7 +172,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   bool is_address_configured_ ABSL_GUARDED_BY(mutex_) = false;
   bool may_connect_ ABSL_GUARDED_BY(mutex_) = false;
   std::uint64_t stalled_handshake_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::condition_variable waiter_condition_;
+  std::condition_variable_any waiter_condition_;
 };
 
 }  // namespace seqlink::detail

@@ -170,7 +170,7 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
   const AddressHandler on_address_;
   const PeerResolverOptions options_;
   Mutex mutex_;  // Held during on_address_, so its calls keep their order.
-  std::condition_variable changed_;
+  std::condition_variable_any changed_;
   std::map<std::string, Host> hosts_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Peer> peers_ ABSL_GUARDED_BY(mutex_);
   Schedule schedule_ ABSL_GUARDED_BY(mutex_);

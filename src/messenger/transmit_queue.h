@@ -70,7 +70,7 @@ class TransmitQueue {
   std::atomic<bool> has_links_ = false;
   // When the counted sends would have been written. Concurrent updates may lose one of them.
   std::atomic<TimePoint> backlog_end_{};
-  std::condition_variable activation_condition_;
+  std::condition_variable_any activation_condition_;
 
   Mutex mutex_;
   RingQueue<std::shared_ptr<Transmitter>> links_ ABSL_GUARDED_BY(mutex_);
