@@ -83,34 +83,13 @@ void EventLoop::join_threads() {
   if (dispatch_thread_.joinable()) dispatch_thread_.join();
   if (standby_thread_.joinable()) standby_thread_.join();
   transmit_queue_.stop_threads();
-  deadline_table_.clear_links();
+  link_table_.clear_links();
   replay_scheduler_.release_links();
   // Links and tasks may own the runtime, so they go now, and outside the lock.
   mutex_.lock();
-  const auto released = std::make_tuple(std::exchange(links_, {}), std::exchange(links_snapshot_, {}),
-                                        std::exchange(ready_, {}), std::exchange(woken_, {}),
+  const auto released = std::make_tuple(std::exchange(ready_, {}), std::exchange(woken_, {}),
                                         std::exchange(retired_, {}), std::exchange(tasks_, {}));
   mutex_.unlock();
-}
-
-void EventLoop::add_link(std::shared_ptr<PeerLink> link) {
-  const MutexLock lock(mutex_);
-  link->set_deadline_index(deadline_table_.add_link(link));
-  links_.push_back(std::move(link));
-  links_snapshot_.reset();
-}
-
-void EventLoop::remove_link(const PeerLink* link) {
-  deadline_table_.remove_link(link);
-  const MutexLock lock(mutex_);
-  std::erase_if(links_, [link](const auto& candidate) { return candidate.get() == link; });
-  links_snapshot_.reset();
-}
-
-std::shared_ptr<const EventLoop::Links> EventLoop::get_links() {
-  const MutexLock lock(mutex_);
-  if (!links_snapshot_) links_snapshot_ = std::make_shared<const Links>(links_);
-  return links_snapshot_;
 }
 
 void EventLoop::queue_dispatch(std::shared_ptr<PeerLink> link) {
@@ -220,12 +199,12 @@ void EventLoop::poll_for_dispatch() {
   if (deadline != TimePoint::min() && sleep_until_next_poll()) deadline = TimePoint::min();
   const std::size_t event_count = poll_sockets(deadline, true);
   transmit_queue_.flush_links(iteration_work_);
-  bool may_limit_wakeups = false;
   {
     const MutexLock lock(mutex_);
     collect_work(last_poll_at_);
-    may_limit_wakeups = config_.limit_wakeups && links_.size() >= WakeupLimiter::kMinPeerCount;
   }
+  const bool may_limit_wakeups =
+      config_.limit_wakeups && link_table_.get_link_count() >= WakeupLimiter::kMinPeerCount;
   update_poll_interval(may_limit_wakeups ? event_count + due_tasks_.size() : 0, last_poll_at_);
 }
 
@@ -290,7 +269,7 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
   if (const Duration gap = now - std::exchange(last_poll_at_, now);
       gap > std::min(kMinPauseDuration, 6 * session::Peer::get_tick_interval(peer_settings_))) {
     if (gap > kMinPauseDuration) last_pause_end_ = now;
-    visit_links(*get_links(), [&](PeerLink& link) { link.handle_local_pause(gap, now); });
+    visit_links(link_table_.list_links(), [&](PeerLink& link) { link.handle_local_pause(gap, now); });
   }
   handle_socket_events(events, now);
   for (const auto& link : woken) link->handle_wakeup(now);
@@ -328,7 +307,7 @@ TimePoint EventLoop::get_next_tick_time() const {
 
 void EventLoop::handle_timers(TimePoint now) {
   const Duration dispatch_stall = get_dispatch_stall(now);
-  visit_links(deadline_table_.list_due_links(now),
+  visit_links(link_table_.list_due_links(now),
               [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
   last_tick_at_ = now;
 }
@@ -375,9 +354,9 @@ void EventLoop::dispatch_time_slices(PeerLink& link, TimePoint now) {
 }
 
 void EventLoop::dispatch_final_events() {
-  const auto links = get_links();
-  for (const auto& link : *links) link->change_identity(std::nullopt, ResetReason::shutdown);
-  for (const auto& link : *links) {
+  const Links links = link_table_.list_links();
+  for (const auto& link : links) link->change_identity(std::nullopt, ResetReason::shutdown);
+  for (const auto& link : links) {
     while (auto event = link->take_event(false)) run_handler([&] { dispatch_event(handlers_, *event); });
   }
 }

@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "common/mutex.h"
-#include "messenger/deadline_table.h"
+#include "messenger/link_table.h"
 #include "messenger/stall_timer.h"
 #include "messenger/task_queue.h"
 #include "messenger/transmit_queue.h"
@@ -55,10 +55,6 @@ class EventLoop {
   // For the dispatch thread only.
   [[nodiscard]] bool can_defer_transmit(const EventLoop& link_loop) const;
 
-  void add_link(std::shared_ptr<PeerLink> link);
-  void remove_link(const PeerLink* link);
-  // A snapshot. It is shared until the links change, so taking it touches no link.
-  [[nodiscard]] std::shared_ptr<const Links> get_links();
   void queue_dispatch(std::shared_ptr<PeerLink> link);
   // Makes the link send after the running handler or poll, so that its acks and messages share a record.
   void queue_transmit(std::shared_ptr<Transmitter> link);
@@ -76,7 +72,7 @@ class EventLoop {
   bool cancel_task(TaskKey key);
 
   [[nodiscard]] const transport::Poller& get_poller() const { return poller_; }
-  [[nodiscard]] DeadlineTable& get_deadline_table() { return deadline_table_; }
+  [[nodiscard]] LinkTable& get_link_table() { return link_table_; }
   // The links have been told of any pause of this process before that time.
   [[nodiscard]] TimePoint get_last_tick_time() const { return last_tick_at_; }
   [[nodiscard]] bool is_standby_active() const { return is_standby_active_.load(std::memory_order_relaxed); }
@@ -126,7 +122,7 @@ class EventLoop {
   std::atomic<bool> is_stopping_ = false;
   StallTimer stall_timer_;
   TransmitQueue transmit_queue_;
-  DeadlineTable deadline_table_;
+  LinkTable link_table_;
   session::ReplayScheduler replay_scheduler_;  // Updated with io_mutex_ held.
 
   // Owned by the dispatch thread.
@@ -137,8 +133,6 @@ class EventLoop {
   std::vector<TaskKey> due_tasks_;
 
   Mutex mutex_;
-  Links links_ ABSL_GUARDED_BY(mutex_);
-  std::shared_ptr<const Links> links_snapshot_ ABSL_GUARDED_BY(mutex_);  // Null after a change.
   Links ready_ ABSL_GUARDED_BY(mutex_);
   Links woken_ ABSL_GUARDED_BY(mutex_);
   LinkConnections retired_ ABSL_GUARDED_BY(mutex_);

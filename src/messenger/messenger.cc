@@ -126,7 +126,8 @@ void Messenger::set_closely_observed(std::string_view peer_name, bool is_observe
 
 void Messenger::abort_connections() {
   if (is_in_child(*runtime_)) return;
-  for (const auto& link : runtime_->get_links()) link->abort_connection(nullptr);
+  const auto links = runtime_->get_links();
+  for (const auto& link : *links) link->abort_connection(nullptr);
 }
 
 Result<void> Messenger::replace_credentials(const Credentials& credentials) {
@@ -206,8 +207,8 @@ std::vector<SessionStatus> Messenger::list_sessions(bool include_round_trip_time
   if (is_in_child(*runtime_)) return {};
   const auto links = runtime_->get_links();
   std::vector<SessionStatus> sessions;
-  sessions.reserve(links.size());
-  detail::visit_links(links, [&](const detail::PeerLink& link) {
+  sessions.reserve(links->size());
+  detail::visit_links(*links, [&](const detail::PeerLink& link) {
     if (auto status = link.get_status(nullptr, include_round_trip_time))
       sessions.push_back(std::move(*status));
   });

@@ -122,7 +122,7 @@ std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
 
 void PeerLink::set_deadline(TimePoint deadline) {
   if (std::exchange(deadline_, deadline) != deadline)
-    loop_.get_deadline_table().set_deadline(deadline_index_, this, deadline);
+    loop_.get_link_table().set_deadline(this, table_index_hint_, deadline);
 }
 
 void PeerLink::queue_events(bool wakes_waiters) {

@@ -89,8 +89,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
   // For EventLoop.
-  // Before any other thread has the link.
-  void set_deadline_index(std::size_t index) { deadline_index_ = index; }
   // Returns true if a bulk transfer is in progress.
   [[nodiscard]] bool handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now);
   void handle_tick(TimePoint now, Duration dispatch_stall);
@@ -159,9 +157,9 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   bool is_shutting_down_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<const std::function<bool()>*> wakeup_conditions_
       ABSL_GUARDED_BY(mutex_);  // One for each waiter.
-  // In the loop's DeadlineTable. Only a tick postpones it, so that a message rarely moves it.
-  TimePoint deadline_ ABSL_GUARDED_BY(mutex_) = DeadlineTable::kInitialDeadline;
-  std::size_t deadline_index_ = 0;
+  // In the loop's LinkTable. Only a tick postpones it, so that a message rarely moves it.
+  TimePoint deadline_ ABSL_GUARDED_BY(mutex_) = LinkTable::kInitialDeadline;
+  std::size_t table_index_hint_ ABSL_GUARDED_BY(mutex_) = 0;
   unsigned deadline_update_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   session::Peer peer_ ABSL_GUARDED_BY(mutex_);

@@ -140,6 +140,7 @@ void Runtime::shutdown() {
   const MutexLock identity_lock(identity_mutex_);
   incarnation_file_.unlock_directory();
   const MutexLock lock(table_mutex_);
+  links_snapshot_.reset();
   for (const auto& [name, link] : std::exchange(links_, {})) link->add_metrics(removed_link_metrics_);
 }
 
@@ -168,8 +169,9 @@ Result<std::shared_ptr<PeerLink>> Runtime::create_link(std::string_view peer_nam
   const auto entry = address_book_.find(peer_name);
   if (entry != address_book_.end()) apply_peer_info(*link, entry->second);
   link->set_may_connect(may_connect_to(peer_name));
-  loop.add_link(link);
+  loop.get_link_table().add_link(link);
   links_.emplace(peer_name, link);
+  links_snapshot_.reset();
   ++group.link_count;
   if (entry != address_book_.end()) address_book_.erase(entry);
   return link;
@@ -180,16 +182,24 @@ void Runtime::remove_link(const std::shared_ptr<PeerLink>& link) {
   // handle_accepted holds the table's mutex while it adds a connection, so this check is final.
   if (!link->inspect_peer(std::mem_fn(&session::Peer::is_removable))) return;
   link->add_metrics(removed_link_metrics_);
-  link->get_loop().remove_link(link.get());
+  link->get_loop().get_link_table().remove_link(link.get());
+  links_snapshot_.reset();
   get_group(link->get_name()).link_count -= links_.erase(link->get_name());
 }
 
-std::vector<std::shared_ptr<PeerLink>> Runtime::get_links() const {
+std::shared_ptr<const EventLoop::Links> Runtime::get_links() const {
   const MutexLock lock(table_mutex_);
-  std::vector<std::shared_ptr<PeerLink>> links;
-  links.reserve(links_.size());
-  for (const auto& [name, link] : links_) links.push_back(link);
-  return links;
+  return get_links_snapshot();
+}
+
+const std::shared_ptr<const EventLoop::Links>& Runtime::get_links_snapshot() const {
+  if (!links_snapshot_) {
+    EventLoop::Links links;
+    links.reserve(links_.size());
+    for (const auto& [name, link] : links_) links.push_back(link);
+    links_snapshot_ = std::make_shared<const EventLoop::Links>(std::move(links));
+  }
+  return links_snapshot_;
 }
 
 Result<Session> Runtime::open_session(std::string_view peer_name) {
@@ -325,8 +335,7 @@ void Runtime::report_protocol_error(std::string_view peer_name, const Error& err
 MessengerMetrics Runtime::get_metrics() const {
   const MutexLock lock(table_mutex_);
   MessengerMetrics metrics = removed_link_metrics_;
-  for (const auto& loop : loops_)
-    visit_links(*loop->get_links(), [&](const PeerLink& link) { link.add_metrics(metrics); });
+  visit_links(*get_links_snapshot(), [&](const PeerLink& link) { link.add_metrics(metrics); });
   connector_->add_metrics(metrics);
   metrics.protocol_errors += protocol_error_count_;
   metrics.accept_errors += refused_peer_count_;

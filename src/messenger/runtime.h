@@ -36,7 +36,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Result<Address> rebind(std::uint16_t port);
   [[nodiscard]] Address get_listen_address() const { return {config_.listen_address.ip, listen_port_}; }
   [[nodiscard]] std::uint16_t get_listen_port() const { return listen_port_; }
-  [[nodiscard]] std::vector<std::shared_ptr<PeerLink>> get_links() const;
+  // In the order of their names. The snapshot is shared until the links change, so taking it touches no link.
+  [[nodiscard]] std::shared_ptr<const EventLoop::Links> get_links() const;
   [[nodiscard]] MessengerMetrics get_metrics() const;
   void add_thread_metrics(MessengerMetrics& metrics) const;
   TaskHandle schedule_task(EventLoop& loop, TimePoint time, Task task);
@@ -63,6 +64,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] EventLoop& get_first_loop() { return *loops_.front(); }
 
  private:
+  [[nodiscard]] const std::shared_ptr<const EventLoop::Links>& get_links_snapshot() const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] std::shared_ptr<PeerLink> find_link(std::string_view peer_name) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] Result<std::shared_ptr<PeerLink>> create_link(std::string_view peer_name)
@@ -111,6 +114,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   bool is_superseded_ ABSL_GUARDED_BY(table_mutex_) = false;
   bool is_shutting_down_ ABSL_GUARDED_BY(table_mutex_) = false;
   std::map<std::string, std::shared_ptr<PeerLink>, std::less<>> links_ ABSL_GUARDED_BY(table_mutex_);
+  mutable std::shared_ptr<const EventLoop::Links> links_snapshot_
+      ABSL_GUARDED_BY(table_mutex_);  // Null after a change.
   std::map<std::string, PeerInfo, std::less<>> address_book_
       ABSL_GUARDED_BY(table_mutex_);  // Names without a link.
   std::uint64_t refused_peer_count_ ABSL_GUARDED_BY(table_mutex_) = 0;

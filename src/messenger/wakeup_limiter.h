@@ -32,7 +32,7 @@ class WakeupLimiter {
     const Duration event_gap = (now - window_start_) / std::max(window_event_count_, Duration::rep{1});
     window_start_ = now;
     window_event_count_ = 0;
-    if (event_gap > kMaxPollInterval * kMaxEventGapIntervals) {
+    if (event_gap > kMaxPollInterval) {
       mean_wait_ = poll_interval_ = {};
       last_delay_.reset();
       return;
@@ -40,15 +40,14 @@ class WakeupLimiter {
     update_mean_wait(read_delay());
     poll_interval_ = std::min({(mean_wait_ - kToleratedWait) * kIntervalPerExcessWait,
                                event_gap * kMaxEventsPerInterval, kMaxPollInterval});
-    if (event_gap > poll_interval_ * kMaxEventGapIntervals) poll_interval_ = {};
+    // A poll that finds no event is an additional wake-up.
+    if (event_gap > poll_interval_) poll_interval_ = {};
   }
 
   // Zero if each event should wake the loop.
   [[nodiscard]] Duration get_poll_interval() const { return poll_interval_; }
 
  private:
-  // A poll that finds no event is an additional wake-up.
-  static constexpr int kMaxEventGapIntervals = 1;
   // Beyond this, a wake-up is a small part of the cost of its events.
   static constexpr int kMaxEventsPerInterval = 6;
   // About one second, so that a reconnect storm ends before polling starts.
