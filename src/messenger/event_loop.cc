@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/cpu_count.h"
+#include "common/prefetch.h"
 #include "common/thread.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/visit_links.h"
@@ -255,6 +256,9 @@ void EventLoop::collect_work(TimePoint now) {
 std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
   const auto events =
       poller_.wait_for_events_until(std::min(deadline, replay_scheduler_.get_next_deadline()));
+  for (const epoll_event& event : events) prefetch_object(event.data.ptr, 1);
+  prefetch_object(&handlers_, 1);
+  prefetch_object(&peer_settings_);
   Links woken;
   LinkConnections retired;  // Destroyed after this batch of events.
   {

@@ -1,6 +1,7 @@
 // A link's output, and the socket events and deadlines that drive it.
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
 #include "transport/send_rate.h"
@@ -18,7 +19,10 @@ static_assert(kLoopRecordsPerSend <= kMaxRecordsPerSend);
 
 SendResult PeerLink::send_message(SessionHandle& session, const Message& message,
                                   std::optional<TimePoint> deadline) {
+  prefetch_object(this);
+  prefetch_object(&session);
   const MutexLock lock(mutex_);
+  prefetch_object(active_, sizeof(LinkConnection) / 2);  // With the key for sending.
   while (!is_shutting_down_) {
     const SendResult result = peer_.send_message(session, message);
     const bool is_refused = !result && result.error() == ErrorCode::would_block;
@@ -31,8 +35,11 @@ SendResult PeerLink::send_message(SessionHandle& session, const Message& message
 }
 
 bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now) {
+  prefetch_object(this);
+  prefetch_object(&connection);
   const MutexLock lock(mutex_);
   if (connection.is_closed) return false;
+  prefetch_object(peer_.get_current_session());
   if ((events & ~std::uint32_t{EPOLLOUT}) != 0) receive_frames(connection, now);
   if ((events & EPOLLOUT) != 0 && !connection.is_closed) {
     wait_for_running_send();

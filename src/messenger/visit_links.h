@@ -2,6 +2,7 @@
 // misses, and prefetching overlaps them. See journal/idle-cost.md.
 #pragma once
 
+#include "common/prefetch.h"
 #include "messenger/peer_link.h"
 
 namespace seqlink::detail {
@@ -9,14 +10,9 @@ namespace seqlink::detail {
 // Calls function(PeerLink&) for each link, in order.
 template <typename Function>
 void visit_links(const std::vector<std::shared_ptr<PeerLink>>& links, Function function) {
-  constexpr std::size_t kCacheLineBytes = 64;
   constexpr std::size_t kPrefetchDistance = 2;
   for (std::size_t index = 0; index < links.size(); ++index) {
-    if (index + kPrefetchDistance < links.size()) {
-      const auto* bytes = reinterpret_cast<const char*>(links[index + kPrefetchDistance].get());
-      for (std::size_t offset = 0; offset < sizeof(PeerLink); offset += kCacheLineBytes)
-        __builtin_prefetch(bytes + offset);
-    }
+    if (index + kPrefetchDistance < links.size()) prefetch_object(links[index + kPrefetchDistance].get());
     function(*links[index]);
   }
 }
