@@ -86,7 +86,7 @@ class StoreTransaction {
   using Cache = std::map<std::string, CachedValue, std::less<>>;
 
   StoreTransaction(Database& database, std::shared_ptr<const Snapshot> snapshot, StoreState state)
-      : database_(&database), snapshot_(std::move(snapshot)), state_(state) {}
+      : database_(&database), snapshot_(std::move(snapshot)), state_(std::move(state)) {}
   [[nodiscard]] Result<Cache::iterator> load_record(Family family, std::string_view key);
 
   Database* database_;
