@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "map/fault_locator.h"
+#include "map/peer_key_table.h"
 
 namespace seqlink::map {
 
@@ -140,9 +141,9 @@ class FailureDetector {
   Duration resume_time_{};                // The end of this monitor's latest pause.
   MapEpoch observed_epoch_;               // observations_ follows every entry of the map at this epoch.
   std::deque<Observation> observations_;  // By DaemonIndex.
-  std::unordered_map<const MapEntry*, DaemonIndex> indexes_;       // Never iterated.
-  std::unordered_map<std::uint64_t, DaemonIndex> indexes_by_key_;  // Likewise.
-  std::unordered_map<std::string, HostIndex> host_indexes_;        // Likewise.
+  std::unordered_map<const MapEntry*, DaemonIndex> indexes_;  // Never iterated.
+  std::unordered_map<std::string, HostIndex> host_indexes_;   // Likewise.
+  PeerKeyTable peer_keys_;
   FaultLocator locator_;
   Queries queries_;
 };

@@ -67,7 +67,7 @@ void FailureDetector::update_observation(const MapEntry& entry) {
   const auto [found, is_new] = indexes_.try_emplace(&entry, static_cast<DaemonIndex>(observations_.size()));
   if (is_new) {
     observations_.push_back({.entry = &entry});
-    indexes_by_key_.emplace(get_peer_key(entry.name), found->second);
+    peer_keys_.add_key(get_peer_key(entry.name), found->second);
   }
   Observation& observation = observations_[found->second];
   if (observation.incarnation != entry.incarnation || observation.boot_nonce != entry.boot_nonce) {
@@ -145,10 +145,9 @@ void FailureDetector::read_reports(const proto::DaemonStatus& message, DaemonInd
   status.impaired_reports.clear();
   status.good_reports.clear();
   visit_path_reports(message, [&](std::uint64_t peer_key, PathFlags flags) {
-    const auto peer = indexes_by_key_.find(peer_key);
-    if (peer == indexes_by_key_.end() || peer->second == sender_index) return;
-    ((flags & ~kGoodFlags) == 0 ? status.good_reports : status.impaired_reports)
-        .push_back({peer->second, flags});
+    const auto peer = peer_keys_.find_index(peer_key);
+    if (!peer || peer == sender_index) return;
+    ((flags & ~kGoodFlags) == 0 ? status.good_reports : status.impaired_reports).push_back({*peer, flags});
   });
   const HostIndex sender_host = observations_[sender_index].host;
   for (const Report& report : status.good_reports) {

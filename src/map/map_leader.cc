@@ -83,7 +83,9 @@ void MapLeader::advance_proposal(TimePoint now) {
     return;
   }
   const bool has_work = !requests_.empty() || !verdicts_.empty() || !admin_calls_.empty();
-  if (has_work && now >= next_proposal_time_) start_proposal(now);
+  // Writes wait for these. The interval of the evaluations paces them, and each needs an earlier boot.
+  const bool has_crash = std::ranges::count(verdicts_, StateCause::crash, &Verdict::cause) > 0;
+  if (has_crash || (has_work && now >= next_proposal_time_)) start_proposal(now);
 }
 
 void MapLeader::start_proposal(TimePoint now) {

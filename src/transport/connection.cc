@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "common/allocation.h"
+#include "transport/exit_order.h"
 #include "transport/socket.h"
 
 namespace seqlink::transport {
@@ -44,6 +45,8 @@ std::unique_ptr<Connection> Connection::create_dialed(FileDescriptor socket,
       new Connection(std::move(socket), std::move(authentication.registration),
                      authentication.secrets.dialer_traffic_secret, request));
   connection->reply_secret_ = authentication.secrets.reply_secret;
+  if (get_peer_role(connection->registration_->get_peer_name()) == PeerRole::monitor)
+    connection->early_close_socket_ = duplicate_for_early_close(connection->get_socket());
   return connection;
 }
 
@@ -66,6 +69,7 @@ void Connection::close_socket() {
   std::array<std::byte, 64> idle_record{};
   if (is_idle_record_ignored_) ::recv(socket_.get(), idle_record.data(), idle_record.size(), 0);
   registration_.reset();
+  early_close_socket_.close();
   socket_.close();
 }
 

@@ -107,6 +107,7 @@ class Connection {
   void update_readable_threshold(std::size_t max_frame_size);
 
   FileDescriptor socket_;
+  FileDescriptor early_close_socket_;  // See exit_order.h.
   bool is_idle_record_ignored_ = false;
   bool has_sent_record_ = false;  // Until then, unsent_ holds the request or the reply.
   std::unique_ptr<Authenticator::Registration> registration_;  // Destroyed before socket_.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/result.h"
+#include "transport/exit_order.h"
 #include "transport/socket.h"
 
 namespace seqlink::transport {
@@ -13,7 +14,8 @@ Result<Address> Listeners::open_socket(const Address& address, Role role) {
   if (is_closed_) return make_error(ErrorCode::shutting_down, "the messenger has shut down");
   // The default address, 0.0.0.0, must also work on a host that has only IPv6.
   const bool is_dual_stack = is_wildcard_ip(address.ip) && is_ipv6_supported();
-  auto socket = open_listener(is_dual_stack ? Address{"::", address.port} : address);
+  auto socket =
+      open_listener(is_dual_stack ? Address{"::", address.port} : address).map(raise_listener_descriptor);
   SEQLINK_RETURN_IF_ERROR(socket);
   auto bound_address = get_local_address(socket->get());
   SEQLINK_RETURN_IF_ERROR(bound_address);

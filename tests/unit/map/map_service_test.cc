@@ -86,6 +86,35 @@ class MapServiceTest : public testing::Test, public MapHost {
   MapService service{"monitor.0", *this};
 };
 
+TEST_F(MapServiceTest, CrashIsProposedAlthoughTheEpochBudgetIsUsedUp) {
+  constexpr int kDaemonCount = 10'000;
+  std::vector<DaemonStatus> statuses;
+  for (int index = 0; index < kDaemonCount; ++index) {
+    DaemonStatus& status = statuses.emplace_back(make_boot("daemon." + std::to_string(index)));
+    status.set_host("host." + std::to_string(index));
+    send_status(status);
+    if (index > 0) service.handle_session_reset(status.name() + "#1");  // It needs no update.
+  }
+  commit_proposals();
+  const MapEpoch boot_epoch = service.get_epoch();
+  for (int index = 0; index < 8; ++index) boot_daemon("other." + std::to_string(index));
+  const MapEpoch epoch = service.get_epoch();
+  ASSERT_LT(epoch.value, boot_epoch.value + 8);
+
+  service.handle_disconnect("daemon.0#1", now);
+  for (int index = 1; index <= 5; ++index) {
+    DaemonStatus& status = statuses[index];
+    status.set_request(DaemonStatus::NONE);
+    status.set_map_epoch(epoch.value);
+    status.set_is_urgent(true);
+    status.set_echoed_time_ms(now.time_since_epoch() / 1ms);
+    status.add_refusing_peers("daemon.0");
+    send_status(status);
+  }
+  commit_proposals();
+  EXPECT_EQ(service.get_summary().down_count, 1);
+}
+
 TEST_F(MapServiceTest, BatchesBootsIntoOneEpochThatIsEncodedOnce) {
   for (int index = 0; index < 100; ++index) send_status(make_boot("daemon." + std::to_string(index)));
   commit_proposals();
