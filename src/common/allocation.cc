@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 
 #include <array>
+#include <cstdlib>
+#include <exception>
 #include <thread>
 
 #include "common/log.h"
@@ -55,7 +57,10 @@ bool free_next_part() {
 }
 
 // A function that fails before the first messenger exists needs the reserve too.
-[[maybe_unused]] const bool has_initial_reserve = restore_memory_reserve();
+[[maybe_unused]] const bool has_initial_reserve = [] {
+  allocate_thread_locals();
+  return restore_memory_reserve();
+}();
 
 }  // namespace
 
@@ -89,6 +94,21 @@ void report_allocation_failures() {
                 count - previous_count,
                 is_restored ? "memory is available again" : "sends and incoming messages are refused");
   }
+}
+
+void allocate_thread_locals() {
+  // Not operator new, whose failure is an exception.
+  constexpr std::size_t kSufficientBytes = 16 << 10;
+  while (true) {
+    void* volatile block = std::malloc(kSufficientBytes);  // volatile, so that the compiler keeps the call.
+    const bool has_memory = block != nullptr;
+    std::free(block);
+    if (has_memory) break;
+    handle_allocation_failure();
+  }
+  // One variable of this library, and one of libstdc++.
+  [[maybe_unused]] thread_local volatile int exception_count = 0;
+  exception_count = std::uncaught_exceptions();
 }
 
 std::uint64_t get_allocation_failure_count() { return failure_count; }

@@ -54,6 +54,10 @@ extern std::atomic<int> missing_reserve_part_count;
 // because the log allocates.
 void report_allocation_failures();
 
+// In a library that dlopen has loaded, such as the Python module, glibc allocates a thread's thread_local
+// variables at their first use, and aborts if that fails. The first exception is such a use.
+void allocate_thread_locals();
+
 [[nodiscard]] std::uint64_t get_allocation_failure_count();
 
 }  // namespace seqlink

@@ -11,6 +11,7 @@
 #include <thread>
 #include <utility>
 
+#include "common/allocation.h"
 #include "seqlink/error.h"
 
 namespace seqlink {
@@ -43,6 +44,7 @@ template <typename Function>
   try {
     return std::thread([name, function = std::move(function)]() mutable {
       pthread_setname_np(pthread_self(), name);
+      allocate_thread_locals();
       function();
     });
   } catch (const std::exception& exception) {

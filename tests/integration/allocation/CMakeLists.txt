@@ -1,6 +1,9 @@
 find_package(OpenSSL 3.0 REQUIRED)
 
 seqlink_add_pytest(test_imported_functions.py integration)
+if(SEQLINK_BUILD_PYTHON)
+  seqlink_add_pytest(test_python_memory_limit.py python)
+endif()
 
 # A program of its own, because it replaces operator new.
 seqlink_add_test(allocation_test LABEL integration PROCESSORS 2

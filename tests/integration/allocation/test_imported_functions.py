@@ -26,8 +26,8 @@ UNSAFE_FUNCTION = re.compile(
     """,
     re.VERBOSE,
 )
-# The wrappers themselves, and an allocator that OpenSSL calls.
-EXEMPT_OBJECTS = ("allocation_wrappers.cc.o", "secure_memory.cc.o")
+# The mechanism itself, and an allocator that OpenSSL calls.
+EXEMPT_OBJECTS = ("allocation.cc.o", "allocation_wrappers.cc.o", "secure_memory.cc.o")
 
 
 def list_unsafe_imports(directory: str) -> list[str]:

@@ -1,0 +1,53 @@
+"""A Python process has no memory left when its first connection and its first messages arrive."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import seqlink
+from processes import TIMEOUT_SECONDS
+
+MESSAGE_COUNT = 100
+RECEIVER_SOURCE = f"""
+import ctypes, os, resource, time, seqlink
+libc = ctypes.CDLL(None)
+libc.malloc.restype, libc.free.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
+libc.mallopt(-8, 1)  # M_ARENA_MAX, so that no thread keeps memory of its own.
+server = seqlink.Messenger(
+    "server", seqlink.Credentials.load("keys", "server"), data_directory="data", listen_address="127.0.0.1:0"
+)
+address_line = server.listen_address.encode() + b"\\n"
+blocks, block_count = (ctypes.c_void_p * 100_000)(), 0
+sizes = [1 << shift for shift in range(20, 10, -1)] + list(range(1024, 0, -8))
+time.sleep(0.2)  # For the start of the threads.
+data_bytes = int(open("/proc/self/statm").read().split()[5]) * resource.getpagesize()
+resource.setrlimit(resource.RLIMIT_DATA, (data_bytes + (32 << 20), resource.RLIM_INFINITY))
+for size in sizes:
+    while block := libc.malloc(size):
+        blocks[block_count] = block
+        block_count += 1
+os.write(1, address_line)
+time.sleep(1)
+while block_count > 0:
+    block_count -= 1
+    libc.free(blocks[block_count])
+for index in range({MESSAGE_COUNT}):
+    assert server.receive(timeout={TIMEOUT_SECONDS}).payload == b"%d" % index
+server.close()
+"""
+
+
+def test_receiver_survives_and_gets_each_message(tmp_path: Path) -> None:
+    authority = seqlink.CertificateAuthority("test")
+    authority.issue_credentials("server").save(tmp_path / "keys", "server")
+    command = [sys.executable, "-c", RECEIVER_SOURCE]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as receiver:
+        assert receiver.stdout is not None
+        addresses = {"server": receiver.stdout.readline().strip()}
+        with seqlink.Messenger(
+            "client", authority.issue_credentials("client"), peer_addresses=addresses
+        ) as client:
+            session = client.open_session("server")
+            for index in range(MESSAGE_COUNT):
+                session.send(b"%d" % index)
+            assert receiver.wait(timeout=TIMEOUT_SECONDS) == 0
