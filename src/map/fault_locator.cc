@@ -214,7 +214,7 @@ void FaultSearch::blame_wrong_addresses() {
   std::vector<std::pair<DaemonIndex, Blame>> blames;
   for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
     const DaemonNode& daemon = graph_.daemons[index];
-    if (!daemon.is_up() || !daemon.is_query_complete) continue;
+    if (!daemon.is_up() || !daemon.is_query_complete || daemon.is_overloaded) continue;
     if (auto blame = find_wrong_address(daemon)) blames.emplace_back(index, std::move(*blame));
   }
   record_blames(std::move(blames));

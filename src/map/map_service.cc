@@ -12,6 +12,7 @@
 #include "map/admin_operations.h"
 #include "map/map_leader.h"
 #include "map/map_store.h"
+#include "map/name_hash.h"
 #include "map/path_report.h"
 #include "map/subscriptions.h"
 #include "map/timing.h"
@@ -97,22 +98,33 @@ class MapService::State {
   void set_queries(const Queries& queries) {
     if (queries == queries_) return;
     queries_ = queries;
+    query_hashes_.resize(queries_.names.size());
+    std::ranges::transform(queries_.names, query_hashes_.begin(), hash_name);
     heartbeat_.reset();
   }
 
-  void send_heartbeat(const std::string& peer_name, TimePoint now) {
-    if (!heartbeat_ || heartbeat_time_ms_ != get_heartbeat_time_ms(now)) {
-      heartbeat_time_ms_ = get_heartbeat_time_ms(now);
-      proto::MapMessage body;
-      body.set_cluster_id(cluster_id_);
-      body.mutable_heartbeat()->set_epoch(store_.get_map().get_epoch().value);
-      body.mutable_heartbeat()->set_time_ms(heartbeat_time_ms_);
-      body.mutable_heartbeat()->mutable_queried_daemons()->Assign(queries_.names.begin(),
-                                                                  queries_.names.end());
-      body.mutable_heartbeat()->set_unheard_count(static_cast<std::uint32_t>(queries_.unheard_count));
-      heartbeat_ = encode_map_message(std::move(body));
+  // With a `peer_filter`, it omits the queries about other daemons: the whole list would be 14 KB for every
+  // daemon in every second of an outage.
+  [[nodiscard]] Message make_heartbeat(std::string_view peer_filter, TimePoint now) const {
+    proto::MapMessage body;
+    body.set_cluster_id(cluster_id_);
+    proto::Heartbeat& heartbeat = *body.mutable_heartbeat();
+    heartbeat.set_epoch(store_.get_map().get_epoch().value);
+    heartbeat.set_time_ms(get_heartbeat_time_ms(now));
+    for (std::size_t index = 0; index < query_hashes_.size(); ++index) {
+      if (!peer_filter.empty() && !is_in_filter(peer_filter, query_hashes_[index])) continue;
+      heartbeat.add_queried_daemons(queries_.names[index]);
+      if (index < queries_.unheard_count) heartbeat.set_unheard_count(heartbeat.unheard_count() + 1);
     }
-    host_.send_map_message(peer_name, *heartbeat_);
+    return encode_map_message(std::move(body));
+  }
+
+  [[nodiscard]] Message get_heartbeat(std::string_view peer_filter, TimePoint now) {
+    if (!peer_filter.empty() && !query_hashes_.empty()) return make_heartbeat(peer_filter, now);
+    const std::uint64_t time_ms = get_heartbeat_time_ms(now);
+    if (std::exchange(heartbeat_time_ms_, time_ms) != time_ms || !heartbeat_)
+      heartbeat_ = make_heartbeat({}, now);
+    return *heartbeat_;
   }
 
   Result<void> refuse_message(const std::string& peer_name, std::string reason) {
@@ -137,9 +149,10 @@ class MapService::State {
           peer_name, fmt::format("the monitors, at map epoch {}, have lost the epoch {} that {} has seen",
                                  own_epoch.value, epoch.value, get_certificate_name(peer_name)));
     }
+    const Message heartbeat = get_heartbeat(interest.peer_filter, now);
     // The history of a subscriber that is ahead cannot be compared yet, so it gets no update.
     if (epoch <= own_epoch) subscriptions_.renew_subscription(peer_name, epoch, std::move(interest), now);
-    send_heartbeat(peer_name, now);
+    host_.send_map_message(peer_name, heartbeat);
     return {};
   }
 
@@ -205,7 +218,7 @@ class MapService::State {
         drop_late_reports(status, body->batch().echoed_time_ms(), now);
         leader_->handle_status(status, now);
       }
-      send_heartbeat(peer_name, now);
+      host_.send_map_message(peer_name, get_heartbeat({}, now));
     } else if (body->has_heartbeat() && peer_name == leader_name_) {
       // The comparison is with the previous heartbeat, because the leader applies each epoch first.
       if (store_.get_map().get_epoch() >= leader_epoch_) leader_contact_time_ = now;
@@ -247,6 +260,7 @@ class MapService::State {
   std::uint64_t leader_time_ms_ = 0;
 
   Queries queries_;
+  std::vector<std::uint64_t> query_hashes_;  // Of queries_.names.
   std::optional<Message> heartbeat_;
   std::uint64_t heartbeat_time_ms_ = 0;
 };

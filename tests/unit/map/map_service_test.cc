@@ -5,6 +5,7 @@
 #include <map>
 
 #include "map/map_store.h"
+#include "map/name_hash.h"
 
 namespace seqlink::map {
 namespace {
@@ -20,6 +21,7 @@ class MapServiceTest : public testing::Test, public MapHost {
   bool send_map_message(const std::string& peer_name, const Message& message) override {
     const proto::MapMessage body = decode_map_message(message.payload.get_text()).value();
     if (body.has_update()) updates[peer_name].push_back(message.payload);
+    if (body.has_heartbeat()) last_heartbeat = body.heartbeat();
     if (body.has_refusal()) ++refusal_count;
     return true;
   }
@@ -80,6 +82,7 @@ class MapServiceTest : public testing::Test, public MapHost {
   std::vector<std::string> proposals;
   int refusal_count = 0;
   std::string last_command;
+  proto::Heartbeat last_heartbeat;
   std::map<std::string, std::string> store;
   std::map<std::string, std::vector<Payload>> updates;
   std::optional<Result<proto::AdminReply>> reply;
@@ -113,6 +116,20 @@ TEST_F(MapServiceTest, CrashIsProposedAlthoughTheEpochBudgetIsUsedUp) {
   }
   commit_proposals();
   EXPECT_EQ(service.get_summary().down_count, 1);
+}
+
+TEST_F(MapServiceTest, HeartbeatNamesOnlyTheQueriedPeersOfItsReceiver) {
+  for (int index = 0; index < 100; ++index) send_status(make_boot("daemon." + std::to_string(index)));
+  for (int round = 0; round < 40; ++round) commit_proposals();
+  DaemonStatus status = make_boot("daemon.0");
+  send_status(status);
+  EXPECT_EQ(last_heartbeat.queried_daemons_size(), 100);
+
+  status.mutable_peer_filter()->assign(400, '\0');
+  add_to_filter(*status.mutable_peer_filter(), hash_name("daemon.7"));
+  send_status(status);
+  ASSERT_EQ(last_heartbeat.queried_daemons_size(), 1);
+  EXPECT_EQ(last_heartbeat.queried_daemons(0), "daemon.7");
 }
 
 TEST_F(MapServiceTest, BatchesBootsIntoOneEpochThatIsEncodedOnce) {
