@@ -75,7 +75,7 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
 
 template <typename T, typename Converter>
 RequestRouter::Completion make_completion(MonitorClient::Callback<T> callback, Converter convert) {
-  return [callback = std::move(callback), convert](Result<Response> response) {
+  return [callback = std::move(callback), convert](Result<Response>&& response) {
     callback(std::move(response).map(convert));
   };
 }

@@ -139,7 +139,7 @@ std::map<std::string, Address> RequestRouter::get_monitor_addresses() const {
 
 bool RequestRouter::is_in_completion() { return is_running_completion; }
 
-void RequestRouter::add_request(PendingRequest pending) {
+void RequestRouter::add_request(PendingRequest&& pending) {
   const std::uint64_t number = next_request_number_++;
   pending.request.set_request_number(number);
   if (is_store_write(pending.request)) pending.request.set_client_id(client_id_);
@@ -307,7 +307,7 @@ void RequestRouter::handle_refusal(const std::string& name, const proto::Respons
   }
 }
 
-void RequestRouter::handle_response(const std::string& name, proto::Response response) {
+void RequestRouter::handle_response(const std::string& name, proto::Response&& response) {
   const std::uint64_t number = response.request_number();
   const TimePoint now = Clock::now();
   const auto entry = leader_requests_.find(number);
@@ -467,7 +467,7 @@ void RequestRouter::release_window_slot(PendingRequest& pending) {
   if (std::exchange(pending.is_in_window, false)) window_.remove_request(pending.size_bytes);
 }
 
-void RequestRouter::complete_request(std::uint64_t number, Result<proto::Response> result) {
+void RequestRouter::complete_request(std::uint64_t number, Result<proto::Response>&& result) {
   auto node = (direct_requests_.contains(number) ? direct_requests_ : leader_requests_).extract(number);
   PendingRequest& pending = node.mapped();
   unsent_numbers_.erase(number);

@@ -30,7 +30,7 @@ inline constexpr std::string_view kCertificateRefusal =
 
 class RequestRouter {
  public:
-  using Completion = std::function<void(Result<proto::Response>)>;
+  using Completion = std::function<void(Result<proto::Response>&&)>;
   using WatchProgress = std::shared_ptr<std::atomic<std::uint64_t>>;
 
   [[nodiscard]] static Result<std::unique_ptr<RequestRouter>> create(const ProcessConfig& config,
@@ -75,7 +75,7 @@ class RequestRouter {
 
   void handle_message(const Delivery& delivery);
   void handle_probe_response(const std::string& name, const proto::Response& response);
-  void handle_response(const std::string& name, proto::Response response);
+  void handle_response(const std::string& name, proto::Response&& response);
   void handle_watch_progress(const Message& message);
   void handle_refusal(const std::string& name, const proto::Response& response);
   void handle_reset(const Session& session);
@@ -88,13 +88,13 @@ class RequestRouter {
 
   [[nodiscard]] bool has_only_sent_watches() const;
   [[nodiscard]] Duration get_probe_interval() const;
-  void add_request(PendingRequest pending);
+  void add_request(PendingRequest&& pending);
   void advance_requests();
   void send_probe(const std::string& name, TimePoint now);
   void send_unsent_requests(TimePoint now);
   void release_window_slot(PendingRequest& pending);
   [[nodiscard]] bool send_attempt(PendingRequest& pending, const Session& session);
-  void complete_request(std::uint64_t number, Result<proto::Response> result);
+  void complete_request(std::uint64_t number, Result<proto::Response>&& result);
   void fail_request(std::uint64_t number, ErrorCode code, const std::string& cause);
   void expire_requests(TimePoint now);
 

@@ -24,6 +24,7 @@ seqlink_add_library(monitor_core
     service/change_reader.cc
     service/client_service.cc
     service/forwarding.cc
+    service/get_response.cc
     service/read_queue.cc
     service/recent_changes.cc
     service/watch_table.cc

@@ -1,7 +1,8 @@
 // Everything that a monitor node needs from its host, apart from the disk: time, randomness, messages and
 // background threads. The server implements it with a messenger, and tests with a simulation.
 //
-// The node calls it on the node's thread only, and no call may re-enter the node.
+// The node calls it on the node's thread only, and no call may re-enter the node. The node's thread is
+// whichever thread the host lets run the node, one at a time.
 #pragma once
 
 #include <array>
@@ -46,6 +47,9 @@ struct MemberAddresses {
 
   friend bool operator==(const MemberAddresses&, const MemberAddresses&) = default;
 };
+
+// Whether the completion of a background task does less work than waking a thread does.
+enum class CompletionCost { high, low };
 
 enum class ChannelState { open, full, closed };
 
@@ -103,13 +107,20 @@ class Environment {
   // The `done` calls of one lane keep their order. After the node is destroyed, neither may run.
   virtual void run_in_background(Lane lane, std::function<void()> work, std::function<void()> done) = 0;
 
+  // The same for a `done` of CompletionCost::low.
+  virtual void run_with_cheap_completion(Lane lane, std::function<void()> work, std::function<void()> done) {
+    run_in_background(lane, std::move(work), std::move(done));
+  }
+
   virtual void write_log(LogLevel level, std::string_view text) = 0;
 
   // Like run_in_background, and passes the result of `work` to `done`.
   template <typename Work, typename Done>
-  void run_task(Lane lane, Work work, Done done) {
+  void run_task(Lane lane, Work work, Done done, CompletionCost cost = CompletionCost::high) {
     auto result = std::make_shared<std::optional<std::invoke_result_t<Work>>>();
-    run_in_background(
+    const auto run = cost == CompletionCost::low ? &Environment::run_with_cheap_completion
+                                                 : &Environment::run_in_background;
+    (this->*run)(
         lane, [result, work = std::move(work)]() mutable { result->emplace(work()); },
         [result, done = std::move(done)]() mutable { done(std::move(**result)); });
   }

@@ -284,7 +284,8 @@ void Node::write_log(consensus::LogWrite write) {
         }
         replica_->handle_write_completed(environment_.get_time());
         handle_role_change();
-      });
+      },
+      CompletionCost::low);
 }
 
 void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
@@ -300,6 +301,7 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
       if (!committed.map_writes.empty()) last_map_change_index_ = committed.entry.index;
     }
   }
+  const CompletionCost cost = batch.size() == 1 ? CompletionCost::low : CompletionCost::high;
   environment_.run_task(
       Lane::apply,
       [&volume = *volume_, batch = std::move(batch)] { return apply_entries(*volume.get_store(), batch); },
@@ -314,7 +316,8 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
         if (is_stopped()) return;
         replica_->handle_applied(store_state_.applied.index);
         client_service_->handle_applied_entries(*applied);
-      });
+      },
+      cost);
 }
 
 bool Node::can_forward_to(const std::string& leader_name) const {

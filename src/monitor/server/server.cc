@@ -1,5 +1,6 @@
 #include "monitor/server/server.h"
 
+#include <atomic>
 #include <random>
 #include <unordered_map>
 
@@ -27,10 +28,23 @@ constexpr std::array<const char*, kLaneCount> kLaneNames = {
     "monitor-provide", "monitor-stage", "monitor-maint", "monitor-address"};
 // Log lines that share this many leading characters share a rate limit.
 constexpr std::size_t kLogTopicLength = 8;
-// A longer burst of client messages is flushed in parts by the consensus thread. Otherwise all requests of a
-// pipelining client pass each stage together, and only one thread works at a time.
-constexpr std::size_t kMaxUnflushedInputCount = 16;
+// A full ClientBatch is flushed by the consensus thread. Otherwise all requests of a pipelining client would
+// pass each stage together, and only one thread would work at a time.
+constexpr std::size_t kMaxBatchRequestCount = 64;
+constexpr std::size_t kMaxBatchBytes = std::size_t{64} << 10;
+// After this time and one more request, a batch lets a waiting consensus thread have the node.
+constexpr Duration kMaxBatchLockTime = std::chrono::microseconds(200);
 constexpr std::size_t kMaxMonitorBacklogBytes = std::size_t{64} << 20;
+
+// The requests that one dispatch thread has received, and not yet given to the node. Locking the node for
+// each would put either that thread or the consensus thread to sleep for most of them.
+struct ClientBatch {
+  std::vector<std::pair<Session, Message>> requests;
+  std::size_t byte_count = 0;
+  bool is_flush_scheduled = false;
+};
+// All events of a session run on one thread, which serves only one server.
+thread_local ClientBatch client_batch;
 
 class MessengerServer final : public Server, Environment {
  public:
@@ -125,12 +139,14 @@ class MessengerServer final : public Server, Environment {
     return {
         .on_message =
             [this](Delivery& delivery) {
-              const auto input = [&] { handle_delivery(delivery); };
+              const Session& session = delivery.session;
+              const auto input = [&] { handle_message(session, delivery.message); };
+              const bool is_map_message = map::is_map_message(delivery.message);
               // Failure detection has the priority of consensus.
-              if (delivery.session.get_peer_role() == PeerRole::daemon &&
-                  map::is_map_message(delivery.message))
-                return run_node_input(input);
-              run_peer_input(delivery.session, input);
+              if (is_map_message && session.get_peer_role() == PeerRole::daemon) return run_node_input(input);
+              if (is_map_message || is_monitor_peer(session.get_peer_name()))
+                return run_peer_input(session, input);
+              queue_request(session, std::move(delivery.message));
             },
         .on_reset = [this](const Session& session,
                            ResetNotice&) { run_peer_input(session, [&] { handle_reset(session); }); },
@@ -167,36 +183,55 @@ class MessengerServer final : public Server, Environment {
   }
 
   void schedule_consensus_flush() {
-    if (!std::exchange(is_flush_scheduled_[PeerRole::monitor], true))
-      messenger_->post_task([this] { run_flush(PeerRole::monitor); });
+    if (std::exchange(is_consensus_flush_scheduled_, true)) return;
+    messenger_->post_task([this] {
+      const std::lock_guard lock(mutex_);
+      is_consensus_flush_scheduled_ = false;
+      if (!is_stopping_) flush_node();
+    });
   }
 
   template <typename Input>
   void run_peer_input(const Session& session, const Input& input) {
     if (is_monitor_peer(session.get_peer_name())) return run_node_input(input);
-    // A client with a monitor's certificate is in the clients' group.
-    const PeerRole role =
-        session.get_peer_role() == PeerRole::monitor ? PeerRole::client : session.get_peer_role();
-    const std::unique_lock lock = lock_node(role);
-    if (is_stopping_) return;
-    input();
-    if (++unflushed_input_count_ == kMaxUnflushedInputCount) schedule_consensus_flush();
-    if (!std::exchange(is_flush_scheduled_[role], true))
-      messenger_->post_task(session, [this, role] { run_flush(role); });
+    run_client_input(input);
+    schedule_client_flush(session);
   }
 
-  // A flood of client messages must not delay ticks, flushes or the messages of other monitors.
-  std::unique_lock<PriorityMutex> lock_node(PeerRole role) {
-    if (role == PeerRole::monitor) return std::unique_lock(mutex_);
-    mutex_.lock_with_low_priority();
-    return {mutex_, std::adopt_lock};
+  void queue_request(const Session& session, Message request) {
+    client_batch.byte_count += request.payload.size();
+    client_batch.requests.emplace_back(session, std::move(request));
+    if (client_batch.requests.size() >= kMaxBatchRequestCount || client_batch.byte_count >= kMaxBatchBytes) {
+      run_client_input([this] { schedule_consensus_flush(); });
+    } else {
+      schedule_client_flush(session);
+    }
   }
 
-  void run_flush(PeerRole role) {
-    const std::unique_lock lock = lock_node(role);
-    is_flush_scheduled_[role] = false;
-    unflushed_input_count_ = 0;
-    if (!is_stopping_) flush_node();
+  void schedule_client_flush(const Session& session) {
+    if (std::exchange(client_batch.is_flush_scheduled, true)) return;
+    messenger_->post_task(session, [this] {
+      client_batch.is_flush_scheduled = false;
+      run_client_input([this] { flush_node(); });
+    });
+  }
+
+  // Runs this thread's batch, and then `input`. The priority is low, because a flood of client messages must
+  // not delay ticks, flushes or the messages of other monitors.
+  template <typename Input>
+  void run_client_input(const Input& input) {
+    const auto requests = std::exchange(client_batch.requests, {});
+    client_batch.byte_count = 0;
+    for (auto request = requests.begin();;) {
+      mutex_.lock_with_low_priority();
+      const std::lock_guard lock(mutex_, std::adopt_lock);
+      if (is_stopping_) return;
+      for (const TimePoint deadline = Clock::now() + kMaxBatchLockTime; request != requests.end();) {
+        handle_message(request->first, request->second);
+        if (++request != requests.end() && Clock::now() > deadline) break;
+      }
+      if (request == requests.end()) return input();
+    }
   }
 
   void flush_node() {
@@ -286,12 +321,12 @@ class MessengerServer final : public Server, Environment {
     return found != monitors_.end() && found->second.get_session() == session ? &found->second : nullptr;
   }
 
-  void handle_delivery(const Delivery& delivery) {
-    const std::string& name = delivery.session.get_peer_name();
+  void handle_message(const Session& session, const Message& message) {
+    const std::string& name = session.get_peer_name();
     // The node refuses a monitor that is not a member.
-    if (is_monitor_peer(name)) return node_->handle_monitor_message(name, delivery.message);
-    clients_.add_session(delivery.session);
-    node_->handle_client_message(name, delivery.message);
+    if (is_monitor_peer(name)) return node_->handle_monitor_message(name, message);
+    clients_.add_session(session);
+    node_->handle_client_message(name, message);
   }
 
   void handle_connection_change(const Session& session, ConnectionState state) {
@@ -370,11 +405,30 @@ class MessengerServer final : public Server, Environment {
   }
 
   void run_in_background(Lane lane, std::function<void()> work, std::function<void()> done) override {
-    lanes_[static_cast<std::size_t>(lane)]->submit_task(
-        [this, work = std::move(work), done = std::move(done)]() mutable {
-          std::exchange(work, nullptr)();
-          messenger_->post_task([this, done = std::move(done)] { run_node_input(done); });
-        });
+    submit_task(lane, std::move(work), std::move(done), CompletionCost::high);
+  }
+
+  void run_with_cheap_completion(Lane lane, std::function<void()> work, std::function<void()> done) override {
+    submit_task(lane, std::move(work), std::move(done), CompletionCost::low);
+  }
+
+  // A cheap completion runs on its lane's thread, unless it would overtake an earlier one.
+  void submit_task(Lane lane, std::function<void()> work, std::function<void()> done, CompletionCost cost) {
+    const auto index = static_cast<std::size_t>(lane);
+    lanes_[index]->submit_task([this, index, cost, work = std::move(work), done = std::move(done)]() mutable {
+      std::exchange(work, nullptr)();
+      if (cost == CompletionCost::low && posted_completion_counts_[index] == 0) {
+        const std::lock_guard lock(mutex_);
+        if (is_stopping_) return;
+        done();
+        return flush_node();
+      }
+      ++posted_completion_counts_[index];
+      messenger_->post_task([this, index, done = std::move(done)] {
+        run_node_input(done);
+        --posted_completion_counts_[index];
+      });
+    });
   }
 
   void write_log(LogLevel level, std::string_view text) override {
@@ -401,12 +455,12 @@ class MessengerServer final : public Server, Environment {
   bool has_replicated_members_ = false;
   std::map<std::string, LogRateLimiter> log_rate_limiters_;
   std::optional<Error> failure_;
-  std::map<PeerRole, bool> is_flush_scheduled_;  // For the thread of each peer group.
-  std::size_t unflushed_input_count_ = 0;
+  bool is_consensus_flush_scheduled_ = false;
   bool has_joined_ = false;
   bool is_stopping_ = false;
 
   std::unique_ptr<Messenger> messenger_;
+  std::array<std::atomic<std::size_t>, kLaneCount> posted_completion_counts_{};
   std::array<std::optional<LaneThread>, kLaneCount> lanes_;
   std::unique_ptr<metrics::MetricsServer> metrics_server_;
 };

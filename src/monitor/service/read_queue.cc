@@ -8,6 +8,7 @@
 #include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/service/change_reader.h"
+#include "monitor/service/get_response.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -101,8 +102,7 @@ void ReadQueue::expire_watches() {
   const TimePoint now = environment_.get_time();
   if (now < next_watch_expiry_time_) return;
   next_watch_expiry_time_ = now + kWatchExpiryInterval;
-  for (PendingRead& watch :
-       watches_.take_watches([&](const PendingRead& each) { return each.wait_deadline <= now; })) {
+  for (PendingRead& watch : watches_.take_expired_watches(now)) {
     watch.request.mutable_watch()->set_after_version(store_state_.get_version());
     request_read_index(std::move(watch));
   }
@@ -110,17 +110,11 @@ void ReadQueue::expire_watches() {
 
 void ReadQueue::send_watch_progress() {
   log_bytes_since_watch_progress_ = 0;
-  std::unordered_map<std::string, client::proto::WatchProgress> progress_by_client;
-  const auto needs_response = [&](const PendingRead& watch) {
-    if (!watch.request.watch().accepts_progress()) return true;
-    progress_by_client[watch.client_name].add_request_numbers(watch.request.request_number());
-    return false;
-  };
-  for (const PendingRead& watch : watches_.take_watches(needs_response)) {
+  for (const PendingRead& watch : watches_.take_watches_without_progress()) {
     host_.send_response(watch.client_name, host_.make_applied_response(watch.request));
     release_read(watch);
   }
-  for (auto& [client_name, progress] : progress_by_client) {
+  for (auto& [client_name, progress] : watches_.list_request_numbers()) {
     progress.set_index(store_state_.get_version());
     // The next message replaces one that does not fit.
     std::ignore = output_.try_send_message(
@@ -199,12 +193,9 @@ void ReadQueue::start_watch(PendingRead watch, Batch& batch) {
 // Saves a Get of a recently written key two thread wake-ups.
 std::optional<Message> ReadQueue::read_from_cache(const Request& request) const {
   if (!request.has_get()) return std::nullopt;
-  Response response = host_.make_applied_response(request);
-  // The store runs ahead of handle_applied_entry.
-  if (!execute_cached_get(*volume_.get_store(), store_state_.version_ranges, request.get(), response) ||
-      response.entries(0).version() > response.index())
-    return std::nullopt;
-  return client::encode_message(client::MessageType::response, response, client::kReadChannel);
+  // The store runs ahead of handle_applied_entry, so the key may be newer than this response.
+  return execute_cached_get(*volume_.get_store(), store_state_.version_ranges, request.get().key(),
+                            host_.make_applied_response(request));
 }
 
 Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& volume,
@@ -224,11 +215,14 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
         results.emplace_back(ExecutedRead{.response = client::make_response(request)});
     response.set_index(state->get_version());
     position->copy_to(response);
+    const auto set_message = [&](std::optional<Message> found) { results.back().message = std::move(found); };
     const Result<void> executed =
         request.has_watch() ? change_reader.read_changes(request.watch(), read.plan, response)
         : request.has_find_leader()
             ? verify_seen_position(*snapshot, request.find_leader().seen_position(), response)
-            : execute_read(*snapshot, state->version_ranges, request, response);
+        : request.has_list()
+            ? execute_list(*snapshot, state->version_ranges, request.list(), response)
+            : execute_get(*snapshot, state->version_ranges, request.get().key(), response).map(set_message);
     if (!executed && request.has_watch() && executed.error().code == ErrorCode::not_found) {
       response = client::make_error_response(request, executed.error());
       continue;
@@ -237,8 +231,8 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
     if (!response.entries().empty()) {
       message = client::encode_message(client::MessageType::response, std::exchange(response, {}),
                                        client::kReadChannel);
-      response_bytes += message->payload.size();
     }
+    if (message) response_bytes += message->payload.size();
     if (response_bytes + change_reader.get_cached_bytes() >= kMaxBatchBytes) break;
   }
   return results;
@@ -306,8 +300,7 @@ void ReadQueue::fail_pending_reads() {
   for (const auto& [client_name, reads] : std::exchange(blocked_reads_, {})) {
     for (const PendingRead& read : reads) fail_read(read);
   }
-  for (const PendingRead& watch : watches_.take_watches([](const PendingRead&) { return true; }))
-    fail_read(watch);
+  for (const PendingRead& watch : watches_.take_expired_watches(TimePoint::max())) fail_read(watch);
 }
 
 }  // namespace seqlink::monitor

@@ -5,44 +5,69 @@
 namespace seqlink::monitor {
 
 void WatchTable::add_watch(PendingRead watch) {
-  const auto [entry, is_new] = watches_by_prefix_.try_emplace(watch.request.watch().prefix());
-  if (is_new) ++prefix_counts_by_length_[entry->first.size()];
-  entry->second.push_back(std::move(watch));
+  std::vector<Summary>& summaries = summaries_by_client_[watch.client_name];
+  const auto entry =
+      entries_by_prefix_.emplace(watch.request.watch().prefix(), Entry{.summary_index = summaries.size()});
+  summaries.push_back(
+      {watch.wait_deadline, watch.request.request_number(), watch.request.watch().accepts_progress(), entry});
+  entry->second.watch = std::move(watch);
 }
 
-WatchTable::WatchMap::iterator WatchTable::erase_prefix(WatchMap::iterator entry) {
-  const auto count = prefix_counts_by_length_.find(entry->first.size());
-  if (--count->second == 0) prefix_counts_by_length_.erase(count);
-  return watches_by_prefix_.erase(entry);
+PendingRead WatchTable::take_watch(Entries::iterator entry) {
+  const auto client = summaries_by_client_.find(entry->second.watch.client_name);
+  std::vector<Summary>& summaries = client->second;
+  summaries.back().entry->second.summary_index = entry->second.summary_index;
+  summaries[entry->second.summary_index] = summaries.back();
+  summaries.pop_back();
+  if (summaries.empty()) summaries_by_client_.erase(client);
+  return std::move(entries_by_prefix_.extract(entry).mapped().watch);
 }
 
+// Every prefix of `key` that sorts before the greatest entry up to `key` is also a prefix of that entry.
 std::vector<PendingRead> WatchTable::take_matching_watches(std::string_view key) {
   std::vector<PendingRead> watches;
-  for (auto count = prefix_counts_by_length_.begin();
-       count != prefix_counts_by_length_.end() && count->first <= key.size();) {
-    // erase_prefix can erase the count.
-    const auto entry = watches_by_prefix_.find(key.substr(0, count++->first));
-    if (entry == watches_by_prefix_.end()) continue;
-    std::ranges::move(entry->second, std::back_inserter(watches));
-    erase_prefix(entry);
+  for (auto end = entries_by_prefix_.upper_bound(key); end != entries_by_prefix_.begin();) {
+    const auto entry = std::prev(end);
+    if (key.starts_with(entry->first)) {
+      watches.push_back(take_watch(entry));
+    } else {
+      key = {key.begin(), std::ranges::mismatch(key, entry->first).in1};
+      if (key < entries_by_prefix_.begin()->first) break;
+      end = entries_by_prefix_.upper_bound(key);
+    }
   }
   return watches;
 }
 
-std::vector<PendingRead> WatchTable::take_watches(
-    const std::function<bool(const PendingRead&)>& should_take) {
-  std::vector<PendingRead> watches;
-  for (auto entry = watches_by_prefix_.begin(); entry != watches_by_prefix_.end();) {
-    std::vector<PendingRead>& group = entry->second;
-    for (std::size_t position = group.size(); position-- > 0;) {
-      if (!should_take(group[position])) continue;
-      std::swap(group[position], group.back());
-      watches.push_back(std::move(group.back()));
-      group.pop_back();
+template <typename Predicate>
+std::vector<PendingRead> WatchTable::take_watches(const Predicate& should_take) {
+  std::vector<Entries::iterator> entries;
+  for (const auto& [client_name, summaries] : summaries_by_client_) {
+    for (const Summary& summary : summaries) {
+      if (should_take(summary)) entries.push_back(summary.entry);
     }
-    entry = group.empty() ? erase_prefix(entry) : std::next(entry);
   }
+  std::vector<PendingRead> watches;
+  watches.reserve(entries.size());
+  for (const Entries::iterator entry : entries) watches.push_back(take_watch(entry));
   return watches;
+}
+
+std::vector<PendingRead> WatchTable::take_expired_watches(TimePoint time) {
+  return take_watches([time](const Summary& summary) { return summary.wait_deadline <= time; });
+}
+
+std::vector<PendingRead> WatchTable::take_watches_without_progress() {
+  return take_watches([](const Summary& summary) { return !summary.accepts_progress; });
+}
+
+std::map<std::string, client::proto::WatchProgress> WatchTable::list_request_numbers() const {
+  std::map<std::string, client::proto::WatchProgress> progress_by_client;
+  for (const auto& [client_name, summaries] : summaries_by_client_) {
+    client::proto::WatchProgress& progress = progress_by_client[client_name];
+    for (const Summary& summary : summaries) progress.add_request_numbers(summary.request_number);
+  }
+  return progress_by_client;
 }
 
 }  // namespace seqlink::monitor

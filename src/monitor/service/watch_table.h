@@ -5,7 +5,6 @@
 // index.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <string>
 #include <unordered_map>
@@ -26,26 +25,41 @@ struct PendingRead {
   consensus::LogIndex index;  // Known once the read is confirmed.
 };
 
+// The take functions remove and return watches.
 class WatchTable {
  public:
   void add_watch(PendingRead watch);
-  // Removes and returns the watches whose prefix `key` starts with. Costs one hash lookup for each distinct
-  // length of a prefix.
+  // Those whose prefix `key` starts with. Costs one search for each point at which a prefix branches off
+  // `key`.
   [[nodiscard]] std::vector<PendingRead> take_matching_watches(std::string_view key);
-  // Calls `should_take` once for each watch, and removes and returns those that it accepts.
-  [[nodiscard]] std::vector<PendingRead> take_watches(
-      const std::function<bool(const PendingRead&)>& should_take);
+  // Those whose wait_deadline is at most `time`.
+  [[nodiscard]] std::vector<PendingRead> take_expired_watches(TimePoint time);
+  // Those without accepts_progress.
+  [[nodiscard]] std::vector<PendingRead> take_watches_without_progress();
+  // The request numbers of each client's watches.
+  [[nodiscard]] std::map<std::string, client::proto::WatchProgress> list_request_numbers() const;
 
  private:
-  struct PrefixHash : std::hash<std::string_view> {
-    using is_transparent = void;
+  struct Entry {
+    PendingRead watch;
+    std::size_t summary_index = 0;
   };
-  using WatchMap = std::unordered_map<std::string, std::vector<PendingRead>, PrefixHash, std::equal_to<>>;
+  using Entries = std::multimap<std::string, Entry, std::less<>>;
 
-  WatchMap::iterator erase_prefix(WatchMap::iterator entry);
+  // All that the periodic scans read, so that they cause no cache miss for each watch.
+  struct Summary {
+    TimePoint wait_deadline;
+    std::uint64_t request_number = 0;
+    bool accepts_progress = false;
+    Entries::iterator entry;
+  };
 
-  WatchMap watches_by_prefix_;
-  std::map<std::size_t, std::size_t> prefix_counts_by_length_;
+  template <typename Predicate>
+  [[nodiscard]] std::vector<PendingRead> take_watches(const Predicate& should_take);
+  [[nodiscard]] PendingRead take_watch(Entries::iterator entry);
+
+  Entries entries_by_prefix_;
+  std::unordered_map<std::string, std::vector<Summary>> summaries_by_client_;  // No vector is empty.
 };
 
 }  // namespace seqlink::monitor

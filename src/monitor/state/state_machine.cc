@@ -144,25 +144,6 @@ void add_entry(Response& response, std::string_view key, const VersionedValue& d
   if (!is_key_only) entry.mutable_value()->assign(decoded.value);
 }
 
-Result<void> list_entries(const Snapshot& snapshot, const VersionRanges& ranges,
-                          const client::proto::List& list, Response& response) {
-  const std::uint32_t limit = list.limit() == 0 ? kMaxListEntries : std::min(list.limit(), kMaxListEntries);
-  const std::string start_key = std::max(list.prefix(), list.start_after() + '\0');
-  std::size_t visited_bytes = 0;  // Includes omitted values, which cost as much to scan.
-  return scan_prefix(
-      snapshot, Family::key_value, list.prefix(), start_key,
-      [&](std::string_view key, std::string_view stored) {
-        const std::size_t max_bytes = client::kMaxListPageBytes;
-        if (static_cast<std::uint32_t>(response.entries_size()) >= limit || visited_bytes > max_bytes) {
-          response.set_has_more(true);
-          return false;
-        }
-        add_entry(response, key, decode_versioned_value(stored, ranges), list.keys_only());
-        visited_bytes += key.size() + stored.size();
-        return true;
-      });
-}
-
 }  // namespace
 
 Payload encode_command(CommandKind kind, std::string_view body) {
@@ -214,22 +195,23 @@ VersionedValue decode_versioned_value(std::string_view stored, const VersionRang
   return {get_current_version(ranges, version), stored};
 }
 
-Result<void> execute_read(const Snapshot& snapshot, const VersionRanges& ranges, const Request& request,
-                          Response& response) {
-  if (request.has_list()) return list_entries(snapshot, ranges, request.list(), response);
-  const std::string& key = request.get().key();
-  const auto stored = snapshot.read_value(make_store_key(Family::key_value, key));
-  SEQLINK_RETURN_IF_ERROR(stored);
-  if (*stored) add_entry(response, key, decode_versioned_value(**stored, ranges), /*is_key_only=*/false);
-  return {};
-}
-
-bool execute_cached_get(const Database& store, const VersionRanges& ranges, const client::proto::Get& get,
-                        Response& response) {
-  const std::optional<std::string> stored =
-      store.find_cached_value(make_store_key(Family::key_value, get.key()));
-  if (stored) add_entry(response, get.key(), decode_versioned_value(*stored, ranges), /*is_key_only=*/false);
-  return stored.has_value();
+Result<void> execute_list(const Snapshot& snapshot, const VersionRanges& ranges,
+                          const client::proto::List& list, Response& response) {
+  const std::uint32_t limit = list.limit() == 0 ? kMaxListEntries : std::min(list.limit(), kMaxListEntries);
+  const std::string start_key = std::max(list.prefix(), list.start_after() + '\0');
+  std::size_t visited_bytes = 0;  // Includes omitted values, which cost as much to scan.
+  return scan_prefix(
+      snapshot, Family::key_value, list.prefix(), start_key,
+      [&](std::string_view key, std::string_view stored) {
+        const std::size_t max_bytes = client::kMaxListPageBytes;
+        if (static_cast<std::uint32_t>(response.entries_size()) >= limit || visited_bytes > max_bytes) {
+          response.set_has_more(true);
+          return false;
+        }
+        add_entry(response, key, decode_versioned_value(stored, ranges), list.keys_only());
+        visited_bytes += key.size() + stored.size();
+        return true;
+      });
 }
 
 }  // namespace seqlink::monitor

@@ -49,12 +49,8 @@ struct VersionedValue {
 // Decodes a record of Family::key_value. `ranges` are the store's.
 [[nodiscard]] VersionedValue decode_versioned_value(std::string_view stored, const VersionRanges& ranges);
 
-// Adds the entries of a Get or a List to `response`.
-[[nodiscard]] Result<void> execute_read(const Snapshot& snapshot, const VersionRanges& ranges,
-                                        const client::proto::Request& request,
-                                        client::proto::Response& response);
-// Adds the key's latest entry to `response`, or returns false if memory does not hold it. Never blocks.
-[[nodiscard]] bool execute_cached_get(const Database& store, const VersionRanges& ranges,
-                                      const client::proto::Get& get, client::proto::Response& response);
+// Adds one page of entries to `response`.
+[[nodiscard]] Result<void> execute_list(const Snapshot& snapshot, const VersionRanges& ranges,
+                                        const client::proto::List& list, client::proto::Response& response);
 
 }  // namespace seqlink::monitor

@@ -139,13 +139,18 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
   ~RocksSnapshot() override { owner_->database_->ReleaseSnapshot(options_.snapshot); }
 
   Result<std::optional<std::string>> read_value(std::string_view key) const override {
-    if (auto value = owner_->write_cache_.find_value(key, options_.snapshot->GetSequenceNumber()))
-      return value;
-    std::string value;
-    const rocksdb::Status status = owner_->database_->Get(options_, key, &value);
-    if (status.IsNotFound()) return std::nullopt;
-    SEQLINK_RETURN_IF_ERROR(owner_->check_status(status, "read"));
-    return value;
+    std::optional<std::string> result;
+    SEQLINK_RETURN_IF_ERROR(visit_value(key, [&](std::string_view value) { result.emplace(value); }));
+    return result;
+  }
+
+  Result<void> visit_value(std::string_view key, const ValueVisitor& visitor) const override {
+    if (owner_->write_cache_.visit_value(key, options_.snapshot->GetSequenceNumber(), visitor)) return {};
+    rocksdb::DB& database = *owner_->database_;
+    rocksdb::PinnableSlice value;
+    const rocksdb::Status status = database.Get(options_, database.DefaultColumnFamily(), key, &value);
+    if (status.IsNotFound()) return {};
+    return owner_->check_status(status, "read").map([&] { visitor(value.ToStringView()); });
   }
 
   Result<std::string> read_metadata() const override {

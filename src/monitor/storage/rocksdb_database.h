@@ -28,8 +28,8 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   void mark_for_removal() { is_marked_for_removal_ = true; }
 
   std::shared_ptr<const Snapshot> create_snapshot() override;
-  std::optional<std::string> find_cached_value(std::string_view key) const override {
-    return write_cache_.find_value(key, UINT64_MAX);
+  void visit_cached_value(std::string_view key, const ValueVisitor& visitor) const override {
+    write_cache_.visit_value(key, UINT64_MAX, visitor);
   }
   Result<void> write_batch(const WriteBatch& batch, Durability durability) override;
   Result<void> sync_writes() override;

@@ -41,12 +41,21 @@ enum class Durability { buffered, synced };
 // Returns whether the scan continues. The arguments are valid during the call.
 using RecordVisitor = std::function<bool(std::string_view key, std::string_view value)>;
 
+// The argument is valid during the call.
+using ValueVisitor = std::function<void(std::string_view value)>;
+
 // An immutable view, which keeps its database open.
 class Snapshot {
  public:
   virtual ~Snapshot() = default;
 
   [[nodiscard]] virtual Result<std::optional<std::string>> read_value(std::string_view key) const = 0;
+  // Calls `visitor` if `key` exists. Unlike read_value, it need not copy the value.
+  [[nodiscard]] virtual Result<void> visit_value(std::string_view key, const ValueVisitor& visitor) const {
+    return read_value(key).map([&](const std::optional<std::string>& value) {
+      if (value) visitor(*value);
+    });
+  }
   [[nodiscard]] virtual Result<std::string> read_metadata() const = 0;
   // Visits the records from `start_key` up to but excluding `end_key`, in ascending byte order. An empty
   // `end_key` is no bound. Unlike a visitor that stops, the bound also avoids the deleted keys beyond it.
@@ -89,10 +98,9 @@ class Database {
   virtual ~Database() = default;
 
   [[nodiscard]] virtual std::shared_ptr<const Snapshot> create_snapshot() = 0;
-  // The latest value of `key`, which may be from a batch in progress, if memory holds it. Never blocks.
-  [[nodiscard]] virtual std::optional<std::string> find_cached_value(std::string_view /*key*/) const {
-    return std::nullopt;
-  }
+  // Visits the latest value of `key`, which may be from a batch in progress, if memory holds it. Never
+  // blocks.
+  virtual void visit_cached_value(std::string_view /*key*/, const ValueVisitor& /*visitor*/) const {}
   [[nodiscard]] virtual Result<void> write_batch(const WriteBatch& batch, Durability durability) = 0;
   // Makes every earlier batch durable.
   [[nodiscard]] virtual Result<void> sync_writes() = 0;

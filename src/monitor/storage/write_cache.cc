@@ -31,14 +31,16 @@ void WriteCache::remove_batch(const WriteBatch& batch) {
   for (const WriteBatch::Mutation& mutation : batch.mutations) cache_->Erase(mutation.key);
 }
 
-std::optional<std::string> WriteCache::find_value(std::string_view key, std::uint64_t sequence_number) const {
-  rocksdb::Cache::Handle* handle = cache_->Lookup(key);
-  if (handle == nullptr) return std::nullopt;
-  const auto& record = *static_cast<const CachedRecord*>(cache_->Value(handle));
-  std::optional<std::string> value;
-  if (record.sequence_number <= sequence_number) value = record.value;
-  cache_->Release(handle);
-  return value;
+bool WriteCache::visit_value(std::string_view key, std::uint64_t sequence_number,
+                             const ValueVisitor& visitor) const {
+  const auto release_handle = [this](rocksdb::Cache::Handle* handle) { cache_->Release(handle); };
+  const std::unique_ptr<rocksdb::Cache::Handle, decltype(release_handle)> handle(cache_->Lookup(key),
+                                                                                 release_handle);
+  if (!handle) return false;
+  const auto& record = *static_cast<const CachedRecord*>(cache_->Value(handle.get()));
+  if (record.sequence_number > sequence_number) return false;
+  visitor(record.value);
+  return true;
 }
 
 }  // namespace seqlink::monitor

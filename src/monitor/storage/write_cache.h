@@ -18,9 +18,9 @@ class WriteCache {
   // Call if RocksDB refuses a batch that was added.
   void remove_batch(const WriteBatch& batch);
 
-  // Returns nothing if the record is not cached, or is newer than a snapshot at `sequence_number`.
-  [[nodiscard]] std::optional<std::string> find_value(std::string_view key,
-                                                      std::uint64_t sequence_number) const;
+  // Returns false, and calls nothing, if the record is not cached, or is newer than a snapshot at
+  // `sequence_number`.
+  bool visit_value(std::string_view key, std::uint64_t sequence_number, const ValueVisitor& visitor) const;
 
  private:
   static constexpr std::size_t kCapacityBytes = std::size_t{32} << 20;

@@ -11,6 +11,14 @@ namespace {
 constexpr std::size_t kChunksPerScan = 16;  // Each scan starts with a seek in every level of the database.
 constexpr std::size_t kMaxRecordBytes = std::size_t{64} << 20;
 
+// The size of the record that `bytes` starts, or of its header if that is incomplete.
+std::size_t get_min_record_bytes(std::string_view bytes) {
+  constexpr std::size_t kHeaderBytes = 2 * sizeof(std::uint32_t);
+  const auto key_bytes = consume_integer<std::uint32_t>(bytes);
+  const auto value_bytes = consume_integer<std::uint32_t>(bytes);
+  return key_bytes && value_bytes ? kHeaderBytes + *key_bytes + *value_bytes : kHeaderBytes;
+}
+
 }  // namespace
 
 Result<void> ChunkReader::append_chunk(std::string& output, std::size_t max_bytes) {
@@ -31,17 +39,20 @@ Result<void> ChunkReader::append_chunk(std::string& output, std::size_t max_byte
   return {};
 }
 
+// Only a record that spans chunks is copied.
 Result<LoadProgress> StoreLoader::add_chunk(std::string_view chunk) {
-  std::string_view records = partial_record_.append(chunk);
-  std::string_view remainder = records;
-  while (const std::optional<RecordView> record = consume_record(records)) {
-    SEQLINK_RETURN_IF_ERROR(add_record(record->key, record->value));
-    remainder = records;
+  while (!chunk.empty()) {
+    const std::size_t record_bytes = get_min_record_bytes(partial_record_.empty() ? chunk : partial_record_);
+    if (record_bytes > kMaxRecordBytes)
+      return make_error(ErrorCode::protocol_error, fmt::format("a record exceeds {} bytes", kMaxRecordBytes));
+    std::string_view bytes = chunk.substr(0, record_bytes - partial_record_.size());
+    chunk.remove_prefix(bytes.size());
+    if (bytes.size() < record_bytes) bytes = partial_record_.append(bytes);
+    if (const std::optional<RecordView> record = consume_record(bytes)) {
+      SEQLINK_RETURN_IF_ERROR(add_record(record->key, record->value));
+      partial_record_.clear();
+    }
   }
-  if (remainder.size() > kMaxRecordBytes) {
-    return make_error(ErrorCode::protocol_error, fmt::format("a record exceeds {} bytes", kMaxRecordBytes));
-  }
-  partial_record_.erase(0, partial_record_.size() - remainder.size());
   return LoadProgress{progress_.key_count, progress_.byte_count + partial_record_.size()};
 }
 

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kRequestInterval = std::chrono::seconds(1);
 constexpr Duration kMaxAnnouncementAge = std::chrono::seconds(1);
 constexpr std::size_t kMaxTimedOutIdCount = 64;
+constexpr std::uint64_t kRequestsPerWindow = 16;
 
 }  // namespace
 
@@ -123,6 +124,10 @@ void SyncRequester::request_chunks() {
     limit = std::min(limit, 1 + static_cast<std::uint64_t>(allowed_bytes) / config_.chunk_bytes);
   }
   if (limit <= attempt_->requested_count || attempt_->has_last_chunk) return;
+  // While enough chunks are on their way, one request covers several.
+  const std::uint64_t step = config_.window_chunks / kRequestsPerWindow;
+  if (limit < attempt_->requested_count + step && attempt_->written_count + step < attempt_->requested_count)
+    return;
   attempt_->requested_count = limit;
   send_request();
 }

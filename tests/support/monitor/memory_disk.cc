@@ -94,8 +94,8 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
   }
 
   // Half of the keys count as cached.
-  std::optional<std::string> find_cached_value(std::string_view key) const override {
-    return key.back() % 2 == 0 ? MemorySnapshot(state_->current).read_value(key).value() : std::nullopt;
+  void visit_cached_value(std::string_view key, const ValueVisitor& visitor) const override {
+    if (key.back() % 2 == 0) MemorySnapshot(state_->current).visit_value(key, visitor).value();
   }
 
   Result<void> write_batch(const WriteBatch& batch, Durability durability) override {

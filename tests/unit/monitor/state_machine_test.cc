@@ -1,3 +1,5 @@
+#include "client/protocol.h"
+#include "monitor/service/get_response.h"
 #include "monitor/storage/encoding.h"
 #include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
@@ -13,7 +15,12 @@ class StateMachineTest : public testing::Test {
   WriteResult write(const Request& request) { return require_value(apply_request(*store, request).result); }
   Response read(const Request& request) {
     Response response;
-    require_value(execute_read(*store->create_snapshot(), {}, request, response));
+    if (request.has_list()) {
+      require_value(execute_list(*store->create_snapshot(), {}, request.list(), response));
+    } else if (const auto message =
+                   require_value(execute_get(*store->create_snapshot(), {}, request.get().key(), response))) {
+      require_value(client::decode_message(*message, client::MessageType::response, response));
+    }
     return response;
   }
   std::vector<std::string> list_keys(const std::string& prefix, const std::string& start_after,
