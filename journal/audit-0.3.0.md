@@ -12,11 +12,36 @@ reordered or altered a message, hid a missed write from a primary, or gave a wro
 | --- | --- | --- | --- |
 | A20 | `replication` | When some replicas got stuck, writes to the healthy ones stopped for 2 to 3.5 s. A client's requests that waited for a stuck replica filled the window of its session | Reduced by 601b9fb, 152399d and 131e62c. The longest gaps on e0bcaef were 1.11, 0.97 and 1.06 s, and one run of 239c2d4 had 1.68 s. That passes the check's 2 s, but P3 says 1 s. Large writes to one group are 0.21 s apart, which these figures include |
 | A21 | `overload --seed 3` | With limits of 8 MiB and 3 of 5 peers stuck, small messages between healthy daemons stopped for 5.2 s. A share was 218 bytes, less than a message's overhead, and the daemon dispatched nothing on its low channels | Changed in 131e62c, and not seen since. The failure depends on timing: two runs before that commit passed too |
-| A22 | `idle --seed 2`, e0bcaef | `slow_handshake`: `max_handshake_duration` was 11.246 s, the length of the process's own pause, which directly followed another pause. Every delivery was in time | Open. Probable cause, from reading: a pause is subtracted only from the attempts that a `Peer` holds, and not from one that the connector hands over afterwards |
+| A22 | `idle --seed 2`, e0bcaef | `slow_handshake`: `max_handshake_duration` was 11.246 s, the length of the process's own pause, which directly followed another pause. Every delivery was in time | Fixed. A pause was subtracted only from the attempts that a `Peer` held when the loop noticed it. `local_pause_test` reproduces both other cases: an attempt in the connector, and one that another thread ends first. Which of them the run hit is not known |
 | A23 | `budget` | After a forced recovery, a version is no longer a log index, and a dump did not say which version it holds | Fixed: the dump has a line `version` |
-| A24 | `storm --seed 1`, e0bcaef | With no fault of a monitor, no write committed for 3.4 s, and both watches got nothing for 1.5 s more. The one with a `request_timeout` of 2 s returned `unavailable` for 1.3 s, while its client's other requests succeeded again. It lost no change | Open. The cause of the stall is not established: 43 processes share 2 cores, and there was no election. The stall is within the 10 s limit for commits. Only the new check of watches reports it |
+| A24 | `storm --seed 1`, e0bcaef | With no fault of a monitor, no write committed for 3.4 s, and both watches got nothing for 1.5 s more. The one with a `request_timeout` of 2 s returned `unavailable` for 1.3 s, while its client's other requests succeeded again. It lost no change | A stall of the disk, which the product made longer for watches. That part is fixed; see below |
 
 A14, the second connection at the start of a `replay_*` scenario, did not occur in 18 runs of the three scenarios that had shown it.
+
+### A24
+
+The recorded history, in seconds:
+
+| Time | Observation |
+| --- | --- |
+| 91.9 to 95.0 | The applied index of all three monitors stands at 1821. They answer status calls throughout, and reads until 93.6. A client that makes new certificate handshakes keeps its period of 0.5 to 0.6 s |
+| 95.2 | Writes, reads and lists succeed again |
+| 96.8, 97.4 | Each watch gets one change, and then the rest |
+
+So CPU was not short, and what the three monitors shared was the disk. The likely trigger is the kernel's writeback, after 30 s, of the programs
+that had just been copied to that machine. The disk was not measured, so this is an inference.
+
+Only a watch reads the log's file. A log that had been idle for 200 ms evicted its last 2 MiB from the page cache, and idle time counted from the *start*
+of the previous write. A slow disk therefore caused an eviction at each write, and the watch then read the new entry's whole extent from that disk: 128 KiB in
+`NewEntryOfAnIdleLogIsReadFromThePageCache`. Idle time now counts from the end of a write, and an entry after an eviction starts its own extent.
+The stall itself was not reproduced. `storm --seed 1` and `idle --seed 2` passed once each after the changes.
+
+### A fault that was reported as not recovered
+
+`storm-overlap`, seed 9310, had `recovered: false` for `drop_connections`, and no violation. The report was right that one side never saw a new
+connection. `abort_connections` skipped a follower's first flight, on which the controller is already connected, and the workload's application lock keeps
+the answer unread for up to 20 ms. With 60 daemons, a lock period of 50 ms and the fault 0.2 s before the end, 3 of 8 runs showed it before the fix, and 0 of 24 after.
+Wrong guesses: the checker's horizon under overlapping faults, a spare connection, and a state that stays `replaying`.
 
 ## Changes to the checks
 
@@ -37,6 +62,23 @@ The auditor's own, after runs had failed:
 | `stale_index` and `unexplained_version` for the dumps of `budget` | A dump is checked as a read at its version, and not at its log index (A23) |
 
 No scenario's limits, timing, workload or seed changed.
+
+## Tests that had been loosened
+
+A second model, which had written none of this release, compared the tests with those of 0.2.0.
+
+| Test | Now |
+| --- | --- |
+| `PausedPeersTest` paused only daemons | Daemons and clients. A client gets every accepted message, or is `evicted` with a notice that returns them |
+| `fill_send_queue` and a `send_wait` accepted any `unavailable` | Only from 700 ms after the peer's last possible progress |
+| Two `MemoryTest` cases waited for the healthy peer's connection | They send before the handshake again |
+| `StuckPeerTest` excused refusals with four channels | No excuse. Seeds 84 and 92 of 120 failed until 8983570, and are in the test |
+| Seeds with stuck daemons had a looser formula than three quarters | With three quarters, 8 of 440 failed. 8983570 has that rule |
+| `ReplayLossTest` got another queue model | Both models, each with its original bound |
+| Python's returned messages were bounded by two send limits | One, if the program waits for the notice. Two is the true bound otherwise: the previous client can be evicted during the next one's batch |
+| `test_secret_erasure` did not run under sanitizers | It does. The allocator was not the cause: the search of unwritten mappings outlasted `handshake_timeout` |
+| A crash beside rejected dials checked only the crashed daemon | All four |
+| Three memory mutations were removed | Each names the test program that detects it. No seed detected `no_guaranteed_share`, probably because a share of the small limits that fill up is less than a message's overhead |
 
 ## Runs
 

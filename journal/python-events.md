@@ -22,6 +22,10 @@
 A normal exit of `with`, which includes `sys.exit(0)`, flushes for 30 s, the longest pause that P3 covers. It then raises with every
 notice that returns a message and was not received. An exception closes at once, and gets a note.
 
+That broke programs which had handled the failure: after a `flush` or a call that timed out, the exit waited 30 s and raised for the same message. It now skips
+a session unless a message was sent after the last outcome of `flush`, or a call's failure has not been received. A `receive` that times out reports nothing
+about a sent message, so a program that sends, waits in vain for an answer and exits still gets the exception. Excusing that would let it lose every message silently.
+
 ## The queue's bound
 
 Deliveries and replies in the queue are unconfirmed, so the inbox limit counts them. The messages in a reset notice count against

@@ -131,6 +131,9 @@ exceed the budget, as before.
 The first two rows compare releases, so they include other changes. In one of the two runs of the last row, the checker reported an outage of 1 ms at
 the start, 7 s before the fault. The audit's five replay scenarios pass, with drains at 89% or more of the possible speed. The fleet was not run again.
 
+The 0 of 24 above was luck. Of 96 seeds, 4 replace a connection, which then reconnects. Halving the window when a batch is retransmitted after 600 ms, or growth of 1/128,
+each gave 0 of 96, with 10% and 9% of the backlog left after 25 s, against 9%. Neither is applied: both slow the window's recovery on a large link, which was not measured.
+
 ## Open in 0.2.0
 
 - A queue of only 10 to 20 packets still loses some. At 63% steady load and 600 kB of queue, one connection in a 35 s replay

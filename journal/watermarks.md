@@ -74,7 +74,7 @@ of the budget and of payload allocation take about 1% of the samples, of which t
 - If large messages become more than 500 ms slower without a queue, throughput falls for about 10 s until that delay is the base. If rare
   fast messages keep lowering the base, that can repeat every 40 s.
 - Each peer that stops is a gap of its own. A request behind 20 clients that do not read, at one FIFO worker, waited 18 s.
-- Random seeds do not catch the loss of the guaranteed share, a late abandonment or a gate that closes its own channel. Unit tests do.
+- Random seeds do not catch the loss of the guaranteed share, a late abandonment or a gate that closes its own channel. Their mutations name the tests that do.
 - A session that is new cannot be told from a rejected client that retries on a new session, so its first large request queues with those.
 
 ## The rules of 0.3.0 with their constants

@@ -19,13 +19,15 @@ Options make_overload_options(std::size_t daemon_count) {
           .fault_phase = 100ms};
 }
 
-class StuckPeerTest : public testing::TestWithParam<std::tuple<StopKind, std::size_t, Channel>> {};
+class StuckPeerTest
+    : public testing::TestWithParam<std::tuple<StopKind, std::size_t, Channel, std::uint64_t>> {};
 
 TEST_P(StuckPeerTest, OthersKeepDeliveringWhenHalfOfTheDaemonsStopAtOnce) {
   Options options = make_overload_options(20);
-  std::tie(options.stop_kind, options.payload_bytes, options.channel_count) = GetParam();
+  std::uint64_t seed = 0;
+  std::tie(options.stop_kind, options.payload_bytes, options.channel_count, seed) = GetParam();
   options.stuck_daemon_count = 10;
-  Simulation simulation(1, options);
+  Simulation simulation(seed, options);
   simulation.run_for(options.fault_phase);
   simulation.check_isolation();
   EXPECT_THAT(simulation.finish_run().notices, IsEmpty());
@@ -34,7 +36,8 @@ TEST_P(StuckPeerTest, OthersKeepDeliveringWhenHalfOfTheDaemonsStopAtOnce) {
 INSTANTIATE_TEST_SUITE_P(KindAndSize, StuckPeerTest,
                          testing::Combine(testing::Values(StopKind::pause, StopKind::partition,
                                                           StopKind::pause_delivery),
-                                          testing::Values(1 << 10, 16 << 10), testing::Values(1, 4)));
+                                          testing::Values(1 << 10, 16 << 10), testing::Values(1, 4),
+                                          testing::Values<std::uint64_t>(1, 84, 92)));
 
 // Daemons stop one after another, and take ever smaller messages until nothing more is accepted.
 TEST(FlowControlTest, SmallMessagesFlowWhenStuckDaemonsHoldAllTheyCan) {
