@@ -76,6 +76,10 @@ then keep their old versions. A commit in the current term cannot. The cost is t
 get new versions, because an idle monitor stores the index only with its disk probe. A write for the index alone would add an `fsync` to
 each isolated client write.
 
+At first a recovering monitor took the settled index only with the last copied entry. One that had synced the whole store took none, and as
+the next leader it renumbered every key: the audit's `budget` scenario found 938 unexplained versions. It now takes the index of every
+probe reply whose log is a prefix of its own.
+
 A leader proposes an epoch only after it has applied the previous one, so at most the last kept epoch was reused. Its digest refuses the
 subscribers of the other one. If it is unsettled, its changes move to the new epoch and its boots are retired.
 

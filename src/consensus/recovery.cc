@@ -167,7 +167,6 @@ void Recovery::evaluate_round(const Round& round) {
       copy.provider = id;
       copy.target = reply.position;
       copy.log_id = reply.log_identity.id;
-      copy.settled_index = reply.settled_index;
     }
   }
   if (quorum == RecoveryQuorum::forced) {
@@ -222,12 +221,15 @@ void Recovery::handle_copy_reply(MonitorId sender, const PeerMessage& reply) {
   const LogIndex commit_index = std::min(reply.index, end.index);
   if (!merge_staged_entries(has_reached_target ? end.index : commit_index)) return restart_probing();
   state_.raise_commit_index(commit_index);
-  if (!has_reached_target) return;
-  state_.raise_settled_index(std::min(copy_->settled_index, end.index));
-  install_copy(copy_->term);
+  if (has_reached_target) install_copy(copy_->term);
 }
 
 void Recovery::install_copy(Term term) {
+  // Neither a store nor copied entries say what is settled, and this monitor may lead the next history.
+  for (const auto& [id, reply] : replies_) {
+    if (!reply.log_identity.differs_from(state_.log.get_id()) && state_.log.contains_position(reply.position))
+      state_.raise_settled_index(std::min(reply.settled_index, reply.position.index));
+  }
   state_.raise_term(term);
   state_.set_vote(kAbstained);
   state_.set_initialized();

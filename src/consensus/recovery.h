@@ -63,10 +63,8 @@ class Recovery {
   struct Copy {
     MonitorId provider = 0;
     Position target;
-    Term term;  // The highest in the counted replies.
-                // The provider's.
-    LogId log_id;
-    LogIndex settled_index;
+    Term term;     // The highest in the counted replies.
+    LogId log_id;  // The provider's.
     std::vector<Entry> staged_entries;
     std::optional<std::uint64_t> request;  // The round number of the unanswered request.
     bool is_request_lost = false;          // The provider has answered a probe that followed the request.

@@ -103,6 +103,21 @@ TEST_F(HistoryReplicaTest, OnlyACommitInTheCurrentTermSettlesEntries) {
   EXPECT_EQ(disk.metadata.settled_index, LogIndex{5});
 }
 
+// After a sync, the log needs no copy.
+TEST_F(HistoryReplicaTest, RecoveryTakesTheSettledIndexOfEachPrefixOfItsLog) {
+  write_log({1, 1, 1, 3, 3});
+  start_replica();
+  answer_probe_with(
+      {1}, {.is_initialized = true, .is_disk_current = true, .position = make_position(2, 4), .index = {4}});
+  answer_probe_with(
+      {2, 3, 4},
+      {.is_initialized = true, .is_disk_current = true, .position = make_position(3, 5), .index = {3}});
+
+  answer_confirm({1, 2, 3, 4});
+  ASSERT_EQ(get_status().role, Role::follower);
+  EXPECT_EQ(disk.metadata.settled_index, LogIndex{3});
+}
+
 TEST_F(HistoryReplicaTest, FirstLeaderAcceptsNoProposalUntilItsLogIdIsCommitted) {
   start_leader();
   EXPECT_EQ(replica->propose_entry(Payload::copy_from("data")).error().code, ErrorCode::would_block);
