@@ -71,9 +71,3 @@ the receiver's memory returns out of order.
 
 The history checker first reported each withdrawn forward as a lost message. The load daemon now records withdrawals, and the
 checker allows a gap only there.
-
-## Failed allocations
-
-A sending function allocates before it commits, and returns `resource_exhausted` if that fails. What follows the commit (queueing
-the link, a dial, a write) is left to the next tick, or ends the connection. `messenger_allocation_test` fails each allocation in
-turn. `open_session`, `close`, `cancel`, the status functions and the library's own threads are not covered.

@@ -2,13 +2,18 @@
 // whole parse is repeated.
 #include <google/protobuf/repeated_field.h>
 
+#include <cstdint>
 #include <string>
 
 #include "common/allocation_wrappers.h"
 
-// Some members of this class are not safe to repeat, so the library has its own instance of all of them:
+// Some members of these classes are not safe to repeat, so the library has its own instances of all of them:
 // "_ZNK?6google8protobuf16RepeatedPtrFieldINSt7__cxx1112basic_string.*"
+// "_ZNK?6google8protobuf13RepeatedFieldI.*"
 template class google::protobuf::RepeatedPtrField<std::string>;
+template class google::protobuf::RepeatedField<std::int32_t>;
+template class google::protobuf::RepeatedField<std::uint32_t>;
+template class google::protobuf::RepeatedField<std::uint64_t>;
 
 namespace seqlink::detail {
 
@@ -33,8 +38,6 @@ SEQLINK_WRAP_FUNCTION(void*, add_to_pointer_field, (void* self, void* element), 
     "_ZN6google8protobuf8internal20RepeatedPtrFieldBase18AddOutOfLineHelperEPv")
 SEQLINK_WRAP_FUNCTION(void, reserve_pointer_field, (void* self, int count), (self, count),
     "_ZN6google8protobuf8internal20RepeatedPtrFieldBase7ReserveEi")
-SEQLINK_WRAP_FUNCTION(void, reserve_uint64_field, (void* self, int count), (self, count),
-    "_ZN6google8protobuf13RepeatedFieldImE7ReserveEi")
 // clang-format on
 
 }  // namespace seqlink::detail

@@ -131,6 +131,20 @@ TEST_P(MemoryLimitTest, FunctionsReturnToTheThreadThatHoldsTheMemory) {
   });
 }
 
+// The library has instances of the same templates, which wait for memory.
+TEST_P(MemoryLimitTest, HostAllocationsStillThrow) {
+  run_in_forked_child([&] {
+    start_messengers();
+    set_limit();
+    EXPECT_EQ(std::get_new_handler(), nullptr);
+    std::string text;
+    std::vector<std::byte> bytes;
+    EXPECT_THROW(text.append(256 * kMiB, 'x'), std::bad_alloc);
+    EXPECT_THROW(bytes.resize(256 * kMiB), std::bad_alloc);
+    EXPECT_THROW(std::ignore = PayloadBuffer(256 * kMiB), std::bad_alloc);
+  });
+}
+
 TEST_P(MemoryLimitTest, DeliveryContinuesAfterTheHostHasTakenTheReserveToo) {
   run_in_forked_child([&] {
     start_messengers();
