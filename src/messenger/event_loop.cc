@@ -6,6 +6,7 @@
 #include "common/prefetch.h"
 #include "common/thread.h"
 #include "messenger/event_dispatch.h"
+#include "messenger/time_slice.h"
 #include "messenger/visit_links.h"
 
 namespace seqlink::detail {
@@ -167,7 +168,12 @@ Duration EventLoop::get_dispatch_stall(TimePoint now) const {
 void EventLoop::run_dispatch_loop() {
   current_loop = this;
   if (config_.batch_scheduling) set_batch_policy();
+  bool is_behind = false;
   while (!is_stopping_) {
+    if (is_behind != transmit_queue_.has_threads()) [[unlikely]] {
+      is_behind = !is_behind;
+      set_short_time_slice(is_behind);
+    }
     iteration_work_ = 0;
     config_.separate_handler_thread ? wait_for_dispatch() : poll_for_dispatch();
     if (dispatching_.empty() && due_tasks_.empty()) {

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/thread.h"
+#include "messenger/time_slice.h"
 
 namespace seqlink::detail {
 
@@ -13,6 +14,8 @@ bool TransmitQueue::add_link(std::shared_ptr<Transmitter> link) {
 }
 
 bool TransmitQueue::record_caller_send(TimePoint now) {
+  // A caller that waits for a CPU sends at a low rate, however far behind it is.
+  if (has_threads()) return true;
   // About three times the CPU time of a send, so that an application keeps most of its threads' time.
   constexpr Duration kTimePerSend = std::chrono::microseconds(50);
   constexpr Duration kMaxBacklog = 8 * kTimePerSend;
@@ -81,6 +84,7 @@ bool TransmitQueue::activate_thread() {
     return false;
   }
   *entry = std::move(*thread);
+  has_threads_.store(true, std::memory_order_relaxed);
   ++active_thread_count_;
   return true;
 }
@@ -96,6 +100,7 @@ bool TransmitQueue::wait_for_activation() {
 }
 
 void TransmitQueue::run_io_thread(Threads::iterator own_thread) {
+  set_short_time_slice(true);
   std::thread previous_thread;
   {
     const MutexLock lock(mutex_);
@@ -110,6 +115,7 @@ void TransmitQueue::run_io_thread(Threads::iterator own_thread) {
     if (is_stopping_) return;
     previous_thread = std::exchange(exited_thread_, std::move(*own_thread));
     threads_.erase(own_thread);
+    has_threads_.store(!threads_.empty(), std::memory_order_relaxed);
   }
   if (previous_thread.joinable()) previous_thread.join();
 }
