@@ -65,7 +65,8 @@ once as an interval of 30 ms, and 1,000 of OpenSSL's 20,940.
 ## What remains
 
 - OpenSSL 3.0.19 dereferences a null `BIO` in `OSSL_ENCODER_to_bio`, which `issue_credentials` reaches. Its process-wide initializers run once, whatever
-  their result: in a new process, a failure at 5 of 357 sampled indexes broke `Messenger::create` permanently (one of them by an assertion, which is now an error).
+  their result: in a new process, a single failure at about 1% of the sampled indexes of the first `Messenger::create` (5 of 357 and 2 of 366)
+  made every later one fail. In a third sample, one left a messenger that did not connect.
   Only `CRYPTO_set_mem_functions` could prevent both, and that belongs to the host. The library allocates and frees 2 MiB before
   these calls, so a real shortage reaches them only if another thread takes that memory meanwhile.
 - In a `dlopen`ed library, an application thread other than the loading one gets its thread-local storage at its first use.

@@ -29,6 +29,7 @@ class ScopedExemption {
 
 // Copies the arguments first, because the copies are the test's own allocations.
 template <typename Function, typename... Arguments>
+// NOLINTNEXTLINE(performance-unnecessary-value-param)
 auto call_library(const Function& function, Arguments... arguments) {
   const ScopedExemption exemption(false);
   return std::invoke(function, std::move(arguments)...);
@@ -36,7 +37,7 @@ auto call_library(const Function& function, Arguments... arguments) {
 
 // A handler whose copy allocates, as that of an application can.
 template <typename Function>
-auto make_handler(Function function) {
+auto make_handler(const Function& function) {
   return [function, padding = std::string(64, ' ')](auto&&... arguments) {
     const ScopedExemption exemption(true);
     return function(std::forward<decltype(arguments)>(arguments)...);

@@ -1,5 +1,4 @@
 // The host takes all memory below a real limit, while two of its messengers exchange messages.
-#include <fcntl.h>
 #include <malloc.h>
 #include <sys/resource.h>
 
@@ -49,8 +48,7 @@ class MemoryLimitTest : public MessengerTest, public testing::WithParamInterface
 
   void start_messengers() {
     ::mallopt(M_ARENA_MAX, 1);  // Otherwise each thread keeps memory that the host cannot take.
-    const FileDescriptor log_file(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-    ::dup2(log_file.get(), STDERR_FILENO);
+    ASSERT_NE(std::freopen(log_path.c_str(), "we", stderr), nullptr);
     const Handlers handlers{.on_message =
                                 [this](Delivery& delivery) {
                                   if (get_message_index(delivery.message) != delivered_count++) ++error_count;
