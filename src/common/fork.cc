@@ -10,6 +10,7 @@
 #include <mutex>
 #include <unordered_set>
 
+#include "common/allocation.h"
 #include "common/file.h"
 
 namespace seqlink {
@@ -64,8 +65,8 @@ void finish_fork_in_child() {
 // Never destroyed, because a global's destructor may close a descriptor.
 DescriptorRegistry& get_registry() {
   static DescriptorRegistry* const registry = [] {
-    if (::pthread_atfork(&prepare_fork, &finish_fork_in_parent, &finish_fork_in_child) != 0)
-      throw std::bad_alloc();
+    while (::pthread_atfork(&prepare_fork, &finish_fork_in_parent, &finish_fork_in_child) != 0)
+      handle_allocation_failure();
     return new DescriptorRegistry;
   }();
   return *registry;

@@ -17,6 +17,7 @@ UNSAFE_FUNCTION = re.compile(
     r"""__cxa_thread_atexit  # For a thread_local with a destructor.
     | (malloc|calloc|realloc)$
     | operator\ new(?!.*nothrow)
+    | seqlink::(Payload::copy_from|PayloadBuffer::PayloadBuffer)
     | fmt::v\d+::vformat\b
     | std::__cxx11::basic_string<.*>::(_M_(append|assign|create|mutate|replace)|append|reserve)\(
     | std::filesystem::(absolute|canonical|proximate|relative|weakly_canonical)\(
@@ -28,6 +29,8 @@ UNSAFE_FUNCTION = re.compile(
 )
 # The mechanism itself, and an allocator that OpenSSL calls.
 EXEMPT_OBJECTS = ("allocation.cc.o", "allocation_wrappers.cc.o", "secure_memory.cc.o")
+# These handle the failure of a payload's allocation.
+PAYLOAD_OBJECTS = ("receive_channel.cc.o", "protocol.cc.o")
 
 
 def list_unsafe_imports(directory: str) -> list[str]:
@@ -41,7 +44,7 @@ def list_unsafe_imports(directory: str) -> list[str]:
         for file_name, name in imports
         if UNSAFE_FUNCTION.match(name)
         and not name.endswith("[clone .seqlink]")
-        and not file_name.endswith(EXEMPT_OBJECTS)
+        and not file_name.endswith(PAYLOAD_OBJECTS if name.startswith("seqlink::") else EXEMPT_OBJECTS)
     ]
 
 
