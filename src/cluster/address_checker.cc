@@ -61,11 +61,12 @@ void AddressChecker::schedule_probes(TimePoint now) {
     auto& [key, target] = *item;
     if (probe_count * kIntervalsPerRound >= targets_.size() && !has_failure && !target.peer.is_queried)
       continue;
+    // These must not delay the probes that end a report.
+    if (key.second != AddressKind::source && ++probe_count > kMaxProbeCount) continue;
     target.is_probing = true;
     target.probe_time = now;
     probes_.push_back(
         {key.first, target.address, key.second, !target.peer.entry->version.starts_with("0.2.")});
-    if (++probe_count == kMaxProbeCount) break;
   }
 }
 

@@ -190,6 +190,18 @@ TEST_P(ClusterScenarioTest, RefusalsOfAnOldPortAreNoCrash) {
   }
 }
 
+// Seed 146333.
+TEST_P(ClusterScenarioTest, HostWhoseProbesAllFailedIsHealthySoonAfterTheRepair) {
+  start_cluster({.host_count = 12, .daemons_per_host = 3, .has_client_network = true});
+  for (int round = 0; round < 4; ++round) {
+    const Duration duration = 20s + round * 750ms;
+    world->add_host_fault({0, PathFault::rejected_dials, Direction::outgoing}, duration);
+    world->run_for(duration);
+    ASSERT_FALSE(world->is_healthy());
+    EXPECT_TRUE(world->run_until([&] { return world->is_healthy(); }, 8500ms));
+  }
+}
+
 // Seed 602.
 TEST_P(ClusterScenarioTest, TwoHostsWithASmallMtuDoNotMarkTheirCommonPeerDown) {
   for (const bool is_idle_between_them : {false, true}) {
