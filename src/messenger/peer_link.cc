@@ -126,13 +126,9 @@ void PeerLink::set_deadline(TimePoint deadline) {
 }
 
 void PeerLink::queue_events(bool wakes_waiters) {
-  // On a busy link, one early tick costs less than computing the deadline after each update.
-  constexpr unsigned kMaxDeadlineUpdateCount = 256;
   // A queued transmit ends with another call.
-  if (deadline_ != TimePoint::min() && !is_transmit_queued_) {
-    const bool is_busy = ++deadline_update_count_ % kMaxDeadlineUpdateCount == 0;
-    set_deadline(is_busy ? TimePoint::min() : std::min(deadline_, peer_.get_next_deadline()));
-  }
+  if (deadline_ != TimePoint::min() && !is_transmit_queued_)
+    set_deadline(std::min(deadline_, peer_.get_next_deadline()));
   if (peer_.take_budget_request()) loop_.request_batch(shared_from_this(), peer_.get_active_connection());
   if (!is_dispatch_queued_ && peer_.has_event()) {
     loop_.queue_dispatch(shared_from_this());

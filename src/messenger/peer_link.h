@@ -160,7 +160,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // In the loop's LinkTable. Only a tick postpones it, so that a message rarely moves it.
   TimePoint deadline_ ABSL_GUARDED_BY(mutex_) = LinkTable::kInitialDeadline;
   std::size_t table_index_hint_ ABSL_GUARDED_BY(mutex_) = 0;
-  unsigned deadline_update_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   session::Peer peer_ ABSL_GUARDED_BY(mutex_);
 
