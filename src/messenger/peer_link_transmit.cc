@@ -108,8 +108,9 @@ void PeerLink::grant_batch(session::ConnectionId id, std::size_t byte_budget) {
 Transmitter::Outcome PeerLink::transmit_queued(bool is_io_thread) {
   const MutexLock lock(mutex_);
   const Outcome outcome = write_records(is_io_thread ? Writer::io_thread : Writer::loop);
-  is_transmit_queued_ = outcome.should_requeue;
+  is_transmit_queued_ = false;  // So that a link that never leaves the queue still updates its deadline.
   queue_events();
+  is_transmit_queued_ = outcome.should_requeue;
   return outcome;
 }
 
