@@ -26,6 +26,23 @@ TEST(AddressCheckerTest, ProbesFromBeforeAReconnectDoNotMakeAnAddressUnreachable
   EXPECT_EQ(checker.get_flags(entry.name, now), map::kUnreachable);
 }
 
+// After the end of an outage, the source IP can answer while an earlier probe of the address still fails.
+TEST(AddressCheckerTest, AddressIsWrongOnlyIfItFailsAfterTheSourceIpHasAnswered) {
+  const map::MapEntry entry{{.name = "daemon.1", .address = {"192.0.2.1", 7000}}};
+  AddressChecker checker;
+  TimePoint now = TimePoint() + 1h;
+  const auto run_probes = [&] {
+    checker.set_peers({{.entry = &entry, .is_heard = true}}, now += 2s);
+    for (const AddressProbe& probe : checker.take_probes())
+      checker.handle_probe_result(
+          probe, probe.kind == AddressKind::source ? ProbeResult::reached : ProbeResult::failed);
+    return checker.get_flags(entry.name, now);
+  };
+  EXPECT_EQ(run_probes(), map::kUnreachable);
+  EXPECT_EQ(run_probes(), map::kUnreachable) << "both probes started together";
+  EXPECT_EQ(run_probes(), map::kUnreachable | map::kMisaddressed);
+}
+
 TEST(AddressCheckerTest, PeerOfThePreviousReleaseGetsNoNameQuery) {
   for (const std::string version : {"0.2.0", "0.3.0"}) {
     const map::MapEntry entry{{.name = "daemon.1", .address = {"192.0.2.1", 7000}, .version = version}};
