@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from check_progress import ISOLATION_GAP_LIMIT_NS, RECONNECT_LIMIT_NS, SCHEDULING_TOLERANCE_NS, find_gaps
+from check_progress import ISOLATION_GAP_LIMIT_NS, RECONNECT_LIMIT_NS, find_gaps
 from history import MEBIBYTE, NEVER, Event, History, Interval, Violation, format_time, subtract_intervals
 
 
@@ -114,7 +114,7 @@ def list_write_gaps(history: History) -> Iterator[tuple[int, str]]:
 
 def check_write_progress(history: History) -> Iterator[Violation]:
     for length_ns, description in list_write_gaps(history):
-        if length_ns > ISOLATION_GAP_LIMIT_NS + SCHEDULING_TOLERANCE_NS:
+        if length_ns > ISOLATION_GAP_LIMIT_NS:
             yield Violation("delivery_stopped", description)
 
 
