@@ -58,9 +58,11 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
   if (!callback) return tl::unexpected(ErrorCode::invalid_argument);
   const TimePoint deadline = timeout < kMaxTimeout ? make_deadline(timeout) : TimePoint::max();
   Expected<session::CallId, ErrorCode> call_id;
+  Duration stall_time{};
   const auto try_start = [&](session::Peer& peer, const session::DeferralHolds* holds, Overdraft overdraft) {
     advance_call_timer(deadline);
     call_id = peer.start_call(*this, request, deadline, callback, holds, overdraft);
+    if (call_id && source != nullptr) stall_time = peer.get_stall_time(*this, request.channel);
   };
   link->update_peer([&](session::Peer& peer) { try_start(peer, nullptr, Overdraft::none); });
   if (!call_id && is_refusal(call_id.error()) && source != nullptr) {
@@ -75,6 +77,11 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
     if (!result) return tl::unexpected(result.error());
   }
   if (!call_id) return tl::unexpected(call_id.error());
+  if (stall_time > Duration::zero()) {
+    source->handle->link->update_peer([&](session::Peer& peer) {
+      peer.exempt_request(*source->handle, source->channel, source->sequence, stall_time);
+    });
+  }
   return {weak_from_this(), call_id->value};
 }
 

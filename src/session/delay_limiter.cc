@@ -61,6 +61,11 @@ void DelayLimiter::record_release(std::size_t bytes, Duration delay, std::size_t
   }
 }
 
+void DelayLimiter::record_rejection(std::size_t stalled_bytes) {
+  burst_bytes_ = std::min(burst_bytes_, stalled_bytes + max_bytes_ / kBurstDivisor);
+  update_burst_bytes(burst_bytes_);
+}
+
 Duration DelayLimiter::update_base_delay(Duration delay, TimePoint now) {
   if (now < base_fixed_until_) return min_delays_[0];
   // While the limit keeps a queue, a new period would add that queue's delay to the base.

@@ -22,6 +22,8 @@ class DelayLimiter {
   // An account has released `bytes`, the last of which it had held for `delay`. `queued_bytes` remain in all
   // accounts.
   void record_release(std::size_t bytes, Duration delay, std::size_t queued_bytes, TimePoint now);
+  // Ends what a stall has added to the burst limit, so that retries do not keep it filled.
+  void record_rejection(std::size_t stalled_bytes);
   // Raises the limits while no message is late. `has_progress` is that of one account since its last tick.
   // `stalled_bytes` is a part of `queued_bytes`.
   void handle_tick(bool has_progress, std::size_t queued_bytes, std::size_t stalled_bytes, TimePoint now);

@@ -34,7 +34,7 @@ std::uint32_t HeldMessages::release_message(SequenceNumber sequence, ReleasedBy 
   for (std::size_t earlier = index; earlier-- > 0 && older_[earlier].sequence > last_released_;)
     overtaken_bytes_ += older_[earlier].cost;
   last_released_ = std::max(last_released_, sequence);
-  if (sequence > last_exempt_) --request_count_;
+  if (sequence > last_exempt_ && !entry.is_exempt) --request_count_;
   if (released_by == ReleasedBy::worker) {
     if (sequence > last_exempt_) exempt_requests(index, sequence);
     request_limit_ = max_request_count_;
@@ -50,9 +50,16 @@ std::uint32_t HeldMessages::release_message(SequenceNumber sequence, ReleasedBy 
   return cost;
 }
 
+std::uint32_t HeldMessages::exempt_request(SequenceNumber sequence) {
+  Entry& entry = get_entry(find_entry(sequence));
+  if (entry.sequence != sequence || entry.cost == 0 || std::exchange(entry.is_exempt, true)) return 0;
+  if (sequence > last_exempt_) --request_count_;
+  return entry.cost;
+}
+
 void HeldMessages::exempt_requests(std::size_t end_index, SequenceNumber last_exempt) {
   for (std::size_t index = end_index; index-- > 0 && older_[index].sequence > last_exempt_;)
-    request_count_ -= older_[index].cost > 0 ? 1 : 0;
+    request_count_ -= older_[index].cost > 0 && !older_[index].is_exempt ? 1 : 0;
   last_exempt_ = last_exempt;
 }
 

@@ -2,7 +2,8 @@
 // order, and the memory of this class is linear in those that it still holds. Guarded like its Peer.
 //
 // The limit on requests in progress bounds what one session adds to a worker's queue. A request that waits
-// for something else must not use that limit up, so two rules stop it from counting:
+// for something else must not use that limit up, so three rules stop it from counting:
+// - It has led to a call to a stalled peer.
 // - A worker has released a later message, so this one is not in that worker's FIFO queue.
 // - The limit has been reached for kStallTimeout, in which no worker released a message. The limit then
 //   doubles until one does, so an application that waits for more messages gets them.
@@ -45,6 +46,8 @@ class HeldMessages {
     return is_plain_tag(tag) ? has_reply_ || delivered_.value < max_request_count_ : is_request_tag(tag);
   }
   void record_reply() { has_reply_ = true; }
+  // Returns the message's cost, or 0 if it is released or was passed to this function before.
+  std::uint32_t exempt_request(SequenceNumber sequence);
   // The limit has kept a request from its dispatch for `elapsed`.
   void add_stall_time(Duration elapsed);
 
@@ -68,6 +71,7 @@ class HeldMessages {
     SequenceNumber sequence;
     std::uint32_t cost = 0;  // 0 after the release.
     bool is_plain = false;
+    bool is_exempt = false;
   };
 
   // The entries in ascending order, which are older_ and then newest_.
@@ -82,7 +86,7 @@ class HeldMessages {
   Entry newest_;  // Stored inline: most messages are released before the next dispatch.
   SequenceNumber delivered_;
   std::uint32_t count_ = 0;
-  std::uint32_t request_count_ = 0;  // Held messages above last_exempt_.
+  std::uint32_t request_count_ = 0;  // Held messages above last_exempt_, without is_exempt.
   const std::uint32_t max_request_count_;
   std::uint32_t request_limit_;
   SequenceNumber last_exempt_;

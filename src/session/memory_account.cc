@@ -42,6 +42,14 @@ void MemoryAccount::remove_used_bytes(std::size_t bytes, bool is_oldest) {
   if (!is_closed_) record_progress();
 }
 
+void MemoryAccount::add_stalled_bytes(std::size_t bytes) {
+  stalled_bytes_ = std::min(used_bytes_, get_exempt_bytes() + bytes);
+  if (!is_borrowing()) return;
+  const MutexLock lock(budget_.mutex_);
+  set_pool_bytes(loan_.pool_bytes);
+  budget_.serve_waiters();
+}
+
 void MemoryAccount::add_deferred_bytes(std::size_t bytes) {
   deferred_bytes_ += bytes;
   budget_.add_used_bytes(bytes);
@@ -93,7 +101,9 @@ std::size_t MemoryAccount::get_window_bytes() const {
 bool MemoryAccount::fits_window(std::size_t bytes, bool is_ready) const {
   const std::size_t window_bytes = get_window_bytes();
   if (window_bytes + bytes <= budget_.get_small_window()) return true;
-  const std::size_t large_window_bytes = budget_.get_large_window();
+  // Overtaken calls do not shrink their own window, or it would hold no message that could overtake the next.
+  const std::size_t large_window_bytes =
+      budget_.get_large_window(std::min(overtaken_bytes_, used_bytes_ - window_bytes));
   if (!is_ready && (large_window_bytes == 0 || is_peer_silent_)) return false;
   return window_bytes <= std::max(get_standing_bytes(), large_window_bytes);
 }
@@ -247,6 +257,14 @@ void MemoryAccount::update_sample(TimePoint now) {
   // Acks of fewer bytes are delayed on purpose.
   const std::size_t bytes = used_bytes_ - get_exempt_bytes();
   sample_ = {bytes > get_standing_bytes() ? bytes : 0, 0, now};
+}
+
+void MemoryAccount::record_rejection() {
+  sample_ = {};
+  if (!is_borrowing()) return;
+  const MutexLock lock(budget_.mutex_);
+  MemoryBudget::ChannelPool& pool = budget_.channels_[channel_];
+  pool.delay_limiter.record_rejection(pool.queued_bytes - pool.active_bytes);
 }
 
 void MemoryAccount::close_account() {

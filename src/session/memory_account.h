@@ -25,6 +25,8 @@ class MemoryAccount {
   // The messages that are older than a released one. Unless stalled messages make memory short, they do not
   // fill the window.
   void set_overtaken_bytes(std::size_t bytes) { overtaken_bytes_ = bytes; }
+  // A message waits for a stalled peer, so it counts as stalled at once.
+  void add_stalled_bytes(std::size_t bytes);
   // Deferred messages count toward the budget, and need no capacity.
   void add_deferred_bytes(std::size_t bytes);
   void remove_deferred_bytes(std::size_t bytes);
@@ -63,7 +65,8 @@ class MemoryAccount {
   void sample_delay(TimePoint now) {
     if (sample_.is_running() ? sample_.is_complete() : is_borrowing()) update_sample(now);
   }
-  void cancel_sample() { sample_ = {}; }
+  // A request of this session is rejected. The time until then says nothing about a queue.
+  void record_rejection();
   // The session has ended, so the account gets no more ticks and only shrinks.
   void close_account();
 

@@ -133,8 +133,8 @@ bool MemoryBudget::fits_active_limit(Channel channel, std::size_t bytes) const {
   return channels_[channel].active_bytes == 0 || bytes <= get_active_room(channel);
 }
 
-std::size_t MemoryBudget::get_large_window() const {
-  return subtract_saturating(limit_bytes_ / kLargeWindowDivisor, borrowed_bytes_);
+std::size_t MemoryBudget::get_large_window(std::size_t excluded_bytes) const {
+  return subtract_saturating(limit_bytes_ / kLargeWindowDivisor + excluded_bytes, borrowed_bytes_);
 }
 
 std::size_t MemoryBudget::get_small_window() const {
@@ -144,9 +144,12 @@ std::size_t MemoryBudget::get_small_window() const {
 // Higher channels go first: their messages complete work that is already in progress.
 void MemoryBudget::serve_waiters(const Waiter* caller) {
   unsigned contended_channels = 0;
+  bool is_overloaded = false;
   for (Channel channel = kChannelCount; channel-- > 0;) {
     if (!serve_channel(channel, caller)) contended_channels |= 1U << channel;
+    is_overloaded |= channels_[channel].queued_bytes > 0 && channels_[channel].delay_limiter.is_limiting();
   }
+  is_overloaded_.store(is_overloaded, std::memory_order_relaxed);
   contended_channels_.store(contended_channels, std::memory_order_relaxed);
 }
 

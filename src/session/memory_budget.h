@@ -57,6 +57,8 @@ class MemoryBudget {
   }
   // Whether an account or a session waits for memory, or soon may.
   [[nodiscard]] bool is_under_pressure() const { return contended_channels_ != 0 || is_short(); }
+  // Whether a DelayLimiter has found a queue.
+  [[nodiscard]] bool is_overloaded() const { return is_overloaded_.load(std::memory_order_relaxed); }
   // A client has lost its session because it held this budget's memory.
   void record_eviction(TimePoint now) { evicted_at_ = now; }
   [[nodiscard]] TimePoint get_eviction_time() const { return evicted_at_; }
@@ -136,7 +138,8 @@ class MemoryBudget {
   [[nodiscard]] bool fits_active_limit(Channel channel, std::size_t bytes) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // An account's window while the pool is nearly empty, and its window otherwise.
-  [[nodiscard]] std::size_t get_large_window() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] std::size_t get_large_window(std::size_t excluded_bytes = 0) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] std::size_t get_small_window() const;
   // Wakes each waiter that it serves, except the caller.
   void serve_waiters(const Waiter* caller = nullptr) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -148,10 +151,11 @@ class MemoryBudget {
   std::atomic<std::size_t> peak_bytes_ = 0;
   std::atomic<std::size_t> session_count_ = 0;
   std::atomic<TimePoint> evicted_at_{};
-  // These three change only with mutex_ held.
+  // These four change only with mutex_ held.
   std::atomic<std::size_t> active_bytes_ = 0;
   std::atomic<std::size_t> pool_bytes_ = 0;
   std::atomic<unsigned> contended_channels_ = 0;
+  std::atomic<bool> is_overloaded_ = false;
   const std::size_t limit_bytes_;
   const std::size_t stuck_limit_bytes_;  // Three quarters of a send limit, or 0.
   const wire::MessageLimits limits_;

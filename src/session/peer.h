@@ -106,6 +106,11 @@ class Peer {
   void finish_withdrawal(SessionState& session, CallId id, TimePoint now);
   // The host calls this at session.calls.get_next_deadline().
   void expire_calls(SessionState& session, TimePoint now);
+  // For how long the peer has made no progress on `channel`, or answered no probe.
+  [[nodiscard]] Duration get_stall_time(const SessionState& session, Channel channel) const;
+  // A received message has led to a call, whose target has that `stall_time`. If that is long, the message
+  // stops counting toward its session's limits, so that later ones can reach healthy peers.
+  void exempt_request(SessionState& session, Channel channel, SequenceNumber sequence, Duration stall_time);
   // The application has replied to a plain message of `channel`.
   void record_reply(SessionState& session, Channel channel) {
     use_channel(session, channel).receiver.record_reply();
@@ -318,8 +323,6 @@ class Peer {
   // peer_memory.cc
   // Precondition: the session is open, and the message is valid.
   [[nodiscard]] SendResult accept_message(SessionState& session, const Message& message);
-  // For how long the peer has made no progress on `channel`, or answered no probe.
-  [[nodiscard]] Duration get_stall_time(const SessionState& session, Channel channel) const;
   void update_sender(SendChannel& sender, TimePoint now);
   void update_receiver(ReceiveChannel& receiver);
   void probe_for_waiter(const SendChannel& sender);

@@ -34,7 +34,10 @@ Duration Peer::get_current_tick_interval(const PeerSettings& settings) {
   const bool has_waiter = settings.send_budget->is_under_pressure() ||
                           settings.inbox_budget->is_under_pressure() ||
                           settings.send_budget->get_deferred_bytes() > 0;
-  return std::min(get_tick_interval(settings), has_waiter ? kShortTickInterval : kMaxTickInterval);
+  if (!has_waiter) return get_tick_interval(settings);
+  // Under overload something always waits, and ticks and probes take the CPU from messages.
+  const bool is_overloaded = settings.send_budget->is_overloaded() || settings.inbox_budget->is_overloaded();
+  return std::min(get_tick_interval(settings), is_overloaded ? kMaxTickInterval / 2 : kShortTickInterval);
 }
 
 void Peer::apply_peer_parameters() {

@@ -9,8 +9,8 @@ namespace {
 
 constexpr int kTicksPerCreditReturn = 8;
 constexpr Duration kRecentMessageInterval = std::chrono::seconds(2);
-// Between the probes of a peer that others may soon wait for, and the stall that confirms an early eviction.
-constexpr Duration kShortProbeInterval = 2 * Peer::kShortTickInterval;
+// The stall that confirms an early eviction.
+constexpr Duration kEarlyStallTimeout = std::chrono::milliseconds(100);
 
 void add_sample(LatencyHistogram& histogram, Duration latency) {
   const auto bound_count =
@@ -54,6 +54,16 @@ Duration Peer::get_stall_time(const SessionState& session, Channel channel) cons
   return std::max(state->sender.get_quota().get_stall_time(), liveness_.get_unanswered_time());
 }
 
+void Peer::exempt_request(SessionState& session, Channel channel, SequenceNumber sequence,
+                          Duration stall_time) {
+  if (stall_time < kProbeTimeout || session.reset_reason) return;
+  ReceiveChannel& receiver = use_channel(session, channel).receiver;
+  const std::size_t cost = receiver.exempt_request(sequence);
+  // Under overload, a shorter stall is no reason to admit more.
+  if (stall_time >= kStallTimeout) receiver.get_account().add_stalled_bytes(cost);
+  update_receiver(receiver);
+}
+
 bool Peer::try_charge_deferred(SessionState& session, const Message& message, bool may_exceed_limit) {
   // The gate of the next lower channel is open if a maximum-size message of this one fits.
   if (!may_exceed_limit && !is_gate_open(message.channel - 1)) {
@@ -86,8 +96,7 @@ void Peer::probe_for_waiter(const SendChannel& sender) {
 void Peer::record_answer(SessionState& session, CallTag tag) {
   liveness_.record_answer(is_rejection_tag(tag) ? Answer::rejection : Answer::reply);
   if (!is_rejection_tag(tag)) return;
-  // The time until a rejection says nothing about a queue.
-  for (ChannelState& channel : session.channels) channel.receiver.get_account().cancel_sample();
+  for (ChannelState& channel : session.channels) channel.receiver.get_account().record_rejection();
 }
 
 void Peer::update_receiver(ReceiveChannel& receiver) {
@@ -114,7 +123,7 @@ void Peer::handle_stream_activity(TimePoint now) {
 void Peer::sample_delays(TimePoint now) {
   for (ChannelState& channel : current_->channels) {
     channel.sender.get_account().sample_delay(now);
-    channel.receiver.get_account().sample_delay(now);
+    if (liveness_.get_last_answer() != Answer::rejection) channel.receiver.get_account().sample_delay(now);
   }
 }
 
@@ -183,7 +192,8 @@ void Peer::update_probe(TimePoint now) {
   if (!is_probing && !is_stalling) return liveness_.stop_probing();
   const bool is_suspected =
       (is_stalling || (is_likely_target && !is_peer_client_)) && liveness_.is_responsive();
-  if (liveness_.continue_probing(is_suspected ? kShortProbeInterval : kProbeTimeout, now))
+  const Duration short_interval = std::min(kProbeTimeout, 2 * get_current_tick_interval(settings_));
+  if (liveness_.continue_probing(is_suspected ? short_interval : kProbeTimeout, now))
     active_.is_ping_pending |= is_streaming();
 }
 
@@ -207,7 +217,7 @@ bool Peer::should_evict_client(TimePoint now) const {
     const bool is_unproven = account.get_deferred_bytes() > 0 || channel.sender.get_confirmed().value == 0;
     is_stuck |= account.get_stall_time() >= kStuckTimeout;
     is_stuck_early |= follows_eviction && is_unproven && now - confirmed_at >= kStuckTimeout &&
-                      (account.get_stall_time() >= kShortProbeInterval || !liveness_.is_ready(channel.index));
+                      (account.get_stall_time() >= kEarlyStallTimeout || !liveness_.is_ready(channel.index));
   }
   // A peer that runs and has work for this process reconnects within kProbeTimeout.
   const bool is_gone =

@@ -70,6 +70,7 @@ class ReceiveChannel {
   SequenceNumber take_message(Message& message);
   // Frees the message's memory and credit, whatever is held before it.
   void release_message(SequenceNumber sequence, ReleasedBy released_by = ReleasedBy::handler);
+  std::size_t exempt_request(SequenceNumber sequence) { return held_.exempt_request(sequence); }
   void record_reply() { held_.record_reply(); }
   // The messages were never acked, so the sender's notice lists them. Precondition: the channel is closed.
   void discard_undispatched();

@@ -208,7 +208,8 @@ void SendChannel::return_unused_credit(std::size_t standing_bytes) {
 void SendChannel::handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now) {
   // Only calls and replies are freed out of order.
   const bool has_calls = !messages_.empty() && !is_plain_tag(messages_[0].call_tag);
-  quota_.handle_tick(peer, (has_calls || overtaken_) && peer.is_ready(get_channel()), elapsed, now);
+  quota_.handle_tick(peer, has_call_backlog(), (has_calls || overtaken_) && peer.is_ready(get_channel()),
+                     elapsed, now);
   // A delayed ack would look like a stall.
   if (get_account().is_stalling() || get_account().is_needed()) request_confirmation();
 }

@@ -59,7 +59,7 @@ class SendChannel {
   void return_unused_credit(std::size_t standing_bytes);
   void handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now);
   // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.
-  [[nodiscard]] bool needs_tick() const { return quota_.needs_tick(); }
+  [[nodiscard]] bool needs_tick() const { return quota_.needs_tick() || has_call_backlog(); }
   // Returns the time from the first write of the sampled message to `now`, once that message is confirmed.
   [[nodiscard]] std::optional<Duration> take_latency_sample(TimePoint now);
 
@@ -109,6 +109,11 @@ class SendChannel {
 
   [[nodiscard]] const Message& get_next_message() const {
     return messages_[cursor_.written.value - last_overtaken_.value];
+  }
+  // However small these calls are, the requests that wait for them can use up a session's limit.
+  [[nodiscard]] bool has_call_backlog() const {
+    constexpr std::size_t kMinBacklogCount = 16;
+    return messages_.size() >= kMinBacklogCount && is_request_tag(messages_[0].call_tag);
   }
   [[nodiscard]] bool needs_ack_request() const {
     return ack_requested_ > std::max(cursor_.sent_ack_request, confirmed_);

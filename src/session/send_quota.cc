@@ -93,7 +93,8 @@ void SendQuota::hold_for_retry(std::size_t cost, TimePoint now) {
   held_until_ = now + kRetryTimeout;
 }
 
-void SendQuota::handle_tick(const PeerLiveness& peer, bool may_exempt, Duration elapsed, TimePoint now) {
+void SendQuota::handle_tick(const PeerLiveness& peer, bool is_blocked, bool may_exempt, Duration elapsed,
+                            TimePoint now) {
   if (held_bytes_ > 0 && now >= held_until_) {
     held_bytes_ = 0;
     // Other waiters may have given up too, and each would hold the memory for another kRetryTimeout.
@@ -105,7 +106,7 @@ void SendQuota::handle_tick(const PeerLiveness& peer, bool may_exempt, Duration 
   paused_time_ = !std::exchange(has_release_, false) && is_paused ? paused_time_ + elapsed : Duration::zero();
   // A peer that has no message to confirm owes only its answer to a probe.
   if (account_.get_used_bytes() == 0 && peer.is_ready(account_.get_channel())) account_.record_progress();
-  account_.handle_tick(peer, has_refusal(), may_exempt, elapsed, now);
+  account_.handle_tick(peer, is_blocked || has_refusal(), may_exempt, elapsed, now);
 }
 
 // Held memory comes on top of the share, where small messages do not take it.

@@ -28,7 +28,8 @@ class SendQuota {
   // Returns true if refused senders should retry.
   [[nodiscard]] bool try_end_refusal(const PeerLiveness& peer, TimePoint now);
   // See MemoryAccount::handle_tick.
-  void handle_tick(const PeerLiveness& peer, bool may_exempt, Duration elapsed, TimePoint now);
+  void handle_tick(const PeerLiveness& peer, bool is_blocked, bool may_exempt, Duration elapsed,
+                   TimePoint now);
 
   [[nodiscard]] bool needs_tick() const {
     return has_refusal() || held_bytes_ > 0 || account_.is_borrowing() || paused_time_ != Duration::zero();

@@ -58,6 +58,61 @@ TEST(SessionCallTest, OvertakenRequestsDoNotFillTheWindow) {
   simulation.finish_run();
 }
 
+// Small writes, so that they fill no window and none is withdrawn.
+TEST(SessionCallTest, RunsOfWritesForAStuckReplicaDoNotDelayTheSessionsOtherWrites) {
+  constexpr std::size_t kRunLength = 1000;
+  for (const StopKind kind : {StopKind::pause, StopKind::partition, StopKind::pause_delivery}) {
+    Options options = make_call_options();
+    options.daemon_count = 4;
+    options.limit_bytes = 1 << 30;
+    Simulation simulation(1, options);
+    Process& primary = simulation.get_process(1);
+    std::size_t write_count = 0;
+    primary.application.get_calls().choose_replica = [&](const SessionRecord&) -> Link& {
+      return primary.get_link(++write_count % kRunLength == 0 ? "daemon.2" : "daemon.3");
+    };
+    simulation.stop_daemons(1, kind);
+    Process& client = simulation.get_process(0);
+    CallWorkload& calls = client.application.get_calls();
+    for (std::size_t round = 1; round <= 3; ++round) {
+      for (std::size_t count = 0; count < kRunLength; ++count)
+        calls.send_request(client.get_link(primary.name), 0, 1);
+      simulation.run_for(round == 1 ? 900ms : 200ms);
+      ASSERT_EQ(calls.get_reply_count(), round) << "stop kind " << static_cast<int>(kind);
+    }
+    simulation.finish_run();
+  }
+}
+
+// The session's window holds one of these writes.
+TEST(SessionCallTest, LargeWritesForAStuckReplicaDoNotSlowTheSessionsOtherWrites) {
+  Options options = make_call_options();
+  options.daemon_count = 5;
+  options.record_bytes = wire::kMaxRecordFrameBytes;
+  Simulation simulation(1, options);
+  Process& primary = simulation.get_process(1);
+  std::size_t write_count = 0;
+  primary.application.get_calls().choose_replica = [&](const SessionRecord&) -> Link& {
+    return primary.get_link(++write_count % 2 == 0 ? "daemon.2"
+                            : write_count % 4 == 1 ? "daemon.3"
+                                                   : "daemon.4");
+  };
+  simulation.stop_daemons(2, StopKind::pause);
+  Process& client = simulation.get_process(0);
+  CallWorkload& calls = client.application.get_calls();
+  const auto count_replies = [&](std::size_t pair_count) {
+    const std::size_t previous_count = calls.get_reply_count();
+    for (std::size_t count = 0; count < 2 * pair_count; ++count) {
+      calls.send_request(client.get_link(primary.name), 16 << 10, 1);
+      simulation.run_for(25ms);
+    }
+    return calls.get_reply_count() - previous_count;
+  };
+  count_replies(30);
+  EXPECT_GE(count_replies(40), 38U);
+  simulation.finish_run();
+}
+
 TEST(SessionCallTest, OneSessionDoesNotFillAWorkersQueue) {
   Options options = make_call_options();
   options.limit_bytes = 64 << 20;

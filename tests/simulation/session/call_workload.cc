@@ -69,6 +69,15 @@ void CallWorkload::start_call(SessionRecord& session, std::size_t payload_bytes,
                "calls: a forward fails with {}", to_string(id.error()));
     reject_request(source);
   }
+  if (id && source) {
+    const Duration stall_time = get_link(session).peer.get_stall_time(session, request.channel);
+    if (stall_time >= 250ms)
+      request_windows_[{source->session->id, source->channel}].indexes.erase(source->tag.index);
+    get_link(*source->session).update_peer([&](Peer& peer) {
+      peer.exempt_request(*source->session, source->channel, {source->tag.index + std::uint64_t{1}},
+                          stall_time);
+    });
+  }
   if (source) end_unused_holds(holds);
   if (!id || timeout == Duration::max()) return;
   process_.schedule_step(timeout, [this, &session] {

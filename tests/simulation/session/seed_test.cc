@@ -34,6 +34,11 @@ INSTANTIATE_TEST_SUITE_P(From, SessionSeedTest,
 // A follower dialed although it had a spare connection, after a Restart arrived on that connection.
 TEST(SessionRegressionTest, SeedKeepsEveryPromise) { EXPECT_NO_THROW(run_seed(168964)); }
 
+// A healthy client waited 1,150 ms beside dying readers.
+TEST(SessionRegressionTest, DyingReadersDelayNoClientByASecond) {
+  for (const std::uint64_t seed : {291221, 414317, 538283, 881426}) EXPECT_NO_THROW(run_seed(seed)) << seed;
+}
+
 TEST(SessionDeterminismTest, SeedReproducesItsTrace) {
   const auto capture_trace = [](std::uint64_t seed) {
     testing::internal::CaptureStdout();

@@ -94,6 +94,13 @@ TEST_F(DelayLimiterTest, StalledBytesThatPromptMessagesPassAreNoBurst) {
   EXPECT_EQ(limiter.get_burst_bytes(), 128 * kMiB);
 }
 
+TEST_F(DelayLimiterTest, RejectionEndsWhatAStallHasAddedToTheBurstLimit) {
+  for (int tick = 0; tick < 3; ++tick) limiter.handle_tick(false, 64 * kMiB, 0, now += kTickInterval);
+  EXPECT_EQ(limiter.get_burst_bytes(), 256 * kMiB);
+  limiter.record_rejection(16 * kMiB);
+  EXPECT_EQ(limiter.get_burst_bytes(), 80 * kMiB);
+}
+
 TEST_F(DelayLimiterTest, SlowHandlersAreNoQueue) {
   EXPECT_EQ(run_fixed_delay(61s, 2s).release_count, 30 * kOfferedCount);
 }

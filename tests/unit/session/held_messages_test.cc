@@ -61,6 +61,18 @@ TEST(HeldMessagesTest, OnlyAWorkersReleaseStopsEarlierRequestsFromCounting) {
   EXPECT_TRUE(held.is_limit_reached());
 }
 
+TEST(HeldMessagesTest, ExemptRequestStopsCountingOnce) {
+  HeldMessages held(2);
+  add_requests(held, 2);
+  for (int count = 0; count < 2; ++count) held.exempt_request({2});
+  EXPECT_FALSE(held.is_limit_reached());
+  add_requests(held, 1);
+  EXPECT_TRUE(held.is_limit_reached());
+  held.release_message({2}, ReleasedBy::handler);
+  held.exempt_request({2});
+  EXPECT_TRUE(held.is_limit_reached());
+}
+
 TEST(HeldMessagesTest, LimitDoublesDuringAStallAndReturnsAtARelease) {
   HeldMessages held(4);
   add_requests(held, 4);

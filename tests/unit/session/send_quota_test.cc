@@ -26,7 +26,7 @@ class SendQuotaTest : public testing::Test {
 
   void stall_quota(SendQuota& stalled) const {
     for (int count = 0; count < 3; ++count)
-      stalled.handle_tick(stopped_peer.liveness, false, kTickInterval, kStartTime);
+      stalled.handle_tick(stopped_peer.liveness, false, false, kTickInterval, kStartTime);
   }
 
   FakePeer peer;
@@ -75,7 +75,7 @@ TEST_F(SendQuotaTest, AnyNumberOfAbandonedRefusalsHoldMemoryForOneRetryTimeout) 
   EXPECT_FALSE(quota.try_admit_message(kLargeCost, peer.liveness));
   holder.release_messages(kLargeCost);
   EXPECT_TRUE(abandoned[0].try_end_refusal(peer.liveness, kStartTime));
-  abandoned[0].handle_tick(peer.liveness, false, kTickInterval, kStartTime + SendQuota::kRetryTimeout);
+  abandoned[0].handle_tick(peer.liveness, false, false, kTickInterval, kStartTime + SendQuota::kRetryTimeout);
   EXPECT_TRUE(abandoned[1].try_end_refusal(peer.liveness, kStartTime));
   EXPECT_TRUE(quota.try_end_refusal(peer.liveness, kStartTime));
   EXPECT_TRUE(quota.try_admit_message(kLargeCost, peer.liveness));
