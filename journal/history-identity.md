@@ -49,6 +49,9 @@ Only a committed ID excludes a peer, because two first leaders can each append o
 | A follower with an empty log accepted any ID | One delayed message of the old cluster brought its generations, and healthy monitors lost their proofs | Such a follower recovers again |
 | A superseded monitor got no probe reply | With an uncommitted ID it recorded no generation, so it never learned of its successor | It gets one |
 
+Seed 145067 was the simulator's error: it began the second `init` before a replaced process had learned of its successor, and so never
+restarted that fenced process.
+
 An old disk that answers before the new log has a write cannot be told from the only current disk among stale ones, so its log returns.
 
 ## Raising the versions

@@ -55,6 +55,8 @@ bool FaultInjector::end_faults() {
   for (MonitorId id = 0; id < machine_count_; ++id) {
     if (full_disks_[id] && cluster_.is_in_use(id)) cluster_.restart_monitor(id);
   }
+  // A process that a retired machine had replaced learns of it first, so that stabilize_cluster restarts it.
+  if (gives_up_history_ || initializes_again_) random_.run_for(300ms);
   if ((gives_up_history_ || initializes_again_) && stabilize_cluster()) {
     // The clients' history is linearizable only until writes are given up.
     workload_.verify_history(cluster_);
