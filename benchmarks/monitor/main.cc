@@ -56,7 +56,7 @@ std::optional<Figures> run_scenario(const std::string& scenario, const std::stri
                                     const ScenarioOptions& options, const fs::path& directory) {
   try {
     fs::create_directories(directory);
-    const Figures figures = kScenarios.at(scenario)(*kSystems.at(system)(directory), options);
+    Figures figures = kScenarios.at(scenario)(*kSystems.at(system)(directory), options);
     fs::remove_all(directory);
     return figures;
   } catch (const std::exception& error) {
