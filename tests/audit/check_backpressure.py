@@ -60,6 +60,18 @@ def get_limits(process: ProcessHistory) -> tuple[int, int]:
     return settings["send_queue_limit_mib"] * MEBIBYTE, settings["inbox_limit_mib"] * MEBIBYTE
 
 
+def get_queue_bounds(process: ProcessHistory) -> tuple[int, int]:
+    """With large channel maxima, P4 lets messages beside stuck peers pass the send limit."""
+    send_limit, inbox_limit = get_limits(process)
+    maxima = process.options.get("channel_max_message_bytes")
+    if not maxima:
+        return send_limit, inbox_limit
+    small_bytes = min(send_limit, inbox_limit) // 256
+    payload_bytes = sum(maxima) + (8 - len(maxima)) * small_bytes
+    other_bytes = 8 * (min(small_bytes, 65536) + MESSAGE_OVERHEAD_BYTES)
+    return max(send_limit, send_limit * 25 // 32 + payload_bytes + other_bytes), inbox_limit
+
+
 def get_peak_bytes(holdings: list[tuple[int, int, int]]) -> int:
     """Takes the start time, end time and payload size of each message."""
     changes = []
@@ -90,7 +102,7 @@ def check_queue_limits(index: TrafficIndex) -> Iterator[Violation]:
         for name, holdings, limit in zip(
             ("send_queue", "inbox"),
             (sent_by_process[process.process_id], received),
-            get_limits(process),
+            get_queue_bounds(process),
             strict=True,
         ):
             reported = max(
