@@ -68,17 +68,16 @@ of the budget and of payload allocation take about 1% of the samples, of which t
 ## Limits
 
 - At 12 times the capacity, the first 5 s have 50 to 60% of the peak goodput, and one of two runs had a stall of over 10 s.
-- A client with writes for healthy and stuck replicas on one session saw gaps of 0.9 to 1.7 s.
-- A worker that takes over 450 ms for each request looks like a stuck one, so only the active limit bounds its queue.
-- Clients that die silently at 10 a second, among 12 readers of maximum-size messages, made a healthy one wait 1.15 s in 1 of 6,000 seeds.
+- A worker that takes over 300 ms for each request looks like a stuck one, so only the active limit bounds its queue.
 - If large messages become more than 500 ms slower without a queue, throughput falls for about 10 s until that delay is the base. If rare
   fast messages keep lowering the base, that can repeat every 40 s.
-- Each peer that stops is a gap of its own. A request behind 20 clients that do not read, at one FIFO worker, waited 18 s.
+- Each peer that stops is a gap of its own.
 - Random seeds do not catch the loss of the guaranteed share, a late abandonment or a gate that closes its own channel. Their mutations name the tests that do.
-- A session that is new cannot be told from a rejected client that retries on a new session, so its first large request queues with those.
+- A new session cannot be told from a rejected client that retries on a new session, so its first large request queues with those.
 
 ## The rules of 0.3.0 with their constants
 
+[Keeping P3's second](isolation-bound.md) later changed the timeouts and the three quarters.
 The manual gives these rules without most of their numbers. Figures are for a limit of 1 GiB.
 
 Unless memory is short, a call that a later one has overtaken does not count toward a window. Shares and standing bytes are a quarter as large on channels 4-7, and shrink in proportion above 200 sessions. With few sessions, a share is at least 4 KiB or the standing bytes.

@@ -1,0 +1,62 @@
+# Keeping P3's second
+
+## Problem
+
+With [watermarks](watermarks.md), a peer was stuck 0.75 to 1 s after its last progress, and the recovery came on top of that.
+
+| Case | Wait of a healthy client |
+| --- | --- |
+| Dying readers, 4 of 1,000,000 seeds | 1.15 s |
+| One session writes to stuck and healthy replicas (the audit's `replication`) | 1.1 to 1.7 s |
+| 900 stuck clients retry writes of 4 MiB | 1.07 and 1.22 s, against 0.06 |
+| 20 clients read no reply of a FIFO worker | 18 s |
+
+The three quarters held only for the default sizes, and only with the refused message counted in.
+
+## Changes
+
+A send fails, and a client that answers is evicted, no sooner than before: after 750 ms. What only lets other work pass comes earlier.
+
+| Change | Gain |
+| --- | --- |
+| Ticks 50 ms apart while something waits for memory, and timeouts in place of tick counts. A deferred call ends its source's pause after 250 ms | Together: dying readers at most 0.8 s in the simulator, and `replication` 0.5 s |
+| Replicas that are likely targets are probed every 100 ms | Stuck replicas in the simulator: from 1.0 s to 0.9 s at most |
+| Only stalled bytes end the exemption of overtaken calls. Saturating retries had kept memory short with active ones | Mixed writes: from 1.15 s to 1.0 s at most |
+| Stalled bytes that prompt messages pass are no burst, and new sessions queue apart | Retries on new sessions: 0.81 s on a busy machine, but still 1.22 s with six cases at once |
+| A rejection ends what a stall added to the burst limit, and rejected sessions give no delay samples. Retries had kept 350 MiB in transit | 0.13 and 0.28 s on that busy machine |
+| A request that calls a stalled peer leaves its session's request limit, and after 500 ms its window | Writes of 16 MiB that alternate between stuck and healthy replicas: from one reply in 500 ms to the full rate |
+| Overtaken calls do not shrink their own window | The same beside 146 MiB of accepted writes: from 12 replies of 40 to at least 38 |
+| Within 750 ms of an eviction, a client that has confirmed nothing for 750 ms needs no timeout of its own | A Python worker, 20 clients with 100 reads of 16 MiB each: 3.5 s, against 10.2 s if they all read |
+
+The simulator's figures include up to 100 ms between its observations. It now has mixed writes and unread replies.
+
+The early eviction applies only to a client that has never confirmed a message of that channel or has deferred ones, and only while others wait.
+One that is paused or does not answer costs a round trip. One that runs and merely confirms nothing cannot be known before its first reply, so it costs
+100 to 150 ms if it asks for the whole limit, which is less than sending that much takes.
+
+## Rejected
+
+| Option | Reason |
+| --- | --- |
+| A lower stuck timeout | More `unavailable` and evictions for peers that wait for a CPU |
+| Short ticks at all times | Idle cost |
+| Short ticks and probes under overload too | `client-write-4m` at 3 times its rate completed 18,300 and 18,700 writes, against 19,500 and 20,500. Ticks are now 125 ms apart once a delay limit is active |
+| Held requests stall after 250 ms | The one message that each stall admits counted as progress, so the burst limit never rose |
+| `reply` fails at once | Programs that ignore its result would lose replies |
+| A slow start of requests in progress | It delays programs that collect a batch, and 1,000 clients with one request each still fill the limit |
+
+## Three quarters
+
+Three quarters, a hard send limit and the channel rule cannot all hold for the configurations that 0.2.0 accepts. With a maximum of 0.47 of the
+limit, two daemons stop with 0.3 each, and a healthy peer's message then needs 1.07. The defaults need 272 MiB for one message of each channel, and a
+quarter is 256.
+
+So the hard limit gave way, by the least amount. Only if stalled accounts keep a message out, and hold less than three quarters, does it pass its
+watermark. The higher channels keep one message each above it. The excess is at most 49 MiB with the defaults, and a quarter of the limit with the largest
+maxima. The inbox limit stays hard, because an application that is merely slow would reach the excess.
+
+## Limits
+
+- Requests that wait for accepted writes to stuck daemons also hold inbox memory, and its watermark can be below three quarters.
+- While stalled requests hold half of the inbox, a session that has one of them gets no second large message.
+- A `send_or_defer` that waits for a stuck peer still pauses its source's channel.
