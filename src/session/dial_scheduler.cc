@@ -10,9 +10,20 @@ DialScheduler::DialScheduler(PeerHost& host, std::minstd_rand& random, std::shar
   ++spread_->peer_count;
 }
 
+Duration DialScheduler::get_window() const {
+  return std::clamp(spread_->window_per_peer * spread_->peer_count.load(), DialSpread::kMinWindow,
+                    DialSpread::kMaxWindow);
+}
+
+Duration DialScheduler::draw_backoff() {
+  const Duration limit = is_successor_awaited_ ? std::max(kMaxBackoff, 2 * get_window()) : kMaxBackoff;
+  const Duration backoff =
+      std::min<Duration>(limit, std::chrono::milliseconds(5 << std::min(failure_count_, 10U)));
+  return backoff / 2 + draw_duration(backoff / 2);
+}
+
 Duration DialScheduler::draw_idle_delay(Side side) {
-  const Duration window = std::clamp(spread_->window_per_peer * spread_->peer_count.load(),
-                                     DialSpread::kMinWindow, DialSpread::kMaxWindow);
+  const Duration window = get_window();
   return side == Side::first ? draw_duration((window - DialSpread::kMinWindow) * 3 / 4)
                              : window * 3 / 4 + draw_duration(window / 4);
 }
@@ -23,8 +34,7 @@ std::optional<DialedConnection> DialScheduler::request_dial(Side side, bool has_
   if (!is_enabled_ || (is_dialing_ && !is_outdated_ && !(is_idle_ && is_urgent))) return std::nullopt;
   std::optional<DialedConnection> dialed;
   if (failure_count_ > 0) {
-    const Duration backoff = std::chrono::milliseconds(std::min(1000, 5 << std::min(failure_count_, 8U)));
-    host_.start_dial(backoff / 2 + draw_duration(backoff / 2), is_urgent);
+    host_.start_dial(draw_backoff(), is_urgent);
   } else if (is_urgent) {
     dialed = host_.dial_now();
   } else {
@@ -51,9 +61,10 @@ void DialScheduler::handle_dial_failure() {
   increase_backoff();
 }
 
-void DialScheduler::skip_short_backoffs() {
+void DialScheduler::handle_peer_exit(bool can_peer_dial) {
   constexpr unsigned kMinFailureCount = 6;  // A delay of 160 to 320 ms.
   failure_count_ = std::max(failure_count_, kMinFailureCount);
+  is_successor_awaited_ = can_peer_dial;
 }
 
 }  // namespace seqlink::session

@@ -37,11 +37,14 @@ class DialScheduler {
   // Cancels the dial and the backoff, because the address has changed.
   void set_enabled(bool is_enabled);
   void handle_dial_failure();
-  // Call when the process that the session was connected to is gone. Its successor needs time to start, and
-  // the short delays would cost each of its peers five more dials, while all of them are handling the
-  // failure.
-  void skip_short_backoffs();
-  void increase_backoff() { ++failure_count_; }
+  // Call after each dial failure that shows the session's peer process to be gone. All its peers are dialing
+  // too, and would take the CPU that its successor needs to start. So this skips the short backoffs, and
+  // with many peers allows longer ones: the successor dials, or the map announces it.
+  void handle_peer_exit(bool can_peer_dial);
+  void increase_backoff() {
+    ++failure_count_;
+    is_successor_awaited_ = false;
+  }
   void reset_backoff() { failure_count_ = 0; }
   // Narrows the window until clear_delay_limit. With 0, a message counts as waiting.
   void limit_delay(Duration max_delay) { max_delay_ = std::min(max_delay_, max_delay); }
@@ -59,11 +62,17 @@ class DialScheduler {
   [[nodiscard]] bool is_dialing() const { return is_dialing_; }
 
  private:
+  static constexpr Duration kMaxBackoff = std::chrono::seconds(1);
+
+  [[nodiscard]] Duration get_window() const;
+  [[nodiscard]] Duration draw_backoff();
+
   PeerHost& host_;
   std::minstd_rand& random_;
   const std::shared_ptr<DialSpread> spread_;
   Duration max_delay_ = Duration::max();
   unsigned failure_count_ = 0;
+  bool is_successor_awaited_ = false;  // By the latest failure.
   bool is_enabled_ = false;
   bool is_dialing_ = false;
   bool is_idle_ = false;  // The dial is neither urgent nor a backoff.

@@ -90,7 +90,8 @@ void Peer::handle_dial_failure(const Error& error) {
   may_send_early_data_ = false;
   if (current_ && current_->connection.state == ConnectionState::disconnected) {
     const bool is_refused = error.code == ErrorCode::connection_refused || error.code == ErrorCode::not_found;
-    if (is_refused && current_->connection.connection_count > 0) dialer_.skip_short_backoffs();
+    if (is_refused && current_->connection.connection_count > 0)
+      dialer_.handle_peer_exit(!settings_.is_client);
     if (!std::exchange(current_->connection.is_dial_refused, is_refused) && is_refused)
       current_->has_connection_event = true;
   }

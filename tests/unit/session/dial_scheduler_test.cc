@@ -67,5 +67,22 @@ TEST_F(DialSchedulerTest, BackoffDoublesToOneSecondAndEndsWithANewAddress) {
   EXPECT_EQ(cancel_count, 1);
 }
 
+TEST_F(DialSchedulerTest, BackoffReachesFourSecondsOnlyIfManyPeersAwaitASuccessorThatCanDial) {
+  dialer.set_enabled(true);
+  const auto fail_dials = [&](bool has_peer_exited, bool can_peer_dial) {
+    for (int count = 0; count < 12; ++count) {
+      dialer.handle_dial_failure();
+      if (has_peer_exited) dialer.handle_peer_exit(can_peer_dial);
+      request_dial(Side::first, true);
+    }
+    return delays.back();
+  };
+  EXPECT_LE(fail_dials(true, true), 1s);
+  spread->peer_count += 200;
+  EXPECT_THAT(fail_dials(true, true), AllOf(Ge(2s), Le(4s)));
+  EXPECT_LE(fail_dials(false, true), 1s);
+  EXPECT_LE(fail_dials(true, false), 1s);
+}
+
 }  // namespace
 }  // namespace seqlink::session
