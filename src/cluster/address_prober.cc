@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "transport/name_query.h"
 #include "transport/socket.h"
@@ -15,6 +16,9 @@ namespace {
 constexpr Duration kMinPollDelay = std::chrono::milliseconds(20);
 constexpr int kPollDelayFactor = 15;
 constexpr Duration kMaxPolledAge = std::chrono::milliseconds(100);
+// Applies while several peers' kernels have received a query that their processes have not answered. They are
+// then probably waiting for a CPU, and each failure would send them more probes.
+constexpr Duration kOverloadAnswerTimeout = std::chrono::seconds(8);
 
 // Returns nothing while no byte has arrived. An answer fits in one packet.
 std::optional<ProbeResult> receive_answer(int socket, std::string_view peer_name) {
@@ -35,6 +39,8 @@ std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, T
   const Duration age = now - running.start_time;
   if (running.has_sent_query) {
     if (const auto result = receive_answer(socket, running.probe.peer_name)) return result;
+    running.is_answer_overdue = age >= kProbeTimeout && transport::count_unacked_bytes(socket) == 0;
+    if (running.is_answer_overdue && age < kOverloadAnswerTimeout) return std::nullopt;
   } else if (transport::has_connect_ended(socket)) {
     if (!running.probe.can_query_name) {
       return transport::get_connect_result(socket) && transport::is_connected(socket) ? ProbeResult::reached
@@ -79,11 +85,21 @@ void AddressProber::start_probes(AddressChecker& checker, const Messenger& messe
 void AddressProber::run_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now) {
   start_probes(checker, messenger, now);
   poll_time_ = TimePoint::max();
-  for (RunningProbe& running : probes_) {
-    const std::optional<ProbeResult> result = advance_probe(running, now);
-    if (!result) continue;
-    checker.handle_probe_result(running.probe, *result);
+  const auto finish_probe = [&](RunningProbe& running, ProbeResult result) {
+    checker.handle_probe_result(running.probe, result);
     running.socket.close();
+  };
+  std::set<std::string_view> overdue_peers;
+  for (RunningProbe& running : probes_) {
+    if (const std::optional<ProbeResult> result = advance_probe(running, now)) {
+      finish_probe(running, *result);
+    } else if (running.is_answer_overdue) {
+      overdue_peers.insert(running.probe.peer_name);
+    }
+  }
+  for (RunningProbe& running : probes_) {
+    if (overdue_peers.size() == 1 && running.socket && running.is_answer_overdue)
+      finish_probe(running, ProbeResult::failed);
   }
   std::erase_if(probes_, [](const RunningProbe& running) { return !running.socket; });
 }

@@ -29,6 +29,7 @@ class AddressProber {
     FileDescriptor socket;
     TimePoint start_time;  // Of the connect, and then of the query.
     bool has_sent_query = false;
+    bool is_answer_overdue = false;  // Although TCP has delivered the query.
   };
 
   [[nodiscard]] std::optional<ProbeResult> advance_probe(RunningProbe& running, TimePoint now);

@@ -1,0 +1,77 @@
+// Probes of a listener that never answers, on real sockets and virtual time.
+#include "cluster/address_prober.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <deque>
+#include <thread>
+
+#include "seqlink/credentials.h"
+#include "transport/socket.h"
+
+namespace seqlink::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+class AddressProberTest : public testing::Test {
+ protected:
+  // Returns once the listener has acknowledged one query for each peer.
+  void start_probes(int peer_count) {
+    std::vector<AddressChecker::ObservedPeer> peers;
+    for (int index = 0; index < peer_count; ++index) {
+      entries_.push_back({{.name = fmt::format("daemon.{}", index),
+                           .address = transport::get_local_address(listener_.get()).value()}});
+      peers.push_back({.entry = &entries_.back(), .is_heard = true, .is_queried = true});
+    }
+    checker_.set_peers(peers, start_time_);
+    while (std::ssize(sockets_) < peer_count) {
+      prober_.run_probes(checker_, *messenger_, start_time_);
+      if (FileDescriptor socket{::accept(listener_.get(), nullptr, nullptr)})
+        sockets_.push_back(std::move(socket));
+    }
+    for (const FileDescriptor& socket : sockets_) {
+      for (pollfd request{socket.get(), POLLIN, 0}; ::poll(&request, 1, 10) == 0;)
+        prober_.run_probes(checker_, *messenger_, start_time_);
+    }
+    std::this_thread::sleep_for(500ms);  // Linux delays an ACK by at most 200 ms.
+  }
+
+  bool is_unreachable_after(Duration elapsed) {
+    prober_.run_probes(checker_, *messenger_, start_time_ + elapsed);
+    return (checker_.get_flags("daemon.0", start_time_ + elapsed) & map::kUnreachable) != 0;
+  }
+
+ private:
+  const TimePoint start_time_ = TimePoint() + 1h;
+  const FileDescriptor listener_ = transport::open_listener({"127.0.0.1", 0}).value();
+  const std::unique_ptr<Messenger> messenger_ =
+      Messenger::create(
+          {.name = "client.0",
+           .credentials = issue_credentials(create_certificate_authority("test").value(), "client.0").value(),
+           .is_client = true},
+          {})
+          .value();
+  std::deque<map::MapEntry> entries_;
+  std::vector<FileDescriptor> sockets_;
+  AddressChecker checker_;
+  AddressProber prober_{"0.0.0.0"};
+};
+
+TEST_F(AddressProberTest, OneUnansweredQueryFailsAtTheProbeTimeout) {
+  start_probes(1);
+  EXPECT_FALSE(is_unreachable_after(kProbeTimeout - 1ms));
+  EXPECT_TRUE(is_unreachable_after(kProbeTimeout));
+}
+
+TEST_F(AddressProberTest, UnansweredQueriesOfSeveralPeersWaitLonger) {
+  start_probes(2);
+  EXPECT_FALSE(is_unreachable_after(7s));
+  EXPECT_TRUE(is_unreachable_after(8s));
+}
+
+}  // namespace
+}  // namespace seqlink::cluster
