@@ -54,6 +54,18 @@ restarted that fenced process.
 
 An old disk that answers before the new log has a write cannot be told from the only current disk among stale ones, so its log returns.
 
+## Restores at different times
+
+A restored log's ID was its first version, which comes from the clock. `seqlink-monitor restore` on each machine, which 0.2.0 allows, then
+gave three IDs, and every monitor stopped.
+
+| Option | Outcome |
+| --- | --- |
+| Require `--time-us` (argued) | Breaks working scripts |
+| An ID from the backup alone (argued) | A disk of an earlier restore under the same cluster ID could win an election |
+| A restored log without entries counts as empty (argued) | One from another backup can have the highest term, and a healthy monitor would install its store |
+| 12 bits of the backup's digest above the first version; without entries, a log matches the later restores of its backup | Kept |
+
 ## Raising the versions
 
 | Option | Outcome |

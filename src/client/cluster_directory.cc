@@ -127,8 +127,7 @@ Result<bool> ClusterDirectory::apply_message(const std::string& monitor_name, co
     if (!log_id_ || !update.has_log_id() || update.log_id() == log_id_) return apply_update(update);
     conflicts_[monitor_name] = fmt::format(
         "it has log ID {:016x}, and this process has seen {:016x}, so the cluster was initialized again and "
-        "has lost "
-        "confirmed writes; to accept the loss, discard saved versions and restart this process{}",
+        "has lost confirmed writes; to accept the loss, discard saved versions and restart this process{}",
         update.log_id(), *log_id_, path_.empty() ? "" : " without " + path_.string());
     return make_error(ErrorCode::permission_denied, conflicts_[monitor_name]);
   }

@@ -120,7 +120,7 @@ Result<std::size_t> decode_member_state(const Payload& payload, std::size_t star
   message.is_from_release_0_2 = size < 2 || lists[size - 2] != kLogStateTag;
   message.log_identity.state =
       message.is_from_release_0_2 ? LogState::committed : static_cast<LogState>(lists[size - 1]);
-  if (message.log_identity.state > LogState::committed) return make_decode_error("unknown log state");
+  if (message.log_identity.state > LogState::restored) return make_decode_error("unknown log state");
   if (message.type != MessageType::probe_reply) return end_offset;
   auto initial = decode_membership(lists.substr(0, header.initial_list_bytes));
   auto latest = decode_membership(lists.substr(header.initial_list_bytes, header.latest_list_bytes));

@@ -74,10 +74,7 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
 }
 
 Recovery::Recovery(State& state, Duration delay)
-    : state_(state),
-      broadcast_time_(state.now + delay),
-
-      confirmation_(state) {}
+    : state_(state), broadcast_time_(state.now + delay), confirmation_(state) {}
 
 std::optional<MonitorId> Recovery::get_copy_provider() const {
   return copy_ ? std::optional(copy_->provider) : std::nullopt;
@@ -301,7 +298,8 @@ bool Recovery::adopt_cluster() {
   if (!log_id &&
       std::ranges::any_of(replies_, [](const auto& item) { return item.second.log_identity.is_committed(); }))
     return false;
-  if (log_id) {
+  // A restored log may yet take the ID of a later restore.
+  if (log_id && state_.get_log_identity().state != LogState::restored) {
     std::erase_if(replies_, [&](const auto& item) {
       const LogIdentity& peer = item.second.log_identity;
       return item.first != state_.config.id && peer.differs_from(*log_id) &&

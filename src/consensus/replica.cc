@@ -270,7 +270,11 @@ class RaftReplica final : public Replica {
 
   [[nodiscard]] Affinity classify_sender(const LogIdentity& sender) const {
     const LogIdentity own = state_.get_log_identity();
-    if (own.is_committed()) return sender.differs_from(own.id) ? Affinity::foreign : Affinity::compatible;
+    if (own.is_committed()) {
+      const bool is_foreign =
+          sender.is_committed() ? own.conflicts_with(sender) : sender.differs_from(own.id);
+      return is_foreign ? Affinity::foreign : Affinity::compatible;
+    }
     // This monitor may hear two clusters, and only recovery can tell which of them has a quorum.
     if (const auto* recovery = std::get_if<Recovery>(&role_))
       return recovery->accepts_log(sender) ? Affinity::compatible : Affinity::undecided;

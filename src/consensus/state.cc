@@ -59,8 +59,8 @@ void State::set_initial_membership(const Membership& membership) {
 
 LogIdentity State::get_log_identity() const {
   if (log.get_last_index() == LogIndex{}) return {};
-  const bool is_committed = commit_index_ != LogIndex{} || log.get_id() == LogId{};
-  return {is_committed ? LogState::committed : LogState::uncommitted, log.get_id()};
+  if (commit_index_ == LogIndex{} && log.get_id() != LogId{}) return {LogState::uncommitted, log.get_id()};
+  return make_committed_identity(log.get_id(), log.get_last_index());
 }
 
 void State::adopt_log_id(LogId id) {

@@ -123,8 +123,8 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
     return;
   }
   if (announcement.state().applied_index() > 0 &&
-      handled_status_.log_identity.conflicts_with(
-          {consensus::LogState::committed, {announcement.state().log_id()}})) {
+      handled_status_.log_identity.conflicts_with(consensus::make_committed_identity(
+          {announcement.state().log_id()}, {announcement.state().applied_index()}))) {
     return;
   }
   peers_[directory_->get_name(sender)] = {announcement, environment_.get_time()};

@@ -86,7 +86,8 @@ void MemberDirectory::publish_changes() {
   // A list under which no leader was ever elected may be a wrong `init`, and a client would keep its origin.
   // Likewise, only a leader shows that a log is the cluster's, and not that of a disk from before an `init`.
   const consensus::ReplicaStatus status = replica_.get_status();
-  const bool has_new_log_id = !published_log_id_ && status.leader && status.log_identity.is_committed();
+  const bool has_new_log_id =
+      !published_log_id_ && status.leader && status.log_identity.state == consensus::LogState::committed;
   if (!is_stored() || (published_ == committed && !has_new_log_id) || !has_entries()) return;
   if (has_new_log_id) published_log_id_ = status.log_identity.id.value;
   const bool is_list_new = published_ != committed;
@@ -128,9 +129,10 @@ const Membership& MemberDirectory::get_initial_membership() const {
 void MemberDirectory::describe_lists(proto::PeerProbe& probe) const {
   probe.set_is_membership_stored(is_stored());
   probe.set_has_entries(has_entries());
-  const consensus::LogIdentity identity = replica_.get_status().log_identity;
-  probe.set_log_id(identity.id.value);
-  probe.set_is_log_id_undecided(!identity.is_committed());
+  const consensus::ReplicaStatus status = replica_.get_status();
+  probe.set_log_id(status.log_identity.id.value);
+  probe.set_is_log_id_undecided(!status.log_identity.is_committed());
+  probe.set_last_index(status.last_position.index.value);
   probe.set_initial_membership(encode_membership(get_initial_membership()));
   probe.set_committed_membership(encode_membership(replica_.get_committed_membership()));
 }
@@ -139,14 +141,14 @@ void MemberDirectory::record_peer_lists(const std::string& name, const proto::Pe
   auto initial = consensus::decode_membership(probe.initial_membership());
   auto committed = consensus::decode_membership(probe.committed_membership());
   if (!initial || !committed) return;
-  peer_lists_[name] = {
-      probe.is_membership_stored(),
-      probe.has_entries(),
-      std::move(*initial),
-      std::move(*committed),
-      environment_.get_time(),
-      {probe.is_log_id_undecided() ? consensus::LogState::empty : consensus::LogState::committed,
-       {probe.log_id()}}};
+  peer_lists_[name] = {probe.is_membership_stored(),
+                       probe.has_entries(),
+                       std::move(*initial),
+                       std::move(*committed),
+                       environment_.get_time(),
+                       probe.is_log_id_undecided()
+                           ? consensus::LogIdentity{}
+                           : consensus::make_committed_identity({probe.log_id()}, {probe.last_index()})};
 }
 
 bool MemberDirectory::is_recent(const PeerLists& peer) const {

@@ -48,8 +48,7 @@ class MemberDirectory {
   [[nodiscard]] std::string describe_log_conflict() const;  // Peers have committed another log ID.
   [[nodiscard]] std::string describe_configuration_mismatch() const;
   // This monitor's cluster omits a peer that counts it as a voter of a separately formed one, or a majority
-  // of its voters
-  // has another log.
+  // of its voters has another log.
   [[nodiscard]] std::string describe_second_cluster() const;
   // The list of a disk that has never run omits a majority of the configured one.
   [[nodiscard]] std::string describe_wrong_initialization() const;

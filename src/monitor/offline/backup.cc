@@ -69,10 +69,11 @@ Result<void> write_backup_file(const CompleteVolume& source, const std::filesyst
 class StoreRestorer {
  public:
   StoreRestorer(const std::shared_ptr<Database>& store, consensus::Position position,
-                VersionRanges old_ranges)
+                const StoreState& backup)
       : loader_(store),
-        state_{.applied = position, .log_id = {position.index.value}},
-        old_ranges_(std::move(old_ranges)) {}
+        state_{.applied = position,
+               .log_id = consensus::make_restored_log_id(backup.digest.high, position.index)},
+        old_ranges_(backup.version_ranges) {}
 
   Result<StoreState> load_backup(std::istream& input, const Digest& expected_digest) {
     Digest digest;
@@ -194,7 +195,7 @@ Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
                 compute_first_version(backup.get_version(), static_cast<std::uint64_t>(time_us)))}};
   StoreState state;
   const auto initialize = [&](const std::shared_ptr<Database>& store) {
-    return StoreRestorer(store, position, backup.version_ranges)
+    return StoreRestorer(store, position, backup)
         .load_backup(input, backup.digest)
         .map([&](const StoreState& restored) {
           state = restored;

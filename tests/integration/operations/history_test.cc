@@ -160,6 +160,41 @@ TEST_F(HistoryTest, SecondInitIsRefusedByEarlierClientsAndSurvivesAnOldDisk) {
   EXPECT_EQ(run_json({"kv", "get", "key", "--timeout", "60"}).at("value"), "new");
 }
 
+TEST_F(HistoryTest, DisksRestoredAtDifferentTimesFormOneClusterThatRefusesAnotherRestore) {
+  create_cluster({.monitor_count = 1});
+  start_process("monitor.0");
+  const std::uint64_t version = run_json({"kv", "put", "key", "value", "--timeout", "60"}).at("index");
+  stop_process("monitor.0");
+  const std::string program = deploy::get_sibling_program_path("seqlink-monitor");
+  const std::string backup_path = get_temporary_directory() / "backup";
+  const auto backup = unwrap_result(
+      deploy::run_program({program, "backup", "--data-directory",
+                           get_layout().get_data_directory("monitor.0"), "--output", backup_path}));
+  ASSERT_EQ(backup.exit_status, 0) << backup.standard_error;
+  std::filesystem::remove_all(get_layout().directory);
+
+  create_cluster();
+  const std::vector<std::string> names = get_layout().list_names("monitor");
+  const ProcessConfig config = unwrap_result(load_process_config(get_layout().get_config_path("monitor.0")));
+  Arguments arguments{program, "restore", "--cluster-id=" + config.cluster_id, "--input=" + backup_path};
+  for (const auto& [name, address] : config.messenger.peer_addresses)
+    arguments.push_back("--monitor=" + name + "=" + to_string(address));
+  for (const std::string& name : names) {
+    wipe_disk(name);
+    initialize_disk(name, arguments);
+    start_process(name);
+  }
+  EXPECT_EQ(run_json({"kv", "get", "key", "--timeout", "60"}).at("version"), version);
+  run_json({"kv", "put", "key", "new", "--timeout", "60"});
+  run_json({"status", "--wait", "60"});
+
+  wipe_disk("monitor.0");
+  initialize_disk("monitor.0", arguments);
+  start_process("monitor.0");
+  wait_for_failure("the disks come from separate `init` or `restore`");
+  EXPECT_EQ(run_json({"kv", "get", "key", "--timeout", "60"}).at("value"), "new");
+}
+
 TEST_F(HistoryTest, DiskThatWasInitializedWithAShortListServesNoOne) {
   start_cluster();
   initialize_separate_cluster();
