@@ -61,3 +61,28 @@ saves sends, and the fourth row shows its price.
 The direct write for a delayed loop was meant for slow handlers, but a loop that waits for a CPU looks the same, and the senders then fell
 behind. The target of 10 ms is missed: in the reset's second, the `replication` stream of all daemons also has 10 to 18 ms. That second was not profiled with sender
 threads. 48 sends help after `mark_down`, but took the quiet seconds from about 3 to 4.5 ms in the run with the least steal time, and were not kept.
+
+## Profiles of the two misses
+
+**Cores.** The sender of `peak` with 4 threads, on an idle machine of family 26, in cores:
+
+| `send` calls | `recv` and `epoll_wait` | The rest of the loop and the I/O threads | The sender threads |
+| ---: | ---: | ---: | ---: |
+| 0.88 | 0.09 | 0.27 | 0.22 |
+
+A `send` takes 22 us, most of it to wake the receiver's virtual CPU, and bare TCP pays the same. So 1.2 cores leave 0.62 for sends, and three of ten messages must share
+a record. By the workload's distribution over 200 peers, that needs a queue of about 1 ms, which is half of the target for p99. One run each with an I/O thread from 16, 32 and 64
+sends gave 2.10, 1.80 and 1.57 cores, but the steal time was 5.4, 3.2 and 1.0%.
+
+**The worst second of `storm-threads`.** The busiest daemon's `schedstat`, sampled every 50 ms on the same machine, steal time at most 0.2%. Cells are the ms that the threads of one kind
+ran and waited for a CPU in the worst sample, for two seeds:
+
+| | Senders | Loop | I/O threads | Worst-second p99 of `peak`, ms |
+| --- | --- | --- | --- | --- |
+| No sender threads | | 16, 34; 24, 26 | 19, 76; 13, 74 | 18.4; 18.4 |
+| 3 sender threads | 10, 97; 13, 68 | 10, 44; 24, 25 | 16, 186; 20, 92 | 39.8; 10.0 |
+| The same, with an I/O thread from 48 sends | 9, 84; 13, 61 | 10, 40; 22, 35 | 16, 187; 17, 114 | 32.5; 11.0 |
+| The same, with 16 sends and `SCHED_BATCH` (one seed) | 11, 73 | 13, 33 | 21, 125 | 13.6 |
+
+The daemon needs about 70 ms of CPU time in such a sample and gets 35 to 57. Its loop is running or runnable throughout, so it waits for a CPU and not for a lock. With sender threads, a write passes one
+more run queue, and the daemon needs a quarter more CPU time. 48 sends saved 4 to 7% of the cluster's CPU time, but the seeds differ by more than the variants, so the threshold stays.

@@ -38,3 +38,53 @@ appear: 74.4 against 73.7 us for each message at 321,000/s, and 38.6 against 38.
 a signal cannot restart it.
 
 Prefetching was tried again with polling, for the link and its connection: 32.1 against 32.2 us at 900,000/s.
+
+## Release 0.3.0: counting misses
+
+Separate runs differ by 5%, which hid every change above. These were measured in one cluster instead: 240 daemons with 100 peers each and
+120 writes/s, on 16 cores of a busy family 26 machine, where daemon i runs version i mod n. The standard error of a difference is 0.4 to 0.7%.
+Each version needs a file of its own or all must share one: a copy of the same binary that fewer processes map costs 1.8% more.
+
+The profile of `storm` without faults is flat by function, but not by instruction. About 60 single loads take 0.1 to 0.4 us for each message. Each
+is the first access to a page after a wake-up, and needs a nested page walk. So the cost follows the pages that a message touches, most of which
+hold data. Each row adds one change to those above it, and gives the difference to the previous row in two runs.
+
+| Change | CPU | Kept |
+| --- | --- | --- |
+| No call to `CRYPTO_memcmp`, `pthread_getspecific`, an empty `std::list::swap` or `operator delete(nullptr)`: each was the only use of its page | -1.1, -0.9% | Yes |
+| A delivery's state reuses the previous one's block, so a replica calls no `malloc` | -0.7, -1.6% | Yes |
+| Deadlines in an array, not a tree, and not computed while a transmit is queued | -0.7, -0.2% | Yes; it also replaced the loop's list of links |
+| A queue's only element is stored inline | -0.6, +0.1% | Yes; it also saves two allocations for most sessions |
+| The AES keys, the connection and its poller entry in one allocation | -1.7, -1.4% | Yes |
+| An inline futex mutex, in place of the C library's adaptive one | -0.7, -2.1% | Yes |
+| Prefetching the link, the session and the keys | -2.3, -1.9% | Yes |
+| All of these, as committed, against the code before them | -6.5, -6.4% | |
+| Prefetching the memory budgets | +0.6, -0.4, 0.0% | No; that build also dropped the early tick of a busy link, which stays deleted |
+| `[[gnu::cold]]` on the functions that create errors | -0.9, -0.2, +0.2% | No |
+| `[[gnu::hot]]` on 110 functions, which packs them into 61 KB | -0.4% before the others; -1.0, -1.5, -1.9% after | No: mold needs a linker option for it, and nothing would keep the list current |
+| A unity build of `session/` and `messenger/` | +0.1, -0.9% | No |
+| Profile-guided optimization of the library alone | -3.7, -4.4% | No: it needs a training run in every user's build |
+| The whole heap in huge pages, the application's too | -3.7% | No: it is the host program's heap |
+| Without the reuse of payload blocks | +0.7, +0.7% | The reuse stays |
+| Without prefetching in a pass over all links | 0% under load, +3.0% idle | The prefetching stays |
+
+Two wrong guesses. Code layout looked like the cause, because equal addresses and profile-guided optimization had each saved 9%, but packing the
+code saves about 1%. And prefetching should have overlapped a dozen misses into three. It saves a third of that, and the remaining stalls are on the prefetch
+instructions themselves, so page walks seem to overlap little on this virtual machine. GCC 12 also removes each call to a function that only prefetches, which
+silently disabled a part of the first attempt.
+
+### Roofline
+
+Microseconds for each message in `storm` without faults, before these changes, from one profile of each transport on the idle machine:
+
+| | Bare TCP | seqlink |
+| --- | ---: | ---: |
+| Kernel | 32.0 | 31.9 |
+| The program, with the load generator | 7.5 | 17.7 |
+| The C and C++ libraries | 5.8 | 8.6 |
+| AES-GCM | | 2.0 |
+| The rest | 1.4 | 1.6 |
+
+A ratio of 1.1 leaves 4.7 us for everything that bare TCP does not do. Encryption takes 2.0, and the load daemon's lookup of a session's peer 0.8. The remaining
+1.9 us are about eight cold pages, for acks, credit, two budgets, timers and the monitors. After these changes, no line of the library has more
+than 0.5% of a daemon's time. What is left of the gap needs fewer wake-ups, which only added latency buys ([wakeup-limiting.md](wakeup-limiting.md)).

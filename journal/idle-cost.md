@@ -84,3 +84,18 @@ So deadlines gain nothing by themselves, because a session at 2 s is due at thre
 a second to its observers and 9.3 on its other sessions. The target of 0.1% is met only without monitors. The difference is the observers' keepalives
 and the status of each second, with its pass over all sessions. The profile is flat: wake-ups have 10%, and no other function has over 4%.
 The deadline queue's tree and the peer table's have 6% together.
+
+## What remains
+
+Shrinking a message's footprint ([cache-misses.md](cache-misses.md)), with the deadlines in an array, saved 5.6% of an idle daemon, with both versions in one
+cluster. The target of 0.1% needs 38%. By `strace`, a daemon does this in each second:
+
+| Thread | Wake-ups | System calls |
+| --- | --- | --- |
+| The application's loop | 4 ticks, 1 for maintenance, and up to 10 first keepalives in the 20 s after traffic | 17 `send`, 29 `recv` |
+| The monitor loop | 4 ticks, 1 for maintenance, a status and its answer | 2 address probes of 12 calls each |
+| Its standby thread | 1 | |
+
+In a profile from 27 s after the start, on a busy machine, the kernel has 57%, spread over sockets that are in no cache. The status's pass over all sessions has about 10%.
+Two things were not built. Ticking only when a deadline is due would save about five wake-ups a second, but the ticks are also what detects a local pause.
+Sending the first keepalive as an `IDLE` would understate a peer's silence by up to 18 s. The rest is the packets that the failure detector asks for.

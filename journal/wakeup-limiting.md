@@ -101,3 +101,26 @@ processor for which IPsec-MB has no VAES code), wake-ups 8.5%, `memmove` 2.7%, m
 In `storm-overlap`, the `peak` streams fall behind before any fault. The load takes 28 of 32 cores, against 26.4 with bare TCP, and the five
 threads of a busy daemon then get 1.0 to 1.3 cores where TCP's use 1.6. None of these kept p99 under 0.7 s in every run: `SCHED_BATCH`, the long slice, intervals up to
 6 ms, sending application threads' messages from the loop during a shortage, sending their bursts from an I/O thread, and no burst coalescing.
+
+## Release 0.3.0: the constants again
+
+After the changes of [cache-misses.md](cache-misses.md), on an idle 32-core machine of family 26, one run each, steal time at most 1% unless stated. Cells are CPU us for each message, and p99 in ms.
+
+| | `mesh`, 933,000/s | `mixed-large`, 633,000/s |
+| --- | --- | --- |
+| Bare TCP | 30.4, 6.3 | 43.2, 29.9 (2.7% steal) |
+| Before those changes | 29.7, 9.2 | |
+| The defaults | 28.4, 7.1 | 39.0, 11.3 and 42.3, 24.1 |
+| No polling | 28.8, 28.8 | |
+| At most 3 events for each interval | 27.0, 7.0 | 44.4, 15.2 |
+| At most 12 | 26.8, 6.4 | |
+| A tolerated wait of 50 us | 28.3, 5.8 | |
+| `SCHED_BATCH` | 28.9, 4.3 | 42.3, 10.5 |
+| No polling for 3 ms after a credit request or a grant | | 40.0, 14.7 |
+| Four records for each `send` and `recv`, not two | | 40.6, 14.7 |
+
+Polling itself is the gain, and its constants hardly matter, so they stay. In `mixed-large`, 1% of the writes exceed the standing credit. They need a round trip for credit and
+four sends, and they are what p99 measures. Neither attempt to speed them up had a gain.
+
+At 434,000 messages/s of `mixed-large`, the profile has 40 us of kernel time for each message with bare TCP and 30 with polling. User space has 13 and 27: AES-GCM 2.9, one more copy in each
+direction 0.9, and the rest as flat as in `storm`.
