@@ -25,9 +25,6 @@ carry a sample of good paths. Three more parts proved necessary, each shown by a
 - **A hold time of 10 s for witnesses.** Paths of one outage also recover at different times. A new leader starts in the hold.
 - **Two levels.** One faulty daemon on each of three hosts is a triangle among hosts, and three stars among daemons.
 
-What remains undecidable: if hosts A and B fail toward C and not toward each other, the matrix is that of a fault of C. The simulator's
-oracle counts C as faulty then.
-
 Wrong guesses:
 
 | Guess | What happened |
@@ -39,7 +36,72 @@ Wrong guesses:
 | A status right after a reconnect to the monitor disproves a crash | The monitor takes messages within 100 ms of a close for that connection's last ones. It is sent after 200 ms |
 | The smaller side of a firewall is the faulty one | With more new hosts than old ones, that blames the old ones. An address that any host reaches is now never blamed |
 
-Not built: a probe that checks the name at an address. It needs a certificate handshake, about 1 ms against a TCP connect's 0.05.
+## The oracle
+
+The simulator first suspended its 15 s bound during any fault of a monitor, and excused `crash` and `silence` verdicts there. A cut
+of one machine counted as both a monitor fault and a network fault, so the second excuse covered more than its comment said.
+Now no daemon may go down without a recent fault injected at it or its host, and the bound restarts only while the cluster is
+unhealthy: without a quorum, or with an unheard daemon. These were bugs, not undecidable cases:
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| `crash` of a healthy daemon | It was unheard because of its monitor, and its peers' firewalls rejected their dials | A crash needs a connection that closed while its echoes were recent. The simulator had no timeout on the monitor's side, which also looked like a close |
+| `silence` of every daemon without peers | An isolated leader took "it has no peers" as corroboration | Only with a closed connection |
+| Stopped work looked healthy | Both ends were cut from the monitors too | An unheard daemon makes `seqlink status` unhealthy. A `stalled` flag (not built) would put 10,000 records into an epoch at each restart of the monitors |
+| Seeds 13845, 23649, 23986 | The leader's packets were dropped. Statuses arrived for 6 s, without their reports | A daemon with only late statuses counts as unheard for health and for isolation |
+| Seed 2515 | Silence from before the leader's pause | No such verdict for 2.5 s after a pause |
+
+Seed 228242 was a fault of the oracle. A leader repeated, after a pause of 54 s, a proposal that was right when it was made. Its first
+copy could have committed as late, which no detector can prevent, so the oracle takes the time of the first proposal.
+
+The cost: a crash whose close no serving monitor sees takes 7 s, not 4. A paused majority of daemons without peers is unhealthy
+at once, but down only at `isolated_leader_timeout_s`.
+
+The oracle counts a daemon as faulty in three cases in which it has done nothing wrong. In each, a second run gives the monitors the same
+messages, and requires the mark-down. A detector sees only those messages, so none can tell the runs apart.
+
+| This run | The run with the same messages |
+| --- | --- |
+| Hosts A and B fail toward C, and not toward all hosts | C fails toward A and B. One host is the smaller explanation |
+| Its host is cut from the monitors, and no peer that they answer has a connection to it | It has lost power |
+| Its connections are closed, it reaches no monitor, and its peers' dials are rejected | It has crashed |
+
+The last two are injected at that host, so the design would allow them without any condition. The first is checked loosely: it does not
+require that the other paths of A and B are idle.
+
+## Wrong addresses
+
+A TCP connect took any listener for the daemon. A certificate handshake would check the name for about 1 ms, twice a second. The
+probe instead sends one line, which the connector answers without cryptography: two more system calls on each side. It detects
+mistakes, not attackers. A connect between machines does not end inside its system call, so the query costs one timer wake-up a second.
+The acceptor cannot speak first, because a slow dialer would take its line for a handshake.
+
+With one other host, a failed probe has two explanations of equal size: the address, or that host's firewall.
+
+| Option | Result |
+| --- | --- |
+| The daemon probes its own address (not built) | Passes for a local address that has no route, and fails for a NAT without hairpinning |
+| The monitors probe it (not built) | They may be on another network, and would need a control probe too |
+| **The peer also probes the IP that the daemon's connection comes from** | Chosen. An answer there excludes the firewall. Another name at the address needs no control |
+
+A success at the source IP must precede a failure of the address, or the end of an outage could lie between them. These probes
+first counted against the 16 of an interval, and delayed the end of a stall to 10 s (seed 146333). Two hosts stay `stalled` if the
+address only times out and the daemon never dials, or if its own firewall drops the dials.
+
+## The leader at 10,000 daemons
+
+`seqlink-detector-benchmark` runs the leader's map service and 10,000 `PeerObserver`s with 200 peers each, on virtual time. Single runs on a
+loaded machine, with cold caches, in ms of the leader's CPU time a second: statuses; evaluations. Each row includes those above it.
+
+| | Idle | Power loss of 5% of the hosts | Longest call, ms |
+| --- | --- | --- | --- |
+| Before | 429; 47 | 637; 315 | 152 |
+| Good paths as 8-byte hashes, one lookup for each, no sort; the graph in one array | 80; 32 | 106; 126 | 85 |
+| Good paths enter the graph only for daemons that may be blamed | 57; 11 | 91; 80 | 44 |
+| A flat table for the lookups, beside a run of the row above (62; 13 and 137; 106) | 56; 18 | 104; 109 | 49 |
+
+No run had a false mark-down. Each heartbeat also carried up to 1,000 queried names, which is 140 MB/s after a restart of the
+monitors, by arithmetic. A daemon now gets those that its peer filter admits, about 3%.
 
 ## Speed of crash detection
 
@@ -50,21 +112,28 @@ Not built: a probe that checks the name at an address. It needs a certificate ha
 | Refusals from 5 hosts suffice, not from a third of the peers | The redials of idle sessions, now spread over 2 s |
 | A burst of six epochs, 10 ms apart, not three, 40 ms apart | Up to 30 ms for the last of several crashes |
 
-None was timed by itself, and **the target of 100 ms is missed.** On a virtual machine with 32 cores, `crash` has a `detection_ms` of
-164 to 187 (3 seeds, 2 faults each, no false mark-down); 0.2.0 had about 200. One killed daemon of six is down after 30 ms.
-Three traced runs of its first fault, in which 20 daemons are killed together, took 113, 155 and 230 ms:
+None was timed by itself, and detection still took 111 to 140 ms. A trace showed that most of it passed before the killed processes
+refused a dial. A profile of their exit explained that: unmapping takes 2 to 3 ms and closing 120 sockets 3 ms, but each close wakes a peer,
+which preempts the dying thread for up to 70 ms. Linux releases files from the highest descriptor down, so the listener and the monitor
+connection closed last. Until then, redials were accepted.
 
-| Step | Time |
+| Change | Effect |
 | --- | --- |
-| From the kill to the first refusal, by subtraction | 10 to 40 ms |
-| Until the last killed process refuses dials | 60 to 90 ms more |
-| From there to the last proposal, which waits for the previous commit | 25 to 55 ms |
-| A commit during the crash | 5 to 53 ms |
-| From the commit to the slowest peer's handler | 10 to 30 ms |
+| The listener and the monitor connection get descriptors near 4,096 (`transport/exit_order.h`) | The leader sees the close after 3 to 26 ms. It was 6 to 97 ms, on a smaller and busier cluster |
+| A crash verdict ignores the interval between epochs; urgent evaluations are 10 us a daemon apart, not 20 | By construction, up to 10 ms and a tick, or 40 ms after a burst |
 
-So about half of the time passes before the last process has closed its sockets. Why that takes so long was not found; the host also
-withheld 14 to 47% as much CPU time as the runs used. Not tried: a mark-down on the monitor's closed connection alone, and several
-proposals in flight.
+Both together, on an idle machine with 32 cores: `failover` with its faults 7 s apart, 400 daemons, three seeds, old and new alternately.
+`detection_ms` fell from 111-140 to **61-84**, with no false mark-down. The commits also differ in other changes. One run with tracing took 102 and 120 ms:
+
+| Step, for most of 20 killed daemons | Ends at, ms |
+| --- | --- |
+| The leader sees the close | 3 to 26 |
+| It has the fifth refusal | 13 to 63 |
+| The commit, of which the slowest took 28 ms | 17 to 77 |
+| The peers have the update | 20 to 91 |
+
+What remains is mostly waiting for a CPU, because all daemons share the machine. Not tried: asking peers to probe at once when a monitor
+sees a close, and several proposals in flight. Rejected: a mark-down on the close alone, which a dropped connection also causes.
 
 A map change goes at once only to the daemons that may wait for it. The first rule, "it concerns a peer", woke every daemon in a storm,
 because each has a peer among 5% of them.

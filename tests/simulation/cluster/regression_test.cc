@@ -93,6 +93,19 @@ TEST_P(ClusterScenarioTest, SilenceFromBeforeTheLeadersPauseDoesNotCount) {
   }
 }
 
+// Seed 228242. The World judges a repeated proposal by the time of its decision.
+TEST_P(ClusterScenarioTest, MarkDownThatALeadersPauseDelaysIsReversed) {
+  for (Duration delay = 5s; delay <= 7500ms; delay += 2 * kStep) {
+    start_cluster({.monitor_count = 1, .host_count = 3, .daemons_per_host = 1});
+    world->cut_host(0, Scope::everyone, 8s);
+    world->run_for(delay);
+    world->pause_monitor(0, 15s);
+    world->run_for(15s + 500ms);
+    world->require_convergence();
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
 // Seeds 13845, 23649 and 23986. The statuses still arrive for 6 s.
 TEST_P(ClusterScenarioTest, LeaderWhosePacketsAreDroppedIsIsolatedAndUnhealthy) {
   start_cluster({.monitor_count = 1, .daemons_per_host = 1, .peer_percent = 0});
