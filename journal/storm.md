@@ -90,6 +90,57 @@ more that it visibly disturbed (quiet p99 of 8 to 23 ms) are left out.
 
 Rejected without a run: delaying `CLOSE`. The peer would keep sending into the closed session, and more operations would end as `reset`.
 
+## Release 0.3.0: the busiest daemon's wait
+
+After the changes above, the worse stream was always `peak`. Each slow operation was logged, beside `perf record` of `sched_switch`,
+`sched_waking` and CPU samples (Linux 7.3, 32 vCPUs).
+
+- The slow operations are nearly all of the two busiest daemons, and 90% of them involve no target of the fault.
+- A reset adds about 350 ms of CPU time within 25 ms, or 90 us for each of 4,000 sessions, spread over a flat profile: no symbol has over 20 ms.
+  About 100 ms of it are the `close` calls and the signals of the 400 main threads. A `drop_connections` adds 6 to 8 cores for 100 ms.
+  With 9 spare cores, the roofline of the reset is therefore 40 ms at nearly full CPU, however the work is ordered.
+- In that time the busiest loop needs 85% of a CPU, and gets 20%: it is runnable for 32 of 45 ms. Loopback wakes a receiver on its sender's CPU,
+  and the scheduler gives each of those threads an equal share. One loop stayed on one CPU for 85 ms, together with its own I/O threads, while 6 to 10 CPUs were idle.
+- Locks matter less than I guessed. One trace had 14 ms of sleep behind a preempted thread, and the others under 2 ms.
+- With sender threads, a preempted sender's rate falls below the threshold of `record_caller_send`. It then writes by itself, wakes a peer, and is
+  preempted again. With 7 cores taken by other work, that lasted for seconds (p99 0.7 s), and the daemon used only 0.74 cores.
+
+Each row is one run with four resets and three drops, 2 s apart. Cells are the mean of the faults' p99 in ms, `replication`; `peak`. Steal is at most 1.5%.
+
+| Seed | Variant | Reset | Drop | Quiet |
+| --- | --- | --- | --- | --- |
+| 9303 | None (two runs) | 4.7; 6.7 and 4.1; 7.6 | 4.2; 9.3 and 4.2; 7.2 | 1.3; 1.9 and 1.1; 1.5 |
+| | No I/O threads | 4.8; 19.8 | 4.4; 35.3 | 1.8; 6.8 |
+| | I/O threads as `SCHED_BATCH` | 4.1; 5.9 | 4.0; 8.0 | 1.2; 1.6 |
+| | I/O threads kept off the loop's CPU ("affinity") | 4.3; 6.7 | 4.3; 9.2 | 1.5; 2.1 |
+| | The same, and each on its own CPUs | 4.3; 6.1 | 4.5; 7.5 | 1.1; 1.5 |
+| | Affinity, and a preempted loop migrates itself | 4.3; 9.6 | 4.3; 11.0 | 1.2; 1.6 |
+| | Affinity, and loops as `SCHED_BATCH` | 4.3; 6.2 | 4.5; 7.1 | 1.2; 1.5 |
+| | Affinity, and slices of 200 us for every loop | 2.8; 7.8 | 2.8; 4.5 | 1.2; 1.5 |
+| | Affinity, and slices of 200 us for busy loops | 4.4; 4.8 | 3.8; 6.6 | 1.1; 1.4 |
+| | Affinity, 300 us for busy loops and 10 ms for the others | 3.8; 4.4 | 4.1; 4.9 | 1.1; 1.3 |
+| 9305 | None | 4.2; 10.9 | 5.5; 11.7 | 2.0; 3.4 |
+| | **200 us while a loop has I/O threads** | 4.7; 10.8 | 4.4; 7.7 | 1.8; 2.6 |
+| | And observers redial within 150 ms, not 25 | 4.2; 11.9 | 3.9; 6.9 | 1.4; 2.2 |
+| | Both, and 1 ms for the other loops | 3.2; 10.4 | 3.2; 8.8 | 1.5; 2.2 |
+| | Both, and 10 ms for the other loops | 3.6; 8.9 | 3.8; 8.8 | 1.2; 1.6 |
+| | Both, and the connector not as `SCHED_BATCH` | 4.3; 9.2 | 4.4; 7.7 | 1.4; 1.9 |
+| 9305, sender threads | None | 4.7; 13.5 | 5.0; 16.8 | 1.6; 2.5 |
+| | **Short slices, and senders queue while I/O threads exist** | 5.0; 11.1 | 4.4; 19.3 | 1.3; 1.9 |
+| | Short slices and slower observers | 4.3; 12.8 | 4.3; 10.6 | 1.4; 1.8 |
+| | All three | 4.2; 9.6 | 4.4; 10.9 | 1.4; 1.9 |
+| | All three, and loops as `SCHED_BATCH` | 3.9; 8.9 | 4.3; 8.5 | 1.2; 1.4 |
+
+The bold rows are kept. Single faults of one variant differ by a factor of 2, so only large differences count. Twelve more runs had 1 to 24% steal, and
+about ten had other work beside them; they are left out. `mesh` at 2.75 times its rate cost 33.5 to 33.8 us a message with and without short slices.
+
+- Slower observers gain about a tenth, which is within the noise, and would delay the detection of a crash in an idle cluster.
+- Affinity showed no gain, and would override the operator's.
+- Short slices for every loop help `replication`, but 40% more operations ended as `reset` (216 against 154, the means of 6 and 9 runs), and sender
+  threads then wait behind the loops. A slice in proportion to each loop's gap between events did no better.
+- Long slices or `SCHED_BATCH` for the other loops would make them wait behind CPU-bound application threads.
+- Only a higher weight would give the busiest loop its CPU. That needs a privilege, and the priority is the operator's choice.
+
 ## Release 0.3.0: CPU for each message
 
 `storm` without faults, 0.2.0's library, family 25, three alternating runs each, steal at most 0.2%. Each row is one change by itself.
