@@ -54,6 +54,11 @@ unhealthy: without a quorum, or with an unheard daemon. These were bugs, not und
 Seed 228242 was a fault of the oracle. A leader repeated, after a pause of 54 s, a proposal that was right when it was made. Its first
 copy could have committed as late, which no detector can prevent, so the oracle takes the time of the first proposal.
 
+**Open: seeds 315522 and 332478 miss the 15 s bound,** 2 of the last 88,000. New connections to a daemon fail, while its sessions work.
+A probe round (8 s), the probe (2 s) and the hysteresis (2.5 s) leave little slack, and a second fault, a rebind or a cut, then discards the
+failed probe before the stall is committed. Not built: a stall timer that runs on while the path is only overdue, a shorter round, which
+costs idle CPU time, and a stall at the first failed probe, which would add an epoch to each power loss.
+
 The cost: a crash whose close no serving monitor sees takes 7 s, not 4. A paused majority of daemons without peers is unhealthy
 at once, but down only at `isolated_leader_timeout_s`.
 
