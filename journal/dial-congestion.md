@@ -154,3 +154,53 @@ the ALPN list puts servers before clients; source addresses would fail where bot
 | 1,500 that stall after a whole ClientHello | 4.51 | 1.60 |
 
 In the last case a client still waits for the eviction age. Servers and resumptions do not.
+
+## Crossing dials
+
+A trace of every attempt showed that the two halves of the dial window do not keep the sides apart under load: a handshake then takes about a second, and the
+acceptor learned the dialer's name only at its end. A cold start of 21,000 sessions abandoned 4,800 to 5,800 dials, most of them after the acceptor's signature.
+
+The ClientHello now carries the dialer's name, and the acceptor's own dial yields to it. The acceptor never holds a ClientHello back, because its own dial may
+lead nowhere. The name is not authenticated, so a dial yields only once, for at most `handshake_timeout`.
+
+| Cold start of 30,000 sessions on 8 cores; three machines, two pairs each | Before | After |
+| --- | --- | --- |
+| CPU for each session, ms | 3.68, 3.22; 3.86, 3.41; 4.19, 3.77 | 3.26, 3.07; 3.69, 2.97; 3.96, 3.47 |
+
+The mean gain is 8%. The later run of a pair tended to be faster by a few percent anyway, and "after" was always the later one.
+
+## A restart on one core, by the second
+
+The restarted machine of the [rehearsal](fleet.md#the-second-rehearsals) has no idle time. The connectors take about 42% of it, the tunnel 23%, the
+host's own packet processing 25% as steal, and the event loops 7%. It finishes 200 to 260 handshakes a second while it also serves the backlog, and needs 2,000.
+
+| Waste | Change | Result |
+| --- | --- | --- |
+| 2,000 peers dialed the dead machine every 0.75 s. The boot took 2 s, and 1,400 to 1,750 resumptions waited for it and were then cancelled | With 200 peers, the backoff after a peer's exit grows to 4 s | The first sessions connect within 0.5 s, and 70 to 210 resumptions are cancelled |
+| 360 to 1,200 ClientHellos expire in the queue and return, which costs up to 2 s | None | A longer wait needs a longer `handshake_timeout` at the dialer |
+
+The slowest of three restarted machines took 13.3 s before that change and 13.5 s after it, on other machines: more ClientHellos arrived early and expired. The fastest
+went from about 10 to 8 s. Without both kinds of waste, the slow machines would still need about 11 s.
+
+## Cold starts on one core, again
+
+Cold starts of 120, 400 and 700 daemons were profiled on one core. The connectors took 2.0, 2.6 and 4.0 ms for each session, of a total of 3.1, 6.3 and 19. The rest belongs to
+a daemon and not to a session: 12 to 17 ms for its start, and about 1 ms a second for statuses, probes, keepalives and the map. At 700 daemons that periodic work is three
+quarters of the core, and each daemon has only five sessions to divide it by.
+
+**Name probes caused a collapse.** Once a probe needed an answer from the peer's connector, late answers counted as failures, and each failure started more probes. 400
+daemons on a slow core stopped at 2,864 of 4,000 sessions, with 432,000 probes that were aborted before their answer.
+
+| Option | Result |
+| --- | --- |
+| No probes while the daemon reports overload | No effect: 49,900 aborted probes against 53,600. The scheduler delays the connector, which uses CPU time, and not the thread that measures lateness |
+| A query that TCP has delivered waits 8 s for its answer | At most 2,100 in a minute, and typically 150, with 300 daemons |
+| The same, only while several peers are late (chosen) | One program that accepts and never answers is still detected after 1.5 s |
+
+**The throttle has no slow start.** A connector that has slept is scheduled promptly, so it measures no wait and sends its first dials together. With 300 daemons on each
+of 24 slow cores, about one dial timed out for each session, most before the acceptor's signature. An interval that grows with the cube of the wait, up to 8 or 16 s, cut that
+by only a tenth to a fifth, and the limit of 16 s gave false mark-downs in 3 of 6 finished runs. Neither was kept.
+
+With the probes and the crossing dials fixed, 200 daemons of 20 peers took 9.7 ms for each session, against 9.9 ms at 87865ae, whose probes needed no answer (the means of 20 slow cores, in
+alternating order, without a false mark-down). One run on the first machine, which was slower that hour, gave 4.8 and 9.7 ms for 120 and 400 daemons, and 700 had not connected after 86 s.
+**The cost for each session still grows with the density.**

@@ -227,3 +227,31 @@ The same rehearsal at e0bcaef, after the dial throttle replaced the window, fail
 violation or false mark-down. The restarted machine had no idle time for 10 s, with 26% steal. The cold start fell from 22.5 to 11.0 s, on other machines. The
 mark-down's second had a p99 of 9.4 ms and the rebind's 42 ms, against a quiet 10 ms. Three sampled machines were 48 to 74% idle under load. The
 full size was not run, because the rehearsal failed. Five daemons a machine were not tried.
+
+### The second rehearsals
+
+Each has 200 peers a daemon and the load of `fleet-10k`. [dial-congestion.md](dial-congestion.md#a-restart-on-one-core-by-the-second) has the profile and the changes.
+
+| Run | One-core machines; daemons on each | Code and faults | `slow_reconnect` | Longest reconnect, s | Busy without faults, median and maximum |
+| --- | --- | --- | --- | --- | --- |
+| 30 | 25; 10 | 87865ae; power loss on 2 | 349 | 12.1 | |
+| 31 | 25; 10 | No crossing dials; all faults in 62 s, power loss on 3 | 523 | 13.3 | 37%, 52% |
+| 32 | 25; 10 | And the longer backoff; power loss on 3 | 601 | 13.5 | 36%, 81% |
+| 33 | 34; 6 | The same; all faults in 62 s, power loss on 3 | 0 | 6.8 | 24%, 33% |
+| 34 | 34; 6 | 96acd03; the whole workload, power loss on 2 | 0 | 4.9 | 25%, 31% |
+
+No run had another violation or a false mark-down. Runs 28 and 29 restarted one machine; with two or three, the slowest decides, and machines differ by a factor of 2. **Ten daemons
+on such a core still break P3's 10 s.** Six pass, so five is the density for the full size. Five were not run, because 200 peers would have needed 47 machines.
+
+### The refused `peak` operations
+
+17 four-core machines ran 204 daemons at the rates of `fleet.toml`, with three `peak` daemons.
+
+| Transport and faults | Refused | `peak` p99 without faults, ms | Busy, median and maximum |
+| --- | --- | --- | --- |
+| seqlink, none | 0 of 1.5 million | 25 | 51%, 56% |
+| `tcp`, none | 0 of 1.5 million | 24 | 44%, 57% |
+| seqlink, 2 machines paused for 30 s | 87,892 of 3.6 million, none outside the fault | 23 | 48%, 57% |
+
+All refusals came from one session, whose receiver was paused, until the sender avoided it 8 s later. That can explain the two thirds of run 26's refusals that fell in
+faults. The other third did not reproduce at this size, and the report now names the sessions and their machines' load.

@@ -88,3 +88,44 @@ library's own context needs no global state. A resumed connection took 69 and 92
 
 **`SSL_free` leaves the exporter secret in the heap.** The secrets of 40 concurrent handshakes with a monitor could be found in its memory
 afterwards. No interface reaches that field, so the programs install an allocator that erases each block.
+
+## The profile of a restart, and what did not help
+
+20 of 210 daemons restarted, with libcrypto linked statically for its symbols. The connectors used 2.4 to 2.5 ms for each session, both ends summed.
+The roofline is 0.44 ms by `openssl speed`: four verifications of 66 us, two signatures of 20 and four X25519 operations of 34. No authority's
+certificate is sent or verified, and no ticket is issued.
+
+| Part of the connectors' CPU time | % |
+| --- | --- |
+| Elliptic-curve arithmetic | 21 |
+| Kernel | 15 |
+| `malloc`, `free` and erasure | 14 |
+| The TLS state machine, records, `SSL_new` and `SSL_free` | 14 |
+| Decoding certificates and their keys, and building the chain | 12 |
+| Walks of OpenSSL's name map, algorithm fetches and key contexts | 10 |
+| Key schedule | 6 |
+| The rest of ECDSA | 3 |
+| seqlink's own code | 5 |
+
+With warm caches the arithmetic is about 60% of the TLS time. In a cluster it takes about as long, and everything else three times as long.
+
+Separate runs drifted by 15%, and one of them showed a gain of 15% for a larger glibc `tcache` that was not real. So each daemon of one cold start (300 daemons,
+8 cores) drew a variant at random. Cells are the connector's CPU time for each handshake end in us, on two machines, with a standard error of 20 to 29.
+
+| Variant | First | Second |
+| --- | --- | --- |
+| Unchanged | 1,185 | 1,344 |
+| OpenSSL's freed blocks kept in lists of each thread, 256 KiB | 1,152 | 1,335 |
+| The same, 1 MiB | 1,160 | 1,293 |
+| 256 KiB, and a TLS 1.3 key schedule on one reused HMAC context | 1,120 | 1,319 |
+| 256 KiB, and P-256 keys decoded by copying a prepared group | 1,188 | 1,297 |
+| 256 KiB, and record buffers of 1 KiB | 1,179 | 1,329 |
+
+None gains more than 3% by itself, so none was kept: a cache miss that one of them avoids is taken by the next user of that memory. **The cost
+was not halved.** What did help is [fewer handshakes](dial-congestion.md#crossing-dials).
+
+| Other option | Result |
+| --- | --- |
+| The follower dials first, which saves one flight | From 5% less to 6% more in six pairs of runs |
+| A name map without OpenSSL's legacy names | Up to 5% by the profile. It needs a flag for the whole process, which also broke the check of signature strength |
+| A TLS 1.3 state machine of our own, with OpenSSL's X.509 (not built) | About 28% by the profile. That does not halve the cost either, and nobody has reviewed such code |

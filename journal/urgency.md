@@ -44,6 +44,13 @@ too little for its risk: an unprivileged thread cannot leave it, and could starv
 of 33 s and a recovery from the restart of 7.3 s (steal 0.8%), against 20 and 5 s. Its cold start took 950 CPU-s, which is 30 s of 32 cores, so only
 [cheaper handshakes](handshake-cost.md) can shorten it.
 
+A later profile of `failover`, shortened in the same way, had 9.4 CPU-s of handshakes for 3,900 sessions. They took 11 to 13 cores for 0.4 s, with 2 to 3 cores idle, and
+then fell off over 1 s. Half of that work is thus done in the first 0.4 s, which is about the share of sessions that have a message by then. The restart's second had a p99 of 75 to 113 ms, and
+37 to 103 ms between healthy daemons. A `peak` daemon needs a whole core, so probably any time that it shares one with a handshake becomes backlog.
+
+Not built: a restarted daemon that finishes its handshakes before it boots. Over 2 s they would take 5 cores and not 13, but every restart would take 2 s longer,
+and writes without failover would wait for that.
+
 ## Decisions
 
 | Question | Chosen | Rejected |
