@@ -97,6 +97,8 @@ probe reply whose log is a prefix of its own.
 
 A leader proposes an epoch only after it has applied the previous one, so at most the last kept epoch was reused. Its digest refuses the
 subscribers of the other one. If it is unsettled, its changes move to the new epoch and its boots are retired.
+At first only memory held the index of that epoch, and a restart or a sync assumed the applied index. One key written just before a clean stop
+then retired the daemon that had booted last, however long ago. The store now counts the entries since the last change of the map.
 
 A restore used to refuse a clock behind the backup, so one restore with a clock that was ahead blocked all later ones. It now continues
 2^40 above the backup. Adding the clock modulo 2^40 separates two such restores.

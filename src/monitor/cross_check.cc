@@ -22,10 +22,11 @@ void CrossCheck::record_leader_state(const StoreState& state) {
 void CrossCheck::compare_pending_state() {
   if (!pending_state_ || history_.empty() || history_.back().applied.index < pending_state_->applied.index)
     return;
-  const StoreState leader = *std::exchange(pending_state_, std::nullopt);
+  StoreState leader = *std::exchange(pending_state_, std::nullopt);
   if (leader.applied.index < history_.front().applied.index) return;
   const StoreState& local = history_[leader.applied.index.value - history_.front().applied.index.value];
   ++comparison_count_;
+  leader.entries_since_map_change = local.entries_since_map_change;  // It may differ between equal stores.
   if (local == leader || mismatch_) return;
   mismatch_ = fmt::format(
       "at index {} the store has term {} and digest {}, and the leader's has term {} and digest {}",

@@ -88,7 +88,7 @@ Result<void> Node::load_state() {
   durable_metadata_ = {metadata->is_initialized, metadata->base};
   handled_status_ = replica_->get_status();
   store_state_ = *state;
-  submitted_index_ = flushed_index_ = last_map_change_index_ = state->applied.index;
+  submitted_index_ = flushed_index_ = state->applied.index;
   cross_check_.record_local_state(*state);
   const bool was_retaining = handled_status_.log_bytes > 2 * config_.consensus.retained_log_bytes;
   log_retention_.expect_announcements(
@@ -298,7 +298,6 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
     CommittedEntry& committed = batch.emplace_back(CommittedEntry{.entry = std::move(entry)});
     if (const auto command = match_command(committed.entry, CommandKind::map)) {
       committed.map_writes = map_service_.apply_command(*command, environment_.get_time());
-      if (!committed.map_writes.empty()) last_map_change_index_ = committed.entry.index;
     }
   }
   const CompletionCost cost = batch.size() == 1 ? CompletionCost::low : CompletionCost::high;

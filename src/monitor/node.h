@@ -183,8 +183,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::optional<TimePoint> sync_start_time_;
   std::optional<consensus::SyncRequest> waiting_sync_request_;  // Until the providers are chosen.
   bool has_new_proposal_ = false;
-  consensus::LogIndex last_map_change_index_;  // Not below the entry of the map's epoch.
-  consensus::Term map_history_term_;           // The last term in which start_map_history_if_due proposed.
+  consensus::Term map_history_term_;  // The last term in which start_map_history_if_due proposed.
 
   consensus::LogIndex flushed_index_;
   std::uint64_t unflushed_bytes_ = 0;

@@ -39,7 +39,7 @@ void Node::start_map_history_if_due() {
   const bool is_epoch_settled =
       std::ranges::none_of(store_state_.version_ranges, [this](const VersionRange& range) {
         const bool is_pending = range.settled_index + range.offset >= map_service_.get_epoch().value;
-        return is_pending && range.settled_index < last_map_change_index_.value;
+        return is_pending && range.settled_index < store_state_.get_map_change_bound();
       });
   const std::string command =
       map_service_.make_history_command({store_state_.first_version}, is_epoch_settled);

@@ -80,7 +80,7 @@ void Node::complete_sync(std::optional<SyncedStore> synced) {
 
 void Node::adopt_synced_store(const StoreState& state) {
   store_state_ = state;
-  submitted_index_ = flushed_index_ = last_map_change_index_ = state.applied.index;
+  submitted_index_ = flushed_index_ = state.applied.index;
   const Duration elapsed = environment_.get_time() - *sync_start_time_;
   ++counters_.sync_count;
   counters_.sync_bytes += state.digest.byte_count;

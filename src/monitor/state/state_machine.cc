@@ -182,6 +182,7 @@ Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vect
     AppliedEntry& outcome = applied.emplace_back();
     outcome.result = apply_entry(*transaction, committed, request, outcome);
     if (!outcome.result && !is_refusal(outcome.result.error())) SEQLINK_RETURN_IF_ERROR(outcome.result);
+    transaction->count_entry(!committed.map_writes.empty());
     transaction->set_applied(committed.entry.get_position());
     outcome.state = transaction->get_state();
     outcome.log_bytes = get_charged_bytes(committed.entry);

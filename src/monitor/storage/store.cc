@@ -43,6 +43,7 @@ proto::StoreState encode_store_state(const StoreState& state) {
     item.set_offset(range.offset);
   }
   record.set_log_id(state.log_id.value);
+  record.set_entries_since_map_change(state.entries_since_map_change);
   return record;
 }
 
@@ -55,7 +56,8 @@ StoreState decode_store_state(const proto::StoreState& record) {
           .first_version = record.first_version(),
           .version_offset = record.version_offset(),
           .version_ranges = std::move(ranges),
-          .log_id = {record.log_id()}};
+          .log_id = {record.log_id()},
+          .entries_since_map_change = record.entries_since_map_change()};
 }
 
 Result<StoreState> read_store_state(const Snapshot& snapshot) {

@@ -40,8 +40,14 @@ struct StoreState {
   std::uint64_t version_offset = 0;
   VersionRanges version_ranges;
   consensus::LogId log_id;
+  // A lower bound, which differs between monitors: it starts at 0 in a store of release 0.2.0.
+  std::uint64_t entries_since_map_change = 0;
 
   [[nodiscard]] std::uint64_t get_version() const { return applied.index.value + version_offset; }
+  // No entry above this index has changed the map.
+  [[nodiscard]] std::uint64_t get_map_change_bound() const {
+    return applied.index.value - entries_since_map_change;
+  }
 
   friend bool operator==(const StoreState&, const StoreState&) = default;
 };
@@ -73,6 +79,9 @@ class StoreTransaction {
     state_.first_version = state_.applied.index.get_next().value + offset;
   }
   void set_log_id(consensus::LogId id) { state_.log_id = id; }
+  void count_entry(bool has_changed_map) {
+    state_.entries_since_map_change = has_changed_map ? 0 : state_.entries_since_map_change + 1;
+  }
   void set_applied(consensus::Position position) { state_.applied = position; }
   [[nodiscard]] const StoreState& get_state() const { return state_; }
   [[nodiscard]] Result<void> commit() &&;

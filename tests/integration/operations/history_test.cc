@@ -3,6 +3,7 @@
 
 #include "common/file.h"
 #include "config/config_loader.h"
+#include "monitor/storage/write_marker_file.h"
 #include "support/cluster/command_test.h"
 
 namespace seqlink::test {
@@ -123,6 +124,28 @@ TEST_F(HistoryTest, DaemonThatSawNoGivenUpEpochStaysUp) {
   run_json({"status", "--wait", "60", "--daemons", "1"});
   EXPECT_EQ(run_json({"daemon", "list"}).at("daemons").at(0).at("incarnation"),
             old_map.at("daemons").at(0).at("incarnation"));
+}
+
+TEST_F(HistoryTest, UnsettledWriteBeforeARebootRetiresNoDaemon) {
+  start_cluster({.daemon_count = 1});
+  start_process("daemon.0");
+  run_json({"status", "--wait", "60", "--daemons", "1"});
+  store_commit_index();
+  const nlohmann::json old_daemon = run_json({"daemon", "list"}).at("daemons").at(0);
+  run_json({"kv", "put", "key", "value"});
+  wait_for_convergence();
+  // The leader stops last, so that no election stores the commit index of that write.
+  std::vector<std::string> names = list_followers();
+  names.push_back(wait_for_leader());
+  for (const std::string& name : names) {
+    stop_process(name);
+    std::filesystem::remove(monitor::WriteMarkerFile::get_path(get_layout().get_data_directory(name)));
+  }
+  for (const char* name : {"monitor.1", "monitor.2"}) start_process(name);
+  force_recovery();
+  const nlohmann::json daemon = run_json({"daemon", "list"}).at("daemons").at(0);
+  EXPECT_EQ(daemon.at("incarnation"), old_daemon.at("incarnation"));
+  EXPECT_EQ(daemon.at("state"), "up");
 }
 
 TEST_F(HistoryTest, SecondInitIsRefusedByEarlierClientsAndSurvivesAnOldDisk) {

@@ -109,6 +109,15 @@ TEST(NodeTest, DivergedFollowerStopsServingAlsoAfterRestart) {
   cluster.wait_for_convergence();
 }
 
+// As when the monitors were upgraded at different indexes.
+TEST(NodeTest, CrossCheckIgnoresTheEntryCountSinceAMapChange) {
+  CrossCheck cross_check;
+  cross_check.record_local_state({.applied = {{1}, {9}}, .entries_since_map_change = 5});
+  cross_check.record_leader_state({.applied = {{1}, {9}}});
+  EXPECT_EQ(cross_check.get_comparison_count(), 1);
+  EXPECT_FALSE(cross_check.get_mismatch());
+}
+
 TEST(NodeTest, RetryRecordsExpireOnlyAfterTheirLifetime) {
   NodeCluster cluster(3, [](NodeConfig& config) { config.retry_record_lifetime = 20s; });
   cluster.write_keys(1);
