@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "common/allocation.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "config/config_loader.h"
@@ -225,7 +226,11 @@ void RequestRouter::apply_directory() {
   const std::map<std::string, Address>& addresses = directory_.get_monitors();
   for (const auto& [name, address] : addresses) {
     if (!monitors_.contains(name)) {
-      const Result<Session> session = messenger_->open_session(name);
+      Result<Session> session = messenger_->open_session(name);
+      while (!session && session.error().code == ErrorCode::resource_exhausted) {
+        handle_allocation_failure();
+        session = messenger_->open_session(name);
+      }
       if (!session) return;  // The names are valid, so the messenger is shutting down.
       monitors_[name].session = *session;
     }

@@ -15,14 +15,13 @@ namespace {
 // No part is ever written, so the reserve counts against RLIMIT_AS, RLIMIT_DATA and the commit limit, which
 // are what makes an allocation fail, but is not resident.
 constexpr std::size_t kPartBytes = std::size_t{96} << 10;  // Below the size at which malloc calls mmap.
-constexpr int kPartCount = 64;
 // A freed mapping serves every thread's arena, but only while the process is within its limit. A freed heap
 // block also serves a process whose limit was lowered below its size.
 constexpr int kHeapPartCount = 8;
 constexpr std::chrono::milliseconds kRetryDelay(2);
 
 // 0 for a missing part. Otherwise its address, plus kMappedFlag unless it is a heap block.
-std::array<std::atomic<std::byte*>, kPartCount> parts;
+std::array<std::atomic<std::byte*>, kReservePartCount> parts;
 constexpr std::uintptr_t kMappedFlag = 1;
 
 std::atomic<std::uint64_t> failure_count = 0;
@@ -45,7 +44,9 @@ void free_part(std::byte* part) {
   }
 }
 
-bool free_next_part() {
+// Counts a failed allocation. Returns false if the reserve is empty.
+bool try_free_reserve_part() {
+  ++failure_count;
   for (std::atomic<std::byte*>& slot : parts) {
     if (std::byte* part = slot.exchange(nullptr)) {
       ++detail::missing_reserve_part_count;
@@ -64,11 +65,11 @@ bool free_next_part() {
 
 }  // namespace
 
-constinit std::atomic<int> detail::missing_reserve_part_count = kPartCount;
+constinit std::atomic<int> detail::missing_reserve_part_count = kReservePartCount;
 
 bool detail::allocate_reserve_parts() {
   // The heap parts come last, so that success also shows that the heap has memory.
-  for (int index = kPartCount; index-- > 0;) {
+  for (int index = kReservePartCount; index-- > 0;) {
     if (parts[index] != nullptr) continue;
     std::byte* part = allocate_part(index >= kHeapPartCount);
     if (part == nullptr) return false;
@@ -82,8 +83,21 @@ bool detail::allocate_reserve_parts() {
 }
 
 void handle_allocation_failure() {
-  ++failure_count;
-  if (!free_next_part()) std::this_thread::sleep_for(kRetryDelay);
+  if (!try_free_reserve_part()) std::this_thread::sleep_for(kRetryDelay);
+}
+
+bool can_allocate_memory() {
+  constexpr std::size_t kProbeBytes = 4096;
+  // Another thread may restore each part.
+  for (int count = 0; count <= kReservePartCount; ++count) {
+    // volatile, so that the compiler keeps the call.
+    if (void* volatile block = ::operator new(kProbeBytes, std::nothrow)) {
+      ::operator delete(block);
+      return true;
+    }
+    if (!try_free_reserve_part()) break;
+  }
+  return false;
 }
 
 void report_allocation_failures() {

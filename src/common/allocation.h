@@ -2,7 +2,7 @@
 //
 // The library's own allocations do not throw, so its code has no error path for them: the build redirects
 // them to retry_allocation (see allocation_wrappers.h). A failed one frees a part of the process's memory
-// reserve and is repeated. Once the reserve is empty, it waits for memory.
+// reserve and is repeated. Once the reserve is empty, it uses fallback_memory.h, or waits for memory.
 //
 // Waiting is the last resort, because the waiting thread may hold a lock. So the library takes no new work
 // until the reserve is restored, and payloads, whose size others choose, do not use the reserve.
@@ -14,6 +14,8 @@
 #include <new>
 
 namespace seqlink {
+
+inline constexpr int kReservePartCount = 64;
 
 // Frees a part of the reserve, or sleeps briefly if it is empty.
 void handle_allocation_failure();
@@ -49,6 +51,10 @@ extern std::atomic<int> missing_reserve_part_count;
   return detail::missing_reserve_part_count.load(std::memory_order_relaxed) <= 0 ||
          detail::allocate_reserve_parts();
 }
+
+// Returns false if operator new fails even after the whole reserve was freed. The caller then also refuses
+// work that may use the reserve.
+[[nodiscard]] bool can_allocate_memory();
 
 // Restores the reserve, and logs the failures since the previous call. handle_allocation_failure cannot log,
 // because the log allocates.

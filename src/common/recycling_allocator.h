@@ -4,8 +4,6 @@
 
 #include <pthread.h>
 
-#include <pthread.h>
-
 #include <array>
 #include <bit>
 #include <cstddef>

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <new>
 #include <utility>
 
 #include "common/payload_memory.h"
@@ -24,13 +25,23 @@ class RingQueue {
     return index < inline_count_ ? first_ : get_slot(index - inline_count_);
   }
 
+  // Returns false if the next push_back needs a block that is too large for the memory reserve, and there is
+  // none. push_back would wait for it.
+  [[nodiscard]] bool try_reserve_slot() {
+    if (size_ < capacity_ || capacity_ * sizeof(Slot) < kMinLargeRingBytes) return true;
+    return try_reallocate_slots(capacity_ * 2);
+  }
+
   void push_back(T value) {
     if (empty()) {
       first_ = std::move(value);
       inline_count_ = 1;
       return;
     }
-    if (size_ == capacity_) reallocate_slots(std::max(capacity_ * 2, std::uint32_t{2}));
+    if (size_ == capacity_) {
+      const std::uint32_t capacity = std::max(capacity_ * 2, std::uint32_t{2});
+      replace_slots(std::make_unique<Slot[]>(capacity), capacity);
+    }
     get_slot(size_++) = std::move(value);
   }
 
@@ -40,15 +51,19 @@ class RingQueue {
     T value = std::move(get_slot(0));
     // Restarting at slot 0 keeps a queue that is usually short in the same cache lines.
     head_ = --size_ == 0 ? 0 : head_ + 1;
-    if (capacity_ > kRetainedCapacity && size_ < capacity_ / 8) reallocate_slots(capacity_ / 2);
+    if (capacity_ > kRetainedCapacity && size_ < capacity_ / 8) try_reallocate_slots(capacity_ / 2);
     return value;
   }
 
  private:
   static constexpr std::uint32_t kRetainedCapacity = 32;
+  static constexpr std::size_t kMinLargeRingBytes = std::size_t{32} << 10;
 
   struct Slot {
     static void* operator new[](std::size_t size) { return ::operator new(size); }
+    static void* operator new[](std::size_t size, const std::nothrow_t& tag) noexcept {
+      return ::operator new(size, tag);
+    }
     static void operator delete[](void* block, std::size_t size) {
       discard_heap_block(block, size);
       ::operator delete(block);
@@ -61,8 +76,14 @@ class RingQueue {
     return slots_[(head_ + index) & (capacity_ - 1)].value;
   }
 
-  void reallocate_slots(std::uint32_t capacity) {
-    auto slots = std::make_unique<Slot[]>(capacity);
+  bool try_reallocate_slots(std::uint32_t capacity) {
+    std::unique_ptr<Slot[]> slots(new (std::nothrow) Slot[capacity]());
+    if (!slots) return false;
+    replace_slots(std::move(slots), capacity);
+    return true;
+  }
+
+  void replace_slots(std::unique_ptr<Slot[]> slots, std::uint32_t capacity) {
     for (std::uint32_t index = 0; index < size_; ++index) slots[index].value = std::move(get_slot(index));
     slots_ = std::move(slots);
     capacity_ = capacity;

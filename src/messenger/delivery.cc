@@ -1,4 +1,6 @@
 // The public Delivery and DeferredConfirmation, and their shared state.
+#include "common/allocation.h"
+#include "common/fallback_memory.h"
 #include "common/result.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/peer_link.h"
@@ -20,6 +22,7 @@ PendingDelivery::PendingDelivery(std::shared_ptr<SessionHandle> session_handle,
 
 PendingDelivery::~PendingDelivery() {
   if (is_released_ || handle->fork_detector.is_in_child()) return;
+  const FallbackScope fallback_scope;
   handle->link->update_peer([&](session::Peer& peer) {
     peer.close_session(*handle, ResetReason::delivery_abandoned, Clock::now());
     peer.release_message(*handle, channel, sequence);
@@ -28,6 +31,7 @@ PendingDelivery::~PendingDelivery() {
 
 void PendingDelivery::confirm_message() {
   if (handle->fork_detector.is_in_child()) return;
+  const FallbackScope fallback_scope;
   const ReleasedBy released_by = get_running_delivery() == this ? ReleasedBy::handler : ReleasedBy::worker;
   handle->link->update_peer([&](session::Peer& peer) {
     is_confirmed_ = true;
@@ -54,6 +58,9 @@ Expected<void, ErrorCode> check_send(const detail::PendingDelivery& source,
   if (target == nullptr || channel <= source.channel) return tl::unexpected(ErrorCode::invalid_argument);
   if (source.handle->fork_detector.is_in_child() || target->fork_detector.is_in_child())
     return tl::unexpected(ErrorCode::used_after_fork);
+  // This work frees memory, so it may use the reserve.
+  if (!restore_memory_reserve() && !can_allocate_memory())
+    return tl::unexpected(ErrorCode::resource_exhausted);
   return {};
 }
 
@@ -71,17 +78,20 @@ Expected<void, ErrorCode> send_answer(detail::PendingDelivery& call, const Messa
 Expected<void, ErrorCode> DeliveryContext::send_or_defer(const Session& target, const Message& message,
                                                          Duration max_wait) const {
   SEQLINK_RETURN_IF_ERROR(check_send(*state_, target.handle_.get(), message.channel));
+  const FallbackScope fallback_scope;
   return target.handle_->send_or_defer(message, *state_, max_wait);
 }
 
 CallHandle DeliveryContext::call_or_defer(const Session& target, const Message& request, Duration timeout,
                                           CallCallback callback, Duration max_wait) const {
   SEQLINK_RETURN_IF_ERROR(check_send(*state_, target.handle_.get(), request.channel));
+  const FallbackScope fallback_scope;
   return target.handle_->start_call(request, timeout, std::move(callback), state_.get(), max_wait);
 }
 
 Expected<void, ErrorCode> DeliveryContext::reply(const Message& message, Duration max_wait) const {
   SEQLINK_RETURN_IF_ERROR(check_send(*state_, state_->handle.get(), message.channel));
+  const FallbackScope fallback_scope;
   if (!is_call()) {
     state_->handle->record_reply(state_->channel);
     return state_->handle->send_or_defer(message, *state_, max_wait);
@@ -96,6 +106,7 @@ Expected<void, ErrorCode> DeliveryContext::reject(ErrorCode error) const {
   const Message rejection = session::make_rejection(state_->call_id, error);
   detail::SessionHandle& handle = *state_->handle;
   SEQLINK_RETURN_IF_ERROR(check_send(*state_, &handle, rejection.channel));
+  const FallbackScope fallback_scope;
   Expected<void, ErrorCode> result;
   if (handle.link->inspect_peer(
           [](const session::Peer& peer) { return peer.may_send_frame<wire::CallData>(); })) {

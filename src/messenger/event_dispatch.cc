@@ -1,5 +1,6 @@
 #include "messenger/event_dispatch.h"
 
+#include "common/fallback_memory.h"
 #include "common/recycling_allocator.h"
 #include "messenger/peer_link.h"
 #include "messenger/pending_delivery.h"
@@ -18,6 +19,7 @@ class WithdrawalHold {
   WithdrawalHold& operator=(const WithdrawalHold&) = delete;
   ~WithdrawalHold() {
     if (handle_->fork_detector.is_in_child()) return;
+    const FallbackScope fallback_scope;
     handle_->link->update_peer(
         [&](session::Peer& peer) { peer.finish_withdrawal(*handle_, call_id_, Clock::now()); });
   }

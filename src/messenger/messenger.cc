@@ -5,6 +5,8 @@
 
 #include "common/allocation.h"
 #include "common/deadline.h"
+#include "common/fallback_memory.h"
+#include "common/log.h"
 #include "messenger/memory_fit.h"
 #include "messenger/runtime.h"
 #include "messenger/visit_links.h"
@@ -74,13 +76,17 @@ Result<void> validate_config(const MessengerConfig& config) {
   return check_timeout("session_timeout", config.session_timeout);
 }
 
+tl::unexpected<Error> make_allocation_error() {
+  return make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
+}
+
 bool is_in_child(const detail::Runtime& runtime) { return runtime.get_fork_detector().is_in_child(); }
 
 }  // namespace
 
 Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) {
-  if (!restore_memory_reserve())
-    return make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
+  if (!restore_memory_reserve() || !can_allocate_memory()) return make_allocation_error();
+  std::ignore = is_log_level_enabled(LogLevel::debug);  // Creates the logger, which a FallbackScope must not.
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
   SEQLINK_RETURN_IF_ERROR(detail::fit_limits_to_memory(config, detail::read_memory_limit()));
   for (Duration* timeout : {&config.handshake_timeout, &config.connection_timeout, &config.session_timeout})
@@ -101,7 +107,12 @@ Messenger::~Messenger() {
 
 Result<Session> Messenger::open_session(std::string_view peer_name) {
   SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("open_session"));
-  return runtime_->open_session(peer_name);
+  // The monitor client and the cluster member open their sessions on dispatch threads, and need them.
+  if (detail::EventLoop::get_current() == nullptr && !can_allocate_memory()) return make_allocation_error();
+  const FallbackScope fallback_scope;
+  Result<Session> session = runtime_->open_session(peer_name);
+  if (!session && is_fallback_block(session.error().message.data())) return make_allocation_error();
+  return session;
 }
 
 void Messenger::update_peer(std::string_view peer_name, const PeerInfo& info) {

@@ -1,6 +1,7 @@
 // The public Session.
 #include "common/allocation.h"
 #include "common/deadline.h"
+#include "common/fallback_memory.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/pending_delivery.h"
 #include "messenger/runtime.h"
@@ -17,6 +18,7 @@ bool is_in_child(const std::shared_ptr<detail::SessionHandle>& handle) {
 SendResult Session::send(const Message& message) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (!restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
+  const FallbackScope fallback_scope;
   return handle_->link->send_message(*handle_, message, std::nullopt);
 }
 
@@ -24,6 +26,7 @@ SendResult Session::send_wait(const Message& message, Duration timeout) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
   if (!restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
+  const FallbackScope fallback_scope;
   return handle_->link->send_message(*handle_, message, make_deadline(timeout));
 }
 
@@ -31,13 +34,16 @@ CallHandle Session::call(const Message& request, Duration timeout, CallCallback 
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   detail::PendingDelivery* source = detail::get_running_delivery();
   if (source != nullptr && request.channel <= source->channel) source = nullptr;
-  if (source == nullptr && !restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
+  if (!restore_memory_reserve() && (source == nullptr || !can_allocate_memory()))
+    return tl::unexpected(ErrorCode::resource_exhausted);
+  const FallbackScope fallback_scope;
   return handle_->start_call(request, timeout, std::move(callback), source, {});
 }
 
 bool CallHandle::cancel() const {
   const std::shared_ptr<detail::SessionHandle> handle = session_.lock();
   if (!handle || is_in_child(handle)) return false;
+  const FallbackScope fallback_scope;
   bool is_cancelled = false;
   handle->link->update_peer(
       [&](session::Peer& peer) { is_cancelled = peer.end_call(*handle, {id_}, ErrorCode::cancelled); });
@@ -47,11 +53,13 @@ bool CallHandle::cancel() const {
 Expected<void, ErrorCode> Session::flush(Duration timeout) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
+  const FallbackScope fallback_scope;
   return handle_->link->flush_session(*handle_, make_deadline(timeout));
 }
 
 void Session::request_confirmation() const {
   if (is_in_child(handle_)) return;
+  const FallbackScope fallback_scope;
   handle_->link->update_peer([&](session::Peer& peer) {
     session::Peer::request_confirmation(*handle_);
     peer.update_dial();
@@ -60,17 +68,20 @@ void Session::request_confirmation() const {
 
 void Session::pause_delivery(Channel channel) const {
   if (is_in_child(handle_)) return;
+  const FallbackScope fallback_scope;
   handle_->link->update_peer(
       [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, true); });
 }
 
 void Session::resume_delivery(Channel channel) const {
   if (is_in_child(handle_)) return;
+  const FallbackScope fallback_scope;
   handle_->link->update_peer(
       [&](session::Peer& peer) { handle_->set_application_pause(peer, channel, false); });
 }
 
 void Session::close() const {
+  const FallbackScope fallback_scope;
   if (!is_in_child(handle_)) handle_->link->close_session(*handle_);
 }
 

@@ -53,6 +53,8 @@ SendResult Peer::send_message(SessionState& session, const Message& message) {
   // A writable event follows when the queue of deferred messages becomes empty.
   if (session.deferrals && !session.deferrals->queues[message.channel].messages.empty())
     return tl::unexpected(get_refusal_code(session, message.channel));
+  if (!use_channel(session, message.channel).sender.try_reserve_slot())
+    return tl::unexpected(ErrorCode::resource_exhausted);
   return accept_message(session, message);
 }
 

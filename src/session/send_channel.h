@@ -34,6 +34,8 @@ class SendChannel {
   void request_confirmation() { ack_requested_ = get_last_accepted(); }
   void close_channel() { get_account().close_account(); }
   [[nodiscard]] ResetNotice::ChannelNotice take_unconfirmed();
+  // Returns false if the process has no memory for a longer queue.
+  [[nodiscard]] bool try_reserve_slot() { return messages_.try_reserve_slot(); }
 
   // The active connection. A function that fails changes nothing.
 

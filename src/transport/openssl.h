@@ -62,14 +62,19 @@ void wait_for_openssl_memory();
 
 // Repeats `function` until no allocation fails during it. Only errno shows that: OpenSSL reports many such
 // failures as invalid input, and ignores others. It does not recover from some, so the memory comes first.
+//
+// The attempts are limited, because malloc also sets errno if it succeeds by its second method. It does so in
+// each call of a thread whose arena, of 64 MiB, does not fit below RLIMIT_AS.
 template <typename Function>
 auto retry_openssl_call(const Function& function) {
   const int previous_error = errno;
-  while (true) {
+  constexpr int kMaxAttemptCountOnSuccess = 3;
+  for (int attempt_count = 1;; ++attempt_count) {
     wait_for_openssl_memory();
     errno = 0;
     auto result = function();
     if (std::exchange(errno, previous_error) != ENOMEM) return result;
+    if (attempt_count >= (result ? kMaxAttemptCountOnSuccess : kReservePartCount)) return result;
     handle_allocation_failure();
   }
 }

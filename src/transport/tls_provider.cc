@@ -103,6 +103,8 @@ struct LibraryContext {
   const EVP_CIPHER* aes_gcm_cipher;
   const EVP_MD* sha256_digest;
   const EVP_MAC_CTX* hmac_template;
+
+  explicit operator bool() const { return context != nullptr; }
 };
 
 const EVP_MAC_CTX* create_hmac_template(OSSL_LIB_CTX* context) {

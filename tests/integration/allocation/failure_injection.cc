@@ -40,6 +40,21 @@ std::set<std::string> thread_names;
 
 thread_local bool is_thread_exempt = false;
 
+struct ThreadFailure {
+  bool is_enabled = false;
+  bool is_transient = false;
+  int allowed_count = 0;
+  int failure_count = 0;
+};
+thread_local ThreadFailure thread_failure;
+
+bool should_fail_on_this_thread() {
+  if (!thread_failure.is_enabled || is_thread_exempt || thread_failure.allowed_count-- > 0) return false;
+  thread_failure.is_enabled = !thread_failure.is_transient;
+  ++thread_failure.failure_count;
+  return true;
+}
+
 bool is_new_call_stack() {
   std::array<void*, 16> frames{};
   ::backtrace(frames.data(), frames.size());
@@ -78,7 +93,7 @@ bool should_fail(Mode index_mode) {
 
 void* allocate_block(std::size_t size, std::align_val_t alignment = std::align_val_t{16}) noexcept {
   void* block = nullptr;
-  if (should_fail(Mode::operator_new_index)) return nullptr;
+  if (should_fail_on_this_thread() || should_fail(Mode::operator_new_index)) return nullptr;
   const std::size_t alignment_bytes = std::max(static_cast<std::size_t>(alignment), sizeof(void*));
   return ::posix_memalign(&block, alignment_bytes, size) == 0 ? block : nullptr;
 }
@@ -119,6 +134,12 @@ std::uint64_t run_scenario(Mode scenario_mode, const std::function<void()>& scen
 ScopedExemption::ScopedExemption(bool is_exempt) : was_exempt_(std::exchange(is_thread_exempt, is_exempt)) {}
 
 ScopedExemption::~ScopedExemption() { is_thread_exempt = was_exempt_; }
+
+void fail_on_this_thread(int allowed_count, bool is_transient) {
+  thread_failure = {.is_enabled = true, .is_transient = is_transient, .allowed_count = allowed_count};
+}
+
+int stop_failing() { return std::exchange(thread_failure, {}).failure_count; }
 
 std::set<std::string> fail_once_at_each_call_stack(const std::function<void()>& scenario) {
   for (Relaxed<std::size_t>& slot : call_stack_hashes) slot.exchange_value(0);

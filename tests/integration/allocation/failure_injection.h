@@ -63,6 +63,11 @@ auto call_until_accepted(const Function& function, const Arguments&... arguments
   }
 }
 
+// Makes operator new fail on this thread only, after `allowed_count` successes: once, or until stop_failing.
+void fail_on_this_thread(int allowed_count, bool is_transient = false);
+// Returns the number of failures.
+int stop_failing();
+
 enum class Allocator { operator_new, openssl };
 
 // Runs `scenario` once. The first call of operator new from each distinct call stack fails. Returns the names

@@ -61,12 +61,12 @@ class MemoryLimitTest : public MessengerTest, public testing::WithParamInterface
     session = unwrap_result(sender->open_session("daemon.2"));
   }
 
-  static void set_limit() {
+  static void set_limit(std::size_t free_bytes = 64 * kMiB) {
     std::array<std::size_t, 6> page_counts{};
     std::ifstream statm("/proc/self/statm");
     for (std::size_t& page_count : page_counts) statm >> page_count;
     const std::size_t page_count = GetParam() == RLIMIT_AS ? page_counts.front() : page_counts.back();
-    const rlimit limit{page_count * ::getpagesize() + 64 * kMiB, RLIM_INFINITY};
+    const rlimit limit{page_count * ::getpagesize() + free_bytes, RLIM_INFINITY};
     ASSERT_EQ(::setrlimit(GetParam(), &limit), 0);
   }
 
@@ -126,6 +126,47 @@ TEST_P(MemoryLimitTest, FunctionsReturnToTheThreadThatHoldsTheMemory) {
     EXPECT_TRUE(is_opened);
     EXPECT_EQ(creation_error, ErrorCode::resource_exhausted);
     expect_recovery();
+  });
+}
+
+// The queue's next block is larger than the reserve.
+TEST_P(MemoryLimitTest, SendIsRefusedIfItsQueueCannotGrow) {
+  run_in_forked_child([&] {
+    ::mallopt(M_ARENA_MAX, 1);
+    sender = unwrap_result(Messenger::create(make_limited_config(1, 1024 * kMiB), {}));
+    session = unwrap_result(sender->open_session("daemon.2"));
+    set_limit(16 * kMiB);
+    SendResult result = session.send({});
+    while (result) result = session.send({});
+    EXPECT_EQ(result.error(), ErrorCode::resource_exhausted);
+    const rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+    ASSERT_EQ(::setrlimit(GetParam(), &limit), 0);
+    EXPECT_TRUE(session.send({}));
+  });
+}
+
+TEST_P(MemoryLimitTest, ShutdownReturnsToTheThreadThatHoldsTheMemory) {
+  run_in_forked_child([&] {
+    start_messengers();
+    for (int count = 0; count < 100; ++count) ASSERT_TRUE(send_message());
+    set_limit();
+    MemoryConsumer consumer;
+    consumer.take_free_memory();
+    sender.reset();
+    receiver.reset();
+    consumer.free_memory();
+    EXPECT_EQ(error_count, 1) << "the reset notice";
+  });
+}
+
+// The thread's arena does not fit below RLIMIT_AS, so each malloc sets errno to ENOMEM, and succeeds.
+TEST_P(MemoryLimitTest, OpenSslCallsReturnOnAThreadWithoutAnArena) {
+  run_in_forked_child([&] {
+    set_limit();
+    std::thread([&] {
+      EXPECT_TRUE(issue_credentials(environment.authority, "daemon.1"));
+      EXPECT_FALSE(describe_certificates("no certificate"));
+    }).join();
   });
 }
 

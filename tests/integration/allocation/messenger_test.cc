@@ -133,10 +133,10 @@ class Scenario {
                   make_message(index, get_payload_bytes(index)).payload.get_text());
       deliveries_.append_value(index);
     } else if (index == kRejectedIndex) {
-      EXPECT_TRUE(call_library([&] { return delivery.reject(ErrorCode::not_found); }));
+      call_until_accepted([&] { return delivery.reject(ErrorCode::not_found); });
     } else {
       const Message reply = make_message(index, 16, kReplyChannel);
-      EXPECT_TRUE(call_library([&] { return delivery.reply(reply); }));
+      call_until_accepted([&] { return delivery.reply(reply); });
     }
   }
 
