@@ -32,6 +32,12 @@ limit was lowered below its size. A part is restored from the heap if no mapping
 the process. New sends and incoming payloads are refused while a part is missing, so that a backlog cannot use up the reserve.
 Replies and forwards are not refused: they finish work that holds memory.
 
+A host can also make its `operator new` fail until a call returns, by a quota or in a test. The first version then waited forever, with the
+link's mutex. A check at the start of the call misses a failure after the first allocation, and an exception needs the handling at each call
+site again. So inside a `FallbackScope`, after the reserve is empty, each block is a mapping, and the library's `operator delete` is
+redirected too. The call completes, and the next ones are refused. This is the private arena of the table, limited to the functions that
+pass no allocation to the host. Only the message of `open_session`'s error would, and it is replaced.
+
 What it costs:
 
 - A thread that waits may hold a peer's mutex, so the process then behaves like a paused one. That needs an empty reserve.
@@ -55,6 +61,8 @@ Failing the first allocation of each distinct call stack covers a scenario in on
 | OpenSSL's indexes | After an ignored failure in `SSL_CTX_set_alpn_protos`, a messenger could never connect | The creation of a context is repeated if `errno` is `ENOMEM` |
 | `malloc` in a new process | A failure in the first handshake left an algorithm "unsupported" permanently, at 3 of 367 indexes | Those fetches moved into the creation of the context. Then at 0 of 1,554 |
 | `malloc` in a new process | glibc aborts if it cannot register the destructor of a `thread_local` | A pthread key, and `test_imported_functions.py` |
+| Reading | A send waited forever for a queue of twice the size, which the reserve cannot supply | The send is refused |
+| All tests in one process | A thread whose arena does not fit below `RLIMIT_AS` gets `ENOMEM` in `errno` from each successful `malloc`, so a call into OpenSSL was repeated forever | 3 attempts if it succeeds, and 64 otherwise |
 | Python under `RLIMIT_DATA` | The first exception of a thread allocates libstdc++'s thread-local storage, and glibc aborts | Allocated when the thread starts |
 
 The runs with a replaced `malloc` used a scratch program, because the sanitizers own `malloc`.
@@ -69,6 +77,8 @@ once as an interval of 30 ms, and 1,000 of OpenSSL's 20,940.
   made every later one fail. In a third sample, one left a messenger that did not connect.
   Only `CRYPTO_set_mem_functions` could prevent both, and that belongs to the host. The library allocates and frees 2 MiB before
   these calls, so a real shortage reaches them only if another thread takes that memory meanwhile.
+- A block above the reserve's size, such as a request of the monitor client or a reset notice with 100,000 messages, waits until the host
+  frees memory. Each is bounded by a queue limit or the maximum message size.
 - In a `dlopen`ed library, an application thread other than the loading one gets its thread-local storage at its first use.
 - `seqlink-monitor`'s own code and RocksDB are not redirected. A failed allocation there ends the monitor, which is a crash that the
   cluster tolerates.

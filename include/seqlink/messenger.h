@@ -8,9 +8,9 @@
 // The channel rule: work for a message on channel c may wait only for channels above c. A program that
 // follows it cannot deadlock. send_or_defer, call and reply do the waiting.
 //
-// No function throws std::bad_alloc. While the process is out of memory, Messenger::create and Session's
-// send, send_wait and call fail with resource_exhausted. Other work uses a reserve, and then waits for
-// memory.
+// No function throws std::bad_alloc. While the process is out of memory, Messenger::create, open_session and
+// the functions that send can fail with resource_exhausted, and then have no effect. Other work uses a
+// reserve, and then waits for memory.
 //
 // After fork, the child holds no socket or lock of the parent's messengers. There, their functions fail with
 // used_after_fork or have no effect, and their destructors do nothing. The child may create its own.
