@@ -1,7 +1,7 @@
 // The wrappers for libstdc++ and fmt.
 #include "common/allocation_wrappers.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <filesystem>
 
