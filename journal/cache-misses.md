@@ -88,3 +88,18 @@ Microseconds for each message in `storm` without faults, before these changes, f
 A ratio of 1.1 leaves 4.7 us for everything that bare TCP does not do. Encryption takes 2.0, and the load daemon's lookup of a session's peer 0.8. The remaining
 1.9 us are about eight cold pages, for acks, credit, two budgets, timers and the monitors. After these changes, no line of the library has more
 than 0.5% of a daemon's time. What is left of the gap needs fewer wake-ups, which only added latency buys ([wakeup-limiting.md](wakeup-limiting.md)).
+
+### Against 0.2.0
+
+An idle 32-vCPU machine, alternating runs with three seeds, steal time at most 0.1%. 0.2.0 has the current harness. p99 is in ms, and pairs are `replication`/`peak`.
+
+| | 0.2.0 | 0.3.0 | Bare TCP |
+| --- | --- | --- | --- |
+| `storm` without faults: CPU, us | 64.2, 59.4, 63.7 | 61.1, 60.9, 63.1 | 41.9, 41.7, 39.7 |
+| p99 | 1.21/1.57, 1.03/1.28, 1.18/1.54 | 1.11/1.34, 1.08/1.31, 1.18/1.48 | 0.71/1.77, 0.71/1.54, 0.67/1.08 |
+| `mesh --rate-scale 2.4`: CPU, us | 37.8, 38.0, 38.5 | 37.1, 37.8, 35.9 | 37.0, 37.2, 37.5 |
+| p99 | 5.11, 4.46, 4.46 | 5.77, 5.64, 5.50 | 2.49, 2.49, 2.23 |
+| `peak` with 4 sender threads: cores | | 1.49, 1.51, 1.44 | |
+| p99 at 4 times the rate | | 1.48, 1.51, 1.41 | |
+
+`storm` is within the range of 0.2.0 again. The p99 of `mesh` at that rate is still a quarter higher than that of 0.2.0, and the cause was not found.

@@ -124,3 +124,6 @@ four sends, and they are what p99 measures. Neither attempt to speed them up had
 
 At 434,000 messages/s of `mixed-large`, the profile has 40 us of kernel time for each message with bare TCP and 30 with polling. User space has 13 and 27: AES-GCM 2.9, one more copy in each
 direction 0.9, and the rest as flat as in `storm`.
+
+The maximum rate was not searched again. On that machine, `mesh` had a p99 of 7.1 ms at 995,000 messages/s and 11.3 at 1,076,000. Bare TCP had 10.5 and 16.5, but with more steal time (1.0 and 4.1%,
+against 0.1 and 1.4), so that is no ratio.
