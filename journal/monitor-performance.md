@@ -130,3 +130,77 @@ chunks are an eighth of those of 0.1.0, and large values come from blob files.
 writes/s, and 2,920 (2,830 to 3,000) and 106,000 (102,000 to 114,000) reads/s. With 0.2.0 on a busy machine, a store of 15.5 GiB, with
 values from 1 KiB to 16 MiB, synced under 1,000 writes/s with 233 MiB resident in the requester and 426 MiB in the provider. Loading its
 16 MiB values peaked at 573 MiB.
+
+## Release 0.3.0: the second attempt
+
+`docs/performance-monitors.md` has the result, at ad86b80. Still below 0.1.0: 1 KiB lone writes by 9% (64 B: 678 against 854),
+1 KiB pipelined reads by 14% (64 B: 135,000 against 133,000), 64 B pipelined writes by 14% (53,000 against 61,400), 256 KiB reads by 9 and 12%,
+1 KiB lone reads by 2%, and the sync by 21%. Writes over 200,000 keys were 1.9 times etcd in this run (1.7 to 2.2 by pair), after 2.1 in the previous one.
+
+Against 0.2.0, on a busy machine: lone reads 2,350 against 1,430, pipelined reads 126,000 against 111,000, pipelined writes 39,000
+against 35,900, but lone writes 539 (501 to 563) against 613 (475 to 622). That comparison was not repeated on an idle machine.
+
+### Roofline
+
+On this virtual machine, waking a thread costs the waker 20 to 25 us, and the thread starts about 40 us later. So a `send` takes 22 us.
+
+| Figure | Bound | Reached |
+| --- | --- | --- |
+| Lone write | One `fdatasync` of 350 us and 9 wake-ups in sequence, of about 60 us: 1,100/s | 711 |
+| Pipelined read | The client's one thread, at 4.2 us (3.8 in 0.1.0): 240,000/s | 140,000 |
+| Sync | The staging thread, 84% busy at about 900 MiB/s, half of it in `write`; plus 0.2 s for the start and the recovery: 900 MiB/s | 627 |
+
+### Attempts
+
+An idle machine, unless stated. One binary had a switch for each change. Runs of one variant differ by 10 to 15%, so smaller gains are not established.
+
+| Change | With, and without it | Kept |
+| --- | --- | --- |
+| Client threads lock the node once for a batch of requests. Both threads had spent 10% of their time in `futex` | Reads/s with batches of 64 and 16: 121,000 and 111,000; without this and the next two changes, 75,500. 64 B writes/s with 64, 16 and none: 38,700, 30,900 to 32,600, 30,300 | Yes, 64 |
+| A `Get` copies its value once instead of three times | Lone 256 KiB reads/s: 752 and 673. Pipelined 1 KiB: 111,000 and 106,000 | Yes |
+| A read waits up to 500 us for an unfinished confirmation round | 111,000 and 106,000 | No: within the noise, and it adds latency |
+| Confirmed reads are answered on the client's thread | 124,000 and 121,000; with batches of 16, 129,000 and 111,000 | No: a second flush path for 3 to 6% |
+| Cached reads go to the read threads above a backlog of 16 (busy machine) | 136,000 and 140,000, with 43% more CPU time | No |
+| Log writes and single applied entries complete on their lane | Lone writes/s: 643 and 591; the log alone, 608. Three runs on another machine showed no gain | Yes: the timeline shows the two saved wake-ups |
+| The same for single reads | 726 and 752 reads/s of 256 KiB | No |
+| A round goes first to the followers that have acknowledged | 591 and 614 lone writes/s | No |
+| `glibc.malloc.mxfast=0` (busy machine) | 140,000 and 140,000 reads/s; 804 and 824 lone writes/s | No |
+| The client passes responses by reference | Not measured alone | Yes |
+| One sync request for 8 chunks, and no copy of whole records | 638 and 530 MiB/s, not measured apart | Yes |
+| Chunks of 1 MiB again | 589 and 638 MiB/s. The chunk size was a wrong guess | No |
+| Scans of 512 KiB instead of 2 MiB | 719 and 638 MiB/s, in one cluster each | No: each scan restarts the readahead of a cold store |
+| CRC32C by interposition, measured alone | Lone 256 KiB reads/s: 752 and 605. CPU time of a pipelined one: 614 and 851 us. Sync: 638 and 554 MiB/s | Yes |
+| Watches in an ordered map, with a compact array for each client's scans | The hash lookups (four prefix lengths for each write) and the scans had been a quarter of the consensus thread, and left its top symbols. The writer keeps 94.7, 99.1 and 99.5% (busy machine), against 93% | Yes |
+
+### Profiles of the remaining misses
+
+**A lone write.** Timestamps of every `send`, `recv` and `fdatasync`, as medians in us. Both versions send the same 13 messages from the leader.
+
+| Step | 0.1.0 | 0.3.0 |
+| --- | --- | --- |
+| The client's send to a follower's receive | 165 | 228 |
+| To the follower's log write | 98 | 117 |
+| `fdatasync` | 358 | 368 |
+| To the confirmation round | 155 | 140 |
+| The round | 158 | 187 |
+| Apply, to the response | 156 | 145 |
+| To the client's next send | 93 | 110 |
+
+The largest difference is the first step, which now runs on the clients' thread with cold caches. The rest is flat. For each write, the
+leader's loops spend 34 us in `session` (11 in 0.1.0), 31 in `consensus` (8) and 29 in `malloc` (9), and no symbol has over 8. The log's
+metadata, with its member list, is copied three times for each write, and each flush compares two member lists. Not tried: removing
+those, and waking the leader's log thread after its sends. Each should give about 2%.
+
+**A pipelined read** costs the leader 9.0 us (7.2): 3.1 in the kernel (2.4), 1.4 in `malloc` (1.5), 0.65 in `session` (0.29) and 0.75 in `monitor` (0.56).
+The consensus thread does the most, because it both confirms and answers. The client needs 5.3 us (4.0) under the profiler, with 0.84 in the messenger (0.40).
+
+**A 256 KiB read** is bound by the thread that encrypts and sends, at 87%, of which 54% is `send`. In 0.1.0 one thread also
+collected the requests while it sent, and the followers' CPU time, which is that of the confirmation rounds, was about half.
+
+**The sync.** Before these changes, the transfer took 1.14 s against 0.72, and the steps before and after it were equal. The staging thread was 84% busy (71%)
+and the requester's loop 63% (54%), of which 9% (3%) sent requests. Two I/O threads of the provider added wake-ups. What remains after the changes was not profiled.
+
+### The benchmark
+
+The watch comparison had measured before any watch renewed its request, and its last control ran while the leader still held the
+requests. It now writes through both waits. `make benchmark` had needed about two hours; its default is now one run of the documented rows.
