@@ -141,7 +141,7 @@ void Link::check_urgency() {
       std::ranges::none_of(current_session->streams, has_unsent_message))
     return;
   if (connections.empty()) {
-    check_that(has_dial_begun_ || dial_due_at_ <= get_time() + (may_back_off_ ? 1s : 0s),
+    check_that(has_dial_begun_ || dial_due_at_ <= get_time() + max_backoff_,
                "P3: a message of {} waits for an idle dial of {}", owner.label, peer_name);
   } else if (activated_session_ != current_session) {
     check_that(!std::ranges::all_of(connections,
@@ -167,7 +167,8 @@ std::optional<DialedConnection> Link::dial_now() {
 }
 
 void Link::start_dial(Duration delay, bool /*is_urgent*/) {
-  check_that(delay <= 2s, "P3: a dial's delay of {} ms exceeds 2 s", delay / 1ms);
+  check_that(delay <= std::max<Duration>(2s, max_backoff_), "P3: a dial's delay of {} ms exceeds its window",
+             delay / 1ms);
   if (has_dial_begun_) {
     is_dial_repeated_ = owner.world.scheduler.draw_percent(50);
     return;
@@ -265,7 +266,11 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
   if (is_repeated && !has_failed) start_dial({}, true);
   if (has_failed) {
     const bool is_refused = target == nullptr || !target->is_alive;
-    may_back_off_ = true;
+    // The successor of an exited peer can dial a server.
+    const bool awaits_successor = is_refused && !owner.settings.is_client;
+    const DialSpread& spread = *owner.settings.dial_spread;
+    const Duration window = spread.window_per_peer * spread.peer_count.load();
+    max_backoff_ = awaits_successor ? std::clamp<Duration>(2 * window, 1s, 4s) : 1s;
     peer.handle_dial_failure(
         {is_refused ? ErrorCode::connection_refused : ErrorCode::timed_out, "the dial failed"});
   } else {
@@ -316,7 +321,7 @@ void Link::check_replacement(const Socket& closed) const {
 void Link::close_connection(ConnectionId connection) {
   owner.world.scheduler.write_trace("{} closes connection {}", owner.label, connection.value);
   std::erase(connections, connection);
-  may_back_off_ = connection != healthy_connection_;
+  max_backoff_ = connection == healthy_connection_ ? 0s : 1s;
   check_replacement(owner.world.network.get_socket(connection));
   owner.world.network.close_socket(owner.world.network.get_socket(connection));
 }
@@ -568,6 +573,7 @@ void Process::handle_superseded(Incarnation own, Incarnation reported) {
 
 void Process::change_identity(std::optional<Incarnation> incarnation, ResetReason reason) {
   identity = {incarnation.value_or(identity.incarnation), world.scheduler.draw_number()};
+  identity_changed_at = world.scheduler.get_time();
   is_stopped = !incarnation;
   has_joined = false;
   if (incarnation) world.checker.record_identity(*this);

@@ -94,7 +94,7 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   const SessionRecord* activated_session_ = nullptr;
   const SessionRecord* session_with_lost_message_ = nullptr;
   ConnectionId healthy_connection_;  // Deactivated in this step, after it has lasted or carried data.
-  bool may_back_off_ = false;
+  Duration max_backoff_{};
   bool has_dial_begun_ = false;
   bool is_dial_repeated_ =
       false;  // A start_dial reaches the connector only after the running dial has ended.
@@ -141,6 +141,7 @@ class Process final : public SocketOwner, public ProcessRecord {
   Application application{*this};
   std::map<ConnectionId, Link*> socket_links;
   Incarnation stored_incarnation;
+  TimePoint identity_changed_at{};
   bool has_joined = false;
   bool is_stopped = false;
   bool may_connect = true;

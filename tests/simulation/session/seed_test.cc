@@ -39,6 +39,11 @@ TEST(SessionRegressionTest, DyingReadersDelayNoClientByASecond) {
   for (const std::uint64_t seed : {291221, 414317, 538283, 881426}) EXPECT_NO_THROW(run_seed(seed)) << seed;
 }
 
+// A refused dial's long backoff, alone and with a waiting message, and a peer that is superseded late.
+TEST(SessionRegressionTest, ReconnectChecksAllowDocumentedDelays) {
+  for (const std::uint64_t seed : {2269, 31988, 981779}) EXPECT_NO_THROW(run_seed(seed)) << seed;
+}
+
 TEST(SessionDeterminismTest, SeedReproducesItsTrace) {
   const auto capture_trace = [](std::uint64_t seed) {
     testing::internal::CaptureStdout();

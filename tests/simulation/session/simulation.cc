@@ -287,8 +287,13 @@ void Simulation::wait_for_connections(bool includes_idle_sessions) {
       TimePoint& last_idle_time = last_idle_times.try_emplace(link, start).first->second;
       if (is_idle(*link)) last_idle_time = now;
       is_waiting |= includes_idle_sessions || !is_idle(*link);
-      check_that(now - std::max(last_idle_time, session.created_at) < kReconnectBound &&
-                     now - last_idle_time < 3 * kReconnectBound && last_idle_time - start <= kIdleInterval,
+      // An idle session can supersede the peer late, which closes a working connection.
+      TimePoint due_since = std::max(last_idle_time, session.created_at);
+      for (const Process* process : nodes_) {
+        if (process->name == link->peer_name) due_since = std::max(due_since, process->identity_changed_at);
+      }
+      check_that(now - due_since < kReconnectBound && now - last_idle_time < 3 * kReconnectBound &&
+                     last_idle_time - start <= kIdleInterval,
                  "P3: session {} of {} with {} has no working connection after 10 s", session.id,
                  link->owner.label, link->peer_name);
     }
