@@ -48,6 +48,10 @@ A later profile of `failover`, shortened in the same way, had 9.4 CPU-s of hands
 then fell off over 1 s. Half of that work is thus done in the first 0.4 s, which is about the share of sessions that have a message by then. The restart's second had a p99 of 75 to 113 ms, and
 37 to 103 ms between healthy daemons. A `peak` daemon needs a whole core, so probably any time that it shares one with a handshake becomes backlog.
 
+One later run of each at 96acd03 was worse, with 0.8 to 1.5% steal. The restart's second had 197 and 189 ms in `failover`, and 294 and 327 ms in `crash`, against 88 and 126 at 87865ae.
+`storm-full` with only its restart had no violation, a cold start of 37 s and a recovery of 9.1 s. The runs did not alternate, so a slower machine is not excluded. Name probes and the longer
+backoff after an exit are the other suspects.
+
 Not built: a restarted daemon that finishes its handshakes before it boots. Over 2 s they would take 5 cores and not 13, but every restart would take 2 s longer,
 and writes without failover would wait for that.
 
