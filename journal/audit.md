@@ -2,7 +2,7 @@
 
 `make audit` (or `scripts/audit.sh [SCENARIO...] --seed N --seed-count M`) checks the promises from outside. Its author, a
 model, wrote none of the product or of its history checker, and read none of their source: only `include/seqlink`, `docs/`,
-the README and the design brief. The code is in `tests/audit`. The [second check](#the-second-check) also read the
+the README and the requirements. The code is in `tests/audit`. The [second check](#the-second-check) also read the
 product's changes since 19c9532. The [audit of 0.2.0](#the-audit-of-020) is by another model that wrote none of the product. It also
 read the changes to the tests and the history checker, and product source only to locate a finding. So is the
 [audit of 0.3.0](audit-0.3.0.md).
@@ -29,20 +29,20 @@ third seed shrinks the socket buffers. It does not reproduce the timing, so a fa
 
 | Promise | Source | Violations that the checks report |
 | --- | --- | --- |
-| P1: deliveries are an unaltered prefix of the accepted messages, in one session and channel | Brief, guarantees | `sequence_number`, `duplicate`, `gap_or_reordering`, `altered_message`, `wrong_session`, `refused_message_delivered` |
+| P1: deliveries are an unaltered prefix of the accepted messages, in one session and channel | Requirements, guarantees | `sequence_number`, `duplicate`, `gap_or_reordering`, `altered_message`, `wrong_session`, `refused_message_delivered` |
 | Confirmed means that the token was released | guarantees | `early_confirmation` (`flush`, `get_confirmed_sequence`), `confirmed_message_lost` |
-| Nothing is lost silently: one notice for each session, with exactly the unconfirmed messages. It may omit a call that the receiver has confirmed | Brief, guarantees | `missing_notice`, `repeated_notice`, `wrong_unconfirmed_list`, `never_sent_delivered`, `never_confirmed` |
+| Nothing is lost silently: one notice for each session, with exactly the unconfirmed messages. It may omit a call that the receiver has confirmed | Requirements, guarantees | `missing_notice`, `repeated_notice`, `wrong_unconfirmed_list`, `never_sent_delivered`, `never_confirmed` |
 | A notice comes between its session's last message and any use of the next | messenger.h | `delivery_outside_session`, `session_opened_before_notice` |
 | Only the listed causes end a session; a 30 s pause, a cut, a rebind or a mark-down never does | guarantees | `reset_without_cause` |
 | Handlers for one peer never overlap; a paused channel delivers nothing | messenger.h | `handler_overlap`, `delivery_while_paused` |
-| P2, across a receiver's restart too in a cluster; no traffic before the boot is committed | Brief, guarantees | `old_incarnation_after_new` (by number and by true start order), `wrong_incarnation` |
-| P3: unaffected links keep delivering (no gap over 5 s), and the others within 10 s of the heal | Brief, guarantees | `delivery_stopped`, `late_delivery`, `slow_handshake` |
+| P2, across a receiver's restart too in a cluster; no traffic before the boot is committed | Requirements, guarantees | `old_incarnation_after_new` (by number and by true start order), `wrong_incarnation` |
+| P3: unaffected links keep delivering (no gap over 5 s), and the others within 10 s of the heal | Requirements, guarantees | `delivery_stopped`, `late_delivery`, `slow_handshake` |
 | P3 on a saturated link: a session lacks a connection only during its own fault and the 10 s after it | guarantees | `slow_reconnect`, `connection_lost` |
 | A replay to slow peers does not hold back a peer on another link: no message is over 5 s late from 10 s after its own fault | guarantees (P3) | `late_delivery`, `late_confirmation` |
 | A backlog drains in the time that the link's capacity explains | The audit's own limit, [below](#replay-over-a-limited-link) | `slow_drain` |
 | `on_connection_change` reports the latest state | messenger.h | `stale_connection_state` |
 | Acks and sends continue while a handler blocks; a confirmation takes at most 2 s | guarantees | `late_confirmation`, `delivery_stopped`, `send_blocked` |
-| P4: both limits hold, computed from the record and as reported; memory and descriptors are bounded | Brief, guarantees | `send_queue_limit`, `inbox_limit`, `process_memory`, `descriptor_count` |
+| P4: both limits hold, computed from the record and as reported; memory and descriptors are bounded | Requirements, guarantees | `send_queue_limit`, `inbox_limit`, `process_memory`, `descriptor_count` |
 | Refusals are the documented ones; `on_writable` follows within 5 s, or 10 s after a fault; a maximum-size message gets through | guarantees | `wrong_send_result`, `early_timeout`, `missing_on_writable`, `late_on_writable`, `send_starved` |
 | A send is `unavailable` only if its peer is stuck: a fault affects that link, or the receiver has confirmed nothing for 0.5 s. `on_writable` follows | guarantees (P3) | `wrong_send_result`, `missing_on_writable`, `late_on_writable` |
 | A stuck replica or client stops no healthy one: small and large writes to healthy replicas succeed after a gap of at most 1 s, also on a session that carries writes for stuck ones. The check allows 1 s more for scheduling | guarantees (P3) | `delivery_stopped`, `healthy_write_failed`, `reset_without_cause` |
@@ -57,11 +57,11 @@ third seed shrinks the socket buffers. It does not reproduce the timing, so a fa
 | A revoked grant or certificate gives no access; a denied write has no effect; a revoked daemon neither joins, delivers nor evicts | renewing-certificates | `access_after_revocation`, `unexplained_version`, `altered_message`, `reset_without_cause` |
 | No write is lost to any minority of empty or stale disks, an edited member list, a duplicate monitor or a member change | fault-budget | Those of the next row |
 | Get, put, delete, compare-and-set and list pages are linearizable; a retry is applied once; `unavailable`, `would_block` and `shutting_down` have no effect; a callback runs once; no confirmed write is lost | monitor_client.h, fault-budget | `stale_index`, `reused_index`, `unexplained_version`, `wrong_result`, `wrong_error`, `request_exceeds_timeout` |
-| P5: every store is a committed prefix. The disk of each stopped monitor is dumped and checked as a read | Brief, guarantees | The same, and `digest_mismatch`, `store_index_decreased`, `sync_from_incomplete_store`, `two_leaders`, `monitor_failed` |
+| P5: every store is a committed prefix. The disk of each stopped monitor is dumped and checked as a read | Requirements, guarantees | The same, and `digest_mismatch`, `store_index_decreased`, `sync_from_incomplete_store`, `two_leaders`, `monitor_failed` |
 | After a forced recovery, versions exceed all earlier ones. A request that a follower forwards obeys the rules of any other | fault-budget | Those of the two rows above |
 | The monitors commit and recover with no operator inside the budget, and wait outside it | fault-budget | `store_unavailable`, `orchestration_failure` |
 | One map for each epoch; down within 10 s; `stalled`; no healthy daemon down; retired only after 60 s | failure-detection | `map_diverged`, `map_regressed`, `late_detection`, `state_without_cause`, `daemon_not_recovered` |
-| A mark-down keeps the port | Brief | `port_changed` |
+| A mark-down keeps the port | Requirements | `port_changed` |
 | `status` exits with 0, 5 or 3 as documented; a replaced monitor exits | cli, replacing-a-monitor | `orchestration_failure` |
 | The output of `pipe` is a prefix of its input, with the stated exit statuses and byte counts | pipe guide | `pipe_output`, `pipe_exit_status`, `pipe_progress` |
 | No process fails by itself, and the run did what it claims | | `unexpected_exit`, `fault_without_effect`, `missing_observation` |
@@ -84,11 +84,11 @@ majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused
 | `replay_deep`, `replay_shallow`, `replay_pause` | 128 sessions over [a link of limited capacity](#replay-over-a-limited-link), 112 of them cut off or paused for 30 s |
 | `replay_faults` | 8 messengers, 4 channels and 2 MiB messages over a limited link. Three partitions of 10 s, and during each replay a pause, kill, shutdown, close, new incarnation, rebind, abort, blocked handler, held token and paused delivery |
 | `replay_isolation` | One sender replays to 16 peers behind 500 kB/s. A peer on an unlimited link, with 8 times their total load, reconnects 5 s later |
-| `lock_cycle` | F2: 40,000 messages/s into handlers that wait for a lock whose holder sends and aborts connections |
-| `storm` | F1: 36 cluster members on 2 cores, 9 of them paused, and up to 12 marked down at a time |
+| `lock_cycle` | 40,000 messages/s into handlers that wait for a lock whose holder sends and aborts connections |
+| `storm` | 36 cluster members on 2 cores, 9 of them paused, and up to 12 marked down at a time |
 | `cluster` | 8 members and 3 monitors, both under restarts, wipes, rollbacks, pauses and partitions; mark-downs and retirements |
 | `detection` | The rows of `failure-detection.md`, a paused follower, and 12 s with no monitor |
-| `store` | 5 monitors. F3, interrupted syncs, damage to a bare majority, and network and client faults at the same time |
+| `store` | 5 monitors. A restart of all in which an empty one reaches only a half-filled one, interrupted syncs, damage to a bare majority, and network and client faults at the same time |
 | `disks` | 3 monitors on ext4: power loss of any number and during a sync, a full disk, damaged and missing files |
 | `power` | One monitor on ext4, so that no peer hides a lost write: a power loss about every 1.5 s, and a full disk |
 | `budget` | The limits of the availability table, then a wiped majority and `monitor recover`, then a wiped monitor with a clock set back |

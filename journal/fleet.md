@@ -1,6 +1,6 @@
 # Runs on many machines
 
-All runs took 449 core-hours, of a budget of 450. Each machine is a virtual machine whose traffic passes through a single-threaded user-space
+All runs took 449 core-hours. Each machine is a virtual machine whose traffic passes through a single-threaded user-space
 tunnel. A probe on each machine logged CPU, steal, tunnel counters and, from run 9, ping time. Rates are operations/s of a daemon.
 
 ## Every run
@@ -94,7 +94,7 @@ already has small segments, and on this one more packets meet bottleneck 1. The 
 
 ## Run 21, and what is still unmeasured
 
-Repeating run 15 needs about 95 core-hours, and 54 were left. So run 21 had smaller machines and a compressed schedule, and
+Repeating run 15 needs about 95 core-hours. To cost less, run 21 had smaller machines and a compressed schedule, and
 the start time was set only 14 s ahead. Launching the command on 206 machines took 16 s. All five monitors therefore started
 2 s after the start time with no data directory, and each did what is documented: it waited to recover from the others. No
 quorum formed, no daemon booted, and no message was delivered. The report counts every accepted message as `lost` and lists

@@ -37,7 +37,7 @@ pacing has a share in the miss too.
 | Start of `mark_down` | 73% | 10% | 6% | 11% |
 | Start of the recovery from `restart` | 57% | 38% | 5% | 0% |
 
-## The second round
+## The second set of changes
 
 It fixed the slow reconnects ([dial-congestion.md](dial-congestion.md)), stopped discarding a ClientHello for each session of a storm
 (the same entry), and cut a daemon's steady CPU time by a tenth ([idle-cost.md](idle-cost.md)). Old and new alternated on an otherwise

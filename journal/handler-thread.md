@@ -2,7 +2,7 @@
 
 ## Problem
 
-Handshakes, keepalives and acks must continue while a handler blocks (F2), and a thread handoff for each message is
+Handshakes, keepalives and acks must continue while a handler blocks, and a thread handoff for each message is
 expensive.
 
 ## Options

@@ -1,7 +1,7 @@
 # The runbooks on separate hosts
 
 The tests in `tests/integration/operations` run on one loopback address, as one user, in the administrator's own directory.
-That hides whatever concerns copying files. So the pages of `docs/operating` were also followed by hand, from the unpacked
+That hides whatever concerns copying files. So the pages of `docs/operating` were also followed step by step, from the unpacked
 package: 10 network namespaces on a bridge, 5 monitors and 5 load daemons (1,000 writes/s each) running as `nobody`, and a
 300 MiB store. A Python client that kept its original configuration ran 8 compare-and-set loops. The machine was shared.
 The processes were started directly: systemd and ssh were not tried.

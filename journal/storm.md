@@ -235,5 +235,5 @@ One run each, of 0.3.0 only:
 - `client-write-4m`, writes/s in each 5 s and the admitted p99. At 0.5 times its rate: 747, 760, 761, 761 and 71. At its rate: 1066, 1155, 1149, 1173
   and 1275, with 7,319 refused. At 3 times: 1030, 1062, 1093, 1115 and 1879, with 68,597 refused.
 - `storm-overlap`: healthy writes waited up to 609/938, and the monitors' logs show only the first election. **Its `drop_connections` has
-  `recovered` false**, which was not investigated. The other two faults recovered in 1861 and 1466.
+  `recovered` false**, which [the audit](audit-0.3.0.md#a-fault-that-was-reported-as-not-recovered) explains. The other two faults recovered in 1861 and 1466.
 - `storm-full`: a cold start of 28.6 s, and a recovery from the restart of 6.3 s, in which healthy writes waited up to 1412/5383.
