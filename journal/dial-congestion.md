@@ -161,7 +161,8 @@ A trace of every attempt showed that the two halves of the dial window do not ke
 acceptor learned the dialer's name only at its end. A cold start of 21,000 sessions abandoned 4,800 to 5,800 dials, most of them after the acceptor's signature.
 
 The ClientHello now carries the dialer's name, and the acceptor's own dial yields to it. The acceptor never holds a ClientHello back, because its own dial may
-lead nowhere. The name is not authenticated, so a dial yields only once, for at most `handshake_timeout`.
+lead nowhere. The name is not authenticated, so a dial yields only once, until three quarters of `handshake_timeout` after its start.
+Without that limit, an unanswered dial, a stalled ClientHello and the second attempt could take one timeout each, 15 s in all.
 
 | Cold start of 30,000 sessions on 8 cores; three machines, two pairs each | Before | After |
 | --- | --- | --- |

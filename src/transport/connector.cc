@@ -210,7 +210,7 @@ void Connector::begin_due_dials(TimePoint now) {
     for (; dial_count < kBatchSize && get_next_start(dial_class) <= now; ++dial_count) {
       const auto [peer_name, address, has_yielded] = dial_queue_.take_earliest_dial(dial_class);
       const bool may_yield = !has_yielded && dial_class != DialClass::resumption;
-      if (may_yield && yield_dial(peer_name, address, dial_class)) continue;
+      if (may_yield && yield_dial(peer_name, address, dial_class, now)) continue;
       // Of two running dials, the follower's stays, because its session handshake has one flight less.
       add_dial(peer_name, address, start_connect(source_ip_, address),
                may_yield && name_ < peer_name ? std::optional(dial_class) : std::nullopt);
@@ -219,9 +219,11 @@ void Connector::begin_due_dials(TimePoint now) {
   }
 }
 
-bool Connector::yield_dial(const std::string& peer_name, const Address& address, DialClass dial_class) {
+bool Connector::yield_dial(const std::string& peer_name, const Address& address, DialClass dial_class,
+                           TimePoint started_at) {
   if (!accepts_by_claimed_name_.contains(peer_name)) return false;
-  dial_queue_.add_dial({peer_name, address, true}, dial_class, TimePoint::max());
+  // With its new attempt, the dial ends within twice handshake_timeout of `started_at`.
+  dial_queue_.add_dial({peer_name, address, true}, dial_class, started_at + handshake_timeout_ / 4 * 3);
   return true;
 }
 
@@ -328,7 +330,8 @@ TimePoint Connector::close_unneeded_dials(TimePoint now) {
   for (auto next = dials_by_name_.begin(); next != dials_by_name_.end();) {
     Attempt& attempt = *(next++)->second;
     if (!attempt.cancelled_at) {
-      if (attempt.yield_class && yield_dial(attempt.dialed_name, attempt.address, *attempt.yield_class))
+      if (attempt.yield_class &&
+          yield_dial(attempt.dialed_name, attempt.address, *attempt.yield_class, attempt.started_at))
         remove_attempt(attempt);
       continue;
     }

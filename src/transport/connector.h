@@ -10,7 +10,7 @@
 //
 // Two peers that dial each other with certificates need only one handshake. So a dial yields to a ClientHello
 // that claims its peer's name, and continues only if that handshake fails. The claim is not authenticated, so
-// a dial yields only once. See journal/dial-congestion.md.
+// a dial yields only once, and for less than handshake_timeout. See journal/dial-congestion.md.
 #pragma once
 
 #include <atomic>
@@ -119,7 +119,8 @@ class Connector {
   void add_dial(const std::string& peer_name, const Address& address, Result<FileDescriptor> socket,
                 std::optional<DialClass> yield_class = std::nullopt);
   // Queues the dial until the handshake from its peer has ended. Returns false if there is none.
-  [[nodiscard]] bool yield_dial(const std::string& peer_name, const Address& address, DialClass dial_class);
+  [[nodiscard]] bool yield_dial(const std::string& peer_name, const Address& address, DialClass dial_class,
+                                TimePoint started_at);
   void accept_connections();
   void evict_accepted_attempt(TimePoint now);
   [[nodiscard]] Attempt& add_attempt(Attempts& attempts, FileDescriptor socket,

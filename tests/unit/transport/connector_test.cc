@@ -9,6 +9,7 @@
 #include <deque>
 #include <future>
 #include <latch>
+#include <thread>
 
 #include "support/messenger/wait_until.h"
 #include "transport/socket.h"
@@ -365,8 +366,10 @@ TEST_F(ConnectorTest, RestartedDialKeepsItsConnectionUnlessThePortHasChanged) {
 // The connector's dials reach a listener that never answers.
 class CrossingDialTest : public ConnectorTest {
  protected:
-  void SetUp() override {
-    create_connector(1h, {.on_dial_failed = [](const std::string&, const Error&) {}});
+  void SetUp() override { start_connector(1h); }
+
+  void start_connector(Duration handshake_timeout) {
+    create_connector(handshake_timeout, {.on_dial_failed = [](const std::string&, const Error&) {}});
     unwrap_result(connector->start_thread());
   }
 
@@ -430,6 +433,19 @@ TEST_F(CrossingDialTest, OnlyTheLowerNameClosesItsRunningDial) {
   EXPECT_FALSE(accept_dial());
   ::shutdown(socket, SHUT_WR);
   EXPECT_TRUE(wait_for_dial());
+}
+
+TEST_F(CrossingDialTest, LateStalledHandshakeDelaysARunningDialByLessThanItsTimeout) {
+  constexpr Duration kHandshakeTimeout = 4s;
+  connector->stop_thread();
+  start_connector(kHandshakeTimeout);
+  start_dial(second.name);
+  const FileDescriptor first_dial = wait_for_dial();
+  std::this_thread::sleep_for(kHandshakeTimeout / 2);
+  const int socket = queue_client_hello();
+  ASSERT_TRUE(is_flight_answered(socket));
+  EXPECT_TRUE(wait_for_dial());
+  EXPECT_TRUE(is_connected(socket)) << "the dial waited for the timeout of the stalled handshake";
 }
 
 TEST_F(ConnectorTest, CancelledDialIsClosedWithoutACallback) {
