@@ -11,6 +11,7 @@ from check_progress import (
     HARMLESS_FAULT_KINDS,
     RECONNECT_LIMIT_NS,
     exceeds_time_limit,
+    get_ready_times,
     may_stop_link,
 )
 from history import (
@@ -36,6 +37,7 @@ from history import (
     ProcessHistory,
     TrafficRecord,
     Violation,
+    format_time,
     subtract_intervals,
 )
 from traffic_index import StreamKey, TrafficIndex
@@ -72,14 +74,43 @@ def get_queue_bounds(process: ProcessHistory) -> tuple[int, int]:
     return max(send_limit, send_limit * 25 // 32 + payload_bytes + other_bytes), inbox_limit
 
 
-def get_peak_bytes(holdings: list[tuple[int, int, int]]) -> int:
-    """Takes the start time, end time and payload size of each message."""
+def list_observed_levels(holdings: list[tuple[int, int, int]]) -> list[tuple[int, Interval]]:
+    """Takes each message's start time, end time and payload size. Returns the total after each addition."""
     changes = []
     for start_ns, end_ns, payload_bytes in holdings:
         if start_ns < end_ns:
             cost = payload_bytes + MESSAGE_OVERHEAD_BYTES
             changes += [(start_ns, cost), (end_ns, -cost)]
-    return max(itertools.accumulate(cost for _, cost in sorted(changes)), default=0)
+    changes.sort()
+    totals = itertools.accumulate(cost for _, cost in changes)
+    return [
+        (total, (time_ns, time_ns))
+        for (time_ns, cost), total in zip(changes, totals, strict=True)
+        if cost > 0
+    ]
+
+
+def list_reported_levels(process: ProcessHistory, name: str) -> list[tuple[int, Interval]]:
+    """Returns each new peak that the library reports for queue `name`, and when it was reached."""
+    peaks = [(sample[f"peak_{name}_bytes"], sample["time_ns"]) for sample in process.find_events("sample")]
+    return [
+        (peak, (previous_ns, time_ns))
+        for (previous_peak, previous_ns), (peak, time_ns) in itertools.pairwise([(0, 0), *peaks])
+        if peak > previous_peak
+    ]
+
+
+def list_stuck_peer_intervals(index: TrafficIndex, process: ProcessHistory) -> list[Interval]:
+    """Returns when any session of `process` had a stuck receiver."""
+    intervals = []
+    for stream, slots in index.accepted_slots.items():
+        if stream[0] == process.process_id and slots:
+            notice = index.notices.get(stream[:2])
+            reset_ns = notice["start_ns"] + ACK_TOLERANCE_NS if notice else NEVER
+            for start_ns, end_ns in list_stuck_intervals(index, stream, process.traffic[slots[0]].peer_index):
+                if start_ns < reset_ns:
+                    intervals.append((start_ns, min(end_ns, reset_ns)))
+    return intervals
 
 
 def check_queue_limits(index: TrafficIndex) -> Iterator[Violation]:
@@ -99,20 +130,29 @@ def check_queue_limits(index: TrafficIndex) -> Iterator[Violation]:
             for record in process.traffic
             if record.kind == DELIVERY and not record.flags & ABANDONED_FLAG
         ]
-        for name, holdings, limit in zip(
+        get_stuck_intervals = cache(partial(list_stuck_peer_intervals, index, process))
+        for name, holdings, limit, bound in zip(
             ("send_queue", "inbox"),
             (sent_by_process[process.process_id], received),
+            get_limits(process),
             get_queue_bounds(process),
             strict=True,
         ):
-            reported = max(
-                (sample[f"peak_{name}_bytes"] for sample in process.find_events("sample")), default=0
-            )
-            if max(reported, observed := get_peak_bytes(holdings)) > limit:
-                yield Violation(
-                    f"{name}_limit",
-                    f"{process}: {observed} bytes observed, {reported} reported, limit {limit}",
+            excesses = [
+                (total, interval)
+                for total, interval in list_observed_levels(holdings) + list_reported_levels(process, name)
+                if total > bound
+                or total > limit
+                and not any(
+                    start <= interval[1] and interval[0] <= end for start, end in get_stuck_intervals()
                 )
+            ]
+            if excesses:
+                total, (_, time_ns) = max(excesses)
+                evidence = (
+                    f"{total} bytes at {format_time(time_ns)}, limit {limit}, beside stuck peers {bound}"
+                )
+                yield Violation(f"{name}_limit", f"{process}: {evidence}")
 
 
 def check_process_resources(index: TrafficIndex) -> Iterator[Violation]:
@@ -202,6 +242,7 @@ def check_send_durations(index: TrafficIndex) -> Iterator[Violation]:
 def check_writable_notifications(index: TrafficIndex) -> Iterator[Violation]:
     """on_writable or the reset notice follows each refusal, within the limits for a gap in delivery."""
     history = index.history
+    ready_times = get_ready_times(history)
     for process in history.list_daemons():
         writable_times: dict[int, list[int]] = defaultdict(list)
         for record in process.traffic:
@@ -229,6 +270,8 @@ def check_writable_notifications(index: TrafficIndex) -> Iterator[Violation]:
             if end_ns - send.end_ns <= GAP_LIMIT_NS:
                 continue
             peer = history.node_names[send.peer_index]
+            if send.end_ns < ready_times[peer] and end_ns < ready_times[peer] + RECONNECT_LIMIT_NS:
+                continue  # The session waited for its first connection.
             faults = [fault for fault in history.faults if fault.kind not in HARMLESS_FAULT_KINDS]
             if channel in process.options["isolated_channels"]:
                 faults = [fault for fault in faults if may_stop_link(history, fault, process.name, peer)]

@@ -3,15 +3,19 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import pairwise, product
 
 from history import (
     CALL_CHANNEL,
     CONFIRMATION,
     CONNECTION_CHANGE,
     LARGE_CHANNEL,
+    NEVER,
     OK,
     SECOND,
+    SEND,
+    WOULD_BLOCK,
+    WRITABLE,
     Fault,
     History,
     Interval,
@@ -24,7 +28,7 @@ from traffic_index import TrafficIndex
 RECONNECT_LIMIT_NS = 10 * SECOND
 # Every checked channel carries tens of messages a second, so a gap this long is a stop in delivery.
 GAP_LIMIT_NS = 5 * SECOND
-# The promised gap in maximum-size messages to a healthy peer when other peers stop.
+# The promised gap in messages to a healthy peer when other peers stop.
 ISOLATION_GAP_LIMIT_NS = SECOND
 TIMER_TICK_NS = SECOND // 4
 SCHEDULING_TOLERANCE_NS = SECOND
@@ -94,12 +98,19 @@ def get_ready_times(history: History) -> dict[str, int]:
     return defaultdict(int, ready_times)
 
 
-def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
+def get_delivery_times(index: TrafficIndex) -> dict[tuple[str, str, int], list[int]]:
+    """Returns the times by sender, receiver and channel."""
     history = index.history
     times: dict[tuple[str, str, int], list[int]] = defaultdict(list)
     for (process_id, _, channel), deliveries in index.deliveries.items():
         link = (history.node_names[deliveries[0].peer_index], history.processes[process_id].name, channel)
         times[link] += [delivery.start_ns for delivery in deliveries]
+    return times
+
+
+def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
+    history = index.history
+    times = get_delivery_times(index)
     ready_times = get_ready_times(history)
     for sender, receiver, channels, faults, gap_limit_ns in list_checked_links(history):
         link_times = sorted(time_ns for channel in channels for time_ns in times[sender, receiver, channel])
@@ -123,6 +134,78 @@ def check_link_progress(index: TrafficIndex) -> Iterator[Violation]:
 
 def crosses_bottleneck(history: History, name: str, peer: str) -> bool:
     return any(bottleneck.limits_session(name, peer) for bottleneck in history.bottlenecks)
+
+
+def list_send_waits(history: History) -> dict[tuple[str, str, int], list[Interval]]:
+    """Returns how long each send waited, by sender, receiver and channel, and sorted.
+
+    The load generator does not repeat a refused send, so that wait ends with on_writable. That of an accepted
+    message has no end here.
+    """
+    waits: dict[tuple[str, str, int], list[Interval]] = defaultdict(list)
+    for process in history.list_daemons():
+        writable_times: dict[int, list[int]] = defaultdict(list)
+        for record in process.traffic:
+            if record.kind == WRITABLE:
+                writable_times[record.session_id].append(record.start_ns)
+        for send in process.traffic:
+            if send.kind != SEND:
+                continue
+            end_ns = NEVER if send.result == OK else send.end_ns
+            if send.result == WOULD_BLOCK:
+                times = writable_times[send.session_id]
+                next_index = bisect_left(times, send.start_ns)
+                end_ns = times[next_index] if next_index < len(times) else NEVER
+            waits[process.name, history.node_names[send.peer_index], send.channel].append(
+                (send.start_ns, end_ns)
+            )
+    return defaultdict(list, {link: sorted(intervals) for link, intervals in waits.items()})
+
+
+def list_isolation_gaps(index: TrafficIndex) -> Iterator[tuple[int, str]]:
+    """Yields how long sends waited between two deliveries on a link that had no fault in the last 10 s.
+
+    Omits waits below a tenth of the limit. The second value is a description.
+    """
+    history = index.history
+    delivery_times, send_waits = get_delivery_times(index), list_send_waits(history)
+    for sender, options in {process.name: process.options for process in history.list_daemons()}.items():
+        channels = set(options["isolated_channels"]) & set(options["ordinary_channels"])
+        # A ring's channels wait for the next hop.
+        channels -= set(options["ring_channels"]) if options["ring_rate"] else set()
+        channels |= {LARGE_CHANNEL} if options["max_size_rate_per_peer"] else set()
+        for receiver, channel in product(options["target_names"], channels):
+            times, waits = (
+                sorted(delivery_times[sender, receiver, channel]),
+                send_waits[sender, receiver, channel],
+            )
+            if not times or options["is_sparse"] or crosses_bottleneck(history, sender, receiver):
+                continue
+            fault_intervals = [
+                (fault.start_ns, fault.end_ns + RECONNECT_LIMIT_NS)
+                for fault in history.faults
+                if may_stop_link(history, fault, sender, receiver)
+            ]
+            for window in subtract_intervals((times[0], history.load_end_ns), fault_intervals):
+                for start_ns, end_ns in find_gaps(times, window):
+                    if end_ns - start_ns < ISOLATION_GAP_LIMIT_NS // 10:
+                        continue
+                    gap_waits = waits[bisect_left(waits, (start_ns, 0)) : bisect_left(waits, (end_ns, 0))]
+                    idle_intervals = subtract_intervals((start_ns, end_ns), gap_waits)
+                    wait_ns = end_ns - start_ns - sum(end - start for start, end in idle_intervals)
+                    if wait_ns >= ISOLATION_GAP_LIMIT_NS // 10:
+                        yield (
+                            wait_ns,
+                            f"{sender} to {receiver}, channel {channel}: sends waited {format_time(wait_ns)} "
+                            f"with no delivery from {format_time(start_ns)} to {format_time(end_ns)}",
+                        )
+
+
+def check_isolation(index: TrafficIndex) -> Iterator[Violation]:
+    """P3's 1 s assumes that processes get CPU time. Without it, only GAP_LIMIT_NS applies."""
+    for length_ns, description in [] if index.history.has_cpu_shortage else list_isolation_gaps(index):
+        if length_ns > ISOLATION_GAP_LIMIT_NS:
+            yield Violation("isolation_gap", description)
 
 
 def check_delivery_delays(index: TrafficIndex) -> Iterator[Violation]:

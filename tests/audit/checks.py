@@ -31,6 +31,7 @@ TRAFFIC_CHECKS = (
     check_resets.check_abandoned_deliveries,
     check_calls,
     check_progress.check_link_progress,
+    check_progress.check_isolation,
     check_progress.check_delivery_delays,
     check_progress.check_confirmation_delays,
     check_progress.check_connection_states,
@@ -63,7 +64,7 @@ TIME_LIMIT_CHECKS = {
     *("delivery_stopped", "late_delivery", "late_confirmation", "late_on_writable", "slow_handshake"),
     *("send_blocked", "send_starved", "late_call_result", "late_reply", "session_opened_before_notice"),
     *("request_exceeds_timeout", "store_unavailable", "watch_stalled", "abandoned_without_reset"),
-    *("late_detection", "state_without_cause"),
+    *("late_detection", "state_without_cause", "isolation_gap"),
 }
 PRINTED_VIOLATIONS_PER_CHECK = 4
 

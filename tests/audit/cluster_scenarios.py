@@ -55,6 +55,7 @@ def plan_storm(deployment: Deployment) -> list[FaultThread]:
     36 daemons on 2 cores, so that MessengerConfig::limit_wakeups applies.
     """
     os.sched_setaffinity(0, deployment.random.sample(sorted(os.sched_getaffinity(0)), 2))
+    deployment.history.has_cpu_shortage = True
     add_monitors(deployment, 3, {}, 100)
     limits = {"send_queue_limit_mib": 8, "inbox_limit_mib": 8}
     options = {"ordinary_rate": 400, "ordinary_channels": [0, 0, 1], "ordinary_max_bytes": [2000, 200_000]}

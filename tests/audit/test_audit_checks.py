@@ -402,6 +402,7 @@ ALTERATIONS: list[tuple[str, Alteration]] = [
         ]
     ),
     ("reset_without_cause", alter_event(RESTARTED_SENDER, "reset", reason="peer_closed")),
+    ("isolation_gap", remove_deliveries(5, 5)),
     ("delivery_stopped", remove_deliveries(1, 10)),
     ("delivery_stopped", remove_deliveries(2, 7)),
     ("delivery_stopped", remove_deliveries(5, 10)),
@@ -674,6 +675,47 @@ def test_drain_limit_depends_on_capacity(bytes_per_second: int, is_slow: bool) -
     combine(add_bottleneck, delay_delivery(21, 35))(history)
     history.bottlenecks[0].bytes_per_second = bytes_per_second
     assert ("slow_drain" in {violation.check for violation in find_violations(history)}) == is_slow
+
+
+@pytest.mark.parametrize(
+    ("peak_bytes", "has_stuck_peer", "is_violation"),
+    [(MEBIBYTE + 1, True, False), (MEBIBYTE + 1, False, True), (MEBIBYTE * 3 // 2, True, True)],
+)
+def test_send_limit_may_be_exceeded_only_beside_a_stuck_peer(
+    peak_bytes: int, has_stuck_peer: bool, is_violation: bool
+) -> None:
+    history = make_history()
+    sender = history.processes[SENDER]
+    sender.options["channel_max_message_bytes"] = [MEBIBYTE // 4]
+    alter_event(SENDER, "sample", time_ns=to_ns(5), peak_send_queue_bytes=peak_bytes)(history)
+    if has_stuck_peer:
+        history.faults.append(Fault("pause", ("daemon.1",), to_ns(3), to_ns(6), is_verified=True))
+    assert ("send_queue_limit" in {violation.check for violation in find_violations(history)}) == is_violation
+
+
+@pytest.mark.parametrize(("writable_s", "is_violation"), [(5.5, False), (6.0, True)])
+def test_refused_send_waits_until_on_writable(writable_s: float, is_violation: bool) -> None:
+    history = make_history()
+    combine(remove_deliveries(5, 5), alter_traffic(SENDER, 5, result=WOULD_BLOCK))(history)
+    history.processes[SENDER].traffic.append(
+        TrafficRecord(WRITABLE, start_ns=to_ns(writable_s), session_id=1)
+    )
+    assert ("isolation_gap" in {violation.check for violation in find_violations(history)}) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("has_cpu_shortage", "value_mib", "event_s", "is_wrong"),
+    [(True, 16, 35, False), (False, 16, 35, True), (True, 15, 35, True), (True, 16, 41.5, True)],
+)
+def test_watch_may_time_out_only_on_a_max_size_value_without_cpu_time(
+    has_cpu_shortage: bool, value_mib: int, event_s: float, is_wrong: bool
+) -> None:
+    history = make_history()
+    history.has_cpu_shortage = has_cpu_shortage
+    client = history.processes[CLIENT]
+    client.watched_changes[-1] = client.watched_changes[-1]._replace(value_bytes=value_mib * MEBIBYTE)
+    client.events.append(make_event("watch_unavailable", event_s))
+    assert ("wrong_error" in {violation.check for violation in find_violations(history)}) == is_wrong
 
 
 def test_every_check_has_an_alteration() -> None:
