@@ -5,3 +5,7 @@ seqlink_add_test(event_loop_test LABEL integration
 seqlink_add_test(local_pause_test LABEL integration SOURCES local_pause_test.cc
                  LIBRARIES seqlink::messenger_test_support)
 target_link_options(local_pause_test PRIVATE -Wl,--wrap=_ZNSt6chrono3_V212steady_clock3nowEv,--wrap=timerfd_settime)
+
+seqlink_add_test(blocked_disk_test LABEL integration SOURCES blocked_disk_test.cc
+                 LIBRARIES seqlink::messenger_test_support)
+target_link_options(blocked_disk_test PRIVATE -Wl,--wrap=fsync)

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <memory>
 #include <numeric>
+#include <span>
 #include <vector>
 
 namespace seqlink::transport {
@@ -63,6 +66,24 @@ TEST(RecordKeyTest, BothDirectionsAgreeAcrossAKeyChange) {
 }
 
 // Peers may be built on different AES-GCM libraries.
+TEST(AesGcmTest, DestructorErasesTheKeyAlsoAfterAMove) {
+  if (AesGcm::get_fastest_library() != AesGcm::Library::ipsec_mb)
+    GTEST_SKIP() << "only IPsec-MB stores the key in the object";
+  AesGcm::Key key;
+  std::iota(key.begin(), key.end(), 1);
+  alignas(AesGcm) std::array<unsigned char, 2 * sizeof(AesGcm)> storage{};
+  // The first round key is the key itself. `volatile` keeps the reads of a destroyed object's storage.
+  const auto has_key = [&] {
+    return !std::ranges::search(std::span<const volatile unsigned char>(storage), key).empty();
+  };
+  auto* source = new (storage.data()) AesGcm(key);
+  auto* target = new (&storage[sizeof(AesGcm)]) AesGcm(std::move(*source));
+  std::destroy_at(source);
+  ASSERT_TRUE(has_key());
+  std::destroy_at(target);
+  EXPECT_FALSE(has_key());
+}
+
 TEST(AesGcmTest, BothImplementationsAgreeAtEveryBlockBoundary) {
   const AesGcm::Key key{9, 8, 7};
   const AesGcm::Nonce nonce{1, 2, 3};
