@@ -54,10 +54,23 @@ unhealthy: without a quorum, or with an unheard daemon. These were bugs, not und
 Seed 228242 was a fault of the oracle. A leader repeated, after a pause of 54 s, a proposal that was right when it was made. Its first
 copy could have committed as late, which no detector can prevent, so the oracle takes the time of the first proposal.
 
-**Open: seeds 315522 and 332478 miss the 15 s bound,** 2 of the last 88,000. New connections to a daemon fail, while its sessions work.
-A probe round (8 s), the probe (2 s) and the hysteresis (2.5 s) leave little slack, and a second fault, a rebind or a cut, then discards the
-failed probe before the stall is committed. Not built: a stall timer that runs on while the path is only overdue, a shorter round, which
-costs idle CPU time, and a stall at the first failed probe, which would add an epoch to each power loss.
+Seeds 315522 and 332478, 2 of 88,000, missed the 15 s bound. New connections to a daemon fail, while its sessions work. A probe round
+(8 s), the probe (2 s) and the hysteresis (2.5 s) leave little slack, and a second fault then discarded the failed probe. Now a failed path
+stays overdue after a rebind, and the hysteresis runs on while a path is overdue. Not built: a shorter round, which costs idle CPU time, and
+a stall at the first failed probe, which would add an epoch to each power loss.
+
+Seeds 1 to 600,000 had five false mark-downs:
+
+| Seeds | Cause | Result |
+| --- | --- | --- |
+| 159462, 390705, 493327 | After the leader's isolation, the first daemon that returned was one with bad paths, and its report corroborated the silence of the others | A report corroborates only after its sender has been heard for `peer_query_timeout_s` |
+| 240731 | One of two hosts is cut from the monitors, and the other from its peers. That looks like a power loss | The oracle already accepted this case as `silence`, and now also as `peer_reports` |
+| 80740 | **Open.** A daemon's connections are aborted, the only other host's dials are rejected, and 120 ms later the leader is cut off, so nothing can contradict the `crash` | A newer status of the witness would prevent it, but takes longer than the 1 s for a crash |
+
+**Open:** while the listeners of several peers accept a name query and never answer, a probe fails after 8 s, so the stall can take about 20 s.
+The simulator has no such fault. Without the longer timeout, a cold start of 400 daemons on one core never ended. Giving it only to
+queries of several hosts was tried and removed: on a busy machine, that cold start took 40, 47 and 89 CPU-s and once did not end in 130 s,
+against 40, 42 and 47.
 
 The cost: a crash whose close no serving monitor sees takes 7 s, not 4. A paused majority of daemons without peers is unhealthy
 at once, but down only at `isolated_leader_timeout_s`.

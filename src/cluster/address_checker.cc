@@ -28,8 +28,14 @@ void AddressChecker::set_peers(const std::vector<ObservedPeer>& peers, TimePoint
     // A new connection can end an outage, whose failed probes say nothing about the address.
     const bool has_reconnected =
         target.peer.connection_count != peer.connection_count && peer.entry->state == DaemonState::up;
-    if (target.address != address || target.incarnation != peer.entry->incarnation) {
+    if (target.incarnation != peer.entry->incarnation) {
       target = {.address = address, .incarnation = peer.entry->incarnation};
+    } else if (target.address != address) {
+      // After a failure, the path is overdue until the new address has been probed.
+      target = {.address = address,
+                .incarnation = target.incarnation,
+                .result = target.result,
+                .is_failure_outdated = target.has_failed()};
     } else if (has_reconnected) {
       target.is_probing = false;
       target.is_failure_outdated = target.has_failed();

@@ -141,10 +141,15 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
   if (clock_ < resume_time_ + kReportCollectionTime) return std::nullopt;
   // A leader that is cut off from the daemons would otherwise mark all of them down and then retire them,
   // which ends sessions that are working. A daemon without peers has no witness but its closed connection.
-  const bool is_corroborated =
-      evaluation.is_hearing_most || (daemon.incoming_flags & kSilent) != 0 ||
-      (observation.disconnect_time && observation.status && !observation.status->has_peers);
   const ClusterSettings& settings = map_.get_settings();
+  // After such a cut, a reporter can return before the daemon and the peers that hear it.
+  const auto is_reported_after_return = [&](const Path& path) {
+    return is_reported(path) &&
+           clock_ - observations_[path.peer].report_start_time >= settings.peer_query_timeout;
+  };
+  const bool is_corroborated =
+      evaluation.is_hearing_most || std::ranges::any_of(daemon.paths, is_reported_after_return) ||
+      (observation.disconnect_time && observation.status && !observation.status->has_peers);
   const Duration timeout = is_corroborated
                                ? settings.peer_query_timeout
                                : std::max(settings.peer_query_timeout, settings.isolated_leader_timeout);
@@ -159,7 +164,10 @@ std::optional<Verdict> FailureDetector::check_stall(Observation& observation, co
   const Duration map_delay = observation.contact_time - timers.map_progress_time;
   const bool has_old_map = map_delay >= kMapProgressTimeout;
   if (has_old_map || finding.has_impaired_path) timers.last_stall_time = clock_;
-  const Duration duration = track_condition(timers.stall_time, !finding.stalled_peers.empty(), clock_);
+  // A second fault can make a bad path only overdue for a while, which must not restart the hysteresis.
+  const bool is_stall_pending =
+      !finding.stalled_peers.empty() || (timers.stall_time && finding.has_impaired_path);
+  const Duration duration = track_condition(timers.stall_time, is_stall_pending, clock_);
   const auto make_verdict = [&](std::optional<StallCause> cause) {
     return Verdict{entry.name, map_.get_epoch(), entry.state, entry.cause, {}, cause};
   };

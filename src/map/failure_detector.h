@@ -99,6 +99,8 @@ class FailureDetector {
     MapEpoch address_epoch;
     std::optional<Status> status;
     Duration contact_time = kNever;           // Of the last status, in any state.
+    Duration last_report_time = kNever;       // The same, without late statuses.
+    Duration report_start_time{};             // Of the first such status after the daemon was unheard.
     std::optional<Duration> disconnect_time;  // See DaemonStatus.is_disconnected.
     StateTimers timers;
   };

@@ -136,7 +136,11 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
     observation.status->stall_cause = static_cast<StallCause>(status.stall_cause());
   observation.disconnect_time.reset();
   observation.timers.status_time = clock_;
-  if (!status.is_late()) observation.timers.report_time = clock_;
+  if (!status.is_late()) {
+    if (clock_ - std::exchange(observation.last_report_time, clock_) >= map_.get_settings().status_timeout)
+      observation.report_start_time = clock_;
+    observation.timers.report_time = clock_;
+  }
   observation.contact_time = clock_;
 }
 

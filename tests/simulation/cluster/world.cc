@@ -156,7 +156,8 @@ void World::check_mark_down(const MapEntry& entry) {
   if (record.fault_end_time >= fault_start) return;
   const TimePoint unobserved_time =
       entry.cause == StateCause::crash ? record.isolated_time : record.unreported_time;
-  const bool is_lost = entry.cause == StateCause::crash || entry.cause == StateCause::silence;
+  const bool is_lost = entry.cause == StateCause::crash || entry.cause == StateCause::silence ||
+                       entry.cause == StateCause::peer_reports;
   environment_.require_invariant(is_lost && std::min(record.hidden_time, unobserved_time) >= fault_start,
                                  "healthy {} was marked down, cause {}", entry.name, to_string(entry.cause));
 }

@@ -26,6 +26,23 @@ TEST(AddressCheckerTest, ProbesFromBeforeAReconnectDoNotMakeAnAddressUnreachable
   EXPECT_EQ(checker.get_flags(entry.name, now), map::kUnreachable);
 }
 
+TEST(AddressCheckerTest, FailedPathIsOverdueUntilItsNewAddressIsProbed) {
+  map::MapEntry entry{{.name = "daemon.1", .address = {"192.0.2.1", 7000}}};
+  AddressChecker checker;
+  TimePoint now = TimePoint() + 1h;
+  const auto finish_probes = [&](ProbeResult result) {
+    for (const AddressProbe& probe : checker.take_probes()) checker.handle_probe_result(probe, result);
+  };
+  checker.set_peers({{.entry = &entry, .is_heard = true}}, now);
+  finish_probes(ProbeResult::failed);
+
+  ++entry.address.port;
+  checker.set_peers({{.entry = &entry, .is_heard = true}}, now += 1s);
+  EXPECT_EQ(checker.get_flags(entry.name, now), map::kOverdue);
+  finish_probes(ProbeResult::reached);
+  EXPECT_EQ(checker.get_flags(entry.name, now), map::kReachable);
+}
+
 // After the end of an outage, the source IP can answer while an earlier probe of the address still fails.
 TEST(AddressCheckerTest, AddressIsWrongOnlyIfItFailsAfterTheSourceIpHasAnswered) {
   const map::MapEntry entry{{.name = "daemon.1", .address = {"192.0.2.1", 7000}}};

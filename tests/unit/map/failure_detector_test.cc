@@ -65,6 +65,34 @@ TEST_F(FailureDetectorTest, LastingAddressReportsDoNotDisplaceTheQueryOfAnUnhear
   EXPECT_EQ(verdict->cause, StateCause::silence);
 }
 
+// A second fault silences the peer, which makes its failed probe meaningless.
+TEST_F(FailureDetectorTest, OverduePathDoesNotRestartTheStallHysteresis) {
+  add_daemons(2);
+  run_for(kWitnessHoldTime);
+  const auto report_path = [&](PathFlags flags, Duration duration) {
+    clear_path_reports(statuses[0]);
+    add_path_report(statuses[0], make_name(1), flags);
+    return run_for(duration);
+  };
+  EXPECT_THAT(report_path(kUnreachable, 1s), testing::IsEmpty());
+  EXPECT_THAT(report_path(kOverdue, 3s), testing::IsEmpty());
+  EXPECT_THAT(report_path(kSilent, kEvaluationInterval),
+              testing::Contains(testing::Field(&Verdict::stall_cause, StallCause::network)));
+}
+
+TEST_F(FailureDetectorTest, FirstReporterAfterTheLeadersIsolationMarksNoDaemonDown) {
+  add_daemons(5);
+  run_for(kWitnessHoldTime);
+  proto::DaemonStatus reporter = statuses[0];
+  statuses.clear();
+  run_for(20s);
+  add_path_report(reporter, make_name(1), kSilent);
+  statuses = {reporter};
+  const auto is_mark_down = testing::Field(&Verdict::state, DaemonState::down);
+  EXPECT_THAT(run_for(4s), testing::Not(testing::Contains(is_mark_down)));
+  EXPECT_THAT(run_for(2s), testing::Contains(is_mark_down));
+}
+
 TEST_F(FailureDetectorTest, DaemonWithBadPathsToTenThousandPeersIsTheOnlyOneBlamed) {
   constexpr std::size_t kDaemonCount = 10'000;
   add_daemons(kDaemonCount);
