@@ -30,7 +30,10 @@ A send fails, and a client that answers is evicted, no sooner than before: after
 
 The simulator's figures include up to 100 ms between its observations. It now has mixed writes and unread replies.
 
-The early eviction applies only to a client that has never confirmed a message of that channel or has deferred ones, and only while others wait.
+The early eviction applies only while others wait, to a client that has never confirmed a message of that channel, has deferred ones and is paused,
+or has a quarter of the limit deferred. At first any deferred message sufficed. But the time since a client's last confirmation includes its wait for
+memory, so a healthy reader with a round trip of 300 ms was evicted beside clients that stopped. Starting that time at its next request did not help:
+it was still evicted in 15 of 40 runs.
 One that is paused or does not answer costs a round trip. One that runs and merely confirms nothing cannot be known before its first reply, so it costs
 100 to 150 ms if it asks for the whole limit, which is less than sending that much takes.
 
@@ -59,4 +62,5 @@ maxima. The inbox limit stays hard, because an application that is merely slow w
 
 - Requests that wait for accepted writes to stuck daemons also hold inbox memory, and its watermark can be below three quarters.
 - While stalled requests hold half of the inbox, a session that has one of them gets no second large message.
+- A slow client can be evicted early during its first reply, or with a quarter of the limit deferred.
 - A `send_or_defer` that waits for a stuck peer still pauses its source's channel.

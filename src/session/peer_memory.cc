@@ -11,6 +11,8 @@ constexpr int kTicksPerCreditReturn = 8;
 constexpr Duration kRecentMessageInterval = std::chrono::seconds(2);
 // The stall that confirms an early eviction.
 constexpr Duration kEarlyStallTimeout = std::chrono::milliseconds(100);
+// A client whose deferred messages exceed this fraction of the send limit can be evicted early.
+constexpr std::size_t kEarlyBacklogDivisor = 4;
 
 void add_sample(LatencyHistogram& histogram, Duration latency) {
   const auto bound_count =
@@ -214,10 +216,15 @@ bool Peer::should_evict_client(TimePoint now) const {
     holds_memory = true;
     const TimePoint confirmed_at =
         std::max(session_created_at_, channel.sender.get_quota().get_release_time(now));
-    const bool is_unproven = account.get_deferred_bytes() > 0 || channel.sender.get_confirmed().value == 0;
+    // That time includes its wait for this process, so a client that has read before may be merely slow.
+    const bool is_unproven = channel.sender.get_confirmed().value == 0 ||
+                             account.get_deferred_bytes() > budget.get_limit_bytes() / kEarlyBacklogDivisor;
+    const bool is_paused = liveness_.is_responsive() && !liveness_.is_ready(channel.index);
+    const bool shows_no_reading =
+        is_unproven ? account.get_stall_time() >= kEarlyStallTimeout || !liveness_.is_ready(channel.index)
+                    : is_paused && account.get_deferred_bytes() > 0;
     is_stuck |= account.get_stall_time() >= kStuckTimeout;
-    is_stuck_early |= follows_eviction && is_unproven && now - confirmed_at >= kStuckTimeout &&
-                      (account.get_stall_time() >= kEarlyStallTimeout || !liveness_.is_ready(channel.index));
+    is_stuck_early |= follows_eviction && shows_no_reading && now - confirmed_at >= kStuckTimeout;
   }
   // A peer that runs and has work for this process reconnects within kProbeTimeout.
   const bool is_gone =

@@ -113,6 +113,43 @@ TEST(SessionCallTest, LargeWritesForAStuckReplicaDoNotSlowTheSessionsOtherWrites
   simulation.finish_run();
 }
 
+// Other clients stop reading all the time. The reader needs a round trip of 300 ms for each reply, and its
+// wait for memory is no stall.
+TEST(SessionCallTest, EvictionsDoNotEndTheSessionOfASlowReader) {
+  constexpr std::size_t kClientCount = 40;
+  constexpr std::size_t kReadCount = 4;
+  for (std::size_t reader_index = 0; reader_index < kClientCount; ++reader_index) {
+    Simulation simulation(1, {.client_count = kClientCount,
+                              .limit_bytes = 1 << 20,
+                              .max_message_bytes = 64 << 10,
+                              .latency = 150ms,
+                              .record_bytes = wire::kMaxRecordFrameBytes,
+                              .send_interval = 1'000'000h,
+                              .payload_bytes = 64 << 10,
+                              .has_fixed_size = true,
+                              .has_calls = true});
+    const auto get_client = [&](std::size_t index) -> Process& { return simulation.get_process(2 + index); };
+    const auto send_reads = [&](std::size_t index, std::size_t count) {
+      for (; count > 0; --count)
+        get_client(index).application.get_calls().send_request(get_client(index).get_link("daemon.0"), 0);
+    };
+    for (std::size_t index = 0; index < kClientCount; ++index) {
+      send_reads(index, 1);
+      simulation.run_for(500ms);
+    }
+    simulation.run_for(10s);
+    for (std::size_t index = 0; index < kClientCount; ++index) {
+      send_reads(index, kReadCount);
+      if (index != reader_index) get_client(index).application.pause_all_deliveries();
+      simulation.run_for(100ms);
+    }
+    simulation.run_for(20s);
+    EXPECT_GT(simulation.get_statistics().notices.count(ResetReason::evicted), 0U);
+    EXPECT_EQ(get_client(reader_index).application.get_calls().get_reply_count(), 1 + kReadCount)
+        << "reader_index " << reader_index;
+  }
+}
+
 TEST(SessionCallTest, OneSessionDoesNotFillAWorkersQueue) {
   Options options = make_call_options();
   options.limit_bytes = 64 << 20;
