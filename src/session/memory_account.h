@@ -27,6 +27,8 @@ class MemoryAccount {
   void set_overtaken_bytes(std::size_t bytes) { overtaken_bytes_ = bytes; }
   // A message waits for a stalled peer, so it counts as stalled at once.
   void add_stalled_bytes(std::size_t bytes);
+  // No message is on its way to the unused capacity. Takes effect with the next change of the capacity.
+  void clear_needed_bytes() { needed_bytes_ = used_bytes_; }
   // Deferred messages count toward the budget, and need no capacity.
   void add_deferred_bytes(std::size_t bytes);
   void remove_deferred_bytes(std::size_t bytes);

@@ -126,6 +126,9 @@ Result<void> ReceiveChannel::handle_credit_return(std::size_t returned_bytes) {
                                      granted_bytes_);
   }
   granted_bytes_ -= returned_bytes;
+  // The return may have crossed a grant. The rest is then too small for its message, and would keep the
+  // repeated request waiting if it counted as active.
+  account_.clear_needed_bytes();
   return_borrowed_surplus();
   return {};
 }

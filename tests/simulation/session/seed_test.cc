@@ -34,6 +34,11 @@ INSTANTIATE_TEST_SUITE_P(From, SessionSeedTest,
 // A follower dialed although it had a spare connection, after a Restart arrived on that connection.
 TEST(SessionRegressionTest, SeedKeepsEveryPromise) { EXPECT_NO_THROW(run_seed(168964)); }
 
+// A credit return crossed a grant, and the repeated request waited 4 s for the rest of that grant.
+TEST(SessionRegressionTest, CreditReturnThatCrossesAGrantDelaysNoMessage) {
+  EXPECT_NO_THROW(run_seed(380723));
+}
+
 // A healthy client waited 1,150 ms beside dying readers.
 TEST(SessionRegressionTest, DyingReadersDelayNoClientByASecond) {
   for (const std::uint64_t seed : {291221, 414317, 538283, 881426}) EXPECT_NO_THROW(run_seed(seed)) << seed;
