@@ -25,7 +25,6 @@ State::State(const Config& initial_config, const LogMetadata& metadata, Log init
       log(std::move(initial_log)),
       draw_random_(std::move(draw_random)),
       metadata_(metadata),
-      written_metadata_(metadata),
       origin_(metadata.initial_membership.compute_fingerprint()),
       next_write_id_(draw_random_() / 2 + 1),
       settled_index_(metadata.settled_index.value_or(LogIndex{})),
@@ -35,8 +34,8 @@ State::State(const Config& initial_config, const LogMetadata& metadata, Log init
 
 void State::raise_term(Term term) {
   if (term <= metadata_.term) return;
-  metadata_.term = term;
-  metadata_.voted_for = kNoVote;
+  update_metadata(metadata_.term, term);
+  set_vote(kNoVote);
   // The entries that a held acknowledgement reports may now be replaced before they reach the disk.
   std::erase_if(held_messages_,
                 [](const HeldMessage& held) { return held.outgoing.message.type >= MessageType::pre_vote; });
@@ -53,7 +52,7 @@ const Membership& State::get_initial_membership() const {
 }
 
 void State::set_initial_membership(const Membership& membership) {
-  metadata_.initial_membership = membership;
+  update_metadata(metadata_.initial_membership, membership);
   origin_ = membership.compute_fingerprint();
 }
 
@@ -94,7 +93,7 @@ const Fork* State::find_conflict(const PeerMessage& message) const {
 }
 
 void State::merge_registration(MonitorId id, Registration registration) {
-  if (registration > get_registration(id)) metadata_.registrations[id] = registration;
+  if (registration > get_registration(id)) update_metadata(metadata_.registrations[id], registration);
 }
 
 void State::merge_registrations(MonitorId sender, const PeerMessage& message) {
@@ -112,7 +111,7 @@ void State::claim_generation(bool is_forced) {
   for (const auto& [id, registration] : metadata_.registrations)
     highest = std::max(highest, registration.generation);
   const std::uint64_t number = (highest.value >> 32) + (is_forced ? kForcedGenerationIncrement : 1);
-  metadata_.generation = {number << 32 | draw_random_() >> 32};
+  update_metadata(metadata_.generation, {number << 32 | draw_random_() >> 32});
   merge_registration(config.id, {metadata_.generation});
 }
 
@@ -122,7 +121,7 @@ void State::confirm_generation() {
 }
 
 void State::release_generation() {
-  metadata_.generation = {};
+  update_metadata(metadata_.generation, {});
   set_disk_current(false);
   draw_run_id();
 }
@@ -231,7 +230,7 @@ void State::send_when_durable(MonitorId recipient, PeerMessage message) {
 }
 
 bool State::has_unwritten_changes() const {
-  return log.has_unwritten_changes() || is_disk_probe_due_ || metadata_ != written_metadata_;
+  return log.has_unwritten_changes() || is_disk_probe_due_ || has_unwritten_metadata_;
 }
 
 std::uint64_t State::get_covering_write() const {
@@ -249,12 +248,13 @@ void State::probe_disk_if_idle() {
 
 void State::start_write() {
   if (!is_write_completed(started_write_count_) || !has_unwritten_changes()) return;
-  is_disk_probe_due_ = false;
+  is_disk_probe_due_ = has_unwritten_metadata_ = false;
   metadata_.previous_write_id = std::exchange(metadata_.write_id, next_write_id_++);
   metadata_.settled_index = settled_index_;
   LogWrite& write = ready.write.emplace(LogWrite{.metadata = metadata_});
   log.start_write(write);
-  written_metadata_ = metadata_ = write.metadata;
+  metadata_.base = write.metadata.base;
+  metadata_.last_index = write.metadata.last_index;
   ++started_write_count_;
   write_start_time_ = now;
 }

@@ -31,8 +31,8 @@ class State {
   [[nodiscard]] Term get_term() const { return metadata_.term; }
   // Does nothing unless `term` is above the current term. Clears the vote.
   void raise_term(Term term);
-  void set_vote(MonitorId candidate) { metadata_.voted_for = candidate; }
-  void set_initialized() { metadata_.is_initialized = true; }
+  void set_vote(MonitorId candidate) { update_metadata(metadata_.voted_for, candidate); }
+  void set_initialized() { update_metadata(metadata_.is_initialized, true); }
 
   // The last list in the log, committed or not. While the disk stores none, the configured list.
   [[nodiscard]] const Membership& get_membership() const { return get_membership_at(log.get_last_index()); }
@@ -133,6 +133,14 @@ class State {
     OutgoingMessage outgoing;
   };
 
+  // `field` is a part of metadata_. Outside start_write, every change of metadata_ must use this function.
+  template <typename Field>
+  void update_metadata(Field& field, const Field& value) {
+    if (field == value) return;
+    field = value;
+    has_unwritten_metadata_ = true;
+  }
+
   [[nodiscard]] bool has_unwritten_changes() const;
   void describe_sender(PeerMessage& message) const;
   void merge_registration(MonitorId id, Registration registration);
@@ -141,7 +149,7 @@ class State {
   RunId run_id_{};
   std::uint64_t last_round_ = 0;
   LogMetadata metadata_;  // Its base and last_index are those of the latest write.
-  LogMetadata written_metadata_;
+  bool has_unwritten_metadata_ = false;
   std::uint64_t origin_;                        // The fingerprint of metadata_.initial_membership.
   std::optional<Membership> store_membership_;  // At the last adopt_store.
   Generation confirmed_generation_;             // The last one that this process has confirmed.
