@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/perf_level.h>
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
@@ -338,6 +339,8 @@ std::shared_ptr<const Snapshot> RocksDatabase::create_snapshot() {
 }
 
 Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability durability) {
+  // The level is thread-local. By default each key comparison updates a counter that the monitor never reads.
+  rocksdb::SetPerfLevel(rocksdb::PerfLevel::kDisable);
   std::size_t batch_bytes = kRecordOverheadBytes + batch.metadata.size();
   for (const auto& [key, value] : batch.mutations) {
     batch_bytes += kRecordOverheadBytes + key.size() + (value ? value->size() : 0);

@@ -250,6 +250,7 @@ TEST_F(RocksDiskTest, DeletedKeysCostNothingUnderAnotherPrefixAndAreCompacted) {
     require_value(store->write_batch(batch, value ? Durability::synced : Durability::buffered));
   }
   const auto count_skipped_tombstones = [&](std::string_view prefix) {
+    rocksdb::SetPerfLevel(rocksdb::PerfLevel::kEnableCount);  // write_batch disables the counters.
     rocksdb::get_perf_context()->Reset();
     int key_count = 0;
     require_value(scan_prefix(*store->create_snapshot(), Family::key_value, prefix, "",
