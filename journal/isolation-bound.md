@@ -61,6 +61,8 @@ maxima. The inbox limit stays hard, because an application that is merely slow w
 ## Limits
 
 - Requests that wait for accepted writes to stuck daemons also hold inbox memory, and its watermark can be below three quarters.
+  With an inbox limit of 128 or 256 MiB, a send limit of 1 GiB and 20 replicas paused for 10 s, a healthy client waited 9.5 s. That breaks P3.
 - While stalled requests hold half of the inbox, a session that has one of them gets no second large message.
+  With the defaults, 8 replicas paused for 10 s and writes of 64 MiB, it waited 8.1 s, and a session without one 0.9 s. That breaks P3 too.
 - A slow client can be evicted early during its first reply, or with a quarter of the limit deferred.
 - A `send_or_defer` that waits for a stuck peer still pauses its source's channel.
