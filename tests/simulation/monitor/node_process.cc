@@ -95,6 +95,7 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
   if (!node) return write_log(LogLevel::error, node.error().message);
   node_ = std::move(*node);
   is_stopped_at_start_ = node_->is_stopped();
+  has_started_with_edited_list_ = cluster_.has_edited_list(id_);
   if (cluster_.is_foreign(id_) && !cluster_.has_old_disk(id_) && configured.members.size() > 2 &&
       !node_->is_stopped())
     cluster_.scheduler.report_violation(
@@ -105,7 +106,7 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
 // Any other stop, such as a failed cross-check, is a failure.
 bool NodeProcess::has_conflict() const {
   if (!node_ || !node_->is_stopped() || node_->get_failure()) return false;
-  const bool has_wrong_list = cluster_.has_edited_list(id_) && get_replica().get_metadata().write_id == 0;
+  const bool has_wrong_list = has_started_with_edited_list_ && get_replica().get_metadata().write_id == 0;
   return get_replica().get_status().excluding_fork || cluster_.is_foreign(id_) || has_wrong_list ||
          (is_stopped_at_start_ && cluster_.checker.coverage.conflict_count > 0);
 }

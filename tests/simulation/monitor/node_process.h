@@ -101,6 +101,7 @@ class NodeProcess final : public Process, monitor::Environment {
   std::set<std::string> reached_names_;          // The monitors whose address this run has reached.
   std::uint64_t sampled_sync_count_ = 0;
   bool is_stopped_at_start_ = false;
+  bool has_started_with_edited_list_ = false;  // A later correction takes effect only at a restart.
 };
 
 }  // namespace seqlink::monitor_simulation

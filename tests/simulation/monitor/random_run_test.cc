@@ -38,6 +38,11 @@ TEST_P(MonitorSeedTest, CoreKeepsEveryProperty) { run_shard("core", GetParam(), 
 TEST_P(MonitorSeedTest, NodeKeepsEveryProperty) { run_shard("node", GetParam(), 125); }
 INSTANTIATE_TEST_SUITE_P(Shards, MonitorSeedTest, testing::Range<std::uint64_t>(0, 8));
 
+// A paused monitor has stopped for its edited member list, and resumes after the list is corrected.
+TEST(MonitorRegressionTest, StopForAnEditedListIsExpectedUntilTheRestart) {
+  EXPECT_EQ(run_seed("node", 93419).violation, "");
+}
+
 TEST(MonitorReplayTest, OneSeedReproducesEveryPacket) {
   for (const std::string subject : {"core", "node"}) {
     for (std::uint64_t seed = 1; seed <= 20; ++seed) {
