@@ -204,3 +204,54 @@ and the requester's loop 63% (54%), of which 9% (3%) sent requests. Two I/O thre
 
 The watch comparison had measured before any watch renewed its request, and its last control ran while the leader still held the
 requests. It now writes through both waits. `make benchmark` had needed about two hours; its default is now one run of the documented rows.
+
+## Release 0.3.0: the third attempt
+
+Only local changes were tried, and no missed target was shown to be met. All figures are from a shared machine, with alternating runs under `taskset`.
+CPU time is unsteady there too: one binary's apply thread took 9.7 and 14.0 us for a write in two runs less than a minute apart.
+
+| Change | With, and without it | Kept |
+| --- | --- | --- |
+| A flag marks unwritten log metadata. A write copies it once instead of three times, and a flush no longer compares it | Leader CPU time for a lone write, with the next change too, 7 runs: 1,000 us (831 to 1,176) and 1,053 (885 to 1,134). No gain established | Yes: it removes work. The simulator's traces of 300 `core` and 60 `node` seeds are unchanged |
+| RocksDB's counters are off on the thread that writes | Thread-local accesses, of the apply thread's user time in 2 profiles each: 2% and 5% | Yes |
+| The leader wakes its log thread after its sends | Lone writes/s, 7 runs: 527 (433 to 711) and 540 (427 to 770) | No |
+| Client batches of 128 requests instead of 64 | 64 B writes/s, 5 runs: 58,700 and 54,800, and 61,200 before all these changes. Leader CPU time: 23.2 us (22.2 to 27.0) and 26.7 (25.9 to 27.8) | No: no gain in rate |
+| A memtable insertion hint for each key family | Skip list time relative to the monitor's own code, 2 profiles each: 1.47 and 1.30, against 1.53 and 1.43 | No: within the noise |
+| Staging tables without incremental writeback | Sync, MiB/s, 3 runs: 790 (766 to 939) and 898 (852 to 917) | No |
+
+Each flush still compares two member lists in `MemberDirectory::publish_changes`. Their indexes cannot replace that, because a new leader
+can put another list at the same index, and the function is not among the profile's top symbols.
+
+### Profiles
+
+**A pipelined 64 B write**, 256 in flight, in us of CPU time. These are the faster of two runs of each version, which for 0.3.0 differed by half.
+
+| Thread | 0.1.0, at 64,600/s | 0.3.0, at 69,000/s |
+| --- | --- | --- |
+| Leader, apply | 9.2: RocksDB 5.1, `monitor` 0.9 | 9.7: RocksDB 4.5, `monitor` 1.7 |
+| Leader, consensus | 5.4: kernel 2.7 | 6.9: kernel 3.9 |
+| Leader, clients | Part of the consensus thread | 4.7: kernel 1.6, `malloc` 1.2 |
+| Leader, log | 1.1 | 2.8: kernel 2.1 |
+| Follower, loop and log | 2.6 | 5.3 |
+| Client | 3.0 | 4.6 |
+
+The apply thread is the busiest, at 67%, so no thread is saturated. Its largest symbol is the skip list insertion, and the largest new one is
+a hash table lookup, presumably that of `SummaryCache`. The other threads cost about twice as much, and half of the increase is in the kernel.
+That suggests smaller groups of writes, each with its own `fdatasync`, messages and wake-ups, and the lower CPU time with batches of 128 agrees.
+Group sizes were not counted. `consensus` and `session` together take 1.3 us of the leader's loops, against 0.5.
+
+**The sync** of 1 GiB reached 885 MiB/s (882 to 911) against 1,052 (908 to 1,175), in 3 runs. Two profiles of each version, in ms of CPU time.
+The first pair precedes the changes above.
+
+| Thread | 0.1.0 | 0.3.0 |
+| --- | --- | --- |
+| The transfer's duration | 764; 889 | 948; 1,261 |
+| Requester, staging | 700; 810 | 797; 1,126 |
+| Requester, sealing | 377; 430 | 419; 466 |
+| Requester, loop | 516; 587 | 578; 723 |
+| Provider, scan | 560; 617 | 490; 777 |
+| Provider, loop and I/O threads | 625; 668 | 1,030; 1,307 |
+
+The staging thread is the bound in both versions, at 84 to 92% busy. Over 60% of its time is in the kernel, for buffered writes and their writeback,
+and most of the rest is RocksDB's table builder and its copies. That code is the same in both, and its extra time is spread over all these parts;
+the cause was not found. Building tables on two threads would raise the bound, and was not tried.
