@@ -276,14 +276,15 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
   polled_loop = this;
   const TimePoint now = Clock::now();
   // One of the two threads polls at least once a tick, so a long gap means that the process did not run.
-  if (const Duration gap = now - std::exchange(last_poll_at_, now);
-      gap > std::min(kMinPauseDuration, 6 * session::Peer::get_tick_interval(peer_settings_))) {
+  const Duration gap = now - std::exchange(last_poll_at_, now);
+  if (gap > std::min(kMinPauseDuration, 6 * session::Peer::get_tick_interval(peer_settings_))) {
     if (gap > kMinPauseDuration) last_pause_end_ = now;
     visit_links(link_table_.list_links(), [&](PeerLink& link) { link.handle_local_pause(gap, now); });
   }
   handle_socket_events(events, now);
   for (const auto& link : woken) link->handle_wakeup(now);
-  if (now >= get_next_tick_time()) handle_timers(now);
+  // A nearly idle loop ticks up to half an interval early, which saves it a wake-up.
+  if (now + std::min(gap, now - get_last_tick_time()) >= get_next_tick_time()) handle_timers(now);
   replay_scheduler_.update_batches(now);
   polled_loop = nullptr;
   return events.size();

@@ -16,13 +16,16 @@ Result<FileDescriptor> StallTimer::create_descriptor() {
 }
 
 void StallTimer::begin_phase(TimePoint now) {
-  are_phases_frequent_ = now - std::exchange(last_phase_at_, now) < 2 * kInterval;
+  const bool is_close = now - std::exchange(last_phase_at_, now) < 2 * kInterval;
+  close_phase_count_ = is_close ? close_phase_count_ + 1 : 0;
   if (expires_at_.load(std::memory_order_relaxed) < now + kInterval) set_expiry(now + 2 * kInterval);
 }
 
 void StallTimer::end_phase() {
-  // Otherwise the next phase probably postpones the timer before it expires.
-  if (!are_phases_frequent_) set_expiry({});
+  // After more, the next phase probably postpones the timer before it expires. An idle loop has this many for
+  // a request and its answer.
+  constexpr std::uint64_t kMaxIdlePhaseCount = 3;
+  if (close_phase_count_ <= kMaxIdlePhaseCount) set_expiry({});
 }
 
 void StallTimer::wake_waiter() { set_expiry(Clock::now()); }

@@ -32,7 +32,7 @@ class StallTimer {
   FileDescriptor descriptor_;
   std::atomic<TimePoint> expires_at_{};  // The clock's epoch while the timer is stopped.
   TimePoint last_phase_at_;
-  bool are_phases_frequent_ = false;
+  std::uint64_t close_phase_count_ = 0;  // Consecutive ones that began within two intervals of the last.
 };
 
 }  // namespace seqlink::detail

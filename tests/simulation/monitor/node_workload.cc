@@ -278,7 +278,7 @@ void NodeWorkload::submit_boot(Cluster& cluster) {
 void NodeWorkload::submit_operation(Cluster& cluster) {
   Scheduler& random = cluster.scheduler;
   retry_requests(cluster);
-  // F3: a sync request that goes straight to a monitor that is catching up.
+  // A sync request that goes straight to a monitor that is catching up.
   const MonitorId id = random.draw_below(cluster.get_machine_count());
   if (cluster.is_running(id) && !processes_[id]->is_complete()) {
     const MonitorId requester = (id + 1) % cluster.get_name_count();
