@@ -50,7 +50,7 @@ def plan_cluster(deployment: Deployment) -> list[FaultThread]:
 
 
 def plan_storm(deployment: Deployment) -> list[FaultThread]:
-    """The brief's F1: repeated mass mark-downs, while stuck peers hold the memory pool.
+    """Repeated mass mark-downs, while stuck peers hold the memory pool.
 
     36 daemons on 2 cores, so that MessengerConfig::limit_wakeups applies.
     """

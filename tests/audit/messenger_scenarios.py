@@ -229,7 +229,7 @@ def plan_forwarding(deployment: Deployment, is_ring: bool) -> list[FaultThread]:
 
 
 def plan_lock_cycle(deployment: Deployment) -> list[FaultThread]:
-    """The brief's F2: 40,000 messages a second to a daemon whose handlers block and connections change."""
+    """A lock cycle: 40,000 messages a second to a daemon whose handlers block and connections change."""
     add_daemons(deployment, 3, {}, ordinary_rate=2000, ordinary_max_bytes=[200] * 6, token_percent=1)
     busy_node, *other_nodes = deployment.daemons
     for node in other_nodes:

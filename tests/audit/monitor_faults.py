@@ -55,7 +55,7 @@ def interrupt_sync(deployment: Deployment, monitors: list[Node]) -> None:
 
 
 def run_restart_storm(deployment: Deployment, monitors: list[Node]) -> None:
-    """The brief's F3: all monitors restart, and for a while an empty one can reach only a half-filled one."""
+    """All monitors restart, and for a while an empty one can reach only a half-filled one."""
     tolerated_count = get_tolerated_count(deployment)
     half_filled, late, complete = monitors[0], monitors[1:tolerated_count], monitors[tolerated_count:]
     with deployment.record_fault("restart_storm", monitors) as fault:
