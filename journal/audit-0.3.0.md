@@ -14,11 +14,13 @@ reordered or altered a message, hid a missed write from a primary, or gave a wro
 | A21 | `overload --seed 3` | With limits of 8 MiB and 3 of 5 peers stuck, small messages between healthy daemons stopped for 5.2 s. A share was 218 bytes, less than a message's overhead, and the daemon dispatched nothing on its low channels | Changed in 131e62c, and not seen since. The failure depends on timing: two runs before that commit passed too |
 | A22 | `idle --seed 2`, e0bcaef | `slow_handshake`: `max_handshake_duration` was 11.246 s, the length of the process's own pause, which directly followed another pause. Every delivery was in time | Fixed. A pause was subtracted only from the attempts that a `Peer` held when the loop noticed it. `local_pause_test` reproduces both other cases: an attempt in the connector, and one that another thread ends first. Which of them the run hit is not known |
 | A23 | `budget` | After a forced recovery, a version is no longer a log index, and a dump did not say which version it holds | Fixed: the dump has a line `version` |
-| A24 | `storm --seed 1`, e0bcaef | With no fault of a monitor, no write committed for 3.4 s, and both watches got nothing for 1.5 s more. The one with a `request_timeout` of 2 s returned `unavailable` for 1.3 s, while its client's other requests succeeded again. It lost no change | A stall of the disk, which the product made longer for watches. That part is fixed; see below |
+| A24 | `storm --seed 1`, e0bcaef | With no fault of a monitor, no write committed for 3.4 s, and both watches got nothing for 1.5 s more. The one with a `request_timeout` of 2 s returned `unavailable` for 1.3 s, while its client's other requests succeeded again. It lost no change | First taken for a stall of the disk. That was wrong: see [A25](#the-final-audit) |
 
 A14, the second connection at the start of a `replay_*` scenario, did not occur in 18 runs of the three scenarios that had shown it.
 
 ### A24
+
+The inference about the disk in this section was [later disproved](#the-final-audit). The change to the log stands on its own test.
 
 The recorded history, in seconds:
 
@@ -100,3 +102,57 @@ No run was repeated on the same commit.
 
 On e0bcaef, the session simulator failed 4 of its seeds 1 to 1,000,000: 291221, 414317, 538283 and 881426. In each, a healthy client got no
 reply for 1,150 ms, against P3's 1 s.
+
+## The final audit
+
+A third model, which wrote none of the product, listed the promises again and compared them with the checks. It changed only the audit and
+two simulators. Each run had a 4-core virtual machine to itself. No scenario's limits, timing, workload or seed changed.
+
+### Promises and checks
+
+| Change by others since 87865ae | Verdict |
+| --- | --- |
+| c89d46f: `replication` enforces 1 s, not 2 | Stricter, and equal to P3. Every other scenario still allowed 5 s, or 2.2 s for maximum-size messages. The new check `isolation_gap` enforces 1 s there |
+| 01f2ca6: the send limit may be exceeded, with explicit channel maxima | The amount is that of P4, but the check allowed it at any time. It now needs a stuck peer. With the default maxima, the check still allows no excess |
+| Versions after a forced recovery; log IDs | The audit did not change. `budget` checks that new versions exceed all earlier ones |
+
+The audit does not check these promises from outside:
+
+| Promise | Checked by |
+| --- | --- |
+| A healthy peer is refused only when stuck daemons hold three quarters of the send limit | The session simulator |
+| The excess over the send limit. No run of the first pass reached it | The session simulator, `memory_budget_test` |
+| Admission keeps the queueing delay near 1 s | The session simulator |
+| Behavior without memory | `tests/integration/allocation` |
+| New versions for unconfirmed writes after a forced recovery; a second `init` | The monitor simulator, `history_test` |
+| The cluster is never healthy for 15 s while work is stopped | The cluster simulator |
+
+### Findings
+
+| # | Found by | Finding | State |
+| --- | --- | --- | --- |
+| A25 | `storm --seed 1`, d0d218b | A24 again: no commit for 3.1 s, and a watch with a `request_timeout` of 2 s returned `unavailable` for 1.2 s. Seed 1 writes one value of 16 MiB at that time. On two saturated cores that write took 4.5 s, and each watch then needed over 1 s to receive it | The documented result of a timeout, so the check was wrong. **It is now looser** in `storm` alone: `unavailable` is valid from that write's start until the watch has it, if the watch has had nothing for its timeout |
+| A26 | `storm --seed 1`, d0d218b | `late_on_writable` after 5.2 to 7.2 s, for sends to peers that were still starting | P3 gives a first connection 10 s. **The check now does too** |
+| A27 | `storm --seed 1`, d0d218b | The first `isolation_gap` reported up to 1.9 s. It counted the time from `on_writable` to the generator's next send | The check counts only waits, which were at most 0.76 s in that history. It omits `storm`, because P3 assumes CPU time. A wait there reached 1.04 s on seed 3 |
+| A28 | Session simulator, 33 seeds such as 2269 and 31988 | fc47ee4 raised the backoff after a refused dial to 4 s, and the simulator still required 1 s | The longer bound applies only to a server whose latest dial was refused |
+| A29 | Session seed 981779 | The check counted 10 s from before a working connection, which a late new incarnation of the peer had just closed | A bug of the simulator, fixed |
+| A30 | Session seed 380723 | Messages waited for 10 s: a credit return crossed its grant | **A bug of the product**, fixed in 06391af |
+| A31 | Monitor `node` seed 93419 | The simulator corrected a paused monitor's member list, and took its earlier stop for a failure | A bug of the simulator, fixed |
+| A32 | Cluster simulator, 8 seeds | 5 false mark-downs, and 3 unreachable addresses in a cluster that was healthy for 15 s | Seven pass since a127939, which changed the product and the oracle. **80740 is open**: see [path attribution](path-attribution.md) |
+
+To test A24's explanation, four machines ran `storm --seed 1` while a sampler read the monitors' kernel stacks and the disk's counters every 0.15 s.
+Three showed the stall. No thread stayed in disk I/O, and the two cores were busy throughout.
+
+### Runs
+
+| Commit | Runs | Failed |
+| --- | --- | --- |
+| d0d218b | All 24 scenarios, seed 1 | `storm` (A25, A27) |
+| d0d218b | `storm --seed 1` four times, with the sampler | All four (A27); three also with A25, and one with A26 |
+| d0d218b | Session simulator, 1,000,000 seeds | 35 (A28, A29, A30) |
+| d0d218b | Monitor simulator: `core`, 300,000 seeds; `node`, 100,000 | 0; 1 (A31) |
+| d0d218b | Cluster simulator, 600,000 seeds | 8 (A32) |
+| 342c233 | 15 scenarios, seeds 2 and 3 | 0 of 30 |
+| 342c233 | Session simulator, 1,000,000 seeds | 1 (A30) |
+| 0fb5386 | Monitor simulator, `node`, seeds 100,001 to 460,000 | 0 |
+| 1088ecc | Monitor simulator: `core` and `node`, 1,000,000 seeds each | 0; 0 |

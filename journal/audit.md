@@ -37,23 +37,24 @@ third seed shrinks the socket buffers. It does not reproduce the timing, so a fa
 | Handlers for one peer never overlap; a paused channel delivers nothing | messenger.h | `handler_overlap`, `delivery_while_paused` |
 | P2, across a receiver's restart too in a cluster; no traffic before the boot is committed | Requirements, guarantees | `old_incarnation_after_new` (by number and by true start order), `wrong_incarnation` |
 | P3: unaffected links keep delivering (no gap over 5 s), and the others within 10 s of the heal | Requirements, guarantees | `delivery_stopped`, `late_delivery`, `slow_handshake` |
+| P3: sends wait at most 1 s between two deliveries on a link that had no fault for 10 s. Not checked on a ring's channels, on a limited link, or in `storm`, which withholds CPU time | guarantees | `isolation_gap` |
 | P3 on a saturated link: a session lacks a connection only during its own fault and the 10 s after it | guarantees | `slow_reconnect`, `connection_lost` |
 | A replay to slow peers does not hold back a peer on another link: no message is over 5 s late from 10 s after its own fault | guarantees (P3) | `late_delivery`, `late_confirmation` |
 | A backlog drains in the time that the link's capacity explains | The audit's own limit, [below](#replay-over-a-limited-link) | `slow_drain` |
 | `on_connection_change` reports the latest state | messenger.h | `stale_connection_state` |
 | Acks and sends continue while a handler blocks; a confirmation takes at most 2 s | guarantees | `late_confirmation`, `delivery_stopped`, `send_blocked` |
-| P4: both limits hold, computed from the record and as reported; memory and descriptors are bounded | Requirements, guarantees | `send_queue_limit`, `inbox_limit`, `process_memory`, `descriptor_count` |
-| Refusals are the documented ones; `on_writable` follows within 5 s, or 10 s after a fault; a maximum-size message gets through | guarantees | `wrong_send_result`, `early_timeout`, `missing_on_writable`, `late_on_writable`, `send_starved` |
+| P4: both limits hold, computed from the record and as reported, apart from the stated excess beside a stuck peer; memory and descriptors are bounded | Requirements, guarantees | `send_queue_limit`, `inbox_limit`, `process_memory`, `descriptor_count` |
+| Refusals are the documented ones; `on_writable` follows within 5 s, or 10 s after a fault or the peer's first start; a maximum-size message gets through | guarantees | `wrong_send_result`, `early_timeout`, `missing_on_writable`, `late_on_writable`, `send_starved` |
 | A send is `unavailable` only if its peer is stuck: a fault affects that link, or the receiver has confirmed nothing for 0.5 s. `on_writable` follows | guarantees (P3) | `wrong_send_result`, `missing_on_writable`, `late_on_writable` |
-| A stuck replica or client stops no healthy one: small and large writes to healthy replicas succeed after a gap of at most 1 s, also on a session that carries writes for stuck ones. The check allows 1 s more for scheduling | guarantees (P3) | `delivery_stopped`, `healthy_write_failed`, `reset_without_cause` |
+| A stuck replica or client stops no healthy one: small and large writes to healthy replicas succeed after a gap of at most 1 s, also on a session that carries writes for stuck ones | guarantees (P3) | `delivery_stopped`, `healthy_write_failed`, `reset_without_cause` |
 | No replica misses a write unless its primary is told: by a refusal, by a withdrawal's callback before the next write arrives, or by the reset notice. A withdrawn call is never dispatched | guarantees (P1) | `silent_missed_write`, `never_sent_delivered`, `gap_or_reordering`, `duplicate`, `altered_message` |
 | A rejection reaches the caller with its error, and `cancel` returns true exactly if the result is `cancelled` | messenger.h | `wrong_call_result`, `call_result_count` |
 | Handlers that follow the channel rule never stall and are never reset, at any size | guarantees | `delivery_stopped`, `reset_without_cause`, `never_confirmed` |
-| However many peers stop at once, maximum-size messages reach the others after at most 1 s. The check allows 1 s more for scheduling | guarantees (P3) | `delivery_stopped` |
+| However many peers stop at once, maximum-size messages reach the others after at most 1 s | guarantees (P3) | `isolation_gap`, `delivery_stopped` |
 | `send_or_defer` is never refused for space, keeps its order, and loses nothing silently | messenger.h | `wrong_send_result`, `sequence_number` and those of P1 |
 | A call's callback runs exactly once and in time, with its own reply or a justified error | messenger.h | `call_result_count`, `wrong_call_result`, `late_call_result`, `late_reply` |
 | A dropped confirmation resets the session, and the sender gets the message back | messenger.h | `abandoned_without_reset`, `confirmed_message_lost`, `early_confirmation` |
-| A watch reports every change once and in order, or ends with `not_found`. It is `unavailable` only during a fault or the 10 s after it | monitor_client.h | `watch_gap`, `unexpected_watch_change`, `watch_stalled`, `wrong_result`, `wrong_error` |
+| A watch reports every change once and in order, or ends with `not_found`. It is `unavailable` only during a fault or the 10 s after it, or in `storm` while a value of 16 MiB is on its way | monitor_client.h | `watch_gap`, `unexpected_watch_change`, `watch_stalled`, `wrong_result`, `wrong_error` |
 | A revoked grant or certificate gives no access; a denied write has no effect; a revoked daemon neither joins, delivers nor evicts | renewing-certificates | `access_after_revocation`, `unexplained_version`, `altered_message`, `reset_without_cause` |
 | No write is lost to any minority of empty or stale disks, an edited member list, a duplicate monitor or a member change | fault-budget | Those of the next row |
 | Get, put, delete, compare-and-set and list pages are linearizable; a retry is applied once; `unavailable`, `would_block` and `shutting_down` have no effect; a callback runs once; no confirmed write is lost | monitor_client.h, fault-budget | `stale_index`, `reused_index`, `unexplained_version`, `wrong_result`, `wrong_error`, `request_exceeds_timeout` |
