@@ -58,11 +58,31 @@ So the hard limit gave way, by the least amount. Only if stalled accounts keep a
 watermark. The higher channels keep one message each above it. The excess is at most 49 MiB with the defaults, and a quarter of the limit with the largest
 maxima. The inbox limit stays hard, because an application that is merely slow would reach the excess.
 
+## Requests that wait for accepted writes
+
+Such a request holds inbox memory that nothing can take back. The table has a healthy client's longest wait in a pause of 10 s, from single runs on a busy machine.
+Each paused replica gets one write. The send limit is 1 GiB. "Before" is from earlier runs with the same limits.
+
+| Inbox, paused replicas, write | Before | With the transfer | And probes of idle daemons |
+| --- | --- | --- | --- |
+| 1 GiB, 8, 64 MiB; one is the client's own | 8.1 s | 1.1 s | 1.2 s |
+| 256 MiB, 20, 16 MiB | 9.5 s | 4.1 s | 0.6 s |
+| 128 MiB, 20, 8 MiB | 9.5 s | 4.2 s | 1.0 s |
+| 128 MiB, 40, 8 MiB | | 9.6 s | 1.4 s |
+| 1 GiB, 40, 16 MiB | | 1.4 s | 0.5 s |
+| 1 GiB, 11, 64 MiB | | 2.2 s | 0.5 s |
+
+The inbox transfers the charge for stalled bytes to the send limit, so the sum of the limits holds even if the application copies the payload.
+It transfers only until both have the same room: with equal limits, moving all of it would fill the send limit at half of the three quarters.
+Those bytes also count only half when the inbox decides whether stalled requests fill their session's window.
+
+The transfer alone admitted the requests in rounds of 500 ms, because an idle replica was not probed and so accepted its first write.
+Under overload idle daemons are still not probed, for the cost measured above.
+
 ## Limits
 
-- Requests that wait for accepted writes to stuck daemons also hold inbox memory, and its watermark can be below three quarters.
-  With an inbox limit of 128 or 256 MiB, a send limit of 1 GiB and 20 replicas paused for 10 s, a healthy client waited 9.5 s. That breaks P3.
-- While stalled requests hold half of the inbox, a session that has one of them gets no second large message.
-  With the defaults, 8 replicas paused for 10 s and writes of 64 MiB, it waited 8.1 s, and a session without one 0.9 s. That breaks P3 too.
+- A request and its forward count twice. Channel 0's two watermarks therefore end the transfer at half of their sum less one message: by calculation at 720 MiB with the
+  defaults, and at 440 MiB with an inbox of 128 MiB. That is below three quarters, and breaks P3. If the forward is a copy, the two limits hold no more.
+  If it shares the payload, it could count once. That needs a link from each queued message to its request, which was not built.
 - A slow client can be evicted early during its first reply, or with a quarter of the limit deferred.
 - A `send_or_defer` that waits for a stuck peer still pauses its source's channel.

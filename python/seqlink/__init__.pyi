@@ -38,7 +38,7 @@ class UnavailableError(Error):
     """The request could not be served, and had no effect."""
 
 class PeerStuckError(UnavailableError, WouldBlockError):
-    """The message was not accepted, because memory is short and the peer has made no progress for 1 s."""
+    """The message was not accepted, because memory is short and the peer has made no progress for 0.75 s."""
 
 class RejectedError(Error):
     """The peer answered Session.call with Delivery.reject. `code` is the error that it gave."""
