@@ -192,7 +192,7 @@ class PausedReplicasTest : public testing::Test {
       const auto& client = static_cast<const Process&>(*session.message_counterpart->link->process);
       const std::size_t index = client.get_node_index() - options_.daemon_count;
       return get_primary().get_link(
-          get_primary().world.daemon_names[1 + (index > 0 ? index : first_client_target_)]);
+          get_primary().world.daemon_names[1 + (index > 0 ? index : std::exchange(first_client_target_, 0))]);
     };
     for (std::size_t index = 0; index < options_.client_count; ++index) send_write(index, 0);
     simulation_->run_for(5s);
@@ -230,7 +230,7 @@ class PausedReplicasTest : public testing::Test {
                    .send_interval = 1'000'000h,
                    .has_calls = true};
   std::optional<Simulation> simulation_;
-  std::size_t first_client_target_ = 0;  // 0 is the healthy replica.
+  std::size_t first_client_target_ = 0;  // The replica of client 0's next write. 0 is the healthy one.
 };
 
 TEST_F(PausedReplicasTest, ClientWithAStalledWriteStillWritesToAHealthyReplica) {
@@ -239,9 +239,20 @@ TEST_F(PausedReplicasTest, ClientWithAStalledWriteStillWritesToAHealthyReplica) 
   first_client_target_ = 1;
   send_write(0);
   simulation_->run_for(1s);
-  first_client_target_ = 0;
   pause_replicas_in_turn();
   ASSERT_GT(get_primary().inbox_budget.get_used_bytes(), 8 * kPayloadBytes);
+  for (int count = 0; count < 5; ++count) EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  simulation_->finish_run();
+}
+
+TEST_F(PausedReplicasTest, ClientWithAStalledWriteWaitsOneTimeoutForReplicasThatPauseTogether) {
+  start_cluster(/*paused_count=*/8, /*send_limit_factor=*/1);
+  for (std::size_t index = 1; index < options_.client_count; ++index) {
+    simulation_->stop_process(1 + index, StopKind::pause);
+    send_write(index);
+  }
+  first_client_target_ = 1;
+  send_write(0);
   for (int count = 0; count < 5; ++count) EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
   simulation_->finish_run();
 }
