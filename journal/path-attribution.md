@@ -64,13 +64,33 @@ Seeds 1 to 600,000 had five false mark-downs:
 | Seeds | Cause | Result |
 | --- | --- | --- |
 | 159462, 390705, 493327 | After the leader's isolation, the first daemon that returned was one with bad paths, and its report corroborated the silence of the others | A report corroborates only after its sender has been heard for `peer_query_timeout_s` |
-| 240731 | One of two hosts is cut from the monitors, and the other from its peers. That looks like a power loss | The oracle already accepted this case as `silence`, and now also as `peer_reports` |
-| 80740 | **Open.** A daemon's connections are aborted, the only other host's dials are rejected, and 120 ms later the leader is cut off, so nothing can contradict the `crash` | A newer status of the witness would prevent it, but takes longer than the 1 s for a crash |
+| 240731 | One of two hosts is cut from the monitors for 12.7 s, and the other from its peers. After a power loss the monitors would get the same messages, and the mark-down would be due in 10 s | Undecidable. The oracle accepts it as `silence` or `peer_reports`, but only if no monitor answered the daemon. Aborted connections alone used to excuse both for 10 s |
+| 80740 | A daemon's connections are aborted, the only other host's dials are rejected, and 120 ms later the leader is cut off, so nothing can contradict the `crash` | Each witness must report the refusal again, at least 500 ms after the close |
+
+The monitors' commit times come from the generator that also draws the faults, so a seed's later faults change with the detector. Only the scripted cases are regression tests.
+
+| The repeated refusal of seed 80740 | Result |
+| --- | --- |
+| The witness's next periodic status | Misses the 1 s for a crash |
+| An urgent status after 800 ms | Up to 12 more messages between monitors for one crash that 29 peers report |
+| **An ordinary status after 650 ms, if the peer is still up** | Chosen. The leader evaluates it at once if a verdict waits for it. A crash with enough witnesses for an immediate verdict waits for nothing |
+
+A witness of release 0.2.0 repeats only with its periodic status, and so does one whose refusal precedes the close by over 150 ms.
 
 **Open:** while the listeners of several peers accept a name query and never answer, a probe fails after 8 s, so the stall can take about 20 s.
 The simulator has no such fault. Without the longer timeout, a cold start of 400 daemons on one core never ended. Giving it only to
 queries of several hosts was tried and removed: on a busy machine, that cold start took 40, 47 and 89 CPU-s and once did not end in 130 s,
 against 40, 42 and 47.
+
+Also tried and removed: a probe that has run for 5 s makes its path slow, which stalls it without a query or a further probe. With such a fault added, the simulator then met
+the 15 s, and missed it without. But cold starts of 400 daemons of 20 peers, each on one core of a busy machine, got worse, probably because each stall costs an epoch:
+
+| 9 runs each | Ended without a violation, CPU-s | Ended with a reconnect over 10 s | Not ended in 140 s |
+| --- | --- | --- | --- |
+| Without | 8 runs: 34 to 65 | 0 | 1 |
+| With | 2 runs: 40, 42 | 3 runs: 74 to 96 CPU-s | 4 |
+
+Not built: the leader lists such paths as it lists unheard daemons, which makes the cluster unhealthy without an epoch.
 
 The cost: a crash whose close no serving monitor sees takes 7 s, not 4. A paused majority of daemons without peers is unhealthy
 at once, but down only at `isolated_leader_timeout_s`.

@@ -206,8 +206,20 @@ void Agent::handle_connection_change(const std::string& monitor_name, bool is_co
 }
 
 void Agent::handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation, TimePoint now) {
-  if (observer_.handle_refused_dial(peer_name, peer_incarnation))
-    schedule_urgent_status(map::kRefusalStatusInterval, now);
+  if (!observer_.handle_refused_dial(peer_name, peer_incarnation)) return;
+  schedule_urgent_status(map::kRefusalStatusInterval, now);
+  refusal_repeats_.push_back({now + map::kRefusalRepeatDelay, std::string(peer_name)});
+}
+
+// Returns whether a status is due. After most crashes the peer is already down, so none is.
+bool Agent::poll_refusal_repeats(TimePoint now) {
+  if (refusal_repeats_.empty() || now < refusal_repeats_.front().time) return false;
+  bool is_status_due = false;
+  while (!refusal_repeats_.empty() && refusal_repeats_.front().time <= now + map::kRefusalStatusInterval) {
+    is_status_due |= observer_.is_up_and_refusing(refusal_repeats_.front().peer_name);
+    refusal_repeats_.pop_front();
+  }
+  return is_status_due;
 }
 
 void Agent::handle_peer_connection(std::string_view peer_name, TimePoint now) {
@@ -222,12 +234,13 @@ void Agent::handle_timeout(TimePoint now) {
   const Duration lateness = now - next_status_time_;
   if (subscriber_.poll_monitor_change(now)) next_status_time_ = now;
   if (recovery_ && !recovery_->has_reached_peers && now >= recovery_->next_step_time) continue_recovery(now);
+  const bool is_repeat_due = poll_refusal_repeats(now);
   const bool is_urgent = now >= urgent_status_time_;
   if (now >= next_status_time_) {
     follow_own_entry(now);
     next_status_time_ = get_next_periodic_time(config_.boot_nonce, now);
     if (state_ == MemberState::up || state_ == MemberState::down) measure_health(lateness, now);
-  } else if (!is_urgent) {
+  } else if (!is_urgent && !is_repeat_due) {
     return;
   }
   send_status(is_urgent, now);
@@ -235,7 +248,8 @@ void Agent::handle_timeout(TimePoint now) {
 
 TimePoint Agent::get_next_deadline() const {
   const TimePoint deadline =
-      std::min({next_status_time_, urgent_status_time_, subscriber_.get_next_deadline()});
+      std::min({next_status_time_, urgent_status_time_, subscriber_.get_next_deadline(),
+                refusal_repeats_.empty() ? TimePoint::max() : refusal_repeats_.front().time});
   return recovery_ && !recovery_->has_reached_peers ? std::min(deadline, recovery_->next_step_time)
                                                     : deadline;
 }

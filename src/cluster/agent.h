@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <set>
 #include <string>
@@ -80,6 +81,11 @@ class Agent {
 
  private:
   // The steps from a mark-down to the request to be marked up.
+  struct RefusalRepeat {
+    TimePoint time;
+    std::string peer_name;
+  };
+
   struct Recovery {
     MapEpoch down_epoch;
     bool is_suspected = false;
@@ -97,6 +103,7 @@ class Agent {
   void continue_recovery(TimePoint now);
   void set_state(MemberState state);
   [[nodiscard]] map::proto::DaemonStatus::Request get_request() const;
+  [[nodiscard]] bool poll_refusal_repeats(TimePoint now);
   void schedule_urgent_status(Duration min_interval, TimePoint now);
   void measure_health(Duration lateness, TimePoint now);
   void send_status(bool is_urgent, TimePoint now);
@@ -115,6 +122,7 @@ class Agent {
 
   TimePoint next_status_time_;
   std::uint64_t status_sequence_ = 0;
+  std::deque<RefusalRepeat> refusal_repeats_;  // By time.
   TimePoint last_urgent_status_time_;
   TimePoint urgent_status_time_ = TimePoint::max();
   std::optional<map::proto::StallCause> stall_cause_;  // As of the last measure_health.

@@ -212,6 +212,12 @@ bool PeerObserver::handle_refused_dial(std::string_view peer_name, Incarnation p
   return (std::exchange(peer.flags, (peer.flags & map::kBadFlags) | map::kRefusing) & map::kRefusing) == 0;
 }
 
+bool PeerObserver::is_up_and_refusing(std::string_view peer_name) const {
+  const auto found = peers_.find(peer_name);
+  return found != peers_.end() && found->second.entry->state == DaemonState::up &&
+         (found->second.flags & map::kRefusing) != 0;
+}
+
 bool PeerObserver::handle_connection(std::string_view peer_name) {
   const auto found = peers_.find(peer_name);
   if (found == peers_.end()) return false;

@@ -46,6 +46,7 @@ class PeerObserver {
   // Fills in peer_count, peer_filter, the path reports and is_discounted.
   void add_reports(map::proto::DaemonStatus& status, TimePoint now) const;
 
+  [[nodiscard]] bool is_up_and_refusing(std::string_view peer_name) const;
   [[nodiscard]] AwaitedPeers get_awaited_peers() const { return awaited_peers_; }
   // Whether it hears peers that are up on several hosts outside its failure domain, or on all such hosts.
   [[nodiscard]] bool has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end,

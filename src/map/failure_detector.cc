@@ -31,6 +31,7 @@ std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
   advance_clock(now);
   const Evaluation evaluation = collect_evidence();
   update_queries(evaluation);
+  is_awaiting_refusal_ = false;
   std::vector<Verdict> verdicts;
   for (DaemonIndex index = 0; index < observations_.size(); ++index) {
     Observation& observation = observations_[index];
@@ -97,24 +98,33 @@ std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Eva
     observation.timers.crash_time.reset();
     return std::nullopt;
   }
+  const Duration min_repeat_time = *observation.disconnect_time + kMinRepeatedRefusalDelay;
   const auto is_refused = [&](const Path& path) {
     return (path.incoming & kRefusing) != 0 && !evaluation.findings[path.peer].is_suspect;
   };
-  Blame blame{StateCause::crash, "have their dials refused",
-              list_peers_by_host(evaluation.graph, daemon, is_refused)};
-  if (const auto local = std::ranges::find_if(daemon.paths, is_refused);
-      evaluation.graph.count_other_up_hosts(daemon.host) == 0 && local != daemon.paths.end()) {
-    blame.witnesses = {local->peer};
-  }
+  const auto is_refusal_repeated = [&](const Path& path) {
+    return is_refused(path) && observations_[path.peer].last_report_time >= min_repeat_time;
+  };
+  const auto list_witnesses = [&](const auto& is_witness) {
+    const auto local = std::ranges::find_if(daemon.paths, is_witness);
+    return evaluation.graph.count_other_up_hosts(daemon.host) == 0 && local != daemon.paths.end()
+               ? std::vector{local->peer}
+               : list_peers_by_host(evaluation.graph, daemon, is_witness);
+  };
+  const Blame blame{StateCause::crash, "have their dials refused", list_witnesses(is_refused)};
   const std::size_t peer_host_count = list_peers_by_host(evaluation.graph, daemon, [&](const Path& path) {
                                         return !evaluation.findings[path.peer].is_suspect;
                                       }).size();
   const bool is_immediate =
       blame.witnesses.size() >= std::clamp(peer_host_count, kRequiredHostCount, kImmediateCrashHostCount);
-  const bool has_witnesses = blame.witnesses.size() >= evaluation.graph.count_required_witnesses(daemon.host);
-  const Duration duration = track_condition(observation.timers.crash_time, has_witnesses, clock_);
-  if (!is_immediate && duration < kCrashConfirmationTime) return std::nullopt;
-  return make_mark_down(observation, blame);
+  const std::size_t required_count = evaluation.graph.count_required_witnesses(daemon.host);
+  const Duration duration =
+      track_condition(observation.timers.crash_time, blame.witnesses.size() >= required_count, clock_);
+  if (is_immediate) return make_mark_down(observation, blame);
+  if (duration < kCrashConfirmationTime) return std::nullopt;
+  if (list_witnesses(is_refusal_repeated).size() >= required_count) return make_mark_down(observation, blame);
+  is_awaiting_refusal_ = true;
+  return std::nullopt;
 }
 
 std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const Evaluation& evaluation) const {

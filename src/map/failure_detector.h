@@ -49,6 +49,8 @@ class FailureDetector {
 
   // As of the last evaluation.
   [[nodiscard]] const Queries& get_queries() const { return queries_; }
+  // Likewise: whether a crash verdict lacks only a repeated report of a refusal.
+  [[nodiscard]] bool is_awaiting_refusal() const { return is_awaiting_refusal_; }
 
  private:
   static constexpr Duration kNever = -std::chrono::days(365);
@@ -148,6 +150,7 @@ class FailureDetector {
   PeerKeyTable peer_keys_;
   FaultLocator locator_;
   Queries queries_;
+  bool is_awaiting_refusal_ = false;
 };
 
 }  // namespace seqlink::map

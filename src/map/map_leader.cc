@@ -52,7 +52,8 @@ MapLeader::MapLeader(const DaemonMap& map, MapHost& host, TimePoint now)
 
 void MapLeader::handle_status(const proto::DaemonStatus& status, TimePoint now) {
   detector_.record_status(status, now);
-  has_urgent_status_ |= is_urgent_status(status);
+  has_urgent_status_ |=
+      is_urgent_status(status) || (detector_.is_awaiting_refusal() && !status.refusing_peers().empty());
   if (make_requested_entry(map_, status)) requests_[status.name()] = status;
 }
 

@@ -15,6 +15,8 @@ inline constexpr Duration kStatusInterval = std::chrono::seconds(1);
 // wait for, and the return of a peer that is down or has refused.
 inline constexpr Duration kRefusalStatusInterval = std::chrono::milliseconds(10);
 inline constexpr Duration kRecoveryStatusInterval = std::chrono::milliseconds(100);
+// A refusal by a peer that is still up is reported again after this time. See kMinRepeatedRefusalDelay.
+inline constexpr Duration kRefusalRepeatDelay = std::chrono::milliseconds(650);
 // A peer that has been silent for less counts as heard. This exceeds the interval of an observed peer's
 // keepalives, which also carry its progress.
 inline constexpr Duration kHeardThreshold = std::chrono::seconds(3);
@@ -47,6 +49,9 @@ inline constexpr Duration kAddressQueryTime = std::chrono::seconds(4);
 // A live daemon whose connection closes has sent its next status, and dialed its observed peers, within this
 // time.
 inline constexpr Duration kCrashConfirmationTime = std::chrono::milliseconds(750);
+// That time proves nothing if the leader was cut off during it. So each witness must also report its refusal
+// in a status that arrives at least this long after the close.
+inline constexpr Duration kMinRepeatedRefusalDelay = std::chrono::milliseconds(500);
 // A daemon becomes stalled, and ceases to be, once its paths have been bad or good for this long.
 inline constexpr Duration kStallHysteresis = std::chrono::milliseconds(2500);
 // A daemon that shares its CPUs with overloaded ones is not down for silence until its last status is this
@@ -67,6 +72,10 @@ static_assert(2 * kStatusInterval + kForwardInterval < kReportCollectionTime);
 static_assert(2 * kStatusInterval + kForwardInterval < kReportLifetime);
 static_assert(kStatusInterval + kForwardInterval < kAttributionTime);
 static_assert(2 * kStatusInterval + kForwardInterval < kStallHysteresis);
+// A live daemon sends a status 2 * kLateDeliveryInterval after the close, and so before that witness.
+static_assert(2 * kLateDeliveryInterval + kForwardInterval < kMinRepeatedRefusalDelay);
+static_assert(kMinRepeatedRefusalDelay < kRefusalRepeatDelay);
+static_assert(kRefusalRepeatDelay + kForwardInterval < std::chrono::seconds(1), "the bound for a crash");
 
 // The "several hosts" that report a daemon, and that a daemon reaches before it asks to be marked up.
 inline constexpr std::size_t kRequiredHostCount = 2;

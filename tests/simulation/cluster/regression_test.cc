@@ -203,6 +203,49 @@ TEST_P(ClusterScenarioTest, RefusalsOfAnOldPortAreNoCrash) {
   }
 }
 
+// Seed 80740.
+TEST_P(ClusterScenarioTest, RefusalThatPrecedesTheLeadersIsolationIsNoCrash) {
+  for (int step_count = 1; step_count <= 40; ++step_count) {
+    start_cluster({.monitor_count = 1, .host_count = 2, .daemons_per_host = 1});
+    world->add_host_fault({0, PathFault::rejected_dials, Direction::outgoing}, 20s);
+    world->abort_connections(1);
+    world->run_for(step_count * kStep);
+    world->cut_monitor(0, Scope::everyone, 10s);
+    world->run_for(15s);
+    EXPECT_EQ(count_mark_downs(), 0) << step_count << " steps";
+  }
+}
+
+// The status that the previous case waits for must not depend on the phase of the status interval.
+TEST_P(ClusterScenarioTest, OneWitnessConfirmsACrashWithinASecondOfItsRefusedDial) {
+  for (Duration offset{}; offset < 1s; offset += 2 * kStep) {
+    start_cluster({.monitor_count = GetParam() % 2 * 4 + 1, .host_count = 2, .daemons_per_host = 1});
+    world->run_for(offset);
+    world->kill_daemon(1);
+    EXPECT_TRUE(wait_until_state(1, DaemonState::down, 100ms + 1s)) << "a simulated dial takes up to 100 ms";
+    EXPECT_EQ(world->get_entry(1).cause, StateCause::crash);
+  }
+}
+
+// Seed 240731. The monitors get the same messages in both runs, so the World must accept both mark-downs.
+TEST_P(ClusterScenarioTest, HostThatNoMonitorOrReporterHearsIsDownAsAfterAPowerLoss) {
+  std::vector<TimePoint> down_times;
+  for (const bool is_power_loss : {true, false}) {
+    start_cluster({.monitor_count = 1, .host_count = 2, .daemons_per_host = 1});
+    world->cut_host(0, Scope::peers, 1min);
+    world->run_for(20s);
+    if (is_power_loss) {
+      world->kill_daemon(1, true);
+    } else {
+      world->cut_host(1, Scope::monitors, 30s);
+    }
+    ASSERT_TRUE(wait_until_state(1, DaemonState::down));
+    down_times.push_back(world->get_environment().get_time());
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+  EXPECT_LE(std::chrono::abs(down_times[0] - down_times[1]), 3 * kStep) << "only the commit time differs";
+}
+
 // Seed 146333.
 TEST_P(ClusterScenarioTest, HostWhoseProbesAllFailedIsHealthySoonAfterTheRepair) {
   start_cluster({.host_count = 12, .daemons_per_host = 3, .has_client_network = true});

@@ -246,7 +246,7 @@ void World::record_isolation(const DaemonSlot& slot, const DaemonProcess& proces
     has_reporter |= find_process(*peer)->has_monitor_contact();
   }
   if (now - record.connected_time >= 500ms) record.isolated_time = now;
-  if (!has_reporter) record.unreported_time = now;
+  if (!has_reporter && !process.has_monitor_contact()) record.unreported_time = now;
 }
 
 // One of the two ends must show it.

@@ -102,7 +102,7 @@ class World {
     // together with one of the next two.
     TimePoint hidden_time;
     TimePoint isolated_time;    // When it last had had no working connection to another host for 500 ms.
-    TimePoint unreported_time;  // When it last had none to a peer that a monitor answers.
+    TimePoint unreported_time;  // When no monitor last answered it, or any peer that it had one to.
     TimePoint connected_time;   // When it last had a working connection to another host.
     TimePoint unheard_time;     // When the leader last listed it as unheard, which is unhealthy.
     TimePoint down_time;

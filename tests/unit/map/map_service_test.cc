@@ -118,6 +118,26 @@ TEST_F(MapServiceTest, CrashIsProposedAlthoughTheEpochBudgetIsUsedUp) {
   EXPECT_EQ(service.get_summary().down_count, 1);
 }
 
+TEST_F(MapServiceTest, CrashWithOneWitnessIsProposedAsSoonAsItsRefusalIsRepeated) {
+  boot_daemon("daemon.0");
+  boot_daemon("daemon.1");
+  DaemonStatus status = make_boot("daemon.1");
+  status.set_request(DaemonStatus::NONE);
+  status.set_map_epoch(service.get_epoch().value);
+  status.set_echoed_time_ms(now.time_since_epoch() / 1ms);
+  status.add_refusing_peers("daemon.0");
+  service.handle_disconnect("daemon.0#1", now);
+  send_status(status);
+  for (int tick = 0; tick < 5; ++tick) service.handle_tick(now += 250ms);
+  EXPECT_TRUE(proposals.empty());
+
+  send_status(status);
+  service.handle_tick(now += 1ms);
+  ASSERT_EQ(proposals.size(), 1);
+  commit_proposals();
+  EXPECT_EQ(service.get_summary().down_count, 1);
+}
+
 TEST_F(MapServiceTest, HeartbeatNamesOnlyTheQueriedPeersOfItsReceiver) {
   for (int index = 0; index < 100; ++index) send_status(make_boot("daemon." + std::to_string(index)));
   for (int round = 0; round < 40; ++round) commit_proposals();
