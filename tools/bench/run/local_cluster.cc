@@ -192,11 +192,13 @@ void LocalCluster::dump_monitors() {
   for (const std::uint32_t index : list_local_indexes(config_.placement.monitors)) {
     const std::filesystem::path path = check::get_monitor_dump_path(config_.history_directory, index);
     std::filesystem::remove(path);
+    // The shell separates the dump from standard error, which names any uncommitted log entries.
     auto dump = std::make_unique<SupervisedProcess>(
         "the dump of " + get_monitor_name(index),
-        std::vector<std::string>{deploy::get_sibling_program_path(kMonitorProgram), "dump", "--hash-values",
+        std::vector<std::string>{"/bin/sh", "-c", R"(exec "$@" >"$0")", path,
+                                 deploy::get_sibling_program_path(kMonitorProgram), "dump", "--hash-values",
                                  "--data-directory", monitors_[index].data_directory},
-        path);
+        config_.run_directory / "logs" / (get_monitor_name(index) + ".dump"));
     if (const Result<void> started = dump->start(); !started) print_warning(started.error().message);
     dumps.emplace_back(std::move(dump), path);
   }
