@@ -80,12 +80,12 @@ class Agent {
   [[nodiscard]] MapSubscriber& get_subscriber() { return subscriber_; }
 
  private:
-  // The steps from a mark-down to the request to be marked up.
   struct RefusalRepeat {
     TimePoint time;
     std::string peer_name;
   };
 
+  // The steps from a mark-down to the request to be marked up.
   struct Recovery {
     MapEpoch down_epoch;
     bool is_suspected = false;
