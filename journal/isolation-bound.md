@@ -58,7 +58,7 @@ So the hard limit gave way, by the least amount. Only if stalled accounts keep a
 watermark. The higher channels keep one message each above it. The excess is at most 49 MiB with the defaults, and a quarter of the limit with the largest
 maxima. The inbox limit stays hard, because an application that is merely slow would reach the excess.
 
-## Requests that wait for accepted writes
+## Requests that wait for accepted writes: a transfer, reverted
 
 Such a request holds inbox memory that nothing can take back. The table has a healthy client's longest wait in a pause of 10 s, from single runs on a busy machine.
 Each paused replica gets one write. The send limit is 1 GiB. "Before" is from earlier runs with the same limits.
@@ -79,9 +79,17 @@ Those bytes also count only half when the inbox decides whether stalled requests
 The transfer alone admitted the requests in rounds of 500 ms, because an idle replica was not probed and so accepted its first write.
 Under overload idle daemons are still not probed, for the cost measured above.
 
+**The transfer (c729d64, 594f00a) was reverted,** so the column "Before" holds. It passed its own tests and 76,000 seeds, but the audit and a larger sweep found three faults:
+
+- `update_transfer` ran only when the inbox served its waiters, so a charge stayed in the send limit after the stall. Five runs of `cluster` and `detection` never drained.
+- `overload --seed 1` measured 9.25 MB in an inbox of 8.39.
+- Session seed 765710 evicted a client without cause.
+
+A next attempt needs those three as tests. Counting a shared payload once would also remove the first limit below.
+
 ## Limits
 
-- A request and its forward count twice. Channel 0's two watermarks therefore end the transfer at half of their sum less one message: by calculation at 720 MiB with the
+- Even with the transfer, a request and its forward count twice. Channel 0's two watermarks therefore end the transfer at half of their sum less one message: by calculation at 720 MiB with the
   defaults, and at 440 MiB with an inbox of 128 MiB. That is below three quarters, and breaks P3. If the forward is a copy, the two limits hold no more.
   If it shares the payload, it could count once. That needs a link from each queued message to its request, which was not built.
 - A slow client can be evicted early during its first reply, or with a quarter of the limit deferred.

@@ -343,7 +343,7 @@ MessengerMetrics Runtime::get_metrics() const {
     metrics.send_queue_bytes += group->send_budget.get_used_bytes();
     metrics.deferred_bytes += group->send_budget.get_deferred_bytes();
     metrics.peak_send_queue_bytes += group->send_budget.get_peak_bytes();
-    metrics.inbox_bytes += group->inbox_budget.get_charged_bytes();
+    metrics.inbox_bytes += group->inbox_budget.get_used_bytes();
     metrics.peak_inbox_bytes += group->inbox_budget.get_peak_bytes();
   }
   add_thread_metrics(metrics);

@@ -89,13 +89,13 @@ void MemoryAccount::set_pool_bytes(std::size_t bytes) {
     loan.active_bytes =
         subtract_saturating(loan.queued_bytes, subtract_saturating(stalled_bytes_, overtaken_bytes_));
   if (activity_ != Activity::active && bytes > 0) loan.stalled_share_bytes = share_bytes_;
-  if (activity_ != Activity::active) loan.stalled_pool_bytes = bytes;
   budget_.replace_loan(channel_, std::exchange(loan_, loan), loan);
 }
 
 std::size_t MemoryAccount::get_window_bytes() const {
-  return get_exempt_bytes() == 0 || budget_.is_short_by_stalls() ? used_bytes_
-                                                                 : used_bytes_ - get_exempt_bytes();
+  return get_exempt_bytes() == 0 || budget_.is_short(budget_.active_bytes_)
+             ? used_bytes_
+             : used_bytes_ - get_exempt_bytes();
 }
 
 bool MemoryAccount::fits_window(std::size_t bytes, bool is_ready) const {

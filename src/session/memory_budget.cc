@@ -32,13 +32,11 @@ Watermarks derive_watermarks(std::size_t limit_bytes, const wire::MessageLimits&
 }  // namespace
 
 MemoryBudget::MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes,
-                           std::span<const std::size_t> channel_max_bytes, BudgetKind kind,
-                           MemoryBudget* send_budget)
+                           std::span<const std::size_t> channel_max_bytes, BudgetKind kind)
     : limit_bytes_(limit_bytes),
       stuck_limit_bytes_(kind == BudgetKind::send ? limit_bytes - limit_bytes / 4 : 0),
       limits_(derive_message_limits(limit_bytes, max_message_bytes, channel_max_bytes)),
       watermarks_(derive_watermarks(limit_bytes, limits_)),
-      send_budget_(send_budget),
       gate_(limit_bytes, stuck_limit_bytes_, limits_, watermarks_),
       free_share_bytes_(limit_bytes / kSharesDivisor) {
   for (ChannelPool& channel : channels_) channel.delay_limiter = DelayLimiter(limit_bytes);
@@ -80,12 +78,7 @@ bool MemoryBudget::has_other_waiter(const WakeupHandler& handler) const {
 void MemoryBudget::add_used_bytes(std::size_t bytes) {
   const std::size_t total = used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes;
   std::size_t peak = get_peak_bytes();
-  if (total <= peak) return;
-  // The transfer is read first: it falls only after the used bytes do.
-  const std::size_t transferred_bytes = transferred_bytes_;
-  const std::size_t charged_bytes = subtract_saturating(std::min(total, get_used_bytes()), transferred_bytes);
-  while (charged_bytes > peak &&
-         !peak_bytes_.compare_exchange_weak(peak, charged_bytes, std::memory_order_relaxed)) {
+  while (total > peak && !peak_bytes_.compare_exchange_weak(peak, total, std::memory_order_relaxed)) {
   }
 }
 
@@ -100,44 +93,11 @@ void MemoryBudget::replace_loan(Channel channel, const Loan& previous, const Loa
   active_bytes_.store(active_bytes_ + next.active_bytes - previous.active_bytes, std::memory_order_relaxed);
   returning_bytes_ += next.returning_bytes - previous.returning_bytes;
   stalled_share_bytes_ += next.stalled_share_bytes - previous.stalled_share_bytes;
-  stalled_pool_bytes_.store(stalled_pool_bytes_ + next.stalled_pool_bytes - previous.stalled_pool_bytes,
-                            std::memory_order_relaxed);
   channels_[channel].pool_bytes += next.pool_bytes - previous.pool_bytes;
   channels_[channel].queued_bytes += next.queued_bytes - previous.queued_bytes;
   channels_[channel].queued_account_count +=
       (next.queued_bytes > 0 ? 1 : 0) - (previous.queued_bytes > 0 ? 1 : 0);
   channels_[channel].active_bytes += next.active_bytes - previous.active_bytes;
-}
-
-bool MemoryBudget::is_short_by_stalls() const {
-  const std::size_t forwarded_bytes = send_budget_ != nullptr ? send_budget_->stalled_pool_bytes_.load() : 0;
-  return is_short(active_bytes_ + (forwarded_bytes + transferred_bytes_) / 2);
-}
-
-void MemoryBudget::update_transfer() {
-  const std::size_t previous_bytes = transferred_bytes_;
-  if (send_budget_ == nullptr || (previous_bytes == 0 && send_budget_->stalled_pool_bytes_ == 0)) return;
-  // A charge returns only when it fits below the watermarks again.
-  std::size_t min_bytes = 0;
-  std::size_t lower_bytes = 0;
-  for (Channel channel = 0; channel < kChannelCount; ++channel) {
-    lower_bytes += channels_[channel].pool_bytes;
-    min_bytes = std::max(min_bytes, subtract_saturating(lower_bytes, watermarks_[channel]));
-  }
-  MemoryBudget& send = *send_budget_;
-  const MutexLock lock(send.mutex_);
-  const std::size_t send_room_bytes =
-      subtract_saturating(send.watermarks_[0] + previous_bytes, send.pool_bytes_ + send.get_deferred_bytes());
-  const std::size_t stalled_bytes = pool_bytes_ - active_bytes_;
-  const std::size_t balanced_bytes = subtract_saturating(send_room_bytes + stalled_bytes, watermarks_[0]) / 2;
-  const std::size_t bytes = std::max(
-      min_bytes, std::min({stalled_bytes, send.stalled_pool_bytes_.load(), balanced_bytes, send_room_bytes}));
-  if (bytes == previous_bytes) return;
-  transferred_bytes_ = bytes;
-  send.replace_loan(0, {.pool_bytes = previous_bytes}, {.pool_bytes = bytes});
-  if (bytes > previous_bytes) return send.add_used_bytes(bytes - previous_bytes);
-  send.remove_used_bytes(previous_bytes - bytes);
-  send.serve_waiters();
 }
 
 std::size_t MemoryBudget::get_free_bytes(Channel channel, bool is_deferred,
@@ -151,7 +111,7 @@ std::size_t MemoryBudget::get_free_bytes(Channel channel, bool is_deferred,
   std::size_t lower_bytes = 0;
   for (Channel lower = 0; lower < channel; ++lower) lower_bytes += channels_[lower].pool_bytes;
   const std::size_t free_bytes = subtract_saturating(
-      std::max(get_watermark(channel), lower_bytes + max_cost) + returned_bytes, held_bytes);
+      std::max(watermarks_[channel], lower_bytes + max_cost) + returned_bytes, held_bytes);
   const bool is_filled_by_stalled = held_bytes - active_bytes_ + max_cost > watermarks_[channel];
   const bool may_overdraw =
       is_filled_by_stalled && held_bytes + stalled_share_bytes_ - returned_bytes < stuck_limit_bytes_;
@@ -165,7 +125,7 @@ std::size_t MemoryBudget::get_active_room(Channel channel) const {
   std::size_t max_queued_bytes = pool.delay_limiter.get_limit_bytes();
   if (pool.queued_account_count >= kMinBurstAccountCount)
     max_queued_bytes = std::min(max_queued_bytes, pool.delay_limiter.get_burst_bytes());
-  return std::min(subtract_saturating(get_watermark(0), pool_bytes_ + active_bytes_) / 2,
+  return std::min(subtract_saturating(watermarks_[0], pool_bytes_ + active_bytes_) / 2,
                   subtract_saturating(max_queued_bytes, pool.queued_bytes));
 }
 
@@ -178,12 +138,11 @@ std::size_t MemoryBudget::get_large_window(std::size_t excluded_bytes) const {
 }
 
 std::size_t MemoryBudget::get_small_window() const {
-  return subtract_saturating(get_watermark(0), pool_bytes_) / kSmallWindowDivisor;
+  return subtract_saturating(watermarks_[0], pool_bytes_) / kSmallWindowDivisor;
 }
 
 // Higher channels go first: their messages complete work that is already in progress.
 void MemoryBudget::serve_waiters(const Waiter* caller) {
-  update_transfer();
   unsigned contended_channels = 0;
   bool is_overloaded = false;
   for (Channel channel = kChannelCount; channel-- > 0;) {

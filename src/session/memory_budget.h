@@ -10,12 +10,8 @@
 //   most as much as is free, and a channel's at most what its DelayLimiter allows. A channel without any gets
 //   one message. Others wait in FIFO order, higher channels first.
 //
-// Requests that wait for messages accepted for stalled peers cannot give their memory back. So an inbox
-// transfers the charge for its stalled bytes, up to the size of those messages, to the send limit, until both
-// have the same room. There it counts like a message of channel 0, and so takes no room of a higher channel.
-//
-// Invariant: the capacities of all accounts, after that transfer, add up to at most the limit or, in a send
-// limit, three quarters of it with the shares and one maximum-size message of each channel.
+// Invariant: the capacities of all accounts add up to at most the limit or, in a send limit, three quarters
+// of it with the shares and one maximum-size message of each channel.
 #pragma once
 
 #include <atomic>
@@ -41,10 +37,9 @@ enum class BudgetKind : std::uint8_t { send, inbox };
 // Thread-safe. Its mutex is held during WakeupHandler::schedule_wakeup.
 class MemoryBudget {
  public:
-  // Precondition: get_sufficient_limit returns `limit_bytes`. An inbox transfers charges to `send_budget`.
+  // Precondition: get_sufficient_limit returns `limit_bytes`.
   MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes,
-               std::span<const std::size_t> channel_max_bytes = {}, BudgetKind kind = BudgetKind::inbox,
-               MemoryBudget* send_budget = nullptr);
+               std::span<const std::size_t> channel_max_bytes = {}, BudgetKind kind = BudgetKind::inbox);
 
   void add_session() { session_count_.fetch_add(1, std::memory_order_relaxed); }
   void remove_session() { session_count_.fetch_sub(1, std::memory_order_relaxed); }
@@ -60,9 +55,8 @@ class MemoryBudget {
   [[nodiscard]] bool is_contended(Channel channel) const {
     return (contended_channels_ >> channel & 1U) != 0;
   }
-  [[nodiscard]] bool is_contended() const { return contended_channels_ != 0; }
   // Whether an account or a session waits for memory, or soon may.
-  [[nodiscard]] bool is_under_pressure() const { return is_contended() || is_short(); }
+  [[nodiscard]] bool is_under_pressure() const { return contended_channels_ != 0 || is_short(); }
   // Whether a DelayLimiter has found a queue.
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_.load(std::memory_order_relaxed); }
   // A client has lost its session because it held this budget's memory.
@@ -77,14 +71,8 @@ class MemoryBudget {
   // Whether the pool uses room that is kept for higher channels, where no account may keep idle capacity.
   [[nodiscard]] bool is_above_lowest_watermark() const { return pool_bytes_ > watermarks_[0]; }
 
-  // Bytes of messages that exist, deferred ones included. In a send limit, also the inbox's transferred
-  // bytes.
+  // Bytes of messages that exist, deferred ones included.
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
-  [[nodiscard]] std::size_t get_transferred_bytes() const { return transferred_bytes_; }
-  // The used bytes that count toward this limit, and their peak.
-  [[nodiscard]] std::size_t get_charged_bytes() const {
-    return subtract_saturating(get_used_bytes(), transferred_bytes_);
-  }
   [[nodiscard]] std::size_t get_peak_bytes() const { return peak_bytes_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t get_deferred_bytes() const { return gate_.get_deferred_bytes(); }
   // The capacity that accounts hold above their standing bytes.
@@ -101,7 +89,6 @@ class MemoryBudget {
     std::size_t queued_bytes = 0;         // The same with stalled accounts and stalled messages.
     std::size_t returning_bytes = 0;      // borrowed_bytes, unless the account is abandoned.
     std::size_t stalled_share_bytes = 0;  // What a stalled account holds beside pool_bytes.
-    std::size_t stalled_pool_bytes = 0;   // pool_bytes, unless the account is active.
   };
 
   struct Waiter {
@@ -143,12 +130,6 @@ class MemoryBudget {
 
   void replace_loan(Channel channel, const Loan& previous, const Loan& next)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  [[nodiscard]] std::size_t get_watermark(Channel channel) const {
-    return watermarks_[channel] + transferred_bytes_;
-  }
-  // Whether stalled bytes hold over half of the room that requests for stalled peers leave.
-  [[nodiscard]] bool is_short_by_stalls() const;
-  void update_transfer() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // What is free after the return of `returned_bytes`. `is_deferred`: the message is already counted.
   [[nodiscard]] std::size_t get_free_bytes(Channel channel, bool is_deferred,
                                            std::size_t returned_bytes = 0) const
@@ -170,18 +151,15 @@ class MemoryBudget {
   std::atomic<std::size_t> peak_bytes_ = 0;
   std::atomic<std::size_t> session_count_ = 0;
   std::atomic<TimePoint> evicted_at_{};
-  // These six change only with mutex_ held.
+  // These four change only with mutex_ held.
   std::atomic<std::size_t> active_bytes_ = 0;
   std::atomic<std::size_t> pool_bytes_ = 0;
-  std::atomic<std::size_t> stalled_pool_bytes_ = 0;
-  std::atomic<std::size_t> transferred_bytes_ = 0;
   std::atomic<unsigned> contended_channels_ = 0;
   std::atomic<bool> is_overloaded_ = false;
   const std::size_t limit_bytes_;
   const std::size_t stuck_limit_bytes_;  // Three quarters of a send limit, or 0.
   const wire::MessageLimits limits_;
   const Watermarks watermarks_;
-  MemoryBudget* const send_budget_;  // Its mutex is taken after mutex_.
   DeferralGate gate_;
 
   mutable Mutex mutex_;

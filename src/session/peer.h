@@ -185,9 +185,6 @@ class Peer {
   [[nodiscard]] static Duration get_tick_interval(const PeerSettings& settings);
   // Shorter while something waits for memory, so that rounding adds little to that wait. Thread-safe.
   [[nodiscard]] static Duration get_current_tick_interval(const PeerSettings& settings);
-  // Whether requests wait for the inbox, so that the host ticks every Peer, whatever its deadline.
-  // Thread-safe.
-  [[nodiscard]] static bool should_probe_idle_peers(const PeerSettings& settings);
 
  private:
   // A connection that is not the active one. It is closed handshake_timeout after `started_at`.
@@ -383,7 +380,7 @@ class Peer {
   Counters counters_;
   PeerLiveness liveness_;
   mutable std::uint64_t gate_ticket_ = 0;  // The position among the waiters of the deferral gate, or 0.
-  Duration recent_message_time_{};         // For how much longer the peer is a likely target.
+  Duration recent_message_time_{};         // For how much longer a large message counts as recent.
   Channel refused_deferral_channel_ = 0;   // The highest one on which try_charge_deferred has failed, or 0.
   std::minstd_rand random_;
 

@@ -159,17 +159,9 @@ bool Peer::needs_memory_tick() const {
          });
 }
 
-// Otherwise each idle replica that has stopped accepts one request's write, and holds the inbox for a
-// timeout.
-bool Peer::should_probe_idle_peers(const PeerSettings& settings) {
-  return settings.inbox_budget->is_contended() && !settings.inbox_budget->is_overloaded();
-}
-
 void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
   liveness_.handle_tick(elapsed);
   recent_message_time_ -= std::min(recent_message_time_, elapsed);
-  if (!is_peer_client_ && counters_.messages_accepted > 0 && should_probe_idle_peers(settings_))
-    recent_message_time_ = kRecentMessageInterval;
   revoke_inbox_memory(now);
   sample_delays(now);
   for (ChannelState& channel : current_->channels) {

@@ -383,10 +383,9 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                     .is_client = node_index >= shared_world.options.daemon_count,
                     .max_message_bytes = get_max_message_bytes(shared_world.options, node_index)},
       world(shared_world),
-      send_budget(world.options.get_send_limit_bytes(), max_message_bytes,
-                  world.options.channel_max_message_bytes, BudgetKind::send),
-      inbox_budget(world.options.limit_bytes, max_message_bytes, world.options.channel_max_message_bytes,
-                   BudgetKind::inbox, &send_budget),
+      send_budget(world.options.limit_bytes, max_message_bytes, world.options.channel_max_message_bytes,
+                  BudgetKind::send),
+      inbox_budget(world.options.limit_bytes, max_message_bytes, world.options.channel_max_message_bytes),
       settings{.local_name = name,
                .is_client = is_client,
                .handshake_timeout = MessengerConfig().handshake_timeout,
@@ -443,12 +442,12 @@ void Process::remove_link(const Link& link) {
 // The messages of a channel and those below it leave room for one message of each higher channel. That room
 // is within limit_bytes, unless stalled messages hold what a healthy peer needs below three quarters.
 void Process::check_watermarks() const {
-  const std::size_t limit_bytes = world.options.get_send_limit_bytes();
+  const std::size_t limit_bytes = world.options.limit_bytes;
   std::size_t max_bytes = has_had_stall_ ? limit_bytes - limit_bytes / 4 + limit_bytes / 32 : 0;
   for (Channel channel = 0; channel < kChannelCount; ++channel)
     max_bytes += get_max_message_cost(send_budget.get_limits(), channel);
   max_bytes = std::max(max_bytes, limit_bytes);
-  std::size_t bytes = queued_bytes + inbox_budget.get_transferred_bytes();
+  std::size_t bytes = queued_bytes;
   check_that(bytes <= max_bytes, "P4: {} has {} bytes in send queues, above {}", label, bytes, max_bytes);
   for (Channel channel = kChannelCount - 1; channel > 0; --channel) {
     for (const auto& [peer_name, link] : links_) bytes -= link->queued_bytes[channel];
@@ -467,21 +466,19 @@ void Process::record_stall(const Link& link) {
 }
 
 void Process::check_budgets() const {
-  const std::size_t charged_bytes = queued_bytes + inbox_budget.get_transferred_bytes();
-  if (charged_bytes > world.options.limit_bytes / 2) check_watermarks();
-  check_that(send_budget.get_used_bytes() - send_budget.get_deferred_bytes() == charged_bytes,
+  if (queued_bytes > world.options.limit_bytes / 2) check_watermarks();
+  check_that(send_budget.get_used_bytes() - send_budget.get_deferred_bytes() == queued_bytes,
              "P4: {} counts {} bytes in send queues, expected {}", label, send_budget.get_used_bytes(),
-             charged_bytes);
+             queued_bytes);
   // The handler that reaches the limit still defers its two forwards, and each channel can send one message.
-  std::size_t max_bytes = world.options.get_send_limit_bytes() + 2 * get_message_cost(max_message_bytes);
+  std::size_t max_bytes = world.options.limit_bytes + 2 * get_message_cost(max_message_bytes);
   for (Channel channel = 0; channel < kChannelCount; ++channel)
     max_bytes += get_max_message_cost(settings.limits, channel);
   check_that(send_budget.get_used_bytes() <= max_bytes,
              "P4: {} exceeds limit_bytes with {} queued and {} deferred bytes", label, queued_bytes,
              send_budget.get_deferred_bytes());
-  check_that(
-      std::max(inbox_budget.get_peak_bytes(), inbox_budget.get_charged_bytes()) <= world.options.limit_bytes,
-      "P4: {} exceeds limit_bytes with {} bytes in inboxes", label, inbox_budget.get_peak_bytes());
+  check_that(inbox_budget.get_peak_bytes() <= world.options.limit_bytes,
+             "P4: {} exceeds limit_bytes with {} bytes in inboxes", label, inbox_budget.get_peak_bytes());
 }
 
 void Process::schedule_tick() {
@@ -498,8 +495,7 @@ void Process::handle_tick() {
   const Duration elapsed = next_tick_at_ - ticked_at_;  // Without a pause of the process.
   for (Link* link : list_links()) {
     link->check_unused_credit(elapsed);
-    if (link->peer.get_next_deadline() <= world.scheduler.get_time() ||
-        Peer::should_probe_idle_peers(settings)) {
+    if (link->peer.get_next_deadline() <= world.scheduler.get_time()) {
       ++world.checker.statistics.link_ticks;
       link->update_peer([&](Peer& peer) { peer.handle_tick(world.scheduler.get_time(), stall); });
     }

@@ -313,67 +313,6 @@ TEST_F(MemoryBudgetTest, OneDeferredMessageBesideStuckPeersStopsNoDispatch) {
   EXPECT_TRUE(budget.get_deferral_gate().is_closed(0));
 }
 
-// An inbox of 256 MiB beside the default send limit.
-class TransferTest : public MemoryBudgetTest {
- protected:
-  static constexpr std::size_t kCost = 16 * kMiB;
-
-  ~TransferTest() override {
-    requests.clear();
-    accounts.clear();
-  }
-  MemoryAccount& add_send_account(Channel channel) { return accounts.emplace_back(send_budget, channel); }
-  // The application holds requests, and forwards up to `forward_count` of them to stuck peers.
-  void fill_with_requests(std::size_t forward_count) {
-    while (try_add_message(requests.emplace_back(inbox, 0), kCost)) {
-      if (accounts.size() < forward_count) {
-        ASSERT_TRUE(try_add_message(add_send_account(1), kCost));
-        run_ticks(accounts.back(), stopped_peer, 1s);
-      }
-      run_ticks(requests.back(), peer, 1s);
-    }
-  }
-
-  MemoryBudget send_budget{kLimitBytes, kCost, {}, BudgetKind::send};
-  MemoryBudget inbox{256 * kMiB, kCost, {}, BudgetKind::inbox, &send_budget};
-  std::deque<MemoryAccount> requests;
-};
-
-TEST_F(TransferTest, SlowApplicationTransfersNoMoreThanStalledPeersHold) {
-  fill_with_requests(/*forward_count=*/0);
-  EXPECT_EQ(inbox.get_transferred_bytes(), 0U);
-  ASSERT_TRUE(try_add_message(add_send_account(1), kCost));
-  run_ticks(accounts.back(), stopped_peer, 1s);
-  run_ticks(requests.front(), peer, 1s);
-  EXPECT_NEAR(inbox.get_transferred_bytes(), kCost, kMiB);
-}
-
-TEST_F(TransferTest, BothLimitsHoldAndHigherChannelsKeepTheirRoom) {
-  fill_with_requests(/*forward_count=*/100);
-  EXPECT_GE(inbox.get_used_bytes(), 512 * kMiB);
-  for (Channel channel = 1; channel < kChannelCount; ++channel) {
-    EXPECT_TRUE(try_add_message(requests.emplace_back(inbox, channel),
-                                get_max_message_cost(inbox.get_limits(), channel)));
-    EXPECT_TRUE(
-        try_add_message(add_send_account(channel), get_max_message_cost(send_budget.get_limits(), channel)));
-  }
-  EXPECT_LE(inbox.get_peak_bytes(), 256 * kMiB);
-  EXPECT_LE(send_budget.get_peak_bytes(), kLimitBytes);
-  std::size_t message_bytes = inbox.get_used_bytes();
-  for (const MemoryAccount& account : accounts) message_bytes += account.get_used_bytes();
-  EXPECT_EQ(inbox.get_charged_bytes() + send_budget.get_charged_bytes(), message_bytes);
-}
-
-TEST_F(TransferTest, ChargeStaysInTheSendLimitUntilTheRequestsAreReleased) {
-  fill_with_requests(/*forward_count=*/100);
-  accounts.clear();
-  run_ticks(requests.front(), peer, 1s);
-  EXPECT_LE(inbox.get_charged_bytes(), 256 * kMiB);
-  EXPECT_EQ(inbox.get_charged_bytes() + send_budget.get_charged_bytes(), inbox.get_used_bytes());
-  requests.clear();
-  EXPECT_EQ(send_budget.get_charged_bytes(), 0U);
-}
-
 TEST(MemoryShareTest, SmallLimitWithFewSessionsGuaranteesSmallMessages) {
   MemoryBudget budget(8 * kMiB, kMiB);
   for (int count = 0; count < 20; ++count) budget.add_session();
