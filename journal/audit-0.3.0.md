@@ -3,7 +3,9 @@
 A model that wrote none of the product brought [the audit](audit.md) up to date, and added the scenario `replication`. Its only change
 to the product is one line of the dump (A23). Each run had an 8-core virtual machine to itself.
 
-**On e0bcaef, 70 of 72 runs passed**: 23 of 24 scenarios on seed 1, 23 on seed 2 and 24 on seed 3. No run of any commit lost, duplicated,
+**On the final code, 6639cc6, 22 of 24 runs passed, and `storm` failed twice on timing**: see [the final audit](#the-final-audit).
+
+On e0bcaef, 70 of 72 runs passed: 23 of 24 scenarios on seed 1, 23 on seed 2 and 24 on seed 3. No run of any commit lost, duplicated,
 reordered or altered a message, hid a missed write from a primary, or gave a wrong key-value result.
 
 ## Findings
@@ -138,10 +140,22 @@ The audit does not check these promises from outside:
 | A29 | Session seed 981779 | The check counted 10 s from before a working connection, which a late new incarnation of the peer had just closed | A bug of the simulator, fixed |
 | A30 | Session seed 380723 | Messages waited for 10 s: a credit return crossed its grant | **A bug of the product**, fixed in 06391af |
 | A31 | Monitor `node` seed 93419 | The simulator corrected a paused monitor's member list, and took its earlier stop for a failure | A bug of the simulator, fixed |
-| A32 | Cluster simulator, 8 seeds | 5 false mark-downs, and 3 unreachable addresses in a cluster that was healthy for 15 s | Seven pass since a127939, which changed the product and the oracle. **80740 is open**: see [path attribution](path-attribution.md) |
+| A32 | Cluster simulator, 8 seeds | 5 false mark-downs, and 3 unreachable addresses in a cluster that was healthy for 15 s | Seven pass since a127939, which changed the product and the oracle. 80740 passes since c53feca: see [path attribution](path-attribution.md) |
+| A33 | `cluster`, seeds 1 to 3, and `detection`, seeds 2 and 3, on 2774bef | `orchestration_failure`. In `detection --seed 2`, the only one whose history was read, two idle daemons reported 7,505 and 21,694 queued bytes until the end. c729d64 moved inbox charges to the send limit, and moved them back only at an event of the inbox | **A bug of the product.** c729d64 was reverted, and all five pass |
+| A34 | `overload --seed 1`, 2774bef | An application held 9,248,360 bytes with an inbox limit of 8,388,608. No peer was stuck then: its oldest large backlog was 0.12 s old | **A bug of the product**, by the same transfer. It passes since the revert |
+| A35 | Session seed 765710, 2774bef | A client was evicted in the step that read its ack | Not diagnosed. The revert also changed what each seed draws, so the later sweep does not show that it is gone |
+| A36 | `storm --seed 2`, 2774bef and 6639cc6; `storm --seed 1`, 6639cc6 | A watch returned `unavailable` with no fault of a monitor: 40, 9 and 28 times, at 10 a second. On seed 1, `on_writable` was also late 6 times; the two that were read came after 5.1 and 6.8 s | **Open.** The checks were not loosened again |
 
 To test A24's explanation, four machines ran `storm --seed 1` while a sampler read the monitors' kernel stacks and the disk's counters every 0.15 s.
 Three showed the stall. No thread stayed in disk I/O, and the two cores were busy throughout.
+
+A36 on 2774bef: nine daemons resumed, and deliveries rose fivefold on the two saturated cores. A write of 3.2 MB, 1.7 s later, took 5.3 s, and
+nothing else committed for 3 s. Both watches then needed 3 s more for that value, while small writes took at most 0.4 s. No change was lost.
+That is 1 MB/s, against 14 MB/s in A25, and why is not known. The histories of the two runs on 6639cc6 were not kept. Seed 1 ran on a slow
+machine there: 171 s, against 112 to 141 s in its other runs.
+
+Outside `storm`, the longest wait of `isolation_gap` on 2774bef and 6639cc6 was 0.59 s, and the longest gap in `replication` 0.73 s. In `storm`, where
+the check does not apply, waits reached 1.53 s. `storm --seed 1` passed on 2774bef only by A25's exception.
 
 ### Runs
 
@@ -156,3 +170,11 @@ Three showed the stall. No thread stayed in disk I/O, and the two cores were bus
 | 342c233 | Session simulator, 1,000,000 seeds | 1 (A30) |
 | 0fb5386 | Monitor simulator, `node`, seeds 100,001 to 460,000 | 0 |
 | 1088ecc | Monitor simulator: `core` and `node`, 1,000,000 seeds each | 0; 0 |
+| b69fc0b | Session simulator, 1,000,000 seeds; cluster simulator, 600,000 | 0; 1 (80740, A32) |
+| 2774bef | All 24 scenarios, seeds 1 to 3 | 7 of 72: five with A33, `overload --seed 1` (A34) and `storm --seed 2` (A36) |
+| 2774bef | Session simulator, 1,000,000 seeds; `node`, 1,000,000; cluster simulator, 600,000 | 1 (A35); 0; 0 |
+| 6639cc6 | `cluster`, `detection`, `overload`, `replication` and `paused_peers`, seeds 1 to 3; `storm`, seeds 1 and 2; `connections`, `resets`, `lock_cycle`, `ring`, `cycles`, `revocation` and `short`, seed 1 | 2 of 24: both `storm` (A36) |
+| 6639cc6 | Session simulator, 1,000,000 seeds | 0 |
+
+6639cc6 is 2774bef without c729d64 and its tests. The other 48 runs and the other simulators were not repeated on it. The consensus core has not changed since 1088ecc.
+Nobody else has yet checked the two looser checks of A25 and A26, or the simulators' changes of A28, A29 and A31.
