@@ -205,3 +205,18 @@ by only a tenth to a fifth, and the limit of 16 s gave false mark-downs in 3 of 
 With the probes and the crossing dials fixed, 200 daemons of 20 peers took 9.7 ms for each session, against 9.9 ms at 87865ae, whose probes needed no answer (the means of 20 slow cores, in
 alternating order, without a false mark-down). One run on the first machine, which was slower that hour, gave 4.8 and 9.7 ms for 120 and 400 daemons, and 700 had not connected after 86 s.
 **The cost for each session still grows with the density.**
+
+## Cold starts on one core: 0.3.0 against 0.2.0
+
+One run each of 1088ecc and ce9c69e, all ten at once, each on its own core of an idle machine. No finished run had a false mark-down or a violation.
+Pairs are 0.2.0; 0.3.0.
+
+| Daemons | Peers | Cold start, s | CPU for each session, ms | CPU for each daemon, ms |
+| ---: | ---: | --- | --- | --- |
+| 120 | 40 | 12.6; 12.0 | 4.2; 4.0 | 84; 81 |
+| 120 | 20 | 7.7; 7.8 | 4.7; 4.9 | 47; 49 |
+| 400 | 20 | 47.0; 42.4 | 9.6; 8.7 | 96; 87 |
+| 700 | 10 | 99.2; 86.1 | 22.9; 20.2 | 115; 101 |
+| 700 | 20 | Neither finished in 130 s | | |
+
+With 20 peers, a session costs 1.8 times as much at 400 daemons as at 120, against 2.0 times in 0.2.0.

@@ -237,3 +237,80 @@ One run each, of 0.3.0 only:
 - `storm-overlap`: healthy writes waited up to 609/938, and the monitors' logs show only the first election. **Its `drop_connections` has
   `recovered` false**, which [the audit](audit-0.3.0.md#a-fault-that-was-reported-as-not-recovered) explains. The other two faults recovered in 1861 and 1466.
 - `storm-full`: a cold start of 28.6 s, and a recovery from the restart of 6.3 s, in which healthy writes waited up to 1412/5383.
+
+## Release 0.3.0: the final figures
+
+1088ecc against 0.2.0, alternating, on 32 vCPUs, with the notation of the last section. Steal time was at most 0.1%, unless stated. No run had a violation
+or a false mark-down, and only `client-write-4m` had refused operations. In every storm, the worst second was that of a fault.
+
+| Workload | Seed | Release | Fault 1 | Fault 2 | Fault 3 | Quiet p99 | Recovery | CPU, us | `reset` | Cold start, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `storm` | 9400 | 0.2.0 | 1.64/4.06 | 9.7/7.6 | 9.96/24.6 | 1.08/1.41 | 124 | 62.6 | 38 | 3.9 |
+|  | 9400 | 0.3.0 | 1.03/1.25 | 2.23/3.74 | 3.47/8.26 | 1.03/1.21 | 1559 | 57.8 | 22 | 4.1 |
+|  | 9401 | 0.2.0 | 1.61/2.1 | 10.5/9.44 | 11/12.1 | 1.05/1.31 | 120 | 60.7 | 47 | 3.8 |
+|  | 9401 | 0.3.0 | 1.03/1.21 | 2.88/5.37 | 3.41/5.37 | 1.05/1.21 | 1590 | 58.5 | 38 | 4.1 |
+|  | 9402 | 0.2.0 | 1.93/3.08 | 12.6/8 | 12.6/13.1 | 1.05/1.31 | 125 | 60.7 | 47 | 3.9 |
+|  | 9402 | 0.3.0 | 1.08/1.25 | 3.02/7.08 | 3.8/6.03 | 1.05/1.25 | 1605 | 59.2 | 32 | 4.2 |
+|  | 9403 | 0.2.0 | 1.8/2.88 | 12.3/8.65 | 12.8/9.96 | 1.05/1.31 | 121 | 61.1 | 52 | 3.9 |
+|  | 9403 | 0.3.0 | 1.05/1.25 | 2.95/4.59 | 3.87/9.96 | 1.03/1.21 | 1579 | 58.1 | 17 | 4.1 |
+|  | 9404 | 0.2.0 | 1.44/2.62 | 14.7/15.2 | 10.5/8.65 | 1.03/1.28 | 123 | 59.9 | 52 | 3.7 |
+|  | 9404 | 0.3.0 | 1.03/1.21 | 2.56/6.29 | 3.8/5.77 | 1.03/1.21 | 1567 | 58.2 | 26 | 4.1 |
+| `storm-rebind` | 9400 | 0.2.0 | 3.6/6.42 | 14.7/12.6 | 4.33/14.4 | 1.03/1.31 | 268 | 60.9 | 42 | 3.7 |
+|  | 9400 | 0.3.0 | 1.18/1.48 | 3.34/10.7 | 1.15/1.44 | 1.03/1.21 | 1551 | 59.5 | 35 | 3.9 |
+|  | 9401 | 0.2.0 | 5.64/11.3 | 13.6/26.2 | 4.33/11.8 | 1.05/1.34 | 280 | 61.3 | 71 | 3.9 |
+|  | 9401 | 0.3.0 | 1.11/1.44 | 6.03/11.8 | 1.15/1.41 | 1.02/1.18 | 1571 | 58.7 | 44 | 4.2 |
+|  | 9402 | 0.2.0 | 3.34/12.6 | 14.9/20.4 | 3.74/21.5 | 1.02/1.28 | 264 | 60.4 | 42 | 3.7 |
+|  | 9402 | 0.3.0 | 1.15/1.48 | 4.46/10.2 | 1.15/1.44 | 1.02/1.21 | 1594 | 59.1 | 32 | 4.2 |
+|  | 9403 | 0.2.0 | 4.85/16 | 15.2/37.7 | 3.87/6.42 | 1.03/1.28 | 283 | 60.7 | 50 | 3.7 |
+|  | 9403 | 0.3.0 | 1.15/1.41 | 4.98/12.1 | 1.15/1.44 | 1.03/1.21 | 1610 | 59.7 | 31 | 4.2 |
+|  | 9404 | 0.2.0 | 4.85/18.9 | 16.7/23.1 | 3.87/16.5 | 1.03/1.28 | 286 | 60.2 | 56 | 3.8 |
+|  | 9404 | 0.3.0 | 1.11/1.38 | 5.24/4.06 | 1.11/1.31 | 1.02/1.18 | 1664 | 58.1 | 43 | 3.9 |
+| `storm-threads` | 9400 | 0.2.0 | 1.97/6.16 | 11.8/32 | 11/47.2 | 1.08/1.64 | 121 | 67.1 | 103 | 4.1 |
+|  | 9400 | 0.3.0 | 1.18/1.38 | 4.33/6.55 | 4.13/10.7 | 1.15/1.38 | 1600 | 66.4 | 39 | 3.8 |
+|  | 9401 | 0.2.0 | 1.9/7.73 | 14.2/19.4 | 13.9/40.9 | 1.08/1.64 | 142 | 67.8 | 106 | 4.1 |
+|  | 9401 | 0.3.0 | 1.15/1.41 | 3.47/8.39 | 4.06/9.18 | 1.15/1.38 | 1609 | 66.9 | 67 | 4.0 |
+|  | 9402 | 0.2.0 | 1.74/5.24 | 14.2/27.8 | 9.96/25.2 | 1.08/1.7 | 126 | 67.8 | 80 | 3.7 |
+|  | 9402 | 0.3.0 | 1.18/1.38 | 3.54/6.55 | 3.93/8.37 | 1.15/1.38 | 1616 | 66.5 | 43 | 4.0 |
+|  | 9403 | 0.2.0 | 1.51/6.55 | 14.9/51.4 | 12.8/34.6 | 1.05/1.51 | 136 | 67.2 | 80 | 3.6 |
+|  | 9403 | 0.3.0 | 1.15/1.41 | 4.46/3.34 | 4.19/11.8 | 1.11/1.34 | 1570 | 65.0 | 38 | 4.3 |
+|  | 9404 | 0.2.0 | 1.34/4.06 | 10.5/32.5 | 10.2/35.7 | 1.03/1.48 | 117 | 66.4 | 80 | 3.4 |
+|  | 9404 | 0.3.0 | 1.15/1.44 | 3.47/7.34 | 3.6/6.55 | 1.11/1.38 | 1620 | 65.3 | 55 | 3.9 |
+
+Seeds 9400, 9401 and 9402:
+
+| Measure | 0.2.0 | 0.3.0 | `tcp` |
+| --- | --- | --- | --- |
+| `failover`: worst-second p99, always at the second restart | 419/336, 428/738, 445/394 | 239/206, 268/990, 243/264 | |
+| The same within 3 s of a crash, worse stream | 101, 92, 80 | 20, 18, 41 | |
+| Slowest detection | 190, 201, 188 | 81, 79, 76 | |
+| Slowest recovery | 877, 864, 920 | 1610, 1661, 1660 | |
+| Healthy p99 | 14.2/36.7, 13.4/57.7, 13.4/45.1 | 7.6/71.3, 8.65/69.2, 10.7/103 | |
+| Its worst second | 36.7/83.9, 34.6/130, 33.5/151 | 41.9/180, 58.7/176, 57.7/264 | |
+| `crash`: healthy p99 | 13.9/132, 13.1/28.8, 17.3/197 | 9.96/46.1, 7.86/92.3, 13.4/168 | |
+| Its worst second | 46.1/344, 36.7/81.8, 56.6/285 | 71.3/172, 51.4/189, 71.3/285 | |
+| Slowest detection | 183, 193, 180 | 77, 81, 84 | |
+| `reset` operations | 37134, 29496, 38810 | 34244, 28366, 35829 | |
+| `storm` without faults: CPU, us | 66.8, 66.4, 66.1 | 64.8, 65.2, 64.9 | 45.1, 38.8, 50.4 |
+| p99 | 1.38/1.87, 1.61/1.93, 1.41/1.8 | 1.28/1.51, 1.48/1.67, 1.31/1.57 | 0.9/1.61, 0.64/0.89, 1.05/2.95 |
+| `mesh` at 2.4 times its rate: p99 | 11.5, 10.5, 23.6 | 9.18, 9.96, 34.6 | 8, 10.7, 9.96 |
+| CPU, us | 39.4, 39.7, 38.2 | 38.6, 38.8, 37.2 | 39.0, 38.1, 38.1 |
+| `peak` with 4 sender threads: cores | 1.75, 1.76, 1.67 | 1.55, 1.62, 1.46 | |
+| p99 | 1.93, 1.97, 1.83 | 1.18, 1.31, 0.98 | |
+| p99 at 4 times the rate | 6.03, 5.77, 12.1 | 1.97, 3.8, 3.54 | |
+
+Seed 9400, 0.3.0 only:
+
+- `storm-overlap`: **healthy writes waited up to 22945/23072**, and the quiet p99 was 98.6/15838. The faults recovered in 4481, 1451 and 1530. It was not profiled,
+  and 0.2.0 did not run with this seed. The earlier run had 609/938.
+- `storm-full`: a cold start of 29.6 s, and a recovery from the restart of 6.3 s, in which healthy writes waited up to 2347/5400. Resident memory peaked at 38 MiB in
+  a daemon and 51 in a monitor.
+- `pause-saturated` on two cores: a recovery of 3997.
+- The maximum rate of `mixed-large` gave no ratio, because of steal time: 207,000 messages/s twice (18 and 17%), and with `tcp` 235,000 (25%) and 610,000 (0.6%).
+
+Shortly before 1088ecc:
+
+- `client-write-4m` on fb290f9, at 0.5, 1 and 3 times its rate. With 0.3 to 1.1% steal time, the worst and best 5 s had 730-769, 1016-1051 and 972-1021 writes/s, the admitted
+  p99 was 69, 1309 and 1879, and 0, 9,318 and 69,979 were refused. With 12 to 17%: 730-769, 683-880 and 851-890; 554, 1711 and 2282; 0, 13,843 and 72,523.
+- The isolation matrix: 26 cases on fb290f9 (6% steal time) and 41 on ac5db7f (none), which cover all 60. All 67 runs met their targets. The least margin was with
+  100 clients of 4 MiB and no retry: 1.03 s, against 0.21.
+- `storm` on ac5db7f, seed 9390, with 3.7% steal time: 2.69/3.8, 7.86/18.9 and 12.6/29.9.
