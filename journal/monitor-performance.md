@@ -255,3 +255,18 @@ The first pair precedes the changes above.
 The staging thread is the bound in both versions, at 84 to 92% busy. Over 60% of its time is in the kernel, for buffered writes and their writeback,
 and most of the rest is RocksDB's table builder and its copies. That code is the same in both, and its extra time is spread over all these parts;
 the cause was not found. Building tables on two threads would raise the bound, and was not tried.
+
+## Three releases in one run
+
+The final code of 0.3.0, on an idle machine. Medians of three alternating runs, in operations/s.
+
+| Figure | 0.1.0 | 0.2.0 | 0.3.0 |
+| --- | ---: | ---: | ---: |
+| Lone writes, 1 KiB; 64 B | 887; 850 | 697; 729 | 679; 738 |
+| Pipelined writes | 47,600; 57,300 | 36,800; 54,800 | 45,500; 60,600 |
+| Lone reads | 2,880; 3,000 | 2,430; 2,220 | 2,620; 2,770 |
+| Pipelined reads | 172,000; 156,000 | 116,000; 107,000 | 136,000; 150,000 |
+| Sync, MiB/s | 800 | 620 | 617 |
+
+`make benchmark` ran from start to end in 17 minutes. Its messenger rows had compilers and simulators beside them, and `storm-overlap` failed there
+with one `stalled`: the `peak` daemons were 25 s behind. New compilations were held back during the monitors' part, which gave the documented figures.
