@@ -133,8 +133,8 @@ The audit does not check these promises from outside:
 
 | # | Found by | Finding | State |
 | --- | --- | --- | --- |
-| A25 | `storm --seed 1`, d0d218b | A24 again: no commit for 3.1 s, and a watch with a `request_timeout` of 2 s returned `unavailable` for 1.2 s. Seed 1 writes one value of 16 MiB at that time. On two saturated cores that write took 4.5 s, and each watch then needed over 1 s to receive it | The documented result of a timeout, so the check was wrong. **It is now looser** in `storm` alone: `unavailable` is valid from that write's start until the watch has it, if the watch has had nothing for its timeout |
-| A26 | `storm --seed 1`, d0d218b | `late_on_writable` after 5.2 to 7.2 s, for sends to peers that were still starting | P3 gives a first connection 10 s. **The check now does too** |
+| A25 | `storm --seed 1`, d0d218b | A24 again: no commit for 3.1 s, and a watch with a `request_timeout` of 2 s returned `unavailable` for 1.2 s. Seed 1 writes one value of 16 MiB at that time. On two saturated cores that write took 4.5 s, and each watch then needed over 1 s to receive it | Open. 342c233 excused it in `storm`, and the later runs below had that exception. **It is removed again:** the system must keep up |
+| A26 | `storm --seed 1`, d0d218b | `late_on_writable` after 5.2 to 7.2 s, for sends to peers that were still starting | Open. 342c233 allowed a first connection 10 s, and the later runs below had that exception. **It is removed again** |
 | A27 | `storm --seed 1`, d0d218b | The first `isolation_gap` reported up to 1.9 s. It counted the time from `on_writable` to the generator's next send | The check counts only waits, which were at most 0.76 s in that history. It omits `storm`, because P3 assumes CPU time. A wait there reached 1.04 s on seed 3 |
 | A28 | Session simulator, 33 seeds such as 2269 and 31988 | fc47ee4 raised the backoff after a refused dial to 4 s, and the simulator still required 1 s | The longer bound applies only to a server whose latest dial was refused |
 | A29 | Session seed 981779 | The check counted 10 s from before a working connection, which a late new incarnation of the peer had just closed | A bug of the simulator, fixed |

@@ -11,7 +11,6 @@ from check_progress import (
     HARMLESS_FAULT_KINDS,
     RECONNECT_LIMIT_NS,
     exceeds_time_limit,
-    get_ready_times,
     may_stop_link,
 )
 from history import (
@@ -242,7 +241,6 @@ def check_send_durations(index: TrafficIndex) -> Iterator[Violation]:
 def check_writable_notifications(index: TrafficIndex) -> Iterator[Violation]:
     """on_writable or the reset notice follows each refusal, within the limits for a gap in delivery."""
     history = index.history
-    ready_times = get_ready_times(history)
     for process in history.list_daemons():
         writable_times: dict[int, list[int]] = defaultdict(list)
         for record in process.traffic:
@@ -270,8 +268,6 @@ def check_writable_notifications(index: TrafficIndex) -> Iterator[Violation]:
             if end_ns - send.end_ns <= GAP_LIMIT_NS:
                 continue
             peer = history.node_names[send.peer_index]
-            if send.end_ns < ready_times[peer] and end_ns < ready_times[peer] + RECONNECT_LIMIT_NS:
-                continue  # The session waited for its first connection.
             faults = [fault for fault in history.faults if fault.kind not in HARMLESS_FAULT_KINDS]
             if channel in process.options["isolated_channels"]:
                 faults = [fault for fault in faults if may_stop_link(history, fault, process.name, peer)]

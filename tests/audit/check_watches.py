@@ -4,29 +4,7 @@ from bisect import bisect_right
 from collections.abc import Iterator
 
 from check_store import COMMIT_GAP_LIMIT_NS, list_operations
-from history import GET, MEBIBYTE, NEVER, OK, SECOND, History, ProcessHistory, Violation
-
-MAX_VALUE_BYTES = 16 * MEBIBYTE
-
-
-def awaits_max_size_value(history: History, process: ProcessHistory, time_ns: int) -> bool:
-    """Returns whether a shortage of CPU time has kept a maximum-size value from the watch for its timeout."""
-    changes = process.watched_changes
-    previous_ns = max((change.end_ns for change in changes if change.end_ns < time_ns), default=0)
-    next_changes = [change for change in changes if change.end_ns >= time_ns]
-    return (
-        history.has_cpu_shortage
-        and time_ns - previous_ns >= process.options["request_timeout_ms"] * SECOND // 1000
-        and any(
-            change.end_ns - time_ns < COMMIT_GAP_LIMIT_NS
-            and write.value_id == change.value_id
-            and write.start_ns < time_ns
-            for change in next_changes
-            if change.value_bytes == MAX_VALUE_BYTES
-            for write in list_operations(history)
-            if write.kind != GET
-        )
-    )
+from history import GET, NEVER, OK, History, Violation
 
 
 def check_watches(history: History) -> Iterator[Violation]:
@@ -51,7 +29,7 @@ def check_watches(history: History) -> Iterator[Violation]:
             fault for fault in history.faults if set(fault.nodes) & {process.name, *history.monitor_names}
         ]
         for event in process.find_events("watch_unavailable"):
-            if not awaits_max_size_value(history, process, event["time_ns"]) and not any(
+            if not any(
                 fault.start_ns < event["time_ns"] < fault.end_ns + COMMIT_GAP_LIMIT_NS for fault in faults
             ):
                 yield Violation("wrong_error", f"{process}: {event}, with no fault that could cause it")

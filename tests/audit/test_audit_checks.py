@@ -704,18 +704,18 @@ def test_refused_send_waits_until_on_writable(writable_s: float, is_violation: b
 
 
 @pytest.mark.parametrize(
-    ("has_cpu_shortage", "value_mib", "event_s", "is_wrong"),
-    [(True, 16, 35, False), (False, 16, 35, True), (True, 15, 35, True), (True, 16, 41.5, True)],
+    ("has_cpu_shortage", "value_mib", "event_s"),
+    [(True, 16, 35), (False, 16, 35), (True, 15, 35), (True, 16, 41.5)],
 )
-def test_watch_may_time_out_only_on_a_max_size_value_without_cpu_time(
-    has_cpu_shortage: bool, value_mib: int, event_s: float, is_wrong: bool
+def test_watch_may_not_time_out_without_a_fault(
+    has_cpu_shortage: bool, value_mib: int, event_s: float
 ) -> None:
     history = make_history()
     history.has_cpu_shortage = has_cpu_shortage
     client = history.processes[CLIENT]
     client.watched_changes[-1] = client.watched_changes[-1]._replace(value_bytes=value_mib * MEBIBYTE)
     client.events.append(make_event("watch_unavailable", event_s))
-    assert ("wrong_error" in {violation.check for violation in find_violations(history)}) == is_wrong
+    assert "wrong_error" in {violation.check for violation in find_violations(history)}
 
 
 def test_every_check_has_an_alteration() -> None:
