@@ -99,3 +99,20 @@ cluster. The target of 0.1% needs 38%. By `strace`, a daemon does this in each s
 In a profile from 27 s after the start, on a busy machine, the kernel has 57%, spread over sockets that are in no cache. The status's pass over all sessions has about 10%.
 Two things were not built. Ticking only when a deadline is due would save about five wake-ups a second, but the ticks are also what detects a local pause.
 Sending the first keepalive as an `IDLE` would understate a peer's silence by up to 18 s. The rest is the packets that the failure detector asks for.
+
+## Fewer wake-ups in a cold start on one core
+
+A daemon with 10 peers woke 21 times a second, and 700 of them share the core. One run each, on separate cores of an idle machine; runs differ by about 10%.
+Cells are ms of CPU time for each session. None had a false mark-down.
+
+| Variant | 120 daemons, 40 peers | 400, 20 | 700, 10 |
+| --- | --- | --- | --- |
+| Unchanged, with the wait for a CPU logged | 4.7 | 9.1 | 19.5 |
+| No routine address probes | 4.3 | 8.1 | 14.4 |
+| Routine probes postponed by 100 times the wait for a CPU | 4.2 | 8.7 | 15.7 |
+| Early ticks, a stopped standby timer, and maintenance every 5 s | 5.3 | 8.8 | 15.5 |
+| The last two rows together | 4.2 | 7.0 | 14.3 |
+
+Kept: a nearly idle loop ticks up to half an interval early when it is awake anyway, and a status with its answer leaves the standby timer stopped.
+Their gain by themselves was not measured. Postponed probes were not kept, because they would delay the detection of faults on a busy host, and
+slower maintenance would delay the release of memory. No variant makes the cost flat.
