@@ -1,5 +1,7 @@
 #include "consensus/election.h"
 
+#include <limits>
+
 namespace seqlink::consensus {
 namespace {
 
@@ -10,15 +12,31 @@ bool contains_majority(const State& state, const Container& ids) {
 
 }  // namespace
 
-Election::Election(State& state) : state_(state), attempt_(state.allocate_round()), confirmation_(state) {
-  pre_votes_.insert(state_.config.id);
-  request_votes(MessageType::pre_vote);
+Election::Election(State& state) : state_(state), confirmation_(state) { start_pre_vote(); }
+
+void Election::start_pre_vote() {
+  attempt_ = state_.allocate_round();
+  pre_votes_ = {state_.config.id};
+  state_.for_each_peer([&](MonitorId peer) {
+    state_.send_when_durable(
+        peer,
+        {.type = MessageType::pre_vote, .round = *attempt_, .position = state_.log.get_last_position()});
+  });
 }
 
-void Election::request_votes(MessageType type) {
+void Election::start_term() {
+  attempt_.reset();
+  votes_.clear();
+  confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
+  state_.raise_term(state_.get_term().get_next());
+  state_.set_vote(state_.config.id);
+  vote_write_ = state_.get_covering_write();
+  // If the requests waited for a slow write, other monitors would become candidates meanwhile. They need not:
+  // the own vote counts only once it is durable, and the log has been durable since the pre-vote.
   state_.for_each_peer([&](MonitorId peer) {
-    state_.send_when_durable(peer,
-                             {.type = type, .round = attempt_, .position = state_.log.get_last_position()});
+    state_.send_now(
+        peer,
+        {.type = MessageType::vote, .term = state_.get_term(), .position = state_.log.get_last_position()});
   });
 }
 
@@ -30,6 +48,9 @@ void Election::handle_vote_reply(MonitorId sender, const PeerMessage& reply) {
   if (!reply.is_accepted || !is_candidate()) return;
   votes_[sender] = Reply{.run_id = reply.run_id, .generation = reply.generation};
   next_round_time_ = state_.now;
+  // This term may now succeed. Before release 0.4.0, a voter also grants the pre-votes that waited for its
+  // vote.
+  attempt_.reset();
 }
 
 void Election::handle_confirm_reply(MonitorId sender, const PeerMessage& answer) {
@@ -42,14 +63,9 @@ void Election::evaluate_round(const Round& round) {
 
 void Election::advance_election() {
   const Config& config = state_.config;
-  if (!is_candidate()) {
-    if (!contains_majority(state_, pre_votes_)) return;
-    state_.raise_term(state_.get_term().get_next());
-    state_.set_vote(config.id);
-    vote_write_ = state_.get_covering_write();
-    request_votes(MessageType::vote);
-  }
-  if (!state_.is_write_completed(*vote_write_)) return;
+  if (has_won_) return;
+  if (attempt_ && contains_majority(state_, pre_votes_)) start_term();
+  if (!vote_write_ || !state_.is_write_completed(*vote_write_)) return;
   votes_[config.id] = Reply{.run_id = state_.get_run_id()};
   if (!contains_majority(state_, votes_) || state_.now < next_round_time_) return;
   next_round_time_ = state_.now + config.heartbeat_interval;

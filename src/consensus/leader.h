@@ -20,6 +20,7 @@ class Leader {
   explicit Leader(State& state);
 
   Position append_entry(Payload data);
+  [[nodiscard]] bool has_committed_entry() const { return state_.get_commit_index() >= first_index_; }
   // Whether the member list and an entry of this term are committed. Only then do the majorities of every two
   // lists that can be in use intersect.
   [[nodiscard]] bool can_change_membership() const;

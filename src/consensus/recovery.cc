@@ -151,6 +151,10 @@ void Recovery::handle_confirm_reply(MonitorId sender, const PeerMessage& answer)
   if (copy_ && sender == copy_->provider && answer.is_accepted && !copy_->is_request_lost) {
     copy_->deadline = state_.now + state_.config.copy_timeout;
   }
+  // A probe reply holds for as long as its run, and the next one may be waiting for a slow write.
+  if (const auto reply = replies_.find(sender);
+      reply != replies_.end() && reply->second.run_id == answer.run_id)
+    reply_times_[sender] = state_.now;
   if (const Round* round = confirmation_.record_answer(sender, answer)) evaluate_round(*round);
 }
 
@@ -262,6 +266,8 @@ void Recovery::broadcast_request() {
     } else {
       // The generation is durable first, so that the next start on this disk claims a higher one.
       state_.send_when_durable(peer, {.type = MessageType::probe, .index = state_.get_commit_index()});
+      if (replies_.contains(peer) && state_.now - reply_times_[peer] > state_.config.election_timeout)
+        state_.send_now(peer, {.type = MessageType::confirm});
     }
   }
 }

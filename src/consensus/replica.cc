@@ -14,8 +14,11 @@
 namespace seqlink::consensus {
 namespace {
 
-// In a failover, a vote gets this many times the timeout of a pre-vote, because it waits for two fsyncs.
+// In a failover, a vote gets this many times the timeout of a pre-vote, because it waits for an fsync.
 constexpr int kVoteTimeoutFactor = 4;
+// Multiplies disk_stall_timeout until a leader's first commit. Faster voters would commit that entry without
+// its disk, and if all disks are that slow, no leader would otherwise commit anything.
+constexpr int kFirstCommitTimeoutFactor = 6;
 
 struct Follower {};
 
@@ -63,7 +66,9 @@ class RaftReplica final : public Replica {
     // The sender's generations may be those of a separate cluster, until this monitor has adopted its list
     // and log ID.
     if (affinity == Affinity::undecided || (message.origin != 0 && state_.get_origin() == 0)) {
-      if (message.type <= MessageType::probe_reply || message.type == MessageType::confirm)
+      // Round 0 counts toward no quorum.
+      const bool is_keepalive = message.type == MessageType::confirm_reply && message.round == 0;
+      if (message.type <= MessageType::probe_reply || message.type == MessageType::confirm || is_keepalive)
         handle_restart_message(sender, message);
       return;
     }
@@ -93,7 +98,8 @@ class RaftReplica final : public Replica {
     advance_time(now);
     if (leader_) state_.probe_disk_if_idle();
     if (const auto* leader = std::get_if<Leader>(&role_)) {
-      const bool is_disk_stalled = state_.get_write_age() >= state_.config.disk_stall_timeout;
+      const int factor = leader->has_committed_entry() ? 1 : kFirstCommitTimeoutFactor;
+      const bool is_disk_stalled = state_.get_write_age() >= factor * state_.config.disk_stall_timeout;
       const bool has_quorum = leader->has_quorum_contact(2 * state_.config.get_silence_timeout());
       if (is_disk_stalled || !has_quorum) resign_leadership(state_.config.id);
     } else if (leader_) {
@@ -105,8 +111,9 @@ class RaftReplica final : public Replica {
       election_timeout_ = std::min(2 * election_timeout_, state_.config.election_timeout);
       reset_election_timer();
       // A monitor that lacks committed entries cannot win.
-      if (!state_.is_syncing() && state_.get_membership().has_voter(state_.config.id))
-        role_.emplace<Election>(state_);
+      if (state_.is_syncing() || !state_.get_membership().has_voter(state_.config.id)) return;
+      if (auto* election = std::get_if<Election>(&role_)) return election->start_pre_vote();
+      role_.emplace<Election>(state_);
     }
   }
 
@@ -117,10 +124,10 @@ class RaftReplica final : public Replica {
 
   void handle_write_completed(TimePoint now) override {
     advance_time(now);
-    // The voters' disks may be as slow as this one. Without this, slow disks would time out every election.
-    const Duration allowance = kVoteTimeoutFactor * state_.get_write_age().value_or(Duration::zero());
-    if (!leader_) election_deadline_ = std::max(election_deadline_, state_.now + allowance);
+    const bool was_writing_vote = is_writing_vote();
     state_.complete_write();
+    // The vote counts only from now on.
+    if (was_writing_vote && !is_writing_vote() && !leader_) reset_election_timer(kVoteTimeoutFactor);
   }
 
   void handle_applied(LogIndex index) override {
@@ -268,6 +275,8 @@ class RaftReplica final : public Replica {
 
   [[nodiscard]] bool is_halted() const { return is_fenced_ || excluding_fork_; }
 
+  [[nodiscard]] bool is_writing_vote() const { return !state_.is_write_completed(vote_write_); }
+
   [[nodiscard]] Affinity classify_sender(const LogIdentity& sender) const {
     const LogIdentity own = state_.get_log_identity();
     if (own.is_committed()) {
@@ -370,9 +379,8 @@ class RaftReplica final : public Replica {
       reset_election_timer();
     }
     if (auto* election = std::get_if<Election>(&role_)) {
-      const bool was_candidate = election->is_candidate();
       election->advance_election();
-      if (election->is_candidate() && !was_candidate) reset_election_timer(kVoteTimeoutFactor);
+      vote_write_ = election->get_vote_write().value_or(vote_write_);
       if (!election->has_won()) return;
       role_.emplace<Leader>(state_);
       leader_ = state_.config.id;
@@ -447,7 +455,8 @@ class RaftReplica final : public Replica {
   void handle_pre_vote(MonitorId sender, const PeerMessage& request) {
     const bool has_leader = get_role() == Role::leader ||
                             (leader_ && state_.now - leader_contact_time_ < state_.config.election_timeout);
-    const bool is_granted = !has_leader && is_eligible_candidate(request);
+    // The reply would leave together with the vote, and end the term that this vote may decide.
+    const bool is_granted = !has_leader && !is_writing_vote() && is_eligible_candidate(request);
     // In a failover, leave time for the sender's vote request instead of competing with it.
     if (is_granted && election_timeout_ < state_.config.election_timeout) reset_election_timer(2);
     send_reply(sender, request, {.type = MessageType::pre_vote_reply, .is_accepted = is_granted});
@@ -458,6 +467,7 @@ class RaftReplica final : public Replica {
     const bool is_granted = is_eligible_candidate(request) && (voted_for == kNoVote || voted_for == sender);
     if (is_granted) {
       state_.set_vote(sender);
+      vote_write_ = state_.get_covering_write();
       reset_election_timer(kVoteTimeoutFactor);
     }
     send_reply(sender, request, {.type = MessageType::vote_reply, .is_accepted = is_granted});
@@ -532,6 +542,7 @@ class RaftReplica final : public Replica {
   TimePoint leader_contact_time_;
   Duration election_timeout_{};  // Below config.election_timeout only in a failover.
   TimePoint election_deadline_;
+  std::uint64_t vote_write_ = 0;  // The write that holds the last vote.
 
   ReadId last_read_id_;
   LogIndex returned_index_;  // The last entry that a Ready has returned as committed.

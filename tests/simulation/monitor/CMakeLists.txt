@@ -1,6 +1,6 @@
 seqlink_add_library(monitor_simulation
   SOURCES checker.cc cluster.cc core_workload.cc fault_injector.cc history.cc network.cc node_process.cc
-          node_workload.cc operator_faults.cc random_run.cc second_init_faults.cc version_model.cc
+          node_workload.cc operator_faults.cc random_run.cc second_init_faults.cc slow_disk_faults.cc version_model.cc
   PUBLIC seqlink::memory_disk)
 target_include_directories(seqlink_monitor_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
@@ -8,7 +8,7 @@ seqlink_add_executable(monitor_simulator SOURCES main.cc LIBRARIES seqlink::moni
 
 seqlink_add_test(monitor_simulation_test LABEL simulation
   SOURCES checker_test.cc history_scenario_test.cc operator_scenario_test.cc random_run_test.cc restart_scenario_test.cc
-          slow_leader_scenario_test.cc sync_scenario_test.cc watch_scenario_test.cc
+          slow_disk_scenario_test.cc slow_leader_scenario_test.cc sync_scenario_test.cc watch_scenario_test.cc
   LIBRARIES seqlink::monitor_simulation)
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)

@@ -104,6 +104,11 @@ class Cluster {
   void set_lane_delay(MonitorId id, std::size_t lane, Duration delay) {
     machines_[id].lanes.at(lane).delay = delay;
   }
+  // Tasks that are submitted from now on start at `end_time` or later.
+  void stall_lane(MonitorId id, std::size_t lane, TimePoint end_time) {
+    TimePoint& work_time = machines_[id].lanes.at(lane).work_time;
+    work_time = std::max(work_time, end_time);
+  }
   void set_disk_full(MonitorId id, bool is_full);
   // Returns the image's number. Image 0 is the disk from `cluster init`.
   std::size_t save_disk_image(MonitorId id);

@@ -4,6 +4,7 @@
 
 #include "simulation/monitor/fault_injector.h"
 #include "simulation/monitor/node_workload.h"
+#include "simulation/monitor/slow_disk_faults.h"
 
 namespace seqlink::monitor_simulation {
 namespace {
@@ -81,6 +82,18 @@ void require_failover_after_one_way_cut(Cluster& cluster) {
   }
 }
 
+void inject_disk_delays(Cluster& cluster, Workload& workload) {
+  Scheduler& scheduler = cluster.scheduler;
+  if (scheduler.draw_chance(300))
+    return require_commit_after_disk_stall(cluster, workload, scheduler.draw_choice({3s, 12s}));
+  const MonitorSet voters = cluster.checker.get_members().voters;
+  std::size_t running_count = 0;
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id)
+    running_count += cluster.is_running(id) && voters[cluster.get_monitor_id(id)] ? 1 : 0;
+  require_election_on_slow_disks(cluster, workload, scheduler.draw_choice({1s, 4s}),
+                                 running_count - (voters.count() / 2 + 1));
+}
+
 }  // namespace
 
 std::unique_ptr<Workload> create_workload(std::string_view subject) {
@@ -122,8 +135,11 @@ RunResult run_random_schedule(std::uint64_t seed, Workload& workload, bool is_tr
   if (scheduler.trace) scheduler.trace("faults end");
   if (scheduler.get_violation().empty() && injector.end_faults()) {
     require_progress(cluster, workload);
-    if (scheduler.get_violation().empty() && scheduler.draw_chance(200))
+    if (scheduler.get_violation().empty() && scheduler.draw_chance(200)) {
       require_failover_after_one_way_cut(cluster);
+    } else if (scheduler.get_violation().empty() && scheduler.draw_chance(250)) {
+      inject_disk_delays(cluster, workload);
+    }
   }
   return {scheduler.get_violation(), cluster.checker.coverage, cluster.network.get_fingerprint()};
 }

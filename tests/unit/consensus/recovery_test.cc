@@ -35,7 +35,10 @@ class RecoveryTest : public ReplicaFixture {
                          .entries = make_entries(previous.index.value, terms)});
   }
 
-  [[nodiscard]] bool has_started_round() const { return !list_sent(1, MessageType::confirm).empty(); }
+  [[nodiscard]] bool has_started_round() const {
+    return std::ranges::any_of(list_sent(1, MessageType::confirm),
+                               [](const PeerMessage& message) { return message.round != 0; });
+  }
 };
 
 TEST_F(RecoveryTest, Rule1DropsRepliesToAnEarlierRun) {

@@ -1,0 +1,66 @@
+// Elections and recoveries on disks that are slow or have stalled, with the default timeouts.
+#include "simulation/monitor/scenario.h"
+#include "simulation/monitor/slow_disk_faults.h"
+
+namespace seqlink::monitor_simulation {
+namespace {
+
+class SlowDiskScenarioTest : public ScenarioTest {
+ protected:
+  void delay_log(MonitorId id, Duration delay) {
+    cluster->set_lane_delay(id, static_cast<std::size_t>(monitor::Lane::log), delay);
+  }
+
+  void wait_for_commit(Duration timeout) {
+    const consensus::LogIndex index = cluster->checker.get_commit_index();
+    wait_until([&] { return cluster->checker.get_commit_index() > index; }, timeout);
+  }
+};
+
+TEST_F(SlowDiskScenarioTest, BareMajorityWithSlowDisksElectsALeader) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    start_cluster(seed);
+    require_election_on_slow_disks(*cluster, *workload, seed % 2 == 0 ? 2s : 8s, 1 + seed % 3 % 2);
+    ASSERT_EQ(cluster->scheduler.get_violation(), "") << "seed " << seed;
+  }
+}
+
+TEST_F(SlowDiskScenarioTest, CommitFollowsTheEndOfAStallWithinSeconds) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    start_cluster(seed);
+    require_commit_after_disk_stall(*cluster, *workload, seed % 3 == 0 ? 9s : 30s);
+    ASSERT_EQ(cluster->scheduler.get_violation(), "") << "seed " << seed;
+  }
+}
+
+TEST_F(SlowDiskScenarioTest, SlowLeaderThatEveryQuorumNeedsGetsASuccessor) {
+  start_cluster();
+  for (const MonitorId id : {ids[3], ids[4]}) cluster->kill_monitor(id);
+  delay_log(ids[0], 3s);
+  wait_until([&] { return get_role(ids[0]) != Role::leader; });
+  wait_for_commit(15s);
+}
+
+TEST_F(SlowDiskScenarioTest, DisksThatAreAllSlowerThanTheStallTimeoutCommit) {
+  start_cluster();
+  for (const MonitorId id : ids) delay_log(id, settings.consensus.disk_stall_timeout + 2s);
+  wait_until([&] { return !cluster->find_leader(); });
+  wait_for_commit(120s);
+}
+
+// The probe replies of the two slow monitors wait for writes that end 2 s apart.
+TEST_F(SlowDiskScenarioTest, MonitorRecoversFromSlowVotersWhoseRepliesNeverCoincide) {
+  start_cluster();
+  cluster->kill_monitor(ids[4]);
+  cluster->kill_monitor(ids[3]);
+  for (const MonitorId id : {ids[1], ids[2]}) {
+    delay_log(id, 4s);
+    workload->submit_put(*cluster, "key", "value");
+    cluster->scheduler.run_for(2s);
+  }
+  cluster->restart_monitor(ids[3], Damage::empty);
+  wait_until([&] { return get_role(ids[3]) != Role::recovering; }, 40s);
+}
+
+}  // namespace
+}  // namespace seqlink::monitor_simulation
