@@ -33,7 +33,8 @@ The same assumption was in two more places:
 ## Test
 
 `SlowDiskScenarioTest` has five scripted runs, all of which failed before. A fifth of the simulator's random runs now end with slow or stalled
-disks, and 10 of the first 98 `core` seeds failed with them. After the fix, 8,000 `core` and 1,500 `node` seeds passed.
+disks, and 10 of the first 98 `core` seeds failed with them. After the fix, 8,000 `core` and 1,500 `node` seeds passed. `node` seed 515 failed at first:
+the new fault killed a majority of a list that had just shrunk.
 
 On real monitors with an `fdatasync` of 1.5 s, a write committed 4.5 s after the leader was killed.
 

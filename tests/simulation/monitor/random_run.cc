@@ -86,12 +86,7 @@ void inject_disk_delays(Cluster& cluster, Workload& workload) {
   Scheduler& scheduler = cluster.scheduler;
   if (scheduler.draw_chance(300))
     return require_commit_after_disk_stall(cluster, workload, scheduler.draw_choice({3s, 12s}));
-  const MonitorSet voters = cluster.checker.get_members().voters;
-  std::size_t running_count = 0;
-  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id)
-    running_count += cluster.is_running(id) && voters[cluster.get_monitor_id(id)] ? 1 : 0;
-  require_election_on_slow_disks(cluster, workload, scheduler.draw_choice({1s, 4s}),
-                                 running_count - (voters.count() / 2 + 1));
+  require_election_on_slow_disks(cluster, workload, scheduler.draw_choice({1s, 4s}), consensus::kMaxMonitors);
 }
 
 }  // namespace

@@ -30,10 +30,24 @@ void report_disconnects(Cluster& cluster, MonitorId machine) {
     cluster.report_disconnect(observer, cluster.get_monitor_id(machine));
 }
 
+// Judged by the list of every running monitor, because a change may be under way.
+bool has_majority_without(Cluster& cluster, MonitorId excluded) {
+  MonitorSet running;
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
+    if (id != excluded && cluster.is_running(id)) running.set(cluster.get_monitor_id(id));
+  }
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
+    if (!cluster.is_running(id) || !cluster.checker.get_members().all[cluster.get_monitor_id(id)]) continue;
+    const consensus::Membership& membership = cluster.get_process(id).get_replica().get_membership();
+    if (!membership.has_majority([&](MonitorId voter) { return running[voter]; })) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 void require_election_on_slow_disks(Cluster& cluster, Workload& workload, Duration max_write_time,
-                                    std::size_t kill_count) {
+                                    std::size_t max_kill_count) {
   Scheduler& scheduler = cluster.scheduler;
   const bool are_disks_equal = scheduler.draw_chance(200);
   for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
@@ -44,12 +58,13 @@ void require_election_on_slow_disks(Cluster& cluster, Workload& workload, Durati
   scheduler.run_for(scheduler.draw_duration(max_write_time));
   const MonitorId first_id = cluster.find_leader().value_or(0);
   const bool is_disconnect_reported = scheduler.draw_chance(700);
-  for (MonitorId offset = 0; offset < cluster.get_machine_count() && kill_count > 0; ++offset) {
+  for (MonitorId offset = 0; offset < cluster.get_machine_count() && max_kill_count > 0; ++offset) {
     const MonitorId id = (first_id + offset) % cluster.get_machine_count();
     if (!cluster.is_running(id)) continue;
+    if (!has_majority_without(cluster, id)) break;
     cluster.kill_monitor(id);
     if (is_disconnect_reported) report_disconnects(cluster, id);
-    --kill_count;
+    --max_kill_count;
   }
   // Two pending writes, a vote, an entry, and one write for each of a few split votes.
   require_commit(cluster, workload, 10 * max_write_time + 5s, "on slow disks");

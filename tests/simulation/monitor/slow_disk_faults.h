@@ -7,10 +7,11 @@
 
 namespace seqlink::monitor_simulation {
 
-// Gives each running monitor's log a write time of 0 or up to `max_write_time`, and kills `kill_count`
-// voters, starting with the leader. An election and a commit must take a bounded number of such writes.
+// Gives each running monitor's log a write time of 0 or up to `max_write_time`, and kills a minority of up to
+// `max_kill_count` voters, starting with the leader. An election and a commit must take a bounded number of
+// such writes.
 void require_election_on_slow_disks(Cluster& cluster, Workload& workload, Duration max_write_time,
-                                    std::size_t kill_count);
+                                    std::size_t max_kill_count);
 
 // Stalls every log for `stall_time`, in some runs with an election under way. The time to the
 // next commit must not depend on `stall_time`.
