@@ -30,19 +30,30 @@ Result<MonitorMemberList> MonitorAdmin::call_leader(const MembershipRequest& req
 
 Result<MonitorMemberList> MonitorAdmin::list_members() { return call_leader({}); }
 
+Result<MonitorMemberList> MonitorAdmin::change_members(MembershipRequest& request) {
+  while (true) {
+    Result<MonitorMemberList> list = list_members();
+    SEQLINK_RETURN_IF_ERROR(list);
+    request.set_expected_version(list->version);
+    // If another attempt can have changed the list, the error is outcome_unknown instead of not_found.
+    list = call_leader(request);
+    if (list || list.error().code != ErrorCode::not_found) return list;
+  }
+}
+
 Result<MonitorMemberList> MonitorAdmin::add_member(const std::string& name, const Address& address) {
   MembershipRequest request;
   request.set_operation(MembershipRequest::ADD);
   request.set_name(name);
   request.set_address(to_string(address));
-  return call_leader(request);
+  return change_members(request);
 }
 
 Result<MonitorMemberList> MonitorAdmin::remove_member(const std::string& name) {
   MembershipRequest request;
   request.set_operation(MembershipRequest::REMOVE);
   request.set_name(name);
-  return call_leader(request);
+  return change_members(request);
 }
 
 Result<void> MonitorAdmin::force_recovery(const std::vector<std::string>& reachable_names) {

@@ -43,6 +43,8 @@ class MonitorAdmin {
 
  private:
   [[nodiscard]] Result<MonitorMemberList> call_leader(const client::proto::MembershipRequest& request);
+  // Makes `request` conditional on the current list, so that a delayed copy of it changes nothing.
+  [[nodiscard]] Result<MonitorMemberList> change_members(client::proto::MembershipRequest& request);
 
   MonitorClient& client_;
 };

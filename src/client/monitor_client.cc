@@ -87,14 +87,12 @@ Request make_write_request(std::string key, std::optional<std::string> value) {
   return request;
 }
 
-Result<DaemonList> call_admin_operation(RequestRouter& router, AdminRequest::Operation operation,
+Result<DaemonList> call_admin_operation(client::MapCaller& caller, AdminRequest::Operation operation,
                                         const std::vector<std::string>& names) {
-  Request request;
-  request.mutable_admin()->set_operation(operation);
-  request.mutable_admin()->mutable_names()->Add(names.begin(), names.end());
-  const auto response = client::call_leader(router, std::move(request));
-  SEQLINK_RETURN_IF_ERROR(response);
-  return map::decode_admin_reply(response->admin());
+  AdminRequest request;
+  request.set_operation(operation);
+  request.mutable_names()->Add(names.begin(), names.end());
+  return caller.call_map_service(std::move(request)).and_then(map::decode_admin_reply);
 }
 
 MapEpoch get_epoch(const DaemonList& list) { return list.epoch; }
@@ -127,8 +125,7 @@ Result<std::unique_ptr<MonitorClient>> MonitorClient::create(const ProcessConfig
   }
   auto router = RequestRouter::create(config, options);
   SEQLINK_RETURN_IF_ERROR(router);
-  return std::unique_ptr<MonitorClient>(
-      new MonitorClient(std::make_unique<State>(State{std::move(*router)})));
+  return std::unique_ptr<MonitorClient>(new MonitorClient(std::make_unique<State>(std::move(*router))));
 }
 
 void MonitorClient::get_value_async(std::string key, Callback<GetResult> callback) {
@@ -227,12 +224,12 @@ Result<std::vector<MonitorStatus>> MonitorClient::get_monitor_statuses(Duration 
 }
 
 Result<std::string> MonitorClient::call_map_service(const std::string& encoded_admin_request) {
-  Request request;
-  if (!request.mutable_admin()->ParseFromString(encoded_admin_request)) {
+  AdminRequest request;
+  if (!request.ParseFromString(encoded_admin_request)) {
     return make_error(ErrorCode::invalid_argument, "encoded_admin_request is not a valid AdminRequest");
   }
-  return client::call_leader(*state_->router, std::move(request)).map([](const Response& response) {
-    return response.admin().SerializeAsString();
+  return state_->map_caller.call_map_service(std::move(request)).map([](const map::proto::AdminReply& reply) {
+    return reply.SerializeAsString();
   });
 }
 
@@ -252,15 +249,15 @@ Result<std::string> MonitorClient::call_membership_service(std::string request,
 }
 
 Result<DaemonList> MonitorClient::list_daemons(const std::vector<std::string>& names) {
-  return call_admin_operation(*state_->router, AdminRequest::LIST, names);
+  return call_admin_operation(state_->map_caller, AdminRequest::LIST, names);
 }
 
 Result<MapEpoch> MonitorClient::mark_daemons_down(const std::vector<std::string>& names) {
-  return call_admin_operation(*state_->router, AdminRequest::MARK_DOWN, names).map(get_epoch);
+  return call_admin_operation(state_->map_caller, AdminRequest::MARK_DOWN, names).map(get_epoch);
 }
 
 Result<MapEpoch> MonitorClient::retire_daemons(const std::vector<std::string>& names) {
-  return call_admin_operation(*state_->router, AdminRequest::RETIRE, names).map(get_epoch);
+  return call_admin_operation(state_->map_caller, AdminRequest::RETIRE, names).map(get_epoch);
 }
 
 }  // namespace seqlink

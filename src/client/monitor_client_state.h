@@ -3,11 +3,16 @@
 
 #include <future>
 
+#include "client/map_caller.h"
 #include "client/request_router.h"
 #include "common/result.h"
 
 struct seqlink::MonitorClient::State {
+  explicit State(std::shared_ptr<client::RequestRouter> shared_router)
+      : router(std::move(shared_router)), map_caller(*router) {}
+
   std::shared_ptr<client::RequestRouter> router;  // Shared with each Watch.
+  client::MapCaller map_caller;
 };
 
 namespace seqlink::client {

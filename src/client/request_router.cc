@@ -109,12 +109,18 @@ void RequestRouter::close_router() {
 }
 
 void RequestRouter::send_to_leader(proto::Request request, Completion completion, WatchProgress progress) {
+  send_to_leader(std::move(request), Clock::now() + options_.request_timeout, std::move(completion),
+                 std::move(progress));
+}
+
+void RequestRouter::send_to_leader(proto::Request request, TimePoint deadline, Completion completion,
+                                   WatchProgress progress) {
   if (const Result<void> checked = fork_detector_.check_process("MonitorClient"); !checked) {
     return completion(tl::make_unexpected(checked.error()));
   }
   run_locked([&] {
     add_request({.request = std::move(request),
-                 .deadline = Clock::now() + options_.request_timeout,
+                 .deadline = deadline,
                  .completion = std::move(completion),
                  .progress = std::move(progress)});
   });
@@ -191,6 +197,7 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   } else {
     next_probe_time_ = std::min(next_probe_time_, now + kProbeInterval);
   }
+  deadlines_.emplace_hint(deadlines_.end(), pending.deadline, number);
   leader_requests_.emplace_hint(leader_requests_.end(), number, std::move(pending));
   unsent_numbers_.insert(unsent_numbers_.end(), number);
 }
@@ -477,6 +484,7 @@ void RequestRouter::complete_request(std::uint64_t number, Result<proto::Respons
   PendingRequest& pending = node.mapped();
   unsent_numbers_.erase(number);
   write_numbers_.erase(number);
+  deadlines_.erase({pending.deadline, number});
   if (pending.request.has_watch()) --watch_count_;
   release_window_slot(pending);
   pending_bytes_ -= pending.size_bytes;
@@ -508,14 +516,14 @@ void RequestRouter::expire_requests(TimePoint now) {
   const bool is_refused =
       !is_target_leader_ && std::ranges::count_if(monitors_, is_refusing) * 2 > std::ssize(monitors_);
   std::string cause;
-  while (!leader_requests_.empty() && (is_refused || now >= leader_requests_.begin()->second.deadline)) {
+  while (!deadlines_.empty() && (is_refused || now >= deadlines_.begin()->first)) {
     if (cause.empty()) {
       cause = is_refused ? std::string(kCertificateRefusal)
                          : fmt::format("no quorum answered within {} s",
                                        std::chrono::duration<double>(options_.request_timeout).count());
       cause += " (" + describe_links(monitors_) + ")";
     }
-    fail_request(leader_requests_.begin()->first,
+    fail_request(deadlines_.begin()->second,
                  is_refused ? ErrorCode::permission_denied : ErrorCode::unavailable, cause);
   }
 }

@@ -43,6 +43,9 @@ class RequestRouter {
   // `completion` gets a response with code OK, or an error. While a Watch waits, `progress` rises to the
   // versions through which it has no change.
   void send_to_leader(proto::Request request, Completion completion, WatchProgress progress = {});
+  // The same for one of several requests that share the `deadline` of a call.
+  void send_to_leader(proto::Request request, TimePoint deadline, Completion completion,
+                      WatchProgress progress = {});
   // Sends `request`, which has no side effect, to one monitor whatever its state.
   void send_to_monitor(const std::string& name, proto::Request request, Duration timeout,
                        Completion completion);
@@ -114,7 +117,8 @@ class RequestRouter {
   proto::WritePosition seen_position_;
   std::uint64_t seen_index_ = 0;  // The highest log index in a response.
   std::uint64_t next_request_number_ = 1;
-  RequestMap leader_requests_;  // Deadlines grow with the request number.
+  RequestMap leader_requests_;
+  std::set<std::pair<TimePoint, std::uint64_t>> deadlines_;  // Of leader_requests_, with their numbers.
   RequestMap direct_requests_;
   std::set<std::uint64_t> unsent_numbers_;  // The leader requests that are not outstanding on the target.
   std::set<std::uint64_t> write_numbers_;   // The leader requests that have retry records.

@@ -76,32 +76,39 @@ Result<void> validate_admin_change(std::string_view peer_name, const AdminReques
     return make_error(ErrorCode::invalid_argument, fmt::format("the request has {} names, expected 1 to {}",
                                                                request.names_size(), kMaxAdminNames));
   }
+  if (request.abandoned_request_ids_size() > kMaxAbandonedRequestCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("the request has {} abandoned_request_ids, expected at most {}",
+                                  request.abandoned_request_ids_size(), kMaxAbandonedRequestCount));
+  }
   ClusterSettings settings;
   for (const proto::Timer& timer : request.timers()) SEQLINK_RETURN_IF_ERROR(apply_timer(timer, settings));
   return {};
 }
 
-Result<void> add_admin_changes(const DaemonMap& map, std::string_view peer_name, const AdminRequest& request,
+Result<bool> add_admin_changes(const DaemonMap& map, std::string_view peer_name, const AdminRequest& request,
                                EpochChanges& changes) {
   const MapEpoch epoch = map.get_epoch().get_next();
   if (is_settings_change(request)) {
     const ClusterRecord current = changes.cluster_record.value_or(map.get_cluster_record());
     ClusterSettings settings = current.settings;
     SEQLINK_RETURN_IF_ERROR(apply_settings_operation(map, request, settings));
-    if (settings != current.settings)
-      changes.cluster_record = {std::move(settings), current.incarnation_floor, epoch};
-    return {};
+    if (settings == current.settings) return false;
+    changes.cluster_record = {std::move(settings), current.incarnation_floor, epoch};
+    return true;
   }
   SEQLINK_RETURN_IF_ERROR(list_records(map, request));
+  bool has_change = false;
   for (const std::string& name : request.names()) {
     const auto changed = changes.daemons.find(name);
     const MapEntry& current =
         changed == changes.daemons.end() ? *map.find_entry(name) : changed->second.entry;
     MapEntry entry = apply_daemon_operation(current, request.operation(), epoch);
-    if (entry != current)
-      changes.daemons[name] = {std::move(entry), fmt::format("requested by {}", peer_name)};
+    if (entry == current) continue;
+    changes.daemons[name] = {std::move(entry), fmt::format("requested by {}", peer_name)};
+    has_change = true;
   }
-  return {};
+  return has_change;
 }
 
 Result<proto::AdminReply> list_records(const DaemonMap& map, const AdminRequest& request) {

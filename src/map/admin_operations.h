@@ -3,12 +3,15 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
 #include "map/daemon_map.h"
 
 namespace seqlink::map {
+
+inline constexpr int kMaxAbandonedRequestCount = 64;
 
 // What the next epoch will change.
 struct EpochChanges {
@@ -19,15 +22,16 @@ struct EpochChanges {
 
   std::map<std::string, DaemonChange, std::less<>> daemons;
   std::optional<ClusterRecord> cluster_record;
+  std::set<std::uint64_t> request_ids;  // See MapMessage.
 };
 
 // The checks of a change that need no map. Errors: permission_denied, invalid_argument.
 [[nodiscard]] Result<void> validate_admin_change(std::string_view peer_name,
                                                  const proto::AdminRequest& request);
 
-// Adds all that `request` changes to `changes`, or nothing. Precondition: `request` has been validated.
-// Errors: not_found.
-[[nodiscard]] Result<void> add_admin_changes(const DaemonMap& map, std::string_view peer_name,
+// Adds all that `request` changes to `changes`, or nothing, and returns whether it changes anything.
+// Precondition: `request` has been validated. Errors: not_found.
+[[nodiscard]] Result<bool> add_admin_changes(const DaemonMap& map, std::string_view peer_name,
                                              const proto::AdminRequest& request, EpochChanges& changes);
 
 // The cluster record, and the records of the daemons that `request` names. A LIST without names gets all.

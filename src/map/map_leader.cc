@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/log.h"
+#include "common/result.h"
 #include "map/daemon_requests.h"
 #include "map/timing.h"
 
@@ -42,10 +43,11 @@ void log_change(const MapEntry& entry, std::string_view evidence) {
 
 }  // namespace
 
-MapLeader::MapLeader(const DaemonMap& map, MapHost& host, TimePoint now)
-    : map_(map),
+MapLeader::MapLeader(const MapStore& store, MapHost& host, TimePoint now)
+    : store_(store),
+      map_(store.get_map()),
       host_(host),
-      detector_(map, now),
+      detector_(map_, now),
       last_evaluation_time_(now - kEvaluationInterval),
       next_proposal_time_(now),
       epoch_budget_time_(now) {}
@@ -97,8 +99,7 @@ void MapLeader::start_proposal(TimePoint now) {
   auto& changes = proposal.changes.daemons;
   std::set<std::string_view> admin_names;
   for (AdminCall& call : proposal.admin_calls) {
-    const auto result = add_admin_changes(map_, call.peer_name, call.request, proposal.changes);
-    call.error = result ? std::nullopt : std::optional(result.error());
+    call.outcome = add_admin_call(call, proposal.changes);
     admin_names.insert(call.request.names().begin(), call.request.names().end());
   }
   // The epoch that answers an administrator must show the requested state, even if the daemon already had it.
@@ -122,8 +123,12 @@ void MapLeader::start_proposal(TimePoint now) {
   // An administrator's request that changes nothing is still proposed, with no record. That creates no epoch,
   // and shows that the answer was computed from the current map.
   if (changes.empty() && proposal.admin_calls.empty()) return;
+  // Only the command of an epoch is retained, and an epoch needs a record.
+  if (changes.empty() && !proposal.changes.cluster_record && !proposal.changes.request_ids.empty())
+    proposal.changes.cluster_record.emplace(map_.get_cluster_record()).changed_epoch = epoch;
 
   proto::MapMessage body;
+  body.mutable_request_ids()->Add(proposal.changes.request_ids.begin(), proposal.changes.request_ids.end());
   proto::MapUpdate& update = *body.mutable_update();
   update.set_base_epoch(proposal.base_epoch.value);
   update.set_epoch(epoch.value);
@@ -135,6 +140,36 @@ void MapLeader::start_proposal(TimePoint now) {
   schedule_next_proposal(map_.get_entries().size() + changes.size(), now);
   proposal_ = std::move(proposal);
   host_.propose_map_command(proposal_->command);
+}
+
+Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChanges& changes) const {
+  const proto::AdminRequest& request = call.request;
+  const std::uint64_t id = request.request_id();
+  if (id != 0 && !request.has_prepared_epoch()) {
+    EpochChanges trial_changes = changes;
+    return add_admin_changes(map_, call.peer_name, request, trial_changes).map([&](bool has_change) {
+      return AdminOutcome{.is_prepared = has_change || !request.abandoned_request_ids().empty()};
+    });
+  }
+  if (id != 0) {
+    const auto earlier_epoch = store_.find_request_epoch(id, {request.prepared_epoch()});
+    SEQLINK_RETURN_IF_ERROR(earlier_epoch);
+    if (*earlier_epoch || changes.request_ids.contains(id))
+      return AdminOutcome{.earlier_epoch = *earlier_epoch};
+  }
+  SEQLINK_RETURN_IF_ERROR(add_admin_changes(map_, call.peer_name, request, changes));
+  if (id != 0) changes.request_ids.insert(id);
+  changes.request_ids.insert(request.abandoned_request_ids().begin(), request.abandoned_request_ids().end());
+  return AdminOutcome{};
+}
+
+Result<proto::AdminReply> MapLeader::make_admin_reply(const AdminCall& call) const {
+  SEQLINK_RETURN_IF_ERROR(call.outcome);
+  Result<proto::AdminReply> reply = list_records(map_, call.request);
+  SEQLINK_RETURN_IF_ERROR(reply);
+  reply->set_is_prepared(call.outcome->is_prepared);
+  if (call.outcome->earlier_epoch) reply->set_epoch(call.outcome->earlier_epoch->value);
+  return reply;
 }
 
 void MapLeader::schedule_next_proposal(std::size_t daemon_count, TimePoint now) {
@@ -160,9 +195,7 @@ void MapLeader::handle_applied_command(std::string_view command) {
     SEQLINK_LOG(warning, "map epoch {}: the cluster settings are {}", map_.get_epoch().value,
                 describe_settings(map_.get_settings()));
   }
-  for (const AdminCall& call : proposal.admin_calls) {
-    call.callback(call.error ? tl::make_unexpected(*call.error) : list_records(map_, call.request));
-  }
+  for (const AdminCall& call : proposal.admin_calls) call.callback(make_admin_reply(call));
 }
 
 void MapLeader::fail_admin_requests() {

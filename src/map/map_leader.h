@@ -3,6 +3,10 @@
 // One proposal is in flight at a time, and whatever arrives meanwhile joins the next. A proposal holds the
 // finished records and the epoch that they were computed from, and applies only to that epoch, so a leader
 // with an outdated map changes nothing. Lives for one term. Sans-I/O, and owned by the map service's thread.
+//
+// A copy of an administrator's request can arrive at any later time. It changes nothing then, because a
+// request with a request_id has an effect only with a prepared_epoch, and each execution of that records the
+// ID in a later epoch, which the leader either retains or knows to have discarded. See proto::AdminRequest.
 #pragma once
 
 #include <map>
@@ -13,13 +17,20 @@
 #include "map/admin_operations.h"
 #include "map/failure_detector.h"
 #include "map/map_service.h"
+#include "map/map_store.h"
 
 namespace seqlink::map {
 
+// How an administrator's call is answered once its proposal has shown that the map was current.
+struct AdminOutcome {
+  bool is_prepared = false;
+  std::optional<MapEpoch> earlier_epoch;  // Where another copy of the request has applied.
+};
+
 class MapLeader {
  public:
-  // `map` and `host` must outlive the leader.
-  MapLeader(const DaemonMap& map, MapHost& host, TimePoint now);
+  // `store` and `host` must outlive the leader.
+  MapLeader(const MapStore& store, MapHost& host, TimePoint now);
 
   // Precondition: `status` has been validated.
   void handle_status(const proto::DaemonStatus& status, TimePoint now);
@@ -39,7 +50,7 @@ class MapLeader {
     std::string peer_name;
     proto::AdminRequest request;
     AdminCallback callback;
-    std::optional<Error> error;  // Reported once the proposal has shown that the map was current.
+    Result<AdminOutcome> outcome;
   };
 
   struct Proposal {
@@ -53,7 +64,10 @@ class MapLeader {
   void schedule_next_proposal(std::size_t daemon_count, TimePoint now);
   void advance_proposal(TimePoint now);
   void start_proposal(TimePoint now);
+  [[nodiscard]] Result<AdminOutcome> add_admin_call(const AdminCall& call, EpochChanges& changes) const;
+  [[nodiscard]] Result<proto::AdminReply> make_admin_reply(const AdminCall& call) const;
 
+  const MapStore& store_;
   const DaemonMap& map_;
   MapHost& host_;
   FailureDetector detector_;

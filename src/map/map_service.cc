@@ -81,7 +81,7 @@ class MapService::State {
   void restart_role(TimePoint now) {
     if (leader_) leader_->fail_admin_requests();
     leader_.reset();
-    if (leader_name_ == monitor_name_) leader_.emplace(store_.get_map(), host_, now);
+    if (leader_name_ == monitor_name_) leader_.emplace(store_, host_, now);
     unforwarded_statuses_.clear();
     next_forward_time_ = now;
     leader_contact_time_ = now;

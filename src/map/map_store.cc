@@ -26,6 +26,11 @@ std::string make_epoch_key(MapEpoch epoch) { return fmt::format("epoch/{:020}", 
 
 std::string make_skip_key(MapEpoch epoch) { return fmt::format("skip/{:020}", epoch.value); }
 
+void index_request_ids(const proto::MapMessage& command, std::map<std::uint64_t, MapEpoch>& epochs_by_id) {
+  for (const std::uint64_t id : command.request_ids())
+    epochs_by_id[id] = std::max(epochs_by_id[id], MapEpoch{command.update().epoch()});
+}
+
 // The record with which a history starts at `epoch`.
 ClusterRecord make_first_cluster_record(const DaemonMap& map, MapEpoch epoch, Incarnation min_incarnation) {
   ClusterRecord cluster = map.get_cluster_record();
@@ -42,6 +47,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   proto::MapUpdate whole_map;
   std::map<MapEpoch, std::string> commands;
   std::map<MapEpoch, MapEpoch> skips;
+  std::map<std::uint64_t, MapEpoch> epochs_by_request_id;
   std::optional<std::string> invalid_key;
   SEQLINK_RETURN_IF_ERROR(scan_store([&](std::string_view key, std::string_view value) {
     if (key.starts_with(kDaemonKeyPrefix)) {
@@ -51,6 +57,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
     } else if (const auto body = decode_map_message(value);
                body && key == make_epoch_key({body->update().epoch()})) {
       commands[{body->update().epoch()}] = value;
+      index_request_ids(*body, epochs_by_request_id);
     } else if (body && key == make_skip_key({body->update().epoch()})) {
       skips[{body->update().epoch()}] = {body->update().base_epoch()};
     } else {
@@ -72,6 +79,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   map_ = std::move(map);
   commands_ = std::move(commands);
   skips_ = std::move(skips);
+  epochs_by_request_id_ = std::move(epochs_by_request_id);
   digests_.clear();
   for (const auto& [epoch, command] : commands_) digests_[epoch] = compute_digest(command);
   return {};
@@ -111,7 +119,10 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
   }
   digests_[epoch] = compute_digest(command);
   writes.push_back({make_epoch_key(epoch), commands_[epoch] = command});
+  index_request_ids(*body, epochs_by_request_id_);
   if (commands_.size() > kRetainedEpochCount) {
+    std::erase_if(epochs_by_request_id_,
+                  [this](const auto& item) { return item.second == commands_.begin()->first; });
     writes.push_back({make_epoch_key(commands_.begin()->first), std::nullopt});
     commands_.erase(commands_.begin());
     digests_.erase(digests_.begin());
@@ -138,6 +149,17 @@ Result<proto::AdminReply> MapStore::read_epoch(MapEpoch epoch) const {
 std::uint64_t MapStore::get_digest(MapEpoch epoch) const {
   const auto found = digests_.find(epoch);
   return found == digests_.end() ? 0 : found->second;
+}
+
+Result<std::optional<MapEpoch>> MapStore::find_request_epoch(std::uint64_t request_id,
+                                                             MapEpoch prepared_epoch) const {
+  if (const auto found = epochs_by_request_id_.find(request_id); found != epochs_by_request_id_.end())
+    return found->second;
+  if (commands_.size() < kRetainedEpochCount || commands_.begin()->first <= prepared_epoch.get_next())
+    return std::nullopt;
+  return make_error(ErrorCode::timed_out,
+                    fmt::format("it was prepared at map epoch {}, and the epochs before {} are not retained",
+                                prepared_epoch.value, commands_.begin()->first.value));
 }
 
 bool MapStore::is_skipped_epoch(MapEpoch epoch) const {

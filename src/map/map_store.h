@@ -33,6 +33,11 @@ class MapStore {
   // Identifies the command that created `epoch`. 0 unless the epoch is retained.
   [[nodiscard]] std::uint64_t get_digest(MapEpoch epoch) const;
 
+  // The epoch whose command has recorded `request_id`, if any. Precondition: none through `prepared_epoch`
+  // has. Errors: timed_out (a later epoch than `prepared_epoch` is no longer retained).
+  [[nodiscard]] Result<std::optional<MapEpoch>> find_request_epoch(std::uint64_t request_id,
+                                                                   MapEpoch prepared_epoch) const;
+
   // Whether a history that was given up can have had `epoch`, and no digest tells it from a kept one.
   [[nodiscard]] bool is_skipped_epoch(MapEpoch epoch) const;
   // See MapService::make_history_command.
@@ -45,6 +50,7 @@ class MapStore {
   std::map<MapEpoch, std::string> commands_;
   std::map<MapEpoch, std::uint64_t> digests_;  // Has the keys of commands_.
   std::map<MapEpoch, MapEpoch> skips_;         // From the first epoch of a history to the epoch before it.
+  std::map<std::uint64_t, MapEpoch> epochs_by_request_id_;  // The latest of commands_ that records each ID.
 };
 
 // Returns the whole key family of a cluster that is restored from the store of `scan_store`. Its epoch is

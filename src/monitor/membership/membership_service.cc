@@ -113,6 +113,13 @@ std::set<MonitorId> MembershipService::list_following(consensus::LogIndex barrie
   return ids;
 }
 
+Result<void> MembershipService::check_expected_version(const PendingRequest& pending) const {
+  const std::uint64_t version = replica_.get_membership().index.value;
+  if (!pending.request.has_expected_version() || pending.request.expected_version() == version) return {};
+  return make_error(ErrorCode::not_found, fmt::format("the member list has version {}, expected {}", version,
+                                                      pending.request.expected_version()));
+}
+
 Result<Membership> MembershipService::plan_addition(const PendingRequest& pending) const {
   const std::string& name = pending.request.name();
   const std::string address = to_string(parse_host_port(pending.request.address()).value());
@@ -151,6 +158,7 @@ Result<Membership> MembershipService::plan_removal(const PendingRequest& pending
                     name, following.size(), membership.count_voters(), membership.get_majority()));
   }
   if (membership.members.contains(own_id_)) return membership;
+  SEQLINK_RETURN_IF_ERROR(check_expected_version(pending));
   replica_.resign_leadership(*following.begin());
   return make_error(ErrorCode::unavailable, "the leader has resigned, so that its successor removes it");
 }
@@ -172,6 +180,7 @@ Result<bool> MembershipService::advance_request(PendingRequest& pending, consens
   SEQLINK_RETURN_IF_ERROR(membership);
   // After a retry, the list may have the change already.
   if (*membership != replica_.get_membership()) {
+    SEQLINK_RETURN_IF_ERROR(check_expected_version(pending));
     SEQLINK_RETURN_IF_ERROR(replica_.propose_membership(*membership));
     environment_.write_log(LogLevel::info,
                            fmt::format("{} {} {}", pending.client_name, is_addition ? "adds" : "removes",

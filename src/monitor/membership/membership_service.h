@@ -50,6 +50,8 @@ class MembershipService {
   // Returns whether the request has succeeded.
   [[nodiscard]] Result<bool> advance_request(PendingRequest& pending, consensus::LogIndex applied_index);
   [[nodiscard]] std::set<consensus::MonitorId> list_following(consensus::LogIndex barrier_index) const;
+  // Errors: not_found (the list has changed since the client read it, perhaps by a copy of this request).
+  [[nodiscard]] Result<void> check_expected_version(const PendingRequest& pending) const;
   [[nodiscard]] Result<consensus::Membership> plan_addition(const PendingRequest& pending) const;
   [[nodiscard]] Result<consensus::Membership> plan_removal(const PendingRequest& pending);
   [[nodiscard]] std::string encode_reply(consensus::LogIndex barrier_index) const;

@@ -1,0 +1,54 @@
+#include "client/map_caller.h"
+
+#include <algorithm>
+#include <random>
+
+#include "client/monitor_client_state.h"
+#include "map/admin_operations.h"
+
+namespace seqlink::client {
+
+using map::proto::AdminReply;
+using map::proto::AdminRequest;
+
+Result<AdminReply> MapCaller::call_map_service(AdminRequest request) {
+  // In a forked child, mutex_ may be held permanently.
+  SEQLINK_RETURN_IF_ERROR(router_.get_fork_detector().check_process("MonitorClient"));
+  const TimePoint deadline = Clock::now() + router_.get_options().request_timeout;
+  proto::Request envelope;
+  *envelope.mutable_admin() = std::move(request);
+  return has_side_effect(envelope) ? change_map(std::move(envelope), deadline)
+                                   : send_request(envelope, deadline);
+}
+
+Result<AdminReply> MapCaller::send_request(const proto::Request& request, TimePoint deadline) {
+  return wait_for_call<proto::Response>(
+             [&](auto done) { router_.send_to_leader(request, deadline, std::move(done)); })
+      .map([](proto::Response&& response) { return std::move(*response.mutable_admin()); });
+}
+
+Result<AdminReply> MapCaller::change_map(proto::Request request, TimePoint deadline) {
+  AdminRequest& change = *request.mutable_admin();
+  std::random_device device;
+  change.set_request_id(std::uniform_int_distribution<std::uint64_t>(1)(device));
+  {
+    const std::lock_guard lock(mutex_);
+    change.mutable_abandoned_request_ids()->Add(abandoned_request_ids_.begin(), abandoned_request_ids_.end());
+  }
+  Result<AdminReply> reply = send_request(request, deadline);
+  if (!reply || !reply->is_prepared()) return reply;
+  change.set_prepared_epoch(reply->epoch());
+  reply = send_request(request, deadline);
+
+  const std::lock_guard lock(mutex_);
+  if (reply) {
+    for (const std::uint64_t id : change.abandoned_request_ids()) std::erase(abandoned_request_ids_, id);
+  } else if (reply.error().code == ErrorCode::outcome_unknown) {
+    if (std::ssize(abandoned_request_ids_) == map::kMaxAbandonedRequestCount)
+      abandoned_request_ids_.erase(abandoned_request_ids_.begin());
+    abandoned_request_ids_.push_back(change.request_id());
+  }
+  return reply;
+}
+
+}  // namespace seqlink::client

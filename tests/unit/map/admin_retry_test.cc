@@ -1,0 +1,117 @@
+// The two requests of an administrator's change, and their copies.
+#include <gtest/gtest.h>
+
+#include "map/map_service.h"
+#include "map/map_store.h"
+
+namespace seqlink::map {
+namespace {
+
+using namespace std::chrono_literals;
+using proto::AdminReply;
+using proto::AdminRequest;
+
+class AdminRetryTest : public testing::Test, public MapHost {
+ protected:
+  AdminRetryTest() { start_leader(); }
+
+  bool send_map_message(const std::string& /*peer_name*/, const Message& /*message*/) override {
+    return true;
+  }
+  void propose_map_command(std::string command) override { proposals.push_back(std::move(command)); }
+
+  // Replaces the service by one that knows only the store.
+  void start_leader() {
+    service = std::make_unique<MapService>("monitor.0", *this);
+    const auto scan_store = [this](const StoreVisitor& visit) -> Result<void> {
+      for (const auto& [key, value] : store) visit(key, value);
+      return {};
+    };
+    EXPECT_TRUE(service->load_map(scan_store, now));
+    service->set_leader("monitor.0", 1, now);
+  }
+
+  // All of `requests` share one proposal.
+  std::vector<Result<AdminReply>> execute_requests(const std::vector<AdminRequest>& requests) {
+    std::vector<Result<AdminReply>> replies;
+    for (const AdminRequest& request : requests) {
+      service->handle_admin_request("admin.0#1", request, now,
+                                    [&](Result<AdminReply> reply) { replies.push_back(std::move(reply)); });
+    }
+    service->handle_tick(now += 100ms);
+    for (const std::string& command : std::exchange(proposals, {})) {
+      for (const StoreWrite& write : service->apply_command(command, now)) {
+        store.erase(write.key);
+        if (write.value) store[write.key] = *write.value;
+      }
+    }
+    return replies;
+  }
+
+  Result<AdminReply> execute_request(const AdminRequest& request) {
+    return execute_requests({request}).at(0);
+  }
+
+  static AdminRequest make_request(bool is_start) {
+    AdminRequest request;
+    request.set_operation(is_start ? AdminRequest::START_MAINTENANCE : AdminRequest::END_MAINTENANCE);
+    return request;
+  }
+
+  // Returns the second request of a start of the maintenance.
+  AdminRequest prepare_start() {
+    AdminRequest request = make_request(true);
+    request.set_request_id(7);
+    const AdminReply reply = execute_request(request).value();
+    EXPECT_TRUE(reply.is_prepared());
+    EXPECT_FALSE(is_in_maintenance());
+    request.set_prepared_epoch(reply.epoch());
+    return request;
+  }
+
+  bool is_in_maintenance() {
+    return decode_admin_reply(execute_request({}).value()).value().settings.is_in_maintenance;
+  }
+
+  TimePoint now{1h};
+  std::vector<std::string> proposals;
+  std::map<std::string, std::string> store;
+  std::unique_ptr<MapService> service;
+};
+
+TEST_F(AdminRetryTest, NextLeaderAnswersACopyWithTheEpochOfTheChange) {
+  const AdminRequest start = prepare_start();
+  const std::uint64_t epoch = execute_request(start).value().epoch();
+  ASSERT_TRUE(execute_request(make_request(false)));
+  start_leader();
+  EXPECT_EQ(execute_request(start).value().epoch(), epoch);
+  EXPECT_FALSE(is_in_maintenance());
+}
+
+TEST_F(AdminRetryTest, CopyInTheSameProposalChangesNothing) {
+  const AdminRequest start = prepare_start();
+  EXPECT_EQ(execute_requests({start, make_request(false), start}).size(), 3);
+  EXPECT_FALSE(is_in_maintenance());
+}
+
+TEST_F(AdminRetryTest, PreparedRequestThatChangesNothingIsRecordedToo) {
+  const AdminRequest start = prepare_start();
+  for (const AdminRequest& request : {make_request(true), start, make_request(false), start})
+    ASSERT_TRUE(execute_request(request));
+  EXPECT_FALSE(is_in_maintenance());
+}
+
+TEST_F(AdminRetryTest, CopyIsRefusedOnceItsEpochIsNotRetained) {
+  const AdminRequest start = prepare_start();
+  const std::uint64_t epoch = execute_request(start).value().epoch();
+  for (std::uint64_t count = 1; count < kRetainedEpochCount; ++count)
+    ASSERT_TRUE(execute_request(make_request(count % 2 == 0)));
+  EXPECT_EQ(execute_request(start).value().epoch(), epoch);
+  ASSERT_TRUE(execute_request(make_request(true)));
+  const Result<AdminReply> reply = execute_request(start);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::timed_out);
+}
+
+}  // namespace
+}  // namespace seqlink::map
