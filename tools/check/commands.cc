@@ -5,6 +5,7 @@
 
 #include "check/report_sections.h"
 #include "cli/command.h"
+#include "cli/standard_streams.h"
 #include "common/file.h"
 
 namespace seqlink::check {
@@ -30,13 +31,16 @@ int run_command(const Options& options, std::string (*format_text)(const Report&
   const auto exit_status =
       build_report({options.directories.begin(), options.directories.end()}, options.faults_file)
           .and_then([&](const Report& report) {
-            fmt::print("{}", options.is_json ? format_report_json(report) : format_text(report));
             const Result<void> written =
-                options.html_file ? write_file_atomically(*options.html_file, format_report_html(report))
-                                  : Result<void>();
+                cli::write_standard_output(options.is_json ? format_report_json(report) : format_text(report))
+                    .and_then([&] {
+                      return options.html_file
+                                 ? write_file_atomically(*options.html_file, format_report_html(report))
+                                 : Result<void>();
+                    });
             return written.map([&] { return get_exit_status(report); });
           });
-  if (!exit_status) fmt::print(stderr, "seqlink: {}\n", exit_status.error().message);
+  if (!exit_status) cli::write_standard_error(fmt::format("seqlink: {}\n", exit_status.error().message));
   return exit_status.value_or(cli::kExitUsageError);
 }
 

@@ -4,13 +4,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdio>
+#include <array>
 #include <memory>
-
-#include "common/file.h"
 
 namespace seqlink::cli {
 namespace {
+
+// The subcommands that change nothing, so that their output is their only result.
+constexpr std::array<std::string_view, 5> kQueryCommandNames{"get", "list", "sessions", "status", "watch"};
 
 int get_exit_status(ErrorCode code) {
   switch (code) {
@@ -28,30 +29,28 @@ int get_exit_status(ErrorCode code) {
 
 }  // namespace
 
-Result<void> write_standard_output(std::string_view bytes) {
-  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size() && std::fflush(stdout) == 0)
-    return {};
-  return make_system_error("write standard output");
-}
-
 Report report_error(const Error& error) {
-  fmt::print(stderr, "seqlink: {}: {}\n", to_string(error.code), escape_text(error.message));
+  write_standard_error(fmt::format("seqlink: {}: {}\n", to_string(error.code), escape_text(error.message)));
   return {.json = {{"error", {{"code", to_string(error.code)}, {"message", error.message}}}},
           .exit_status = get_exit_status(error.code)};
 }
 
-int print_report(Result<Report> report, bool is_json) {
+int print_report(Result<Report> report, bool is_json, bool is_query) {
+  if (!is_query) std::signal(SIGPIPE, SIG_IGN);
   if (!report) report = report_error(report.error());
   if (is_json) report->text = report->json.is_null() ? "" : format_json(report->json, 2) + "\n";
   const Result<void> result = write_standard_output(report->text);
-  return result ? report->exit_status : report_error(result.error()).exit_status;
+  const int output_status = result ? 0 : report_error(result.error()).exit_status;
+  return is_query && report->exit_status == 0 ? output_status : report->exit_status;
 }
 
 void set_command_action(CLI::App& command, int& exit_status, std::function<Result<Report>()> run) {
   const auto is_json = std::make_shared<bool>(false);
   command.add_flag("--json", *is_json, "Print the result, or the error, as JSON");
-  command.callback(
-      [&exit_status, is_json, run = std::move(run)] { exit_status = print_report(run(), *is_json); });
+  const bool is_query = std::ranges::count(kQueryCommandNames, command.get_name()) > 0;
+  command.callback([&exit_status, is_json, is_query, run = std::move(run)] {
+    exit_status = print_report(run(), *is_json, is_query);
+  });
 }
 
 std::string format_json(const Json& json, int indent) {

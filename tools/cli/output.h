@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "cli/standard_streams.h"
 #include "seqlink/error.h"
 
 namespace seqlink::cli {
@@ -23,13 +24,12 @@ struct Report {
   int exit_status = 0;
 };
 
-[[nodiscard]] Result<void> write_standard_output(std::string_view bytes);
-
 // Prints the error to standard error, and returns its JSON form and exit status.
 [[nodiscard]] Report report_error(const Error& error);
 
-// Returns the process's exit status.
-[[nodiscard]] int print_report(Result<Report> report, bool is_json);
+// Returns the process's exit status. If the output cannot be written, only a successful query fails: the
+// status of a change still tells whether it was applied.
+[[nodiscard]] int print_report(Result<Report> report, bool is_json, bool is_query = false);
 
 // Adds --json to `command`, and makes it print the report or the error of `run`.
 void set_command_action(CLI::App& command, int& exit_status, std::function<Result<Report>()> run);

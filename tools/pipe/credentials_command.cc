@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "cli/options.h"
+#include "cli/standard_streams.h"
 #include "common/result.h"
 #include "seqlink/credentials.h"
 #include "seqlink/types.h"
@@ -41,7 +42,9 @@ Result<void> write_credentials(const CredentialsOptions& options) {
     const Result<Credentials> credentials = (*issuer)(name, {});
     SEQLINK_RETURN_IF_ERROR(credentials);
     SEQLINK_RETURN_IF_ERROR(save_credentials(options.directory, name, *credentials));
-    fmt::print("wrote {0}.crt and {0}.key\n", (std::filesystem::path(options.directory) / name).string());
+    // The files are the result, so a failure to print their names is none.
+    std::ignore = cli::write_standard_output(fmt::format(
+        "wrote {0}.crt and {0}.key\n", (std::filesystem::path(options.directory) / name).string()));
   }
   return {};
 }
@@ -56,7 +59,7 @@ void add_credentials_command(CLI::App& app, int& exit_status) {
   command->add_option("names", options->names, "The process names to issue certificates for")->required();
   command->callback([options, &exit_status] {
     if (const Result<void> result = write_credentials(*options); !result) {
-      fmt::print(stderr, "seqlink credentials: {}\n", result.error().message);
+      cli::write_standard_error(fmt::format("seqlink credentials: {}\n", result.error().message));
       exit_status = cli::kExitFailure;
     }
   });

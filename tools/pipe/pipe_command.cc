@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "cli/options.h"
+#include "cli/standard_streams.h"
 #include "common/result.h"
 #include "pipe/pipe.h"
 
@@ -82,7 +83,7 @@ void add_pipe_command(CLI::App& app, int& exit_status) {
       if (!is_sender && options->peer_name.empty() && !options->accepts_any_sender)
         throw CLI::ValidationError("name the sender with --from NAME, or allow any with --from-any");
       if (const Result<void> result = run_pipe(*options, is_sender); !result) {
-        fmt::print(stderr, "seqlink pipe: {}\n", result.error().message);
+        cli::write_standard_error(fmt::format("seqlink pipe: {}\n", result.error().message));
         exit_status = cli::kExitFailure;
       }
     });

@@ -11,6 +11,7 @@
 #include "bench/daemon/signals.h"
 #include "bench/workload/fault_plan.h"
 #include "cli/command_line.h"
+#include "cli/standard_streams.h"
 #include "common/result.h"
 
 namespace seqlink::bench {
@@ -280,7 +281,7 @@ int run_workload_daemon(const DaemonArguments& arguments, const DaemonTransportF
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
   const Result<void> result = load_daemon_context(arguments).and_then(
       [&](const DaemonContext& context) { return LoadDaemon(context, create_transport).run(); });
-  if (!result) fmt::print(stderr, "error: {}\n", result.error().message);
+  if (!result) cli::write_standard_error(fmt::format("error: {}\n", result.error().message));
   return result ? 0 : 1;
 }
 

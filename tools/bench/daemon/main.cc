@@ -6,6 +6,7 @@
 #include "bench/daemon/load_daemon.h"
 #include "bench/daemon/messenger_transport.h"
 #include "cli/command_line.h"
+#include "cli/standard_streams.h"
 #include "seqlink/secure_memory.h"
 
 int main(int argc, char** argv) {
@@ -30,6 +31,6 @@ int main(int argc, char** argv) {
   if (!arguments.run_directory.empty()) return run_workload_daemon(arguments, create_messenger_transport);
   if (options.config_path.empty()) return app.exit(CLI::RequiredError("--config"));
   const auto result = run_background_load(options);
-  if (!result) fmt::print(stderr, "error: {}\n", result.error().message);
+  if (!result) seqlink::cli::write_standard_error(fmt::format("error: {}\n", result.error().message));
   return result ? 0 : 1;
 }

@@ -18,6 +18,7 @@
 #include "bench/workload/fault_plan.h"
 #include "bench/workload/traffic_plan.h"
 #include "check/manifest.h"
+#include "cli/standard_streams.h"
 #include "common/file.h"
 #include "common/result.h"
 
@@ -159,7 +160,7 @@ Result<int> run_on_one_of_many_hosts(const BenchOptions& options, RunConfig conf
   keep_logs(config.run_directory);
   print_progress(fmt::format("pass {} to `seqlink report`, with the histories of the other machines",
                              config.history_directory.string()));
-  fmt::print("{}\n", outcome->measurements.dump());
+  SEQLINK_RETURN_IF_ERROR(cli::write_standard_output(outcome->measurements.dump() + "\n"));
   return outcome->process_failures.empty() ? 0 : kExitViolation;
 }
 
@@ -257,8 +258,8 @@ Result<int> run_on_this_host(const BenchOptions& options, RunConfig config) {
                                      ? find_max_rate(options, config)
                                      : run_and_check(options, config, [](const CheckedRun&) { return true; });
   SEQLINK_RETURN_IF_ERROR(run);
-  fmt::print("{}", options.is_json ? check::format_report_json(run->report)
-                                   : check::format_report_table(run->report));
+  SEQLINK_RETURN_IF_ERROR(cli::write_standard_output(
+      options.is_json ? check::format_report_json(run->report) : check::format_report_table(run->report)));
   if (!options.html_path.empty()) {
     SEQLINK_RETURN_IF_ERROR(
         write_file_atomically(fs::absolute(options.html_path), check::format_report_html(run->report)));
