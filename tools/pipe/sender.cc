@@ -21,15 +21,13 @@ class Sender {
 
   // Returns once the receiver has confirmed the end message.
   Result<void> send_input() {
+    // The receiver takes the sender of the first chunk, and reports only that session's reset.
+    SEQLINK_RETURN_IF_ERROR(send_chunk(ChunkKind::data, {}));
     for (bool is_end = false; !is_end;) {
       const Result<Payload> chunk = read_chunk();
       SEQLINK_RETURN_IF_ERROR(chunk);
       is_end = chunk->empty();
-      const Message message{
-          *chunk, MessageHeader::copy_from(ChunkHeader{.kind = is_end ? ChunkKind::end : ChunkKind::data})};
-      SEQLINK_RETURN_IF_ERROR(
-          retry_until_stopped([&] { return session_.send_wait(message, kStopPollInterval); }));
-      accepted_bytes_ += chunk->size();
+      SEQLINK_RETURN_IF_ERROR(send_chunk(is_end ? ChunkKind::end : ChunkKind::data, *chunk));
     }
     return retry_until_stopped([&] { return session_.flush(kStopPollInterval); });
   }
@@ -37,6 +35,14 @@ class Sender {
   [[nodiscard]] std::uint64_t get_accepted_bytes() const { return accepted_bytes_; }
 
  private:
+  Result<void> send_chunk(ChunkKind kind, const Payload& payload) {
+    const Message message{payload, MessageHeader::copy_from(ChunkHeader{.kind = kind})};
+    SEQLINK_RETURN_IF_ERROR(
+        retry_until_stopped([&] { return session_.send_wait(message, kStopPollInterval); }));
+    accepted_bytes_ += payload.size();
+    return {};
+  }
+
   // Returns the available input without waiting for a full chunk, or an empty payload at the end.
   Result<Payload> read_chunk() {
     ssize_t size = -1;

@@ -1,15 +1,20 @@
 """`seqlink pipe` and `seqlink credentials`, as real processes."""
 
 import contextlib
+import fcntl
+import os
 import random
 import select
 import signal
 import socket
+import subprocess
+import sys
+import termios
 import threading
 from pathlib import Path
 
 import pytest
-from processes import SEQLINK, Process, ProcessGroup, run_program
+from processes import SEQLINK, Process, ProcessGroup, run_program, wait_until
 
 
 class CuttingProxy:
@@ -212,3 +217,40 @@ def test_credentials_command_never_replaces_an_authority(pipe: Pipe) -> None:
     pipe.process_group.start_program(SEQLINK, "credentials", directory, "refused").assert_exit_status(1)
     assert (directory / "later.crt").exists()
     assert (directory / "ca.crt").read_bytes() == authority
+
+
+@pytest.mark.parametrize("stops_sender", [False, True])
+def test_both_sides_exit_while_the_output_is_full(pipe: Pipe, stops_sender: bool) -> None:
+    output_path = pipe.directory / "output"
+    os.mkfifo(output_path)
+    with open(os.open(output_path, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+        receiver, address = pipe.start_receiver("--timeout=10", output_path=output_path)
+        sender = pipe.start_sender(address, "--timeout=10", data=bytes(8 << 20))
+
+        def count_unread_bytes() -> int:
+            return int.from_bytes(fcntl.ioctl(reader, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+        wait_until(lambda: count_unread_bytes() == fcntl.fcntl(reader, fcntl.F_GETPIPE_SZ))
+        (sender if stops_sender else receiver).child.send_signal(signal.SIGTERM)
+        receiver.assert_exit_status(1)
+        sender.assert_exit_status(1)
+        assert f"incomplete, {count_unread_bytes()} bytes written" in receiver.read_errors()
+
+
+def test_receiver_exits_if_the_sender_fails_before_any_input(pipe: Pipe) -> None:
+    receiver, address = pipe.start_receiver()
+    sender = pipe.start_sender(address)
+    wait_until(lambda: "receiving from source" in receiver.read_errors())
+    sender.child.send_signal(signal.SIGTERM)
+    receiver.assert_exit_status(1)
+
+
+def test_receiver_continues_if_its_standard_error_is_closed(pipe: Pipe) -> None:
+    command = [str(SEQLINK), "pipe", "receive", "127.0.0.1:0", "--name=sink", "--from=source"]
+    command += [f"--credentials={pipe.directory}/keys", f"--data-directory={pipe.directory}/data"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as receiver:
+        assert receiver.stdout is not None and receiver.stderr is not None
+        address = next(line for line in receiver.stderr if line.startswith("listening on")).split()[-1]
+        receiver.stderr.close()
+        pipe.start_sender(address, data=b"data")
+        assert (receiver.stdout.read(), receiver.wait()) == ("data", 0)
