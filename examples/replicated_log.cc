@@ -12,29 +12,50 @@
 // Repair: a reset notice says which messages were confirmed, but a replica that restarted may have lost
 // confirmed ones too. So each session starts by asking the replica for the length of its log. Within a
 // session, delivery is exactly once and in order, so the replica needs no gap or duplicate check.
+//
+// Each run of a primary is a new log, with a random ID in every header. A replica keeps the log of its first
+// entry, and a primary that finds another log there exits with 1.
 #include <seqlink/cluster.h>
 #include <unistd.h>
 
 #include <condition_variable>
+#include <cstdlib>
 #include <iostream>
 #include <map>
 #include <mutex>
 #include <optional>
+#include <random>
 #include <string>
 #include <syncstream>
 #include <vector>
 
 namespace {
 
-enum class Operation : std::uint8_t { query_length, report_length, append_entry };
+enum class Operation : std::uint8_t { none, query_length, report_length, append_entry };
 
-seqlink::Message make_message(Operation operation, seqlink::Payload payload = {}) {
-  return {std::move(payload), seqlink::MessageHeader::copy_from(operation)};
+struct [[gnu::packed]] Header {
+  Operation operation = Operation::none;
+  std::uint64_t log_id = 0;
+};
+
+seqlink::Message make_message(Operation operation, std::uint64_t log_id, seqlink::Payload payload = {}) {
+  return {std::move(payload), seqlink::MessageHeader::copy_from(Header{operation, log_id})};
 }
 
-bool has_operation(const seqlink::Delivery& delivery, Operation expected) {
-  Operation operation{};
-  return delivery.message.header.copy_to(operation) && operation == expected;
+Header read_header(const seqlink::Delivery& delivery) {
+  Header header;
+  return delivery.message.header.copy_to(header) ? header : Header{};
+}
+
+std::uint64_t generate_log_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+// In a handler, this leaves the message unconfirmed.
+[[noreturn]] void exit_with_error(const std::string& message) {
+  std::cerr << message + '\n';
+  std::_Exit(1);
 }
 
 // Its functions run in handlers and in the main thread. Holding mutex_ during send is safe, because send
@@ -66,13 +87,11 @@ class Primary {
   void handle_message(const seqlink::Delivery& delivery) {
     const std::lock_guard lock(mutex_);
     Replica* replica = find_replica(delivery.session);
-    if (replica == nullptr || !has_operation(delivery, Operation::report_length)) return;
-    const std::size_t length = std::stoull(std::string(delivery.message.payload.get_text()));
-    if (length > entries_.size()) {
-      std::cerr << delivery.session.get_peer_name() << " holds another primary's log: restart it\n";
-      return;
-    }
-    replica->next_index = length;
+    const Header header = read_header(delivery);
+    if (replica == nullptr || header.operation != Operation::report_length) return;
+    if (header.log_id != log_id_)
+      exit_with_error(delivery.session.get_peer_name() + " holds another primary's log: restart it");
+    replica->next_index = std::stoull(std::string(delivery.message.payload.get_text()));
     send_entries(*replica);
   }
 
@@ -116,15 +135,18 @@ class Primary {
   void send_entries(Replica& replica) {
     if (!replica.session) return;
     if (!replica.is_query_sent) {
-      replica.is_query_sent = replica.session.send(make_message(Operation::query_length)).has_value();
+      replica.is_query_sent =
+          replica.session.send(make_message(Operation::query_length, log_id_)).has_value();
     }
-    while (replica.next_index && *replica.next_index < entries_.size() &&
-           replica.session.send(make_message(Operation::append_entry, entries_[*replica.next_index]))) {
+    while (
+        replica.next_index && *replica.next_index < entries_.size() &&
+        replica.session.send(make_message(Operation::append_entry, log_id_, entries_[*replica.next_index]))) {
       ++*replica.next_index;
     }
     progress_.notify_all();
   }
 
+  const std::uint64_t log_id_ = generate_log_id();
   std::mutex mutex_;  // Guards every member below.
   std::condition_variable progress_;
   seqlink::Messenger* messenger_ = nullptr;
@@ -157,6 +179,8 @@ int run_primary(const seqlink::ClusterConfig& config, const std::vector<std::str
     }
     primary.append_entry(std::move(line));
   }
+  if (std::ferror(stdin) != 0)
+    return report_error({seqlink::ErrorCode::io_error, "cannot read standard input"});
   for (const std::string& name : replica_names) primary.wait_until_replicated(name);
   return 0;
 }
@@ -164,14 +188,23 @@ int run_primary(const seqlink::ClusterConfig& config, const std::vector<std::str
 // Runs until it is killed. Its log is its standard output, so a restart loses every entry.
 int run_replica(const seqlink::ClusterConfig& config) {
   std::size_t entry_count = 0;
+  std::uint64_t log_id = 0;
   const auto handle_message = [&](seqlink::Delivery& delivery) {
-    if (has_operation(delivery, Operation::append_entry)) {
-      // The entry is confirmed when this handler returns, so it is written first.
-      std::cout << delivery.message.payload.get_text() << '\n' << std::flush;
-      ++entry_count;
-    } else if (has_operation(delivery, Operation::query_length)) {
+    const Header header = read_header(delivery);
+    if (entry_count == 0) log_id = header.log_id;
+    if (header.operation == Operation::query_length) {
       const auto length = seqlink::Payload::copy_from(std::to_string(entry_count));
-      if (!delivery.session.send(make_message(Operation::report_length, length))) delivery.session.close();
+      if (!delivery.session.send(make_message(Operation::report_length, log_id, length)))
+        delivery.session.close();
+    } else if (header.operation == Operation::append_entry && header.log_id == log_id) {
+      // The entry is confirmed when this handler returns, so it is written first.
+      if (!(std::cout << delivery.message.payload.get_text() << '\n' << std::flush))
+        exit_with_error("cannot write the log to standard output");
+      ++entry_count;
+    } else {
+      // The entry stays unconfirmed. A second primary then asks again, and exits.
+      const seqlink::DeferredConfirmation confirmation = delivery.defer_confirmation();
+      delivery.session.close();
     }
   };
   const auto member = seqlink::ClusterMember::create(config, {.on_message = handle_message});

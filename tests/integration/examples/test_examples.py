@@ -42,6 +42,43 @@ def test_replicated_log_repairs_a_restarted_replica(process_group: ProcessGroup,
     assert healthy_replica.read_output() == restarted_replica.read_output() == b"".join(halves)
 
 
+def start_log_daemon(
+    process_group: ProcessGroup, index: int, *replica_names: str, output_path: Path | None = None
+) -> Process:
+    config_path = process_group.log_directory / f"cluster/daemon.{index}/seqlink.toml"
+    return process_group.start_program(
+        BINARY_DIRECTORY / "replicated_log", config_path, *replica_names, output_path=output_path
+    )
+
+
+def start_log_primary(process_group: ProcessGroup, entries: bytes) -> Process:
+    primary = start_log_daemon(process_group, 0, "daemon.1")
+    primary.write_input(entries)
+    primary.close_input()
+    return primary
+
+
+def test_replicated_log_refuses_a_second_primary(process_group: ProcessGroup, tmp_path: Path) -> None:
+    process_group.start_monitors(tmp_path / "cluster", daemon_count=2)
+    replica = start_log_daemon(process_group, 1)
+    start_log_primary(process_group, b"first\n").assert_exit_status(0)
+    second_primary = start_log_primary(process_group, b"second\n" * 3)
+    second_primary.assert_exit_status(1)
+    assert "daemon.1 holds another primary's log" in second_primary.read_errors()
+    assert replica.read_output() == b"first\n"
+
+
+def test_replicated_log_does_not_confirm_a_failed_write(process_group: ProcessGroup, tmp_path: Path) -> None:
+    process_group.start_monitors(tmp_path / "cluster", daemon_count=2)
+    failing_replica = start_log_daemon(process_group, 1, output_path=Path("/dev/full"))
+    primary = start_log_primary(process_group, b"entry\n")
+    wait_until(lambda: failing_replica.child.poll() is not None or primary.child.poll() is not None)
+    assert (failing_replica.child.poll(), primary.child.poll()) == (1, None)
+    replica = start_log_daemon(process_group, 1)
+    primary.assert_exit_status(0)
+    assert replica.read_output() == b"entry\n"
+
+
 def test_object_store_keeps_acknowledged_writes_under_faults(
     process_group: ProcessGroup, tmp_path: Path
 ) -> None:
