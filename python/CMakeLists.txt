@@ -4,13 +4,14 @@ find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 REQUIRED)
 
 # The code that runs on the messenger's threads is a library, so that its allocations do not throw.
-seqlink_add_library(python_event_queue SOURCES event_queue.cc unreported_sends.cc PUBLIC seqlink::messenger)
+seqlink_add_library(python_event_queue SOURCES event_queue.cc unreported_sends.cc withdrawal_holds.cc
+                    PUBLIC seqlink::messenger)
 set_target_properties(seqlink_python_event_queue PROPERTIES CXX_VISIBILITY_PRESET hidden)
 
 # The extension is the package's __init__, so PYTHONPATH=build/release/python makes `import seqlink` work.
 Python_add_library(seqlink_python MODULE WITH_SOABI
   bind_credentials.cc bind_messenger.cc bind_monitor_client.cc bind_session.cc
-  module.cc queue_messenger.cc sending.cc support.cc)
+  call_site.cc module.cc queue_messenger.cc receive_tickets.cc sending.cc support.cc)
 seqlink_set_compile_options(seqlink_python)
 target_link_libraries(seqlink_python PRIVATE seqlink::client seqlink::python_event_queue pybind11::headers)
 target_link_options(seqlink_python PRIVATE LINKER:--exclude-libs,ALL)

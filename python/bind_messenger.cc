@@ -110,23 +110,28 @@ void bind_messenger(py::module_& module) {
           "peer_name"_a, "address"_a)
       .def("receive", &QueueMessenger::receive_event)
       .def("receive_batch", &QueueMessenger::receive_events)
-      .def("receive_async", [](const py::object& self) { return create_coroutine("receive_async", self); })
+      .def("receive_async",
+           [](const py::object& self) {
+             return create_coroutine("receive_async", self, self.cast<Self>().start_receive());
+           })
       .def(
           "receive_batch_async",
           [](const py::object& self, std::size_t max_count) {
-            return create_coroutine("receive_batch_async", self, max_count);
+            return create_coroutine("receive_batch_async", self, max_count,
+                                    self.cast<Self>().start_receive());
           },
           "max_count"_a = kDefaultBatchCount)
+      .def("_try_receive", &QueueMessenger::try_receive_events)
+      .def("_flush_before_exit", &QueueMessenger::flush_before_exit)
+      .def("_finish_exit", &QueueMessenger::finish_exit)
       .def("_add_wakeup_descriptor", &QueueMessenger::add_wakeup_descriptor)
       .def("_remove_wakeup_descriptor", &QueueMessenger::remove_wakeup_descriptor)
       .def("__enter__", [](py::object self) { return self; })
       .def("__exit__", [](Self self, py::handle, const py::object& exception,
                           py::handle) { self.exit_context(exception); })
       .def("__aenter__", [](const py::object& self) { return create_coroutine("enter_messenger", self); })
-      .def("__aexit__",
-           [](const py::object& self, const py::args& exception_info) {
-             return create_coroutine("exit_messenger", self, exception_info);
-           })
+      .def("__aexit__", [](const py::object& self, py::handle, py::handle exception,
+                           py::handle) { return create_coroutine("exit_messenger", self, exception); })
       .def("list_sessions", [](Self self) { return self.get_messenger().list_sessions(); })
       .def(
           "replace_credentials",
@@ -140,6 +145,8 @@ void bind_messenger(py::module_& module) {
                              [](Self self) { return self.get_messenger().get_incarnation().value; })
       .def_property_readonly("listen_address",
                              [](Self self) { return to_string(self.get_messenger().get_listen_address()); });
+  Py_AtExit(&QueueMessenger::close_remaining_messengers);
+  protect_result_from_signals(messenger, "_try_receive", "max_count, ticket", "max_count, ticket");
   protect_result_from_signals(messenger, "receive", "timeout=None", "timeout");
   protect_result_from_signals(messenger, "receive_batch",
                               fmt::format("max_count={}, timeout=None", kDefaultBatchCount),

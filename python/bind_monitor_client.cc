@@ -1,6 +1,8 @@
 #include <condition_variable>
+#include <deque>
 #include <mutex>
 
+#include "call_site.h"
 #include "common/fork.h"
 #include "common/result.h"
 #include "seqlink/monitor_client.h"
@@ -59,54 +61,69 @@ WriteResult compare_and_set(Self self, std::string key, std::optional<std::strin
 
 // A Watch that holds the next change until Python returns it, so that neither a signal nor the cancellation
 // of a coroutine can lose one.
-class BufferedWatch {
+class BufferedWatch : public std::enable_shared_from_this<BufferedWatch> {
  public:
-  explicit BufferedWatch(Watch watch) : watch_(std::move(watch)), version_(watch_.get_version()) {}
+  explicit BufferedWatch(Watch watch) : watch_(std::move(watch)) {}
 
   // Waits up to `timeout` until take_change has a change. Runs without the GIL.
   Result<void> fetch_change(Duration timeout) {
     SEQLINK_RETURN_IF_ERROR(fork_detector_.check_process("wait_for_change"));
     std::unique_lock lock(mutex_);
     if (is_fetching_) fetch_finished_.wait_for(lock, timeout);
-    if (is_fetching_ || change_) return {};
+    if (is_fetching_ || !changes_.empty()) return {};
     is_fetching_ = true;
+    version_before_fetch_ = watch_.get_version();
     lock.unlock();
     Result<std::optional<KeyChange>> change = watch_.wait_for_change(timeout);
     lock.lock();
     is_fetching_ = false;
     fetch_finished_.notify_all();
     SEQLINK_RETURN_IF_ERROR(change);
-    change_ = std::move(*change);
-    version_ = change_ ? change_->version - 1 : watch_.get_version();
+    if (*change) changes_.push_back(std::move(**change));
     return {};
   }
 
   // Returns None after `timeout_seconds`.
-  std::optional<KeyChange> wait_for_change(std::optional<double> timeout_seconds) {
+  py::object wait_for_change(CallSite::Callee callee, std::optional<double> timeout_seconds) {
+    const CallSite call_site(callee);
     Result<void> result;
     std::optional<KeyChange> change;
     retry_until_timeout(
         timeout_seconds, [&](Duration timeout) { result = fetch_change(timeout); },
         [&] {
+          call_site.check_not_awaited("wait_for_change");
           get_value_or_raise(result);
           run_signal_handlers();
           change = take_change();
           return change.has_value();
         });
-    return change;
+    if (!change) return py::none();
+    py::object object = py::cast(std::move(*change));
+    call_site.protect_results({object.ptr()}, [weak_watch = weak_from_this()](py::handle discarded_object) {
+      if (const auto watch = weak_watch.lock()) watch->restore_change(discarded_object.cast<KeyChange>());
+    });
+    return object;
   }
 
   [[nodiscard]] std::uint64_t get_version() {
     get_value_or_raise(fork_detector_.check_process("version"));
     const std::lock_guard lock(mutex_);
-    return is_fetching_ || change_ ? version_ : watch_.get_version();
+    if (!changes_.empty()) return changes_.front().version - 1;
+    return is_fetching_ ? version_before_fetch_ : watch_.get_version();
   }
 
  private:
   std::optional<KeyChange> take_change() {
     const std::lock_guard lock(mutex_);
-    if (change_) version_ = watch_.get_version();
-    return std::exchange(change_, std::nullopt);
+    if (changes_.empty()) return std::nullopt;
+    KeyChange change = std::move(changes_.front());
+    changes_.pop_front();
+    return change;
+  }
+
+  void restore_change(KeyChange change) {
+    const std::lock_guard lock(mutex_);
+    changes_.push_front(std::move(change));
   }
 
   const ForkDetector fork_detector_;
@@ -114,19 +131,22 @@ class BufferedWatch {
   std::mutex mutex_;  // Guards every member below.
   std::condition_variable fetch_finished_;
   bool is_fetching_ = false;  // One thread at a time fetches, which keeps the order.
-  std::optional<KeyChange> change_;
-  std::uint64_t version_;  // Valid while watch_ may be ahead of the caller.
+  std::deque<KeyChange> changes_;
+  std::uint64_t version_before_fetch_ = 0;
 };
 
 void bind_watch(py::module_& module) {
-  py::class_<KeyChange> change_class(module, "KeyChange", py::dynamic_attr());
+  py::class_<KeyChange> change_class(module, "KeyChange", py::dynamic_attr(), detect_discarded_results());
   add_bytes_property(change_class, "key", &KeyChange::key);
   add_cached_property(change_class, "value",
                       [](const KeyChange& self) { return std::optional<py::bytes>(self.value); });
   change_class.def_readonly("version", &KeyChange::version);
 
-  py::class_<BufferedWatch>(module, "Watch")
-      .def("wait_for_change", &BufferedWatch::wait_for_change)
+  py::class_<BufferedWatch, std::shared_ptr<BufferedWatch>>(module, "Watch")
+      .def("wait_for_change",
+           [](BufferedWatch& self, std::optional<double> timeout_seconds) {
+             return self.wait_for_change(CallSite::Callee::wrapped, timeout_seconds);
+           })
       .def("wait_for_change_async",
            [](const py::object& self) { return create_coroutine("wait_for_change_async", self); })
       .def("_fetch_change",
@@ -136,7 +156,8 @@ void bind_watch(py::module_& module) {
            })
       .def_property_readonly("version", &BufferedWatch::get_version)
       .def("__iter__", [](py::object self) { return self; })
-      .def("__next__", [](BufferedWatch& self) { return self.wait_for_change(std::nullopt); });
+      .def("__next__",
+           [](BufferedWatch& self) { return self.wait_for_change(CallSite::Callee::native, std::nullopt); });
   protect_result_from_signals(module.attr("Watch"), "wait_for_change", "timeout=None", "timeout");
 }
 
@@ -220,7 +241,7 @@ void bind_key_value_calls(py::class_<ClosableClient>& python_class) {
       .def(
           "watch_prefix",
           [](Self self, std::string prefix, std::optional<std::uint64_t> after_version) {
-            return std::make_unique<BufferedWatch>(self.call_client([&](MonitorClient& client) {
+            return std::make_shared<BufferedWatch>(self.call_client([&](MonitorClient& client) {
               return client.watch_prefix(std::move(prefix), after_version);
             }));
           },

@@ -1,4 +1,5 @@
 // Session, and the events that Messenger.receive returns.
+#include "call_site.h"
 #include "sending.h"
 
 namespace seqlink::python {
@@ -53,8 +54,8 @@ void bind_events(py::module_& module) {
   const py::arg_v header = "header"_a = py::bytes();
   const py::arg_v metadata = "metadata"_a = py::bytes();
   const py::arg_v channel = "channel"_a = py::none();
-  add_message_properties(
-      EventClass<QueuedDelivery>(module, "Delivery", py::buffer_protocol(), py::dynamic_attr()))
+  add_message_properties(EventClass<QueuedDelivery>(module, "Delivery", py::buffer_protocol(),
+                                                    py::dynamic_attr(), detect_discarded_results()))
       .def_buffer([](Self self) {
         const Payload& payload = self.message.payload;
         return py::buffer_info(reinterpret_cast<const std::uint8_t*>(payload.data()),
@@ -78,7 +79,7 @@ void bind_events(py::module_& module) {
         return self.state == DeliveryState::maybe_delivered;
       });
 
-  EventClass<SessionReset> reset_class(module, "ResetNotice", py::dynamic_attr());
+  EventClass<SessionReset> reset_class(module, "ResetNotice", py::dynamic_attr(), detect_discarded_results());
   reset_class.def_property_readonly("session", [](const SessionReset& self) { return self.session; })
       .def_property_readonly("reason",
                              [](const SessionReset& self) { return to_string(self.notice.reason); });
@@ -89,7 +90,8 @@ void bind_events(py::module_& module) {
     return messages;
   });
 
-  EventClass<QueuedCallResult> result_class(module, "CallResult", py::dynamic_attr());
+  EventClass<QueuedCallResult> result_class(module, "CallResult", py::dynamic_attr(),
+                                            detect_discarded_results());
   result_class.def_readonly("call_id", &QueuedCallResult::call_id)
       .def_readonly("is_never_sent", &QueuedCallResult::is_never_sent)
       .def_readonly("is_rejected", &QueuedCallResult::is_rejected)
@@ -99,7 +101,9 @@ void bind_events(py::module_& module) {
       });
   add_cached_property(result_class, "reply", &QueuedCallResult::reply);
 
-  EventClass<Timer>(module, "Timer").def("cancel", [](const Timer& self) { return self.task.cancel(); });
+  EventClass<Timer>(module, "Timer", detect_discarded_results()).def("cancel", [](const Timer& self) {
+    return self.task.cancel();
+  });
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ T* get_event_if(const Event& event) {
 
 bool is_withdrawal(const Event& event) {
   const auto* result = get_event_if<QueuedCallResult>(event);
-  return result != nullptr && result->later_messages_hold;
+  return result != nullptr && result->is_withdrawn;
 }
 
 bool returns_messages(const Event& event) {
@@ -84,6 +84,11 @@ std::size_t SessionReset::count_bytes() const {
   return byte_count;
 }
 
+QueuedDelivery* get_delivery(const Event& event) {
+  const auto* result = get_event_if<QueuedCallResult>(event);
+  return result != nullptr ? result->reply.get() : get_event_if<QueuedDelivery>(event);
+}
+
 Handlers make_handlers(const std::shared_ptr<EventQueue>& queue) {
   const auto push_delivery = [&queue](Delivery& delivery) {
     queue->push_event(std::make_shared<QueuedDelivery>(delivery, queue));
@@ -107,20 +112,28 @@ CallCallback make_call_callback(std::shared_ptr<QueuedCallResult> result,
       result->error = reply.error();
       result->is_never_sent = reply.is_never_sent();
       result->is_rejected = reply.is_rejected();
-      result->later_messages_hold = reply.hold_later_messages();
+      result->is_withdrawn = reply.is_never_sent() && reply.error() != ErrorCode::session_reset;
     }
-    if (const auto queue = result_queue.lock()) queue->push_event(result);
+    const auto queue = result_queue.lock();
+    if (!queue) return;
+    if (result->is_withdrawn) {
+      queue->get_withdrawal_holds().add_hold(result->call_id, result->session, result->channel,
+                                             reply.hold_later_messages());
+    }
+    queue->push_event(result);
   };
 }
 
 void EventQueue::push_event(Event event) {
   {
     const std::lock_guard lock(mutex_);
-    events_.push_back(std::move(event));
-    if (auto* result = get_event_if<QueuedCallResult>(events_.back())) {
+    if (auto* result = get_event_if<QueuedCallResult>(event)) {
       result->is_finished = true;
       unfinished_calls_.erase(result->call_id);
-    } else if (const auto* reset = get_event_if<SessionReset>(events_.back());
+    }
+    if (is_withdrawal(event)) {
+      withdrawals_.push_back(std::get<std::shared_ptr<QueuedCallResult>>(std::move(event)));
+    } else if (const auto* reset = get_event_if<SessionReset>(events_.emplace_back(std::move(event)));
                reset != nullptr && reset->notice.reason != ResetReason::shutdown &&
                reset->count_messages() > 0) {
       move_events_to_front(events_, reset->session.get_peer_name());
@@ -141,24 +154,6 @@ bool EventQueue::cancel_call(std::uint64_t call_id) {
   const auto node = unfinished_calls_.extract(call_id);
   lock.unlock();
   return node && node.mapped().handle.cancel();
-}
-
-void EventQueue::release_received_withdrawal(const Session* session) {
-  std::shared_ptr<const void> hold;  // Destroyed after the lock.
-  const std::lock_guard lock(mutex_);
-  const auto result = received_withdrawal_.lock();
-  if (result && (session == nullptr || result->session == *session))
-    hold = std::move(result->later_messages_hold);
-}
-
-bool EventQueue::is_blocked_by_withdrawal(const Session& session, std::optional<Channel> channel) {
-  const std::lock_guard lock(mutex_);
-  return receiving_thread_ == std::this_thread::get_id() &&
-         std::ranges::any_of(events_, [&](const Event& event) {
-           const auto* result = get_event_if<QueuedCallResult>(event);
-           return is_withdrawal(event) && result->session == session &&
-                  result->channel == channel.value_or(result->channel);
-         });
 }
 
 void EventQueue::record_writable() {
@@ -184,22 +179,19 @@ void EventQueue::close() {
   event_available_.notify_all();
 }
 
-bool EventQueue::pop_events(std::vector<Event>& events, std::size_t max_count) {
-  std::shared_ptr<const void> hold;  // Destroyed after the lock.
+bool EventQueue::pop_events(std::vector<Event>& events, std::size_t max_count, const ReceiveTicket& ticket) {
   const std::lock_guard lock(mutex_);
-  if (const auto result = std::exchange(received_withdrawal_, {}).lock())
-    hold = std::move(result->later_messages_hold);
-  receiving_thread_ = std::this_thread::get_id();
   if (!is_receivable()) return false;
 
-  if (!events_.empty() && is_withdrawal(events_.front())) {
-    received_withdrawal_ = std::get<std::shared_ptr<QueuedCallResult>>(events_.front());
-    max_count = 1;
+  if (!withdrawals_.empty()) {
+    events.emplace_back(withdrawals_.front());
+    withdrawal_holds_.assign_hold(withdrawals_.front()->call_id, ticket);
+    withdrawals_.pop_front();
+    return true;
   }
   events.reserve(std::min(max_count, events_.size()));
   const Session* client_session = nullptr;
   while (events.size() < max_count && !events_.empty()) {
-    if (!events.empty() && is_withdrawal(events_.front())) break;
     if (const Session* session = get_client_session(events_.front())) {
       if (client_session != nullptr && *session != *client_session) break;
       client_session = session;
@@ -224,8 +216,12 @@ void EventQueue::record_popped_event(const Event& event) {
 
 void EventQueue::restore_events(std::vector<Event> events) {
   const std::lock_guard lock(mutex_);
-  received_withdrawal_.reset();
   for (Event& event : events | std::views::reverse) {
+    if (is_withdrawal(event)) {
+      withdrawals_.push_front(std::get<std::shared_ptr<QueuedCallResult>>(event));
+      withdrawal_holds_.unassign_hold(withdrawals_.front()->call_id);
+      continue;
+    }
     if (const auto* reset = get_event_if<SessionReset>(event)) {
       known_sessions_.insert_or_assign(reset->session.get_peer_name(), reset->session);
       unreported_sends_.record_send(reset->session, 0, UnreportedSends::kUnknownSequence);
@@ -261,6 +257,7 @@ std::unordered_set<std::uint64_t> EventQueue::list_sessions_with_calls() {
   const std::lock_guard lock(mutex_);
   std::unordered_set<std::uint64_t> session_ids;
   for (const auto& [call_id, call] : unfinished_calls_) session_ids.insert(call.session_id);
+  for (const auto& result : withdrawals_) session_ids.insert(result->session.get_id());
   for (const Event& event : events_) {
     const auto* result = get_event_if<QueuedCallResult>(event);
     if (result != nullptr && !result->reply) session_ids.insert(result->session.get_id());
@@ -298,6 +295,14 @@ std::vector<std::shared_ptr<SessionReset>> EventQueue::list_resets_with_messages
     if (returns_messages(event)) resets.push_back(std::get<std::shared_ptr<SessionReset>>(event));
   }
   return resets;
+}
+
+std::size_t EventQueue::count_confirmed_messages() {
+  const std::lock_guard lock(mutex_);
+  return static_cast<std::size_t>(std::ranges::count_if(events_, [](const Event& event) {
+    const QueuedDelivery* delivery = get_delivery(event);
+    return delivery != nullptr && delivery->is_confirmed_by_receive;
+  }));
 }
 
 Result<Session> EventQueue::open_session(Messenger& messenger, const std::string& peer_name) {

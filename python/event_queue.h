@@ -2,13 +2,13 @@
 //
 // A queued delivery is unconfirmed, so the inbox limit bounds the queue and the sender gets no confirmation
 // before Python has the message. The messages that a reset returns count against no limit, so that notice and
-// its peer's earlier events go to the front. Safe from any thread. Touches no Python object.
+// its peer's earlier events go to the front. The result of a withdrawn call stops its channel, so it precedes
+// every other event. Safe from any thread. Touches no Python object.
 #pragma once
 
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <thread>
 #include <unordered_map>
 #include <unordered_set>
 #include <variant>
@@ -16,6 +16,7 @@
 
 #include "seqlink/messenger.h"
 #include "unreported_sends.h"
+#include "withdrawal_holds.h"
 
 namespace seqlink::python {
 
@@ -35,6 +36,7 @@ struct QueuedDelivery {
   SequenceNumber sequence;
   Message message;
   DeferredConfirmation confirmation;
+  bool is_confirmed_by_receive = false;  // Guarded by the GIL.
 };
 
 struct SessionReset {
@@ -56,10 +58,8 @@ struct QueuedCallResult {
   ErrorCode error{};  // Valid if there is no reply.
   bool is_never_sent = false;
   bool is_rejected = false;
-
-  // Guarded by the queue's mutex.
-  bool is_finished = false;
-  std::shared_ptr<const void> later_messages_hold;  // See CallResult::hold_later_messages.
+  bool is_withdrawn = false;  // It has an entry in WithdrawalHolds.
+  bool is_finished = false;   // Guarded by the queue's mutex.
 };
 
 struct Timer {
@@ -77,11 +77,10 @@ class EventQueue {
   void close();
 
   // Moves up to max_count events to `events`. Returns false if the queue is empty and not closed. The result
-  // of a withdrawn call is popped alone, and holds the later messages of its channel until the next
-  // pop_events, release_received_withdrawal or its destruction.
+  // of a withdrawn call is popped alone, and its hold is assigned to `ticket`.
   // A batch has deliveries of at most one client, and ends with a notice that returns messages. Otherwise the
   // replies to one evicted client after another would accumulate in notices while the batch is processed.
-  bool pop_events(std::vector<Event>& events, std::size_t max_count);
+  bool pop_events(std::vector<Event>& events, std::size_t max_count, const ReceiveTicket& ticket);
   // Undoes pop_events.
   void restore_events(std::vector<Event> events);
   // Waits up to `timeout` until pop_events would return true.
@@ -90,10 +89,7 @@ class EventQueue {
   void add_wakeup_descriptor(int descriptor);
   void remove_wakeup_descriptor(int descriptor);
 
-  // Has no effect if `session` is not null, and is not that of the withdrawn call.
-  void release_received_withdrawal(const Session* session);
-  // Whether this thread is the one that receives, and a queued result holds `channel` (by default, any).
-  [[nodiscard]] bool is_blocked_by_withdrawal(const Session& session, std::optional<Channel> channel);
+  [[nodiscard]] WithdrawalHolds& get_withdrawal_holds() { return withdrawal_holds_; }
 
   void add_call(const QueuedCallResult& result, CallHandle call);
   // Returns false if the call has ended.
@@ -107,6 +103,9 @@ class EventQueue {
   // The queued reset notices that return at least one message.
   [[nodiscard]] std::vector<std::shared_ptr<SessionReset>> list_resets_with_messages();
 
+  // The queued messages that a receive has confirmed, before a signal handler discarded its result.
+  [[nodiscard]] std::size_t count_confirmed_messages();
+
   // Counts on_writable calls, for any session.
   void record_writable();
   [[nodiscard]] std::uint64_t get_writable_count();
@@ -119,7 +118,7 @@ class EventQueue {
   [[nodiscard]] Result<Session> open_session(Messenger& messenger, const std::string& peer_name);
 
  private:
-  [[nodiscard]] bool is_receivable() const { return is_closed_ || !events_.empty(); }
+  [[nodiscard]] bool is_receivable() const { return is_closed_ || !events_.empty() || !withdrawals_.empty(); }
   void signal_wakeup_descriptors();
   void record_popped_event(const Event& event);
   // The IDs of the sessions with a call that is unfinished, or whose failure is queued.
@@ -131,18 +130,21 @@ class EventQueue {
   };
 
   UnreportedSends unreported_sends_;
+  WithdrawalHolds withdrawal_holds_;
   std::mutex mutex_;  // Guards every member below.
   std::condition_variable event_available_;
   std::condition_variable session_writable_;
   std::deque<Event> events_;
+  std::deque<std::shared_ptr<QueuedCallResult>> withdrawals_;
   std::vector<int> wakeup_descriptors_;
   std::unordered_map<std::uint64_t, UnfinishedCall> unfinished_calls_;  // By call_id.
-  std::weak_ptr<QueuedCallResult> received_withdrawal_;
-  std::thread::id receiving_thread_;
-  std::unordered_map<std::string, Session> known_sessions_;  // By peer name. See open_session.
+  std::unordered_map<std::string, Session> known_sessions_;             // By peer name. See open_session.
   std::uint64_t writable_count_ = 0;
   bool is_closed_ = false;
 };
+
+// Returns the message that `event` carries, or null.
+[[nodiscard]] QueuedDelivery* get_delivery(const Event& event);
 
 // Returns handlers that push their events to `queue`, which must outlive the messenger.
 [[nodiscard]] Handlers make_handlers(const std::shared_ptr<EventQueue>& queue);

@@ -2,16 +2,30 @@
 
 #include <fmt/core.h>
 
+#include <cstdio>
 #include <ranges>
+#include <set>
+
+#include "receive_tickets.h"
 
 namespace seqlink::python {
 namespace {
 
-void confirm_event(const Event& event) {
-  if (const auto* delivery = std::get_if<std::shared_ptr<QueuedDelivery>>(&event))
-    (*delivery)->confirmation.confirm();
-  const auto* result = std::get_if<std::shared_ptr<QueuedCallResult>>(&event);
-  if (result != nullptr && (*result)->reply) (*result)->reply->confirmation.confirm();
+// Ctrl-C and asyncio.timeout are cancellations too, so a cancelled block must end soon.
+constexpr double kCancelledFlushTimeoutSeconds = 2;
+
+// Guarded by the GIL.
+std::set<QueueMessenger*>& get_existing_messengers() {
+  static auto& messengers = *new std::set<QueueMessenger*>;
+  return messengers;
+}
+
+void check_max_count(std::size_t max_count) {
+  if (max_count == 0) raise_error({ErrorCode::invalid_argument, "max_count 0 must be at least 1"});
+}
+
+void emit_warning(const std::string& text) {
+  if (PyErr_WarnEx(PyExc_RuntimeWarning, text.c_str(), 1) != 0) PyErr_WriteUnraisable(nullptr);
 }
 
 // Precondition: `resets` is not empty.
@@ -32,6 +46,11 @@ bool is_normal_exit(const py::object& exception) {
   return code.is_none() || code.equal(py::int_(0));
 }
 
+bool is_cancellation(const py::object& exception) {
+  const py::dict modules = py::module_::import("sys").attr("modules");
+  return modules.contains("asyncio") && py::isinstance(exception, modules["asyncio"].attr("CancelledError"));
+}
+
 }  // namespace
 
 QueueMessenger::QueueMessenger(MessengerConfig config, bool confirm_on_receive,
@@ -41,18 +60,39 @@ QueueMessenger::QueueMessenger(MessengerConfig config, bool confirm_on_receive,
   Handlers handlers = make_handlers(queue_);
   messenger_ = get_value_or_raise(
       call_without_gil([&] { return Messenger::create(std::move(config), std::move(handlers)); }));
+  get_existing_messengers().insert(this);
 }
 
 QueueMessenger::~QueueMessenger() {
+  get_existing_messengers().erase(this);
   if (fork_detector_.is_in_child()) {
     leak_object(std::move(queue_));
     return;
   }
   messenger_->shutdown();
+  if (has_exited_context_) return;
+  if (const std::string losses = describe_losses(); !losses.empty()) emit_warning(losses);
+}
+
+void QueueMessenger::close_remaining_messengers() {
+  for (const QueueMessenger* self : get_existing_messengers()) {
+    if (self->fork_detector_.is_in_child() || self->has_exited_context_) continue;
+    self->messenger_->shutdown();
+    if (const std::string losses = self->describe_losses(); !losses.empty())
+      std::fputs(fmt::format("seqlink: {}\n", losses).c_str(), stderr);
+  }
+}
+
+std::string QueueMessenger::describe_losses() const {
   const auto resets = queue_->list_unreported_resets();
-  if (resets.empty() || has_exited_context_) return;
-  if (PyErr_WarnEx(PyExc_RuntimeWarning, describe_returned_messages(resets).c_str(), 1) != 0)
-    PyErr_WriteUnraisable(nullptr);
+  std::string text = resets.empty() ? "" : describe_returned_messages(resets);
+  if (const std::size_t message_count = queue_->count_confirmed_messages(); message_count > 0) {
+    text += fmt::format(
+        "{}the messenger closed with {} confirmed messages that an interrupted receive has "
+        "left in its queue",
+        text.empty() ? "" : "; ", message_count);
+  }
+  return text;
 }
 
 QueueSession QueueMessenger::open_session(const std::string& peer_name) {
@@ -82,41 +122,81 @@ QueueMetrics QueueMessenger::get_metrics() const {
 }
 
 py::object QueueMessenger::receive_event(std::optional<double> timeout) {
-  const py::list events = receive_events(1, timeout);
+  const py::list events = wait_for_events("receive", 1, timeout);
   if (events.empty()) return py::none();
   return events[0];
 }
 
 py::list QueueMessenger::receive_events(std::size_t max_count, std::optional<double> timeout) {
-  get_value_or_raise(fork_detector_.check_process("receive"));
-  if (max_count == 0) raise_error({ErrorCode::invalid_argument, "max_count 0 must be at least 1"});
+  return wait_for_events("receive_batch", max_count, timeout);
+}
+
+py::list QueueMessenger::wait_for_events(const char* operation, std::size_t max_count,
+                                         std::optional<double> timeout) {
+  get_value_or_raise(fork_detector_.check_process(operation));
+  check_max_count(max_count);
+  const CallSite call_site(CallSite::Callee::wrapped);
+  ReceiveTicket ticket = renew_receive_ticket(queue_);
+  // The thread of an executor does not handle the event, and may not run the next receive.
+  if (call_site.returns_to_executor()) ticket = nullptr;
   std::vector<Event> events;
   // Events are popped with the GIL held, so no other thread takes a later one before these are restored.
-  const auto try_pop = [&] { return queue_->pop_events(events, max_count); };
+  const auto try_pop = [&] {
+    call_site.check_not_awaited(operation);
+    return queue_->pop_events(events, max_count, ticket);
+  };
   if (!try_pop() &&
       (timeout == 0.0 ||
        !retry_until_timeout(
            timeout, [&](Duration wait_timeout) { queue_->wait_for_event(wait_timeout); }, try_pop))) {
     return py::list();
   }
-  if (events.empty()) raise_error({ErrorCode::shutting_down, "the messenger is closed"});
+  return take_events(call_site, std::move(events));
+}
 
-  // A signal that is pending on return would raise in the caller before it has stored the result.
+py::capsule QueueMessenger::start_receive() {
+  get_value_or_raise(fork_detector_.check_process("receive_async"));
+  return make_capsule(renew_receive_ticket(queue_));
+}
+
+py::list QueueMessenger::try_receive_events(std::size_t max_count, const py::capsule& ticket) {
+  get_value_or_raise(fork_detector_.check_process("receive_async"));
+  check_max_count(max_count);
+  const CallSite call_site(CallSite::Callee::wrapped);
+  std::vector<Event> events;
+  if (!queue_->pop_events(events, max_count, get_capsule_value<ReceiveTicket>(ticket))) return py::list();
+  return take_events(call_site, std::move(events));
+}
+
+py::list QueueMessenger::take_events(const CallSite& call_site, std::vector<Event> events) {
+  if (events.empty()) raise_error({ErrorCode::shutting_down, "the messenger is closed"});
+  py::list objects;
   try {
-    py::list objects(events.size());
-    for (std::size_t index = 0; index < events.size(); ++index)
-      std::visit([&](const auto& event) { objects[index] = event; }, events[index]);
-    run_signal_handlers();
-    if (confirm_on_receive_) {
-      // In reverse order, so that each channel's confirmation advances once for the whole batch.
-      for (const Event& event : events | std::views::reverse) confirm_event(event);
-      run_signal_handlers();
+    std::vector<const PyObject*> addresses;
+    for (const Event& event : events) {
+      const py::object object = py::cast(event);
+      objects.append(object);
+      addresses.push_back(object.ptr());
     }
-    return objects;
+    // A confirmation cannot be undone, so no signal handler may run after this.
+    run_signal_handlers();
+    // A list destroys its last item first, which keeps the order.
+    call_site.protect_results(std::move(addresses), [weak_queue = std::weak_ptr(queue_)](py::handle object) {
+      if (const auto queue = weak_queue.lock()) queue->restore_events({object.cast<Event>()});
+    });
   } catch (...) {
     queue_->restore_events(std::move(events));
     throw;
   }
+  if (!confirm_on_receive_) return objects;
+  // In reverse order, so that each channel's confirmation advances once for the whole batch.
+  for (const Event& event : events | std::views::reverse) {
+    if (QueuedDelivery* delivery = get_delivery(event)) {
+      delivery->confirmation.confirm();
+      delivery->is_confirmed_by_receive = true;
+    }
+  }
+  return objects;
 }
 
 void QueueMessenger::add_wakeup_descriptor(int descriptor) {
@@ -136,11 +216,20 @@ void QueueMessenger::close() {
 }
 
 // A session that fails to flush returns its messages in a reset notice, at the latest in close.
-void QueueMessenger::flush_sessions() {
-  queue_->release_received_withdrawal(nullptr);
+void QueueMessenger::flush_before_exit(const py::object& exception) {
+  if (fork_detector_.is_in_child()) return;
+  std::optional<double> timeout = flush_timeout_seconds_;
+  if (is_cancellation(exception)) {
+    timeout = std::min(timeout.value_or(kCancelledFlushTimeoutSeconds), kCancelledFlushTimeoutSeconds);
+  } else if (!is_normal_exit(exception)) {
+    return;
+  }
+  const bool is_normal = is_normal_exit(exception);  // A cancelled task may not have handled its withdrawal.
+  const ReceiveTicket ticket = get_receive_ticket(queue_);
   std::vector<Session> sessions = queue_->list_sessions_to_flush();
   for (const Session& session : sessions) session.request_confirmation();
-  retry_until_timeout(flush_timeout_seconds_, [&](Duration wait_timeout) {
+  retry_until_timeout(timeout, [&](Duration wait_timeout) {
+    if (is_normal) queue_->get_withdrawal_holds().release_holds(ticket, nullptr);
     for (; !sessions.empty(); sessions.pop_back()) {
       const auto result = sessions.back().flush(wait_timeout);
       if (!result && result.error() == ErrorCode::timed_out) return false;
@@ -149,25 +238,28 @@ void QueueMessenger::flush_sessions() {
   });
 }
 
-void QueueMessenger::exit_context(const py::object& exception) {
+void QueueMessenger::finish_exit(const py::object& exception, bool is_interrupted) {
   if (fork_detector_.is_in_child()) return;
-  std::optional<py::error_already_set> interruption;
-  try {
-    if (is_normal_exit(exception)) flush_sessions();
-  } catch (const py::error_already_set& error) {
-    interruption = error;
-  }
   close();
   has_exited_context_ = true;
+  const std::string losses = describe_losses();
+  if (losses.empty()) return;
+  const auto resets = queue_->list_unreported_resets();
+  if (!resets.empty() && !is_interrupted && is_normal_exit(exception))
+    raise_unconfirmed_messages_error(losses, py::cast(resets));
+  // The note alone is invisible on SystemExit, on CancelledError and on an exception that is caught.
+  emit_warning(losses);
+  if (py::hasattr(exception, "add_note")) exception.attr("add_note")(losses);
+}
 
-  if (const auto resets = queue_->list_unreported_resets(); !resets.empty()) {
-    const std::string description = describe_returned_messages(resets);
-    if (!interruption && is_normal_exit(exception))
-      raise_unconfirmed_messages_error(description, py::cast(resets));
-    const py::object& active_exception = interruption ? interruption->value() : exception;
-    if (py::hasattr(active_exception, "add_note")) active_exception.attr("add_note")(description);
+void QueueMessenger::exit_context(const py::object& exception) {
+  try {
+    flush_before_exit(exception);
+  } catch (const py::error_already_set& interruption) {
+    finish_exit(interruption.value(), /*is_interrupted=*/true);
+    throw;
   }
-  if (interruption) throw std::move(*interruption);
+  finish_exit(exception, /*is_interrupted=*/false);
 }
 
 }  // namespace seqlink::python

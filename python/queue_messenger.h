@@ -1,9 +1,11 @@
 // The Python Messenger: a Messenger whose handlers only fill a queue. Every function needs the GIL.
 //
 // No message is lost silently. An event leaves the queue only when receive returns it, and messages that a
-// reset has returned, and that the application has not received, are reported by __exit__ or the destructor.
+// reset has returned, and that the application has not received, are reported by __exit__, the destructor
+// or the end of the interpreter.
 #pragma once
 
+#include "call_site.h"
 #include "common/fork.h"
 #include "event_queue.h"
 #include "support.h"
@@ -31,6 +33,10 @@ class QueueMessenger {
   // Each returns None or an empty list after `timeout`.
   py::object receive_event(std::optional<double> timeout);
   py::list receive_events(std::size_t max_count, std::optional<double> timeout);
+  // The steps of receive_async. start_receive runs in the caller's task, and returns the `ticket` of each
+  // try.
+  py::capsule start_receive();
+  py::list try_receive_events(std::size_t max_count, const py::capsule& ticket);
 
   void add_wakeup_descriptor(int descriptor);
   void remove_wakeup_descriptor(int descriptor);
@@ -38,9 +44,18 @@ class QueueMessenger {
   void close();
   // Implements __exit__. `exception` is None if the block raised none.
   void exit_context(const py::object& exception);
+  // Its two steps. `exception` of finish_exit is the one that will propagate.
+  void flush_before_exit(const py::object& exception);
+  void finish_exit(const py::object& exception, bool is_interrupted);
+
+  // Reports the losses of the messengers that the interpreter has not destroyed. Needs no interpreter.
+  static void close_remaining_messengers();
 
  private:
-  void flush_sessions();
+  py::list wait_for_events(const char* operation, std::size_t max_count, std::optional<double> timeout);
+  py::list take_events(const CallSite& call_site, std::vector<Event> events);
+  // Returns an empty string if nothing is lost. Precondition: the messenger has shut down.
+  [[nodiscard]] std::string describe_losses() const;
 
   bool confirm_on_receive_;
   std::optional<double> flush_timeout_seconds_;

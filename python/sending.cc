@@ -2,18 +2,24 @@
 
 #include <fmt/core.h>
 
+#include "receive_tickets.h"
+
 namespace seqlink::python {
 namespace {
 
 // From this size, a copy takes longer than releasing the GIL and taking it again.
 constexpr std::size_t kMinUnlockedCopyBytes = std::size_t{1} << 20;
 
-// Returns the error that the caller is about to raise.
+Error describe_error(const char* operation, const QueueSession& session, ErrorCode code) {
+  return {code,
+          fmt::format("{} on the session with {}: {}", operation, session.get_peer_name(), to_string(code))};
+}
+
+// Returns the error that the caller is about to raise. `code` is of `session` itself, not a peer's rejection.
 Error report_error(const char* operation, const QueueSession& session, ErrorCode code) {
   if (const auto queue = session.queue.lock(); queue && code == ErrorCode::session_reset)
     queue->get_unreported_sends().erase_session(session);
-  return {code,
-          fmt::format("{} on the session with {}: {}", operation, session.get_peer_name(), to_string(code))};
+  return describe_error(operation, session, code);
 }
 
 void record_send(const QueueSession& session, Channel channel,
@@ -45,10 +51,18 @@ Payload make_payload(py::handle object) {
   return view.get_bytes().size() < kMinUnlockedCopyBytes ? copy_bytes() : call_without_gil(copy_bytes);
 }
 
-// The messages behind a withdrawn call wait until the application has handled its CallResult. A thread that
-// is about to wait on the session has handled the one that receive returned last.
+// The messages behind a withdrawn call wait until the application has handled its CallResult. A thread or
+// task that is about to wait on the session has handled the one that it received last.
 void prepare_wait(const QueueSession& session) {
-  if (const auto queue = session.queue.lock()) queue->release_received_withdrawal(&session);
+  if (const auto queue = session.queue.lock())
+    queue->get_withdrawal_holds().release_holds(get_receive_ticket(queue), &session);
+}
+
+// The sessions of the same messenger that wait for a CallResult which nobody handles while the caller waits.
+std::vector<Session> list_blocked_sessions(const QueueSession& session, std::optional<Channel> channel) {
+  const auto queue = session.queue.lock();
+  if (!queue) return {};
+  return queue->get_withdrawal_holds().list_blocked_sessions(get_receive_ticket(queue), channel);
 }
 
 // Calls try_operation(timeout) until its result is not timed_out.
@@ -59,25 +73,33 @@ auto wait_for_result(const char* operation, const QueueSession& session, std::op
       timeout, [&](Duration wait_timeout) { result = try_operation(wait_timeout); },
       [&] {
         if (!has_error(result, ErrorCode::timed_out)) return true;
-        if (const auto queue = session.queue.lock();
-            queue && queue->is_blocked_by_withdrawal(session, channel)) {
-          raise_error({ErrorCode::would_block, fmt::format("{} on the session with {} waits for this thread "
-                                                           "to receive the CallResult of a withdrawn call",
-                                                           operation, session.get_peer_name())});
+        prepare_wait(session);  // The owner of a hold may have ended meanwhile.
+        if (std::ranges::count(list_blocked_sessions(session, channel), session) > 0) {
+          raise_error({ErrorCode::would_block,
+                       fmt::format("{} on the session with {} waits for the program to receive and handle "
+                                   "the CallResult of a withdrawn call",
+                                   operation, session.get_peer_name())});
         }
         return false;
       });
   return result;
 }
 
-// Calls try_operation(0) with the GIL, and waits without it only if the send limit is reached.
-auto wait_for_memory(std::optional<double> timeout, const auto& try_operation) {
+// Calls try_operation(0) with the GIL, and waits without it only if the send limit is reached. Returns
+// unavailable if some of that memory waits behind a withdrawn call, and so for the caller itself.
+auto wait_for_memory(const QueueSession& target, std::optional<double> timeout, const auto& try_operation) {
   auto result = try_operation(Duration::zero());
   if (!has_error(result, ErrorCode::timed_out)) return result;
-  retry_until_timeout(timeout, [&](Duration wait_timeout) {
-    result = try_operation(wait_timeout);
-    return !has_error(result, ErrorCode::timed_out);
-  });
+  prepare_wait(target);
+  retry_until_timeout(
+      timeout, [&](Duration wait_timeout) { result = try_operation(wait_timeout); },
+      [&] {
+        if (!has_error(result, ErrorCode::timed_out)) return true;
+        for (const Session& session : list_blocked_sessions(target, std::nullopt)) {
+          if (session.get_status().deferred_bytes > 0) result = tl::unexpected(ErrorCode::unavailable);
+        }
+        return has_error(result, ErrorCode::unavailable);
+      });
   return result;
 }
 
@@ -191,16 +213,16 @@ std::shared_ptr<QueuedDelivery> run_call(const QueueSession& session, const Mess
   std::vector<Event> events;
   retry_until_timeout(
       std::nullopt, [&](Duration wait_timeout) { result_queue->wait_for_event(wait_timeout); },
-      [&] { return result_queue->pop_events(events, 1); });
+      [&] { return result_queue->pop_events(events, 1, nullptr); });
   if (result->reply) return result->reply;
-  const Error error = report_error("call", session, result->error);
-  if (result->is_rejected) raise_rejected_error({error.code, error.message + " (rejected by the peer)"});
-  raise_error(error);
+  if (!result->is_rejected) raise_error(report_error("call", session, result->error));
+  const Error error = describe_error("call", session, result->error);
+  raise_rejected_error({error.code, error.message + " (rejected by the peer)"});
 }
 
 void send_or_defer(const QueuedDelivery& delivery, const QueueSession& target, const Message& message,
                    std::optional<double> timeout) {
-  raise_if_error("send_or_defer", target, wait_for_memory(timeout, [&](Duration max_wait) {
+  raise_if_error("send_or_defer", target, wait_for_memory(target, timeout, [&](Duration max_wait) {
                    return delivery.confirmation.send_or_defer(target, message, max_wait);
                  }));
   record_send(target, message.channel);
@@ -210,7 +232,7 @@ std::uint64_t call_or_defer(const QueuedDelivery& delivery, const QueueSession& 
                             const Message& request, double timeout) {
   const TimePoint deadline = Clock::now() + convert_seconds("timeout", timeout);
   return start_queued_call(target, request.channel, [&](const CallCallback& callback) {
-    CallHandle call = wait_for_memory(timeout, [&](Duration max_wait) {
+    CallHandle call = wait_for_memory(target, timeout, [&](Duration max_wait) {
       return delivery.confirmation.call_or_defer(target, request, deadline - Clock::now(), callback,
                                                  max_wait);
     });
@@ -226,8 +248,8 @@ bool send_reply(const QueuedDelivery& delivery, py::handle payload, py::handle h
   const bool had_ended =
       delivery.session.is_reset() && delivery.session.get_status().last_reset_reason != ResetReason::evicted;
   const Message message = make_message(payload, header, metadata, get_higher_channel(delivery, channel));
-  const auto result =
-      wait_for_memory(timeout, [&](Duration max_wait) { return request.reply(message, max_wait); });
+  const auto result = wait_for_memory(delivery.session, timeout,
+                                      [&](Duration max_wait) { return request.reply(message, max_wait); });
   if (has_error(result, ErrorCode::unavailable) && request.is_call()) {
     request.reject(ErrorCode::unavailable);
   } else if (had_ended || !has_error(result, ErrorCode::session_reset)) {

@@ -35,6 +35,17 @@ inline void run_signal_handlers() {
   if (PyErr_CheckSignals() != 0) throw py::error_already_set();
 }
 
+template <typename T>
+py::capsule make_capsule(T value) {
+  return {new T(std::move(value)), [](void* pointer) { delete static_cast<T*>(pointer); }};
+}
+
+// Precondition: `capsule` is from make_capsule<T>.
+template <typename T>
+const T& get_capsule_value(const py::capsule& capsule) {
+  return *capsule.get_pointer<T>();
+}
+
 // Calls a coroutine function of seqlink/_asyncio.py.
 py::object create_coroutine(const char* function_name, const auto&... arguments) {
   return py::module_::import("seqlink._asyncio").attr(function_name)(arguments...);

@@ -38,7 +38,10 @@ class UnavailableError(Error):
     """The request could not be served, and had no effect."""
 
 class PeerStuckError(UnavailableError, WouldBlockError):
-    """The message was not accepted, because memory is short and the peer has made no progress for 0.75 s."""
+    """The message was not accepted, because memory is short and the peer has made no progress for 0.75 s.
+
+    Also if that memory waits behind a withdrawn call, whose CallResult must be received first.
+    """
 
 class RejectedError(Error):
     """The peer answered Session.call with Delivery.reject. `code` is the error that it gave."""
@@ -219,8 +222,8 @@ class CallResult:
     # either flag, the peer may still execute the request.
     error: str | None
     is_rejected: bool
-    # The peer has a gap in that channel. Later messages wait until you have received this result, and then
-    # call receive again, or send, call or flush on that session.
+    # The peer has a gap in that channel. Later messages wait until the thread or task that has received this
+    # result calls receive again, or send, call or flush on that session.
     is_never_sent: bool
 
 class Timer:
@@ -265,7 +268,10 @@ class Messenger:
         """After a reset, returns the reset handle until its ResetNotice has been received."""
     def set_peer_address(self, peer_name: str, address: str) -> None: ...
     def receive(self, timeout: float | None = None) -> Delivery | ResetNotice | CallResult | Timer | None:
-        """Returns the next event, or None after `timeout`. Raises ClosedError once closed and drained."""
+        """Returns the next event, or None after `timeout`. Raises ClosedError once closed and drained.
+
+        Raises InvalidArgumentError as a job of asyncio.to_thread or run_in_executor.
+        """
     def receive_batch(
         self, max_count: int = 256, timeout: float | None = None
     ) -> list[Delivery | ResetNotice | CallResult | Timer]:
@@ -293,7 +299,8 @@ class Messenger:
         """Flushes every session for up to `flush_timeout`, and closes.
 
         Raises UnconfirmedMessagesError if a ResetNotice that was not received returns a message. If the block
-        raised an exception, closes at once and adds a note to that exception instead.
+        raised an exception, closes at once, and reports by a RuntimeWarning and a note on that exception
+        instead. After a cancellation, it first flushes for up to 2 s.
 
         Skips a session whose failure has been reported: by flush, by SessionResetError, or as the failure of
         each call that is unconfirmed.

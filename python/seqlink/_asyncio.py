@@ -1,12 +1,15 @@
 """The coroutines behind the *_async methods.
 
 Each waits without taking an event, and then takes it and returns with no suspension point in between. A
-cancellation therefore leaves the event queued.
+cancellation therefore leaves the event queued. Each also yields first, because library threads refill the
+queues without the event loop, and a loop over results that are ready would starve every other task.
 """
 
 import asyncio
 import os
 from typing import Any
+
+from seqlink import UnavailableError
 
 WATCH_POLL_SECONDS = 0.1  # Bounds how long a cancelled wait occupies an executor thread.
 
@@ -25,21 +28,26 @@ async def wait_until_receivable(messenger: Any) -> None:
         os.close(descriptor)
 
 
-async def receive_async(messenger: Any) -> Any:
-    while (event := messenger.receive(0)) is None:
-        await wait_until_receivable(messenger)
+async def receive_async(messenger: Any, ticket: object) -> Any:
+    [event] = await receive_batch_async(messenger, 1, ticket)
     return event
 
 
-async def receive_batch_async(messenger: Any, max_count: int) -> Any:
-    while not (events := messenger.receive_batch(max_count, 0)):
+async def receive_batch_async(messenger: Any, max_count: int, ticket: object) -> Any:
+    await asyncio.sleep(0)
+    while not (events := messenger._try_receive(max_count, ticket)):
         await wait_until_receivable(messenger)
     return events
 
 
 async def wait_for_change_async(watch: Any) -> Any:
-    while (change := watch.wait_for_change(0)) is None:
-        await asyncio.to_thread(watch._fetch_change, WATCH_POLL_SECONDS)
+    await asyncio.sleep(0)
+    try:
+        while (change := watch.wait_for_change(0)) is None:
+            await asyncio.to_thread(watch._fetch_change, WATCH_POLL_SECONDS)
+    except UnavailableError:
+        await asyncio.sleep(WATCH_POLL_SECONDS)  # During an outage, every call raises at once.
+        raise
     return change
 
 
@@ -47,5 +55,11 @@ async def enter_messenger(messenger: Any) -> Any:
     return messenger
 
 
-async def exit_messenger(messenger: Any, exception_info: tuple[object, ...]) -> None:
-    await asyncio.to_thread(messenger.__exit__, *exception_info)
+async def exit_messenger(messenger: Any, exception: BaseException | None) -> None:
+    try:
+        await asyncio.to_thread(messenger._flush_before_exit, exception)
+        await asyncio.to_thread(messenger.close)
+    except BaseException as interruption:
+        messenger._finish_exit(interruption, True)  # Closing ends the thread's flush.
+        raise
+    messenger._finish_exit(exception, False)

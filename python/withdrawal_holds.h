@@ -1,0 +1,55 @@
+// The holds of withdrawn calls. Each stops the later messages of its channel until the program has received
+// the CallResult, and the thread or task that received it continues. Safe from any thread.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "seqlink/messenger.h"
+
+namespace seqlink::python {
+
+// Identifies one call of receive. The caller keeps it until its next call, or until it ends.
+using ReceiveTicket = std::shared_ptr<const void>;
+
+class WithdrawalHolds {
+ public:
+  void add_hold(std::uint64_t call_id, const Session& session, Channel channel,
+                std::shared_ptr<const void> hold);
+  // The call with `ticket` returns the result of `call_id`.
+  void assign_hold(std::uint64_t call_id, const ReceiveTicket& ticket);
+  // Undoes assign_hold.
+  void unassign_hold(std::uint64_t call_id);
+
+  // Makes `ticket` that of the latest call of receive.
+  void record_receive(const ReceiveTicket& ticket);
+  // Ends the holds that are assigned to `ticket`, or to one that nobody keeps. If `session` is not null, only
+  // those of that session.
+  void release_holds(const ReceiveTicket& ticket, const Session* session);
+
+  // The sessions that a hold stops on `channel` (by default, any), and that would not continue while the
+  // owner of `ticket` waits: it is itself the receiver, or the program has left the hold for 5 s.
+  [[nodiscard]] std::vector<Session> list_blocked_sessions(const ReceiveTicket& ticket,
+                                                           std::optional<Channel> channel);
+
+ private:
+  struct Entry {
+    Session session;
+    Channel channel = 0;
+    std::shared_ptr<const void> hold;
+    TimePoint change_time;  // When it was added or assigned.
+    std::weak_ptr<const void> ticket;
+  };
+  using Entries = std::map<std::uint64_t, Entry>;  // By call_id.
+
+  std::mutex mutex_;  // Guards every member below.
+  Entries queued_entries_;
+  Entries assigned_entries_;
+  std::weak_ptr<const void> latest_ticket_;
+  TimePoint last_assignment_time_;
+};
+
+}  // namespace seqlink::python

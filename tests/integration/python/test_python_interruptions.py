@@ -1,0 +1,273 @@
+"""Signals, cancellations and exits lose no message or change silently."""
+
+import asyncio
+import contextlib
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import seqlink
+from processes import TIMEOUT_SECONDS, ProcessGroup, wait_until
+from test_python_calls import AUTHORITY, Network, network, receive_event  # noqa: F401
+from test_python_messenger import CHILD_PROGRAM, PAIR_PROGRAM
+
+# ruff: noqa: F811
+
+INTERRUPT_PROGRAM = """
+import functools, signal
+def interrupt_wait(*_):
+    global is_waiting
+    if is_waiting:
+        is_waiting = False
+        raise KeyboardInterrupt
+is_waiting = False
+interrupt_count = 0
+signal.signal(signal.SIGALRM, interrupt_wait)
+signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+"""
+
+
+def create_client(network: Network, flush_timeout: float = TIMEOUT_SECONDS) -> seqlink.Messenger:
+    credentials = AUTHORITY.issue_credentials("client")
+    return seqlink.Messenger(
+        "client", credentials, peer_addresses=network.addresses, flush_timeout=flush_timeout
+    )
+
+
+def run_python(process_group: ProcessGroup, program: str, *arguments: str | Path) -> str:
+    """Returns the standard error of a program that must exit with status 0."""
+    process = process_group.start_program(sys.executable, "-c", program, *arguments)
+    process.assert_exit_status(0)
+    return process.read_errors()
+
+
+def test_interrupted_receive_confirms_only_what_it_returns(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    program = """
+client = seqlink.Messenger("client", credentials, peer_addresses=addresses)
+session = client.open_session("server")
+for _ in range(50_000):
+    session.send(b"")
+last_sequence = 0
+while last_sequence < 50_000 and interrupt_count < 100:
+    try:
+        is_waiting = True
+        events = server.receive_batch(64)
+        is_waiting = False
+        last_sequence = events[-1].sequence
+    except KeyboardInterrupt:
+        interrupt_count += 1
+        try:
+            session.flush(0.01)
+        except TimeoutError:
+            pass
+        assert session.get_confirmed_sequence() <= last_sequence
+signal.setitimer(signal.ITIMER_REAL, 0)
+assert interrupt_count > 0
+"""
+    run_python(process_group, PAIR_PROGRAM + INTERRUPT_PROGRAM + program, tmp_path)
+
+
+def test_interrupted_call_through_a_partial_skips_no_message(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    program = """
+client = seqlink.Messenger("client", credentials, peer_addresses=addresses)
+for _ in range(50_000):
+    client.open_session("server").send(b"")
+receive_batch = functools.partial(server.receive_batch, 4, 10)
+sequences = []
+while sequences[-1:] != [50_000]:
+    try:
+        is_waiting = True
+        events = receive_batch()
+        is_waiting = False
+        assert events
+        sequences += [event.sequence for event in events]
+    except KeyboardInterrupt:
+        interrupt_count += 1
+signal.setitimer(signal.ITIMER_REAL, 0)
+assert interrupt_count > 0 and sequences == list(range(1, 50_001))
+"""
+    run_python(process_group, PAIR_PROGRAM + INTERRUPT_PROGRAM + program, tmp_path)
+
+
+def test_interrupted_next_of_a_watch_skips_no_change(process_group: ProcessGroup, tmp_path: Path) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    setup = """
+import seqlink, sys
+from concurrent.futures import ThreadPoolExecutor
+client = seqlink.MonitorClient(sys.argv[1], request_timeout=120)
+with ThreadPoolExecutor(64) as executor:
+    expected_versions = sorted(executor.map(lambda _: client.put_value("key", "").index, range(2000)))
+"""
+    program = """
+while interrupt_count < 100:
+    watch = client.watch_prefix("key", after_version=expected_versions[0] - 1)
+    for version in expected_versions:
+        try:
+            is_waiting = True
+            change = next(watch)
+            is_waiting = False
+        except KeyboardInterrupt:
+            interrupt_count += 1
+            assert watch.version < version
+            change = next(watch)
+        assert change.version == version
+signal.setitimer(signal.ITIMER_REAL, 0)
+"""
+    run_python(process_group, setup + INTERRUPT_PROGRAM + program, tmp_path / "cluster/admin.0/seqlink.toml")
+
+
+def test_change_that_the_program_discards_is_not_repeated(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    with seqlink.MonitorClient(tmp_path / "cluster/admin.0/seqlink.toml", request_timeout=120) as client:
+        watch = client.watch_prefix()
+        for key in "abc":
+            client.put_value(key, "")
+        next(watch)
+        with pytest.raises(TypeError):
+            len(next(watch))  # type: ignore[arg-type]
+        assert next(watch).key == b"c"
+
+
+def test_rejection_with_session_reset_does_not_skip_the_flush(network: Network) -> None:
+    server = network.create_messenger("server", confirm_on_receive=False)
+    with (
+        ThreadPoolExecutor() as executor,
+        pytest.raises(seqlink.UnconfirmedMessagesError),
+        create_client(network, flush_timeout=0.05) as client,
+    ):
+        session = client.open_session("server")
+        session.send(b"unconfirmed", channel=2)
+        held_delivery = receive_event(server, seqlink.Delivery)
+        call = executor.submit(session.call, b"", timeout=TIMEOUT_SECONDS)
+        receive_event(server, seqlink.Delivery).reject("session_reset")
+        assert isinstance(call.exception(), seqlink.RejectedError)
+    held_delivery.confirm()
+
+
+def test_cancelled_block_flushes_or_warns(network: Network) -> None:
+    server = network.create_messenger("server")
+
+    async def send_and_cancel(client: seqlink.Messenger, session: seqlink.Session) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(0), client:
+                session.send(b"last")
+                await asyncio.sleep(TIMEOUT_SECONDS)
+
+    def receive_late() -> bytes:
+        time.sleep(0.2)
+        return receive_event(server, seqlink.Delivery).payload
+
+    with ThreadPoolExecutor() as executor:
+        client = create_client(network)
+        session = client.open_session("server")
+        session.send(b"connect")
+        receive_event(server, seqlink.Delivery)
+        payload = executor.submit(receive_late)
+        asyncio.run(send_and_cancel(client, session))
+        assert (payload.result(), session.get_confirmed_sequence()) == (b"last", 2)
+
+    client = create_client(network)
+    with pytest.warns(RuntimeWarning, match="1 unconfirmed messages"):
+        asyncio.run(send_and_cancel(client, client.open_session("absent")))
+
+
+def test_cancellation_ends_the_closing_flush_and_warns(network: Network) -> None:
+    async def send_and_exit() -> None:
+        async with asyncio.timeout(0.1), create_client(network) as client:
+            client.open_session("absent").send(b"")
+
+    start_time = time.monotonic()
+    with pytest.warns(RuntimeWarning, match="1 unconfirmed messages"), pytest.raises(TimeoutError):
+        asyncio.run(send_and_exit())
+    assert time.monotonic() - start_time < TIMEOUT_SECONDS / 2
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        "import signal\n"
+        "signal.signal(signal.SIGALRM, lambda *_: sys.exit(0))\n"
+        "with messenger:\n  signal.setitimer(signal.ITIMER_REAL, 0.5)",
+        "try:\n  with messenger:\n    raise KeyboardInterrupt\nexcept KeyboardInterrupt:\n  pass",
+        "threading.Thread(target=messenger.receive, daemon=True).start()",
+    ],
+    ids=["exit_during_flush", "caught_exception", "never_destroyed"],
+)
+def test_exit_without_an_error_reports_unconfirmed_messages(
+    process_group: ProcessGroup, program: str
+) -> None:
+    assert "1 unconfirmed messages" in run_python(process_group, CHILD_PROGRAM + program)
+
+
+def test_receive_is_refused_as_a_job_that_asyncio_awaits(network: Network) -> None:
+    server = network.create_messenger("server")
+
+    def receive_two_events() -> int:
+        events = [server.receive(TIMEOUT_SECONDS) for _ in range(2)]
+        return len(events)
+
+    async def await_jobs(executor: ThreadPoolExecutor) -> None:
+        loop = asyncio.get_running_loop()
+        with pytest.raises(ValueError, match="await receive_async"):
+            await loop.run_in_executor(executor, server.receive, 10)
+        timers = [server.start_timer(0) for _ in range(3)]
+        with pytest.raises(ValueError, match="await receive_async"):
+            await asyncio.to_thread(server.receive, 10)
+        with pytest.raises(ValueError, match="await receive_batch_async"):
+            await asyncio.to_thread(lambda: server.receive_batch(timeout=10))
+        assert executor.submit(server.receive, TIMEOUT_SECONDS).result() is timers[0]
+        assert await asyncio.to_thread(receive_two_events) == 2
+
+    with ThreadPoolExecutor() as executor:
+        asyncio.run(await_jobs(executor))
+
+
+def test_receive_async_yields_while_events_are_queued(network: Network) -> None:
+    server = network.create_messenger("server")
+    session = network.create_messenger("client").open_session("server")
+    for _ in range(2):
+        session.send(b"")
+    wait_until(lambda: server.get_metrics().messages_delivered == 2)
+
+    async def receive_events() -> None:
+        for receive in (server.receive_async, server.receive_batch_async):
+            other_task = asyncio.create_task(asyncio.Event().wait())
+            other_task.cancel()
+            await receive()
+            assert other_task.done()
+
+    asyncio.run(receive_events())
+
+
+def test_watch_yields_during_an_outage(process_group: ProcessGroup, tmp_path: Path) -> None:
+    monitors = process_group.start_monitors(tmp_path / "cluster")
+    config_path = tmp_path / "cluster/admin.0/seqlink.toml"
+
+    async def read_during_outage(watch: seqlink.Watch) -> None:
+        for _ in range(3):
+            other_task = asyncio.create_task(asyncio.sleep(0.01))
+            with pytest.raises(seqlink.UnavailableError):
+                await watch.wait_for_change_async()
+            assert other_task.done()
+
+    with seqlink.MonitorClient(config_path, request_timeout=1) as client:
+        watches = []
+
+        def try_watch() -> object:
+            with contextlib.suppress(seqlink.UnavailableError):
+                watches.append(client.watch_prefix("pool/"))
+            return watches
+
+        wait_until(try_watch)
+        for monitor in monitors:
+            monitor.child.send_signal(signal.SIGSTOP)
+        asyncio.run(read_during_outage(watches[0]))

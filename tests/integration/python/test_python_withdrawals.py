@@ -1,0 +1,141 @@
+"""Who ends the hold of a withdrawn call, and what happens to the waits behind it."""
+
+import asyncio
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import seqlink
+from processes import TIMEOUT_SECONDS, wait_until
+from test_python_calls import QUEUE_LIMIT_BYTES, Network, network, receive_event  # noqa: F401
+
+# ruff: noqa: F811
+
+
+class Gap:
+    """A primary whose call to a replica is deferred, and whose replica is idle after withdraw_call."""
+
+    def __init__(self, network: Network) -> None:
+        self.replica = network.create_messenger("replica")
+        self.primary = network.create_messenger("primary")
+        self.client_session = network.create_messenger("client").open_session("primary")
+        self.client_session.send(b"")
+        self.request = receive_event(self.primary, seqlink.Delivery)
+        self.target = self.primary.open_session("replica")
+
+    def withdraw_call(self) -> None:
+        accepted_count = 0
+        with contextlib.suppress(seqlink.WouldBlockError):
+            while True:
+                self.target.send(bytes(100_000), channel=1, timeout=0)
+                accepted_count += 1
+        call_id = self.request.call_or_defer(self.target, bytes(100_000), timeout=TIMEOUT_SECONDS)
+        self.primary.cancel_call(call_id)
+        for _ in range(accepted_count):
+            receive_event(self.replica, seqlink.Delivery)
+        wait_until(lambda: self.target.get_status().queued_messages == 0)
+        self.request.send_or_defer(self.target, b"behind the gap")
+
+    def assert_is_held(self) -> None:
+        assert self.replica.receive(0.4) is None
+
+    def assert_is_released(self) -> None:
+        assert receive_event(self.replica, seqlink.Delivery).payload == b"behind the gap"
+
+
+@pytest.fixture
+def gap(network: Network) -> Gap:
+    return Gap(network)
+
+
+def test_hold_outlasts_the_result_and_the_calls_of_other_threads(gap: Gap) -> None:
+    gap.withdraw_call()
+    assert receive_event(gap.primary, seqlink.CallResult).is_never_sent
+    gap.assert_is_held()
+
+    def receive_and_send() -> None:
+        gap.primary.receive(0.2)
+        with contextlib.suppress(seqlink.Error):
+            gap.target.send(b"other thread", channel=1, timeout=0.2)
+
+    other_thread = threading.Thread(target=receive_and_send)
+    other_thread.start()
+    other_thread.join()
+    gap.assert_is_held()
+    gap.primary.receive(0)
+    gap.assert_is_released()
+
+
+def test_hold_belongs_to_the_task_that_received_the_result(gap: Gap) -> None:
+    gap.withdraw_call()
+
+    async def receive_briefly() -> None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(gap.primary.receive_async(), 0.1)
+
+    async def receive_result() -> None:
+        has_result = asyncio.Event()
+
+        async def receive_afterward() -> None:
+            await has_result.wait()
+            await receive_briefly()
+
+        other_task = asyncio.create_task(receive_afterward())
+        assert isinstance(await asyncio.wait_for(gap.primary.receive_async(), 120), seqlink.CallResult)
+        has_result.set()
+        await other_task
+        gap.assert_is_held()
+        await receive_briefly()
+        gap.assert_is_released()
+
+    asyncio.run(receive_result())
+
+
+@pytest.mark.parametrize("uses_executor", [False, True])
+def test_next_receive_ends_a_hold_whose_receiver_has_ended(gap: Gap, uses_executor: bool) -> None:
+    gap.withdraw_call()
+    with ThreadPoolExecutor() as executor:
+        if uses_executor:
+            executor.submit(gap.primary.receive, TIMEOUT_SECONDS).result()
+        else:
+            thread = threading.Thread(target=gap.primary.receive)
+            thread.start()
+            thread.join()
+        gap.assert_is_held()
+        assert gap.primary.receive(0) is None
+        gap.assert_is_released()
+
+
+def test_withdrawal_precedes_the_backlog_of_requests(gap: Gap) -> None:
+    gap.client_session.send(b"backlog")
+    wait_until(lambda: gap.primary.get_metrics().messages_delivered == 2)
+    gap.withdraw_call()
+    assert receive_event(gap.primary, seqlink.CallResult).is_never_sent
+
+
+def test_wait_for_memory_behind_a_withdrawal_raises(gap: Gap) -> None:
+    gap.withdraw_call()
+    with pytest.raises(seqlink.PeerStuckError):
+        for _ in range(64):
+            gap.request.send_or_defer(gap.target, bytes(QUEUE_LIMIT_BYTES // 32), timeout=20)
+
+
+@pytest.mark.parametrize("copies_context", [False, True])
+def test_send_in_an_executor_behind_a_withdrawal_raises(gap: Gap, copies_context: bool) -> None:
+    gap.withdraw_call()
+
+    def send_repair() -> None:
+        gap.target.send(b"repair", channel=1, timeout=30)
+
+    async def send_around_the_result() -> None:
+        loop = asyncio.get_running_loop()
+        with pytest.raises(seqlink.WouldBlockError, match="withdrawn call"):
+            await (
+                asyncio.to_thread(send_repair) if copies_context else loop.run_in_executor(None, send_repair)
+            )
+        assert isinstance(await gap.primary.receive_async(), seqlink.CallResult)
+        await asyncio.to_thread(send_repair)
+        gap.assert_is_released()
+
+    asyncio.run(send_around_the_result())
