@@ -26,7 +26,8 @@ State::State(const Config& initial_config, const LogMetadata& metadata, Log init
       draw_random_(std::move(draw_random)),
       metadata_(metadata),
       origin_(metadata.initial_membership.compute_fingerprint()),
-      next_write_id_(draw_random_() / 2 + 1),
+      next_write_id_(get_first_write_id(metadata, draw_random_())),
+      durable_write_id_(metadata.write_id),
       settled_index_(metadata.settled_index.value_or(LogIndex{})),
       commit_index_(std::max(metadata.base.index, settled_index_)) {
   draw_run_id();
@@ -134,8 +135,7 @@ bool State::is_fenced() const {
 
 void State::set_disk_current(bool is_current) {
   is_disk_current_ = is_current;
-  const std::uint64_t durable_id = get_write_age() ? metadata_.previous_write_id : metadata_.write_id;
-  ready.write_marker = is_current ? durable_id : 0;
+  ready.write_marker = is_current ? durable_write_id_ : 0;
 }
 
 void State::draw_run_id() { run_id_ = {draw_random_(), draw_random_() | 1}; }
@@ -248,8 +248,10 @@ void State::probe_disk_if_idle() {
 
 void State::start_write() {
   if (!is_write_completed(started_write_count_) || !has_unwritten_changes()) return;
+  // A disk probe repeats the last write, so the log need not grow for it.
+  if (log.has_unwritten_changes() || has_unwritten_metadata_ || metadata_.settled_index != settled_index_)
+    metadata_.previous_write_id = std::exchange(metadata_.write_id, next_write_id_++);
   is_disk_probe_due_ = has_unwritten_metadata_ = false;
-  metadata_.previous_write_id = std::exchange(metadata_.write_id, next_write_id_++);
   metadata_.settled_index = settled_index_;
   LogWrite& write = ready.write.emplace(LogWrite{.metadata = metadata_});
   log.start_write(write);
@@ -263,6 +265,7 @@ void State::complete_write() {
   SEQLINK_ASSERT(!is_write_completed(started_write_count_), "write {} completed twice", started_write_count_);
   ++completed_write_count_;
   log.complete_write();
+  durable_write_id_ = metadata_.write_id;
   if (is_disk_current_) ready.write_marker = metadata_.write_id;
   while (!held_messages_.empty() && is_write_completed(held_messages_.front().write_number)) {
     ready.messages.push_back(std::move(held_messages_.front().outgoing));

@@ -156,6 +156,7 @@ class State {
   bool is_disk_current_ = false;
   bool is_disk_probe_due_ = false;
   std::uint64_t next_write_id_;
+  std::uint64_t durable_write_id_;
   std::optional<LogId> adopted_log_id_;
   LogIndex settled_index_;
   LogIndex commit_index_;

@@ -23,7 +23,7 @@ struct LogMetadata {
   Membership initial_membership;  // Empty until the first recovery. Entries of the log supersede it.
   Generation generation;          // This monitor's own.
   Registrations registrations;
-  // Each write has a new ID. See Ready::write_marker.
+  // Each write that changes anything has a new ID. See Ready::write_marker.
   std::uint64_t write_id = 0;
   std::uint64_t previous_write_id = 0;
   // See State::get_settled_index. If absent, the store has seen no fork, and its index is settled.
@@ -31,6 +31,17 @@ struct LogMetadata {
 
   friend bool operator==(const LogMetadata&, const LogMetadata&) = default;
 };
+
+// The write IDs of a disk ascend from a random number, with a random step at each start. So two copies of a
+// disk continue with different IDs, and the IDs of unrelated disks are far apart.
+[[nodiscard]] inline std::uint64_t get_first_write_id(const LogMetadata& metadata, std::uint64_t random) {
+  return metadata.write_id + 1 + (metadata.write_id == 0 ? random / 2 : random >> 32);
+}
+
+// Whether `write_id` belongs to a later write of the disk that has `metadata`, within about 500 starts.
+[[nodiscard]] inline bool is_later_write(const LogMetadata& metadata, std::uint64_t write_id) {
+  return write_id > metadata.write_id && write_id - metadata.write_id < std::uint64_t{1} << 40;
+}
 
 // Both ends are included.
 struct IndexRange {
