@@ -15,19 +15,22 @@
 namespace seqlink {
 namespace {
 
-// Gives `file` the owner of `path`, and makes `contents` durable in it.
+// Gives `file` the owner of `path`, and makes its contents durable.
 Result<void> write_replacement(const FileDescriptor& file, const std::filesystem::path& path,
-                               std::string_view contents) {
+                               const ContentWriter& write_contents) {
   if (struct stat replaced{}; ::geteuid() == 0 && ::stat(path.c_str(), &replaced) == 0 &&
                               replaced.st_uid != 0 &&
                               ::fchown(file.get(), replaced.st_uid, replaced.st_gid) != 0) {
     return make_system_error("chown " + path.string());
   }
-  while (!contents.empty()) {
-    const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
-    if (size < 0) return make_system_error("write " + path.string());
-    contents.remove_prefix(static_cast<std::size_t>(size));
-  }
+  SEQLINK_RETURN_IF_ERROR(write_contents([&](std::string_view bytes) -> Result<void> {
+    while (!bytes.empty()) {
+      const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), bytes.data(), bytes.size()));
+      if (size < 0) return make_system_error("write " + path.string());
+      bytes.remove_prefix(static_cast<std::size_t>(size));
+    }
+    return {};
+  }));
   if (::fsync(file.get()) != 0) return make_system_error("fsync " + path.string());
   return {};
 }
@@ -36,11 +39,11 @@ Result<void> write_replacement(const FileDescriptor& file, const std::filesystem
 // rename leaves the link, which the next writer renames first, as it does that of a concurrent writer.
 // Returns false if the file system has no O_TMPFILE, or /proc is not mounted.
 Result<bool> replace_with_unnamed_file(const std::filesystem::path& directory,
-                                       const std::filesystem::path& path, std::string_view contents,
+                                       const std::filesystem::path& path, const ContentWriter& write_contents,
                                        mode_t mode) {
   const FileDescriptor file(::open(directory.c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, mode));
   if (!file) return false;
-  SEQLINK_RETURN_IF_ERROR(write_replacement(file, path, contents));
+  SEQLINK_RETURN_IF_ERROR(write_replacement(file, path, write_contents));
   const std::string source = fmt::format("/proc/thread-self/fd/{}", file.get());
   const std::string link_path = path.string() + ".seqlink.tmp";
   for (bool is_linked = false; !is_linked;) {
@@ -54,14 +57,14 @@ Result<bool> replace_with_unnamed_file(const std::filesystem::path& directory,
   return true;
 }
 
-Result<void> replace_with_named_file(const std::filesystem::path& path, std::string_view contents,
+Result<void> replace_with_named_file(const std::filesystem::path& path, const ContentWriter& write_contents,
                                      mode_t mode) {
   // Concurrent writers must not share a file, or one would rename what another is still writing.
   const std::string temporary_path = fmt::format("{}.{}-{:x}.tmp", path.string(), ::gettid(),
                                                  std::chrono::system_clock::now().time_since_epoch().count());
   const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file) return make_system_error("create " + temporary_path);
-  Result<void> replaced = write_replacement(file, path, contents);
+  Result<void> replaced = write_replacement(file, path, write_contents);
   if (replaced && ::rename(temporary_path.c_str(), path.c_str()) != 0)
     replaced = make_system_error("replace " + path.string());
   if (!replaced) ::unlink(temporary_path.c_str());
@@ -97,14 +100,20 @@ Result<std::string> read_file(const std::filesystem::path& path) {
 
 Result<void> write_file_atomically(const std::filesystem::path& path, std::string_view contents,
                                    mode_t mode) {
+  return stream_file_atomically(
+      path, [&](const ByteSink& write_bytes) { return write_bytes(contents); }, mode);
+}
+
+Result<void> stream_file_atomically(const std::filesystem::path& path, const ContentWriter& write_contents,
+                                    mode_t mode) {
   const std::filesystem::path directory = path.has_parent_path() ? path.parent_path() : ".";
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error) return make_system_error("create directory " + directory.string(), error.value());
 
-  const Result<bool> is_replaced = replace_with_unnamed_file(directory, path, contents, mode);
+  const Result<bool> is_replaced = replace_with_unnamed_file(directory, path, write_contents, mode);
   SEQLINK_RETURN_IF_ERROR(is_replaced);
-  if (!*is_replaced) SEQLINK_RETURN_IF_ERROR(replace_with_named_file(path, contents, mode));
+  if (!*is_replaced) SEQLINK_RETURN_IF_ERROR(replace_with_named_file(path, write_contents, mode));
   return sync_directory(directory);
 }
 

@@ -56,6 +56,13 @@ class FileDescriptor {
 [[nodiscard]] Result<void> write_file_atomically(const std::filesystem::path& path, std::string_view contents,
                                                  mode_t mode = 0644);
 
+// Like write_file_atomically, with the bytes that `write_contents` passes to its argument. It may be called
+// again for a new file. If it fails, `path` is unchanged.
+using ByteSink = std::function<Result<void>(std::string_view)>;
+using ContentWriter = std::function<Result<void>(const ByteSink&)>;
+[[nodiscard]] Result<void> stream_file_atomically(const std::filesystem::path& path,
+                                                  const ContentWriter& write_contents, mode_t mode);
+
 // Makes the directory's entries durable.
 [[nodiscard]] Result<void> sync_directory(const std::filesystem::path& directory);
 

@@ -51,7 +51,10 @@ Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Enviro
                                     "until then any existing data is quarantined, and `seqlink-monitor "
                                     "reinstate` can bring it back: {}",
                                     node.error().message));
-  return start_node(config, Volume::create(disk, owner), environment);
+  auto volume = Volume::create(disk, owner);
+  // The marker is that of the quarantined log, which only the operator can bring back.
+  if (volume) SEQLINK_RETURN_IF_ERROR(environment.store_write_marker(0));
+  return start_node(config, std::move(volume), environment);
 }
 
 Result<std::unique_ptr<Node>> Node::start_node(const NodeConfig& config,
@@ -79,6 +82,12 @@ Result<void> Node::load_state() {
       [this] { return environment_.draw_random(); }, environment_.get_time());
   SEQLINK_RETURN_IF_ERROR(replica);
   replica_ = std::move(*replica);
+  if (const consensus::Membership& membership = replica_->get_membership();
+      metadata->is_initialized && membership.count_voters() == 1 &&
+      membership.has_voter(config_.consensus.id)) {
+    SEQLINK_RETURN_IF_ERROR(
+        volume_->verify_log_of_only_voter(state->applied.index, environment_.load_write_marker()));
+  }
   replica_->handle_store_durable(state->applied.index);
   directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);
   membership_service_.emplace(config_.consensus.id, *replica_, *directory_, address_verifier_, environment_);

@@ -1,19 +1,18 @@
-// Keeps a data directory usable by its owner after root has run a command on it.
+// Keeps a data directory usable by its owner, however a command of root on it ends.
 #pragma once
 
 #include <filesystem>
 
+#include "seqlink/error.h"
+
 namespace seqlink::monitor {
 
-// If the process is root's and `directory` is not, the destructor gives root's files in it to its owner.
-class DirectoryOwnerGuard {
- public:
-  explicit DirectoryOwnerGuard(std::filesystem::path directory) : directory_(std::move(directory)) {}
-  DirectoryOwnerGuard(const DirectoryOwnerGuard&) = delete;
-  ~DirectoryOwnerGuard();
+// If the process is root's and `directory` is not, gives root's files in it to its owner, and makes that
+// owner the effective user, to whom new files belong. The process keeps its capabilities, so it can still
+// read root's credentials. Call before the first thread starts.
+[[nodiscard]] Result<void> assume_directory_owner(const std::filesystem::path& directory);
 
- private:
-  std::filesystem::path directory_;
-};
+// Returns to the real user and group, for files outside the data directory.
+[[nodiscard]] Result<void> resume_real_user();
 
 }  // namespace seqlink::monitor

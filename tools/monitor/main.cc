@@ -49,7 +49,7 @@ struct Arguments {
 Result<void> run_monitor(const Arguments& arguments) {
   const Result<ServerConfig> config = load_server_config(arguments.config_path);
   SEQLINK_RETURN_IF_ERROR(config);
-  const DirectoryOwnerGuard owner_guard(config->process.messenger.data_directory);
+  SEQLINK_RETURN_IF_ERROR(assume_directory_owner(config->process.messenger.data_directory));
   if (std::getenv("SEQLINK_LOG") == nullptr) set_log_level(LogLevel::info);
   // Each daemon and client holds a connection, and the usual soft limit is 1,024 descriptors.
   if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
@@ -117,7 +117,7 @@ Result<void> run_dump(const Arguments& arguments) {
 Result<void> run_trust_disk(const Arguments& arguments) {
   const Result<ServerConfig> config = load_server_config(arguments.config_path);
   SEQLINK_RETURN_IF_ERROR(config);
-  const DirectoryOwnerGuard owner_guard(config->process.messenger.data_directory);
+  SEQLINK_RETURN_IF_ERROR(assume_directory_owner(config->process.messenger.data_directory));
   const auto disk = open_rocksdb_disk(config->process.messenger.data_directory, OpenMode::read_write);
   SEQLINK_RETURN_IF_ERROR(disk);
   const DiskOwner owner{config->node.cluster_id, config->node.name};
@@ -145,10 +145,11 @@ Result<void> run_reinstate(const Arguments& arguments) {
 Result<void> run_backup(const Arguments& arguments) {
   return open_rocksdb_disk(arguments.data_directory, OpenMode::read_only)
       .and_then([&](const auto& disk) -> Result<void> {
+        SEQLINK_RETURN_IF_ERROR(resume_real_user());
         std::error_code ignored;  // write_backup reports a path that does not resolve.
         const auto backup_directory =
-            weakly_canonical(absolute(std::filesystem::path(arguments.backup_path), ignored).parent_path(),
-                             ignored) /
+            weakly_canonical(absolute(std::filesystem::path(arguments.backup_path), ignored), ignored)
+                .parent_path() /
             "";
         if (backup_directory.native().starts_with(
                 (std::filesystem::canonical(arguments.data_directory, ignored) / "").native())) {
@@ -187,8 +188,7 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
   const auto add_command = [&](const char* name, const char* description,
                                Result<void> (*run)(const Arguments&)) {
     return app.add_subcommand(name, description)->callback([&, run] {
-      const DirectoryOwnerGuard owner_guard(arguments.data_directory);
-      result = run(arguments);
+      result = assume_directory_owner(arguments.data_directory).and_then([&] { return run(arguments); });
     });
   };
   CLI::App* run = add_command("run", "Run the monitor until SIGTERM or SIGINT", run_monitor);

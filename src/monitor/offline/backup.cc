@@ -1,8 +1,6 @@
 #include "monitor/offline/backup.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <fstream>
 
@@ -22,8 +20,8 @@ constexpr std::string_view kVersion1Magic = "seqlink-backup 1\n";  // The same l
 constexpr std::size_t kBackupChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxBackupBlockBytes = std::size_t{64} << 20;
 
-void write_block(std::ostream& output, std::string_view block) {
-  output << encode_integer(block.size()) << encode_integer(compute_checksum(block)) << block;
+std::string encode_block(std::string_view block) {
+  return encode_integer(block.size()).append(encode_integer(compute_checksum(block))).append(block);
 }
 
 Result<std::string> read_block(std::istream& input) {
@@ -40,29 +38,43 @@ Result<std::string> read_block(std::istream& input) {
   return block;
 }
 
-Result<void> write_backup_file(const CompleteVolume& source, const std::filesystem::path& path) {
-  ::unlink(path.c_str());  // A leftover file would keep its mode.
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file) return make_system_error("create " + path.string());
-  std::ofstream output(path, std::ios::binary);
+Result<void> write_backup_contents(const CompleteVolume& source, const ByteSink& write_bytes) {
   proto::SyncManifest manifest;
   manifest.set_cluster_id(source.volume->get_superblock().cluster_id());
   *manifest.mutable_state() = encode_store_state(source.state);
   const bool has_grants = source.volume->get_superblock().version() > 2;
-  write_block(output << (has_grants ? kBackupMagic : kVersion1Magic), manifest.SerializeAsString());
+  SEQLINK_RETURN_IF_ERROR(write_bytes(has_grants ? kBackupMagic : kVersion1Magic));
+  SEQLINK_RETURN_IF_ERROR(write_bytes(encode_block(manifest.SerializeAsString())));
   Digest digest;
   std::string block;
+  Result<void> written;
   SEQLINK_RETURN_IF_ERROR(
       source.snapshot->scan_records("", [&](std::string_view key, std::string_view value) {
         digest.add_record(key, value);
         append_record(block, key, value);
-        if (block.size() >= kBackupChunkBytes) write_block(output, std::exchange(block, {}));
-        return output.good();
+        if (block.size() >= kBackupChunkBytes) written = write_bytes(encode_block(std::exchange(block, {})));
+        return written.has_value();
       }));
-  if (!block.empty()) write_block(output, block);
-  write_block(output, "");
-  if (!output.flush() || ::fsync(file.get()) != 0) return make_system_error("write " + path.string());
+  SEQLINK_RETURN_IF_ERROR(written);
+  if (!block.empty()) SEQLINK_RETURN_IF_ERROR(write_bytes(encode_block(block)));
+  SEQLINK_RETURN_IF_ERROR(write_bytes(encode_block("")));
   return verify_digest(digest, source.state.digest);
+}
+
+// A rename replaces a symbolic link, a FIFO or a device instead of writing to it.
+Result<std::filesystem::path> resolve_backup_path(const std::filesystem::path& backup_path) {
+  std::error_code error;
+  std::filesystem::path path = absolute(backup_path, error);
+  if (!error) path = weakly_canonical(path, error);
+  // A missing directory may be a volume that is not mounted, so it is not created.
+  if (!error) std::ignore = status(path.parent_path(), error);
+  if (error) return make_system_error("create " + backup_path.string(), error.value());
+  if (const auto file_status = symlink_status(path, error);
+      exists(file_status) && !is_regular_file(file_status)) {
+    return make_error(ErrorCode::invalid_argument,
+                      backup_path.string() + " exists, and is neither a regular file nor a link to one");
+  }
+  return path;
 }
 
 // Writes the store of the new cluster: the backup's records, with a restored map and no member list.
@@ -138,26 +150,24 @@ class StoreRestorer {
 
 Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
                                    std::optional<ReplayLimit> limit) {
+  const Result<std::filesystem::path> path = resolve_backup_path(backup_path);
+  SEQLINK_RETURN_IF_ERROR(path);
   Result<CompleteVolume> source = open_complete_volume(disk, std::nullopt, OpenMode::read_only);
   SEQLINK_RETURN_IF_ERROR(source);
   const Result<LogSuffix> suffix = replay_log(*source, limit.value_or(ReplayLimit::committed));
   SEQLINK_RETURN_IF_ERROR(suffix);
-  if (!limit && suffix->command_count > 0 && !suffix->is_applied_index_exact) {
+  const bool is_uncertain = suffix->command_count > 0 && !suffix->is_applied_index_exact;
+  if (!limit && (is_uncertain || suffix->lacks_applied_entries())) {
+    const std::string_view reason =
+        is_uncertain ? "The disk was last used before a reboot, on another machine or by release 0.1.0." : "";
     return make_error(
         ErrorCode::outcome_unknown,
-        describe_log_suffix(
-            *suffix, "The disk was last used before a reboot, on another machine or by release 0.1.0.") +
+        describe_log_suffix(*suffix, reason) +
             "Back up after the monitor has rejoined its cluster, or add `--uncommitted include` or "
             "`--uncommitted omit`");
   }
-  const std::filesystem::path temporary_path = backup_path.string() + ".partial";
-  Result<void> result = write_backup_file(*source, temporary_path);
-  if (result && ::rename(temporary_path.c_str(), backup_path.c_str()) != 0) {
-    result = make_system_error("rename " + temporary_path.string());
-  }
-  if (!result) ::unlink(temporary_path.c_str());
-  SEQLINK_RETURN_IF_ERROR(result);
-  return sync_directory(absolute(backup_path).parent_path()).map([&] {
+  const auto write_contents = [&](const ByteSink& sink) { return write_backup_contents(*source, sink); };
+  return stream_file_atomically(*path, write_contents, 0600).map([&] {
     return BackupSummary{source->state, *suffix};
   });
 }

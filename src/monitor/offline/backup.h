@@ -13,7 +13,8 @@ struct BackupSummary {
 };
 
 // Replaces `backup_path` atomically by the store with the log applied up to `limit`, by default its committed
-// entries. Errors: outcome_unknown if there is no `limit` and the monitor may have confirmed later entries.
+// entries. A symbolic link is followed. Errors: outcome_unknown if there is no `limit` and the monitor may
+// have applied later entries, invalid_argument if `backup_path` is a special file.
 [[nodiscard]] Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
                                                  std::optional<ReplayLimit> limit = std::nullopt);
 

@@ -6,7 +6,6 @@
 #include "map/map_store.h"
 #include "monitor/offline/overlay_database.h"
 #include "monitor/state/state_machine.h"
-#include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -27,17 +26,15 @@ Result<void> visit_log(LogStorage& log, LogIndex after_index, LogIndex last_inde
   return {};
 }
 
-// An entry is committed if it has the term of an applied entry and no higher index: one leader appended both.
-// The index alone is no proof, because a monitor may apply an entry before it replaces a conflicting one on
-// disk.
+// An entry is committed if it is settled, or has the term of an applied entry and no higher index: one leader
+// appended both. The index alone is no proof, because a monitor may apply an entry before it replaces a
+// conflicting one on disk.
 Result<LogSuffix> find_log_suffix(const CompleteVolume& source) {
   const Result<LastBatch> last_batch = source.volume->get_store()->read_last_batch();
   SEQLINK_RETURN_IF_ERROR(last_batch);
   const consensus::Position flushed = source.state.applied;
-  const consensus::Position applied = std::max(
-      flushed,
-      decode_store_state(parse_proto<proto::StoreState>(last_batch->metadata).value_or(proto::StoreState()))
-          .applied);
+  const consensus::Position applied = std::max(flushed, decode_applied_position(last_batch->metadata));
+  const LogIndex settled_index = source.metadata.settled_index.value_or(LogIndex{});
   if (flushed.index < source.metadata.base.index) {
     return make_error(ErrorCode::corrupt_data,
                       fmt::format("the store is at index {}, but the log starts after index {}",
@@ -50,7 +47,8 @@ Result<LogSuffix> find_log_suffix(const CompleteVolume& source) {
       continues_store |= entry.get_position() == flushed;
       if (entry.index <= flushed.index) continue;
       if (!entry.data.empty() && !is_log_id_entry(entry)) ++suffix.command_count;
-      if (entry.term != applied.term || entry.index > applied.index) continue;
+      if (entry.index > settled_index && (entry.term != applied.term || entry.index > applied.index))
+        continue;
       suffix.commit_index = entry.index;
       suffix.command_count = 0;
     }
@@ -61,9 +59,6 @@ Result<LogSuffix> find_log_suffix(const CompleteVolume& source) {
   // After a crash at the end of a sync, the log is that of the replaced store.
   if (!continues_store)
     return LogSuffix{flushed.index, flushed.index, applied.index, 0, last_batch->is_exact};
-  // The log holds no entry of the applied term, so an unknown part of it was applied in earlier terms.
-  if (applied.term > flushed.term && suffix.commit_index == flushed.index)
-    suffix.is_applied_index_exact = false;
   return suffix;
 }
 
@@ -150,9 +145,10 @@ std::string describe_log_suffix(const LogSuffix& suffix, std::string_view treatm
         "had them confirmed, or a later leader may have discarded them. {}\n",
         suffix.commit_index.value + 1, suffix.last_index.value, suffix.command_count, treatment);
   }
-  if (suffix.applied_index > suffix.last_index) {
-    text += fmt::format("The committed entries {} to {} are only on the disks of other monitors.\n",
-                        suffix.last_index.value + 1, suffix.applied_index.value);
+  if (suffix.lacks_applied_entries()) {
+    text += fmt::format(
+        "The monitor had applied the entries {} to {}, but this disk does not hold all of them.\n",
+        suffix.commit_index.value + 1, suffix.applied_index.value);
   }
   return text;
 }

@@ -29,6 +29,9 @@ struct LogSuffix {
   consensus::LogIndex applied_index;    // The last entry that the monitor is known to have applied.
   std::uint64_t command_count = 0;      // The entries of the suffix that are not empty.
   bool is_applied_index_exact = false;  // If false, the monitor may have applied and confirmed the suffix.
+
+  // A monitor applies an entry once a majority holds it, which can be before its own log does.
+  [[nodiscard]] bool lacks_applied_entries() const { return applied_index > commit_index; }
 };
 
 enum class ReplayLimit { committed, whole_log };

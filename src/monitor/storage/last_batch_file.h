@@ -1,11 +1,12 @@
-// The file LAST_BATCH of a store's directory, which holds the metadata record of the store's last batch. It
-// is overwritten without fsync, so it survives the process, and is exact until the machine reboots. It tells
-// an offline command which log entries the monitor had applied, and possibly confirmed, after the last flush.
+// The file LAST_BATCH of a store's directory, which holds the metadata record of the highest batch that any
+// process has written to the store. It tells which log entries the monitor had applied, and possibly
+// confirmed, after the last flush. A reboot makes it a lower bound, until the store has passed the log of
+// that time.
 #pragma once
 
 #include <filesystem>
 
-#include "common/file.h"
+#include "monitor/storage/progress_file.h"
 #include "monitor/storage/storage.h"
 
 namespace seqlink::monitor {
@@ -16,12 +17,15 @@ class LastBatchFile {
   [[nodiscard]] static Result<LastBatch> read_batch(const std::filesystem::path& directory);
 
   [[nodiscard]] Result<void> open_file(const std::filesystem::path& directory);
+  // See Database::start_replay.
+  void start_replay(consensus::Position log_end);
   [[nodiscard]] Result<void> record_batch(std::string_view metadata);
 
  private:
-  std::filesystem::path path_;
-  FileDescriptor file_;
+  ProgressFile file_;
   std::string boot_id_;
+  LastBatch initial_batch_;
+  consensus::Position replay_end_;  // The highest position that an earlier process may have applied.
 };
 
 }  // namespace seqlink::monitor

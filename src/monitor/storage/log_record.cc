@@ -1,6 +1,7 @@
 #include "monitor/storage/log_record.h"
 
 #include "common/assert.h"
+#include "monitor/monitor.pb.h"
 #include "monitor/storage/digest.h"
 #include "monitor/storage/encoding.h"
 #include "monitor/storage/log_storage.h"
@@ -63,8 +64,14 @@ std::optional<Header> decode_header(std::string_view input, SegmentOffset start)
 }  // namespace
 
 std::vector<LogRecord> encode_log_write(const consensus::LogWrite& write, std::uint64_t write_number,
-                                        SegmentOffset start, std::string& output) {
-  const std::string metadata = encode_log_metadata(write.metadata);
+                                        SegmentOffset start, std::string& output,
+                                        std::uint64_t directory_id) {
+  std::string metadata = encode_log_metadata(write.metadata);
+  if (start.offset == 0) {
+    proto::LogMetadata identity;
+    identity.set_directory_id(directory_id);
+    identity.AppendToString(&metadata);
+  }
   SEQLINK_ASSERT(!metadata.empty());
   output.clear();
   std::vector<LogRecord> records;
@@ -95,6 +102,10 @@ std::vector<LogRecord> encode_log_write(const consensus::LogWrite& write, std::u
                        header.entry_count});
   } while (!entries.empty());
   return records;
+}
+
+std::uint64_t decode_directory_id(const LogRecord& record) {
+  return parse_proto<proto::LogMetadata>(record.metadata).value_or(proto::LogMetadata()).directory_id();
 }
 
 std::string encode_log_seal(SegmentOffset start) {

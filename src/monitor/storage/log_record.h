@@ -31,9 +31,13 @@ struct LogRecord {
   std::string_view metadata;  // Not empty in exactly the last record of a write.
 };
 
-// Replaces `output` with the records of `write`, and returns them without their views.
+// Replaces `output` with the records of `write`, and returns them without their views. Only the first write
+// of a segment stores `directory_id`.
 std::vector<LogRecord> encode_log_write(const consensus::LogWrite& write, std::uint64_t write_number,
-                                        SegmentOffset start, std::string& output);
+                                        SegmentOffset start, std::string& output,
+                                        std::uint64_t directory_id = 0);
+// `record` is the last one of a segment's first write.
+[[nodiscard]] std::uint64_t decode_directory_id(const LogRecord& record);
 // An empty record, whose presence at `start` proves that everything before it was durable.
 [[nodiscard]] std::string encode_log_seal(SegmentOffset start);
 

@@ -260,6 +260,7 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(const std::filesystem
   auto result = std::make_shared<RocksDatabase>();
   result->directory_ = directory;
   SEQLINK_RETURN_IF_ERROR(result->open_instance(mode, block_cache));
+  SEQLINK_RETURN_IF_ERROR(result->verify_blob_files());
   SEQLINK_RETURN_IF_ERROR(result->verify_metadata_exists());
   if (mode == OpenMode::read_only) return result;
   SEQLINK_RETURN_IF_ERROR(result->last_batch_file_.open_file(directory));
@@ -309,6 +310,28 @@ Result<void> RocksDatabase::migrate_metadata(rocksdb::ColumnFamilyHandle& family
     SEQLINK_RETURN_IF_ERROR(sync_writes());
   }
   return check_status(database_->DropColumnFamily(&family), "upgrade");
+}
+
+// RocksDB checks the size of each table file when it opens, but opens a blob file only at its first read.
+Result<void> RocksDatabase::verify_blob_files() {
+  // A compaction must not delete a listed file. A read-only instance has none, and refuses both calls.
+  database_->DisableFileDeletions().PermitUncheckedError();
+  rocksdb::ColumnFamilyMetaData metadata;
+  database_->GetColumnFamilyMetaData(&metadata);
+  for (const rocksdb::BlobMetaData& blob : metadata.blob_files) {
+    const std::filesystem::path path = directory_ / fmt::format("{:06}.blob", blob.blob_file_number);
+    std::error_code error;
+    const std::uintmax_t file_bytes = file_size(path, error);
+    if (error == std::errc::no_such_file_or_directory)
+      return make_error(ErrorCode::corrupt_data, path.string() + " is missing");
+    if (error) return make_system_error("stat " + path.string(), error.value());
+    if (file_bytes != blob.blob_file_size) {
+      return make_error(ErrorCode::corrupt_data, fmt::format("{} has {} bytes, expected {}", path.string(),
+                                                             file_bytes, blob.blob_file_size));
+    }
+  }
+  database_->EnableFileDeletions(/*force=*/false).PermitUncheckedError();
+  return {};
 }
 
 // Otherwise the log would be replayed from its start onto the records.

@@ -36,6 +36,7 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   std::unique_ptr<BulkLoader> create_bulk_loader() override;
   Result<void> verify_checksums() override;
   Result<LastBatch> read_last_batch() const override { return LastBatchFile::read_batch(directory_); }
+  void start_replay(consensus::Position log_end) override { last_batch_file_.start_replay(log_end); }
 
  private:
   class RocksSnapshot;
@@ -43,6 +44,7 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
 
   [[nodiscard]] Result<void> open_instance(OpenMode mode, const std::shared_ptr<rocksdb::Cache>& block_cache);
   [[nodiscard]] Result<void> migrate_metadata(rocksdb::ColumnFamilyHandle& family, OpenMode mode);
+  [[nodiscard]] Result<void> verify_blob_files();
   [[nodiscard]] Result<void> verify_metadata_exists();
   [[nodiscard]] Result<void> check_status(const rocksdb::Status& status, std::string_view operation) const;
 

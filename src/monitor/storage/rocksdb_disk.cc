@@ -117,6 +117,8 @@ Result<std::unique_ptr<Disk>> open_rocksdb_disk(const std::filesystem::path& dat
                       fmt::format("data directory {} is in use by another process; stop the monitor first",
                                   data_directory.string()));
   }
+  // The previous process may have ended between the rename of the superblock and its fsync.
+  if (mode != OpenMode::read_only) SEQLINK_RETURN_IF_ERROR(sync_directory(data_directory));
   return std::make_unique<RocksDisk>(data_directory, std::move(lock));
 }
 

@@ -9,11 +9,13 @@
 #include <charconv>
 #include <deque>
 #include <mutex>
+#include <random>
 
 #include "common/file.h"
 #include "common/result.h"
 #include "monitor/storage/list_directory.h"
 #include "monitor/storage/log_record.h"
+#include "monitor/storage/progress_file.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -29,6 +31,8 @@ constexpr std::size_t kSmallWriteBytes = kPaddingBytes / 8;
 constexpr std::uint64_t kPageBytes = 4096;
 constexpr std::uint64_t kMaxFolioBytes = std::uint64_t{2} << 20;
 constexpr Duration kIdleInterval = std::chrono::milliseconds(200);
+// Holds the number and the last_index of the latest durable write with entries.
+constexpr const char* kLastWriteFileName = "LAST_WRITE";
 
 // Adjacent records, which hold the current version of `indexes`.
 struct Extent {
@@ -47,6 +51,13 @@ class SegmentLog final : public LogStorage {
   SegmentLog(fs::path directory, std::uint64_t segment_bytes)
       : directory_(std::move(directory)), segment_bytes_(segment_bytes) {}
 
+  Result<void> create_directory() {
+    if (::mkdir(directory_.c_str(), 0700) != 0) return make_system_error("create " + directory_.string());
+    std::random_device random_device;
+    directory_id_ = std::uniform_int_distribution<std::uint64_t>(1)(random_device);
+    return {};
+  }
+
   Result<void> load_segments(OpenMode mode) {
     std::vector<std::uint64_t> numbers;
     std::error_code error;
@@ -58,16 +69,17 @@ class SegmentLog final : public LogStorage {
     }
     if (error) return make_read_error("list", directory_, error.value());
     std::ranges::sort(numbers);
+    if (!numbers.empty()) SEQLINK_RETURN_IF_ERROR(drop_cached_pages(numbers.back(), mode));
     for (const std::uint64_t number : numbers) SEQLINK_RETURN_IF_ERROR(load_segment(number));
     if (segments_.empty()) {
       return make_error(ErrorCode::corrupt_data, fmt::format("{} holds no valid write", directory_.string()));
     }
     end_.segment_number = numbers.back();
-    if (mode == OpenMode::read_only) return {};
-    // The previous process may have ended between its last write and the fdatasync.
-    SEQLINK_RETURN_IF_ERROR(open_file(segments_.back().number).and_then([&] { return sync_file(); }));
-    file_.close();
     return {};
+  }
+
+  Result<void> reconcile_with_store(consensus::Position applied) override {
+    return verify_last_write(applied.index).and_then([&] { return trim_missing_entries(applied); });
   }
 
   Result<consensus::LogMetadata> read_metadata() const override {
@@ -124,6 +136,64 @@ class SegmentLog final : public LogStorage {
                                   get_path(position.segment_number).string(), position.offset));
   }
 
+  // The previous process may have ended before its last fdatasync, or because that failed. After a failure,
+  // Linux keeps the pages that the disk lacks in its cache as clean ones, so no later fdatasync writes them.
+  Result<void> drop_cached_pages(std::uint64_t number, OpenMode mode) const {
+    const fs::path path = get_path(number);
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file) return make_read_error("open", path, errno);
+    if (mode != OpenMode::read_only && ::fdatasync(file.get()) != 0)
+      return make_system_error("fdatasync " + path.string());
+    if (const int error_number = ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED))
+      return make_system_error("drop the cached pages of " + path.string(), error_number);
+    return {};
+  }
+
+  Result<void> verify_last_write(LogIndex applied_index) const {
+    const auto record = ProgressFile::read_record(directory_ / kLastWriteFileName);
+    SEQLINK_RETURN_IF_ERROR(record);
+    std::string_view fields = record->value;
+    const std::uint64_t write_number = consume_integer<std::uint64_t>(fields).value_or(0);
+    const LogIndex last_index{consume_integer<std::uint64_t>(fields).value_or(0)};
+    if (write_number <= write_number_ || last_index <= applied_index) return {};
+    return make_error(
+        ErrorCode::corrupt_data,
+        fmt::format("the end of the log is lost: {} ends at write {} with index {}, but its file {} "
+                    "shows that write {} with index {} was durable",
+                    directory_.string(), write_number_, metadata_.last_index.value, kLastWriteFileName,
+                    write_number, last_index.value));
+  }
+
+  // If the store lacks a missing entry too, the log stays as it is, and reading that entry fails.
+  Result<void> trim_missing_entries(consensus::Position applied) {
+    LogIndex missing_index = metadata_.last_index;
+    while (const auto extent = find_extent(missing_index)) missing_index = {extent->indexes.first.value - 1};
+    if (missing_index <= metadata_.base.index || missing_index > applied.index) return {};
+    if (applied.index == missing_index) {
+      // Later entries are known to follow the store's entry only if the missing one was committed.
+      if (metadata_.last_index == missing_index || metadata_.settled_index >= missing_index)
+        metadata_.base = applied;
+      return {};
+    }
+    if (applied.index <= metadata_.last_index) {
+      const Result<consensus::Position> position = read_position(applied.index);
+      SEQLINK_RETURN_IF_ERROR(position);
+      if (*position == applied)
+        return read_position(missing_index.get_next()).map([&](const auto& first) {
+          metadata_.base = first;
+        });
+    }
+    metadata_.base = applied;
+    metadata_.last_index = applied.index;
+    return {};
+  }
+
+  Result<consensus::Position> read_position(LogIndex index) {
+    return read_entries({index, index}, 1).map([](const auto& entries) {
+      return entries.front().get_position();
+    });
+  }
+
   Result<void> load_segment(std::uint64_t number) {
     const Result<std::string> contents = read_file(get_path(number));
     SEQLINK_RETURN_IF_ERROR(contents);
@@ -136,8 +206,10 @@ class SegmentLog final : public LogStorage {
       if (record->metadata.empty()) continue;
       const Result<consensus::LogMetadata> metadata = decode_log_metadata(record->metadata);
       SEQLINK_RETURN_IF_ERROR(metadata);
-      // A lost write may have replaced earlier entries. If the log still needs them, reading them fails.
-      if (record->write_number != write_number_ + 1) extents_.clear();
+      if (write_end.offset == 0) SEQLINK_RETURN_IF_ERROR(adopt_directory_id(*record));
+      // A lost write may have replaced any entry that was not committed.
+      if (record->write_number != write_number_ + 1)
+        truncate_extents_after(metadata_.settled_index.value_or(LogIndex{}));
       add_write(std::exchange(records, {}), *metadata);
       write_end = position;
     }
@@ -146,6 +218,17 @@ class SegmentLog final : public LogStorage {
     }
     if (write_end.offset == 0) spare_numbers_.push_back(number);
     return {};
+  }
+
+  Result<void> adopt_directory_id(const LogRecord& record) {
+    const std::uint64_t id = decode_directory_id(record);
+    if (std::exchange(directory_id_, id) == id || segments_.empty()) return {};
+    return make_error(
+        ErrorCode::already_exists,
+        fmt::format("{} and {} belong to different disks, so one data directory was copied over "
+                    "another; move this one away",
+                    get_path(segments_.back().number).string(),
+                    get_path(record.start.segment_number).string()));
   }
 
   void add_write(const std::vector<LogRecord>& records, const consensus::LogMetadata& metadata) {
@@ -173,10 +256,13 @@ class SegmentLog final : public LogStorage {
         return;
       }
     }
-    while (!extents_.empty() && extents_.back().indexes.first > previous_index) extents_.pop_back();
-    if (!extents_.empty())
-      extents_.back().indexes.last = std::min(extents_.back().indexes.last, previous_index);
+    truncate_extents_after(previous_index);
     extents_.push_back(extent);
+  }
+
+  void truncate_extents_after(LogIndex index) {
+    while (!extents_.empty() && extents_.back().indexes.first > index) extents_.pop_back();
+    if (!extents_.empty()) extents_.back().indexes.last = std::min(extents_.back().indexes.last, index);
   }
 
   [[nodiscard]] std::optional<Extent> find_extent(LogIndex index) const {
@@ -213,9 +299,11 @@ class SegmentLog final : public LogStorage {
   }
 
   Result<void> append_write(const consensus::LogWrite& write) {
+    if (file_ && write.entries.empty() && write.metadata == metadata_) return probe_disk();
     if (!file_ || end_.offset >= segment_bytes_) SEQLINK_RETURN_IF_ERROR(start_segment());
     evict_large_folio_if_idle();
-    const std::vector<LogRecord> records = encode_log_write(write, write_number_ + 1, end_, buffer_);
+    const std::vector<LogRecord> records =
+        encode_log_write(write, write_number_ + 1, end_, buffer_, directory_id_);
     const std::size_t byte_count = buffer_.size();
     if (byte_count < kSmallWriteBytes && end_.offset + byte_count > file_bytes_) {
       buffer_.append(kPaddingBytes, '\0');
@@ -228,6 +316,18 @@ class SegmentLog final : public LogStorage {
     add_write(records, write.metadata);
     // Without the seal, damage to the last write would look like a torn write. The next write replaces it.
     std::ignore = write_at_end(encode_log_seal(end_));
+    if (write.entries.empty()) return {};
+    // After a failure, the file holds an earlier record or none, which only proves less.
+    std::ignore = last_write_file_.write_record(
+        "", encode_integer(write_number_) + encode_integer(write.metadata.last_index.value));
+    return {};
+  }
+
+  // Waits for the disk as a write does, but takes no space.
+  Result<void> probe_disk() {
+    evict_large_folio_if_idle();
+    SEQLINK_RETURN_IF_ERROR(write_at_end(encode_log_seal(end_)).and_then([&] { return sync_file(); }));
+    last_write_time_ = Clock::now();
     return {};
   }
 
@@ -243,6 +343,7 @@ class SegmentLog final : public LogStorage {
   }
 
   Result<void> start_segment() {
+    if (!file_) SEQLINK_RETURN_IF_ERROR(last_write_file_.open_file(directory_ / kLastWriteFileName));
     end_ = {end_.segment_number + 1, 0};
     const std::optional<fs::path> spare_path = take_spare_above(0);
     if (spare_path && ::rename(spare_path->c_str(), get_path(end_.segment_number).c_str()) != 0) {
@@ -291,6 +392,8 @@ class SegmentLog final : public LogStorage {
 
   // Owned by the writer.
   Result<void> write_result_;
+  std::uint64_t directory_id_ = 0;
+  ProgressFile last_write_file_;
   std::uint64_t write_number_ = 0;
   SegmentOffset end_;
   fs::path file_path_;
@@ -314,11 +417,7 @@ class SegmentLog final : public LogStorage {
 Result<std::unique_ptr<LogStorage>> open_segment_log(const fs::path& directory, OpenMode mode,
                                                      std::uint64_t segment_bytes) {
   auto log = std::make_unique<SegmentLog>(directory, segment_bytes);
-  if (mode != OpenMode::create) {
-    SEQLINK_RETURN_IF_ERROR(log->load_segments(mode));
-  } else if (::mkdir(directory.c_str(), 0700) != 0) {
-    return make_system_error("create " + directory.string());
-  }
+  SEQLINK_RETURN_IF_ERROR(mode == OpenMode::create ? log->create_directory() : log->load_segments(mode));
   return log;
 }
 

@@ -86,7 +86,7 @@ class BulkLoader {
   [[nodiscard]] virtual Result<Digest> finish_loading() = 0;
 };
 
-// The metadata record of the last batch that any process wrote to a database, whether or not it became
+// The metadata record of the highest batch that any process wrote to a database, whether or not it became
 // durable.
 struct LastBatch {
   std::string metadata;
@@ -108,6 +108,9 @@ class Database {
   // Reads every block, also those that hold only overwritten records.
   [[nodiscard]] virtual Result<void> verify_checksums() { return {}; }
   [[nodiscard]] virtual Result<LastBatch> read_last_batch() const { return LastBatch{}; }
+  // Call before the first batch of an existing store. Batches that repeat the work of an earlier process then
+  // neither lower the last batch nor make it exact. No entry of the log is above `log_end`.
+  virtual void start_replay(consensus::Position /*log_end*/) {}
 
   // StoreTransaction keeps it current, so nothing else may change a record that a transaction has written.
   [[nodiscard]] SummaryCache& get_summary_cache() { return summary_cache_; }

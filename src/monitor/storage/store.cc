@@ -60,6 +60,10 @@ StoreState decode_store_state(const proto::StoreState& record) {
           .entries_since_map_change = record.entries_since_map_change()};
 }
 
+consensus::Position decode_applied_position(std::string_view metadata) {
+  return decode_store_state(parse_proto<proto::StoreState>(metadata).value_or(proto::StoreState())).applied;
+}
+
 Result<StoreState> read_store_state(const Snapshot& snapshot) {
   const Result<std::string> encoded = snapshot.read_metadata();
   SEQLINK_RETURN_IF_ERROR(encoded);

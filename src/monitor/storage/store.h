@@ -54,6 +54,8 @@ struct StoreState {
 
 [[nodiscard]] proto::StoreState encode_store_state(const StoreState& state);
 [[nodiscard]] StoreState decode_store_state(const proto::StoreState& record);
+// `metadata` is that of a LastBatch. Zero if it is empty or malformed.
+[[nodiscard]] consensus::Position decode_applied_position(std::string_view metadata);
 [[nodiscard]] Result<StoreState> read_store_state(const Snapshot& snapshot);
 // The only record of Family::membership has the empty key, and holds the last applied membership entry.
 [[nodiscard]] Result<consensus::AppliedState> read_applied_state(const Snapshot& snapshot);

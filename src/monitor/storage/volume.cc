@@ -10,9 +10,10 @@
 namespace seqlink::monitor {
 namespace {
 
-constexpr std::uint32_t kDiskFormatVersion = 4;
+constexpr std::uint32_t kDiskFormatVersion = 5;
 // The number is raised at the first start, so that an earlier release refuses what this one adds.
 constexpr std::uint32_t kOldestDiskFormatVersion = 2;
+constexpr std::uint32_t kFirstVersionWithDirectoryId = 5;
 
 Result<proto::Superblock> read_superblock(Disk& disk) {
   const auto contents = disk.read_superblock();
@@ -54,6 +55,33 @@ Result<void> check_no_other_database(Disk& disk, const proto::Superblock& superb
   return {};
 }
 
+// The segments of earlier formats do not name their log, but a disk that has not run has only its first
+// write.
+Result<void> check_no_other_log(const proto::Superblock& superblock, const consensus::LogMetadata& metadata) {
+  if (superblock.version() >= kFirstVersionWithDirectoryId || !superblock.is_unused() ||
+      metadata.write_id == 0)
+    return {};
+  return make_error(
+      ErrorCode::already_exists,
+      fmt::format("db-{} also holds the log of an earlier monitor, so one data directory was copied "
+                  "over another; move this one away",
+                  superblock.log_database()));
+}
+
+// The databases that the superblock names may be the missing ones, which the operator can copy back.
+Result<DatabaseId> choose_log_id(Disk& disk) {
+  const auto ids = disk.list_databases();
+  SEQLINK_RETURN_IF_ERROR(ids);
+  DatabaseId highest_id = ids->empty() ? DatabaseId{} : std::ranges::max(*ids);
+  const Result<proto::Superblock> superblock = read_superblock(disk);
+  if (superblock) {
+    highest_id = std::max(highest_id, {superblock->store_database()});
+  } else if (ids->size() == 1) {
+    highest_id = highest_id.get_next();  // It may be a log without its store.
+  }
+  return highest_id.get_next();
+}
+
 }  // namespace
 
 Volume::Volume(Disk& disk, proto::Superblock superblock, std::unique_ptr<LogStorage> log,
@@ -78,10 +106,13 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
   if (!superblock->damage().empty()) {
     return make_error(ErrorCode::corrupt_data, "the disk is marked as damaged: " + superblock->damage());
   }
-  auto opened = open_databases(disk, *superblock, mode);
-  if (!opened || mode == OpenMode::read_only) return opened;
-  std::unique_ptr<Volume> volume = std::move(*opened);
+  if (mode == OpenMode::read_only) return open_databases(disk, *superblock, mode);
+  // RocksDB deletes the files that it does not know, so this check comes before it opens.
   if (superblock->is_first_volume()) SEQLINK_RETURN_IF_ERROR(check_no_other_database(disk, *superblock));
+  SEQLINK_RETURN_IF_ERROR(remove_leftover_stores(disk, *superblock));
+  auto opened = open_databases(disk, *superblock, mode);
+  SEQLINK_RETURN_IF_ERROR(opened);
+  std::unique_ptr<Volume> volume = std::move(*opened);
   if (superblock->is_unused()) {
     SEQLINK_RETURN_IF_ERROR(
         volume->update_superblock([](proto::Superblock& used) { used.clear_is_unused(); }));
@@ -92,20 +123,62 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
       upgraded.set_version(kDiskFormatVersion);
     }));
   }
-  // These are what a crash left of a staging store, or of the store that one replaced.
-  SEQLINK_RETURN_IF_ERROR(volume->remove_databases([&](std::uint64_t id) {
-    return id > superblock->log_database() && id != superblock->store_database();
-  }));
   return volume;
+}
+
+// These are what a crash left of a staging store, or of the store that one replaced. They go before anything
+// is written, because the disk may be full, but only if the live databases open, because reinstate can use
+// them.
+Result<void> Volume::remove_leftover_stores(Disk& disk, const proto::Superblock& superblock) {
+  const auto is_leftover = [&](std::uint64_t id) {
+    return id > superblock.log_database() && id != superblock.store_database();
+  };
+  const auto ids = disk.list_databases();
+  SEQLINK_RETURN_IF_ERROR(ids);
+  if (std::ranges::none_of(*ids, is_leftover, &DatabaseId::value)) return {};
+  return open_databases(disk, superblock, OpenMode::read_only).and_then([&](const auto& volume) {
+    return volume->remove_databases(is_leftover);
+  });
 }
 
 Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, const proto::Superblock& superblock,
                                                        OpenMode mode) {
   auto log = disk.open_log({superblock.log_database()}, mode);
   SEQLINK_RETURN_IF_ERROR(log);
+  const Result<consensus::LogMetadata> metadata = (*log)->read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  SEQLINK_RETURN_IF_ERROR(check_no_other_log(superblock, *metadata));
   auto store = disk.open_database({superblock.store_database()}, mode);
   SEQLINK_RETURN_IF_ERROR(store);
+  const Result<StoreState> state = read_store_state(*(*store)->create_snapshot());
+  SEQLINK_RETURN_IF_ERROR(state);
+  SEQLINK_RETURN_IF_ERROR((*log)->reconcile_with_store(state->applied));
+  (*store)->start_replay({metadata->term, metadata->last_index});
   return std::unique_ptr<Volume>(new Volume(disk, superblock, std::move(*log), std::move(*store)));
+}
+
+Result<void> Volume::verify_log_of_only_voter(consensus::LogIndex store_index,
+                                              std::uint64_t write_marker) const {
+  const Result<consensus::LogMetadata> metadata = log_->read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  const Result<LastBatch> last_batch = get_store()->read_last_batch();
+  SEQLINK_RETURN_IF_ERROR(last_batch);
+  // The only voter applies no entry before its own log holds it.
+  const consensus::LogIndex applied_index = decode_applied_position(last_batch->metadata).index;
+  if (applied_index > std::max(store_index, metadata->last_index)) {
+    return make_error(
+        ErrorCode::corrupt_data,
+        fmt::format("the end of the log is lost: it ends at index {}, but the file LAST_BATCH shows "
+                    "that index {} was applied",
+                    metadata->last_index.value, applied_index.value));
+  }
+  // A store that is ahead of the log is not part of an earlier copy, and LAST_BATCH shows nothing beyond it.
+  if (store_index > metadata->last_index || !is_later_write(*metadata, write_marker)) return {};
+  return make_error(
+      ErrorCode::corrupt_data,
+      fmt::format("the end of the log is lost, or the disk is an earlier copy: the log ends at index "
+                  "{}, but the write marker shows a later write",
+                  metadata->last_index.value));
 }
 
 Result<void> Volume::reinstate(Disk& disk, const Verifier& verify) {
@@ -135,10 +208,9 @@ Result<void> Volume::reinstate(Disk& disk, const Verifier& verify) {
 Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owner,
                                                const Initializer& initialize, bool is_upgraded,
                                                DatabaseId min_log_id) {
-  const auto existing_ids = disk.list_databases();
-  SEQLINK_RETURN_IF_ERROR(existing_ids);
-  const DatabaseId log_id = std::max(
-      min_log_id, (existing_ids->empty() ? DatabaseId{} : std::ranges::max(*existing_ids)).get_next());
+  const Result<DatabaseId> unused_id = choose_log_id(disk);
+  SEQLINK_RETURN_IF_ERROR(unused_id);
+  const DatabaseId log_id = std::max(min_log_id, *unused_id);
   proto::Superblock superblock;
   superblock.set_version(kDiskFormatVersion);
   superblock.set_cluster_id(owner.cluster_id);

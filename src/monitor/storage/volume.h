@@ -25,8 +25,8 @@ struct NumberedDatabase {
 class Volume {
  public:
   // Errors: not_found (no superblock), corrupt_data (also if marked as damaged), invalid_argument (another
-  // format version, or an owner other than `owner`), already_exists (a disk from `init` or `restore` shares
-  // its directory with an earlier monitor's databases).
+  // format version, or an owner other than `owner`), already_exists (the disk was copied over an earlier
+  // monitor's files).
   [[nodiscard]] static Result<std::unique_ptr<Volume>> open(Disk& disk, const std::optional<DiskOwner>& owner,
                                                             OpenMode mode);
 
@@ -42,6 +42,11 @@ class Volume {
   // (there are none), and those of `verify`.
   using Verifier = std::function<Result<void>(std::unique_ptr<Volume>)>;
   [[nodiscard]] static Result<void> reinstate(Disk& disk, const Verifier& verify);
+
+  // No peer can repair the log of a cluster's only voter, so it must not start on one that is known to be
+  // stale. Errors: corrupt_data.
+  [[nodiscard]] Result<void> verify_log_of_only_voter(consensus::LogIndex store_index,
+                                                      std::uint64_t write_marker) const;
 
   [[nodiscard]] LogStorage& get_log() { return *log_; }
   [[nodiscard]] std::shared_ptr<Database> get_store() const;
@@ -64,6 +69,7 @@ class Volume {
   [[nodiscard]] static Result<std::unique_ptr<Volume>> open_databases(Disk& disk,
                                                                       const proto::Superblock& superblock,
                                                                       OpenMode mode);
+  [[nodiscard]] static Result<void> remove_leftover_stores(Disk& disk, const proto::Superblock& superblock);
   [[nodiscard]] Result<void> update_superblock(const std::function<void(proto::Superblock&)>& update);
   [[nodiscard]] Result<void> remove_databases(const std::function<bool(std::uint64_t id)>& should_remove);
 

@@ -5,3 +5,5 @@ add_dependencies(monitor_integration_test seqlink-monitor)
 
 seqlink_add_test(monitor_outbox_test LABEL integration SOURCES outbox_test.cc
   LIBRARIES seqlink::messenger_test_support seqlink::monitor)
+
+seqlink_add_pytest(test_disk_faults.py integration)

@@ -92,7 +92,7 @@ class SegmentLogTest : public TemporaryDirectoryTest {
   std::map<fs::path, std::string> read_segments() {
     std::map<fs::path, std::string> segments;
     for (const auto& entry : fs::directory_iterator(directory / "log")) {
-      segments[entry.path()] = require_value(read_file(entry.path()));
+      if (entry.path().extension() == ".log") segments[entry.path()] = require_value(read_file(entry.path()));
     }
     return segments;
   }

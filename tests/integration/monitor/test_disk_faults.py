@@ -1,0 +1,227 @@
+"""What a monitor and the offline commands make of a disk that has lost files or writes, or was mixed up."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tarfile
+from pathlib import Path
+
+import pytest
+from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, wait_until
+
+SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+class Cluster:
+    """A cluster of one monitor, so that no peer can hide a loss."""
+
+    def __init__(self, process_group, directory):
+        self.process_group = process_group
+        self.directory = directory
+        self.data_directory = directory / "monitor.0/data"
+        self.run_json("cluster", "init", "--monitors=1", "--daemons=0")
+
+    def run_json(self, *arguments):
+        return json.loads(run_program(SEQLINK, *arguments, "--json", "--directory", self.directory))
+
+    def run_offline(self, *arguments):
+        command = [SEQLINK_MONITOR, *arguments, "--data-directory", self.data_directory]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def start_monitor(self):
+        """Returns the standard error of the start."""
+        config_path = self.directory / "monitor.0/seqlink.toml"
+        self.monitor = self.process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
+        wait_until(
+            lambda: "listens on" in self.monitor.read_errors() or self.monitor.child.poll() is not None
+        )
+        return self.monitor.read_errors()
+
+    def stop_monitor(self, signal_number=signal.SIGTERM):
+        self.monitor.child.send_signal(signal_number)
+        self.monitor.assert_exit_status(0 if signal_number == signal.SIGTERM else -signal_number)
+
+    def put_value(self, key, value="value"):
+        self.run_json("kv", "put", key, value, "--timeout=100")
+
+    def write_in_one_run(self, key, value="value", signal_number=signal.SIGTERM):
+        assert "quarantined" not in self.start_monitor()
+        self.put_value(key, value)
+        self.stop_monitor(signal_number)
+
+    def assert_serves_keys(self, expected_keys):
+        assert "quarantined" not in self.start_monitor()
+        entries = self.run_json("kv", "list", "--timeout=100")["entries"]
+        assert [entry["key"] for entry in entries] == expected_keys
+        self.stop_monitor()
+
+    def assert_quarantines(self, expected_reason):
+        errors = self.start_monitor()
+        assert "quarantined" in errors
+        assert expected_reason in errors
+        self.stop_monitor()
+
+    def list_segments(self):
+        return sorted(self.data_directory.glob("db-1/*.log"))
+
+
+@pytest.fixture
+def cluster(process_group, tmp_path):
+    return Cluster(process_group, tmp_path / "cluster")
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def truncate_before(path, text):
+    os.truncate(path, path.read_bytes().index(text))
+
+
+@pytest.fixture
+def mount_volume(process_group):
+    mount_points = []
+
+    def mount(*arguments):
+        result = subprocess.run(["mount", *arguments], capture_output=True, text=True)
+        if result.returncode != 0:
+            pytest.skip(result.stderr)
+        mount_points.append(arguments[-1])
+
+    yield mount
+    process_group.kill_processes()
+    for mount_point in reversed(mount_points):
+        subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
+
+
+def test_gap_in_the_log_below_the_store_costs_nothing(cluster, tmp_path):
+    for key in ("first", "second", "third"):
+        cluster.write_in_one_run(key)
+    cluster.write_in_one_run("unflushed", signal_number=signal.SIGKILL)
+    truncate_before(cluster.list_segments()[2], b"second")
+    assert cluster.run_offline("backup", "--output", tmp_path / "backup").returncode == 0
+    for _ in range(2):
+        cluster.assert_serves_keys(["first", "second", "third", "unflushed"])
+
+
+@pytest.mark.parametrize("damage_file", [Path.unlink, lambda path: os.truncate(path, 5000)])
+def test_missing_or_truncated_blob_file_is_quarantined(cluster, damage_file):
+    cluster.write_in_one_run("key", "x" * 10000)
+    (blob_path,) = cluster.data_directory.glob("db-2/*.blob")
+    damage_file(blob_path)
+    cluster.assert_quarantines(blob_path.name)
+
+
+END_DAMAGES = [Path.unlink, lambda path: os.truncate(path, 0), lambda path: truncate_before(path, b"second")]
+
+
+@pytest.mark.parametrize("damage_file", END_DAMAGES)
+def test_lost_end_of_the_log_is_quarantined_until_the_operator_accepts_it(cluster, tmp_path, damage_file):
+    cluster.write_in_one_run("first")
+    cluster.write_in_one_run("second", signal_number=signal.SIGKILL)
+    damage_file(cluster.list_segments()[-1])
+    assert cluster.run_offline("backup", "--output", tmp_path / "backup").returncode == 1
+    cluster.assert_quarantines("LAST_WRITE")
+    assert "the end of the log is lost" in cluster.run_offline("reinstate").stderr
+    for path in cluster.data_directory.glob("db-*/LAST_*"):
+        path.unlink()
+    assert cluster.run_offline("reinstate").returncode == 0
+    cluster.assert_serves_keys(["first"])
+
+
+@pytest.mark.parametrize("damage_file", END_DAMAGES)
+def test_lost_end_of_the_log_costs_nothing_if_the_store_holds_it(cluster, damage_file):
+    cluster.write_in_one_run("first")
+    cluster.write_in_one_run("second")
+    damage_file(cluster.list_segments()[-1])
+    cluster.assert_serves_keys(["first", "second"])
+
+
+@pytest.mark.parametrize(("subdirectory", "expected_reason"), [("db-1", "LAST_BATCH"), (".", "write marker")])
+def test_earlier_copy_of_the_only_monitor_is_quarantined(cluster, tmp_path, subdirectory, expected_reason):
+    directory = cluster.data_directory / subdirectory
+    cluster.write_in_one_run("first")
+    shutil.copytree(directory, tmp_path / "copy")
+    cluster.write_in_one_run("second", signal_number=signal.SIGKILL)
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "copy", directory)
+    cluster.assert_quarantines(expected_reason)
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+@pytest.mark.parametrize("old_release", ["current", "0.3.0"])
+def test_disk_copied_over_that_of_another_cluster_is_refused(cluster, tmp_path, old_release, has_run):
+    if old_release == "current":
+        old_cluster = Cluster(cluster.process_group, tmp_path / "old")
+        for key in ("first", "second"):
+            old_cluster.write_in_one_run(key)
+        old_directory = old_cluster.data_directory
+    else:
+        with tarfile.open(SOURCE_DIRECTORY / "tests/integration/upgrade/fixtures/0.3.0.tar.xz") as archive:
+            archive.extractall(tmp_path / "old")
+        old_directory = tmp_path / "old/killed/monitor.0"
+    if has_run:
+        cluster.write_in_one_run("new")
+    shutil.copytree(cluster.data_directory, old_directory, dirs_exist_ok=True)
+    shutil.rmtree(cluster.data_directory)
+    old_directory.rename(cluster.data_directory)
+    expected_files = read_files(cluster.data_directory)
+    assert "copied over another" in cluster.start_monitor()
+    cluster.monitor.assert_exit_status(1)
+    assert "copied over another" in cluster.run_offline("dump").stderr
+    assert read_files(cluster.data_directory) == expected_files
+
+
+@pytest.mark.parametrize("missing_names", [["db-2"], ["db-1", "db-2"], ["db-2", "superblock"]])
+def test_missing_database_can_be_copied_back_and_reinstated(cluster, tmp_path, missing_names):
+    cluster.write_in_one_run("key")
+    for name in missing_names:
+        (cluster.data_directory / name).rename(tmp_path / name)
+    cluster.assert_quarantines("")
+    for path in tmp_path.glob("db-*"):
+        shutil.copytree(path, cluster.data_directory / path.name, dirs_exist_ok=True)
+    assert cluster.run_offline("reinstate").returncode == 0
+    cluster.assert_serves_keys(["key"])
+
+
+@needs_root
+def test_leftover_store_is_deleted_on_a_full_disk(cluster, tmp_path, mount_volume):
+    cluster.write_in_one_run("key")
+    cluster.data_directory.rename(tmp_path / "initial")
+    cluster.data_directory.mkdir()
+    mount_volume("-t", "tmpfs", "-o", "size=8m", "tmpfs", cluster.data_directory)
+    shutil.copytree(tmp_path / "initial", cluster.data_directory, dirs_exist_ok=True)
+    (cluster.data_directory / "db-3").mkdir()
+    with (cluster.data_directory / "db-3/load-1.table").open("wb") as table:
+        subprocess.run(["cat", "/dev/zero"], stdout=table, stderr=subprocess.DEVNULL)
+    assert "listens on" in cluster.start_monitor()
+    cluster.put_value("later")
+
+
+def test_backup_follows_a_link_and_refuses_a_special_file(cluster, tmp_path):
+    (tmp_path / "target").write_text("earlier backup")
+    (tmp_path / "link").symlink_to("target")
+    assert cluster.run_offline("backup", "--output", tmp_path / "link").returncode == 0
+    assert (tmp_path / "link").is_symlink()
+    assert (tmp_path / "target").read_bytes().startswith(b"seqlink-backup")
+
+    os.mkfifo(tmp_path / "fifo")
+    (tmp_path / "dangling").symlink_to("unmounted/target")
+    (tmp_path / "inside").symlink_to(cluster.data_directory / "superblock")
+    for name in ("fifo", "dangling", "inside", "unmounted/target"):
+        assert cluster.run_offline("backup", "--output", tmp_path / name).returncode == 1, name
+    assert (tmp_path / "fifo").is_fifo()
+    assert not (tmp_path / "unmounted").exists()
+
+
+@needs_root
+def test_killed_run_of_root_leaves_only_files_of_the_owner(cluster, tmp_path):
+    run_program("chown", "-R", "4321:4322", cluster.data_directory)
+    cluster.write_in_one_run("key", signal_number=signal.SIGKILL)
+    owners = {(path.stat().st_uid, path.stat().st_gid) for path in cluster.data_directory.rglob("*")}
+    assert owners == {(4321, 4322)}
+    assert cluster.run_offline("backup", "--output", tmp_path / "backup").returncode == 0
+    assert (tmp_path / "backup").stat().st_uid == 0

@@ -1,0 +1,233 @@
+// What a start and a backup make of lost writes and interrupted replays, on real files.
+#include <fcntl.h>
+
+#include <fstream>
+
+#include "common/file.h"
+#include "monitor/offline/backup.h"
+#include "monitor/offline/offline.h"
+#include "monitor/storage/rocksdb_disk.h"
+#include "unit/monitor/node_cluster.h"
+#include "unit/monitor/test_helpers.h"
+
+namespace seqlink::monitor {
+namespace {
+
+namespace fs = std::filesystem;
+
+const DiskOwner kOwner{"cluster", "monitor.0"};
+
+class DiskRecoveryTest : public TemporaryDirectoryTest {
+ protected:
+  void SetUp() override {
+    TemporaryDirectoryTest::SetUp();
+    disk = require_value(open_rocksdb_disk(directory, OpenMode::create));
+    require_value(initialize_disk(*disk, kOwner));
+    restart_volume();
+    metadata = require_value(volume->get_log().read_metadata());
+    metadata.term = {1};
+  }
+  void TearDown() override {
+    volume.reset();
+    TemporaryDirectoryTest::TearDown();
+  }
+
+  // As after SIGKILL. The next write starts a segment.
+  void restart_volume() {
+    volume.reset();
+    volume = require_value(Volume::open(*disk, kOwner, OpenMode::read_write));
+  }
+
+  static Payload make_command(std::uint64_t index) {
+    return encode_command(CommandKind::write,
+                          make_write(index, std::to_string(index), "").SerializeAsString());
+  }
+
+  void write_log_through(std::uint64_t last_index, std::uint64_t settled_index = 0) {
+    consensus::LogWrite write;
+    while (metadata.last_index.value < last_index) {
+      metadata.last_index = metadata.last_index.get_next();
+      write.entries.push_back({metadata.term, metadata.last_index, make_command(metadata.last_index.value)});
+    }
+    metadata.settled_index = consensus::LogIndex{settled_index};
+    write.metadata = metadata;
+    require_value(volume->get_log().write_log(write));
+  }
+
+  void apply_through(std::uint64_t last_index) {
+    Database& store = *volume->get_store();
+    const std::uint64_t applied_index =
+        require_value(read_store_state(*store.create_snapshot())).applied.index.value;
+    for (std::uint64_t index = applied_index + 1; index <= last_index; ++index)
+      apply_command(store, make_command(index));
+  }
+
+  void flush_through(std::uint64_t last_index) {
+    apply_through(last_index);
+    require_value(volume->get_store()->sync_writes());
+  }
+
+  // Leaves a write with the entries up to `last_index` out of the sequence.
+  void lose_write(std::uint64_t last_index) {
+    restart_volume();
+    write_log_through(last_index);
+    restart_volume();
+    lost_path = list_segments().back();
+  }
+
+  [[nodiscard]] std::vector<fs::path> list_segments() const {
+    std::vector<fs::path> paths(fs::directory_iterator(directory / "db-1"), {});
+    std::erase_if(paths, [](const fs::path& path) { return path.extension() != ".log"; });
+    std::ranges::sort(paths);
+    return paths;
+  }
+
+  // Returns the applied index of the backup.
+  Result<std::uint64_t> take_backup(std::optional<ReplayLimit> limit = std::nullopt) {
+    volume.reset();
+    if (!lost_path.empty()) fs::remove(lost_path);
+    return write_backup(*disk, directory / "backup", limit).map([](const BackupSummary& summary) {
+      return summary.state.applied.index.value;
+    });
+  }
+
+  std::unique_ptr<Disk> disk;
+  std::unique_ptr<Volume> volume;
+  consensus::LogMetadata metadata;
+  fs::path lost_path;
+};
+
+TEST_F(DiskRecoveryTest, GapIsHarmlessExactlyIfTheStoreHoldsItsEntries) {
+  write_log_through(2);
+  lose_write(4);
+  write_log_through(8, 8);
+  const std::string lost_segment = require_value(read_file(lost_path));
+  for (std::uint64_t flushed_index = 1; flushed_index <= 9; ++flushed_index) {
+    require_value(write_file_atomically(lost_path, lost_segment));
+    restart_volume();
+    flush_through(flushed_index);
+    if (flushed_index < 4) {
+      EXPECT_EQ(get_error_code(take_backup()), ErrorCode::corrupt_data) << flushed_index;
+    } else {
+      EXPECT_EQ(require_value(take_backup()), std::max<std::uint64_t>(flushed_index, 8)) << flushed_index;
+    }
+  }
+}
+
+TEST_F(DiskRecoveryTest, LostWriteWithoutEntriesKeepsTheSettledOnes) {
+  write_log_through(3, 3);
+  lose_write(3);
+  write_log_through(5, 5);
+  EXPECT_EQ(require_value(take_backup()), 5);
+}
+
+TEST_F(DiskRecoveryTest, EntriesAfterAGapAreNotAttachedToTheStoreOfAnotherLeader) {
+  lose_write(2);
+  write_log_through(4);
+  flush_through(2);
+  EXPECT_EQ(get_error_code(take_backup(ReplayLimit::whole_log)), ErrorCode::corrupt_data);
+}
+
+TEST_F(DiskRecoveryTest, StartReadsTheLastSegmentFromTheDisk) {
+  const auto count_disk_read_bytes = [](const std::function<void()>& action) {
+    const auto get_total_bytes = [] {
+      const std::string text = require_value(read_file("/proc/thread-self/io"));
+      return std::stoull(text.substr(text.find(' ', text.find("read_bytes"))));
+    };
+    const std::uint64_t initial_bytes = get_total_bytes();
+    action();
+    return get_total_bytes() - initial_bytes;
+  };
+  if (!fs::exists("/proc/thread-self/io")) GTEST_SKIP() << "the kernel has no I/O accounting";
+  write_log_through(10'000);
+  const fs::path path = list_segments().back();
+  const std::uint64_t uncached_bytes = count_disk_read_bytes([&] {
+    ::posix_fadvise(FileDescriptor(::open(path.c_str(), O_RDONLY)).get(), 0, 0, POSIX_FADV_DONTNEED);
+    require_value(read_file(path));
+  });
+  if (uncached_bytes == 0) GTEST_SKIP() << "the temporary directory is not on a disk";
+  EXPECT_GE(count_disk_read_bytes([&] { require_value(disk->open_log({1}, OpenMode::read_write)); }),
+            uncached_bytes / 2);
+}
+
+TEST_F(DiskRecoveryTest, BackupAfterAnInterruptedReplayHoldsEveryAppliedEntry) {
+  write_log_through(6);
+  apply_through(5);
+  restart_volume();
+  apply_through(2);
+  EXPECT_EQ(require_value(take_backup()), 5);
+}
+
+TEST_F(DiskRecoveryTest, BackupHoldsEverySettledEntry) {
+  write_log_through(6, 4);
+  apply_through(2);
+  EXPECT_EQ(require_value(take_backup()), 4);
+}
+
+TEST_F(DiskRecoveryTest, AppliedIndexStaysUncertainAfterARebootUntilTheReplayEnds) {
+  write_log_through(6);
+  apply_through(5);
+  std::ofstream(directory / "db-2/LAST_BATCH") << "torn";
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    restart_volume();
+    apply_through(3);
+    EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
+  }
+  restart_volume();
+  write_log_through(7);
+  apply_through(6);
+  EXPECT_EQ(require_value(take_backup()), 6);
+}
+
+TEST_F(DiskRecoveryTest, BackupFailsIfTheLogLacksAppliedEntries) {
+  write_log_through(3);
+  apply_through(5);
+  EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
+  restart_volume();
+  apply_through(3);
+  EXPECT_THAT(take_backup().error().message, HasSubstr("had applied the entries 4 to 5"));
+  EXPECT_EQ(require_value(take_backup(ReplayLimit::committed)), 3);
+}
+
+TEST_F(DiskRecoveryTest, WriterThatFailsOrIsOvertakenPublishesNoUnfinishedFile) {
+  const fs::path path = directory / "backup";
+  const auto write_interleaved = [&](const ByteSink& write_bytes) {
+    require_value(write_bytes("first half, "));
+    EXPECT_EQ(require_value(take_backup()), 0);
+    const std::string backup = require_value(read_file(path));
+    const auto fail_midway = [](const ByteSink& sink) {
+      return sink("unfinished").and_then([]() -> Result<void> {
+        return make_error(ErrorCode::io_error, "full");
+      });
+    };
+    EXPECT_FALSE(stream_file_atomically(path, fail_midway, 0600));
+    EXPECT_EQ(require_value(read_file(path)), backup);
+    return write_bytes("second half");
+  };
+  // Stands for the unfinished output of another backup.
+  std::ofstream(directory / "backup.partial") << "other";
+  require_value(stream_file_atomically(path, write_interleaved, 0600));
+  EXPECT_EQ(require_value(read_file(path)), "first half, second half");
+  EXPECT_EQ(require_value(read_file(directory / "backup.partial")), "other");
+}
+
+TEST_F(DiskRecoveryTest, RepeatedWriteTakesNoSpace) {
+  write_log_through(1);
+  const std::string segment = require_value(read_file(list_segments().back()));
+  for (int count = 0; count < 5; ++count) write_log_through(1);
+  EXPECT_TRUE(require_value(read_file(list_segments().back())) == segment);
+}
+
+TEST(IdleLogTest, DiskProbeRepeatsTheLastWrite) {
+  NodeCluster cluster;
+  cluster.run_for(std::chrono::seconds(10));
+  const Node& node = cluster.get_node(0);
+  const consensus::LogMetadata metadata = node.get_replica().get_metadata();
+  const std::uint64_t write_count = node.get_counters().log_write_count;
+  cluster.run_for(std::chrono::seconds(10));
+  EXPECT_GT(node.get_counters().log_write_count, write_count);
+  EXPECT_EQ(node.get_replica().get_metadata(), metadata);
+}
+
+}  // namespace
+}  // namespace seqlink::monitor
