@@ -70,8 +70,7 @@ struct MessengerConfig {
 
   std::size_t dispatch_threads = 1;  // Peers are sharded over this many event loops.
   // While an event loop is behind, up to this many threads encrypt and send for it. They start on demand, and
-  // exit when idle. Meanwhile they and the loop ask Linux for time slices of 200 us, which a thread that a
-  // handler starts inherits. That changes no thread's share of a CPU.
+  // exit when idle.
   std::size_t max_io_threads = 4;
   // While its threads wait for a CPU, an event loop with 32 or more peers polls at an interval of up to 6 ms
   // instead of waking for each message. See journal/wakeup-limiting.md.

@@ -153,6 +153,9 @@ struct MessengerMetrics {
   Duration max_unconfirmed_age{};                // The highest SessionStatus::unconfirmed_age.
   Duration dispatch_stall{};                     // How long the longest running handler has run.
   TimePoint last_pause_end;                      // When this process last resumed after a pause of over 1 s.
+  // The end of the last second in which an event loop waited for a CPU for half of the time, and for three
+  // times as long as it ran.
+  TimePoint last_cpu_shortage_end;
 };
 
 }  // namespace seqlink

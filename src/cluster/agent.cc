@@ -239,7 +239,9 @@ void Agent::handle_timeout(TimePoint now) {
   if (now >= next_status_time_) {
     follow_own_entry(now);
     next_status_time_ = get_next_periodic_time(config_.boot_nonce, now);
-    if (state_ == MemberState::up || state_ == MemberState::down) measure_health(lateness, now);
+    // Also during the boot, so that the first status after it already reports the shortage of a cold start.
+    overload_detector_.record_status(lateness, host_.get_thread_metrics(), now);
+    if (state_ == MemberState::up || state_ == MemberState::down) measure_health(now);
   } else if (!is_urgent && !is_repeat_due) {
     return;
   }
@@ -261,12 +263,11 @@ DaemonStatus::Request Agent::get_request() const {
   return recovery_ && recovery_->has_reached_peers ? DaemonStatus::MARK_UP : DaemonStatus::NONE;
 }
 
-void Agent::measure_health(Duration lateness, TimePoint now) {
+void Agent::measure_health(TimePoint now) {
   const MessengerMetrics metrics = host_.get_thread_metrics();
   const std::vector<SessionStatus> sessions = host_.list_sessions();
   for (const auto& [peer, is_observed] : observer_.measure_paths(sessions, metrics.last_pause_end, now))
     host_.set_closely_observed(peer->name, is_observed);
-  overload_detector_.record_status(lateness, metrics.last_pause_end, now);
 
   const auto is_delivery_stalled = [&](const SessionStatus& session) {
     return session.delivery_stall >= config_.stall_threshold;

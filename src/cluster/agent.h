@@ -105,7 +105,7 @@ class Agent {
   [[nodiscard]] map::proto::DaemonStatus::Request get_request() const;
   [[nodiscard]] bool poll_refusal_repeats(TimePoint now);
   void schedule_urgent_status(Duration min_interval, TimePoint now);
-  void measure_health(Duration lateness, TimePoint now);
+  void measure_health(TimePoint now);
   void send_status(bool is_urgent, TimePoint now);
 
   AgentConfig config_;  // `address` and `incarnation` are the current ones.

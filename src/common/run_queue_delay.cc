@@ -24,7 +24,7 @@ RunQueueDelay RunQueueDelayReader::read_delay() const {
     position = std::from_chars(position, end, field).ptr;
     if (position != end) ++position;
   }
-  return {std::chrono::nanoseconds(fields[1]), fields[2]};
+  return {std::chrono::nanoseconds(fields[1]), fields[2], std::chrono::nanoseconds(fields[0])};
 }
 
 }  // namespace seqlink

@@ -13,6 +13,7 @@ namespace seqlink {
 struct RunQueueDelay {
   Duration wait_time{};
   std::int64_t wait_count = 0;
+  Duration run_time{};
 };
 
 // Measures the thread that constructs it.

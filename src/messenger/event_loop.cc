@@ -6,7 +6,6 @@
 #include "common/prefetch.h"
 #include "common/thread.h"
 #include "messenger/event_dispatch.h"
-#include "messenger/time_slice.h"
 #include "messenger/visit_links.h"
 
 namespace seqlink::detail {
@@ -25,6 +24,15 @@ constexpr std::uint32_t kMaxConsecutiveSlices = 16;
 
 thread_local EventLoop* current_loop = nullptr;
 thread_local const EventLoop* polled_loop = nullptr;  // While this thread handles that loop's I/O events.
+
+LinkConnection& get_connection(const epoll_event& event) {
+  return *static_cast<LinkConnection*>(event.data.ptr);
+}
+
+bool handle_socket_event(const epoll_event& event) {
+  LinkConnection& connection = get_connection(event);
+  return connection.link->handle_socket_event(connection, event.events);
+}
 
 }  // namespace
 
@@ -168,19 +176,17 @@ Duration EventLoop::get_dispatch_stall(TimePoint now) const {
 void EventLoop::run_dispatch_loop() {
   current_loop = this;
   if (config_.batch_scheduling) set_batch_policy();
-  bool is_behind = false;
+  const RunQueueDelayReader& delay_reader = delay_reader_.emplace();
+  CpuShortageDetector shortage_detector;
   while (!is_stopping_) {
-    if (is_behind != transmit_queue_.has_threads()) [[unlikely]] {
-      is_behind = !is_behind;
-      set_short_time_slice(is_behind);
-    }
     iteration_work_ = 0;
     config_.separate_handler_thread ? wait_for_dispatch() : poll_for_dispatch();
+    const TimePoint now = Clock::now();
+    record_cpu_shortage(shortage_detector, delay_reader, now);
     if (dispatching_.empty() && due_tasks_.empty()) {
       if (transmit_queue_.has_links()) transmit_queue_.transmit_next_link();
       continue;
     }
-    const TimePoint now = Clock::now();
     phase_started_at_.store(now, std::memory_order_relaxed);
     ++dispatch_phase_;
     if (!config_.separate_handler_thread) stall_timer_.begin_phase(now);
@@ -216,10 +222,12 @@ void EventLoop::poll_for_dispatch() {
 }
 
 void EventLoop::update_poll_interval(std::size_t event_count, TimePoint now) {
-  wakeup_limiter_.record_poll(event_count, now, [this] {
-    if (!delay_reader_) delay_reader_.emplace();
-    return delay_reader_->read_delay();
-  });
+  wakeup_limiter_.record_poll(event_count, now, [this] { return delay_reader_->read_delay(); });
+}
+
+void EventLoop::record_cpu_shortage(CpuShortageDetector& detector, const RunQueueDelayReader& reader,
+                                    TimePoint now) {
+  if (detector.poll_shortage(now, [&] { return reader.read_delay(); })) last_cpu_shortage_end_ = now;
 }
 
 // Neither sockets nor other threads end this sleep. Returns true if the next poll must not wait.
@@ -290,26 +298,41 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
   return events.size();
 }
 
-// A bulk read takes as long as ten small ones, so a poll does only a few, in round-robin order. The other
-// sockets stay readable for the next poll, which follows the dispatch of this one's messages.
+// Every socket with little input is read whole. Bulk sockets come last, so that they delay no small message.
 void EventLoop::handle_socket_events(std::span<const epoll_event> events, TimePoint now) {
-  const auto handle_event = [now](const epoll_event& event) {
-    auto& connection = *static_cast<LinkConnection*>(event.data.ptr);
-    return connection.link->handle_socket_event(connection, event.events, now);
-  };
+  // The last poll's bulk sockets have waited for all the work since then.
+  const TimePoint waiting_since = bulk_events_.empty() ? now : bulk_reads_ended_at_;
   has_unfinished_io_ = false;
   bulk_events_.clear();
   for (const epoll_event& event : events) {
-    if (static_cast<const LinkConnection*>(event.data.ptr)->is_receiving_bulk) {
+    if (get_connection(event).is_receiving_bulk) {
       bulk_events_.push_back(event);
-      has_unfinished_io_ = true;
     } else {
-      has_unfinished_io_ |= handle_event(event);
+      has_unfinished_io_ |= handle_socket_event(event);
     }
   }
-  const std::size_t read_count = std::min(bulk_events_.size(), 1 + events.size() / kEventsPerBulkRead);
-  for (std::size_t count = 0; count < read_count; ++count)
-    handle_event(bulk_events_[bulk_read_count_++ % bulk_events_.size()]);
+  if (bulk_events_.empty()) return;
+  has_unfinished_io_ = true;
+  read_bulk_sockets(1 + events.size() / kEventsPerBulkRead, waiting_since);
+}
+
+// Reads in round-robin order for as long as the other work has taken, so a loop that is behind gives large
+// messages half of its time. With a fixed number of reads for each poll, they alone would bear its deficit.
+void EventLoop::read_bulk_sockets(std::size_t min_read_count, TimePoint waiting_since) {
+  TimePoint now = Clock::now();
+  const TimePoint deadline =
+      now + std::min(now - waiting_since, session::Peer::get_current_tick_interval(peer_settings_));
+  min_read_count = std::min(min_read_count, bulk_events_.size());
+  for (std::size_t read_count = 0; !bulk_events_.empty() && (read_count < min_read_count || now < deadline);
+       ++read_count) {
+    const auto event =
+        bulk_events_.begin() + static_cast<std::ptrdiff_t>(bulk_read_index_++ % bulk_events_.size());
+    event->events |= EPOLLIN;  // Only a read shows that the socket is empty.
+    handle_socket_event(*event);
+    if (!get_connection(*event).is_receiving_bulk) bulk_events_.erase(event);
+    now = Clock::now();
+  }
+  bulk_reads_ended_at_ = now;
 }
 
 TimePoint EventLoop::get_next_tick_time() const {
@@ -396,7 +419,12 @@ void EventLoop::take_over_polling(std::uint64_t phase) {
 void EventLoop::run_polling_loop() {
   const MutexLock io_lock(io_mutex_);
   is_standby_active_ = true;
-  while (!has_dispatch_ended()) poll_beside_handler();
+  const RunQueueDelayReader delay_reader;
+  CpuShortageDetector shortage_detector;
+  while (!has_dispatch_ended()) {
+    poll_beside_handler();
+    record_cpu_shortage(shortage_detector, delay_reader, last_poll_at_);
+  }
 }
 
 void EventLoop::poll_beside_handler() {

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "common/mutex.h"
+#include "messenger/cpu_shortage_detector.h"
 #include "messenger/link_table.h"
 #include "messenger/stall_timer.h"
 #include "messenger/task_queue.h"
@@ -78,6 +79,7 @@ class EventLoop {
   [[nodiscard]] bool is_standby_active() const { return is_standby_active_.load(std::memory_order_relaxed); }
   [[nodiscard]] Duration get_dispatch_stall(TimePoint now) const;
   [[nodiscard]] TimePoint get_last_pause_end() const { return last_pause_end_; }
+  [[nodiscard]] TimePoint get_last_cpu_shortage_end() const { return last_cpu_shortage_end_; }
 
  private:
   void run_dispatch_loop();
@@ -86,6 +88,7 @@ class EventLoop {
   [[nodiscard]] TimePoint begin_sleep(TimePoint deadline);
   [[nodiscard]] bool sleep_until_next_poll() ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
   void update_poll_interval(std::size_t event_count, TimePoint now);
+  void record_cpu_shortage(CpuShortageDetector& detector, const RunQueueDelayReader& reader, TimePoint now);
   void collect_work(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wake_dispatch_thread();
   void dispatch_work(TimePoint now);
@@ -100,6 +103,8 @@ class EventLoop {
   std::size_t poll_sockets(TimePoint deadline, bool is_dispatch_thread)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
   void handle_socket_events(std::span<const epoll_event> events, TimePoint now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
+  void read_bulk_sockets(std::size_t min_read_count, TimePoint waiting_since)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
   [[nodiscard]] TimePoint get_next_tick_time() const;
   void handle_timers(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
@@ -116,6 +121,7 @@ class EventLoop {
   std::atomic<std::uint64_t> stalled_serial_ = 0;
   std::atomic<TimePoint> stalled_since_{};
   std::atomic<TimePoint> last_pause_end_{};
+  std::atomic<TimePoint> last_cpu_shortage_end_{};
   std::atomic<TimePoint> last_tick_at_{};
   std::atomic<TimePoint> phase_started_at_{};  // Of the latest dispatch phase.
   std::atomic<bool> is_standby_active_ = false;
@@ -145,8 +151,9 @@ class EventLoop {
   Mutex io_mutex_ ABSL_ACQUIRED_BEFORE(mutex_);
   // The last poll left a bulk transfer with more to do.
   bool has_unfinished_io_ ABSL_GUARDED_BY(io_mutex_) = false;
-  std::size_t bulk_read_count_ ABSL_GUARDED_BY(io_mutex_) = 0;
-  std::vector<epoll_event> bulk_events_ ABSL_GUARDED_BY(io_mutex_);
+  std::size_t bulk_read_index_ ABSL_GUARDED_BY(io_mutex_) = 0;
+  std::vector<epoll_event> bulk_events_ ABSL_GUARDED_BY(io_mutex_);  // Those that have more input.
+  TimePoint bulk_reads_ended_at_ ABSL_GUARDED_BY(io_mutex_);
   TimePoint last_poll_at_ ABSL_GUARDED_BY(io_mutex_);
   transport::Poller poller_;  // wait_for_events needs io_mutex_.
 

@@ -91,20 +91,33 @@ void PeerLink::begin_shutdown() {
   update_peer([&](session::Peer&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { is_shutting_down_ = true; });
 }
 
-void PeerLink::receive_frames(LinkConnection& connection, TimePoint now) {
+void PeerLink::receive_frames(LinkConnection& connection) {
+  // Read after the socket. A call's deadline counts from it, and the process can pause before the read.
+  std::optional<TimePoint> received_at;
+  const auto get_receive_time = [&] {
+    return received_at ? *received_at : received_at.emplace(Clock::now());
+  };
+  const std::size_t partial_bytes = connection.connection.get_partial_record_size();
   std::size_t received_bytes = 0;
   const Result<void> result =
       connection.connection.receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
         mutex_.assume_locked();
         received_bytes += frames.size();
-        peer_.handle_frames(connection.id, frames, now);
+        peer_.handle_frames(connection.id, frames, get_receive_time());
         return !connection.is_closed;
       });
   connection.is_receiving_bulk = received_bytes > wire::kMaxRecordFrameBytes;
-  if (result) return;
+  if (result) {
+    // After a corrupted record size, the peer's keepalives also extend that record, and must not hide it.
+    constexpr std::size_t kMinProgressBytes = 1024;
+    const std::size_t size = connection.connection.get_partial_record_size();
+    if (received_at ? size > 0 : size / kMinProgressBytes > partial_bytes / kMinProgressBytes)
+      peer_.handle_partial_record(connection.id, get_receive_time());
+    return;
+  }
   if (result.error().code == ErrorCode::protocol_error)
     runtime_->report_protocol_error(get_name(), result.error());
-  peer_.handle_connection_error(connection.id, result.error(), now);
+  peer_.handle_connection_error(connection.id, result.error(), get_receive_time());
 }
 
 std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {

@@ -90,7 +90,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
 
   // For EventLoop.
   // Returns true if a bulk transfer is in progress.
-  [[nodiscard]] bool handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now);
+  [[nodiscard]] bool handle_socket_event(LinkConnection& connection, std::uint32_t events);
   void handle_tick(TimePoint now, Duration dispatch_stall);
   void handle_local_pause(Duration duration, TimePoint now);
   // Returns nothing when the link's time slice is over, and queues the link again if events remain.
@@ -108,6 +108,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   TimePoint get_time() const override { return Clock::now(); }
   TimePoint get_running_time(TimePoint now) const override;
   Duration get_send_idle_time() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  session::SendPosition get_send_position() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_frames(session::ConnectionId id, wire::Bytes frames) override
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void close_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -131,7 +132,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void queue_events(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_deadline(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_transmit(EventLoop& loop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void receive_frames(LinkConnection& connection, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void receive_frames(LinkConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void flush_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void replace_collapsed_connection() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Who writes: that decides how much, and who continues if output remains.

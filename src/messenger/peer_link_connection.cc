@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
+#include "transport/send_rate.h"
 #include "transport/socket.h"
 
 namespace seqlink::detail {
@@ -125,6 +126,12 @@ Duration PeerLink::get_send_idle_time() {
   const transport::Connection& connection = active_->connection;
   return connection.has_unsent_bytes() ? Duration::zero()
                                        : transport::get_send_idle_time(connection.get_socket());
+}
+
+session::SendPosition PeerLink::get_send_position() {
+  const int socket = active_->connection.get_socket();
+  const std::uint64_t acked_bytes = transport::get_send_rate(socket).acked_bytes;
+  return {acked_bytes, acked_bytes + transport::count_unacked_bytes(socket)};
 }
 
 void PeerLink::cancel_dial() { runtime_->get_connector().cancel_dial(get_name()); }

@@ -34,13 +34,14 @@ SendResult PeerLink::send_message(SessionHandle& session, const Message& message
   return tl::unexpected(ErrorCode::shutting_down);
 }
 
-bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events, TimePoint now) {
+bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events) {
   prefetch_object(this);
   prefetch_object(&connection);
   const MutexLock lock(mutex_);
+  connection.is_receiving_bulk = false;
   if (connection.is_closed) return false;
   prefetch_object(peer_.get_current_session());
-  if ((events & ~std::uint32_t{EPOLLOUT}) != 0) receive_frames(connection, now);
+  if ((events & ~std::uint32_t{EPOLLOUT}) != 0) receive_frames(connection);
   if ((events & EPOLLOUT) != 0 && !connection.is_closed) {
     wait_for_running_send();
     if (connection.connection.has_unsent_bytes()) connection.connection.send_unsent_bytes();
@@ -49,13 +50,13 @@ bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
   queue_transmit(loop_);
   queue_events();
   return (events & EPOLLOUT) != 0 || connection.is_receiving_bulk ||
-         connection.connection.has_partial_record();
+         connection.connection.get_partial_record_size() > 0;
 }
 
 void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
   {
     const MutexLock lock(mutex_);
-    if (active_ != nullptr && peer_.is_keepalive_expected(now)) receive_frames(*active_, now);
+    if (active_ != nullptr && peer_.is_keepalive_expected(now)) receive_frames(*active_);
     peer_.handle_tick(now, dispatch_stall);
     replace_collapsed_connection();
     write_records(Writer::loop);

@@ -354,6 +354,8 @@ void Runtime::add_thread_metrics(MessengerMetrics& metrics) const {
   for (const auto& loop : loops_) {
     metrics.dispatch_stall = std::max(metrics.dispatch_stall, loop->get_dispatch_stall(Clock::now()));
     metrics.last_pause_end = std::max(metrics.last_pause_end, loop->get_last_pause_end());
+    metrics.last_cpu_shortage_end =
+        std::max(metrics.last_cpu_shortage_end, loop->get_last_cpu_shortage_end());
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include "common/log.h"
 #include "common/thread.h"
-#include "messenger/time_slice.h"
 
 namespace seqlink::detail {
 
@@ -100,7 +99,6 @@ bool TransmitQueue::wait_for_activation() {
 }
 
 void TransmitQueue::run_io_thread(Threads::iterator own_thread) {
-  set_short_time_slice(true);
   std::thread previous_thread;
   {
     const MutexLock lock(mutex_);

@@ -146,6 +146,8 @@ class Peer {
 
   // Takes the frames of whole records. An invalid frame closes that connection and keeps the session.
   void handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now);
+  // Call after a read that ends in an incomplete record, and has made progress.
+  void handle_partial_record(ConnectionId connection, TimePoint now);
   // Whether something cannot wait for the next message or keepalive.
   [[nodiscard]] bool has_output() const;
   // Fills one record for the active connection. Precondition: has_output(), and at least 1 KiB of space.
@@ -232,13 +234,19 @@ class Peer {
     bool is_observed_by_peer = false;  // As of the last one that it received.
     bool is_ping_pending = false;
     std::optional<wire::Ping> unanswered_ping;
+    bool has_partial_record = false;  // The peer has sent more than this side has read.
     bool has_requested_budget = false;
+    bool was_paced = false;
     std::size_t byte_budget = ReplayScheduler::kUnlimitedBytes;  // For messages. Other frames never wait.
     TimePoint started_at;
     TimePoint requested_at;  // When this side sent the frame that the peer's Resume answers.
     TimePoint last_written_at;
     TimePoint next_credit_return_at;
     std::optional<wire::Keepalive> sent_keepalive;
+    Duration inherited_stall{};  // The part of the transmit stall that is not this connection's fault.
+    SendPosition send_position;  // Sampled only while the peer's answer is late.
+    TimePoint send_position_at;
+    TimePoint send_progress_at;  // When TCP last delivered a part of a backlog.
   };
 
   struct Counters {
@@ -358,6 +366,13 @@ class Peer {
   [[nodiscard]] TimePoint get_keepalive_send_time() const;
   [[nodiscard]] TimePoint get_keepalive_read_time() const;
   void update_silence(TimePoint now);
+  void update_send_progress(TimePoint now);
+  // Returns for how long the peer has received none of the message bytes on the active connection.
+  [[nodiscard]] Duration update_data_stall(TimePoint now);
+  // For how long the active connection has moved nothing that it should have, as of the last tick.
+  [[nodiscard]] Duration get_connection_stall() const {
+    return std::min(silence_, last_tick_at_ - active_.send_progress_at);
+  }
   void update_keepalive(TimePoint now);
   void write_keepalive_frames(wire::FrameWriter& writer, TimePoint now);
 
@@ -398,6 +413,8 @@ class Peer {
   bool is_stopped_ = false;
   bool is_closely_observed_ = false;
   bool needs_replacement_ = false;
+  // The path may be too slow for a whole record within a timeout, so fragments keep to the byte budget.
+  bool has_failed_while_paced_ = false;
   // No attempt has failed since the session's last connection, so the same process is likely to answer. Early
   // data to a restarted one would turn never_sent messages into maybe_delivered ones.
   bool may_send_early_data_ = false;

@@ -301,6 +301,7 @@ void Peer::activate_connection(ConnectionId connection, ActiveConnection::State 
 }
 
 void Peer::deactivate_connection() {
+  if (is_streaming()) has_failed_while_paced_ = active_.was_paced && current_->has_data_in_flight();
   for (ChannelState& channel : current_->channels) channel.receiver.revoke_credit();
   active_ = {};
   liveness_.record_disconnection();

@@ -19,6 +19,14 @@ struct DialedConnection {
   std::uint16_t listen_port = 0;
 };
 
+// Offsets in the TCP stream that this side writes.
+struct SendPosition {
+  std::uint64_t acked_bytes = 0;  // By the peer's kernel.
+  std::uint64_t written_bytes = 0;
+
+  [[nodiscard]] bool has_backlog() const { return acked_bytes < written_bytes; }
+};
+
 class WakeupHandler {
  public:
   virtual ~WakeupHandler() = default;
@@ -47,6 +55,8 @@ class PeerHost : public WakeupHandler {
   [[nodiscard]] virtual TimePoint get_running_time(TimePoint now) const { return now; }
   // The time since the last write to the active connection, or 0 unless TCP has delivered all of it.
   [[nodiscard]] virtual Duration get_send_idle_time() { return {}; }
+  // Of the active connection.
+  [[nodiscard]] virtual SendPosition get_send_position() { return {}; }
   // While this is false, no session starts on a spare connection. The host calls set_dial_enabled after a
   // change.
   [[nodiscard]] virtual bool may_connect() const { return true; }

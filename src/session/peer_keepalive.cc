@@ -61,7 +61,7 @@ bool Peer::needs_observation() const {
 }
 
 bool Peer::is_waiting_for_peer() const {
-  return !is_streaming() || needs_observation() ||
+  return !is_streaming() || needs_observation() || active_.has_partial_record ||
          current_->channels.has_channel([](const ChannelState& channel) {
            return channel.sender.get_confirmed() < channel.sender.get_last_accepted() ||
                   channel.sender.has_refusal() || channel.receiver.needs_tick();
@@ -69,7 +69,8 @@ bool Peer::is_waiting_for_peer() const {
 }
 
 bool Peer::is_peer_waiting() const {
-  if (active_.is_observed_by_peer || idle_interval_ == keepalive_interval_) return true;
+  if (active_.is_observed_by_peer || active_.has_partial_record || idle_interval_ == keepalive_interval_)
+    return true;
   if (active_.sent_keepalive && active_.sent_keepalive->dispatch_stall_ms != 0) return true;
   return current_->channels.has_channel([](const ChannelState& channel) {
     return channel.receiver.has_waiting_sender() || channel.sender.has_credit_return();
@@ -99,6 +100,33 @@ void Peer::update_silence(TimePoint now) {
   if (silence_ < keepalive_interval_ || probe_started_at_ > last_heard_at_) return;
   probe_started_at_ = now;
   active_.is_ping_pending |= is_streaming();
+}
+
+// While TCP delivers a backlog, the peer cannot have answered what is at its end, so the connection is kept.
+// That is no sign of life: the kernel of a paused peer acknowledges too, but within one tick.
+void Peer::update_send_progress(TimePoint now) {
+  const Duration stall =
+      current_->has_data_in_flight() ? current_->get_transmit_stall(now) : Duration::zero();
+  if (!is_streaming() || std::max(silence_, stall) < keepalive_interval_ / 2) {
+    active_.send_position = {};
+    return;
+  }
+  const SendPosition previous = active_.send_position;
+  const SendPosition position = host_.get_send_position();
+  if (previous.has_backlog() && position.acked_bytes == previous.acked_bytes) return;
+  if (previous.has_backlog() && position.acked_bytes < previous.written_bytes) {
+    current_->exclude_from_transmit_stall(active_.send_position_at, now);
+    active_.send_progress_at = now;
+  }
+  active_.send_position = position;
+  active_.send_position_at = now;
+}
+
+Duration Peer::update_data_stall(TimePoint now) {
+  const Duration stall = current_->get_transmit_stall(now);
+  const bool is_waiting = is_streaming() && current_->has_data_in_flight();
+  active_.inherited_stall = is_waiting ? std::min(active_.inherited_stall, stall) : stall;
+  return stall - active_.inherited_stall;
 }
 
 void Peer::update_keepalive(TimePoint now) {

@@ -26,6 +26,9 @@ TimePoint get_deadline(const wire::Frame& frame, TimePoint now) {
 void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now) {
   const bool was_streaming = connection == active_.id && is_streaming();
   if (connection == active_.id) {
+    // A slow link or this process's own backlog has delayed whatever follows that record, acks included.
+    if (std::exchange(active_.has_partial_record, false))
+      current_->exclude_from_transmit_stall(last_heard_at_, now);
     last_heard_at_ = now;
     active_.is_adopted = true;
   }
@@ -56,6 +59,14 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
   if (was_streaming && connection == active_.id && !active_.is_resume_pending) return;
   send_pending_resume(now);
   update_dial();
+}
+
+// On a slow link, a record can take longer than connection_timeout. Its bytes count like a frame, and oblige
+// this side to send keepalives, because the peer's Ping is behind them.
+void Peer::handle_partial_record(ConnectionId connection, TimePoint now) {
+  if (connection != active_.id || !is_streaming()) return;
+  if (last_heard_at_ < now) handle_frames(connection, {}, now);
+  active_.has_partial_record = connection == active_.id;
 }
 
 Result<void> Peer::handle_session_frame(const wire::Frame& frame, TimePoint now) {
@@ -142,6 +153,7 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   active_.last_written_at = now;
   record_arrivals(resume.fragment_count, now);
   current_->written_fragment_count = resume.fragment_count;
+  active_.inherited_stall = current_->get_transmit_stall(now);
   peer_standing_credit_bytes_ = resume.standing_credit_bytes;
   if (settings_.is_client) peer_record_token_ = resume.record_token;
   may_send_early_data_ = true;
@@ -164,7 +176,8 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   current_->connection.established_at = now;
   set_connection_state(current_->is_replaying() ? ConnectionState::replaying : ConnectionState::connected,
                        now);
-  if (backlog_bytes > ReplayScheduler::kInitialBatchBytes && has_recent_outage(now)) active_.byte_budget = 0;
+  active_.was_paced = backlog_bytes > ReplayScheduler::kInitialBatchBytes && has_recent_outage(now);
+  if (active_.was_paced) active_.byte_budget = 0;
   handle_wakeup(now);
   return {};
 }

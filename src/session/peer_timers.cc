@@ -25,6 +25,8 @@ void Peer::handle_local_pause(Duration duration, TimePoint now) {
     }
   }
   postpone_time(active_.started_at);
+  postpone_time(active_.send_position_at);
+  postpone_time(active_.send_progress_at);
   for (Candidate& candidate : candidates_) postpone_time(candidate.started_at);
 }
 
@@ -33,7 +35,7 @@ TimePoint Peer::get_next_deadline() const {
   if (!candidates_.empty()) return kNextTick;
   if (!current_) return is_peer_client_ ? kNextTick : TimePoint::max();
   if (!is_streaming() || liveness_.is_silent() || dispatch_stall_ > Duration::zero() || current_->deferrals ||
-      needs_memory_tick())
+      active_.send_position.has_backlog() || needs_memory_tick())
     return kNextTick;
   return std::min(get_keepalive_send_time(), get_keepalive_read_time());
 }
@@ -49,14 +51,20 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   const Duration elapsed = std::max(Duration::zero(), now - std::exchange(last_tick_at_, now));
   const bool was_silent = liveness_.is_silent();
   update_silence(now);
+  update_send_progress(now);
   // If a paced connection fails, the next one is paced too.
   if (liveness_.is_silent() || is_paced()) long_outage_at_ = now;
 
   if (active_.id.value != 0 && !is_streaming() && now - active_.started_at >= settings_.handshake_timeout) {
     handle_connection_error(active_.id, {ErrorCode::timed_out, "handshake_timeout expired before RESUME"},
                             now);
-  } else if (is_streaming() && silence_ >= connection_timeout_) {
+  } else if (is_streaming() && get_connection_stall() >= connection_timeout_) {
     handle_connection_error(active_.id, {ErrorCode::timed_out, "connection_timeout expired"}, now);
+  } else if (update_data_stall(now) >= connection_timeout_ && !liveness_.is_silent()) {
+    // The peer is in a record that does not end: its size is corrupted, or a proxy hides a slow link.
+    long_outage_at_ = now;
+    handle_connection_error(active_.id,
+                            {ErrorCode::timed_out, "the peer received no data for connection_timeout"}, now);
   }
   if (active_.id.value == 0 && now - disconnected_at_ >= settings_.session_timeout) {
     reset_session(ResetReason::session_timeout, Disposal::close, now);

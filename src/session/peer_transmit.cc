@@ -44,13 +44,14 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
     for (ChannelState& channel : channels) channel.receiver.write_selective_acks(writer);
   }
   // The last fragment may exceed the budget. Otherwise a small message could need several batches, seconds
-  // apart.
+  // apart. If the path has already failed to carry such a batch, progress matters more.
   while (writer.get_free_size() >= SendChannel::kMinWriteBytes && active_.byte_budget > 0) {
     ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
     if (channel == nullptr) break;
     current_->record_fragment_write(now);
-    const auto [cost, is_replay] =
-        channel->sender.write_fragment(writer, now, may_send_frame<wire::CallData>());
+    const auto [cost, is_replay] = channel->sender.write_fragment(
+        writer, now, may_send_frame<wire::CallData>(),
+        has_failed_while_paced_ ? active_.byte_budget : wire::kMaxRecordFrameBytes);
     channels.charge_channel(Resource::connection, *channel, cost, settings_.channel_weights[channel->index]);
     if (is_replay) ++counters_.messages_replayed;
     if (is_paced()) active_.byte_budget -= std::min(active_.byte_budget, cost);

@@ -135,7 +135,8 @@ void SendChannel::write_requests(wire::FrameWriter& writer) {
 }
 
 SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writer, TimePoint now,
-                                                         bool may_write_deadline) {
+                                                         bool may_write_deadline,
+                                                         std::size_t max_fragment_bytes) {
   const SequenceNumber sequence = cursor_.written.get_next();
   const Message& message = get_next_message();
   const wire::Bytes metadata = message.metadata.get_bytes();
@@ -143,8 +144,8 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
   const wire::Bytes rest = cursor_.offset < metadata.size()
                                ? metadata.subspan(cursor_.offset)
                                : payload.subspan(cursor_.offset - metadata.size());
-  const wire::Bytes fragment =
-      rest.first(std::min(rest.size(), writer.get_free_size() - wire::kMaxDataOverheadBytes));
+  const wire::Bytes fragment = rest.first(
+      std::min({rest.size(), max_fragment_bytes, writer.get_free_size() - wire::kMaxDataOverheadBytes}));
   const bool is_replay =
       cursor_.offset == 0 ? sequence <= started_ : std::exchange(cursor_.is_continuing, false);
   if (cursor_.offset > 0) {

@@ -52,7 +52,8 @@ class SendChannel {
   [[nodiscard]] bool has_request() const { return needs_ack_request() || needs_credit_request(); }
   void write_requests(wire::FrameWriter& writer);
   // Precondition: has_credited_message(), and kMinWriteBytes of space.
-  WrittenFragment write_fragment(wire::FrameWriter& writer, TimePoint now, bool may_write_deadline = false);
+  WrittenFragment write_fragment(wire::FrameWriter& writer, TimePoint now, bool may_write_deadline = false,
+                                 std::size_t max_fragment_bytes = wire::kMaxRecordFrameBytes);
   // Writes as many whole unconfirmed messages as fit, before the peer's Resume says which of them it needs.
   // Returns how many of them another connection has carried.
   std::size_t write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes, TimePoint now,

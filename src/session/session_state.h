@@ -145,6 +145,13 @@ class SessionState {
     if (!std::exchange(has_written_since_progress, true) && !has_data_in_flight()) transmit_progress_at = now;
     ++written_fragment_count;
   }
+  // From `start` until `now`, the peer's report of progress was waiting behind bytes that moved.
+  void exclude_from_transmit_stall(TimePoint start, TimePoint now) {
+    start = std::max({start, transmit_progress_at, stall_excluded_until});
+    if (start >= now) return;
+    transmit_progress_at += now - start;
+    stall_excluded_until = now;
+  }
   [[nodiscard]] Duration get_transmit_stall(TimePoint now) const {
     return has_written_since_progress || has_data_in_flight()
                ? std::max(Duration::zero(), now - transmit_progress_at)
@@ -170,6 +177,7 @@ class SessionState {
   // The last arrival or ack, or the first write after it. Handshakes and keepalives do not count, because
   // they pass on a path that drops large packets.
   TimePoint transmit_progress_at;
+  TimePoint stall_excluded_until;
   bool has_written_since_progress = false;
   std::unique_ptr<Completions> completions;  // Null unless an event is pending.
   std::unique_ptr<Deferrals> deferrals;      // Null unless a message is deferred.

@@ -88,7 +88,7 @@ class Connection {
     return {};
   }
 
-  [[nodiscard]] bool has_partial_record() const { return !partial_record_.empty(); }
+  [[nodiscard]] std::size_t get_partial_record_size() const { return partial_record_.size(); }
   [[nodiscard]] int get_socket() const { return socket_.get(); }
   // Only the destructor may follow.
   void close_socket();

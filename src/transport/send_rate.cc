@@ -29,7 +29,8 @@ SendRate get_send_rate(int socket) {
           .segment_bytes = info.tcpi_snd_mss,
           .sent_segment_count = info.tcpi_data_segs_out,
           .retransmitted_segment_count = info.tcpi_total_retrans,
-          .is_losing_packets = info.tcpi_ca_state != TCP_CA_Open};
+          .is_losing_packets = info.tcpi_ca_state != TCP_CA_Open,
+          .acked_bytes = info.tcpi_bytes_acked};
 }
 
 }  // namespace seqlink::transport

@@ -1,9 +1,6 @@
 #include "messenger/transmit_queue.h"
 
-#include <sys/resource.h>
-
 #include "integration/loop/thread_list.h"
-#include "messenger/time_slice.h"
 #include "support/messenger/test_node.h"
 
 namespace seqlink::test {
@@ -109,21 +106,6 @@ TEST_F(TransmitQueueTest, SlowCallerIsBehindForAsLongAsAThreadExists) {
   EXPECT_TRUE(queue.record_caller_send(now += 1s));
   link->gate.open();
   EXPECT_TRUE(wait_until([&] { return !queue.record_caller_send(now += 1s); }));
-}
-
-TEST(TimeSliceTest, ChangesOnlyTheSliceAndRestoresIt) {
-  std::jthread([] {
-    ASSERT_EQ(::setpriority(PRIO_PROCESS, 0, 19), 0);
-    const detail::SchedulingAttributes before = detail::get_scheduling_attributes();
-    if (before.slice_ns == 0) GTEST_SKIP() << "this kernel has no time slice for each thread";
-    for (const bool is_short : {true, false}) {
-      detail::set_short_time_slice(is_short);
-      const detail::SchedulingAttributes after = detail::get_scheduling_attributes();
-      EXPECT_EQ(after.slice_ns, is_short ? detail::kShortTimeSlice.count() : before.slice_ns);
-      EXPECT_EQ(after.policy, before.policy);
-      EXPECT_EQ(after.nice, 19);
-    }
-  }).join();
 }
 
 TEST_F(TransmitQueueTest, CallerStartsAThreadOnlyForABacklogOrADelayedLoop) {

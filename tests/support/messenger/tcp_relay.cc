@@ -101,6 +101,7 @@ void TcpRelay::run_loop(const std::stop_token& stop_token) {
 }
 
 void TcpRelay::wait_for_events() {
+  if (max_round_bytes_ > 0) std::this_thread::sleep_for(std::chrono::milliseconds(1000 / kRoundsPerSecond));
   std::vector<pollfd> descriptors = {{wake_descriptor_, POLLIN}, {listener_.get_descriptor(), POLLIN}};
   {
     const std::lock_guard lock(mutex_);
@@ -147,6 +148,7 @@ bool TcpRelay::forward_bytes(Connection& connection, std::size_t direction) {
   }
 
   std::size_t size = stream.pending.size();
+  if (const std::size_t max_size = max_round_bytes_; max_size > 0) size = std::min(size, max_size);
   if (connection.fault && to_index(connection.fault->direction) == direction) {
     if (connection.fault->offset > stream.position) {
       size = std::min(size, connection.fault->offset - stream.position);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <deque>
 #include <functional>
@@ -60,8 +61,14 @@ class TcpRelay {
   void set_stalled(Direction direction, bool is_stalled);
   // While set, each new connection is closed at once.
   void set_refusing(bool is_refusing);
+  // Limits each direction of each connection. 0 is unlimited.
+  void set_rate_limit(std::size_t bytes_per_second) {
+    max_round_bytes_ = bytes_per_second / kRoundsPerSecond;
+  }
 
  private:
+  static constexpr std::size_t kRoundsPerSecond = 100;  // While the rate is limited.
+
   struct Stream {
     std::string pending;
     std::size_t position = 0;
@@ -83,6 +90,7 @@ class TcpRelay {
 
   const TcpSocket listener_;
   const int wake_descriptor_;
+  std::atomic<std::size_t> max_round_bytes_ = 0;
   mutable std::mutex mutex_;  // Guards the members below.
   Address target_;
   std::list<Connection> connections_;

@@ -1,0 +1,45 @@
+// Large messages at a loop that is behind, and on a link that is slow.
+#include "integration/messenger/fixture.h"
+
+namespace seqlink::test {
+namespace {
+
+using BulkReadTest = MessengerTest;
+
+TEST_F(BulkReadTest, BusyLoopReadsManyRecordsOfLargeMessagesInEachPoll) {
+  constexpr std::size_t kSenderCount = 7;
+  constexpr std::size_t kPayloadBytes = 4 * kMiB;
+  std::atomic<std::size_t> task_count = 0;
+  std::function<void()> run_task;
+  const TestNode receiver(make_config(0));
+  std::deque<TestNode> senders;
+  std::vector<Session> sessions;
+  for (std::size_t index = 1; index <= kSenderCount; ++index) {
+    sessions.push_back(senders.emplace_back(make_config(index)).connect_to(receiver));
+    send_messages(sessions.back(), 0, 2, kPayloadBytes);  // TCP enlarges the receive buffer.
+    ASSERT_TRUE(sessions.back().flush(kTestTimeout));
+  }
+  const Message message = make_message(2, kPayloadBytes);
+  // The task is too short to start the standby thread, so each one is followed by one poll.
+  run_task = [&, messenger = receiver.operator->()] {
+    std::this_thread::sleep_for(30ms);
+    ++task_count;
+    messenger->post_task(run_task);
+  };
+  receiver->post_task(run_task);
+  for (const Session& session : sessions) ASSERT_TRUE(session.send_wait(message, kTestTimeout));
+  ASSERT_TRUE(receiver.wait_for_deliveries(3 * kSenderCount));
+  // One read of 128 KiB in each poll would take 224 polls.
+  EXPECT_LT(task_count, 112U);
+}
+
+TEST_F(BulkReadTest, RecordThatTakesLongerThanConnectionTimeoutIsDelivered) {
+  RelayedPair pair(make_short_timeout_config(1), make_short_timeout_config(2));
+  const Session session = establish_session(pair.open_first_session());
+  pair.update_relays([](TcpRelay& relay) { relay.set_rate_limit(20'000); });
+  send_messages(session, 1, 1, 64 * kKiB);
+  expect_clean_delivery(pair.first, session, pair.second, 2);
+}
+
+}  // namespace
+}  // namespace seqlink::test
