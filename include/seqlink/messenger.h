@@ -114,6 +114,9 @@ class Session {
   [[nodiscard]] const std::string& get_peer_name() const;
   // The role that the peer's certificate proves.
   [[nodiscard]] PeerRole get_peer_role() const;
+  // The key_fingerprint of each certificate in the chain of the peer's latest connection, also after that has
+  // closed. Empty before the first connection.
+  [[nodiscard]] std::vector<std::string> get_peer_key_fingerprints() const;
   // Precondition: the Messenger exists, as it does in each of its handlers.
   [[nodiscard]] Messenger& get_messenger() const;
   // Unique within the process, from 1, and equal for all handles of one session.

@@ -71,6 +71,10 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // Returns the status of `session`, or of the current session if it is null.
   [[nodiscard]] std::optional<SessionStatus> get_status(const SessionHandle* session,
                                                         bool include_round_trip_time = true) const;
+  [[nodiscard]] std::vector<std::string> get_peer_key_fingerprints() const {
+    const MutexLock lock(mutex_);
+    return peer_key_fingerprints_;
+  }
 
   // For Runtime.
   void add_dialed_connection(transport::EstablishedConnection established);
@@ -166,6 +170,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
 
   LinkConnections connections_ ABSL_GUARDED_BY(mutex_);
   session::ConnectionId last_connection_id_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::string> peer_key_fingerprints_ ABSL_GUARDED_BY(mutex_);  // Of the last active connection.
   std::optional<Address> address_ ABSL_GUARDED_BY(mutex_);
   bool is_address_configured_ ABSL_GUARDED_BY(mutex_) = false;
   bool may_connect_ ABSL_GUARDED_BY(mutex_) = false;

@@ -149,6 +149,9 @@ void PeerLink::close_connection(session::ConnectionId id) {
 
 void PeerLink::handle_connection_activated() {
   active_ = find_connection(peer_.get_active_connection());
+  peer_key_fingerprints_.clear();
+  for (const CertificateInfo& certificate : active_->connection.get_peer_chain())
+    peer_key_fingerprints_.push_back(certificate.key_fingerprint);
   if (loop_.is_standby_active()) ++stalled_handshake_count_;
   runtime_->handle_session_opened();
 }

@@ -93,6 +93,11 @@ const std::string& Session::get_peer_name() const { return handle_->link->get_na
 
 PeerRole Session::get_peer_role() const { return seqlink::get_peer_role(get_peer_name()); }
 
+std::vector<std::string> Session::get_peer_key_fingerprints() const {
+  if (is_in_child(handle_)) return {};
+  return handle_->link->get_peer_key_fingerprints();
+}
+
 Messenger& Session::get_messenger() const { return handle_->link->get_runtime().get_messenger(); }
 
 std::uint64_t Session::get_id() const { return handle_->id; }

@@ -49,6 +49,9 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
     ~Registration();
 
     [[nodiscard]] const std::string& get_peer_name() const { return association_->get_peer_name(); }
+    [[nodiscard]] const std::vector<CertificateInfo>& get_peer_chain() const {
+      return association_->peer_chain;
+    }
     [[nodiscard]] Security get_security() const { return association_->security; }
     // Why the socket was shut down, or null. Takes no lock.
     [[nodiscard]] const Error* get_end_cause() const {

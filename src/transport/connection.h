@@ -89,6 +89,9 @@ class Connection {
   }
 
   [[nodiscard]] std::size_t get_partial_record_size() const { return partial_record_.size(); }
+  [[nodiscard]] const std::vector<CertificateInfo>& get_peer_chain() const {
+    return registration_->get_peer_chain();
+  }
   [[nodiscard]] int get_socket() const { return socket_.get(); }
   // Only the destructor may follow.
   void close_socket();
