@@ -17,6 +17,26 @@ fs::path get_activation_marker(const ClusterLayout& layout) {
   return get_next_directory(layout) / "activated";
 }
 
+// The directory of the latest replacement, emptied. It lets the step finish be repeated.
+fs::path get_finished_directory(const ClusterLayout& layout) {
+  return layout.get_authority_directory() / "finished";
+}
+
+Result<void> remove_directory(const fs::path& directory) {
+  std::error_code error;
+  fs::remove_all(directory, error);
+  if (error) return make_system_error("remove " + directory.string(), error.value());
+  return {};
+}
+
+Result<void> empty_finished_directory(const ClusterLayout& layout) {
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(get_finished_directory(layout), error))
+    SEQLINK_RETURN_IF_ERROR(remove_directory(entry.path()));
+  if (error) return make_system_error("list " + get_finished_directory(layout).string(), error.value());
+  return {};
+}
+
 Result<CertificateAuthority> load_next_authority(const ClusterLayout& layout) {
   Result<CertificateAuthority> authority = load_certificate_authority(get_next_directory(layout));
   if (authority || authority.error().code != ErrorCode::not_found) return authority;
@@ -45,6 +65,7 @@ std::string remove_certificate(std::string bundle, const std::string& certificat
 Result<void> prepare_new_authority(const ClusterLayout& layout) {
   const Result<std::string> bundle = read_file(layout.get_authority_directory() / "ca.crt");
   SEQLINK_RETURN_IF_ERROR(bundle);
+  SEQLINK_RETURN_IF_ERROR(remove_directory(get_finished_directory(layout)));
   Result<CertificateAuthority> next = load_next_authority(layout);
   if (!next && next.error().code == ErrorCode::not_found) {
     next = create_certificate_authority(fmt::format("authority-{:08x}", std::random_device()()));
@@ -71,18 +92,21 @@ Result<void> activate_new_authority(const ClusterLayout& layout) {
 }
 
 Result<void> remove_old_authority(const ClusterLayout& layout) {
+  std::error_code error;
+  if (!fs::exists(get_next_directory(layout), error) && fs::exists(get_finished_directory(layout), error))
+    return empty_finished_directory(layout);
   const Result<CertificateAuthority> next = load_next_authority(layout);
   SEQLINK_RETURN_IF_ERROR(next);
-  std::error_code error;
-  if (!fs::exists(get_activation_marker(layout), error)) {
+  // Only this step writes a bundle with the new authority alone.
+  const bool has_started = read_file(layout.get_authority_directory() / "ca.crt") == next->certificate_pem;
+  if (!has_started && !fs::exists(get_activation_marker(layout), error)) {
     return make_error(ErrorCode::invalid_argument,
                       "the certificates are still from the old authority; run the step activate first");
   }
   SEQLINK_RETURN_IF_ERROR(write_trusted_certificates(layout, next->certificate_pem));
-  // The marker goes first, so that it cannot vouch for a later replacement.
-  if (fs::remove(get_activation_marker(layout), error)) fs::remove_all(get_next_directory(layout), error);
-  if (error) return make_system_error("remove " + get_next_directory(layout).string(), error.value());
-  return {};
+  fs::rename(get_next_directory(layout), get_finished_directory(layout), error);
+  if (error) return make_system_error("rename " + get_next_directory(layout).string(), error.value());
+  return empty_finished_directory(layout);
 }
 
 }  // namespace seqlink::deploy
