@@ -82,13 +82,28 @@ std::vector<OpenSslPointer<X509>> parse_certificates(std::string_view pem, OSSL_
   return certificates;
 }
 
+namespace {
+
+// Returns UTF-8 for every ASN.1 string type, or an empty string if the name is missing or invalid.
+std::string get_common_name(const X509* certificate) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const X509_NAME_ENTRY* entry =
+      X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, NID_commonName, -1));
+  if (entry == nullptr) return {};
+  unsigned char* text = nullptr;
+  const int size = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(entry));
+  if (size < 0) return {};
+  std::string name(reinterpret_cast<const char*>(text), static_cast<std::size_t>(size));
+  OPENSSL_free(text);
+  return name;
+}
+
+}  // namespace
+
 CertificateInfo describe_certificate(const X509* certificate) {
-  std::array<char, 128> name{};
-  const int name_size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
-                                                  name.data(), static_cast<int>(name.size()));
   std::tm expiry{};
   const bool has_expiry = ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) == 1;
-  return {.name = {name.data(), static_cast<std::size_t>(std::max(name_size, 0))},
+  return {.name = get_common_name(certificate),
           .key_fingerprint = compute_key_fingerprint(certificate),
           .expires_at = std::chrono::sys_seconds(std::chrono::seconds(has_expiry ? ::timegm(&expiry) : 0))};
 }
