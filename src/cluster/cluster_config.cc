@@ -26,11 +26,16 @@ tl::unexpected<Error> make_config_error(std::string_view cause) {
   return make_error(ErrorCode::invalid_argument, fmt::format("cluster config: {}", cause));
 }
 
-Result<void> validate_config(const ClusterConfig& config) {
-  SEQLINK_RETURN_IF_ERROR(map::validate_daemon_name(config.messenger.name));
+// `path` is empty unless `config` holds exactly that file's values.
+Result<void> validate_config(const ClusterConfig& config, const std::filesystem::path& path) {
+  const auto make_key_error = [&](std::string_view key, std::string_view cause) {
+    return path.empty() ? make_config_error(cause) : config::make_key_error(path, key, cause);
+  };
+  if (const auto result = map::validate_daemon_name(config.messenger.name); !result)
+    return make_key_error("name", result.error().message);
   if (config.messenger.is_client) {
-    return make_config_error(
-        fmt::format("{} is a client, and only a daemon can join", config.messenger.name));
+    return make_key_error("name",
+                          fmt::format("{} is a client, and only a daemon can join", config.messenger.name));
   }
   if (config.monitors.empty()) return make_config_error("monitors is empty");
   for (const auto& [name, address] : config.monitors) {
@@ -42,19 +47,32 @@ Result<void> validate_config(const ClusterConfig& config) {
   if (first > last || (first == 0 && last != 0)) {
     return make_config_error(fmt::format("rebind_ports [{}, {}] must have 1 <= first <= last", first, last));
   }
-  SEQLINK_RETURN_IF_ERROR(map::validate_metadata(map::encode_metadata({.labels = config.labels})));
+  if (const auto result = map::validate_host(config.host); !result && !config.host.empty())
+    return make_key_error("host", result.error().message);
+  for (const auto& label : config.labels) {
+    if (const auto result = map::validate_metadata(map::encode_metadata({.labels = {label}})); !result) {
+      const bool has_dot = label.first.find('.') != std::string::npos;
+      return make_key_error(has_dot ? "daemon.labels" : "daemon.labels." + label.first,
+                            result.error().message);
+    }
+  }
+  if (const auto result = map::validate_metadata(map::encode_metadata({.labels = config.labels})); !result)
+    return make_key_error("daemon.labels", result.error().message);
   if (const auto& address = config.client_address;
       address && (transport::is_wildcard_ip(address->ip) || !map::validate_daemon_address(address->ip, 1))) {
-    return make_config_error(fmt::format(
-        "client_address \"{:.80}\" needs an IP literal that is not a wildcard", to_string(*address)));
+    return make_key_error("daemon.client_address",
+                          fmt::format("client_address \"{:.80}\" needs an IP literal that is not a wildcard",
+                                      to_string(*address)));
   }
   if (config.stall_threshold <= Duration::zero())
     return make_config_error("stall_threshold must be positive");
   if (config.messenger.connection_timeout > kMaxConnectionTimeout) {
-    return make_config_error(fmt::format(
-        "connection_timeout {} ms exceeds {} ms, so peers would report this daemon between keepalives",
-        config.messenger.connection_timeout / std::chrono::milliseconds(1),
-        kMaxConnectionTimeout / std::chrono::milliseconds(1)));
+    return make_key_error(
+        "messenger.connection_timeout_s",
+        fmt::format(
+            "connection_timeout {} ms exceeds {} ms, so peers would report this daemon between keepalives",
+            config.messenger.connection_timeout / std::chrono::milliseconds(1),
+            kMaxConnectionTimeout / std::chrono::milliseconds(1)));
   }
   return {};
 }
@@ -103,15 +121,12 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   config.host = source->host;
   config.metrics_address = source->metrics_address;
   config.source = std::move(*source);
-  if (const auto validation = validate_config(config); !validation) {
-    return make_error(validation.error().code,
-                      fmt::format("{}: {}", path.string(), validation.error().message));
-  }
+  SEQLINK_RETURN_IF_ERROR(validate_config(config, path));
   return config;
 }
 
 Result<ClusterConfig> cluster::complete_config(ClusterConfig config) {
-  SEQLINK_RETURN_IF_ERROR(validate_config(config));
+  SEQLINK_RETURN_IF_ERROR(validate_config(config, {}));
   if (config.host.empty()) {
     std::array<char, HOST_NAME_MAX + 1> host_name{};
     if (::gethostname(host_name.data(), host_name.size()) != 0) return make_system_error("gethostname");

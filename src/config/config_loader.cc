@@ -10,6 +10,7 @@
 #include "common/address.h"
 #include "common/allocation.h"
 #include "common/result.h"
+#include "session/message_limits.h"
 
 namespace seqlink::config {
 namespace {
@@ -78,8 +79,8 @@ std::vector<double> read_channel_values(const TomlTable& table, std::string_view
 }
 
 void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
-  const auto read_size = [&](std::string_view key, std::size_t& bytes) {
-    if (const auto mib = table.get_integer(key, 1, 1 << 20)) bytes = static_cast<std::size_t>(*mib) << 20;
+  const auto read_size = [&](std::string_view key, std::size_t& bytes, std::int64_t max_mib = 1 << 20) {
+    if (const auto mib = table.get_integer(key, 1, max_mib)) bytes = static_cast<std::size_t>(*mib) << 20;
   };
   const auto read_duration = [&](std::string_view key, Duration& duration) {
     if (const auto seconds = table.get_number(key, 0.1, 86400)) {
@@ -95,9 +96,17 @@ void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
       table.get_boolean("separate_handler_thread").value_or(config.separate_handler_thread);
   read_size("send_queue_limit_mib", config.send_queue_limit_bytes);
   read_size("inbox_limit_mib", config.inbox_limit_bytes);
-  read_size("max_message_mib", config.max_message_bytes);
+  read_size("max_message_mib", config.max_message_bytes, 2048);
   for (const double mib : read_channel_values(table, "channel_max_message_mib", 0, 2048))
     config.channel_max_message_bytes.push_back(static_cast<std::size_t>(mib * (1 << 20)));
+  const std::size_t limit_bytes = std::min(config.send_queue_limit_bytes, config.inbox_limit_bytes);
+  const std::size_t needed_bytes =
+      session::get_sufficient_limit(limit_bytes, config.max_message_bytes, config.channel_max_message_bytes);
+  if (needed_bytes != limit_bytes) {
+    table.report_error("channel_max_message_mib",
+                       fmt::format("needs send_queue_limit_mib and inbox_limit_mib of at least {}",
+                                   ((needed_bytes - 1) >> 20) + 1));
+  }
   std::ranges::transform(read_channel_values(table, "channel_weights", 1, kMaxChannelWeight),
                          config.channel_weights.begin(),
                          [](double weight) { return static_cast<std::uint32_t>(std::lround(weight)); });
@@ -123,8 +132,7 @@ Result<void> resolve_local_address(const fs::path& path, std::string_view key, A
   if (!is_host_name(address.ip)) return {};
   const auto ips = resolve_host(address.ip);
   if (!ips) {
-    return make_error(ErrorCode::invalid_argument, fmt::format("{}: {}: cannot resolve {}: {}", path.string(),
-                                                               key, address.ip, ips.error().message));
+    return make_key_error(path, key, fmt::format("cannot resolve {}: {}", address.ip, ips.error().message));
   }
   // Distributions map a machine's own name to these in /etc/hosts, while its peers resolve the real address.
   const std::string& ip = ips->front();
@@ -142,8 +150,10 @@ std::string_view get_role(std::string_view name) {
   return is_reserved && role != name ? role : "daemon";
 }
 
-Result<ProcessConfig> read_process_config(const fs::path& path,
-                                          const std::function<void(const TomlTable&)>& read_role_table) {
+namespace {
+
+Result<ProcessConfig> read_settings(const fs::path& path,
+                                    const std::function<void(const TomlTable&)>& read_role_table) {
   const auto root = TomlTable::parse_file(path);
   SEQLINK_RETURN_IF_ERROR(root);
   ProcessConfig config{
@@ -167,16 +177,38 @@ Result<ProcessConfig> read_process_config(const fs::path& path,
   read_messenger_table(root->get_table("messenger"), messenger);
   if (read_role_table) {
     read_role_table(root->get_table(role));
+  } else if (messenger.is_client) {
+    std::ignore = root->get_table(role);  // It has no keys.
   } else {
     root->skip_key(role);
   }
   SEQLINK_RETURN_IF_ERROR(root->finish());
-
-  auto credentials = load_credentials(config.credentials_directory, messenger.name);
-  if (!credentials) root->report_error("credentials_directory", credentials.error().message);
-  SEQLINK_RETURN_IF_ERROR(root->finish());
-  messenger.credentials = std::move(*credentials);
   return config;
+}
+
+}  // namespace
+
+Result<ProcessConfig> read_config_file(const fs::path& path) { return read_settings(path, {}); }
+
+Result<ProcessConfig> read_process_config(const fs::path& path,
+                                          const std::function<void(const TomlTable&)>& read_role_table) {
+  Result<ProcessConfig> config = read_settings(path, read_role_table);
+  SEQLINK_RETURN_IF_ERROR(config);
+  auto credentials = load_credentials(config->credentials_directory, config->messenger.name);
+  if (!credentials) return make_key_error(path, "credentials_directory", credentials.error().message);
+  config->messenger.credentials = std::move(*credentials);
+  return config;
+}
+
+tl::unexpected<Error> make_key_error(const fs::path& path, std::string_view key, std::string_view cause) {
+  if (path.empty()) return make_error(ErrorCode::invalid_argument, std::string(cause));
+  Result<TomlTable> table = TomlTable::parse_file(path);
+  if (!table)
+    return make_error(ErrorCode::invalid_argument, fmt::format("{}: {}: {}", path.string(), key, cause));
+  for (std::size_t size = 0; (size = key.find('.')) != std::string_view::npos; key.remove_prefix(size + 1))
+    table = table->get_table(key.substr(0, size));
+  table->report_error(key, cause);
+  return tl::make_unexpected(table->finish().error());
 }
 
 Result<ProcessConfig> load_process_config(const fs::path& path,

@@ -23,6 +23,14 @@ namespace seqlink::config {
 [[nodiscard]] Result<ProcessConfig> read_process_config(
     const std::filesystem::path& path, const std::function<void(const TomlTable&)>& read_role_table = {});
 
+// Like read_process_config, but leaves the credentials empty.
+[[nodiscard]] Result<ProcessConfig> read_config_file(const std::filesystem::path& path);
+
+// For a value that is refused after loading. Returns "FILE:LINE: KEY: cause", or only `cause` if `path` is
+// empty. `key` has dots between its tables.
+[[nodiscard]] tl::unexpected<Error> make_key_error(const std::filesystem::path& path, std::string_view key,
+                                                   std::string_view cause);
+
 struct ReloadHandlers {
   // For example, the credentials of a second messenger.
   std::function<void(const Credentials&)> on_credentials_change;
@@ -32,8 +40,8 @@ struct ReloadHandlers {
 // Until `messenger` shuts down, checks config.path and the credential files once a second on a thread of its
 // own. New credentials go to its replace_credentials, and new monitor addresses to its update_peer, and then
 // to the handlers, all on its first dispatch thread. An edit that cannot be loaded is logged, changes nothing
-// and is tried again. Credentials that expire within 30 days are logged hourly. Does nothing if config.path
-// is empty.
+// and is tried again. The file and the credentials load independently. Credentials that expire within 30 days
+// are logged hourly. Does nothing if config.path is empty.
 void start_config_reload(Messenger& messenger, const ProcessConfig& config, ReloadHandlers handlers = {});
 
 }  // namespace seqlink::config

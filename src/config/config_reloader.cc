@@ -1,5 +1,6 @@
 // Applies edits of a running process's configuration file and credentials. See start_config_reload.
 #include <fmt/chrono.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 
@@ -15,22 +16,35 @@ namespace {
 constexpr auto kExpiryWarningInterval = std::chrono::hours(1);
 constexpr std::chrono::seconds kExpiryWarningPeriod = std::chrono::days(30);
 
-// When the certificate expires or, if that is sooner, the last of the authorities.
+std::time_t get_expiry_time(const X509* certificate) {
+  return std::chrono::system_clock::to_time_t(transport::describe_certificate(certificate).expires_at);
+}
+
+// The earliest expiry in the chain from the process's certificate to its authority. Other trusted authorities
+// do not count.
 std::time_t get_expiry_time(const Credentials& credentials) {
-  const auto list_expiry_times = [](std::string_view pem) {
-    std::vector<std::time_t> times;
-    const auto bio = transport::make_memory_bio(pem);
-    while (const auto certificate = transport::read_certificate(bio.get())) {
-      std::tm time{};
-      ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time);
-      times.push_back(::timegm(&time));
-    }
-    ERR_clear_error();
-    if (times.empty()) times.push_back(0);
-    return times;
-  };
-  return std::min(list_expiry_times(credentials.certificate_pem).front(),
-                  std::ranges::max(list_expiry_times(credentials.ca_certificate_pem)));
+  const transport::OpenSslScope scope;
+  if (!scope) return 0;
+  auto issuers = transport::parse_certificates(
+      credentials.certificate_pem + "\n" + credentials.ca_certificate_pem, nullptr);
+  if (issuers.empty()) return 0;
+  auto subject = std::move(issuers.front());
+  issuers.erase(issuers.begin());
+  std::ranges::sort(issuers, std::greater{},
+                    [](const auto& issuer) { return get_expiry_time(issuer.get()); });
+  std::time_t expiry_time = get_expiry_time(subject.get());
+  while (X509_self_signed(subject.get(), /*verify_signature=*/1) != 1) {
+    const auto issuer = std::ranges::find_if(issuers, [&](const auto& candidate) {
+      return X509_check_issued(candidate.get(), subject.get()) == X509_V_OK &&
+             X509_verify(subject.get(), X509_get0_pubkey(candidate.get())) == 1;
+    });
+    if (issuer == issuers.end()) break;
+    subject = std::move(*issuer);
+    issuers.erase(issuer);
+    expiry_time = std::min(expiry_time, get_expiry_time(subject.get()));
+  }
+  ERR_clear_error();
+  return expiry_time;
 }
 
 std::string format_utc_time(std::time_t time) { return fmt::format("{:%FT%TZ}", fmt::gmtime(time)); }
@@ -82,20 +96,20 @@ struct ConfigReloader {
     if (handlers.on_monitor_address_change) handlers.on_monitor_address_change(addresses);
   }
 
-  Result<void> apply_edit() {
-    const std::optional<ProcessConfig> loaded = watcher->take_loaded_config();
-    if (!loaded) return {};
-    SEQLINK_RETURN_IF_ERROR(apply_credentials(loaded->messenger.credentials));
-    apply_addresses(loaded->messenger.peer_addresses);
-    return {};
+  void apply_edits() {
+    const ConfigWatcher::Edits edits = watcher->take_edits();
+    if (edits.monitor_addresses) apply_addresses(*edits.monitor_addresses);
+    if (!edits.credentials) return;
+    if (const auto result = apply_credentials(*edits.credentials); !result) {
+      SEQLINK_LOG(warning, "the certificate of {} was not reloaded: {}", config.messenger.name,
+                  result.error().message);
+    }
   }
 };
 
 void schedule_reload(const std::shared_ptr<ConfigReloader>& reloader) {
   reloader->messenger.schedule_task(reloader->watcher->get_next_result_time(), [reloader] {
-    if (const auto result = reloader->apply_edit(); !result) {
-      SEQLINK_LOG(warning, "{} was not reloaded: {}", reloader->config.path.string(), result.error().message);
-    }
+    reloader->apply_edits();
     reloader->warn_before_expiry();
     schedule_reload(reloader);
   });

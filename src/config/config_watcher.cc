@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <tuple>
 #include <vector>
@@ -29,27 +30,61 @@ FileVersion read_file_version(const fs::path& path) {
   return {status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
+// Files that load together.
+class FileGroup {
+ public:
+  // Returns the value of load_files() if the files have changed since its last success.
+  template <typename Value>
+  std::optional<Value> load_if_changed(const std::vector<fs::path>& paths, const auto& load_files) {
+    // The versions are read first, so an edit that overlaps the load is seen by the next poll.
+    std::vector<FileVersion> versions(paths.size());
+    std::ranges::transform(paths, versions.begin(), read_file_version);
+    if (versions == loaded_versions_) return std::nullopt;
+    Result<Value> value = load_files();
+    const std::string error = value ? "" : value.error().message;
+    if (std::exchange(last_error_, error) != error && !value)
+      unlogged_error_ = fmt::format("{} was not reloaded: {}", paths.front().string(), error);
+    if (!value) return std::nullopt;
+    loaded_versions_ = std::move(versions);
+    return std::move(*value);
+  }
+
+  void log_new_error() {
+    if (!unlogged_error_.empty()) SEQLINK_LOG(warning, "{}", std::exchange(unlogged_error_, {}));
+  }
+
+ private:
+  std::vector<FileVersion> loaded_versions_;
+  std::string last_error_;
+  std::string unlogged_error_;
+};
+
 struct WatchedFiles {
   fs::path config_path;
-  fs::path credentials_directory;
+  fs::path credentials_directory;  // From the latest valid file.
   std::string process_name;
-  std::vector<FileVersion> loaded_versions;
+  FileGroup config_files;
+  FileGroup credential_files;
 
-  Result<std::optional<ProcessConfig>> load_if_changed() {
-    // The versions are read first, so an edit that overlaps the load is seen by the next poll.
-    std::vector versions{read_file_version(config_path), read_file_version(credentials_directory / "ca.crt"),
-                         read_file_version(credentials_directory / (process_name + ".crt")),
-                         read_file_version(credentials_directory / (process_name + ".key"))};
-    if (versions == loaded_versions) return std::nullopt;
-    Result<ProcessConfig> config = read_process_config(config_path);
-    SEQLINK_RETURN_IF_ERROR(config);
-    if (config->messenger.name != process_name) {
-      return make_error(ErrorCode::invalid_argument, fmt::format("name cannot change from {} to {}",
-                                                                 process_name, config->messenger.name));
+  Result<ProcessConfig> read_config() const {
+    Result<ProcessConfig> config = read_config_file(config_path);
+    if (!config || config->messenger.name == process_name) return config;
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("name cannot change from {} to {}", process_name, config->messenger.name));
+  }
+
+  ConfigWatcher::Edits load_edits() {
+    ConfigWatcher::Edits edits;
+    if (auto config =
+            config_files.load_if_changed<ProcessConfig>({config_path}, [&] { return read_config(); })) {
+      credentials_directory = std::move(config->credentials_directory);
+      edits.monitor_addresses = std::move(config->messenger.peer_addresses);
     }
-    credentials_directory = config->credentials_directory;
-    loaded_versions = std::move(versions);
-    return std::move(*config);
+    edits.credentials = credential_files.load_if_changed<Credentials>(
+        {credentials_directory / (process_name + ".crt"), credentials_directory / (process_name + ".key"),
+         credentials_directory / "ca.crt"},
+        [&] { return load_credentials(credentials_directory, process_name); });
+    return edits;
   }
 };
 
@@ -60,24 +95,23 @@ struct ConfigWatcher::State {
   std::mutex mutex;  // Guards the members below.
   std::condition_variable stopped;
   bool is_stopped = false;
-  std::optional<ProcessConfig> loaded_config;
+  Edits edits;
 
   [[nodiscard]] TimePoint get_next_poll_time() const {
     return start_time + ((Clock::now() - start_time) / kPollInterval + 1) * kPollInterval;
   }
 
   void poll_files(WatchedFiles files) {
-    std::string logged_error;
     std::unique_lock lock(mutex);
     while (!stopped.wait_until(lock, get_next_poll_time(), [this] { return is_stopped; })) {
       lock.unlock();
-      auto config = files.load_if_changed();
+      Edits new_edits = files.load_edits();
       lock.lock();
-      if (config && *config) loaded_config = std::move(*config);
-      const std::string error = config ? "" : config.error().message;
-      if (std::exchange(logged_error, error) != error && !config && !is_stopped) {
-        SEQLINK_LOG(warning, "{} was not reloaded: {}", files.config_path.string(), error);
-      }
+      if (is_stopped) return;
+      if (new_edits.monitor_addresses) edits.monitor_addresses = std::move(new_edits.monitor_addresses);
+      if (new_edits.credentials) edits.credentials = std::move(new_edits.credentials);
+      files.config_files.log_new_error();
+      files.credential_files.log_new_error();
     }
   }
 };
@@ -97,9 +131,9 @@ ConfigWatcher::~ConfigWatcher() {
   state_->stopped.notify_one();
 }
 
-std::optional<ProcessConfig> ConfigWatcher::take_loaded_config() {
+ConfigWatcher::Edits ConfigWatcher::take_edits() {
   const std::lock_guard lock(state_->mutex);
-  return std::exchange(state_->loaded_config, std::nullopt);
+  return std::exchange(state_->edits, {});
 }
 
 TimePoint ConfigWatcher::get_next_result_time() const {

@@ -2,6 +2,7 @@
 // dispatch thread. Thread-safe, and no function waits for the disk.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -16,8 +17,12 @@ class ConfigWatcher {
   ConfigWatcher(const ConfigWatcher&) = delete;
   ~ConfigWatcher();
 
-  // Returns the files' contents once after each change. Files that fail to load are logged and read again.
-  [[nodiscard]] std::optional<ProcessConfig> take_loaded_config();
+  // Each member is set once after each change. Files that fail to load are logged and read again.
+  struct Edits {
+    std::optional<std::map<std::string, Address>> monitor_addresses;
+    std::optional<Credentials> credentials;
+  };
+  [[nodiscard]] Edits take_edits();
   // When the next poll has normally finished.
   [[nodiscard]] TimePoint get_next_result_time() const;
 

@@ -30,7 +30,8 @@ SocketLimits read_socket_limits() {
               std::min(read_sysctl_field("net/ipv4/tcp_mem", 2), kUnlimited / page_bytes) * page_bytes};
 }
 
-std::vector<std::string> list_low_limits(const SocketLimits& limits, std::uint64_t connection_count) {
+std::vector<std::string> list_low_limits(const SocketLimits& limits, std::uint64_t connection_count,
+                                         std::uint64_t min_descriptor_count) {
   constexpr std::uint64_t kSpareDescriptorCount = 64;
   constexpr std::uint64_t kKibPerConnection = 16;  // The default size of a socket's send buffer.
   std::vector<std::string> problems;
@@ -40,7 +41,7 @@ std::vector<std::string> list_low_limits(const SocketLimits& limits, std::uint64
         fmt::format("{} is {}, and {} connections need {}", setting, value, connection_count, required));
   };
   check_limit("the descriptor limit (ulimit -n)", limits.descriptor_count,
-              connection_count + kSpareDescriptorCount);
+              std::max(connection_count + kSpareDescriptorCount, min_descriptor_count));
   check_limit("the port count of net.ipv4.ip_local_port_range", limits.ephemeral_port_count,
               connection_count);
   check_limit("the maximum of net.ipv4.tcp_mem, in KiB,", limits.tcp_memory_bytes >> 10,
@@ -48,8 +49,9 @@ std::vector<std::string> list_low_limits(const SocketLimits& limits, std::uint64
   return problems;
 }
 
-void warn_about_low_limits(std::uint64_t connection_count) {
-  for (const std::string& problem : list_low_limits(read_socket_limits(), connection_count))
+void warn_about_low_limits(std::uint64_t connection_count, std::uint64_t min_descriptor_count) {
+  for (const std::string& problem :
+       list_low_limits(read_socket_limits(), connection_count, min_descriptor_count))
     SEQLINK_LOG(warning, "{}", problem);
 }
 

@@ -23,10 +23,12 @@ struct SocketLimits {
 [[nodiscard]] SocketLimits read_socket_limits();
 
 // One sentence for each limit that is too low for `connection_count`. It names the setting.
+// `min_descriptor_count` is for a process that needs more than one descriptor for each connection.
 [[nodiscard]] std::vector<std::string> list_low_limits(const SocketLimits& limits,
-                                                       std::uint64_t connection_count);
+                                                       std::uint64_t connection_count,
+                                                       std::uint64_t min_descriptor_count = 0);
 
 // Logs list_low_limits for this process.
-void warn_about_low_limits(std::uint64_t connection_count);
+void warn_about_low_limits(std::uint64_t connection_count, std::uint64_t min_descriptor_count = 0);
 
 }  // namespace seqlink::transport

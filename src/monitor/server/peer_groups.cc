@@ -9,6 +9,7 @@ namespace {
 constexpr std::uint64_t kReservedDescriptorCount = 2 * 1024 + 256 + 256;
 // Bounds the memory of sessions under any descriptor limit.
 constexpr std::uint64_t kMaxSessionCount = 65536;
+constexpr std::uint64_t kDaemonSixteenthCount = 10;
 // Clients and daemons repeat their requests after a reset, so a disconnected session has little value, and
 // holds its queued responses.
 constexpr Duration kSessionTimeout = std::chrono::seconds(2);
@@ -30,9 +31,15 @@ std::vector<PeerGroup> make_peer_groups(std::uint64_t descriptor_limit) {
         .contains_peer = contains_peer, .max_peer_count = max_peer_count, .session_timeout = kSessionTimeout};
   };
   return {make_group([](std::string_view name) { return get_peer_role(name) == PeerRole::daemon; },
-                     10 * sixteenth),
+                     kDaemonSixteenthCount * sixteenth),
           make_group([](std::string_view name) { return get_peer_role(name) == PeerRole::admin; }, sixteenth),
           make_group([](std::string_view name) { return !is_monitor_peer(name); }, 4 * sixteenth)};
+}
+
+std::uint64_t get_min_descriptor_limit(std::uint64_t daemon_count) {
+  const std::uint64_t available_count =
+      (daemon_count + kDaemonSixteenthCount - 1) / kDaemonSixteenthCount * 16;
+  return available_count + std::min(available_count - 1, kReservedDescriptorCount);
 }
 
 }  // namespace seqlink::monitor

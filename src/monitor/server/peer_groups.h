@@ -16,4 +16,7 @@ namespace seqlink::monitor {
 // The groups of all peers but the monitors, for a process with `descriptor_limit`.
 [[nodiscard]] std::vector<PeerGroup> make_peer_groups(std::uint64_t descriptor_limit);
 
+// The lowest limit at which make_peer_groups admits `daemon_count` daemons. Precondition: at most 40,960.
+[[nodiscard]] std::uint64_t get_min_descriptor_limit(std::uint64_t daemon_count);
+
 }  // namespace seqlink::monitor

@@ -103,8 +103,8 @@ class MessengerServer final : public Server, Environment {
     messenger_ = std::move(*messenger);
     if (messenger_->get_max_message_bytes() < client::kMaxConsensusMessageBytes) {
       is_stopping_ = true;
-      return make_error(
-          ErrorCode::invalid_argument,
+      return config::make_key_error(
+          config_.process.path, find_limiting_key(config_.process.messenger),
           fmt::format("the [messenger] limits allow messages of {} bytes, and a monitor needs {} to "
                       "replicate the largest write; raise max_message_mib, and the queue limits to {} MiB",
                       messenger_->get_max_message_bytes(), client::kMaxConsensusMessageBytes,

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/protocol.h"
 #include "common/result.h"
 #include "config/config_loader.h"
 
@@ -32,7 +33,12 @@ void read_monitor_table(const config::TomlTable& table, NodeConfig& config) {
   if (consensus.election_timeout < 3 * consensus.heartbeat_interval) {
     table.report_error("election_timeout_ms", "must be at least 3 times heartbeat_interval_ms");
   }
-  if (consensus.max_retained_log_bytes < consensus.retained_log_bytes) {
+  if (!table.has_key("max_retained_log_mib") &&
+      consensus.max_retained_log_bytes < consensus.retained_log_bytes) {
+    table.report_error("retained_log_mib",
+                       fmt::format("above {}, it needs a max_retained_log_mib that is at least as large",
+                                   consensus.max_retained_log_bytes >> 20));
+  } else if (consensus.max_retained_log_bytes < consensus.retained_log_bytes) {
     table.report_error("max_retained_log_mib", "must be at least retained_log_mib");
   }
   config.sync.extends_log_limit = !table.has_key("max_retained_log_mib");
@@ -46,14 +52,20 @@ MemberDirectory::Addresses format_addresses(const std::map<std::string, Address>
   return formatted;
 }
 
+std::string_view find_limiting_key(const MessengerConfig& config) {
+  if (config.max_message_bytes < client::kMaxConsensusMessageBytes) return "messenger.max_message_mib";
+  if (!config.channel_max_message_bytes.empty()) return "messenger.channel_max_message_mib";
+  return config.inbox_limit_bytes < config.send_queue_limit_bytes ? "messenger.inbox_limit_mib"
+                                                                  : "messenger.send_queue_limit_mib";
+}
+
 Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   NodeConfig node;
   Result<ProcessConfig> process = config::load_process_config(
       path, [&](const config::TomlTable& table) { read_monitor_table(table, node); });
   SEQLINK_RETURN_IF_ERROR(process);
   if (!process->messenger.peer_addresses.contains(process->messenger.name)) {
-    return make_error(ErrorCode::invalid_argument, fmt::format("{}: name: {} is not one of the [[monitors]]",
-                                                               path.string(), process->messenger.name));
+    return config::make_key_error(path, "name", process->messenger.name + " is not one of the [[monitors]]");
   }
   node.cluster_id = process->cluster_id;
   node.name = process->messenger.name;

@@ -16,4 +16,7 @@ struct ServerConfig {
 // An error names the file, line and key.
 [[nodiscard]] Result<ServerConfig> load_server_config(const std::filesystem::path& path);
 
+// The key to correct if the channels of `config` are too small for a monitor.
+[[nodiscard]] std::string_view find_limiting_key(const MessengerConfig& config);
+
 }  // namespace seqlink::monitor

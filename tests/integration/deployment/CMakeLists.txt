@@ -1,3 +1,4 @@
+seqlink_add_pytest(test_configuration.py integration)
 seqlink_add_pytest(test_deployment.py integration)
 seqlink_add_pytest(test_host_names.py integration)
 seqlink_add_pytest(test_secret_erasure.py integration)
