@@ -1,6 +1,7 @@
 // What the map service needs from the monitor that hosts it. No function may call back into the service.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -31,6 +32,12 @@ class MapHost {
 
   // Appends `command` to the replicated log. It may be lost: the service proposes again.
   virtual void propose_map_command(std::string command) = 0;
+
+  // On the leader, true from the moment that the revocation is proposed.
+  [[nodiscard]] virtual bool is_key_revoked(const std::string& /*key_fingerprint*/) const { return false; }
+  // Grows with each revocation and each member list that the monitor passes on to its daemons. It is equal on
+  // monitors that have applied the same log.
+  [[nodiscard]] virtual std::uint64_t get_directory_version() const { return 0; }
 };
 
 }  // namespace seqlink::map

@@ -52,7 +52,13 @@ MapLeader::MapLeader(const MapStore& store, MapHost& host, TimePoint now)
       next_proposal_time_(now),
       epoch_budget_time_(now) {}
 
+bool MapLeader::has_revoked_key(const proto::DaemonStatus& status) const {
+  return std::ranges::any_of(status.key_fingerprints(),
+                             [this](const std::string& key) { return host_.is_key_revoked(key); });
+}
+
 void MapLeader::handle_status(const proto::DaemonStatus& status, TimePoint now) {
+  if (has_revoked_key(status)) return;
   detector_.record_status(status, now);
   has_urgent_status_ |=
       is_urgent_status(status) || (detector_.is_awaiting_refusal() && !status.refusing_peers().empty());
@@ -105,6 +111,7 @@ void MapLeader::start_proposal(TimePoint now) {
   // The epoch that answers an administrator must show the requested state, even if the daemon already had it.
   // So that daemon's own request waits for the next epoch.
   std::erase_if(requests_, [&](const auto& request) {
+    if (has_revoked_key(request.second)) return true;
     if (admin_names.contains(request.first)) return false;
     if (auto entry = make_requested_entry(map_, request.second)) changes[request.first] = {std::move(*entry)};
     return true;

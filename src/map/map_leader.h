@@ -61,6 +61,7 @@ class MapLeader {
     std::vector<AdminCall> admin_calls;
   };
 
+  [[nodiscard]] bool has_revoked_key(const proto::DaemonStatus& status) const;
   void schedule_next_proposal(std::size_t daemon_count, TimePoint now);
   void advance_proposal(TimePoint now);
   void start_proposal(TimePoint now);

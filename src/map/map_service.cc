@@ -86,6 +86,7 @@ class MapService::State {
     next_forward_time_ = now;
     leader_contact_time_ = now;
     leader_epoch_ = {};
+    leader_directory_version_ = 0;
     leader_time_ms_ = 0;
     set_queries({});
   }
@@ -111,6 +112,7 @@ class MapService::State {
     proto::Heartbeat& heartbeat = *body.mutable_heartbeat();
     heartbeat.set_epoch(store_.get_map().get_epoch().value);
     heartbeat.set_time_ms(get_heartbeat_time_ms(now));
+    heartbeat.set_directory_version(host_.get_directory_version());
     for (std::size_t index = 0; index < query_hashes_.size(); ++index) {
       if (!peer_filter.empty() && !is_in_filter(peer_filter, query_hashes_[index])) continue;
       heartbeat.add_queried_daemons(queries_.names[index]);
@@ -156,7 +158,8 @@ class MapService::State {
     return {};
   }
 
-  Result<void> handle_client_message(const std::string& peer_name, const Message& message, TimePoint now) {
+  Result<void> handle_client_message(const std::string& peer_name, const Message& message, TimePoint now,
+                                     const std::vector<std::string>& key_fingerprints) {
     if (message.payload.size() > kMaxStatusBytes) {
       return make_error(ErrorCode::message_too_large, fmt::format("{} bytes exceed the limit of {}",
                                                                   message.payload.size(), kMaxStatusBytes));
@@ -167,7 +170,11 @@ class MapService::State {
       return refuse_message(peer_name, fmt::format("cluster_id is \"{:.80}\", expected \"{}\"",
                                                    body->cluster_id(), cluster_id_));
     }
-    if (body->has_status()) return handle_status(peer_name, *body->mutable_status(), body->map_digest(), now);
+    if (body->has_status()) {
+      body->mutable_status()->mutable_key_fingerprints()->Assign(key_fingerprints.begin(),
+                                                                 key_fingerprints.end());
+      return handle_status(peer_name, *body->mutable_status(), body->map_digest(), now);
+    }
     if (!body->has_subscription())
       return make_error(ErrorCode::permission_denied,
                         "expected a status or a subscription from a peer that is no member");
@@ -221,8 +228,12 @@ class MapService::State {
       host_.send_map_message(peer_name, get_heartbeat({}, now));
     } else if (body->has_heartbeat() && peer_name == leader_name_) {
       // The comparison is with the previous heartbeat, because the leader applies each epoch first.
-      if (store_.get_map().get_epoch() >= leader_epoch_) leader_contact_time_ = now;
+      // The map is applied before the store's write, and the revocations after it, so they can lag alone.
+      if (store_.get_map().get_epoch() >= leader_epoch_ &&
+          host_.get_directory_version() >= leader_directory_version_)
+        leader_contact_time_ = now;
       leader_epoch_ = {body->heartbeat().epoch()};
+      leader_directory_version_ = body->heartbeat().directory_version();
       leader_time_ms_ = body->heartbeat().time_ms();
       const auto& names = body->heartbeat().queried_daemons();
       set_queries(
@@ -257,6 +268,7 @@ class MapService::State {
   TimePoint next_forward_time_;
   TimePoint leader_contact_time_;
   MapEpoch leader_epoch_;
+  std::uint64_t leader_directory_version_ = 0;
   std::uint64_t leader_time_ms_ = 0;
 
   Queries queries_;
@@ -296,8 +308,9 @@ void MapService::handle_message(const std::string& monitor_name, const Message& 
     SEQLINK_LOG(warning, "ignored a map message from {}: {}", monitor_name, result.error().message);
 }
 
-void MapService::handle_client_message(const std::string& peer_name, const Message& message, TimePoint now) {
-  const auto result = state_->handle_client_message(peer_name, message, now);
+void MapService::handle_client_message(const std::string& peer_name, const Message& message, TimePoint now,
+                                       const std::vector<std::string>& key_fingerprints) {
+  const auto result = state_->handle_client_message(peer_name, message, now, key_fingerprints);
   if (!result) SEQLINK_LOG(warning, "refused a map message from {}: {}", peer_name, result.error().message);
 }
 

@@ -38,8 +38,10 @@ class MapService {
 
   // Each takes a message for which is_map_message holds. Precondition: `monitor_name` is a member.
   void handle_message(const std::string& monitor_name, const Message& message, TimePoint now);
-  // For any other peer. Checks the sender's role.
-  void handle_client_message(const std::string& peer_name, const Message& message, TimePoint now);
+  // For any other peer. Checks the sender's role. The leader checks `key_fingerprints`, those of its
+  // certificate chain.
+  void handle_client_message(const std::string& peer_name, const Message& message, TimePoint now,
+                             const std::vector<std::string>& key_fingerprints = {});
   // Call when the connection of any peer closes.
   void handle_disconnect(const std::string& peer_name, TimePoint now);
   void handle_session_reset(const std::string& peer_name);

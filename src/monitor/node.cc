@@ -168,7 +168,8 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
     case PeerMessageKind::forwarded_request:
       if (!directory_->is_member(name)) return make_error(ErrorCode::permission_denied, "it is not a member");
       return decode_forwarded_message(message).map([&](const ForwardedMessage& forwarded) {
-        client_service_->handle_message(make_forwarded_name(forwarded.client_name, name), forwarded.message);
+        client_service_->handle_message(make_forwarded_name(forwarded.client_name, name),
+                                        forwarded.client_keys, forwarded.message);
       });
     case PeerMessageKind::forwarded_response:
       if (!directory_->is_member(name)) return make_error(ErrorCode::permission_denied, "it is not a member");
@@ -214,10 +215,11 @@ void Node::handle_monitor_reset(const std::string& monitor_name) {
   requester_.handle_session_reset(monitor_name);
 }
 
-void Node::handle_client_message(const std::string& client_name, const Message& message) {
+void Node::handle_client_message(const std::string& client_name, const Message& message,
+                                 const ClientKeys& client_keys) {
   if (map::is_map_message(message))
-    return map_service_.handle_client_message(client_name, message, environment_.get_time());
-  client_service_->handle_message(client_name, message);
+    return map_service_.handle_client_message(client_name, message, environment_.get_time(), client_keys);
+  client_service_->handle_message(client_name, client_keys, message);
 }
 
 void Node::handle_client_reset(const std::string& client_name) {
@@ -365,6 +367,12 @@ bool Node::send_map_message(const std::string& peer_name, const Message& message
     return true;
   }
   return environment_.try_send_to_client(peer_name, message);
+}
+
+// Neither term decreases along the log, so the sum reaches the leader's only if both do.
+std::uint64_t Node::get_directory_version() const {
+  return static_cast<std::uint64_t>(client_service_->get_access_policy()->revocations_size()) +
+         replica_->get_committed_membership().index.value;
 }
 
 void Node::propose_map_command(std::string command) {

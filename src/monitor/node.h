@@ -57,7 +57,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void handle_monitor_message(const std::string& monitor_name, const Message& message);
   void handle_monitor_disconnect(const std::string& monitor_name);
   void handle_monitor_reset(const std::string& monitor_name);
-  void handle_client_message(const std::string& client_name, const Message& message);
+  void handle_client_message(const std::string& client_name, const Message& message,
+                             const ClientKeys& client_keys = {});
   void handle_client_reset(const std::string& client_name);
   void set_configured_addresses(const MemberDirectory::Addresses& addresses) {
     directory_->set_configured_addresses(addresses);
@@ -117,6 +118,10 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void handle_storage_error(const Error& error) override;
   bool send_map_message(const std::string& peer_name, const Message& message) override;
   void propose_map_command(std::string command) override;
+  [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {
+    return client_service_->is_key_revoked(key_fingerprint);
+  }
+  [[nodiscard]] std::uint64_t get_directory_version() const override;
 
   // Sync and the cross-check (node_sync.cc).
   [[nodiscard]] std::optional<std::string> get_refusal_reason() const override;

@@ -326,7 +326,7 @@ class MessengerServer final : public Server, Environment {
     // The node refuses a monitor that is not a member.
     if (is_monitor_peer(name)) return node_->handle_monitor_message(name, message);
     clients_.add_session(session);
-    node_->handle_client_message(name, message);
+    node_->handle_client_message(name, message, session.get_peer_key_fingerprints());
   }
 
   void handle_connection_change(const Session& session, ConnectionState state) {

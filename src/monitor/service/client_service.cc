@@ -57,6 +57,14 @@ Result<void> ClientService::load_state() {
 void ClientService::set_access_policy(std::shared_ptr<const AccessPolicy> policy) {
   grants_ = GrantTable(*policy);
   policy_ = std::move(policy);
+  reads_.handle_policy_change();
+}
+
+bool ClientService::is_key_revoked(const std::string& key_fingerprint) const {
+  if (grants_.is_key_revoked(key_fingerprint)) return true;
+  if (writes_.empty()) return false;
+  const client::proto::ChangeAccess& change = writes_.back().identity.change_access();
+  return change.has_revoke_certificate() && change.revoke_certificate().key_fingerprint() == key_fingerprint;
 }
 
 // Until then, a new leader's state can lack changes that its predecessor confirmed.
@@ -64,7 +72,8 @@ bool ClientService::has_applied_current_term() const {
   return store_state_.applied.term == replica_.get_status().term;
 }
 
-void ClientService::handle_message(const std::string& client_name, const Message& message) {
+void ClientService::handle_message(const std::string& client_name, const ClientKeys& client_keys,
+                                   const Message& message) {
   Request request;
   const Result<void> checked = client::decode_request(message, request).and_then([&] {
     return client::authorize_request(request, client_name);
@@ -83,30 +92,42 @@ void ClientService::handle_message(const std::string& client_name, const Message
     response.mutable_status()->set_incarnation(environment_.get_incarnation().value);
     return send_response(client_name, response);
   }
+  if (refuse_revoked_client(client_name, client_keys, request)) return;
   if (!request.unreachable_leader().empty() && !is_forwarded_name(client_name) &&
       host_.can_forward_to(request.unreachable_leader())) {
     const Result<void> forwarded =
-        forwarder_.forward_request(request.unreachable_leader(), client_name, request, message);
+        forwarder_.forward_request(request.unreachable_leader(), client_name, client_keys, request, message);
     if (!forwarded) send_error(client_name, request, forwarded.error());
     return;
   }
   request.clear_unreachable_leader();
-  if (request.has_membership()) return serve_membership_request(client_name, request);
-  if (!host_.is_leader()) return send_error(client_name, request, {ErrorCode::unavailable, ""});
+  if (!host_.is_leader()) {
+    if (request.has_membership()) return serve_membership_request(client_name, request);
+    return send_error(client_name, request, {ErrorCode::unavailable, ""});
+  }
   if (const std::string_view name = get_certificate_name(client_name);
-      get_peer_role(name) == PeerRole::monitor && !host_.is_member_name(name)) {
+      !request.has_membership() && get_peer_role(name) == PeerRole::monitor && !host_.is_member_name(name)) {
     return send_error(client_name, request,
                       {ErrorCode::permission_denied, fmt::format("{} is not a member of the cluster", name)});
   }
-  if (request.has_find_leader()) return answer_probe(client_name, std::move(request));
-  if (client::is_store_write(request))
-    return propose_write(client_name, std::move(request), message.payload.size());
-  if (request.has_admin() && client::has_side_effect(request))
-    return serve_admin_request(client_name, request);
-  reads_.add_read(client_name, std::move(request));
+  if (request.has_find_leader()) return answer_probe(client_name, client_keys, std::move(request));
+  if (!client::has_side_effect(request)) return reads_.add_read(client_name, client_keys, std::move(request));
+  submit_change({client_name, client_keys, std::move(request), message.payload.size()});
 }
 
-void ClientService::answer_probe(const std::string& client_name, Request request) {
+bool ClientService::refuse_revoked_client(const std::string& client_name, const ClientKeys& client_keys,
+                                          const Request& request) {
+  const Result<void> checked = grants_.check_keys(client_keys);
+  if (checked) return false;
+  ++counters_.permission_denied_count;
+  environment_.write_log(LogLevel::warning,
+                         fmt::format("denied a request of {}: {}", client_name, checked.error().message));
+  send_error(client_name, request, checked.error());
+  return true;
+}
+
+void ClientService::answer_probe(const std::string& client_name, const ClientKeys& client_keys,
+                                 Request request) {
   // The others may be electing a successor, which the client finds only if it leaves this monitor.
   if (replica_.get_status().is_isolated) {
     return send_response(client_name, client::make_error_response(
@@ -116,7 +137,8 @@ void ClientService::answer_probe(const std::string& client_name, Request request
   const client::proto::WritePosition& seen = request.find_leader().seen_position();
   const bool is_verified = seen.index() == 0 || (seen.leadership_id() == last_write_position_.leadership_id &&
                                                  seen.index() <= last_write_position_.index.value);
-  if (!is_verified || !has_applied_current_term()) return reads_.add_read(client_name, std::move(request));
+  if (!is_verified || !has_applied_current_term())
+    return reads_.add_read(client_name, client_keys, std::move(request));
   send_response(client_name, make_applied_response(request));
 }
 
@@ -128,6 +150,7 @@ Response ClientService::make_applied_response(const Request& request) const {
 }
 
 void ClientService::handle_tick() {
+  start_queued_changes();
   reads_.expire_watches();
   const TimePoint now = environment_.get_time();
   if (now < next_forwarder_expiry_time_) return;
@@ -135,17 +158,53 @@ void ClientService::handle_tick() {
   forwarder_.expire_requests(now);
 }
 
-void ClientService::propose_write(const std::string& client_name, Request request, std::size_t size_bytes) {
-  Request identity = copy_identity(request);
-  if (const std::string_view name = get_certificate_name(client_name);
-      needs_grant(name, request) && (!has_applied_current_term() || !grants_.check_access(name, request))) {
-    identity.mutable_write()->set_key(request.write().key());
-    return reads_.add_read(client_name, std::move(identity));  // See answer_from_memory.
+void ClientService::submit_change(Change change) {
+  if (queued_changes_.empty() && can_start_change(change.request)) return start_change(std::move(change));
+  if (!queue_quota_.try_admit_request(change.client_name, change.size_bytes)) {
+    return send_error(change.client_name, change.request,
+                      {ErrorCode::would_block, fmt::format("{} writes wait for the access policy",
+                                                           queue_quota_.get_request_count())});
   }
-  // The first write creates the access policy, which depends on every earlier entry.
-  if (last_write_position_.index.value == 0 && !has_applied_current_term()) {
-    return send_error(client_name, request,
-                      {ErrorCode::would_block, "the leader has not applied its log yet"});
+  queued_changes_.push_back(std::move(change));
+}
+
+bool ClientService::can_start_change(const Request& request) const {
+  if (!has_applied_current_term() || (!writes_.empty() && writes_.back().identity.has_change_access()))
+    return false;
+  return !request.change_access().has_revoke_certificate() || service_call_count_ == 0;
+}
+
+void ClientService::start_queued_changes() {
+  while (!queued_changes_.empty() && can_start_change(queued_changes_.front().request)) {
+    Change change = std::move(queued_changes_.front());
+    queued_changes_.pop_front();
+    queue_quota_.release_request(change.client_name, change.size_bytes);
+    if (!refuse_revoked_client(change.client_name, change.client_keys, change.request))
+      start_change(std::move(change));
+  }
+}
+
+void ClientService::start_change(Change change) {
+  if (change.request.has_membership()) return serve_membership_request(change.client_name, change.request);
+  if (change.request.has_admin()) return serve_admin_request(change.client_name, change.request);
+  propose_write(std::move(change));
+}
+
+Result<void> ClientService::check_policy_limits(const Request& request) const {
+  if (!request.has_change_access()) return {};
+  AccessPolicy policy = *policy_;
+  SEQLINK_RETURN_IF_ERROR(apply_access_change(policy, request.change_access()));
+  return {};
+}
+
+void ClientService::propose_write(Change write) {
+  auto& [client_name, client_keys, request, size_bytes] = write;
+  Request identity = copy_identity(request);
+  if (request.has_change_access()) *identity.mutable_change_access() = request.change_access();
+  if (!grants_.check_access(get_certificate_name(client_name), request) || !check_policy_limits(request)) {
+    if (request.has_write()) identity.mutable_write()->set_key(request.write().key());
+    return reads_.add_read(client_name, std::move(client_keys),
+                           std::move(identity));  // See answer_from_memory.
   }
   if (!write_quota_.try_admit_request(client_name, size_bytes)) {
     return send_error(
@@ -161,7 +220,6 @@ void ClientService::propose_write(const std::string& client_name, Request reques
     write_quota_.release_request(client_name, size_bytes);
     return send_error(client_name, request, position.error());
   }
-  if (request.has_change_access()) *identity.mutable_change_access() = request.change_access();
   writes_.push_back({client_name, *position, size_bytes, std::move(identity)});
 }
 
@@ -175,6 +233,7 @@ void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entr
     confirm_write(writes_.front(), entry.result);
     writes_.pop_front();
   }
+  start_queued_changes();
 }
 
 void ClientService::confirm_write(const PendingWrite& write, const Result<WriteResult>& result) {
@@ -193,14 +252,18 @@ void ClientService::confirm_write(const PendingWrite& write, const Result<WriteR
   send_response(write.client_name, response);
 }
 
+Result<void> ClientService::check_access(const PendingRead& read) const {
+  SEQLINK_RETURN_IF_ERROR(grants_.check_keys(read.client_keys));
+  return grants_.check_access(get_certificate_name(read.client_name), read.request);
+}
+
 bool ClientService::answer_from_memory(const PendingRead& read) {
   const Request& request = read.request;
-  if (const Result<void> access = grants_.check_access(get_certificate_name(read.client_name), request);
-      !access) {
-    send_error(read.client_name, request, access.error());
-  } else if (request.has_write()) {
+  if (client::is_store_write(request)) {
+    const Result<void> checked = check_policy_limits(request);
     send_error(read.client_name, request,
-               {ErrorCode::would_block, "the leader had not applied the grant yet"});
+               checked ? Error{ErrorCode::would_block, "the access policy has changed during the request"}
+                       : checked.error());
   } else if (request.has_admin()) {
     serve_admin_request(read.client_name, request);
   } else if (request.has_get_access()) {
@@ -215,16 +278,19 @@ bool ClientService::answer_from_memory(const PendingRead& read) {
 
 void ClientService::serve_membership_request(const std::string& client_name, const Request& request) {
   const auto send_reply = [this, client_name, identity = copy_identity(request)](Result<std::string> reply) {
+    --service_call_count_;
     if (!reply) return send_error(client_name, identity, reply.error());
     Response response = client::make_response(identity);
     response.set_membership(std::move(*reply));
     send_response(client_name, response);
   };
+  ++service_call_count_;
   host_.handle_membership_request(client_name, request.membership(), send_reply);
 }
 
 void ClientService::serve_admin_request(const std::string& client_name, const Request& request) {
   const auto send_reply = [this, client_name, request](Result<map::proto::AdminReply> reply) {
+    --service_call_count_;
     if (!reply) return send_error(client_name, request, reply.error());
     Response response = client::make_response(request);
     response.set_index(reply->epoch());
@@ -232,6 +298,7 @@ void ClientService::serve_admin_request(const std::string& client_name, const Re
     if (client::has_side_effect(request)) return send_response(client_name, response);
     send_read_response(client_name, request, response);
   };
+  ++service_call_count_;
   map_service_.handle_admin_request(client_name, request.admin(), environment_.get_time(), send_reply);
 }
 
@@ -240,6 +307,10 @@ void ClientService::fail_pending_requests() {
   for (const PendingWrite& write : std::exchange(writes_, {})) {
     confirm_write(write, make_error(ErrorCode::outcome_unknown,
                                     "the monitor stopped leading before the write was applied"));
+  }
+  for (const Change& change : std::exchange(queued_changes_, {})) {
+    queue_quota_.release_request(change.client_name, change.size_bytes);
+    send_error(change.client_name, change.request, {ErrorCode::unavailable, ""});
   }
   reads_.fail_pending_reads();
   forwarder_.expire_requests(TimePoint::max());

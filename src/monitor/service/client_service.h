@@ -3,6 +3,10 @@
 //
 // Invariants: a write is confirmed only after its entry is applied. Every request of a connected client gets
 // one response. A refusal that depends on the replicated state waits for a read index, like a read.
+//
+// Access is decided in log order. A request that can append to the log starts only when every change of the
+// access policy in the log is applied, so the applied policy is the one that precedes its entry. The map and
+// membership services propose later than they start, so a revocation waits until they have answered.
 #pragma once
 
 #include <deque>
@@ -56,7 +60,7 @@ class ClientService final : ReadQueueHost {
   // Call at the start, and after a sync has replaced the store.
   [[nodiscard]] Result<void> load_state();
 
-  void handle_message(const std::string& client_name, const Message& message);
+  void handle_message(const std::string& client_name, const ClientKeys& client_keys, const Message& message);
   void handle_forwarded_response(const std::string& leader_name, ForwardedMessage forwarded) {
     forwarder_.handle_leader_message(leader_name, std::move(forwarded));
   }
@@ -73,9 +77,19 @@ class ClientService final : ReadQueueHost {
   [[nodiscard]] const std::shared_ptr<const client::proto::AccessPolicy>& get_access_policy() const {
     return policy_;
   }
+  // Also true if this leader has proposed the revocation.
+  [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const;
   [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
 
  private:
+  // A write, a change of the policy or of the map, or a membership request.
+  struct Change {
+    std::string client_name;
+    ClientKeys client_keys;
+    client::proto::Request request;
+    std::size_t size_bytes = 0;
+  };
+
   struct PendingWrite {
     std::string client_name;
     consensus::Position position;
@@ -85,14 +99,25 @@ class ClientService final : ReadQueueHost {
 
   [[nodiscard]] bool has_applied_current_term() const;
   void set_access_policy(std::shared_ptr<const client::proto::AccessPolicy> policy);
-  void answer_probe(const std::string& client_name, client::proto::Request request);
-  void propose_write(const std::string& client_name, client::proto::Request request, std::size_t size_bytes);
+  void answer_probe(const std::string& client_name, const ClientKeys& client_keys,
+                    client::proto::Request request);
+  // Answers the request and returns true if one of the keys is revoked.
+  bool refuse_revoked_client(const std::string& client_name, const ClientKeys& client_keys,
+                             const client::proto::Request& request);
+  void submit_change(Change change);
+  [[nodiscard]] bool can_start_change(const client::proto::Request& request) const;
+  void start_queued_changes();
+  void start_change(Change change);
+  // Errors: invalid_argument (the request would add to a full list of the applied policy).
+  [[nodiscard]] Result<void> check_policy_limits(const client::proto::Request& request) const;
+  void propose_write(Change write);
   void confirm_write(const PendingWrite& write, const Result<WriteResult>& result);
   void serve_membership_request(const std::string& client_name, const client::proto::Request& request);
   void serve_admin_request(const std::string& client_name, const client::proto::Request& request);
   void send_read_response(const std::string& client_name, const client::proto::Request& request,
                           const client::proto::Response& response);
 
+  Result<void> check_access(const PendingRead& read) const override;
   bool answer_from_memory(const PendingRead& read) override;
   client::proto::Response make_applied_response(const client::proto::Request& request) const override;
   void send_response(const std::string& client_name, const client::proto::Response& response) override;
@@ -119,7 +144,11 @@ class ClientService final : ReadQueueHost {
 
   std::optional<std::uint64_t> leadership_id_;  // Drawn at the first write of each term.
   RequestQuota write_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
-  std::deque<PendingWrite> writes_;
+  std::deque<PendingWrite> writes_;  // Only the last can change the policy.
+  RequestQuota queue_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
+  std::deque<Change> queued_changes_;
+  std::size_t service_call_count_ =
+      0;  // The requests that the map and membership services have not answered.
   ReadQueue reads_;
   ClientCounters counters_;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/peer_protocol.h"
@@ -10,6 +12,9 @@ namespace seqlink::monitor {
 namespace {
 
 constexpr std::string_view kRouteSeparator = "#>";
+// Precedes each key fingerprint after a client's name. Release 0.3.0 takes them as a part of the client's
+// instance, and returns them with the response.
+constexpr std::string_view kKeySeparator = "#=";
 
 // The envelope's metadata is the channel and the type of the client's message, and then the client's name.
 Message make_envelope(std::string_view cluster_id, PeerMessageKind kind, std::string_view client_name,
@@ -41,9 +46,13 @@ Result<ForwardedMessage> decode_forwarded_message(const Message& envelope) {
   if (metadata.size() <= 2 || static_cast<Channel>(metadata[0]) > client::kReadChannel ||
       is_forwarded_name(metadata))
     return make_error(ErrorCode::protocol_error, "a forwarded message has malformed metadata");
-  return ForwardedMessage{std::string(metadata.substr(2)),
+  std::vector<std::string> fields;
+  for (const auto field : std::views::split(metadata.substr(2), kKeySeparator))
+    fields.emplace_back(field.begin(), field.end());
+  return ForwardedMessage{fields.front(),
                           client::make_message(static_cast<client::MessageType>(metadata[1]),
-                                               envelope.payload, static_cast<Channel>(metadata[0]))};
+                                               envelope.payload, static_cast<Channel>(metadata[0])),
+                          {fields.begin() + 1, fields.end()}};
 }
 
 std::string make_forwarded_name(std::string_view client_name, std::string_view follower_name) {
@@ -76,6 +85,7 @@ ChannelState ClientOutput::get_read_channel_state(const std::string& client_name
 }
 
 Result<void> RequestForwarder::forward_request(const std::string& leader_name, const std::string& client_name,
+                                               const ClientKeys& client_keys,
                                                const client::proto::Request& request,
                                                const Message& message) {
   RequestKey key{client_name, request.request_number(), request.attempt()};
@@ -84,9 +94,10 @@ Result<void> RequestForwarder::forward_request(const std::string& leader_name, c
   if (!requests_.contains(key) && quota.try_admit_request(client_name, size_bytes)) {
     Message routed = message;
     routed.channel = client::kRequestChannel;
+    std::string sender = client_name;
+    for (const std::string& fingerprint : client_keys) sender.append(kKeySeparator).append(fingerprint);
     if (environment_.try_send_to_monitor(
-            leader_name,
-            make_envelope(cluster_id_, PeerMessageKind::forwarded_request, client_name, routed))) {
+            leader_name, make_envelope(cluster_id_, PeerMessageKind::forwarded_request, sender, routed))) {
       requests_[std::move(key)] = {leader_name, size_bytes, client::has_side_effect(request),
                                    request.has_watch(), environment_.get_time() + kResponseTimeout};
       return {};
@@ -98,7 +109,7 @@ Result<void> RequestForwarder::forward_request(const std::string& leader_name, c
 }
 
 void RequestForwarder::handle_leader_message(const std::string& leader_name, ForwardedMessage forwarded) {
-  auto& [client_name, message] = forwarded;
+  auto& [client_name, message, client_keys] = forwarded;
   if (client::get_message_type(message) == client::MessageType::watch_progress) {
     std::ignore = environment_.try_send_to_client(client_name, std::move(message));
     return;

@@ -1,7 +1,8 @@
 // Lets a client that cannot reach the leader work through a follower. Owned by the node's thread.
 //
-// The follower passes the client's messages on unchanged, with the client's name. The leader serves them like
-// any others, under the name CLIENT#>FOLLOWER, which no session can have and which holds the return route.
+// The follower passes the client's messages on unchanged, with the client's name and keys, because its own
+// revocations may be outdated. The leader serves them like any others, under the name CLIENT#>FOLLOWER, which
+// no session can have and which holds the return route.
 #pragma once
 
 #include <map>
@@ -10,12 +11,14 @@
 #include "client/protocol.pb.h"
 #include "monitor/environment.h"
 #include "monitor/service/request_quota.h"
+#include "monitor/state/access_policy.h"
 
 namespace seqlink::monitor {
 
 struct ForwardedMessage {
   std::string client_name;
   Message message;  // As the client sends or receives it.
+  ClientKeys client_keys;
 };
 
 // Errors: protocol_error.
@@ -52,6 +55,7 @@ class RequestForwarder {
 
   // `message` is the encoding of `request`. Errors: would_block.
   [[nodiscard]] Result<void> forward_request(const std::string& leader_name, const std::string& client_name,
+                                             const ClientKeys& client_keys,
                                              const client::proto::Request& request, const Message& message);
   void handle_leader_message(const std::string& leader_name, ForwardedMessage forwarded);
   // Answers the requests that are due by `time`, so that their clients retry.

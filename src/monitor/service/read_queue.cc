@@ -55,7 +55,7 @@ std::deque<PendingRead>& ReadQueue::get_confirmed_queue(const PendingRead& read)
   return read.request.has_watch() ? confirmed_watches_ : confirmed_reads_;
 }
 
-void ReadQueue::add_read(const std::string& client_name, Request request) {
+void ReadQueue::add_read(const std::string& client_name, ClientKeys client_keys, Request request) {
   const std::size_t size_bytes = request.ByteSizeLong();
   if (RequestQuota& quota = get_quota(request); !quota.try_admit_request(client_name, size_bytes)) {
     return host_.send_error(
@@ -65,7 +65,10 @@ void ReadQueue::add_read(const std::string& client_name, Request request) {
   }
   const Duration max_wait =
       std::min<Duration>(std::chrono::milliseconds(request.watch().max_wait_ms()), client::kMaxWatchWait);
-  PendingRead read{.client_name = client_name, .request = std::move(request), .size_bytes = size_bytes};
+  PendingRead read{.client_name = client_name,
+                   .request = std::move(request),
+                   .size_bytes = size_bytes,
+                   .client_keys = std::move(client_keys)};
   if (max_wait.count() > 0) read.wait_deadline = environment_.get_time() + max_wait;
   request_read_index(std::move(read));
 }
@@ -96,6 +99,15 @@ void ReadQueue::handle_applied_entry(const AppliedEntry& entry) {
   store_state_ = entry.state;
   recent_changes_.add_entry(store_state_.applied.index, entry.changed_key, entry.log_bytes);
   log_bytes_since_watch_progress_ += entry.log_bytes;
+}
+
+void ReadQueue::handle_policy_change() {
+  for (const auto& batch : running_batches_) {
+    if (!batch) continue;
+    for (PendingRead& read : *batch) {
+      if (const Result<void> access = host_.check_access(read); !access) read.denial = access.error();
+    }
+  }
 }
 
 void ReadQueue::expire_watches() {
@@ -158,7 +170,9 @@ void ReadQueue::start_read(PendingRead read, Batch& batch) {
   batch.step_count += kStepsPerRead;
   const ChannelState state = output_.get_read_channel_state(read.client_name);
   if (state == ChannelState::full && !read.request.has_find_leader()) return block_read(std::move(read));
-  if (state == ChannelState::closed || host_.answer_from_memory(read)) return release_read(read);
+  if (state == ChannelState::closed) return release_read(read);
+  if (const Result<void> access = host_.check_access(read); !access) return fail_read(read, access.error());
+  if (host_.answer_from_memory(read)) return release_read(read);
   if (read.request.has_watch()) return start_watch(std::move(read), batch);
   if (std::optional<Message> message = read_from_cache(read.request))
     return finish_read(std::move(read), {.message = std::move(message)}, /*may_wait=*/true);
@@ -241,8 +255,10 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
 void ReadQueue::start_batch(std::size_t lane_index, std::vector<PendingRead> reads) {
   const auto batch = std::make_shared<std::vector<PendingRead>>(std::move(reads));
   batch_states_[lane_index] = BatchState::running;
+  running_batches_[lane_index] = batch;
   const auto finish_batch = [this, lane_index, batch](Result<std::vector<ExecutedRead>> results) {
     const bool may_wait = std::exchange(batch_states_[lane_index], BatchState::none) == BatchState::running;
+    running_batches_[lane_index].reset();
     const std::size_t served_count = results ? results->size() : 0;
     // If the batch reached its byte limit, the clients that it served go to the end of the queue.
     std::set<std::string> served_clients;
@@ -268,11 +284,13 @@ void ReadQueue::start_batch(std::size_t lane_index, std::vector<PendingRead> rea
 
 void ReadQueue::finish_read(PendingRead read, ExecutedRead result, bool may_wait) {
   // A follower can apply an entry before it has overwritten another with that index in its durable log.
-  if (!may_wait && read.request.has_watch()) return fail_read(read);
+  // Its store can also be ahead of the access policy that it knows.
+  if (!may_wait) return fail_read(read);
+  if (read.denial) return fail_read(read, *read.denial);
   if (!result.message) {
     host_.send_response(read.client_name, result.response);
   } else if (!output_.try_send_message(read.client_name, std::move(*result.message))) {
-    return may_wait ? block_read(std::move(read)) : fail_read(read);
+    return block_read(std::move(read));
   }
   release_read(read);
 }

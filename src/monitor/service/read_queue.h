@@ -3,6 +3,10 @@
 //
 // Invariant: a response is either in the messenger's bounded send queue or does not exist. If that queue has
 // no space, the response is discarded and the request, which is small, runs again later.
+//
+// A batch takes its snapshot at some time between its start and its end, so each access policy in that
+// interval must permit its reads. The leader proposes no write between a change of the policy and its apply,
+// so a snapshot holds no value that follows a policy which the node's thread has not seen.
 #pragma once
 
 #include <deque>
@@ -19,6 +23,8 @@ class ReadQueueHost {
  public:
   virtual ~ReadQueueHost() = default;
 
+  // Checks the client's keys and grants against the applied policy.
+  [[nodiscard]] virtual Result<void> check_access(const PendingRead& read) const = 0;
   // Called when the applied state is recent enough for `read`. Returns false if it needs the store.
   [[nodiscard]] virtual bool answer_from_memory(const PendingRead& read) = 0;
   // An OK response with the index and the position of the applied state.
@@ -54,9 +60,10 @@ class ReadQueue {
 
   // Call at the start, and after a sync has replaced the store.
   void set_store_state(const StoreState& state);
-  void add_read(const std::string& client_name, client::proto::Request request);
+  void add_read(const std::string& client_name, ClientKeys client_keys, client::proto::Request request);
   void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed);
   void handle_applied_entry(const AppliedEntry& entry);
+  void handle_policy_change();
   // Requests a read index for the watches whose wait has ended, so that their answer proves a quorum.
   void expire_watches();
   // Answers or starts the confirmed reads that the store has reached.
@@ -113,6 +120,7 @@ class ReadQueue {
 
   enum class BatchState { none, running, running_after_lost_leadership };
   std::array<BatchState, kReadLanes.size()> batch_states_{};
+  std::array<std::shared_ptr<std::vector<PendingRead>>, kReadLanes.size()> running_batches_;
 };
 
 }  // namespace seqlink::monitor

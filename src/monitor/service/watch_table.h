@@ -12,6 +12,7 @@
 
 #include "client/protocol.pb.h"
 #include "monitor/service/recent_changes.h"
+#include "monitor/state/access_policy.h"
 
 namespace seqlink::monitor {
 
@@ -23,6 +24,9 @@ struct PendingRead {
   ChangePlan plan;          // Of a Watch, while it is in a batch.
   consensus::ReadId id;
   consensus::LogIndex index;  // Known once the read is confirmed.
+  ClientKeys client_keys;
+  // Set if the client has lost its access while the read was in a batch. The batch's lane does not read it.
+  std::optional<Error> denial;
 };
 
 // The take functions remove and return watches.

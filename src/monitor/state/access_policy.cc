@@ -122,6 +122,8 @@ bool needs_grant(std::string_view certificate_name, const Request& request) {
 }
 
 GrantTable::GrantTable(const AccessPolicy& policy) {
+  for (const Revocation& revocation : policy.revocations())
+    revoked_keys_.insert(revocation.key_fingerprint());
   for (const Grant& grant : policy.grants()) {
     if (grant.name().ends_with('*')) {
       wildcard_grants_.emplace_back(grant).mutable_name()->pop_back();
@@ -129,6 +131,16 @@ GrantTable::GrantTable(const AccessPolicy& policy) {
       grants_by_name_.emplace(grant.name(), grant);
     }
   }
+}
+
+Result<void> GrantTable::check_keys(const ClientKeys& keys) const {
+  for (const std::string& key : keys) {
+    if (is_key_revoked(key)) {
+      return make_error(ErrorCode::unavailable,
+                        fmt::format("the certificate of this connection is revoked (key {})", key));
+    }
+  }
+  return {};
 }
 
 Result<void> GrantTable::check_access(std::string_view certificate_name, const Request& request) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/protocol.pb.h"
 #include "monitor/storage/store.h"
@@ -27,6 +28,9 @@ inline constexpr std::size_t kMaxRevocationListBytes = std::size_t{1} << 20;
 // Whether the request touches keys that `certificate_name` can access only through a grant.
 [[nodiscard]] bool needs_grant(std::string_view certificate_name, const client::proto::Request& request);
 
+// The key fingerprints of the certificate chain with which a client has connected.
+using ClientKeys = std::vector<std::string>;
+
 class GrantTable {
  public:
   GrantTable() = default;
@@ -35,8 +39,14 @@ class GrantTable {
   // Errors: permission_denied, which names the missing grant.
   [[nodiscard]] Result<void> check_access(std::string_view certificate_name,
                                           const client::proto::Request& request) const;
+  [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const {
+    return revoked_keys_.contains(key_fingerprint);
+  }
+  // Errors: unavailable, so that a client whose certificate was renewed retries on its next connection.
+  [[nodiscard]] Result<void> check_keys(const ClientKeys& keys) const;
 
  private:
+  std::set<std::string> revoked_keys_;
   std::multimap<std::string, client::proto::Grant, std::less<>> grants_by_name_;
   std::vector<client::proto::Grant> wildcard_grants_;
 };

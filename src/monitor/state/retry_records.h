@@ -36,6 +36,9 @@ inline constexpr std::size_t kMaxPagesPerClient = 4096;
 // Errors that are not storage errors, for which `apply_write` is not called: outcome_unknown (the client has
 // declared the request finished), would_block (the client has kMaxPagesPerClient pages), timed_out
 // (first_seen_index is below the expiry floor).
+// The leader must not propose a write that `apply_write` refuses: the client's finished results are then
+// deleted without its first_pending_number being stored. Every release does that, so a change would diverge
+// the stores.
 [[nodiscard]] Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdentity& identity,
                                              consensus::LogIndex index,
                                              const std::function<Result<WriteResult>()>& apply_write);

@@ -21,20 +21,20 @@ class NodeCluster::Machine final : public Environment {
         {id_, static_cast<std::size_t>(monitor_name.back() - '0'), std::move(message)});
   }
   void send_to_client(const std::string& /*client_name*/, Message message) override {
-    if (map::is_map_message(message)) return;
+    if (map::is_map_message(message)) return cluster_.client_map_messages.push_back(std::move(message));
     require_value(
         client::decode_message(message, client::MessageType::response, cluster_.responses_.emplace_back()));
   }
   // One queue for all lanes. `work` and `done` are separate steps, so that a crash can fall between them.
-  void run_in_background(Lane /*lane*/, std::function<void()> work, std::function<void()> done) override {
-    tasks.push_back(std::move(work));
-    tasks.push_back(std::move(done));
+  void run_in_background(Lane lane, std::function<void()> work, std::function<void()> done) override {
+    tasks.emplace_back(lane, std::move(work));
+    tasks.emplace_back(lane, std::move(done));
   }
   void write_log(LogLevel /*level*/, std::string_view text) override { log.append(text).push_back('\n'); }
 
   MemoryDisk disk;
   std::unique_ptr<Node> node;
-  std::deque<std::function<void()>> tasks;
+  std::deque<std::pair<Lane, std::function<void()>>> tasks;
   std::string log;
 
  private:
@@ -81,13 +81,18 @@ void NodeCluster::start_monitor(std::size_t id, const std::optional<MemoryDiskIm
 }
 
 bool NodeCluster::run_background_task() {
-  const auto machine = std::ranges::find_if(machines_, [](const auto& each) { return !each->tasks.empty(); });
-  if (machine == machines_.end()) return false;
-  const std::function<void()> task = std::move((*machine)->tasks.front());
-  (*machine)->tasks.pop_front();
-  task();
-  (*machine)->node->flush();
-  return true;
+  for (std::size_t id = 0; id < machines_.size(); ++id) {
+    auto& tasks = machines_[id]->tasks;
+    const auto next = std::ranges::find_if(
+        tasks, [&](const auto& task) { return !stalled_lanes.contains({id, task.first}); });
+    if (next == tasks.end()) continue;
+    const std::function<void()> task = std::move(next->second);
+    tasks.erase(next);
+    task();
+    get_node(id).flush();
+    return true;
+  }
+  return false;
 }
 
 void NodeCluster::run_step() {
@@ -146,9 +151,9 @@ void NodeCluster::wait_for_convergence() {
 }
 
 void NodeCluster::submit_request(std::size_t id, const client::proto::Request& request,
-                                 const std::string& client_name) {
-  get_node(id).handle_client_message(client_name,
-                                     client::encode_message(client::MessageType::request, request));
+                                 const std::string& client_name, const ClientKeys& client_keys) {
+  get_node(id).handle_client_message(
+      client_name, client::encode_message(client::MessageType::request, request), client_keys);
   get_node(id).flush();
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <random>
+#include <set>
 
 #include "monitor/node.h"
 #include "support/monitor/memory_disk.h"
@@ -49,7 +50,7 @@ class NodeCluster {
   void wait_for_convergence();
 
   void submit_request(std::size_t id, const client::proto::Request& request,
-                      const std::string& client_name = "admin.0#1");
+                      const std::string& client_name = "admin.0#1", const ClientKeys& client_keys = {});
   client::proto::Response wait_for_response();
   client::proto::Response execute_request(std::size_t id, const client::proto::Request& request);
   // Commits `count` new keys.
@@ -58,6 +59,8 @@ class NodeCluster {
   // Returns whether to deliver the packet, which it may change.
   std::function<bool(Packet&)> filter_packet;
   std::deque<Packet> packets;
+  std::set<std::pair<std::size_t, Lane>> stalled_lanes;  // The tasks of such a monitor and lane wait.
+  std::vector<Message> client_map_messages;
 
  private:
   class Machine;

@@ -1,0 +1,195 @@
+// Access is decided in log order and for the client's key, whichever monitor the client reaches.
+#include "client/membership.pb.h"
+#include "unit/monitor/node_cluster.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using namespace std::chrono_literals;
+using client::proto::Request;
+using client::proto::Response;
+
+constexpr const char* kTenant = "client.tenant#1";
+constexpr const char* kLeakedAdmin = "admin.leaked#1";
+
+class AccessOrderTest : public testing::Test {
+ protected:
+  AccessOrderTest() { cluster.run_for(1s); }
+
+  Request make_request() { return make_write(++request_count, "key", "value"); }
+
+  Request make_grant(bool is_added, const std::string& prefix = "pool/") {
+    Request request = make_request();
+    client::proto::ChangeAccess& change = *request.mutable_change_access();
+    client::proto::Grant& grant = is_added ? *change.mutable_add_grant() : *change.mutable_remove_grant();
+    grant.set_name("client.tenant");
+    grant.set_prefix(prefix);
+    grant.set_can_write(true);
+    return request;
+  }
+
+  Request make_revocation() {
+    Request request = make_request();
+    request.mutable_change_access()->mutable_revoke_certificate()->set_key_fingerprint(leaked_keys.back());
+    return request;
+  }
+
+  Request make_map_request(map::proto::AdminRequest::Operation operation) {
+    Request request = make_request();
+    request.mutable_admin()->set_operation(operation);
+    return request;
+  }
+
+  void send_boot(std::size_t id, const std::string& name, const ClientKeys& keys) {
+    map::proto::MapMessage body;
+    map::proto::DaemonStatus& status = *body.mutable_status();
+    status.set_name(name);
+    status.set_incarnation(1);
+    status.set_request(map::proto::DaemonStatus::BOOT);
+    status.set_host("host.0");
+    status.set_ip("192.0.2.1");
+    status.set_port(7000);
+    cluster.get_node(id).handle_client_message(name + "#1", map::encode_map_message(body), keys);
+  }
+
+  bool answers_subscriber(std::size_t id) {
+    map::proto::MapMessage body;
+    body.mutable_subscription();
+    cluster.client_map_messages.clear();
+    cluster.get_node(id).handle_client_message(kTenant, map::encode_map_message(body));
+    return !cluster.client_map_messages.empty();
+  }
+
+  Response call_leader(const Request& request) { return cluster.execute_request(leader, request); }
+
+  NodeCluster cluster;
+  const std::size_t leader = cluster.wait_for_leader();
+  const std::size_t follower = (leader + 1) % 3;
+  const ClientKeys leaked_keys{std::string(64, 'a'), std::string(64, 'b')};
+  std::uint64_t request_count = 0;
+};
+
+TEST_F(AccessOrderTest, RefusedGrantKeepsTheRetryRecordsOfItsClient) {
+  const auto make_large_grant = [&] {
+    return make_grant(true, std::to_string(request_count) + std::string(4000, 'p'));
+  };
+  while (call_leader(make_large_grant()).code() == client::proto::OK) ASSERT_LT(request_count, 1000);
+  const Request first_write = make_write(++request_count, "key", "first");
+  ASSERT_TRUE(call_leader(first_write).is_applied());
+  request_count += kResultsPerPage;
+  EXPECT_THAT(call_leader(make_large_grant()).error_message(), HasSubstr("grants reach the limit"));
+  ASSERT_TRUE(call_leader(make_write(1, "key", "second", 'b')).is_applied());
+  call_leader(first_write);
+  EXPECT_EQ(call_leader(make_get(++request_count, "key")).entries(0).value(), "second");
+}
+
+TEST_F(AccessOrderTest, WriteBehindTheUnappliedRemovalOfItsGrantIsDenied) {
+  ASSERT_TRUE(call_leader(make_grant(true)).is_applied());
+  cluster.submit_request(leader, make_grant(false));
+  cluster.submit_request(leader, make_write(1, "pool/a", "late", 't'), kTenant);
+  EXPECT_TRUE(cluster.wait_for_response().is_applied());
+  EXPECT_EQ(cluster.wait_for_response().code(), client::proto::PERMISSION_DENIED);
+  EXPECT_EQ(call_leader(make_get(++request_count, "pool/a")).entries_size(), 0);
+}
+
+TEST_F(AccessOrderTest, ChangesBehindTheUnappliedRevocationOfTheirKeyAreRefused) {
+  client::proto::MembershipRequest removal;
+  removal.set_operation(client::proto::MembershipRequest::REMOVE);
+  removal.set_name(NodeCluster::get_name(follower));
+  cluster.submit_request(leader, make_revocation());
+  Request membership = make_request();
+  membership.set_membership(removal.SerializeAsString());
+  for (const Request& request : {membership, make_request(), make_grant(true),
+                                 make_map_request(map::proto::AdminRequest::START_MAINTENANCE)}) {
+    cluster.submit_request(leader, request, kLeakedAdmin, leaked_keys);
+  }
+  send_boot(leader, "daemon.0", leaked_keys);
+  EXPECT_TRUE(cluster.wait_for_response().is_applied());
+  for (int count = 0; count < 4; ++count)
+    EXPECT_THAT(cluster.wait_for_response().error_message(), HasSubstr("is revoked"));
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_node(leader).get_map_summary().epoch.value, 0);
+}
+
+TEST_F(AccessOrderTest, AdmittedMapChangesDoNotFollowTheRevocationOfTheirKey) {
+  // This epoch delays the next.
+  ASSERT_EQ(call_leader(make_map_request(map::proto::AdminRequest::START_MAINTENANCE)).index(), 1);
+  cluster.submit_request(leader, make_map_request(map::proto::AdminRequest::END_MAINTENANCE), kLeakedAdmin,
+                         leaked_keys);
+  cluster.submit_request(leader, make_revocation());
+  EXPECT_TRUE(cluster.wait_for_response().has_admin());
+  EXPECT_TRUE(cluster.wait_for_response().is_applied());
+}
+
+TEST_F(AccessOrderTest, AdmittedBootDoesNotFollowTheRevocationOfItsKey) {
+  ASSERT_EQ(call_leader(make_map_request(map::proto::AdminRequest::START_MAINTENANCE)).index(), 1);
+  send_boot(leader, "daemon.0", leaked_keys);
+  ASSERT_TRUE(call_leader(make_revocation()).is_applied());
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_node(leader).get_map_summary().up_count, 0);
+}
+
+TEST_F(AccessOrderTest, ReadGetsNoValueFromBetweenTheRemovalAndTheReturnOfItsGrant) {
+  ASSERT_TRUE(call_leader(make_grant(true)).is_applied());
+  Request list;
+  list.mutable_list()->set_prefix("pool/");
+  for (const Lane lane : kReadLanes) cluster.stalled_lanes.emplace(leader, lane);
+  cluster.submit_request(leader, list, kTenant);
+  cluster.run_for(20ms);
+  ASSERT_TRUE(call_leader(make_grant(false)).is_applied());
+  ASSERT_TRUE(call_leader(make_write(++request_count, "pool/secret", "value")).is_applied());
+  cluster.stalled_lanes.clear();
+  cluster.run_step();  // The snapshot.
+  for (const Lane lane : kReadLanes) cluster.stalled_lanes.emplace(leader, lane);
+  ASSERT_TRUE(call_leader(make_write(++request_count, "pool/secret", std::nullopt)).is_applied());
+  ASSERT_TRUE(call_leader(make_grant(true)).is_applied());
+  cluster.stalled_lanes.clear();
+  const Response response = cluster.wait_for_response();
+  EXPECT_EQ(response.code(), client::proto::PERMISSION_DENIED);
+  EXPECT_EQ(response.entries_size(), 0);
+}
+
+TEST_F(AccessOrderTest, LeaderRefusesARevokedKeyThatALaggingFollowerAccepts) {
+  const auto submit_to_follower = [&](Request request, const ClientKeys& keys) {
+    request.set_unreachable_leader(NodeCluster::get_name(leader));
+    cluster.submit_request(follower, request, kLeakedAdmin, keys);
+  };
+  Request watch = make_request();
+  watch.mutable_watch()->set_max_wait_ms(5000);
+  submit_to_follower(watch, leaked_keys);
+  cluster.run_for(20ms);
+  cluster.stalled_lanes.emplace(follower, Lane::apply);
+  ASSERT_TRUE(call_leader(make_revocation()).is_applied());
+  ASSERT_TRUE(call_leader(make_request()).is_applied());
+  EXPECT_THAT(cluster.wait_for_response().error_message(), HasSubstr("is revoked"));
+  for (const Request& request : {make_request(), make_get(++request_count, "key"), make_grant(true),
+                                 make_map_request(map::proto::AdminRequest::START_MAINTENANCE)}) {
+    submit_to_follower(request, leaked_keys);
+    EXPECT_THAT(cluster.wait_for_response().error_message(), HasSubstr("is revoked"));
+  }
+  // The same name with a renewed certificate.
+  submit_to_follower(make_request(), {leaked_keys.front()});
+  EXPECT_TRUE(cluster.wait_for_response().is_applied());
+
+  send_boot(follower, "daemon.0", leaked_keys);
+  send_boot(follower, "daemon.1", {leaked_keys.front()});
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_node(leader).get_map_summary().up_count, 1);
+}
+
+TEST_F(AccessOrderTest, FollowerServesNoSubscriberWhileItLacksARevocation) {
+  cluster.stalled_lanes.emplace(follower, Lane::apply);
+  ASSERT_TRUE(call_leader(make_request()).is_applied());
+  cluster.run_for(2s);
+  EXPECT_TRUE(answers_subscriber(follower));
+  ASSERT_TRUE(call_leader(make_revocation()).is_applied());
+  cluster.run_for(2s);
+  EXPECT_FALSE(answers_subscriber(follower));
+  EXPECT_TRUE(answers_subscriber((leader + 2) % 3));
+  cluster.stalled_lanes.clear();
+  cluster.run_for(1s);
+  EXPECT_TRUE(answers_subscriber(follower));
+}
+
+}  // namespace
+}  // namespace seqlink::monitor
