@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <charconv>
 #include <deque>
+#include <map>
 #include <mutex>
 #include <random>
 
@@ -46,6 +47,9 @@ struct Segment {
   LogIndex highest_index;
 };
 
+// By segment number: the complete writes, followed by the missing seal.
+using UnsealedSegments = std::map<std::uint64_t, std::string>;
+
 class SegmentLog final : public LogStorage {
  public:
   SegmentLog(fs::path directory, std::uint64_t segment_bytes)
@@ -69,13 +73,18 @@ class SegmentLog final : public LogStorage {
     }
     if (error) return make_read_error("list", directory_, error.value());
     std::ranges::sort(numbers);
-    if (!numbers.empty()) SEQLINK_RETURN_IF_ERROR(drop_cached_pages(numbers.back(), mode));
-    for (const std::uint64_t number : numbers) SEQLINK_RETURN_IF_ERROR(load_segment(number));
+    UnsealedSegments unsealed;
+    for (const std::uint64_t number : numbers) SEQLINK_RETURN_IF_ERROR(load_segment(number, unsealed));
     if (segments_.empty()) {
       return make_error(ErrorCode::corrupt_data, fmt::format("{} holds no valid write", directory_.string()));
     }
     end_.segment_number = numbers.back();
-    return {};
+    if (mode == OpenMode::read_only) return {};
+    // A write without a seal may be only in the page cache. If its fdatasync failed, Linux has marked those
+    // pages clean, so only a new file is certain to make them durable.
+    for (const auto& [number, contents] : unsealed)
+      SEQLINK_RETURN_IF_ERROR(write_file_atomically(get_path(number), contents, 0600));
+    return sync_directory(directory_);  // The previous process may have ended in that loop.
   }
 
   Result<void> reconcile_with_store(consensus::Position applied) override {
@@ -136,19 +145,6 @@ class SegmentLog final : public LogStorage {
                                   get_path(position.segment_number).string(), position.offset));
   }
 
-  // The previous process may have ended before its last fdatasync, or because that failed. After a failure,
-  // Linux keeps the pages that the disk lacks in its cache as clean ones, so no later fdatasync writes them.
-  Result<void> drop_cached_pages(std::uint64_t number, OpenMode mode) const {
-    const fs::path path = get_path(number);
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file) return make_read_error("open", path, errno);
-    if (mode != OpenMode::read_only && ::fdatasync(file.get()) != 0)
-      return make_system_error("fdatasync " + path.string());
-    if (const int error_number = ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED))
-      return make_system_error("drop the cached pages of " + path.string(), error_number);
-    return {};
-  }
-
   Result<void> verify_last_write(LogIndex applied_index) const {
     const auto record = ProgressFile::read_record(directory_ / kLastWriteFileName);
     SEQLINK_RETURN_IF_ERROR(record);
@@ -194,11 +190,12 @@ class SegmentLog final : public LogStorage {
     });
   }
 
-  Result<void> load_segment(std::uint64_t number) {
+  Result<void> load_segment(std::uint64_t number, UnsealedSegments& unsealed) {
     const Result<std::string> contents = read_file(get_path(number));
     SEQLINK_RETURN_IF_ERROR(contents);
     std::string_view input = *contents;
     SegmentOffset position{number, 0};
+    SegmentOffset write_start = position;
     SegmentOffset write_end = position;
     std::vector<LogRecord> records;
     while (const std::optional<LogRecord> record = consume_log_record(input, position)) {
@@ -211,12 +208,16 @@ class SegmentLog final : public LogStorage {
       if (record->write_number != write_number_ + 1)
         truncate_extents_after(metadata_.settled_index.value_or(LogIndex{}));
       add_write(std::exchange(records, {}), *metadata);
-      write_end = position;
+      write_start = std::exchange(write_end, position);
     }
     if (contains_later_write(std::string_view(*contents).substr(write_end.offset), write_end)) {
       return make_checksum_error(position);
     }
-    if (write_end.offset == 0) spare_numbers_.push_back(number);
+    if (write_end.offset == 0) {
+      spare_numbers_.push_back(number);
+    } else if (!contains_later_write(std::string_view(*contents).substr(write_start.offset), write_start)) {
+      unsealed[number] = contents->substr(0, write_end.offset) + encode_log_seal(write_end);
+    }
     return {};
   }
 
@@ -309,7 +310,13 @@ class SegmentLog final : public LogStorage {
       buffer_.append(kPaddingBytes, '\0');
       last_evicted_page_ = {};
     }
-    SEQLINK_RETURN_IF_ERROR(write_at_end(buffer_).and_then([&] { return sync_file(); }));
+    if (Result<void> written = write_at_end(buffer_).and_then([&] { return sync_file(); }); !written) {
+      // Once the pages of a failed write have left the cache, ext4 can fail every read of them until a
+      // remount.
+      if (::ftruncate(file_.get(), static_cast<off_t>(end_.offset)) == 0)
+        std::ignore = write_at_end(encode_log_seal(end_));
+      return written;
+    }
     file_bytes_ = std::max(file_bytes_, end_.offset + buffer_.size());
     end_.offset += byte_count;
     last_write_time_ = Clock::now();  // Not its start: a slow disk must not look idle.

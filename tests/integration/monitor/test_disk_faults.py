@@ -1,5 +1,6 @@
 """What a monitor and the offline commands make of a disk that has lost files or writes, or was mixed up."""
 
+import ctypes
 import json
 import os
 import shutil
@@ -12,6 +13,7 @@ import pytest
 from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, wait_until
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
+CLONE_NEWNS = 0x20000
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 
@@ -83,6 +85,10 @@ def truncate_before(path, text):
 
 @pytest.fixture
 def mount_volume(process_group):
+    """Mounts in a private namespace of this process, so that a killed test leaves no mount."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNS) != 0:
+        pytest.skip("needs a mount namespace")
+    run_program("mount", "--make-rprivate", "/")
     mount_points = []
 
     def mount(*arguments):
@@ -95,6 +101,42 @@ def mount_volume(process_group):
     process_group.kill_processes()
     for mount_point in reversed(mount_points):
         subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
+
+
+@needs_root
+@pytest.mark.skipif(not shutil.which("mkfs.ext4"), reason="needs mkfs.ext4")
+def test_write_whose_fdatasync_failed_is_not_taken_from_the_page_cache(cluster, tmp_path, mount_volume):
+    # A thin volume whose metadata and journal are provisioned, so that only the writeback of file data fails.
+    pool = tmp_path / "pool"
+    pool.mkdir()
+    mount_volume("-t", "tmpfs", "-o", "size=32m", "tmpfs", pool)
+    run_program("truncate", "-s", "120M", pool / "volume")
+    run_program("mkfs.ext4", "-q", "-b", "4096", "-N", "256", "-J", "size=4", pool / "volume")
+    run_program("fallocate", "-l", "6M", pool / "volume")
+    cluster.data_directory.rename(tmp_path / "initial")
+    cluster.data_directory.mkdir()
+    mount_volume("-o", "loop", pool / "volume", cluster.data_directory)
+    shutil.copytree(tmp_path / "initial", cluster.data_directory, dirs_exist_ok=True)
+    cluster.start_monitor()
+    cluster.put_value("before")
+
+    with (pool / "filler").open("wb") as filler:
+        subprocess.run(["cat", "/dev/zero"], stdout=filler, stderr=subprocess.DEVNULL)
+    command = [SEQLINK, "kv", "put", "failed", "--file=-", "--timeout=3", "--directory", cluster.directory]
+
+    def write_until_exit():
+        subprocess.run(command, input=b"x" * (8 << 20), capture_output=True)
+        return cluster.monitor.child.poll() is not None
+
+    wait_until(write_until_exit)
+    cluster.monitor.assert_exit_status(1)
+    assert "fdatasync" in cluster.monitor.read_errors()
+    (pool / "filler").unlink()
+
+    cluster.write_in_one_run("later", signal_number=signal.SIGKILL)
+    run_program("umount", cluster.data_directory)
+    mount_volume("-o", "loop", pool / "volume", cluster.data_directory)
+    cluster.assert_serves_keys(["before", "later"])
 
 
 def test_gap_in_the_log_below_the_store_costs_nothing(cluster, tmp_path):

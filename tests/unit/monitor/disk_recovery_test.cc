@@ -1,6 +1,4 @@
 // What a start and a backup make of lost writes and interrupted replays, on real files.
-#include <fcntl.h>
-
 #include <fstream>
 
 #include "common/file.h"
@@ -128,26 +126,18 @@ TEST_F(DiskRecoveryTest, EntriesAfterAGapAreNotAttachedToTheStoreOfAnotherLeader
   EXPECT_EQ(get_error_code(take_backup(ReplayLimit::whole_log)), ErrorCode::corrupt_data);
 }
 
-TEST_F(DiskRecoveryTest, StartReadsTheLastSegmentFromTheDisk) {
-  const auto count_disk_read_bytes = [](const std::function<void()>& action) {
-    const auto get_total_bytes = [] {
-      const std::string text = require_value(read_file("/proc/thread-self/io"));
-      return std::stoull(text.substr(text.find(' ', text.find("read_bytes"))));
-    };
-    const std::uint64_t initial_bytes = get_total_bytes();
-    action();
-    return get_total_bytes() - initial_bytes;
-  };
-  if (!fs::exists("/proc/thread-self/io")) GTEST_SKIP() << "the kernel has no I/O accounting";
-  write_log_through(10'000);
+// The old file stands for pages that no fdatasync will write.
+TEST_F(DiskRecoveryTest, StartCopiesAWriteWithoutASealToANewFile) {
+  write_log_through(3, 3);
   const fs::path path = list_segments().back();
-  const std::uint64_t uncached_bytes = count_disk_read_bytes([&] {
-    ::posix_fadvise(FileDescriptor(::open(path.c_str(), O_RDONLY)).get(), 0, 0, POSIX_FADV_DONTNEED);
-    require_value(read_file(path));
-  });
-  if (uncached_bytes == 0) GTEST_SKIP() << "the temporary directory is not on a disk";
-  EXPECT_GE(count_disk_read_bytes([&] { require_value(disk->open_log({1}, OpenMode::read_write)); }),
-            uncached_bytes / 2);
+  fs::create_hard_link(path, directory / "original");
+  restart_volume();
+  ASSERT_TRUE(fs::equivalent(path, directory / "original"));
+
+  fs::resize_file(path, require_value(read_file(path)).rfind("SQLG"));
+  restart_volume();
+  fs::resize_file(directory / "original", 0);
+  EXPECT_EQ(require_value(take_backup()), 3);
 }
 
 TEST_F(DiskRecoveryTest, BackupAfterAnInterruptedReplayHoldsEveryAppliedEntry) {
