@@ -14,6 +14,7 @@
 #include "monitor/directory_owner.h"
 #include "monitor/offline/backup.h"
 #include "monitor/offline/offline.h"
+#include "monitor/server/peer_groups.h"
 #include "monitor/server/server.h"
 #include "monitor/storage/rocksdb_disk.h"
 #include "seqlink/secure_memory.h"
@@ -56,7 +57,7 @@ Result<void> run_monitor(const Arguments& arguments) {
     limit.rlim_cur = limit.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &limit);
   }
-  transport::warn_about_low_limits(kFullSizeDaemonCount);
+  transport::warn_about_low_limits(kFullSizeDaemonCount, get_min_descriptor_limit(kFullSizeDaemonCount));
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);

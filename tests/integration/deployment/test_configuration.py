@@ -65,6 +65,18 @@ def test_invalid_value_names_its_line(tmp_path, name, text):
     assert f"seqlink.toml:{len(path.read_text().splitlines())}:" in result.stderr
 
 
+@pytest.mark.parametrize("limit", [4096, 6399, 6400])
+def test_monitor_warns_of_a_descriptor_limit_below_its_daemons_share(process_group, tmp_path, limit):
+    cluster = init_cluster(tmp_path / "cluster")
+    monitor = process_group.start_program(
+        "prlimit", f"--nofile={limit}", *COMMANDS["monitor.0"], "--config", cluster / "monitor.0/seqlink.toml"
+    )
+    run_json(cluster, "kv", "list", "--timeout=100")
+    monitor.child.terminate()
+    monitor.assert_exit_status(0)
+    assert (f"is {limit}, and 2400 connections need 6400" in monitor.read_errors()) == (limit < 6400)
+
+
 def test_invalid_edit_does_not_block_a_renewal(process_group, tmp_path):
     cluster = init_cluster(tmp_path / "cluster")
     [monitor] = start_monitors(process_group, cluster)
