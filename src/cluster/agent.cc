@@ -46,6 +46,9 @@ Agent::Agent(AgentConfig config, AgentHost& host, TimePoint now)
 
 void Agent::handle_message(const std::string& monitor_name, const Message& message, TimePoint now) {
   const MapSubscriber::Event event = subscriber_.handle_message(monitor_name, message, now);
+  const bool has_map =
+      event.changes || (event.heartbeat && event.heartbeat->epoch() <= map_.get_epoch().value);
+  if (has_map && !min_boot_incarnation_ && state_ == MemberState::booting) start_boot(now);
   if (event.changes) handle_map_changes(*event.changes, now);
   if (event.heartbeat) observer_.set_queried_daemons(*event.heartbeat);
   if (event.history_error && state_ != MemberState::retired)
@@ -63,7 +66,8 @@ void Agent::handle_map_changes(const MapChanges& changes, TimePoint now) {
   }
   const map::MapEntry* own_entry = map_.find_entry(config_.name);
   if (std::ranges::count(changes, own_entry) > 0 &&
-      (own_entry->address != config_.address || (recovery_ && own_entry->state == DaemonState::down))) {
+      (state_ == MemberState::booting || own_entry->address != config_.address ||
+       (recovery_ && own_entry->state == DaemonState::down))) {
     next_status_time_ = now;  // The leader ignores a request that precedes the entry's latest change.
   }
   host_.report_map_changes(changes);
@@ -77,10 +81,15 @@ void Agent::follow_own_entry(TimePoint now) {
   const bool is_own_entry = entry != nullptr && entry->incarnation == config_.incarnation &&
                             entry->boot_nonce == config_.boot_nonce;
   const bool is_member = is_own_entry && entry->state != DaemonState::retired;
-  if (state_ == MemberState::booting) continue_boot(is_member, now);
-  if (entry == nullptr || (state_ == MemberState::booting && !is_member)) return;
+  if (state_ == MemberState::booting && (is_member || entry == nullptr || !is_boot_superseded(*entry))) {
+    continue_boot(is_member, now);
+    if (!is_member) return;
+  }
+  if (entry == nullptr) return;
 
-  if (!is_own_entry) {
+  const bool is_own_retirement =
+      entry->boot_nonce == config_.boot_nonce && entry->state == DaemonState::retired;
+  if (!is_own_entry && !is_own_retirement) {
     end_incarnation(StateCause::boot,
                     fmt::format("another process booted under this name at {}", to_string(entry->address)),
                     now);
@@ -95,6 +104,22 @@ void Agent::follow_own_entry(TimePoint now) {
   } else if (!recovery_ || recovery_->down_epoch != entry->state_epoch) {
     start_recovery(*entry, now);
   }
+}
+
+void Agent::start_boot(TimePoint now) {
+  min_boot_incarnation_ = std::max(config_.incarnation, map_.get_boot_floor(config_.name).get_next());
+  set_state(MemberState::booting);
+  next_status_time_ = now;
+}
+
+// The leader accepts BOOT only from a process that has seen the latest entry, so this decides every boot.
+// Precondition: `entry` does not show this incarnation as a member.
+bool Agent::is_boot_superseded(const map::MapEntry& entry) const {
+  const bool is_own_process = entry.boot_nonce == config_.boot_nonce;
+  if (is_boot_automatic_ && (!is_own_process || entry.cause != StateCause::down_timeout)) return true;
+  // This boot has committed and was retired, or may have committed and was replaced. A lower incarnation is
+  // that of a predecessor, whose boot was still in progress.
+  return min_boot_incarnation_ && entry.incarnation >= *min_boot_incarnation_;
 }
 
 void Agent::continue_boot(bool is_committed, TimePoint now) {
@@ -126,8 +151,13 @@ void Agent::end_incarnation(StateCause cause, std::string_view explanation, Time
   recovery_.reset();
   // This resets every session, and the messenger connects to no daemon until the next boot is committed.
   advance_incarnation(now);
+  is_boot_automatic_ = notice.is_booting_again;
   should_boot_again_ = notice.is_booting_again && is_incarnation_ended_;
-  set_state(notice.is_booting_again && !is_incarnation_ended_ ? MemberState::booting : MemberState::retired);
+  if (notice.is_booting_again && !is_incarnation_ended_) {
+    start_boot(now);
+  } else {
+    set_state(MemberState::retired);
+  }
   host_.report_retirement(notice);
 }
 
@@ -141,7 +171,7 @@ void Agent::advance_incarnation(TimePoint now) {
   }
   config_.incarnation = *incarnation;
   next_status_time_ = now;
-  if (std::exchange(should_boot_again_, false)) boot_again(now);
+  if (std::exchange(should_boot_again_, false) && !is_shutting_down_) start_boot(now);
 }
 
 void Agent::start_recovery(const map::MapEntry& entry, TimePoint now) {
@@ -181,8 +211,8 @@ void Agent::set_state(MemberState state) {
 
 void Agent::boot_again(TimePoint now) {
   if (state_ != MemberState::retired || is_shutting_down_) return;
-  set_state(MemberState::booting);
-  next_status_time_ = now;
+  is_boot_automatic_ = should_boot_again_ = false;
+  start_boot(now);
 }
 
 void Agent::set_address(const Address& address, TimePoint now) {
@@ -259,7 +289,7 @@ TimePoint Agent::get_next_deadline() const {
 DaemonStatus::Request Agent::get_request() const {
   if (is_shutting_down_) return DaemonStatus::MARK_DOWN;
   if (is_incarnation_ended_ || config_.address.ip.empty()) return DaemonStatus::NONE;
-  if (state_ == MemberState::booting) return DaemonStatus::BOOT;
+  if (state_ == MemberState::booting) return min_boot_incarnation_ ? DaemonStatus::BOOT : DaemonStatus::NONE;
   return recovery_ && recovery_->has_reached_peers ? DaemonStatus::MARK_UP : DaemonStatus::NONE;
 }
 

@@ -96,6 +96,8 @@ class Agent {
 
   void handle_map_changes(const MapChanges& changes, TimePoint now);
   void follow_own_entry(TimePoint now);
+  void start_boot(TimePoint now);
+  [[nodiscard]] bool is_boot_superseded(const map::MapEntry& entry) const;
   void continue_boot(bool is_committed, TimePoint now);
   void end_incarnation(StateCause cause, std::string_view explanation, TimePoint now);
   void advance_incarnation(TimePoint now);
@@ -119,6 +121,9 @@ class Agent {
   // config_.incarnation has ended, and the next one could not be stored yet.
   bool is_incarnation_ended_ = false;
   bool should_boot_again_ = false;  // Once the next incarnation is stored.
+  bool is_boot_automatic_ = false;  // The retirement by down_timeout justifies it, not the application.
+  // The lowest incarnation that this boot can commit. Empty until the first map, which BOOT waits for.
+  std::optional<Incarnation> min_boot_incarnation_;
 
   TimePoint next_status_time_;
   std::uint64_t status_sequence_ = 0;

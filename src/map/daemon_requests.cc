@@ -31,6 +31,8 @@ std::optional<MapEntry> make_boot_entry(const DaemonMap& map, const DaemonStatus
   apply_metadata(status.metadata(), entry);
   const MapEntry* previous = map.find_entry(status.name());
   if (previous == nullptr) return entry;
+  // A delayed request, or one from a stale map, must not undo a later boot or retirement.
+  if (status.map_epoch() < previous->changed_epoch.value) return std::nullopt;
   entry.is_held = previous->is_held;
   if (entry.is_held) return change_state(entry, DaemonState::down, StateCause::hold, epoch);
   // The fault that retired this process may persist, and a new incarnation is no evidence of its end.

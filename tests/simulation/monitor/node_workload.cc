@@ -270,6 +270,14 @@ void NodeWorkload::submit_boot(Cluster& cluster) {
   status.set_boot_nonce(boot_count_);
   status.set_request(map::proto::DaemonStatus::BOOT);
   status.set_host("host");
+  // A daemon gets the map before its boot. With an epoch that a leader lacks, it would be retired instead.
+  std::optional<MapEpoch> map_epoch;
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
+    if (!cluster.is_leading(id)) continue;
+    const MapEpoch epoch = processes_[id]->get_node().get_map_summary().epoch;
+    map_epoch = std::min(epoch, map_epoch.value_or(epoch));
+  }
+  status.set_map_epoch(map_epoch.value_or(MapEpoch{}).value);
   status.set_ip("192.0.2.1");
   status.set_port(7000);
   send_to_any_leader(cluster, status.name() + "#1", map::encode_map_message(body));

@@ -1,4 +1,4 @@
-seqlink_add_test(agent_test LABEL unit SOURCES address_checker_test.cc agent_test.cc overload_detector_test.cc
+seqlink_add_test(agent_test LABEL unit SOURCES address_checker_test.cc agent_test.cc boot_test.cc overload_detector_test.cc
                  peer_observer_test.cc
                  LIBRARIES seqlink::cluster_agent)
 seqlink_add_test(address_prober_test LABEL unit SOURCES address_prober_test.cc

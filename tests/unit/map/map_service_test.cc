@@ -74,7 +74,9 @@ class MapServiceTest : public testing::Test, public MapHost {
   }
 
   void boot_daemon(const std::string& name, std::uint64_t incarnation = 10) {
-    send_status(make_boot(name, incarnation));
+    DaemonStatus status = make_boot(name, incarnation);
+    status.set_map_epoch(service.get_summary().epoch.value);
+    send_status(status);
     commit_proposals();
   }
 

@@ -1,0 +1,198 @@
+// Boots of several processes of one name, whose statuses and maps arrive late.
+#include <gmock/gmock.h>
+
+#include "cluster/agent.h"
+#include "map/daemon_requests.h"
+#include "map/map_message.h"
+
+namespace seqlink::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr const char* kName = "daemon.0";
+
+class Process : public AgentHost {
+ public:
+  Process(std::uint64_t incarnation, std::uint64_t boot_nonce) : incarnation_{incarnation} {
+    agent.emplace(AgentConfig{.name = kName,
+                              .host = "host",
+                              .address = {"10.0.0.1", 7000},
+                              .incarnation = incarnation_,
+                              .boot_nonce = boot_nonce,
+                              .monitor_names = {"monitor.0"}},
+                  static_cast<AgentHost&>(*this), now_);
+  }
+
+  map::proto::DaemonStatus take_next_status() {
+    while (!status_) {
+      now_ = std::max(now_, agent->get_next_deadline());
+      agent->handle_timeout(now_);
+    }
+    return std::exchange(status_, std::nullopt).value();
+  }
+
+  void receive_map(const map::DaemonMap& monitor_map) {
+    map::proto::MapMessage body;
+    if (monitor_map.get_epoch() > map_.get_epoch()) {
+      *body.mutable_update() = monitor_map.make_update(map_.get_epoch());
+      agent->handle_message("monitor.0", map::encode_map_message(body), now_);
+    }
+    body.mutable_heartbeat()->set_epoch(monitor_map.get_epoch().value);
+    agent->handle_message("monitor.0", map::encode_map_message(body), now_);
+  }
+
+  std::optional<Agent> agent;
+  std::vector<StateCause> retirement_causes;
+  bool is_disk_full = false;
+
+ private:
+  void send_to_monitor(const std::string& /*monitor_name*/, const Message& message) override {
+    status_ = map::decode_map_message(message.payload.get_text()).value().status();
+  }
+  void close_monitor_session(const std::string& /*monitor_name*/) override {}
+  [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
+  Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) override {
+    return map_.apply_update(update);
+  }
+  [[nodiscard]] std::vector<SessionStatus> list_sessions() const override { return {}; }
+  [[nodiscard]] MessengerMetrics get_thread_metrics() const override { return {}; }
+  void set_closely_observed(const std::string& /*name*/, bool /*is_observed*/) override {}
+  void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}
+  void mark_joined() override {}
+  Result<Incarnation> advance_incarnation(Incarnation floor) override {
+    if (is_disk_full) return make_error(ErrorCode::io_error, "the disk is full");
+    return incarnation_ = std::max(incarnation_, floor).get_next();
+  }
+  void report_map_changes(const MapChanges& /*changes*/) override {}
+  void report_state(MemberState /*state*/) override {}
+  void report_join(Incarnation /*incarnation*/) override {}
+  void report_mark_down(StateCause /*cause*/) override {}
+  void report_retirement(const RetirementNotice& notice) override {
+    retirement_causes.push_back(notice.cause);
+  }
+
+  Incarnation incarnation_;
+  TimePoint now_;
+  map::DaemonMap map_;
+  std::optional<map::proto::DaemonStatus> status_;
+};
+
+class BootTest : public testing::Test {
+ protected:
+  void commit_entry(const map::MapEntry& entry) {
+    map::proto::MapUpdate update;
+    update.set_base_epoch(leader_map.get_epoch().value);
+    update.set_epoch(leader_map.get_epoch().value + 1);
+    update.add_records(map::encode_record(entry));
+    ASSERT_TRUE(leader_map.apply_update(update));
+  }
+
+  void handle_status(const map::proto::DaemonStatus& status) {
+    if (const auto entry = map::make_requested_entry(leader_map, status)) commit_entry(*entry);
+  }
+
+  // Returns the first BOOT of `process`, which the leader has not received.
+  map::proto::DaemonStatus take_boot_request(Process& process) const {
+    for (int count = 0; count < 5; ++count) {
+      auto status = process.take_next_status();
+      if (status.request() == map::proto::DaemonStatus::BOOT) return status;
+      process.receive_map(leader_map);
+    }
+    ADD_FAILURE() << "the process sends no BOOT";
+    return {};
+  }
+
+  void exchange_statuses(Process& process) {
+    for (int count = 0; count < 5; ++count) {
+      handle_status(process.take_next_status());
+      process.receive_map(leader_map);
+    }
+  }
+
+  void retire_daemon(StateCause cause) {
+    commit_entry(
+        map::change_state(get_entry(), DaemonState::retired, cause, leader_map.get_epoch().get_next()));
+  }
+
+  void expect_owner(std::uint64_t boot_nonce) const {
+    EXPECT_EQ(get_entry().boot_nonce, boot_nonce);
+    EXPECT_EQ(get_entry().state, DaemonState::up);
+  }
+
+  [[nodiscard]] const map::MapEntry& get_entry() const { return *leader_map.find_entry(kName); }
+
+  map::DaemonMap leader_map;
+  Process old_process{1000, 1};
+  Process new_process{10, 2};  // Its clock is behind, and its disk is empty.
+};
+
+TEST_F(BootTest, StaleDownTimeoutDoesNotRetireTheReplacement) {
+  exchange_statuses(old_process);
+  retire_daemon(StateCause::down_timeout);
+  old_process.receive_map(leader_map);
+  exchange_statuses(new_process);
+  exchange_statuses(old_process);
+  expect_owner(2);
+  EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::down_timeout, StateCause::boot));
+}
+
+TEST_F(BootTest, AutomaticBootThatWaitedForItsDiskDoesNotUndoALaterRetirement) {
+  exchange_statuses(old_process);
+  retire_daemon(StateCause::down_timeout);
+  old_process.is_disk_full = true;
+  exchange_statuses(old_process);
+  retire_daemon(StateCause::administrator);
+  exchange_statuses(old_process);
+  old_process.is_disk_full = false;
+  exchange_statuses(old_process);
+  EXPECT_EQ(get_entry().state, DaemonState::retired);
+  EXPECT_THAT(old_process.retirement_causes,
+              ElementsAre(StateCause::down_timeout, StateCause::administrator));
+}
+
+TEST_F(BootTest, UnseenBootDoesNotUndoItsRetirement) {
+  handle_status(take_boot_request(old_process));
+  retire_daemon(StateCause::administrator);
+  exchange_statuses(old_process);
+  EXPECT_EQ(get_entry().state, DaemonState::retired);
+  EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::administrator));
+
+  old_process.agent.value().boot_again({});
+  exchange_statuses(old_process);
+  expect_owner(1);
+}
+
+TEST_F(BootTest, UnseenBootDoesNotRetireTheReplacement) {
+  handle_status(take_boot_request(old_process));
+  exchange_statuses(new_process);
+  exchange_statuses(old_process);
+  expect_owner(2);
+  EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::boot));
+
+  old_process.agent.value().boot_again({});
+  exchange_statuses(old_process);
+  expect_owner(1);
+}
+
+TEST_F(BootTest, DelayedBootDoesNotRetireTheSuccessor) {
+  const auto delayed_status = take_boot_request(old_process);
+  exchange_statuses(new_process);
+  handle_status(delayed_status);
+  expect_owner(2);
+}
+
+TEST_F(BootTest, SuccessorBootsAfterTheLateBootOfItsPredecessor) {
+  const auto delayed_status = take_boot_request(old_process);
+  Process successor(1001, 3);
+  const auto overtaken_status = take_boot_request(successor);
+  handle_status(delayed_status);
+  handle_status(overtaken_status);
+  exchange_statuses(successor);
+  expect_owner(3);
+  EXPECT_THAT(successor.retirement_causes, IsEmpty());
+}
+
+}  // namespace
+}  // namespace seqlink::cluster
