@@ -136,6 +136,7 @@ TEST_F(AccessTest, ClientThatSawALostWriteGetsAnErrorInsteadOfOldData) {
   save_disk_image("monitor.0");
   unwrap_result(client->put_value("key", "lost"));
   roll_back_disk("monitor.0");
+  remove_write_marker("monitor.0");
   start_process("monitor.0");
   const auto result = client->get_value("key");
   ASSERT_FALSE(result);

@@ -223,6 +223,7 @@ TEST_F(ClusterMemberTest, IsRetiredIfTheMonitorsHaveLostAnEpochThatItHasSeen) {
   const MapEpoch epoch = unwrap_result(get_client().mark_daemons_down({"daemon.0"}));
   wait_until("the recovery", [&] { return observer.member->get_map_epoch() > epoch; });
   roll_back_disk("monitor.0");
+  remove_write_marker("monitor.0");
   start_process("monitor.0");
   wait_until("on_retired", [&] { return observer.retirement_count == 1; });
   EXPECT_THAT(run_seqlink({"daemon", "list"}).standard_output, HasSubstr("history_lost"));

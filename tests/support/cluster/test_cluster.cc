@@ -113,6 +113,14 @@ void ClusterTest::roll_back_disk(const std::string& name) {
            fs::copy_options::recursive | fs::copy_options::copy_symlinks);
 }
 
+void ClusterTest::remove_write_marker(const std::string& name) {
+  const std::string data_path = fs::canonical(layout_.get_data_directory(name)).string() + '\0';
+  for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator("/dev/shm"), {})) {
+    if (!path.filename().string().starts_with("seqlink-write-marker-")) continue;
+    if (read_file(path).value_or("").find(data_path) != std::string::npos) fs::remove(path);
+  }
+}
+
 void ClusterTest::wait_until(std::string_view description, const std::function<bool()>& condition) {
   const TimePoint deadline = Clock::now() + kTimeout;
   while (!condition()) {

@@ -52,6 +52,8 @@ class ClusterTest : public ::testing::Test {
   void save_disk_image(const std::string& name);
   // Kills the process and restores the saved image.
   void roll_back_disk(const std::string& name);
+  // As a reboot does, so that a stopped monitor has no evidence of a rollback.
+  void remove_write_marker(const std::string& name);
 
   // Polls `condition`, and fails the test after kTimeout.
   void wait_until(std::string_view description, const std::function<bool()>& condition);
