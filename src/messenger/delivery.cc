@@ -5,6 +5,7 @@
 #include "messenger/event_dispatch.h"
 #include "messenger/peer_link.h"
 #include "messenger/pending_delivery.h"
+#include "messenger/runtime.h"
 
 namespace seqlink {
 namespace detail {
@@ -45,8 +46,21 @@ void PendingDelivery::end_deferral(session::Peer& peer) {
 }
 
 void PendingDelivery::release_if_finished(session::Peer& peer, ReleasedBy released_by) {
-  if (is_confirmed_ && deferral_count_ == 0 && !std::exchange(is_released_, true))
-    peer.release_message(*handle, channel, sequence, released_by);
+  if (!is_confirmed_ || deferral_count_ > 0 || std::exchange(is_released_, true)) return;
+  source_.reset();
+  peer.release_message(*handle, channel, sequence, released_by);
+}
+
+std::weak_ptr<const session::MessageSource> PendingDelivery::get_source() {
+  const PeerLink& link = *handle->link;
+  return link.inspect_peer([&](const session::Peer&) {
+    if (!source_ && !is_released_) {
+      const session::MemoryBudget& inbox =
+          *link.get_runtime().get_peer_settings(link.get_loop()).inbox_budget;
+      source_ = std::make_shared<session::MessageSource>(session::MessageSource{inbox.get_pressure()});
+    }
+    return std::weak_ptr(source_);
+  });
 }
 
 }  // namespace detail

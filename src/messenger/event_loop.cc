@@ -341,7 +341,8 @@ TimePoint EventLoop::get_next_tick_time() const {
 
 void EventLoop::handle_timers(TimePoint now) {
   const Duration dispatch_stall = get_dispatch_stall(now);
-  visit_links(link_table_.list_due_links(now),
+  const bool ticks_all_links = session::Peer::should_probe_idle_peers(peer_settings_);
+  visit_links(link_table_.list_due_links(ticks_all_links ? TimePoint::max() : now),
               [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
   last_tick_at_ = now;
 }

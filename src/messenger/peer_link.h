@@ -59,7 +59,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
 
   // For Session. Without a deadline, send_message does not wait.
   [[nodiscard]] SendResult send_message(SessionHandle& session, const Message& message,
-                                        std::optional<TimePoint> deadline);
+                                        std::optional<TimePoint> deadline,
+                                        session::Retry retry = session::Retry::when_writable);
   // Runs `attempt` like update_peer, and again after each writable event for as long as it gets would_block.
   [[nodiscard]] Expected<void, ErrorCode> retry_until_writable(
       SessionHandle& session, TimePoint deadline,

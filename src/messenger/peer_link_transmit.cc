@@ -18,13 +18,13 @@ static_assert(kLoopRecordsPerSend <= kMaxRecordsPerSend);
 }  // namespace
 
 SendResult PeerLink::send_message(SessionHandle& session, const Message& message,
-                                  std::optional<TimePoint> deadline) {
+                                  std::optional<TimePoint> deadline, session::Retry retry) {
   prefetch_object(this);
   prefetch_object(&session);
   const MutexLock lock(mutex_);
   prefetch_object(active_, sizeof(LinkConnection) / 2);  // With the key for sending.
   while (!is_shutting_down_) {
-    const SendResult result = peer_.send_message(session, message);
+    const SendResult result = peer_.send_message(session, message, retry);
     const bool is_refused = !result && result.error() == ErrorCode::would_block;
     is_refused ? finish_refusal() : finish_update();
     if (!is_refused || !deadline) return result;

@@ -10,12 +10,33 @@ namespace {
 
 using session::is_refusal;
 using session::Overdraft;
+using session::Retry;
 
 // A message that is deferred on `channel` stops only the handlers of lower channels.
 Overdraft get_overdraft_of_thread(Channel channel) {
   if (EventLoop::get_current() == nullptr) return Overdraft::none;
   const PendingDelivery* delivery = get_running_delivery();
   return delivery != nullptr && delivery->channel < channel ? Overdraft::unlimited : Overdraft::one_message;
+}
+
+session::DeferralGate& get_deferral_gate(const SessionHandle& handle) {
+  return handle.link->get_runtime()
+      .get_peer_settings(handle.link->get_loop())
+      .send_budget->get_deferral_gate();
+}
+
+// The running handler may belong to another peer group or messenger than `target`. The gate of that one must
+// close too, or nothing would limit what its handlers defer.
+void extend_gate_closure(const SessionHandle& target) {
+  if (const PendingDelivery* delivery = get_running_delivery())
+    get_deferral_gate(target).extend_closure(get_deferral_gate(*delivery->handle), delivery->channel);
+}
+
+void exempt_source(const PendingDelivery& source, Duration target_stall_time) {
+  if (target_stall_time == Duration::zero()) return;
+  source.handle->link->update_peer([&](session::Peer& peer) {
+    peer.exempt_request(*source.handle, source.channel, source.sequence, target_stall_time);
+  });
 }
 
 }  // namespace
@@ -42,15 +63,22 @@ void SessionHandle::update_pause(session::Peer& peer, Channel channel) {
 
 Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, PendingDelivery& source,
                                                        Duration max_wait) {
-  const SendResult result = link->send_message(*this, message, std::nullopt);
+  const SendResult result = link->send_message(*this, message, std::nullopt, Retry::by_deferral);
   if (result) return {};
   if (!is_refusal(result.error())) return tl::unexpected(result.error());
   // The holds begin first, because the dispatch thread may end them as soon as the message is queued.
   const session::DeferralHolds holds{std::make_shared<PauseHold>(source),
-                                     ConfirmationHold::create(source, shared_from_this())};
-  return link->retry_until_writable(*this, make_deadline(max_wait), [&](session::Peer& peer) {
+                                     ConfirmationHold::create(source, shared_from_this()),
+                                     source.get_source(), source.handle.get() == this};
+  Duration stall_time{};
+  const auto deferral = link->retry_until_writable(*this, make_deadline(max_wait), [&](session::Peer& peer) {
+    stall_time = peer.get_stall_time(*this, message.channel);
     return peer.send_or_defer(*this, message, holds, get_overdraft_of_thread(message.channel));
   });
+  if (!deferral) return deferral;
+  extend_gate_closure(*this);
+  if (!holds.is_for_source_session) exempt_source(source, stall_time);
+  return {};
 }
 
 CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCallback callback,
@@ -59,10 +87,15 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
   const TimePoint deadline = timeout < kMaxTimeout ? make_deadline(timeout) : TimePoint::max();
   Expected<session::CallId, ErrorCode> call_id;
   Duration stall_time{};
+  std::weak_ptr<const session::MessageSource> message_source;
+  if (source != nullptr) message_source = source->get_source();
   const auto try_start = [&](session::Peer& peer, const session::DeferralHolds* holds, Overdraft overdraft) {
     advance_call_timer(deadline);
-    call_id = peer.start_call(*this, request, deadline, callback, holds, overdraft);
-    if (call_id && source != nullptr) stall_time = peer.get_stall_time(*this, request.channel);
+    call_id = peer.start_call(*this, request, deadline, callback, holds, overdraft,
+                              source != nullptr ? Retry::by_deferral : Retry::when_writable);
+    if (!call_id || source == nullptr) return;
+    calls.set_source(*call_id, request.channel, message_source);
+    stall_time = peer.get_stall_time(*this, request.channel);
   };
   link->update_peer([&](session::Peer& peer) { try_start(peer, nullptr, Overdraft::none); });
   if (!call_id && is_refusal(call_id.error()) && source != nullptr) {
@@ -75,13 +108,10 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
               [&](session::CallId started_id) { confirmation_hold->set_call(peer, started_id); });
         });
     if (!result) return tl::unexpected(result.error());
+    extend_gate_closure(*this);
   }
   if (!call_id) return tl::unexpected(call_id.error());
-  if (stall_time > Duration::zero()) {
-    source->handle->link->update_peer([&](session::Peer& peer) {
-      peer.exempt_request(*source->handle, source->channel, source->sequence, stall_time);
-    });
-  }
+  if (source != nullptr) exempt_source(*source, stall_time);
   return {weak_from_this(), call_id->value};
 }
 

@@ -4,6 +4,7 @@
 // code and the owner holds a lock.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 #include <set>
@@ -11,6 +12,7 @@
 
 #include "seqlink/messenger.h"
 #include "session/call_tag.h"
+#include "session/message_source.h"
 
 namespace seqlink::session {
 
@@ -30,6 +32,38 @@ class CallTable {
     deadlines_.insert(deadlines_.end(), std::move(spare_deadline_));
   }
 
+  // The call is on `channel`, and `source` waits for its result. Has no effect if the call has ended.
+  void set_source(CallId id, Channel channel, const std::weak_ptr<const MessageSource>& source) {
+    const auto entry = calls_.find(id);
+    if (entry == calls_.end()) return;
+    entry->second.channel = channel;
+    entry->second.source = source;
+    source_inboxes_.add_source(source);
+    source_channels_.set(channel);
+  }
+
+  // These two can also count the sources of calls that have ended.
+  [[nodiscard]] bool has_sources() const { return source_channels_.any(); }
+  [[nodiscard]] bool is_source_under_pressure(Channel channel) const {
+    return source_channels_[channel] && source_inboxes_.is_under_pressure();
+  }
+
+  // Returns the calls on `channel` whose sources block an inbox. The caller ends them.
+  [[nodiscard]] std::vector<CallId> take_blocking_calls(Channel channel) {
+    std::vector<CallId> ids;
+    if (!source_channels_[channel] || !source_inboxes_.is_blocked()) return ids;
+    source_channels_.reset(channel);
+    for (const auto& [id, call] : calls_) {
+      if (call.channel != channel || call.source.expired()) continue;
+      if (is_blocking_inbox(call.source)) {
+        ids.push_back(id);
+      } else {
+        source_channels_.set(channel);
+      }
+    }
+    return ids;
+  }
+
   [[nodiscard]] std::size_t get_call_count() const { return calls_.size(); }
   [[nodiscard]] bool has_call(CallId id) const { return calls_.contains(id); }
 
@@ -39,6 +73,8 @@ class CallTable {
     if (!node) return nullptr;
     spare_deadline_ = deadlines_.extract({node.mapped().deadline, id});
     spare_call_ = std::move(node);
+    spare_call_.mapped().source.reset();
+    if (calls_.empty()) source_channels_.reset();
     return std::exchange(spare_call_.mapped().callback, nullptr);
   }
 
@@ -60,6 +96,8 @@ class CallTable {
   struct Call {
     TimePoint deadline;
     CallCallback callback;
+    Channel channel = 0;  // Set with the source.
+    std::weak_ptr<const MessageSource> source;
   };
 
   std::map<CallId, Call> calls_;
@@ -68,6 +106,8 @@ class CallTable {
   decltype(calls_)::node_type spare_call_;
   decltype(deadlines_)::node_type spare_deadline_;
   CallId last_id_;
+  SourceInboxes source_inboxes_;
+  std::bitset<kChannelCount> source_channels_;
 };
 
 }  // namespace seqlink::session

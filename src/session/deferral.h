@@ -14,6 +14,8 @@ namespace seqlink::session {
 struct DeferralHolds {
   std::shared_ptr<void> pause;         // Of that message's channel.
   std::shared_ptr<void> confirmation;  // Delays that message's release.
+  std::weak_ptr<const MessageSource> source;
+  bool is_for_source_session = false;  // The deferred message goes to the sender of that message.
 };
 
 // How far a deferred message may take the send queues beyond their limit. Only a thread that cannot wait
@@ -21,8 +23,11 @@ struct DeferralHolds {
 enum class Overdraft : std::uint8_t {
   none,
   one_message,
-  unlimited,  // For the handler of a lower channel, because its dispatch then stops.
+  unlimited,  // For the handler of a lower channel. The host then calls DeferralGate::extend_closure.
 };
+
+// What a sender does after a refusal.
+enum class Retry : std::uint8_t { when_writable, by_deferral };
 
 struct DeferredMessage {
   Message message;
@@ -35,8 +40,11 @@ struct DeferredMessage {
 struct DeferredQueue {
   std::list<DeferredMessage> messages;
   std::size_t call_count = 0;         // Calls that are not withdrawn.
-  std::size_t new_call_count = 0;     // Calls that were deferred since the peer was last found stuck.
+  std::uint64_t unpaused_ticket = 0;  // The newest message when the peer was last found stalled.
+  SourceInboxes source_inboxes;       // Of the messages that are not calls.
   std::vector<CallId> overdue_calls;  // Their deadline passed while a withdrawn call was first.
+  std::uint64_t refusal_ticket = 0;   // The newest message when this queue refused a sender, or 0.
+  bool is_senders_turn = false;       // The messages up to that one have been accepted.
 
   [[nodiscard]] bool is_first_withdrawn() const { return !messages.empty() && messages.front().is_withdrawn; }
 };

@@ -10,11 +10,18 @@ using namespace std::chrono_literals;
 
 // Until then, a large message keeps its turn while slow handlers hold the memory that it needs.
 constexpr Duration kAbandonTimeout = 10s;
+// A backlog that would take longer is slow. With the defaults, a link of 1 Gbit/s drains the largest in about
+// 3 s.
+constexpr Duration kMaxDrainTime = 8s;
+// Above kStuckTimeout, so that a backlog stays slow after each of its rare acceptances.
+constexpr Duration kMaxBacklogLag = 2 * kStuckTimeout;
 
 Activity get_activity(const PeerLiveness& peer, Duration stall_time) {
   if (!peer.is_connected() || stall_time >= kAbandonTimeout) return Activity::abandoned;
   // Memory that goes to a client which has stopped too returns by its eviction.
-  if (!peer.is_responsive() && (peer.is_client() || stall_time >= kStallTimeout)) return Activity::abandoned;
+  if (!peer.is_responsive() &&
+      (peer.is_client() || std::max(stall_time, peer.get_unanswered_time()) >= kStallTimeout))
+    return Activity::abandoned;
   return stall_time >= kStallTimeout ? Activity::stalled : Activity::active;
 }
 
@@ -23,7 +30,8 @@ Activity get_activity(const PeerLiveness& peer, Duration stall_time) {
 MemoryAccount::~MemoryAccount() {
   is_closed_ = true;
   cancel_wait();
-  if (deferred_bytes_ > 0) remove_deferred_bytes(deferred_bytes_);
+  update_blocked(0);
+  if (backlog_.bytes > 0) remove_deferred_bytes(backlog_.bytes);
   if (used_bytes_ > 0) remove_used_bytes(used_bytes_);
   shrink_to(0);
 }
@@ -51,19 +59,46 @@ void MemoryAccount::add_stalled_bytes(std::size_t bytes) {
 }
 
 void MemoryAccount::add_deferred_bytes(std::size_t bytes) {
-  deferred_bytes_ += bytes;
   budget_.add_used_bytes(bytes);
-  budget_.gate_.add_deferred_bytes(channel_, bytes);
-  budget_.gate_.update_gate(budget_.used_bytes_);
+  set_backlog(backlog_.bytes + bytes, backlog_.state);
 }
 
 void MemoryAccount::remove_deferred_bytes(std::size_t bytes) {
-  deferred_bytes_ -= bytes;
-  budget_.gate_.remove_deferred_bytes(channel_, bytes);
+  const double removed_part = static_cast<double>(bytes) / static_cast<double>(backlog_.bytes);
+  backlog_lag_ -= std::min(backlog_lag_, std::chrono::duration_cast<Duration>(kMaxDrainTime * removed_part));
   budget_.remove_used_bytes(bytes);
-  budget_.gate_.update_gate(budget_.used_bytes_);
+  set_backlog(backlog_.bytes - bytes,
+              backlog_lag_ < kStuckTimeout ? Backlog::State::draining : backlog_.state);
   const MutexLock lock(budget_.mutex_);
   budget_.serve_waiters();
+}
+
+bool MemoryAccount::is_backlog_full(std::size_t bytes) const {
+  return (backlog_.bytes > 0 && budget_.is_short() &&
+          backlog_.bytes + bytes > budget_.get_max_backlog_bytes()) ||
+         (backlog_.state != Backlog::State::draining && budget_.is_full());
+}
+
+void MemoryAccount::set_backlog(std::size_t bytes, Backlog::State state) {
+  const std::size_t hysteresis_bytes = backlog_.is_oversized ? budget_.limit_bytes_ / 64 : 0;
+  const bool may_be_oversized =
+      bytes > backlog_.bytes ? backlog_.bytes > 0 : backlog_.is_oversized && bytes > 0;
+  const Backlog backlog{
+      bytes, state,
+      may_be_oversized && budget_.is_short() && bytes + hysteresis_bytes > budget_.get_max_backlog_bytes()};
+  budget_.gate_->replace_backlog(channel_, std::exchange(backlog_, backlog), backlog);
+  budget_.update_gate();
+}
+
+void MemoryAccount::update_backlog_state(const PeerLiveness& peer, Duration elapsed) {
+  if (backlog_.bytes == 0) return;
+  backlog_lag_ = std::min(kMaxBacklogLag, backlog_lag_ + elapsed);
+  const Duration stall_time = std::max(stall_time_, peer.get_unanswered_time());
+  Backlog::State state = backlog_lag_ < kStuckTimeout ? Backlog::State::draining : Backlog::State::slow;
+  if (stall_time >= kStuckTimeout) state = Backlog::State::stuck;
+  // The backlog of a client that has stopped ends by its eviction, once it keeps another session waiting.
+  if (peer.is_client() && stall_time >= kStallTimeout) state = Backlog::State::draining;
+  set_backlog(backlog_.bytes, state);
 }
 
 void MemoryAccount::take_share() {
@@ -89,6 +124,7 @@ void MemoryAccount::set_pool_bytes(std::size_t bytes) {
     loan.active_bytes =
         subtract_saturating(loan.queued_bytes, subtract_saturating(stalled_bytes_, overtaken_bytes_));
   if (activity_ != Activity::active && bytes > 0) loan.stalled_share_bytes = share_bytes_;
+  if (stall_time_ >= kStuckTimeout) loan.stuck_bytes = bytes;
   budget_.replace_loan(channel_, std::exchange(loan_, loan), loan);
 }
 
@@ -118,8 +154,8 @@ bool MemoryAccount::try_grow_by(std::size_t bytes, bool is_ready) {
   const MutexLock lock(budget_.mutex_);
   take_share();
   const std::size_t missing_bytes = subtract_saturating(capacity, get_capacity());
-  if (missing_bytes > budget_.get_free_bytes(channel_, deferred_bytes_ > 0)) return false;
-  if (missing_bytes > 0 && capacity > get_standing_bytes()) {
+  if (missing_bytes > budget_.get_free_bytes(channel_, backlog_.bytes > 0)) return false;
+  if (missing_bytes > 0 && capacity > get_standing_bytes() && !is_flushing_backlog_) {
     if (!fits_window(bytes, is_ready)) return false;
     if (budget_.is_contended(channel_) || !budget_.fits_active_limit(channel_, missing_bytes)) return false;
   }
@@ -180,7 +216,7 @@ MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, st
   auto& waiters = budget_.channels_[channel_].waiters;
   const auto entry = waiters.try_emplace(ticket_, Waiter{&handler}).first;
   Waiter& waiter = entry->second;
-  const std::tuple request(bytes, min_bytes, is_ready, deferred_bytes_ > 0);
+  const std::tuple request(bytes, min_bytes, is_ready, backlog_.bytes > 0);
   if (auto queued = std::tie(waiter.bytes, waiter.min_bytes, waiter.is_ready, waiter.is_deferred);
       waiter.state == Waiter::State::queued && queued != request) {
     queued = request;
@@ -220,8 +256,14 @@ void MemoryAccount::dismiss_waiters() {
 void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool may_exempt, Duration elapsed,
                                 TimePoint now) {
   is_peer_silent_ = !peer.is_responsive() && (peer.is_connected() || stall_time_ >= kStuckTimeout);
-  if (!is_blocked && !is_borrowing()) return record_progress();
-  if (!std::exchange(has_progress_, false)) stall_time_ += elapsed;
+  const bool is_idle = !is_blocked && !is_borrowing() && !(is_awaited_ && used_bytes_ > 0);
+  if (is_idle) {
+    record_progress();
+  } else if (!std::exchange(has_progress_, false)) {
+    stall_time_ += elapsed;
+  }
+  update_backlog_state(peer, elapsed);
+  if (is_idle) return;
   const Activity activity = get_activity(peer, stall_time_);
   if (activity_ == Activity::active && activity == Activity::stalled && may_exempt)
     stalled_bytes_ = used_bytes_;
@@ -232,6 +274,19 @@ void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool 
   activity_ = activity;
   set_pool_bytes(loan_.pool_bytes);  // The standing bytes follow the number of sessions.
   budget_.serve_waiters();
+}
+
+void MemoryAccount::update_blocked(std::size_t bytes) {
+  const auto has_no_room_beside_stalls = [&] {
+    const std::size_t active_bytes = budget_.active_bytes_;
+    return budget_.is_short(active_bytes) ||
+           budget_.pool_bytes_ + bytes > budget_.watermarks_[channel_] + active_bytes;
+  };
+  // The first tick may only have met the round trip of a request for credit.
+  const bool is_blocked =
+      std::exchange(had_waiting_sender_, bytes > 0) && bytes > 0 && has_no_room_beside_stalls();
+  if (std::exchange(is_blocked_, is_blocked) == is_blocked) return;
+  is_blocked ? ++budget_.pressure_->blocked_count : --budget_.pressure_->blocked_count;
 }
 
 void MemoryAccount::set_activity(Activity activity) {
@@ -270,6 +325,7 @@ void MemoryAccount::record_rejection() {
 void MemoryAccount::close_account() {
   is_closed_ = true;
   cancel_wait();
+  update_blocked(0);
   shrink_to(used_bytes_);
   set_activity(Activity::abandoned);
 }

@@ -32,10 +32,14 @@ class MemoryAccount {
   // Deferred messages count toward the budget, and need no capacity.
   void add_deferred_bytes(std::size_t bytes);
   void remove_deferred_bytes(std::size_t bytes);
+  // Whether another deferred message of `bytes` would take memory that the other sessions need.
+  [[nodiscard]] bool is_backlog_full(std::size_t bytes) const;
 
   // Raises the capacity to `bytes` above the used bytes, or only to the guaranteed share and returns false.
   // `is_ready` is false if the message might not move: its peer is unresponsive, or its channel paused.
   [[nodiscard]] bool try_grow_by(std::size_t bytes, bool is_ready);
+  // Meanwhile only the watermark limits try_grow_by. The deferred messages use their memory already.
+  void set_flushing_backlog(bool is_flushing) { is_flushing_backlog_ = is_flushing; }
   // Raises the capacity to the standing bytes, and toward `capacity`, with memory that no message needs.
   void grow_partially(std::size_t capacity);
   // Lowers the capacity to `capacity`. Until it is closed, the account keeps its guaranteed share.
@@ -63,6 +67,10 @@ class MemoryAccount {
   // the present ones, so once those have stalled they stop counting toward the window.
   void handle_tick(const PeerLiveness& peer, bool is_blocked, bool may_exempt, Duration elapsed,
                    TimePoint now);
+  // For an inbox, at each tick: a sender that is ready waits for `bytes`, or none does if that is 0.
+  void update_blocked(std::size_t bytes);
+  // For a send queue, at each tick: requests wait for these messages, so even small ones can stall.
+  void set_awaited(bool is_awaited) { is_awaited_ = is_awaited; }
   // Times the messages for the DelayLimiter. Called soon after the used bytes change.
   void sample_delay(TimePoint now) {
     if (sample_.is_running() ? sample_.is_complete() : is_borrowing()) update_sample(now);
@@ -73,13 +81,15 @@ class MemoryAccount {
   void close_account();
 
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
-  [[nodiscard]] std::size_t get_deferred_bytes() const { return deferred_bytes_; }
+  [[nodiscard]] std::size_t get_deferred_bytes() const { return backlog_.bytes; }
+  [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
   [[nodiscard]] std::size_t get_capacity() const { return share_bytes_ + loan_.pool_bytes; }
   [[nodiscard]] std::size_t get_standing_bytes() const { return budget_.get_standing_bytes(channel_); }
   [[nodiscard]] bool uses_pool() const { return loan_.pool_bytes > 0; }
   // Whether the capacity exceeds the standing bytes.
   [[nodiscard]] bool is_borrowing() const { return loan_.borrowed_bytes > 0; }
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+  [[nodiscard]] bool is_blocked() const { return is_blocked_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // Whether the last tick saw a message or borrowed memory, and no progress.
   [[nodiscard]] bool is_stalling() const { return stall_time_ != Duration::zero(); }
@@ -119,6 +129,8 @@ class MemoryAccount {
   // The window for credit that no message needs yet.
   [[nodiscard]] std::size_t get_credit_window() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   void set_activity(Activity activity);
+  void set_backlog(std::size_t bytes, Backlog::State state);
+  void update_backlog_state(const PeerLiveness& peer, Duration elapsed);
   void end_stall();
   void update_sample(TimePoint now);
 
@@ -131,13 +143,18 @@ class MemoryAccount {
   bool has_progress_ = true;     // Since the last tick, or that tick saw nothing to wait for.
   bool is_peer_silent_ = false;  // At the last tick, it had missed a probe or was stuck without a connection.
   bool is_waiting_ = false;
+  bool is_blocked_ = false;  // It counts in the budget's InboxPressure.
+  bool had_waiting_sender_ = false;
+  bool is_awaited_ = false;
+  bool is_flushing_backlog_ = false;
   bool is_closed_ = false;
   Duration stall_time_{};
   std::size_t needed_bytes_ = 0;   // The capacity that present and announced messages need.
   std::size_t stalled_bytes_ = 0;  // What remains of the messages that the last stall exempted.
   std::size_t overtaken_bytes_ = 0;
   DelaySample sample_;
-  std::size_t deferred_bytes_ = 0;
+  Backlog backlog_;
+  Duration backlog_lag_{};    // By how much it is behind the rate at which it would drain in kMaxDrainTime.
   std::uint64_t ticket_ = 0;  // The position in the queue, or 0.
 };
 

@@ -37,7 +37,7 @@ MemoryBudget::MemoryBudget(std::size_t limit_bytes, std::size_t max_message_byte
       stuck_limit_bytes_(kind == BudgetKind::send ? limit_bytes - limit_bytes / 4 : 0),
       limits_(derive_message_limits(limit_bytes, max_message_bytes, channel_max_bytes)),
       watermarks_(derive_watermarks(limit_bytes, limits_)),
-      gate_(limit_bytes, stuck_limit_bytes_, limits_, watermarks_),
+      gate_(std::make_shared<DeferralGate>(limit_bytes, stuck_limit_bytes_, limits_, watermarks_)),
       free_share_bytes_(limit_bytes / kSharesDivisor) {
   for (ChannelPool& channel : channels_) channel.delay_limiter = DelayLimiter(limit_bytes);
 }
@@ -59,13 +59,18 @@ std::size_t MemoryBudget::get_share_bytes(Channel channel) const {
   return std::clamp(small_share_bytes, standing_bytes / (kSharesDivisor / kStandingDivisor), standing_bytes);
 }
 
+std::size_t MemoryBudget::get_max_backlog_bytes() const {
+  const std::size_t deferred_bytes = gate_->get_stuck_bytes();
+  return subtract_saturating(watermarks_[0], deferred_bytes > 0 ? deferred_bytes + stuck_bytes_ : 0) / 2;
+}
+
 std::size_t MemoryBudget::get_borrowed_bytes() const {
   const MutexLock lock(mutex_);
   return borrowed_bytes_;
 }
 
 bool MemoryBudget::has_other_waiter(const WakeupHandler& handler) const {
-  if (gate_.has_other_waiter(handler)) return true;
+  if (gate_->has_other_waiter(handler)) return true;
   const MutexLock lock(mutex_);
   for (const ChannelPool& channel : channels_) {
     for (const auto& [ticket, waiter] : channel.waiters) {
@@ -84,13 +89,14 @@ void MemoryBudget::add_used_bytes(std::size_t bytes) {
 
 void MemoryBudget::remove_used_bytes(std::size_t bytes) {
   used_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
-  if (gate_.is_closed(0)) gate_.update_gate(used_bytes_);
+  if (gate_->is_closed(0) || gate_->is_saturated()) update_gate();
 }
 
 void MemoryBudget::replace_loan(Channel channel, const Loan& previous, const Loan& next) {
   pool_bytes_.store(pool_bytes_ + next.pool_bytes - previous.pool_bytes, std::memory_order_relaxed);
   borrowed_bytes_ += next.borrowed_bytes - previous.borrowed_bytes;
   active_bytes_.store(active_bytes_ + next.active_bytes - previous.active_bytes, std::memory_order_relaxed);
+  stuck_bytes_.store(stuck_bytes_ + next.stuck_bytes - previous.stuck_bytes, std::memory_order_relaxed);
   returning_bytes_ += next.returning_bytes - previous.returning_bytes;
   stalled_share_bytes_ += next.stalled_share_bytes - previous.stalled_share_bytes;
   channels_[channel].pool_bytes += next.pool_bytes - previous.pool_bytes;
@@ -112,7 +118,8 @@ std::size_t MemoryBudget::get_free_bytes(Channel channel, bool is_deferred,
   for (Channel lower = 0; lower < channel; ++lower) lower_bytes += channels_[lower].pool_bytes;
   const std::size_t free_bytes = subtract_saturating(
       std::max(watermarks_[channel], lower_bytes + max_cost) + returned_bytes, held_bytes);
-  const bool is_filled_by_stalled = held_bytes - active_bytes_ + max_cost > watermarks_[channel];
+  const bool is_filled_by_stalled =
+      stuck_bytes_ > 0 && held_bytes - active_bytes_ + max_cost > watermarks_[channel];
   const bool may_overdraw =
       is_filled_by_stalled && held_bytes + stalled_share_bytes_ - returned_bytes < stuck_limit_bytes_;
   return may_overdraw ? std::max(free_bytes, max_cost) : free_bytes;
@@ -151,6 +158,7 @@ void MemoryBudget::serve_waiters(const Waiter* caller) {
   }
   is_overloaded_.store(is_overloaded, std::memory_order_relaxed);
   contended_channels_.store(contended_channels, std::memory_order_relaxed);
+  pressure_->is_under_pressure.store(is_under_pressure(), std::memory_order_relaxed);
 }
 
 bool MemoryBudget::serve_channel(Channel channel, const Waiter* caller) {

@@ -2,7 +2,7 @@
 //
 // 1/32 of the limit is divided into guaranteed shares. The rest is a pool, lent under three rules:
 // - Watermarks, against deadlock. A channel leaves room for one maximum-size message of each channel above
-//   it, so the highest channel drains, then the one below it. In a send limit, stalled accounts that hold
+//   it, so the highest channel drains, then the one below it. In a send limit, stuck accounts that hold
 //   less than three quarters never keep a message out: it may pass its watermark, and those above it move up.
 // - Windows, against peers that stop one after another. The fuller the pool, the less an account may hold
 //   when it asks for one more message.
@@ -21,6 +21,7 @@
 #include "session/deferral_gate.h"
 #include "session/delay_limiter.h"
 #include "session/message_limits.h"
+#include "session/message_source.h"
 #include "session/peer_liveness.h"
 
 namespace seqlink::session {
@@ -49,14 +50,20 @@ class MemoryBudget {
   [[nodiscard]] std::size_t get_share_bytes(Channel channel) const;
   [[nodiscard]] std::size_t get_limit_bytes() const { return limit_bytes_; }
   [[nodiscard]] const wire::MessageLimits& get_limits() const { return limits_; }
-  [[nodiscard]] DeferralGate& get_deferral_gate() { return gate_; }
+  [[nodiscard]] DeferralGate& get_deferral_gate() { return *gate_; }
+  [[nodiscard]] const std::shared_ptr<InboxPressure>& get_pressure() const { return pressure_; }
+
+  // What one channel of one session may defer: half of what the backlogs of stuck peers leave, so that each
+  // further one takes less.
+  [[nodiscard]] std::size_t get_max_backlog_bytes() const;
 
   // Whether an account whose peer is ready waits for memory on `channel`.
   [[nodiscard]] bool is_contended(Channel channel) const {
     return (contended_channels_ >> channel & 1U) != 0;
   }
+  [[nodiscard]] bool is_contended() const { return contended_channels_ != 0; }
   // Whether an account or a session waits for memory, or soon may.
-  [[nodiscard]] bool is_under_pressure() const { return contended_channels_ != 0 || is_short(); }
+  [[nodiscard]] bool is_under_pressure() const { return is_contended() || is_short(); }
   // Whether a DelayLimiter has found a queue.
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_.load(std::memory_order_relaxed); }
   // A client has lost its session because it held this budget's memory.
@@ -70,11 +77,13 @@ class MemoryBudget {
   }
   // Whether the pool uses room that is kept for higher channels, where no account may keep idle capacity.
   [[nodiscard]] bool is_above_lowest_watermark() const { return pool_bytes_ > watermarks_[0]; }
+  // Whether the deferred and the accepted messages together do.
+  [[nodiscard]] bool is_full() const { return get_used_bytes() > watermarks_[0]; }
 
   // Bytes of messages that exist, deferred ones included.
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t get_peak_bytes() const { return peak_bytes_.load(std::memory_order_relaxed); }
-  [[nodiscard]] std::size_t get_deferred_bytes() const { return gate_.get_deferred_bytes(); }
+  [[nodiscard]] std::size_t get_deferred_bytes() const { return gate_->get_deferred_bytes(); }
   // The capacity that accounts hold above their standing bytes.
   [[nodiscard]] std::size_t get_borrowed_bytes() const;
 
@@ -89,6 +98,7 @@ class MemoryBudget {
     std::size_t queued_bytes = 0;         // The same with stalled accounts and stalled messages.
     std::size_t returning_bytes = 0;      // borrowed_bytes, unless the account is abandoned.
     std::size_t stalled_share_bytes = 0;  // What a stalled account holds beside pool_bytes.
+    std::size_t stuck_bytes = 0;          // pool_bytes, after kStuckTimeout without progress.
   };
 
   struct Waiter {
@@ -127,6 +137,7 @@ class MemoryBudget {
 
   void add_used_bytes(std::size_t bytes);
   void remove_used_bytes(std::size_t bytes);
+  void update_gate() { gate_->update_gate(used_bytes_, stuck_bytes_); }
 
   void replace_loan(Channel channel, const Loan& previous, const Loan& next)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -151,7 +162,8 @@ class MemoryBudget {
   std::atomic<std::size_t> peak_bytes_ = 0;
   std::atomic<std::size_t> session_count_ = 0;
   std::atomic<TimePoint> evicted_at_{};
-  // These four change only with mutex_ held.
+  // These five change only with mutex_ held.
+  std::atomic<std::size_t> stuck_bytes_ = 0;
   std::atomic<std::size_t> active_bytes_ = 0;
   std::atomic<std::size_t> pool_bytes_ = 0;
   std::atomic<unsigned> contended_channels_ = 0;
@@ -160,7 +172,8 @@ class MemoryBudget {
   const std::size_t stuck_limit_bytes_;  // Three quarters of a send limit, or 0.
   const wire::MessageLimits limits_;
   const Watermarks watermarks_;
-  DeferralGate gate_;
+  const std::shared_ptr<DeferralGate> gate_;  // The gate of another messenger can outlive this budget.
+  const std::shared_ptr<InboxPressure> pressure_ = std::make_shared<InboxPressure>();
 
   mutable Mutex mutex_;
   std::size_t free_share_bytes_ ABSL_GUARDED_BY(mutex_);

@@ -90,14 +90,16 @@ class Peer {
   // Sends, calls and deferred messages (peer_calls.cc).
 
   // A writable event or a reset follows would_block. The retry can be refused again.
-  [[nodiscard]] SendResult send_message(SessionState& session, const Message& message);
+  [[nodiscard]] SendResult send_message(SessionState& session, const Message& message,
+                                        Retry retry = Retry::when_writable);
   // Copies `holds` if it defers the message. would_block says that the limit is reached.
   [[nodiscard]] Expected<void, ErrorCode> send_or_defer(SessionState& session, const Message& message,
                                                         const DeferralHolds& holds, Overdraft overdraft);
   // Tags `request`, and defers it only with `holds`. On success, exactly one event returns `callback`.
   [[nodiscard]] Expected<CallId, ErrorCode> start_call(SessionState& session, Message& request,
                                                        TimePoint deadline, CallCallback& callback,
-                                                       const DeferralHolds* holds, Overdraft overdraft);
+                                                       const DeferralHolds* holds, Overdraft overdraft,
+                                                       Retry retry = Retry::when_writable);
   // Fails the call, by a withdrawal if it is deferred. Returns false if it has ended.
   bool end_call(SessionState& session, CallId id, ErrorCode error);
   // Returns false, and has no effect, unless the call is deferred.
@@ -187,6 +189,8 @@ class Peer {
   [[nodiscard]] static Duration get_tick_interval(const PeerSettings& settings);
   // Shorter while something waits for memory, so that rounding adds little to that wait. Thread-safe.
   [[nodiscard]] static Duration get_current_tick_interval(const PeerSettings& settings);
+  // While this is true, the host ticks every Peer, whatever its deadline. Thread-safe.
+  [[nodiscard]] static bool should_probe_idle_peers(const PeerSettings& settings);
 
  private:
   // A connection that is not the active one. It is closed handshake_timeout after `started_at`.
@@ -286,6 +290,7 @@ class Peer {
   void update_deferrals(TimePoint now);
   // Returns false if the next message exceeds the peer's maximum, and cannot be withdrawn.
   [[nodiscard]] bool try_accept_deferred_messages(SessionState& session, Channel channel);
+  [[nodiscard]] SendResult send_behind_deferrals(SessionState& session, const Message& message);
   void update_stuck_calls(SessionState& session, Channel channel);
   void return_deferred_messages(SessionState& session, Channel channel, SequenceNumber last_accepted,
                                 std::vector<UnconfirmedMessage>& unconfirmed);

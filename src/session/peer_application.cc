@@ -133,7 +133,7 @@ void Peer::set_connection_state(ConnectionState state, TimePoint now) {
 std::unique_ptr<ResetNotice> Peer::make_reset_notice(SessionState& session) {
   auto notice = std::make_unique<ResetNotice>(ResetNotice{.reason = *session.reset_reason});
   for (ChannelState& channel : session.channels) {
-    channel.receiver.discard_undispatched();  // What remains is paused or limited.
+    channel.receiver.discard_undispatched();  // What remains is paused, limited or behind the gate.
     const SequenceNumber last_accepted = channel.sender.get_last_accepted();
     notice->channels[channel.index] = channel.sender.take_unconfirmed();
     return_deferred_messages(session, channel.index, last_accepted,
@@ -161,8 +161,10 @@ Event Peer::take_event() {
     ChannelState* selected = session.channels.select_channel(
         Resource::dispatch,
         [&](const ChannelState& channel) { return can_dispatch(channel) && !gate.is_closed(channel.index); });
-    // The session has ended, or another thread has closed the gate since has_event.
-    return selected != nullptr ? selected : session.channels.select_channel(Resource::dispatch, can_dispatch);
+    // An ended session does not wait for the gate: its sender's notice lists the undispatched messages.
+    if (selected != nullptr || has_ended) return selected;
+    // Another thread has closed the gate since has_event.
+    return session.channels.select_channel(Resource::dispatch, can_dispatch);
   };
   session.is_observed = true;
   if (session.completions) {

@@ -41,35 +41,89 @@ bool is_deferred_call(const DeferredMessage& entry) {
   return is_request_tag(entry.message.call_tag) && !entry.is_withdrawn;
 }
 
+// A message that is not a call is delivered or returned like an accepted one, so its source can be confirmed.
+void release_blocking_sources(SessionState& session, DeferredQueue& queue) {
+  if (!queue.source_inboxes.is_blocked()) return;
+  queue.source_inboxes.clear_inboxes();
+  for (DeferredMessage& entry : queue.messages) {
+    if (is_request_tag(entry.message.call_tag) || !entry.holds.confirmation) continue;
+    if (is_blocking_inbox(entry.holds.source)) {
+      return_hold(session, entry.holds.confirmation);
+    } else {
+      queue.source_inboxes.add_source(entry.holds.source);
+    }
+  }
+}
+
+// Whether a deferral must fail, because it would stop other sessions for as long as a peer is slow or stuck.
+bool is_backlog_excessive(const SessionState& session, const Message& message, Overdraft overdraft,
+                          const PeerSettings& settings) {
+  if (settings.send_budget->get_deferral_gate().is_saturated()) return true;
+  const MemoryAccount& account = session.channels.find_channel(message.channel)->sender.get_account();
+  const Backlog& backlog = account.get_backlog();
+  if (backlog.state == Backlog::State::draining || !account.is_backlog_full(get_message_cost(message)))
+    return false;
+  if (backlog.state == Backlog::State::stuck) return true;
+  // Under overload, many backlogs are slow, and none is the cause.
+  if (backlog.bytes <= settings.send_budget->get_max_backlog_bytes() / 3 * 2) return false;
+  if (overdraft != Overdraft::none) return true;
+  // A thread that waits delays only the requests that its application has yet to answer.
+  std::size_t inbox_bytes = 0;
+  for (const ChannelState& channel : session.channels)
+    inbox_bytes += channel.receiver.get_account().get_used_bytes();
+  return settings.inbox_budget->get_used_bytes() > inbox_bytes;
+}
+
 }  // namespace
 
-SendResult Peer::send_message(SessionState& session, const Message& message) {
+SendResult Peer::send_message(SessionState& session, const Message& message, Retry retry) {
   if (session.reset_reason) {
     const bool is_shutdown = session.reset_reason == ResetReason::shutdown;
     return tl::unexpected(is_shutdown ? ErrorCode::shutting_down : ErrorCode::session_reset);
   }
   if (message.channel >= kChannelCount) return tl::unexpected(ErrorCode::invalid_argument);
   if (!is_within_send_limits(message)) return tl::unexpected(ErrorCode::message_too_large);
-  // A writable event follows when the queue of deferred messages becomes empty.
-  if (session.deferrals && !session.deferrals->queues[message.channel].messages.empty())
+  if (session.deferrals && !session.deferrals->queues[message.channel].messages.empty()) {
+    if (retry == Retry::when_writable) return send_behind_deferrals(session, message);
     return tl::unexpected(get_refusal_code(session, message.channel));
+  }
   if (!use_channel(session, message.channel).sender.try_reserve_slot())
     return tl::unexpected(ErrorCode::resource_exhausted);
   return accept_message(session, message);
 }
 
+// Handlers can keep the queue from ever becoming empty. So a refused sender gets a writable event once the
+// messages that were deferred before it are accepted. It may not overtake the later ones, so its retry has
+// those accepted too, beyond the window. The next turn needs another acceptance within the window.
+SendResult Peer::send_behind_deferrals(SessionState& session, const Message& message) {
+  DeferredQueue& queue = session.deferrals->queues[message.channel];
+  if (std::exchange(queue.is_senders_turn, false) &&
+      get_stall_time(session, message.channel) < kProbeTimeout) {
+    MemoryAccount& account = use_channel(session, message.channel).sender.get_account();
+    account.set_flushing_backlog(true);
+    std::optional<SendResult> result;
+    if (try_accept_deferred_messages(session, message.channel) && queue.messages.empty())
+      result = send_message(session, message);
+    account.set_flushing_backlog(false);
+    if (result) return *result;
+  }
+  if (queue.refusal_ticket == 0) queue.refusal_ticket = session.last_deferral_ticket;
+  return tl::unexpected(get_refusal_code(session, message.channel));
+}
+
 Expected<void, ErrorCode> Peer::send_or_defer(SessionState& session, const Message& message,
                                               const DeferralHolds& holds, Overdraft overdraft) {
-  const SendResult result = send_message(session, message);
+  const SendResult result = send_message(session, message, Retry::by_deferral);
   if (result) return {};
   const bool is_call = is_request_tag(message.call_tag);
-  const bool is_unavailable = result.error() == ErrorCode::unavailable;
-  if (!is_unavailable && result.error() != ErrorCode::would_block) return tl::unexpected(result.error());
+  if (!is_refusal(result.error())) return tl::unexpected(result.error());
+  const bool is_excessive = is_backlog_excessive(session, message, overdraft, settings_);
+  const bool is_unavailable = is_excessive || result.error() == ErrorCode::unavailable;
   // A call is withdrawn below, so that its callback gets unavailable. A rejection frees its request's memory.
   const bool is_exempt = (is_call && is_unavailable) || is_rejection_tag(message.call_tag);
   if (!is_exempt) {
     // A stuck client either takes its messages or gets a reset notice, so it loses none while they fit.
-    if (is_unavailable && !is_peer_client_) return tl::unexpected(ErrorCode::unavailable);
+    if (is_excessive || (is_unavailable && !is_peer_client_)) return tl::unexpected(ErrorCode::unavailable);
     const MemoryBudget& budget = *settings_.send_budget;
     if (overdraft == Overdraft::one_message && budget.get_used_bytes() > budget.get_limit_bytes())
       return tl::unexpected(ErrorCode::resource_exhausted);
@@ -82,23 +136,26 @@ Expected<void, ErrorCode> Peer::send_or_defer(SessionState& session, const Messa
   if (is_call) {
     session.deferrals->calls.emplace(get_call_id(message.call_tag), std::prev(queue.messages.end()));
     ++queue.call_count;
-    ++queue.new_call_count;
-    update_stuck_calls(session, message.channel);
+    if (is_excessive) withdraw_call(session, get_call_id(message.call_tag), ErrorCode::unavailable);
+  } else {
+    queue.source_inboxes.add_source(holds.source);
   }
+  update_stuck_calls(session, message.channel);
   return {};
 }
 
 Expected<CallId, ErrorCode> Peer::start_call(SessionState& session, Message& request, TimePoint deadline,
                                              CallCallback& callback, const DeferralHolds* holds,
-                                             Overdraft overdraft) {
+                                             Overdraft overdraft, Retry retry) {
   // The reply needs a higher channel.
   if (request.channel >= kChannelCount - 1) return tl::unexpected(ErrorCode::invalid_argument);
   const CallId id = session.calls.allocate_id();
   request.call_tag = make_request_tag(id, deadline);
   session.calls.add_call(id, deadline, callback);
   const auto result =
-      holds != nullptr ? send_or_defer(session, request, *holds, overdraft)
-                       : Expected<void, ErrorCode>(send_message(session, request).map([](SequenceNumber) {}));
+      holds != nullptr
+          ? send_or_defer(session, request, *holds, overdraft)
+          : Expected<void, ErrorCode>(send_message(session, request, retry).map([](SequenceNumber) {}));
   if (result) return id;
   callback = session.calls.take_callback(id);
   return tl::unexpected(result.error());
@@ -161,14 +218,18 @@ void Peer::update_deferrals(TimePoint now) {
   SessionState& session = *current_;
   // Higher channels first: their messages complete work that is already in progress.
   for (Channel channel = kChannelCount; channel-- > 0;) {
-    if (!try_accept_deferred_messages(session, channel))
-      return close_session(session, ResetReason::message_too_large, now);
     DeferredQueue& queue = session.deferrals->queues[channel];
+    const bool may_have_room =
+        !queue.messages.empty() &&
+        (!use_channel(session, channel).sender.has_refusal() || session.has_writable_event);
+    if (may_have_room && !try_accept_deferred_messages(session, channel))
+      return close_session(session, ResetReason::message_too_large, now);
     if (!queue.is_first_withdrawn()) {
       for (const CallId id : queue.overdue_calls) end_call(session, id, ErrorCode::timed_out);
       queue.overdue_calls.clear();
     }
     update_stuck_calls(session, channel);
+    if (get_stall_time(session, channel) >= kStuckTimeout) release_blocking_sources(session, queue);
   }
   if (session.completions && session.completions->is_empty()) session.completions.reset();
   if (std::ranges::all_of(session.deferrals->queues, [](const DeferredQueue& queue) {
@@ -179,8 +240,6 @@ void Peer::update_deferrals(TimePoint now) {
 
 bool Peer::try_accept_deferred_messages(SessionState& session, Channel channel) {
   DeferredQueue& queue = session.deferrals->queues[channel];
-  if (queue.messages.empty()) return true;
-  if (use_channel(session, channel).sender.has_refusal() && !session.has_writable_event) return true;
   while (!queue.messages.empty() && !queue.is_first_withdrawn()) {
     DeferredMessage& entry = queue.messages.front();
     const CallId id = is_deferred_call(entry) ? get_call_id(entry.message.call_tag) : CallId{};
@@ -191,19 +250,30 @@ bool Peer::try_accept_deferred_messages(SessionState& session, Channel channel) 
     release_deferred(session, entry.message);
     return_holds(session, entry.holds);
     queue.call_count -= session.deferrals->calls.erase(id);
+    if (queue.refusal_ticket != 0 && entry.ticket >= queue.refusal_ticket) {
+      queue.refusal_ticket = 0;
+      queue.is_senders_turn = session.has_writable_event = true;
+    }
     queue.messages.pop_front();
     session.has_writable_event |= queue.messages.empty();
   }
   return true;
 }
 
-// The source's later requests may be for healthy peers, so a call for a stalled one does not keep them
-// paused.
+// The source's later messages may be for healthy peers, so a message for a stalled one does not keep them
+// paused. A reply does, because they would only add more replies.
 void Peer::update_stuck_calls(SessionState& session, Channel channel) {
   DeferredQueue& queue = session.deferrals->queues[channel];
-  if (queue.call_count == 0) return;
+  if (queue.messages.empty()) return;
   const Duration stall_time = get_stall_time(session, channel);
   if (stall_time < kProbeTimeout) return;
+  auto entry = queue.messages.end();
+  while (entry != queue.messages.begin() && std::prev(entry)->ticket > queue.unpaused_ticket) --entry;
+  for (; entry != queue.messages.end(); ++entry) {
+    if (is_deferred_call(*entry) || !entry->holds.is_for_source_session)
+      return_hold(session, entry->holds.pause);
+  }
+  queue.unpaused_ticket = session.last_deferral_ticket;
   // Each call also holds its source, so a long queue is a shortage in the inboxes of the sources' sessions.
   constexpr std::size_t kMaxBacklogDivisor = 32;
   const std::size_t deferred_bytes = use_channel(session, channel).sender.get_account().get_deferred_bytes();
@@ -211,18 +281,12 @@ void Peer::update_stuck_calls(SessionState& session, Channel channel) {
       get_refusal_code(session, channel) == ErrorCode::unavailable ||
       (stall_time >= kStuckTimeout &&
        deferred_bytes > settings_.send_budget->get_limit_bytes() / kMaxBacklogDivisor);
-  // The calls that still have a pause are the newest ones.
-  auto entry = queue.messages.end();
-  for (std::size_t count = is_unavailable ? queue.call_count
-                                          : std::min(queue.call_count, queue.new_call_count);
-       count > 0;)
-    count -= is_deferred_call(*--entry) ? 1 : 0;
+  if (!is_unavailable) return;
+  for (std::size_t count = queue.call_count; count > 0;) count -= is_deferred_call(*--entry) ? 1 : 0;
   for (; entry != queue.messages.end(); ++entry) {
-    if (!is_deferred_call(*entry)) continue;
-    return_hold(session, entry->holds.pause);
-    if (is_unavailable) withdraw_call(session, get_call_id(entry->message.call_tag), ErrorCode::unavailable);
+    if (is_deferred_call(*entry))
+      withdraw_call(session, get_call_id(entry->message.call_tag), ErrorCode::unavailable);
   }
-  queue.new_call_count = 0;
 }
 
 void Peer::return_deferred_messages(SessionState& session, Channel channel, SequenceNumber last_accepted,

@@ -21,6 +21,22 @@ void add_sample(LatencyHistogram& histogram, Duration latency) {
   histogram.sum += latency;
 }
 
+// Whether the peer is stuck, and its deferred replies hold requests for whose memory another sender waits.
+bool is_blocking_inbox(const SessionState& session, const MemoryBudget& inbox_budget) {
+  std::size_t blocked_count = inbox_budget.get_pressure()->blocked_count;
+  if (blocked_count == 0) return false;
+  bool is_stuck = false;
+  bool holds_memory = false;
+  for (const ChannelState& channel : session.channels) {
+    const MemoryAccount& queue = channel.sender.get_account();
+    const MemoryAccount& inbox = channel.receiver.get_account();
+    is_stuck |= queue.get_deferred_bytes() > 0 && queue.get_stall_time() >= kStuckTimeout;
+    holds_memory |= inbox.get_used_bytes() > inbox.get_standing_bytes();
+    blocked_count -= inbox.is_blocked() ? 1 : 0;
+  }
+  return is_stuck && holds_memory && blocked_count > 0;
+}
+
 }  // namespace
 
 SendResult Peer::accept_message(SessionState& session, const Message& message) {
@@ -67,14 +83,18 @@ void Peer::exempt_request(SessionState& session, Channel channel, SequenceNumber
 }
 
 bool Peer::try_charge_deferred(SessionState& session, const Message& message, bool may_exceed_limit) {
+  MemoryAccount& account = use_channel(session, message.channel).sender.get_account();
   // The gate of the next lower channel is open if a maximum-size message of this one fits.
-  if (!may_exceed_limit && !is_gate_open(message.channel - 1)) {
-    if (refused_deferral_channel_ == 0 && is_peer_client_)
+  const bool may_wait = !may_exceed_limit;
+  const bool is_gate_closed = may_wait && !is_gate_open(message.channel - 1);
+  // The second wait ends with a writable event at the next acceptance or tick.
+  if (is_gate_closed || (may_wait && account.is_backlog_full(get_message_cost(message)))) {
+    if (is_gate_closed && refused_deferral_channel_ == 0 && is_peer_client_)
       host_.schedule_wakeup();  // It may be stuck already.
     refused_deferral_channel_ = std::max(refused_deferral_channel_, message.channel);
     return false;
   }
-  use_channel(session, message.channel).sender.get_account().add_deferred_bytes(get_message_cost(message));
+  account.add_deferred_bytes(get_message_cost(message));
   return true;
 }
 
@@ -151,7 +171,7 @@ std::uint8_t Peer::get_ready_channels() const {
 
 bool Peer::needs_memory_tick() const {
   return !liveness_.is_responsive() || gate_ticket_ != 0 || recent_message_time_ > Duration::zero() ||
-         current_->channels.has_channel([this](const ChannelState& channel) {
+         current_->calls.has_sources() || current_->channels.has_channel([this](const ChannelState& channel) {
            return channel.sender.needs_tick() || channel.receiver.needs_tick() ||
                   (is_peer_client_ && channel.receiver.get_account().get_used_bytes() > 0) ||
                   channel.sender.get_credit_bytes() >
@@ -159,14 +179,31 @@ bool Peer::needs_memory_tick() const {
          });
 }
 
+// Otherwise each idle replica that has stopped accepts one request's write, and holds the inbox for a
+// timeout.
+bool Peer::should_probe_idle_peers(const PeerSettings& settings) {
+  return settings.inbox_budget->is_contended() && !settings.inbox_budget->is_overloaded();
+}
+
 void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
   liveness_.handle_tick(elapsed);
   recent_message_time_ -= std::min(recent_message_time_, elapsed);
+  if (!is_peer_client_ && counters_.messages_accepted > 0 && should_probe_idle_peers(settings_))
+    recent_message_time_ = kRecentMessageInterval;
   revoke_inbox_memory(now);
   sample_delays(now);
   for (ChannelState& channel : current_->channels) {
+    channel.sender.get_account().set_awaited(current_->calls.is_source_under_pressure(channel.index));
     channel.sender.handle_tick(liveness_, elapsed, now);
     channel.receiver.handle_tick(liveness_, elapsed, now);
+    // An accepted request cannot be taken back. But the end of its call lets the application release the
+    // source.
+    if (get_stall_time(*current_, channel.index) >= kStuckTimeout) {
+      for (const CallId id : current_->calls.take_blocking_calls(channel.index)) {
+        if (!withdraw_call(*current_, id, ErrorCode::unavailable))
+          end_call(*current_, id, ErrorCode::outcome_unknown);
+      }
+    }
     // A sender that waits learns of `unavailable` by its retry.
     const bool is_unavailable =
         channel.sender.has_refusal() && get_refusal_code(*current_, channel.index) == ErrorCode::unavailable;
@@ -189,7 +226,8 @@ void Peer::update_probe(TimePoint now) {
     const bool awaits_reply = is_peer_client_ && inbox.get_used_bytes() > 0 && budget.is_short();
     is_stalling |= channel.sender.get_account().is_stalling();
     is_probing |= awaits_reply || channel.sender.has_refusal() || channel.sender.get_account().is_needed() ||
-                  channel.receiver.has_credit_request() || inbox.is_needed();
+                  channel.receiver.has_credit_request() || inbox.is_needed() ||
+                  current_->calls.is_source_under_pressure(channel.index);
   }
   if (!is_probing && !is_stalling) return liveness_.stop_probing();
   const bool is_suspected =
@@ -201,6 +239,7 @@ void Peer::update_probe(TimePoint now) {
 
 bool Peer::should_evict_client(TimePoint now) const {
   const MemoryBudget& budget = *settings_.send_budget;
+  if (is_peer_client_ && is_blocking_inbox(*current_, *settings_.inbox_budget)) return true;
   if (!is_peer_client_ || !budget.is_short()) return false;
   // Others have just waited kStuckTimeout for a stuck client, and must not wait as long for each further one.
   // So the timeout of a client that shows no sign of reading has run since its last confirmation.

@@ -186,6 +186,7 @@ void ReceiveChannel::handle_tick(const PeerLiveness& peer, Duration elapsed, Tim
   // A sender that waits in the budget's queue has nothing to do but to answer probes.
   if (needed_bytes_ > 0 && account_.get_used_bytes() == 0 && peer.is_responsive()) account_.record_progress();
   account_.handle_tick(peer, needed_bytes_ > 0, entries_.empty() && !partial_ && !is_paused_, elapsed, now);
+  account_.update_blocked(!is_paused_ && peer.is_responsive() ? needed_bytes_ : 0);
 }
 
 SequenceNumber ReceiveChannel::take_message(Message& message) {

@@ -58,7 +58,8 @@ class ReceiveChannel {
   void discard_partial_message();
   // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.
   [[nodiscard]] bool needs_tick() const {
-    return needed_bytes_ > 0 || partial_ || held_.is_limit_reached() || account_.is_borrowing();
+    return needed_bytes_ > 0 || partial_ || held_.is_limit_reached() || account_.is_borrowing() ||
+           account_.is_blocked();
   }
 
   // The application.

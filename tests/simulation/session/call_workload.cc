@@ -52,17 +52,18 @@ void CallWorkload::start_call(SessionRecord& session, std::size_t payload_bytes,
   Message request =
       make_message(session, source ? kReplication : kClientRequest, payload_bytes, replica_count);
   CallCallback callback = CallToken{calls_.size()};
-  const DeferralHolds holds = source ? begin_holds(source) : DeferralHolds();
+  const DeferralHolds holds = source ? begin_holds(source, session) : DeferralHolds();
   Expected<CallId, ErrorCode> id;
   get_link(session).update_peer([&](Peer& peer) {
     id = peer.start_call(session, request, deadline, callback, source ? &holds : nullptr,
                          Overdraft::unlimited);
     if (!id) return;
     world.checker.record_submission(session, request);
+    if (source) session.calls.set_source(*id, request.channel, source->source);
     if (source && source->session->reset_reason) peer.withdraw_call(session, *id, ErrorCode::cancelled);
   });
   if (id) {
-    calls_.push_back({&session, *id, deadline, source});
+    calls_.push_back({&session, *id, deadline, source, world.scheduler.get_time()});
     ++open_call_count_;
   } else if (source) {
     check_that(session.reset_reason || id.error() == ErrorCode::message_too_large,
@@ -109,8 +110,9 @@ void CallWorkload::handle_event(SessionRecord& session, Event& event) {
   const auto request = std::make_shared<Request>(
       Request{&session, event.message.channel,
               process_.world.checker.record_delivery(session, event.sequence, event.message),
-              get_call_id(event.message.call_tag)});
+              get_call_id(event.message.call_tag), event.message.payload.size()});
   ++held_request_count_;
+  request->source = std::make_shared<MessageSource>(MessageSource{process_.inbox_budget.get_pressure()});
   if (is_request_tag(event.message.call_tag)) return handle_request(request, event.message);
   handle_reply(session, event);
   confirm_request(*request, ReleasedBy::handler);
@@ -136,6 +138,8 @@ void CallWorkload::handle_failure(SessionRecord& session, const FailedCall& fail
   if (!call.is_cancelled) {
     has_cause |= failure.error == ErrorCode::timed_out && world.scheduler.get_time() >= call.deadline;
     has_cause |= failure.error == ErrorCode::session_reset && session.has_notice;
+    has_cause |= failure.error == ErrorCode::outcome_unknown && call.source && !failure.is_never_sent &&
+                 get_link(session).blocked_inbox_at[kReplication] >= call.started_at;
     has_cause |= failure.is_never_sent &&
                  (failure.error == ErrorCode::unavailable || failure.error == ErrorCode::message_too_large);
   }
@@ -198,8 +202,8 @@ void CallWorkload::handle_request(const RequestPointer& request, const Message& 
   } else if (world.has_faults && scheduler.draw_percent(world.options.token_percent)) {
     reject_later(scheduler.draw_duration(10s, 10));
   } else if (request->tag.remaining_hops > 0 && !process_.is_client) {
-    forward_write(request, message.payload.size());
-  } else if (scheduler.draw_percent(world.options.worker_percent)) {
+    forward_write(request, forward_bytes.value_or(message.payload.size()));
+  } else if (worker_time || scheduler.draw_percent(world.options.worker_percent)) {
     worker_queue_.push_back(request);
     peak_worker_queue_length_ = std::max(peak_worker_queue_length_, worker_queue_.size());
     schedule_worker();
@@ -234,8 +238,10 @@ void CallWorkload::forward_write(const RequestPointer& request, std::size_t payl
 void CallWorkload::schedule_worker() {
   if (worker_queue_.empty() || std::exchange(is_worker_scheduled_, true)) return;
   World& world = process_.world;
-  process_.schedule_step(world.has_faults ? world.scheduler.draw_duration(2 * world.options.worker_time) : 0s,
-                         [this] { run_worker(); });
+  Duration delay{};
+  if (world.has_faults)
+    delay = worker_time ? *worker_time : world.scheduler.draw_duration(2 * world.options.worker_time);
+  process_.schedule_step(delay, [this] { run_worker(); });
 }
 
 void CallWorkload::run_worker() {
@@ -249,7 +255,9 @@ bool CallWorkload::try_reply(const RequestPointer& request, Overdraft overdraft)
   if (request->is_confirmed) return true;
   Message reply =
       make_message(*request->session, request->channel == kReplication ? kReplicaReply : kClientReply,
-                   process_.application.draw_payload_bytes(), 0);
+                   choose_reply_bytes ? choose_reply_bytes(request->payload_bytes)
+                                      : process_.application.draw_payload_bytes(),
+                   0);
   reply.call_tag = make_reply_tag(request->call_id);
   const auto result = send_answer(request, reply, overdraft);
   if (!result && result.error() == ErrorCode::would_block) {
@@ -283,7 +291,7 @@ void CallWorkload::reject_request(const RequestPointer& request) {
 Expected<void, ErrorCode> CallWorkload::send_answer(const RequestPointer& request, const Message& message,
                                                     Overdraft overdraft) {
   SessionRecord& session = *request->session;
-  const DeferralHolds holds = begin_holds(request);
+  const DeferralHolds holds = begin_holds(request, session);
   Expected<void, ErrorCode> result;
   get_link(session).update_peer([&](Peer& peer) {
     result = peer.send_or_defer(session, message, holds, overdraft);
@@ -293,10 +301,11 @@ Expected<void, ErrorCode> CallWorkload::send_answer(const RequestPointer& reques
   return result;
 }
 
-DeferralHolds CallWorkload::begin_holds(const RequestPointer& request) {
+DeferralHolds CallWorkload::begin_holds(const RequestPointer& request, const SessionRecord& target) {
   ++request->deferral_count;
   process_.application.change_pause_count(*request->session, request->channel, 1);
-  return {std::make_shared<Hold>(Hold{request, true}), std::make_shared<Hold>(Hold{request, false})};
+  return {std::make_shared<Hold>(Hold{request, true}), std::make_shared<Hold>(Hold{request, false}),
+          request->source, request->session == &target};
 }
 
 void CallWorkload::end_unused_holds(const DeferralHolds& holds) {
@@ -317,9 +326,10 @@ void CallWorkload::confirm_request(Request& request, ReleasedBy released_by) {
   release_if_finished(request, released_by);
 }
 
-void CallWorkload::release_if_finished(const Request& request, ReleasedBy released_by) {
+void CallWorkload::release_if_finished(Request& request, ReleasedBy released_by) {
   if (!request.is_confirmed || request.deferral_count > 0) return;
   --held_request_count_;
+  request.source.reset();
   RequestWindow& window = request_windows_[{request.session->id, request.channel}];
   window.indexes.erase(request.tag.index);
   if (released_by == ReleasedBy::worker) window = {.started_at = process_.world.scheduler.get_time()};

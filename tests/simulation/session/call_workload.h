@@ -33,6 +33,10 @@ class CallWorkload {
 
   // Takes the session of a write. If it is empty, the replicas are random.
   std::function<Link&(const SessionRecord&)> choose_replica;
+  // Each of these replaces what the options draw.
+  std::optional<std::size_t> forward_bytes;
+  std::function<std::size_t(std::size_t request_bytes)> choose_reply_bytes;
+  std::optional<Duration> worker_time;  // The worker then answers every request that is not forwarded.
 
  private:
   // A received message, until its release.
@@ -41,9 +45,11 @@ class CallWorkload {
     Channel channel = 0;
     MessageTag tag;
     CallId call_id;
+    std::size_t payload_bytes = 0;
     std::size_t missing_reply_count = 0;
     std::size_t deferral_count = 0;
     bool is_confirmed = false;
+    std::shared_ptr<const MessageSource> source;  // Null after the release.
   };
   using RequestPointer = std::shared_ptr<Request>;
 
@@ -57,6 +63,7 @@ class CallWorkload {
     CallId id;
     TimePoint deadline;
     RequestPointer source;  // Null for a client's call.
+    TimePoint started_at;
     bool is_cancelled = false;
     bool has_ended = false;
   };
@@ -95,11 +102,11 @@ class CallWorkload {
                                                       Overdraft overdraft);
   [[nodiscard]] Message make_message(const SessionRecord& session, Channel channel, std::size_t payload_bytes,
                                      std::uint32_t replica_count) const;
-  [[nodiscard]] DeferralHolds begin_holds(const RequestPointer& request);
+  [[nodiscard]] DeferralHolds begin_holds(const RequestPointer& request, const SessionRecord& target);
   void end_hold(const std::shared_ptr<void>& hold);
   void end_unused_holds(const DeferralHolds& holds);
   void confirm_request(Request& request, ReleasedBy released_by);
-  void release_if_finished(const Request& request, ReleasedBy released_by);
+  void release_if_finished(Request& request, ReleasedBy released_by);
 
   Process& process_;
   std::deque<Call> calls_;

@@ -339,6 +339,8 @@ void Checker::record_send(SessionRecord& session, const Message& message, const 
     check_that(!result && !is_refusal(result.error()), "P1: session {} takes a send after its reset",
                session.id);
   } else if (result) {
+    while (!stream.deferred.empty() && stream.messages.size() + 1 < result->value)
+      accept_next_message(session, message.channel);
     check_that(stream.deferred.empty(), "P1: a send overtakes a deferred message of session {}", session.id);
     submit_message(session, message);
     accept_next_message(session, message.channel);

@@ -90,10 +90,7 @@ Options draw_primary_scenario(Random& random, std::initializer_list<PrimaryTroub
   return options;
 }
 
-}  // namespace
-
-Options draw_options(std::uint64_t seed) {
-  Random random(~seed);
+Options draw_workload_and_faults(Random& random) {
   Options options;
   options.daemon_count = random.draw_from({2, 2, 2, 3, 3, 5});
   options.client_count = random.draw_from({0, 0, 0, 1, 2});
@@ -156,16 +153,26 @@ Options draw_options(std::uint64_t seed) {
   return random.draw_percent(1) ? draw_primary_scenario(random, {mixed_writes, unread_replies}) : options;
 }
 
+}  // namespace
+
+Options draw_options(std::uint64_t seed) {
+  Random random(~seed);
+  Options options = draw_workload_and_faults(random);
+  if (seed % 8 == 7) options.send_limit_factor = random.draw_from({2, 4, 8});
+  return options;
+}
+
 std::string to_string(const Options& options) {
   return fmt::format(
       "daemon_count {} client_count {} absent_peer_count {} stuck_daemon_count {} stop_kind {} "
       "primary_trouble {} "
-      "session_timeout {} s limit_bytes {} "
+      "session_timeout {} s limit_bytes {} send_limit_factor {} "
       "max_message_bytes {} payload_bytes {} channel_count {} forward_percent {} forwarding {}",
       options.daemon_count, options.client_count, options.absent_peer_count, options.stuck_daemon_count,
       static_cast<int>(options.stop_kind), static_cast<int>(options.primary_trouble),
-      options.session_timeout / 1s, options.limit_bytes, options.max_message_bytes, options.payload_bytes,
-      options.channel_count, options.forward_percent, static_cast<int>(options.forwarding));
+      options.session_timeout / 1s, options.limit_bytes, options.send_limit_factor, options.max_message_bytes,
+      options.payload_bytes, options.channel_count, options.forward_percent,
+      static_cast<int>(options.forwarding));
 }
 
 }  // namespace seqlink::session::simulation

@@ -64,6 +64,7 @@ struct Options {
   Duration first_connection_timeout = MessengerConfig().connection_timeout;  // Of the first daemon.
   Duration session_timeout = MessengerConfig().session_timeout;
   std::size_t limit_bytes = 8 << 20;  // Of the send queues, and of the inboxes.
+  std::size_t send_limit_factor = 1;  // Multiplies the send queues' limit_bytes.
   std::size_t max_message_bytes = 1 << 17;
   std::vector<std::size_t> channel_max_message_bytes;  // Each is at most max_message_bytes.
   bool has_smaller_receiver = false;                   // The first daemon has half of max_message_bytes.
@@ -113,6 +114,7 @@ struct Options {
   std::vector<Fault> faults;          // Drawn with equal probability.
   bool has_unreliable_disks = false;  // A process may start with an empty or old disk and a stepped clock.
 
+  [[nodiscard]] std::size_t get_send_limit_bytes() const { return limit_bytes * send_limit_factor; }
   [[nodiscard]] bool is_ring() const { return forwarding == Forwarding::ring; }
 };
 

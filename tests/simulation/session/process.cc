@@ -383,8 +383,8 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                     .is_client = node_index >= shared_world.options.daemon_count,
                     .max_message_bytes = get_max_message_bytes(shared_world.options, node_index)},
       world(shared_world),
-      send_budget(world.options.limit_bytes, max_message_bytes, world.options.channel_max_message_bytes,
-                  BudgetKind::send),
+      send_budget(world.options.get_send_limit_bytes(), max_message_bytes,
+                  world.options.channel_max_message_bytes, BudgetKind::send),
       inbox_budget(world.options.limit_bytes, max_message_bytes, world.options.channel_max_message_bytes),
       settings{.local_name = name,
                .is_client = is_client,
@@ -439,39 +439,64 @@ void Process::remove_link(const Link& link) {
   std::erase_if(links_, [&](const auto& entry) { return entry.second == &link; });
 }
 
-// The messages of a channel and those below it leave room for one message of each higher channel. That room
-// is within limit_bytes, unless stalled messages hold what a healthy peer needs below three quarters.
-void Process::check_watermarks() const {
-  const std::size_t limit_bytes = world.options.limit_bytes;
-  std::size_t max_bytes = has_had_stall_ ? limit_bytes - limit_bytes / 4 + limit_bytes / 32 : 0;
-  for (Channel channel = 0; channel < kChannelCount; ++channel)
-    max_bytes += get_max_message_cost(send_budget.get_limits(), channel);
-  max_bytes = std::max(max_bytes, limit_bytes);
+// The messages of a channel and those below it leave room for one message of each higher channel.
+std::size_t Process::get_required_send_limit() const {
   std::size_t bytes = queued_bytes;
-  check_that(bytes <= max_bytes, "P4: {} has {} bytes in send queues, above {}", label, bytes, max_bytes);
+  std::size_t required_bytes = bytes;
   for (Channel channel = kChannelCount - 1; channel > 0; --channel) {
     for (const auto& [peer_name, link] : links_) bytes -= link->queued_bytes[channel];
     bytes += get_max_message_cost(send_budget.get_limits(), channel);
-    check_that(bytes <= max_bytes, "P4: {} leaves no room for channel {}", label, channel);
+    required_bytes = std::max(required_bytes, bytes);
+  }
+  return required_bytes;
+}
+
+// An excess begins only beside a stuck peer that holds what a healthy one needs below three quarters.
+void Process::check_watermarks() {
+  const std::size_t limit_bytes = world.options.get_send_limit_bytes();
+  const std::size_t required_bytes = queued_bytes > limit_bytes / 2 ? get_required_send_limit() : 0;
+  const bool had_excess = std::exchange(has_excess_, required_bytes > limit_bytes);
+  if (!has_excess_) return;
+  check_that(had_excess || stuck_peer_grace_ > Duration::zero(),
+             "P4: {} has no stuck peer, and its send queues need {} bytes with the room of higher channels",
+             label, required_bytes);
+  std::size_t max_bytes = limit_bytes - limit_bytes / 4 + limit_bytes / 32;
+  for (Channel channel = 0; channel < kChannelCount; ++channel)
+    max_bytes += get_max_message_cost(send_budget.get_limits(), channel);
+  check_that(required_bytes <= max_bytes,
+             "P4: the send queues of {} need {} bytes with the room of higher channels, above {}", label,
+             required_bytes, max_bytes);
+}
+
+void Process::record_stall(Link& link) {
+  // Memory that was granted beside a stuck peer is held for the sender's retry.
+  constexpr Duration kGraceDuration = 500ms;
+  constexpr Duration kMinStuckDuration = 700ms;
+  const TimePoint now = world.scheduler.get_time();
+  const SessionRecord* session = link.current_session;
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    const ChannelState* state = session != nullptr ? session->channels.find_channel(channel) : nullptr;
+    if (state != nullptr && inbox_budget.get_pressure()->blocked_count > 0 &&
+        now - std::max(link.first_session_at, session->streams[channel].confirmed_at) >= kMinStuckDuration)
+      link.blocked_inbox_at[channel] = now;
+    TimePoint& waiting_since = link.waiting_since[channel];
+    if (state == nullptr || (state->sender.get_queued_count() == 0 && !state->sender.has_refusal())) {
+      waiting_since = {};
+      continue;
+    }
+    if (waiting_since == TimePoint()) waiting_since = now;
+    if (now - std::max(waiting_since, session->streams[channel].confirmed_at) >= kMinStuckDuration)
+      stuck_peer_grace_ = kGraceDuration;
   }
 }
 
-void Process::record_stall(const Link& link) {
-  if (has_had_stall_ || std::ranges::max(link.queued_bytes) == 0) return;
-  const SessionRecord* session = link.current_session;
-  has_had_stall_ = session == nullptr || session->connection.state == ConnectionState::disconnected ||
-                   session->channels.has_channel([](const ChannelState& channel) {
-                     return channel.sender.get_account().is_stalling();
-                   });
-}
-
-void Process::check_budgets() const {
-  if (queued_bytes > world.options.limit_bytes / 2) check_watermarks();
+void Process::check_budgets() {
+  check_watermarks();
   check_that(send_budget.get_used_bytes() - send_budget.get_deferred_bytes() == queued_bytes,
              "P4: {} counts {} bytes in send queues, expected {}", label, send_budget.get_used_bytes(),
              queued_bytes);
   // The handler that reaches the limit still defers its two forwards, and each channel can send one message.
-  std::size_t max_bytes = world.options.limit_bytes + 2 * get_message_cost(max_message_bytes);
+  std::size_t max_bytes = world.options.get_send_limit_bytes() + 2 * get_message_cost(max_message_bytes);
   for (Channel channel = 0; channel < kChannelCount; ++channel)
     max_bytes += get_max_message_cost(settings.limits, channel);
   check_that(send_budget.get_used_bytes() <= max_bytes,
@@ -493,10 +518,13 @@ void Process::schedule_tick() {
 void Process::handle_tick() {
   const Duration stall = application.get_dispatch_stall();
   const Duration elapsed = next_tick_at_ - ticked_at_;  // Without a pause of the process.
+  stuck_peer_grace_ -= std::min(stuck_peer_grace_, elapsed);
   for (Link* link : list_links()) {
     link->check_unused_credit(elapsed);
-    if (link->peer.get_next_deadline() <= world.scheduler.get_time()) {
+    if (link->peer.get_next_deadline() <= world.scheduler.get_time() ||
+        Peer::should_probe_idle_peers(settings)) {
       ++world.checker.statistics.link_ticks;
+      record_stall(*link);  // The tick may end the session.
       link->update_peer([&](Peer& peer) { peer.handle_tick(world.scheduler.get_time(), stall); });
     }
     link->check_unused_credit(Duration::zero());

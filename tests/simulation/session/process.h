@@ -67,6 +67,10 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   Process& owner;
   Peer peer;
   std::vector<ConnectionId> connections;  // Those that are open on this side.
+  // Since when each channel has had a queued or a refused message, or the default value.
+  std::array<TimePoint, kChannelCount> waiting_since{};
+  // The last step at which each channel may have been stuck while a sender waited for the inbox.
+  std::array<TimePoint, kChannelCount> blocked_inbox_at{};
 
  private:
   void finish_step();
@@ -113,8 +117,8 @@ class Process final : public SocketOwner, public ProcessRecord {
   Link& get_link(const std::string& peer_name);
   [[nodiscard]] std::vector<Link*> list_links() const;
   void remove_link(const Link& link);
-  void record_stall(const Link& link);
-  void check_budgets() const;
+  void record_stall(Link& link);
+  void check_budgets();
   // Brings the next tick forward if the tick interval has become shorter.
   void schedule_tick();
   void request_batch(Link& link, ConnectionId connection);
@@ -148,7 +152,8 @@ class Process final : public SocketOwner, public ProcessRecord {
 
  private:
   void handle_tick();
-  void check_watermarks() const;
+  [[nodiscard]] std::size_t get_required_send_limit() const;
+  void check_watermarks();
   void update_batches();
   void change_identity(std::optional<Incarnation> incarnation, ResetReason reason);
   void accept_connection(Socket& socket, wire::Bytes frames);
@@ -158,7 +163,8 @@ class Process final : public SocketOwner, public ProcessRecord {
   std::map<std::string, Link*> links_;
   ReplayScheduler replay_scheduler_;
   std::uint64_t batch_update_count_ = 0;
-  bool has_had_stall_ = false;  // Whether a peer with queued messages has ever stopped.
+  Duration stuck_peer_grace_{};  // For how much longer an excess over the send limit may begin.
+  bool has_excess_ = false;
   TimePoint ticked_at_;
   TimePoint next_tick_at_ = TimePoint::max();
   std::optional<TimePoint> paused_at_;

@@ -180,7 +180,7 @@ bool Simulation::is_filled_by_stuck_daemons(const Process& sender) const {
     if (std::ranges::count(healthy_names, link->peer_name) > 0) continue;
     for (const std::size_t queued_bytes : link->queued_bytes) bytes += queued_bytes;
   }
-  return 4 * bytes >= 3 * options.limit_bytes;
+  return 4 * bytes >= 3 * options.get_send_limit_bytes();
 }
 
 // The daemons with the first `daemon_count` indexes have to deliver everything that they offer each other.

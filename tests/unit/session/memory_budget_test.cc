@@ -288,7 +288,8 @@ TEST_F(MemoryBudgetTest, AccountIsStuckAfterThreeTicksWithoutProgress) {
 TEST_F(MemoryBudgetTest, DeferredMessagesCloseTheGateOfLowerChannelsUntilMemoryIsFree) {
   DeferralGate& gate = budget.get_deferral_gate();
   MemoryAccount& account = add_account(2);
-  while (!gate.is_closed(0)) account.add_deferred_bytes(kMaxCost);
+  account.add_deferred_bytes(5 * kMaxCost);
+  while (!gate.is_closed(0)) add_account(2).add_deferred_bytes(kMaxCost);
   EXPECT_EQ(budget.get_used_bytes(), 13 * kMaxCost);
   EXPECT_FALSE(gate.is_closed(1));
   std::uint64_t ticket = 0;
@@ -296,7 +297,7 @@ TEST_F(MemoryBudgetTest, DeferredMessagesCloseTheGateOfLowerChannelsUntilMemoryI
   EXPECT_FALSE(budget.has_other_waiter(peer));
   EXPECT_TRUE(budget.has_other_waiter(stopped_peer));
 
-  for (int count = 0; count < 3; ++count) account.add_deferred_bytes(kMaxCost);
+  for (int count = 0; count < 3; ++count) add_account(2).add_deferred_bytes(kMaxCost);
   EXPECT_TRUE(gate.is_closed(1));
   EXPECT_FALSE(gate.is_closed(2));
   EXPECT_TRUE(try_add_message(account));

@@ -1,0 +1,145 @@
+// Messages that are deferred for stuck or slow peers must not stop the others.
+#include <gtest/gtest.h>
+
+#include "simulation/session/simulation.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+// The limits and sizes are 1/64 of the defaults. The last daemon is a healthy client of the primary, the one
+// before it a replica, and the first ones are readers. Only the first has the link of the options.
+class BacklogTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kLimitBytes = 16 << 20;
+  static constexpr std::size_t kReadBytes = kLimitBytes / 64;
+  static constexpr std::size_t kReaderCount = 10;
+  static constexpr std::size_t kPrimaryIndex = kReaderCount;
+  static constexpr std::size_t kReplicaIndex = kReaderCount + 1;
+  static constexpr std::size_t kWriterIndex = kReaderCount + 2;
+  static constexpr Duration kMaxWait = 1s;
+
+  // A request without a payload is a read.
+  void start_cluster() {
+    simulation_.emplace(1, options_);
+    get_calls(kPrimaryIndex).choose_replica = [this](const SessionRecord&) -> Link& {
+      return get_process(kPrimaryIndex).get_link(get_process(kReplicaIndex).name);
+    };
+    get_calls(kPrimaryIndex).worker_time = 5ms;
+    for (std::size_t index = 0; index < options_.daemon_count; ++index) {
+      get_calls(index).choose_reply_bytes = [](std::size_t request_bytes) {
+        return request_bytes == 0 ? kReadBytes : 0;
+      };
+      if (index != kPrimaryIndex) send_request(index, 1, 0);
+    }
+    simulation_->run_for(3s);
+  }
+  Process& get_process(std::size_t index) { return simulation_->get_process(index); }
+  CallWorkload& get_calls(std::size_t index) { return get_process(index).application.get_calls(); }
+  void send_request(std::size_t index, std::size_t payload_bytes, std::uint32_t replica_count) {
+    get_calls(index).send_request(get_process(index).get_link(get_process(kPrimaryIndex).name), payload_bytes,
+                                  replica_count);
+  }
+  // With a replica, the primary replies in the callback of its call, and otherwise on its worker.
+  void send_reads(std::size_t index, std::uint32_t replica_count) {
+    for (int count = 0; count < 64; ++count) send_request(index, 0, replica_count);
+    simulation_->run_for(2ms);
+  }
+  // Sends one write after another, and returns the longest wait for a reply.
+  Duration measure_writes(Duration duration, std::size_t payload_bytes, std::uint32_t replica_count) {
+    CallWorkload& calls = get_calls(kWriterIndex);
+    Duration max_wait{};
+    for (Duration time{}; time < duration;) {
+      const std::size_t reply_count = calls.get_reply_count();
+      send_request(kWriterIndex, payload_bytes, replica_count);
+      Duration wait{};
+      for (; wait <= kMaxWait && calls.get_reply_count() == reply_count; wait += 20ms)
+        simulation_->run_for(20ms);
+      max_wait = std::max(max_wait, wait);
+      time += wait;
+    }
+    return max_wait;
+  }
+
+  Options options_{.daemon_count = kWriterIndex + 1,
+                   .limit_bytes = kLimitBytes,
+                   .max_message_bytes = kLimitBytes / 16,
+                   .latency = 100us,
+                   .record_bytes = 16 << 10,
+                   .send_interval = 1'000'000h,
+                   .has_calls = true};
+  std::optional<Simulation> simulation_;
+};
+
+// The parameter is the replica count of each read and write.
+class ReadBacklogTest : public BacklogTest, public testing::WithParamInterface<std::uint32_t> {};
+
+TEST_P(ReadBacklogTest, OnePausedReaderStopsNoWrite) {
+  start_cluster();
+  send_reads(0, GetParam());
+  simulation_->stop_process(0, StopKind::pause);
+  EXPECT_LE(measure_writes(3s, 100, GetParam()) / 1ms, kMaxWait / 1ms);
+  EXPECT_LE(measure_writes(200ms, options_.max_message_bytes, 1) / 1ms, kMaxWait / 1ms);
+  EXPECT_LT(get_process(kPrimaryIndex).send_budget.get_used_bytes(), kLimitBytes / 4 * 3);
+  simulation_->finish_run();
+}
+
+TEST_P(ReadBacklogTest, ReadersThatPauseInTurnStopNoSmallWrite) {
+  start_cluster();
+  for (std::size_t index = 0; index < kReaderCount; ++index) {
+    send_reads(index, GetParam());
+    simulation_->stop_process(index, StopKind::pause);
+    simulation_->run_for(400ms);  // The worker needs 320 ms for these reads, even without a fault.
+    EXPECT_LE(measure_writes(2s, 100, GetParam()) / 1ms, kMaxWait / 1ms) << "reader " << index;
+  }
+  simulation_->finish_run();
+}
+
+TEST_P(ReadBacklogTest, OneSlowReaderStopsNoWrite) {
+  options_.downlink_bytes_per_second = kReadBytes / 2;
+  options_.socket_buffer_bytes = 16 << 10;
+  start_cluster();
+  send_reads(0, GetParam());
+  EXPECT_LE(measure_writes(20s, 100, GetParam()) / 1ms, kMaxWait / 1ms);
+  EXPECT_GT(get_calls(0).get_reply_count(), 5U);
+  simulation_->run_for(120s);
+  EXPECT_TRUE(simulation_->finish_run().notices.empty());
+}
+
+// Its link carries the whole send limit in 8 s.
+TEST_P(ReadBacklogTest, ReaderThatKeepsUpGetsEveryReply) {
+  options_.downlink_bytes_per_second = kLimitBytes / 8;
+  start_cluster();
+  send_reads(0, GetParam());
+  std::ignore = measure_writes(10s, 100, GetParam());
+  EXPECT_EQ(simulation_->finish_run().rejected_calls, 0U);
+}
+
+TEST_F(BacklogTest, SendGetsItsTurnWhileHandlersKeepDeferring) {
+  start_cluster();
+  get_calls(kReplicaIndex).worker_time = 5ms;
+  Process& primary = get_process(kPrimaryIndex);
+  Link& replica_link = primary.get_link(get_process(kReplicaIndex).name);
+  get_calls(kPrimaryIndex).forward_bytes = kReadBytes;
+  const auto run_writers = [&](Duration duration) {
+    for (Duration time{}; time < duration; time += 5ms) {
+      for (std::size_t index = 0; index < kReaderCount; ++index) {
+        while (get_calls(index).get_open_call_count() < 8) send_request(index, 1, 1);
+      }
+      simulation_->run_for(5ms);
+    }
+  };
+  for (int round = 0; round < 5; ++round) {
+    run_writers(500ms);
+    ASSERT_GT(primary.send_budget.get_deferred_bytes(), 0U);
+    primary.application.send_message(replica_link, 1, 100);
+    run_writers(500ms);
+    ASSERT_EQ(primary.application.get_refused_bytes(*replica_link.current_session, 1), 0U)
+        << "round " << round;
+  }
+  simulation_->finish_run();
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, ReadBacklogTest, testing::Values(0U, 1U));
+
+}  // namespace
+}  // namespace seqlink::session::simulation

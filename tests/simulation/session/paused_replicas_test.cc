@@ -1,0 +1,129 @@
+// Requests that wait for paused replicas hold the inbox of their primary.
+#include <gtest/gtest.h>
+
+#include "simulation/session/simulation.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+// The first daemon is a primary, the second one a healthy replica, and the others are replicas that pause.
+// Client 0 writes to the healthy replica, and each other client to one of the others.
+class PausedReplicasTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kLimitBytes = 1 << 20;
+  static constexpr std::size_t kPayloadBytes = kLimitBytes / 16;
+  static constexpr Duration kMaxWait = 1s;
+
+  // Each replica gets one small write.
+  void start_cluster(std::size_t paused_count, std::size_t send_limit_factor) {
+    options_.daemon_count = 2 + paused_count;
+    options_.client_count = 1 + paused_count;
+    options_.stuck_daemon_count = paused_count;
+    options_.send_limit_factor = send_limit_factor;
+    simulation_.emplace(1, options_);
+    get_primary().application.get_calls().choose_replica = [this](const SessionRecord& session) -> Link& {
+      const auto& client = static_cast<const Process&>(*session.message_counterpart->link->process);
+      const std::size_t index = client.get_node_index() - options_.daemon_count;
+      return get_primary().get_link(
+          get_primary().world.daemon_names[1 + (index > 0 ? index : std::exchange(first_client_target_, 0))]);
+    };
+    for (std::size_t index = 0; index < options_.client_count; ++index) send_write(index, 0);
+    simulation_->run_for(5s);
+  }
+  Process& get_primary() { return simulation_->get_process(0); }
+  CallWorkload& get_calls(std::size_t client_index) {
+    return simulation_->get_process(options_.daemon_count + client_index).application.get_calls();
+  }
+  void send_write(std::size_t client_index, std::size_t payload_bytes = kPayloadBytes) {
+    Process& client = simulation_->get_process(options_.daemon_count + client_index);
+    get_calls(client_index).send_request(client.get_link(get_primary().name), payload_bytes, 1);
+  }
+  // Each replica pauses just before its write, so the primary accepts that write.
+  void pause_replicas_in_turn() {
+    for (std::size_t index = 1; index < options_.client_count; ++index) {
+      simulation_->stop_process(1 + index, StopKind::pause);
+      send_write(index);
+      simulation_->run_for(700ms);
+    }
+  }
+  // Returns the time until the reply, or a time above kMaxWait.
+  Duration measure_healthy_write() {
+    const std::size_t reply_count = get_calls(0).get_reply_count();
+    send_write(0);
+    Duration wait{};
+    for (; wait <= kMaxWait && get_calls(0).get_reply_count() == reply_count; wait += 10ms)
+      simulation_->run_for(10ms);
+    return wait;
+  }
+
+  Options options_{.limit_bytes = kLimitBytes,
+                   .max_message_bytes = kPayloadBytes,
+                   .latency = 100us,
+                   .record_bytes = wire::kMaxRecordFrameBytes,
+                   .send_interval = 1'000'000h,
+                   .has_calls = true};
+  std::optional<Simulation> simulation_;
+  std::size_t first_client_target_ = 0;  // The replica of client 0's next write. 0 is the healthy one.
+};
+
+TEST_F(PausedReplicasTest, ClientWithAStalledWriteStillWritesToAHealthyReplica) {
+  start_cluster(/*paused_count=*/8, /*send_limit_factor=*/1);
+  simulation_->stop_process(2, StopKind::pause);
+  first_client_target_ = 1;
+  send_write(0);
+  simulation_->run_for(1s);
+  pause_replicas_in_turn();
+  ASSERT_GT(get_primary().inbox_budget.get_used_bytes(), 8 * kPayloadBytes);
+  for (int count = 0; count < 5; ++count) EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  simulation_->finish_run();
+}
+
+TEST_F(PausedReplicasTest, ClientWithAStalledWriteWaitsOneTimeoutForReplicasThatPauseTogether) {
+  start_cluster(/*paused_count=*/8, /*send_limit_factor=*/1);
+  for (std::size_t index = 1; index < options_.client_count; ++index) {
+    simulation_->stop_process(1 + index, StopKind::pause);
+    send_write(index);
+  }
+  first_client_target_ = 1;
+  send_write(0);
+  for (int count = 0; count < 5; ++count) EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  simulation_->finish_run();
+}
+
+TEST_F(PausedReplicasTest, MoreStalledRequestsThanTheInboxHoldsDoNotStopAHealthyWrite) {
+  start_cluster(/*paused_count=*/40, /*send_limit_factor=*/8);
+  pause_replicas_in_turn();
+  for (int count = 0; count < 5; ++count) EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  simulation_->finish_run();
+  EXPECT_LE(get_primary().inbox_budget.get_peak_bytes(), kLimitBytes);
+  EXPECT_EQ(get_primary().send_budget.get_used_bytes(), 0U);
+}
+
+TEST_F(PausedReplicasTest, SmallForwardsOfLargeRequestsDoNotStopAHealthyWrite) {
+  start_cluster(/*paused_count=*/16, /*send_limit_factor=*/1);
+  get_primary().application.get_calls().forward_bytes = 0;
+  pause_replicas_in_turn();
+  for (int count = 0; count < 5; ++count) EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  simulation_->finish_run();
+}
+
+TEST_F(PausedReplicasTest, CallsOutlastAPauseWhileNoSenderWaitsForTheInbox) {
+  start_cluster(/*paused_count=*/8, /*send_limit_factor=*/1);
+  pause_replicas_in_turn();
+  simulation_->run_for(10s);
+  EXPECT_EQ(simulation_->finish_run().rejected_calls, 0U);
+}
+
+TEST_F(PausedReplicasTest, IdleReplicasThatPauseTogetherCostOneTimeout) {
+  start_cluster(/*paused_count=*/20, /*send_limit_factor=*/8);
+  for (std::size_t index = 1; index < options_.client_count; ++index) {
+    simulation_->stop_process(1 + index, StopKind::pause);
+    send_write(index);
+  }
+  simulation_->run_for(10ms);
+  for (int count = 0; count < 5; ++count) EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  simulation_->finish_run();
+}
+
+}  // namespace
+}  // namespace seqlink::session::simulation
