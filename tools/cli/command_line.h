@@ -16,12 +16,15 @@ namespace seqlink::cli {
 }
 
 // Like app.parse, which takes the next argument as the value of `--option=`, and reads "" as 0 and "010"
-// as 8. Here `--option=` has the empty value, which only a text option accepts, and "010" is 10. Throws
+// as 8. Here `--option=` has the empty value, which only a text option accepts, and "010" is 10.
+// `--flag=false` does not count as an occurrence, and `++` is refused, which would end the subcommand. Throws
 // CLI::ParseError.
 inline void parse_command_line(CLI::App& app, int argc, char** argv) {
   std::vector<std::string> arguments(argv + std::min(argc, 1), argv + argc);
   CLI::App* command = &app;
+  std::vector<std::ptrdiff_t> unset_flag_indexes;
   for (auto argument = arguments.begin(); argument != arguments.end() && *argument != "--"; ++argument) {
+    if (*argument == "++") throw CLI::ValidationError("put -- before the argument ++");
     if (!argument->starts_with('-')) {
       const auto matches =
           command->get_subcommands([&](const CLI::App* child) { return child->check_name(*argument); });
@@ -31,7 +34,14 @@ inline void parse_command_line(CLI::App& app, int argc, char** argv) {
     const std::string name =
         argument->starts_with("--") ? argument->substr(0, argument->find('=')) : *argument;
     CLI::Option* option = command->get_option_no_throw(name);
-    if (option == nullptr || option->get_items_expected_max() == 0) continue;
+    if (option == nullptr) continue;
+    if (option->get_items_expected_max() == 0) {
+      bool is_set = true;
+      if (*argument != name && !CLI::detail::lexical_cast(argument->substr(name.size() + 1), is_set))
+        throw CLI::ValidationError(name, "expected no value, true or false");
+      if (!is_set) unset_flag_indexes.push_back(argument - arguments.begin());
+      continue;
+    }
     if (const std::string type = option->get_type_name();
         type.starts_with("INT") || type.starts_with("UINT")) {
       option->transform(remove_leading_zeros);
@@ -46,6 +56,8 @@ inline void parse_command_line(CLI::App& app, int argc, char** argv) {
     }
     if (option->get_items_expected_min() > 0) ++argument;  // The value, even if it looks like an option.
   }
+  std::ranges::reverse(unset_flag_indexes);
+  for (const std::ptrdiff_t index : unset_flag_indexes) arguments.erase(arguments.begin() + index);
   std::ranges::reverse(arguments);
   app.parse(std::move(arguments));
 }

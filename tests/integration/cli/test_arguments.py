@@ -1,0 +1,29 @@
+"""Arguments that the parser's library would read differently from their text."""
+
+import subprocess
+from pathlib import Path
+
+from processes import SEQLINK, ProcessGroup
+
+
+def test_false_flags_and_plus_signs_mean_what_they_say(process_group: ProcessGroup, tmp_path: Path) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+
+    def run_kv(command: str, *arguments: str) -> tuple[int, str]:
+        options = ["--timeout=120", "-d", str(tmp_path / "cluster")]
+        result = subprocess.run(
+            [SEQLINK, "kv", command, *options, *arguments], capture_output=True, text=True
+        )
+        return result.returncode, result.stdout
+
+    assert run_kv("put", "key", "old")[0] == 0
+    for flag in ("--delete=false", "--delete=0", "--delete=maybe"):
+        assert run_kv("cas", "key", "--if-value=old", flag)[0] == 2
+    assert run_kv("cas", "other", "value", "--if-absent=false")[0] == 2
+    assert run_kv("cas", "key", "new", "--if-value=old", "--delete=false", "--if-absent=false")[0] == 0
+    assert run_kv("get", "key", "--json=false")[1].strip() == "new"
+    assert run_kv("list", "++") == (2, "")
+    assert run_kv("put", "--", "++", "++")[0] == 0
+    assert run_kv("get", "--", "++")[1].strip() == "++"
+    assert run_kv("cas", "key", "--if-value=new", "--delete=true")[0] == 0
+    assert run_kv("get", "key")[0] == 1
