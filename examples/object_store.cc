@@ -197,6 +197,7 @@ class Daemon {
     const std::string name;
     const std::uint64_t mask;
     std::set<std::string> unchecked_names{};  // The objects that it may have missed.
+    std::string last_checked_name{};
     bool is_repair_running = false;
   };
 
@@ -302,11 +303,14 @@ class Daemon {
     if (!replica.is_repair_running) repair_next_object(replica);
   }
 
+  // It continues after the last name, so that a repair that is restarted often still reaches every object.
   void repair_next_object(Replica& replica) {
-    replica.is_repair_running = !replica.unchecked_names.empty();
-    if (replica.is_repair_running)
-      repair_object(replica, replica.unchecked_names.extract(replica.unchecked_names.begin()).value(),
-                    Kind::get_version);
+    std::set<std::string>& names = replica.unchecked_names;
+    replica.is_repair_running = !names.empty();
+    if (!replica.is_repair_running) return;
+    const auto next = names.upper_bound(replica.last_checked_name);
+    replica.last_checked_name = names.extract(next != names.end() ? next : names.begin()).value();
+    repair_object(replica, replica.last_checked_name, Kind::get_version);
   }
 
   // Asks for the replica's version of the object, and writes the object if that is lower.

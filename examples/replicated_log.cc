@@ -18,6 +18,7 @@
 #include <seqlink/cluster.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <cstdlib>
 #include <iostream>
@@ -74,13 +75,24 @@ class Primary {
     for (auto& [name, replica] : replicas_) send_entries(replica);
   }
 
-  // Returns once the replica has confirmed the whole log.
-  void wait_until_replicated(const std::string& name) {
-    for (std::unique_lock lock(mutex_);; lock.lock()) {
-      progress_.wait(lock, [&] { return replicas_[name].next_index == entries_.size(); });
-      const seqlink::Session session = replicas_[name].session;
+  // Returns once every replica has confirmed the whole log, and none has been reset since.
+  void wait_until_replicated() {
+    std::unique_lock lock(mutex_);
+    for (bool is_replicated = false; !is_replicated;) {
+      progress_.wait(lock, [&] {
+        return std::ranges::all_of(
+            replicas_, [&](const auto& entry) { return entry.second.next_index == entries_.size(); });
+      });
+      std::vector<seqlink::Session> sessions;
+      sessions.reserve(replicas_.size());
+      for (const auto& [name, replica] : replicas_) sessions.push_back(replica.session);
       lock.unlock();
-      if (session.flush(std::chrono::seconds(1))) return;
+      is_replicated = std::ranges::all_of(sessions,
+                                          [](const auto& session) {
+                                            return session.flush(std::chrono::seconds(1)).has_value();
+                                          }) &&
+                      std::ranges::none_of(sessions, &seqlink::Session::is_reset);
+      lock.lock();
     }
   }
 
@@ -181,7 +193,7 @@ int run_primary(const seqlink::ClusterConfig& config, const std::vector<std::str
   }
   if (std::ferror(stdin) != 0)
     return report_error({seqlink::ErrorCode::io_error, "cannot read standard input"});
-  for (const std::string& name : replica_names) primary.wait_until_replicated(name);
+  primary.wait_until_replicated();
   return 0;
 }
 

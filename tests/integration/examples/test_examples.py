@@ -3,8 +3,11 @@
 import re
 import shutil
 import signal
+import subprocess
+import time
 from pathlib import Path
 
+import pytest
 from processes import BINARY_DIRECTORY, SEQLINK, Process, ProcessGroup, run_program, wait_until
 
 
@@ -77,6 +80,55 @@ def test_replicated_log_does_not_confirm_a_failed_write(process_group: ProcessGr
     replica = start_log_daemon(process_group, 1)
     primary.assert_exit_status(0)
     assert replica.read_output() == b"entry\n"
+
+
+def test_replicated_log_waits_for_the_repair_of_a_finished_replica(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    process_group.start_monitors(tmp_path / "cluster", daemon_count=3)
+    first_replica = start_log_daemon(process_group, 1)
+    primary = start_log_daemon(process_group, 0, "daemon.1", "daemon.2")
+    primary.write_input(b"entry\n")
+    primary.close_input()
+    first_replica.wait_for_output_size(6)
+    time.sleep(1)  # For the confirmation.
+    first_replica.kill_process()
+    run_program(SEQLINK, "daemon", "retire", "daemon.1", "-d", tmp_path / "cluster")
+    wait_until(lambda: "repairing daemon.1" in primary.read_errors())
+    start_log_daemon(process_group, 2).wait_for_output_size(6)
+    with pytest.raises(subprocess.TimeoutExpired):
+        primary.child.wait(2)
+    restarted_replica = start_log_daemon(process_group, 1)
+    primary.assert_exit_status(0)
+    assert restarted_replica.read_output() == b"entry\n"
+
+
+def test_object_store_continues_a_repair_after_the_reset_of_another_daemon(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    cluster_directory = tmp_path / "cluster"
+    process_group.start_monitors(cluster_directory, daemon_count=3)
+    names = [f"daemon.{index}" for index in range(3)]
+    object_count = 20_000
+    for name in names[:2]:
+        directory = cluster_directory / name / "data/objects"
+        directory.mkdir(parents=True)
+        for index in range(object_count - names.index(name)):
+            (directory / f"object-{index:05}").write_bytes((1).to_bytes(8, "little"))
+
+    def start_daemon(name: str) -> Process:
+        config_path = cluster_directory / name / "seqlink.toml"
+        return process_group.start_program(BINARY_DIRECTORY / "object_store", "serve", config_path, *names)
+
+    def restart_third_daemon() -> bool:
+        daemon = start_daemon(names[2])
+        time.sleep(0.2)
+        daemon.kill_process()
+        return (cluster_directory / names[1] / f"data/objects/object-{object_count - 1}").exists()
+
+    for name in names[:2]:
+        start_daemon(name)
+    wait_until(restart_third_daemon)
 
 
 def test_object_store_keeps_acknowledged_writes_under_faults(
