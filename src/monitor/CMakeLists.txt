@@ -62,6 +62,7 @@ seqlink_add_library(monitor
     storage/write_marker_file.cc
   PUBLIC seqlink::monitor_core seqlink::metrics
   PRIVATE PkgConfig::ROCKSDB)
-# Compiled into each program, because nothing would make the linker take it from an archive.
-target_sources(seqlink_monitor INTERFACE ${CMAKE_CURRENT_SOURCE_DIR}/storage/rocksdb_crc32c.cc)
+# Compiled into each program, because nothing would make the linker take them from an archive.
+target_sources(seqlink_monitor INTERFACE ${CMAKE_CURRENT_SOURCE_DIR}/storage/rocksdb_crc32c.cc
+                                         ${CMAKE_CURRENT_SOURCE_DIR}/storage/rocksdb_probes.cc)
 target_link_libraries(seqlink_monitor INTERFACE ${ISAL_LIBRARIES})

@@ -1,5 +1,12 @@
 // What a start and a backup make of lost writes and interrupted replays, on real files.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <array>
 #include <fstream>
+#include <thread>
 
 #include "common/file.h"
 #include "monitor/offline/backup.h"
@@ -206,6 +213,25 @@ TEST_F(DiskRecoveryTest, RepeatedWriteTakesNoSpace) {
   const std::string segment = require_value(read_file(list_segments().back()));
   for (int count = 0; count < 5; ++count) write_log_through(1);
   EXPECT_TRUE(require_value(read_file(list_segments().back())) == segment);
+}
+
+TEST_F(DiskRecoveryTest, StoreOpensAlthoughTheTestsForIncrementalWritebackFail) {
+  for (const std::uint32_t call_number : {SYS_fstatfs, SYS_sync_file_range}) {
+    volume.reset();
+    // The filter applies to this thread and to those that it starts, which end with the volume.
+    std::jthread([&] {
+      std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call_number, 0, 1),
+                                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EIO),
+                                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+      const sock_fprog program{filter.size(), filter.data()};
+      if (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
+          ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) != 0) {
+        GTEST_SKIP() << "the kernel has no seccomp filters";
+      }
+      EXPECT_TRUE(Volume::open(*disk, kOwner, OpenMode::read_write)) << call_number;
+    }).join();
+  }
 }
 
 TEST(IdleLogTest, DiskProbeRepeatsTheLastWrite) {
