@@ -33,13 +33,17 @@ void change_owner_of_root_files(const std::filesystem::path& directory, const st
 }  // namespace
 
 Result<void> assume_directory_owner(const std::filesystem::path& directory) {
+  if (::geteuid() != 0 || directory.empty()) return {};
+  std::error_code error;
+  std::filesystem::path existing = absolute(directory, error);
+  while (existing.has_relative_path() && !exists(existing, error)) existing = existing.parent_path();
   struct stat status{};
-  if (::geteuid() != 0 || ::stat(directory.c_str(), &status) != 0 || status.st_uid == 0) return {};
-  change_owner_of_root_files(directory, status);
+  if (::stat(existing.c_str(), &status) != 0 || status.st_uid == 0) return {};
+  if (exists(directory, error)) change_owner_of_root_files(directory, status);
   if (::prctl(PR_SET_SECUREBITS, ::prctl(PR_GET_SECUREBITS) | SECBIT_NO_SETUID_FIXUP) != 0 ||
       ::setegid(status.st_gid) != 0 || ::seteuid(status.st_uid) != 0) {
     return make_system_error("switch to user " + std::to_string(status.st_uid) + ", who owns " +
-                             directory.string());
+                             existing.string());
   }
   return {};
 }

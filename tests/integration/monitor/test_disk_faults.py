@@ -267,3 +267,12 @@ def test_killed_run_of_root_leaves_only_files_of_the_owner(cluster, tmp_path):
     assert owners == {(4321, 4322)}
     assert cluster.run_offline("backup", "--output", tmp_path / "backup").returncode == 0
     assert (tmp_path / "backup").stat().st_uid == 0
+
+
+@needs_root
+def test_directory_that_root_creates_belongs_to_the_owner_of_its_parent(cluster):
+    shutil.rmtree(cluster.data_directory)
+    os.chown(cluster.data_directory.parent, 4321, 4322)
+    assert cluster.run_offline("init", "--cluster-id=new", "--name=monitor.0").returncode == 0
+    paths = [cluster.data_directory, *cluster.data_directory.rglob("*")]
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in paths} == {(4321, 4322)}
