@@ -107,7 +107,7 @@ def test_metrics_have_an_authority_name_in_utf8(process_group, tmp_path):
         assert 'name="Zürich Storage CA"' in response.read().decode()
 
 
-@pytest.mark.parametrize("interruption", ["marker_removed", "renamed", "complete"])
+@pytest.mark.parametrize("interruption", ["marker_removed", "partly_removed", "complete"])
 def test_interrupted_finish_can_be_repeated(tmp_path, interruption):
     cluster = init_cluster(tmp_path / "cluster")
     authority_directory = cluster / "authority"
@@ -118,10 +118,11 @@ def test_interrupted_finish_can_be_repeated(tmp_path, interruption):
     key = (authority_directory / "ca.key").read_text()
     if interruption == "marker_removed":  # As release 0.3.0 can leave it.
         (saved_directory / "activated").unlink()
-        shutil.rmtree(authority_directory / "finished", ignore_errors=True)
+        (authority_directory / "finished").unlink(missing_ok=True)
         saved_directory.rename(authority_directory / "next")
-    elif interruption == "renamed":
-        saved_directory.rename(authority_directory / "finished")
+    elif interruption == "partly_removed":
+        (saved_directory / "ca.crt").unlink()
+        saved_directory.rename(authority_directory / "next")
 
     run_json(cluster, "auth", "replace-authority", "finish")
     assert list(authority_directory.rglob("*.key")) == [authority_directory / "ca.key"]

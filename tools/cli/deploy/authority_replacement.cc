@@ -17,23 +17,16 @@ fs::path get_activation_marker(const ClusterLayout& layout) {
   return get_next_directory(layout) / "activated";
 }
 
-// The directory of the latest replacement, emptied. It lets the step finish be repeated.
-fs::path get_finished_directory(const ClusterLayout& layout) {
+// Exists from the end of the step finish to the next prepare. What remains of the next directory is then
+// stale.
+fs::path get_completion_marker(const ClusterLayout& layout) {
   return layout.get_authority_directory() / "finished";
 }
 
-Result<void> remove_directory(const fs::path& directory) {
+Result<void> remove_path(const fs::path& path) {
   std::error_code error;
-  fs::remove_all(directory, error);
-  if (error) return make_system_error("remove " + directory.string(), error.value());
-  return {};
-}
-
-Result<void> empty_finished_directory(const ClusterLayout& layout) {
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(get_finished_directory(layout), error))
-    SEQLINK_RETURN_IF_ERROR(remove_directory(entry.path()));
-  if (error) return make_system_error("list " + get_finished_directory(layout).string(), error.value());
+  fs::remove_all(path, error);
+  if (error) return make_system_error("remove " + path.string(), error.value());
   return {};
 }
 
@@ -65,7 +58,10 @@ std::string remove_certificate(std::string bundle, const std::string& certificat
 Result<void> prepare_new_authority(const ClusterLayout& layout) {
   const Result<std::string> bundle = read_file(layout.get_authority_directory() / "ca.crt");
   SEQLINK_RETURN_IF_ERROR(bundle);
-  SEQLINK_RETURN_IF_ERROR(remove_directory(get_finished_directory(layout)));
+  if (std::error_code error; fs::exists(get_completion_marker(layout), error)) {
+    SEQLINK_RETURN_IF_ERROR(remove_path(get_next_directory(layout)));
+    SEQLINK_RETURN_IF_ERROR(remove_path(get_completion_marker(layout)));
+  }
   Result<CertificateAuthority> next = load_next_authority(layout);
   if (!next && next.error().code == ErrorCode::not_found) {
     next = create_certificate_authority(fmt::format("authority-{:08x}", std::random_device()()));
@@ -93,8 +89,7 @@ Result<void> activate_new_authority(const ClusterLayout& layout) {
 
 Result<void> remove_old_authority(const ClusterLayout& layout) {
   std::error_code error;
-  if (!fs::exists(get_next_directory(layout), error) && fs::exists(get_finished_directory(layout), error))
-    return empty_finished_directory(layout);
+  if (fs::exists(get_completion_marker(layout), error)) return remove_path(get_next_directory(layout));
   const Result<CertificateAuthority> next = load_next_authority(layout);
   SEQLINK_RETURN_IF_ERROR(next);
   // Only this step writes a bundle with the new authority alone.
@@ -104,9 +99,8 @@ Result<void> remove_old_authority(const ClusterLayout& layout) {
                       "the certificates are still from the old authority; run the step activate first");
   }
   SEQLINK_RETURN_IF_ERROR(write_trusted_certificates(layout, next->certificate_pem));
-  fs::rename(get_next_directory(layout), get_finished_directory(layout), error);
-  if (error) return make_system_error("rename " + get_next_directory(layout).string(), error.value());
-  return empty_finished_directory(layout);
+  SEQLINK_RETURN_IF_ERROR(write_file_atomically(get_completion_marker(layout), ""));
+  return remove_path(get_next_directory(layout));
 }
 
 }  // namespace seqlink::deploy
