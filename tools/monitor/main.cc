@@ -163,6 +163,10 @@ Result<void> run_backup(const Arguments& arguments) {
           limit = arguments.uncommitted == "include" ? ReplayLimit::whole_log : ReplayLimit::committed;
         return write_backup(*disk, arguments.backup_path, limit).map([&](const BackupSummary& summary) {
           print_store_state(summary.state);
+          if (!summary.divergence.empty()) {
+            std::cerr << "This monitor has failed, so the backup may differ from the cluster's store: " +
+                             summary.divergence + "\n";
+          }
           std::cerr << describe_log_suffix(
               summary.suffix, limit == ReplayLimit::whole_log
                                   ? "They are in the backup."

@@ -168,7 +168,7 @@ Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& back
   }
   const auto write_contents = [&](const ByteSink& sink) { return write_backup_contents(*source, sink); };
   return stream_file_atomically(*path, write_contents, 0600).map([&] {
-    return BackupSummary{source->state, *suffix};
+    return BackupSummary{source->state, *suffix, source->volume->get_superblock().divergence()};
   });
 }
 

@@ -10,6 +10,7 @@ namespace seqlink::monitor {
 struct BackupSummary {
   StoreState state;
   LogSuffix suffix;
+  std::string divergence;  // If not empty, how the disk's history conflicts with its cluster's.
 };
 
 // Replaces `backup_path` atomically by the store with the log applied up to `limit`, by default its committed

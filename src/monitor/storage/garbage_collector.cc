@@ -1,5 +1,7 @@
 #include "monitor/storage/garbage_collector.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 #include "common/result.h"
 #include "common/thread.h"
@@ -8,7 +10,8 @@ namespace seqlink::monitor {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
-// A round rewrites this share of the blob files, oldest first, which bounds its temporary space.
+// A round rewrites the oldest blob files, up to this share of their number and of the size limit, which
+// bounds its temporary space.
 constexpr double kRoundFraction = 0.25;
 constexpr int kMaxRoundCount = 8;
 constexpr Duration kRetryInterval = std::chrono::hours(6);
@@ -42,12 +45,27 @@ std::uint64_t GarbageCollector::get_file_bytes() const {
   return table_bytes + blob_bytes;
 }
 
+// RocksDB takes the cutoff as a share of the number of files, and rounds down.
+double GarbageCollector::choose_age_cutoff() const {
+  rocksdb::ColumnFamilyMetaData metadata;
+  database_.GetColumnFamilyMetaData(&metadata);
+  std::vector<rocksdb::BlobMetaData>& files = metadata.blob_files;
+  std::ranges::sort(files, {}, &rocksdb::BlobMetaData::blob_file_number);
+  const auto max_bytes = static_cast<std::uint64_t>(kRoundFraction * static_cast<double>(limit_bytes_));
+  std::uint64_t live_bytes = 0;
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    live_bytes += files[index].total_blob_bytes - files[index].garbage_blob_bytes;
+    if (index > 0 && live_bytes > max_bytes)
+      return std::min(kRoundFraction, (static_cast<double>(index) + 0.5) / static_cast<double>(files.size()));
+  }
+  return kRoundFraction;
+}
+
 void GarbageCollector::run_thread() {
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
   options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
-  options.blob_garbage_collection_age_cutoff = kRoundFraction;
   // What the last collection could not free, such as the records of a pinned snapshot, does not start the
   // next.
   std::uint64_t retry_bytes = 0;
@@ -63,8 +81,10 @@ void GarbageCollector::run_thread() {
     }
     if (Clock::now() < retry_time && get_file_bytes() < retry_bytes) continue;
     rocksdb::Status status;
-    for (; status.ok() && round_count < kMaxRoundCount && get_file_bytes() > limit_bytes_; ++round_count)
+    for (; status.ok() && round_count < kMaxRoundCount && get_file_bytes() > limit_bytes_; ++round_count) {
+      options.blob_garbage_collection_age_cutoff = choose_age_cutoff();
       status = database_.CompactRange(options, nullptr, nullptr);
+    }
     delay = status.ok() ? kCheckInterval : std::min(2 * delay, kMaxFailureDelay);
     if (!status.ok()) {
       // If the error is permanent, the database's next write returns it.

@@ -33,6 +33,7 @@ class GarbageCollector {
  private:
   void run_thread();
   [[nodiscard]] std::uint64_t get_file_bytes() const;
+  [[nodiscard]] double choose_age_cutoff() const;
 
   rocksdb::DB& database_;
   const std::uint64_t slack_bytes_;

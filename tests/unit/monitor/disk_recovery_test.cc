@@ -186,6 +186,12 @@ TEST_F(DiskRecoveryTest, BackupFailsIfTheLogLacksAppliedEntries) {
   EXPECT_EQ(require_value(take_backup(ReplayLimit::committed)), 3);
 }
 
+TEST_F(DiskRecoveryTest, BackupReportsAConflictOfHistories) {
+  require_value(volume->mark_diverged("reason"));
+  volume.reset();
+  EXPECT_EQ(require_value(write_backup(*disk, directory / "backup")).divergence, "reason");
+}
+
 TEST_F(DiskRecoveryTest, WriterThatFailsOrIsOvertakenPublishesNoUnfinishedFile) {
   const fs::path path = directory / "backup";
   const auto write_interleaved = [&](const ByteSink& write_bytes) {

@@ -199,6 +199,33 @@ class FullFileSystem final : public rocksdb::FileSystemWrapper {
   std::atomic<bool> is_full = false;
 };
 
+TEST_F(RocksDatabaseTest, CollectionOfLargeOldFilesRewritesAQuarterOfTheLimitAtMost) {
+  struct RewriteListener final : rocksdb::EventListener {
+    void OnCompactionCompleted(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& info) override {
+      blob_bytes += info.stats.total_output_bytes_blob;
+    }
+    std::atomic<std::uint64_t> blob_bytes = 0;
+  };
+  constexpr std::uint64_t kLiveBytes = 400'000;
+  const auto listener = std::make_shared<RewriteListener>();
+  rocksdb::Options options;
+  options.create_if_missing = options.enable_blob_files = options.disable_auto_compactions = true;
+  options.listeners = {listener};
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, directory / "store", &opened).ok());
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  for (std::uint64_t index = 0; index < 32; ++index) {
+    const std::string value(index < 8 ? kLiveBytes / 8 : 10'000, 'v');
+    ASSERT_TRUE(database->Put({}, encode_integer(std::min<std::uint64_t>(index, 8)), value).ok());
+    ASSERT_TRUE(database->Flush({}).ok());
+  }
+  GarbageCollector collector(*database, /*slack_bytes=*/0);
+  collector.set_live_bytes(kLiveBytes);
+  require_value(collector.start_thread());
+  ASSERT_TRUE(test::wait_until([&] { return listener->blob_bytes > 0; }));
+  EXPECT_LE(listener->blob_bytes, kLiveBytes * 3 / 2 / 4);
+}
+
 TEST_F(RocksDatabaseTest, CollectionIsRetriedAfterTheDiskWasFull) {
   constexpr std::uint64_t kValueBytes = 10'000;
   const auto file_system = std::make_shared<FullFileSystem>();
