@@ -1,0 +1,27 @@
+# Bug 14: the hold of a withdrawn call ends early
+
+Found by the tester of clients, a model.
+
+## How it showed
+
+The replica got all 19 writes behind a gap, if the program kept no reference to the `CallResult`, or a second thread was waiting in
+`receive`.
+
+## Cause
+
+The result object owned the hold, and any thread's attempt to take an event released it.
+
+## Fix
+
+The queue owns each hold, and assigns it to the ticket of the `receive` call that returns the result. The caller's latest ticket lives in a
+context variable, so it belongs to one thread or task, and follows it through `asyncio.to_thread`. Only the start of that caller's next
+`receive`, or its own wait on that session, ends the hold. If the caller has ended, or was only an executor's job, anyone's next call does.
+
+## Rejected by reasoning
+
+A thread ID does not tell two tasks apart. The current task does not work either: `asyncio.wait_for` runs each `receive_async` in a new one.
+So the ticket is taken when `receive_async` is called, not when its coroutine runs.
+
+## Test
+
+The first four cases of `test_python_withdrawals.py` fail on 0.3.0. The tester's script: 0 of 19 in both cases.

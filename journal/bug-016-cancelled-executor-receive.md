@@ -1,0 +1,28 @@
+# Bug 16: a cancelled `to_thread(receive)` confirms messages that nobody sees
+
+Found by the tester of membership leads, a model.
+
+## How it showed
+
+10 messages were confirmed, and the program saw 1 or 2.
+
+## Cause
+
+The executor's thread outlives the cancellation, and asyncio drops its result.
+
+## Fix
+
+`receive`, `receive_batch` and the reads of a watch raise `InvalidArgumentError` if their result would pass through `return` statements
+alone to a job that asyncio awaits. That covers `to_thread`, `run_in_executor` with any thread pool, and a `lambda` around the call. A loop
+that handles its events in such a thread is allowed, and so is `executor.submit(receive)`, whose future keeps the result.
+
+A function that stores the event and returns it later is not detected. The program has then had the event.
+
+## Cost
+
+A program that awaited `to_thread(receive)`, which the guide forbade, must use `receive_async`.
+
+## Test
+
+`test_receive_is_refused_as_a_job_that_asyncio_awaits` in `test_python_interruptions.py` fails on 0.3.0. In the tester's script the server
+now raises, and the client's flush reports its messages as unconfirmed.
