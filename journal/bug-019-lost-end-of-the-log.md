@@ -1,0 +1,28 @@
+# A lost end of the log was not noticed
+
+**Found by** a model that read the journal's admitted limits.
+
+**Symptom.** Reproduced on 0.3.0: one monitor, 20 confirmed keys, SIGKILL, and the last segment deleted. The monitor led again with 0 keys, and logged no error.
+
+**Cause.** A shorter log is a valid log, and nothing outside the segments said how long it had been.
+
+**Fix.** Three kinds of evidence quarantine the disk.
+
+- The new file `LAST_WRITE` names the latest write with entries. It is written after that write's `fdatasync`, so it is never ahead of an intact
+  log. It does not count if the store holds those entries, as after a clean stop.
+- For the only voter, `LAST_BATCH` is ahead of the log and the store. A follower can rightly be, so the rule does not apply to it.
+- For the only voter, the write marker names a later write of the same disk. Write IDs used to start at a random number in each process. They now ascend, with a random step
+  below 2^32 at each start, and a marker up to 2^40 above the disk's ID is later. The marker of an unrelated disk falls there with a probability of 2^-23.
+
+With several voters, a marker that does not match still makes an unproven start, and the peers supply the rest.
+
+**Rejected on paper.** Segments of a fixed size show a truncation, but not a deleted file. The number of the last segment in the superblock shows only the
+reverse, and costs an `fsync`.
+
+**Tests.** `test_lost_end_of_the_log_is_quarantined_until_the_operator_accepts_it`, `test_lost_end_of_the_log_costs_nothing_if_the_store_holds_it` and
+`test_earlier_copy_of_the_only_monitor_is_quarantined`. Two tests of clients roll back the only monitor to cause an unnoticed loss, and now also remove its marker.
+
+**Cost.** One `pwrite` for each log write with entries, not measured. A truncated log counts as an empty disk instead of a stale one. Two copies of a disk
+reach the same write ID with a probability near 2^-32 instead of 2^-63.
+
+**What remains.** No evidence survives if the whole directory is rolled back and the machine reboots, or if a power loss also takes the last update of `LAST_WRITE`.

@@ -1,0 +1,18 @@
+# A new disk that was copied over an old one served the old cluster's data
+
+**Found by** the tester of the operator's tools, a model.
+
+**Symptom.** After the runbook's `rsync` to one reused machine, a new cluster listed the old one's 100 keys and honored its grants.
+
+**Cause.** The copy replaced the superblock and segment 1. The later segments named no disk, and loaded as the most recent log.
+
+**Fix.** A log draws a random ID when it is created, and the first write of each segment holds it. Segments with different IDs are refused, by a start
+and by the offline commands. That also covers a second `init` under the same cluster ID, and a disk that has run before the copy. A disk from the `init` of
+0.3.0 has no ID, and is refused if it has never started but has a used log. Both checks, and that for other databases, now come before RocksDB opens, which
+deletes the files that it does not know.
+
+Numbering the databases from the clock, as `restore` does, would not have covered disks from 0.3.0.
+
+**Test.** `test_disk_copied_over_that_of_another_cluster_is_refused` also checks that no file changes. The original script passes.
+
+**Cost.** Disk format 5, because 0.3.0 would add segments without the ID.

@@ -1,0 +1,16 @@
+# An idle log grew without bound
+
+**Found by** the testers of the monitors and of the store's leads, both models.
+
+**Symptom.** 117 to 186 bytes/s with 3 to 5 monitors. Segments are freed only when entries are trimmed.
+
+**Cause.** Each probe of an idle disk appended the metadata with a new write ID.
+
+**Fix.** A write without a change keeps its ID, and the log then only writes its seal again and waits for the `fdatasync`.
+One idle monitor grew by 1,540 bytes in 20 s with 0.3.0, and now by 0.
+
+Deleting segments without entries was rejected on paper: one small entry a day would keep every segment.
+
+**Tests.** `IdleLogTest.DiskProbeRepeatsTheLastWrite` and `DiskRecoveryTest.RepeatedWriteTakesNoSpace`.
+
+**What remains.** Each start adds a segment of 256 KiB, which stays until the log is trimmed past it.

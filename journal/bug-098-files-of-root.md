@@ -1,0 +1,14 @@
+# A killed run of root left files that the service could not open
+
+**Found by** the tester of the guards, a model.
+
+**Symptom.** After SIGHUP, 6 files belonged to root, and the service exited with "Permission denied".
+
+**Cause.** Only a destructor restored the owner.
+
+**Fix.** Root takes the directory's owner as its effective user before it opens anything, so the write marker has that owner too. It keeps its capabilities, because
+the configuration, the credentials and a backup may be readable only by root. A backup file still belongs to root.
+
+**Test.** `test_killed_run_of_root_leaves_only_files_of_the_owner`. The original script passes.
+
+**Cost.** On another user's directory, root needs `CAP_SETUID`, `CAP_SETGID` and `CAP_SETPCAP`.
