@@ -161,6 +161,7 @@ struct MonitorStatus {
   bool is_rollback_reported =
       false;  // In the last 5 minutes, a client had seen writes that the cluster lacks.
   bool needs_list_confirmation = false;  // No disk stores a member list, so it waits for an operator.
+  std::vector<std::string> voter_names;  // Of the last member list in its log. Empty before release 0.4.0.
 };
 
 struct MonitorClientOptions {
@@ -228,9 +229,8 @@ class MonitorClient {
   explicit MonitorClient(std::unique_ptr<State> state);
   // Sends an encoded AdminRequest to the leader, and returns the encoded AdminReply.
   [[nodiscard]] Result<std::string> call_map_service(const std::string& encoded_admin_request);
-  // Sends `request` to the leader, or to `monitor_name` if that is set.
-  [[nodiscard]] Result<std::string> call_membership_service(std::string request,
-                                                            const std::string& monitor_name = "");
+  // Sends `request` to the leader.
+  [[nodiscard]] Result<std::string> call_membership_service(std::string request);
 
   std::unique_ptr<State> state_;
 };

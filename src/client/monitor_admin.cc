@@ -56,14 +56,4 @@ Result<MonitorMemberList> MonitorAdmin::remove_member(const std::string& name) {
   return change_members(request);
 }
 
-Result<void> MonitorAdmin::force_recovery(const std::vector<std::string>& reachable_names) {
-  MembershipRequest request;
-  request.set_operation(MembershipRequest::RECOVER);
-  for (const std::string& name : reachable_names) request.add_reachable_names(name);
-  for (const std::string& name : reachable_names) {
-    SEQLINK_RETURN_IF_ERROR(client_.call_membership_service(request.SerializeAsString(), name));
-  }
-  return {};
-}
-
 }  // namespace seqlink

@@ -70,7 +70,8 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .last_log_term = status.last_log_term(),
           .last_log_index = status.last_log_index(),
           .is_rollback_reported = status.is_rollback_reported(),
-          .needs_list_confirmation = status.needs_list_confirmation()};
+          .needs_list_confirmation = status.needs_list_confirmation(),
+          .voter_names = {status.voter_names().begin(), status.voter_names().end()}};
 }
 
 template <typename T, typename Converter>
@@ -233,17 +234,10 @@ Result<std::string> MonitorClient::call_map_service(const std::string& encoded_a
   });
 }
 
-Result<std::string> MonitorClient::call_membership_service(std::string request,
-                                                           const std::string& monitor_name) {
-  RequestRouter& router = *state_->router;
+Result<std::string> MonitorClient::call_membership_service(std::string request) {
   Request envelope;
   envelope.set_membership(std::move(request));
-  const auto send_request = [&](auto done) {
-    if (monitor_name.empty()) return router.send_to_leader(std::move(envelope), std::move(done));
-    router.send_to_monitor(monitor_name, std::move(envelope), router.get_options().request_timeout,
-                           std::move(done));
-  };
-  return wait_for_call<Response>(send_request).map([](const Response& response) {
+  return client::call_leader(*state_->router, std::move(envelope)).map([](const Response& response) {
     return response.membership();
   });
 }

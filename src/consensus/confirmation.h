@@ -29,6 +29,7 @@ struct Reply {
   LogIdentity log_identity;
   LogIndex settled_index;
   bool is_from_release_0_2 = false;
+  Registrations registrations;
 };
 using Replies = std::map<MonitorId, Reply>;
 

@@ -29,7 +29,8 @@ Reply describe_monitor(const State& state) {
           .lists = std::make_shared<MemberLists>(
               MemberLists{state.get_initial_membership(), state.get_membership()}),
           .log_identity = state.get_log_identity(),
-          .settled_index = state.get_settled_index()};
+          .settled_index = state.get_settled_index(),
+          .registrations = metadata.registrations};
 }
 
 // A learner can be the only holder of an entry that removes this monitor. It cannot win an election to commit
@@ -73,8 +74,30 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
   state.send_when_durable(sender, std::move(reply));
 }
 
+const Fork* find_discarding_fork(const State& state, const Forks& forks) {
+  // An abandoned history is no evidence.
+  if (forks.empty() || get_history_id(forks.back().term) < get_history_id(state.get_term())) return nullptr;
+  const Log& log = state.log;
+  const Position last = log.get_last_position();
+  const Fork* fork = find_excluding_fork(forks, last);
+  // A less recent log would have lost its suffix in that recovery too, as in any election. So does the fork
+  // of a deposed leader of the same history.
+  if (fork == nullptr || last < fork->parent || get_history_id(last.term) == get_history_id(fork->term))
+    return nullptr;
+  const LogIndex shared_index =
+      log.contains_position(fork->parent) ? fork->parent.index : state.get_commit_index();
+  const std::uint64_t empty_bytes = (last.index.value - shared_index.value) * kEntryOverheadBytes;
+  return log.get_bytes_after(shared_index) > empty_bytes ? fork : nullptr;
+}
+
 Recovery::Recovery(State& state, Duration delay)
     : state_(state), broadcast_time_(state.now + delay), confirmation_(state) {}
+
+void Recovery::force_recovery(RecoveryCommand command) {
+  command_ = std::move(command);
+  // A copy that is under way may have to probe again, long after the deadline.
+  if (has_forced_copy_) command_.deadline = TimePoint::max();
+}
 
 std::optional<MonitorId> Recovery::get_copy_provider() const {
   return copy_ ? std::optional(copy_->provider) : std::nullopt;
@@ -87,7 +110,9 @@ std::vector<MonitorId> Recovery::get_awaited_monitors() const {
   const MemberLists* lists = replies_.contains(id) ? select_member_lists(replies_, id) : nullptr;
   for (const auto& [peer, member] : (lists != nullptr ? lists->latest : state_.get_membership()).members) {
     if (peer == id || !member.is_voter) continue;
-    if (!replies_.contains(peer) || !replies_.at(peer).is_initialized) awaited.push_back(peer);
+    if (!replies_.contains(peer) || !replies_.at(peer).is_initialized ||
+        std::ranges::count(reinitialized_voters_, peer) > 0)
+      awaited.push_back(peer);
   }
   return awaited;
 }
@@ -99,7 +124,7 @@ std::optional<MonitorId> Recovery::find_outdated_monitor() const {
 }
 
 std::vector<MonitorId> Recovery::list_peers() const {
-  std::set<MonitorId> ids(forced_monitors_.begin(), forced_monitors_.end());
+  std::set<MonitorId> ids(command_.monitors.begin(), command_.monitors.end());
   const auto add_members = [&ids](const Membership& membership) {
     for (const auto& [id, member] : membership.members) ids.insert(id);
   };
@@ -114,8 +139,8 @@ std::vector<MonitorId> Recovery::list_peers() const {
 bool Recovery::is_adoption_blocked(const Replies& replies) const {
   if (std::ranges::any_of(replies, [](const auto& item) { return item.second.origin != 0; })) return false;
   const bool is_confirmed =
-      !forced_monitors_.empty() &&
-      std::ranges::all_of(forced_monitors_, [&](MonitorId id) { return replies.contains(id); });
+      !command_.monitors.empty() &&
+      std::ranges::all_of(command_.monitors, [&](MonitorId id) { return replies.contains(id); });
   return has_omitted_monitor_ ||
          (!is_confirmed && std::ranges::any_of(replies | std::views::values, is_used_without_list));
 }
@@ -140,7 +165,8 @@ void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
                      .lists = reply.lists,
                      .log_identity = reply.log_identity,
                      .settled_index = reply.index,
-                     .is_from_release_0_2 = reply.is_from_release_0_2});
+                     .is_from_release_0_2 = reply.is_from_release_0_2,
+                     .registrations = reply.registrations});
   has_new_reply_ |=
       previous.run_id != reply.run_id || previous.recorded_generation != replies_[sender].recorded_generation;
   reply_times_[sender] = state_.now;
@@ -159,7 +185,7 @@ void Recovery::handle_confirm_reply(MonitorId sender, const PeerMessage& answer)
 }
 
 void Recovery::evaluate_round(const Round& round) {
-  const RecoveryQuorum quorum = evaluate_recovery_quorum(round.counted, state_.config, forced_monitors_);
+  const RecoveryQuorum quorum = evaluate_recovery_quorum(round.counted, state_.config, command_.monitors);
   if (quorum == RecoveryQuorum::none || is_adoption_blocked(round.counted)) return;
   Copy copy{.provider = state_.config.id, .target = state_.log.get_last_position()};
   for (const auto& [id, reply] : round.counted) {
@@ -174,14 +200,35 @@ void Recovery::evaluate_round(const Round& round) {
     // The most recent reachable log wins, even if the operator could not reach it.
     const auto is_more_recent = [&](const auto& item) { return item.second.position > copy.target; };
     if (std::ranges::any_of(replies_, is_more_recent)) return;
-    if (find_outdated_monitor()) return forced_monitors_.clear();
-    copy.term = get_next_history_term(copy.term, forced_time_);
+    if (find_outdated_monitor()) return command_.monitors.clear();
+    copy.term = select_forced_term(round.counted);
+    has_forced_copy_ = true;
+    command_.deadline = TimePoint::max();
+  }
+  // Only an append would show a fork that has yet to commit, and the copy would come first.
+  if (const Fork* fork = find_discarding_fork(state_, round.counted.at(copy.provider).lists->latest.forks)) {
+    excluding_fork_ = *fork;
+    return;
   }
   state_.set_initial_membership(select_member_lists(round.counted, state_.config.id)->initial);
   state_.confirm_generation();
   confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
   if (copy.provider == state_.config.id) return install_copy(copy.term);
   copy_ = std::move(copy);
+}
+
+Term Recovery::select_forced_term(const Replies& replies) const {
+  Term term;
+  Term log_term;
+  for (const auto& [id, reply] : replies) {
+    term = std::max(term, reply.term);
+    log_term = std::max(log_term, reply.position.term);
+  }
+  // If each monitor started a history, a late one would cause a second fork, which stops the deposed leader.
+  const Term shared_term = get_next_history_term(command_.highest_term.value_or(term), command_.time);
+  const bool is_history_unused = get_history_id(log_term) < get_history_id(shared_term) &&
+                                 get_history_id(term) <= get_history_id(shared_term);
+  return is_history_unused ? std::max(term, shared_term) : get_next_history_term(term, command_.time);
 }
 
 void Recovery::restart_probing() {
@@ -273,7 +320,7 @@ void Recovery::broadcast_request() {
 }
 
 bool Recovery::is_sufficient(const Replies& replies) const {
-  return evaluate_recovery_quorum(replies, state_.config, forced_monitors_) != RecoveryQuorum::none &&
+  return evaluate_recovery_quorum(replies, state_.config, command_.monitors) != RecoveryQuorum::none &&
          !is_adoption_blocked(replies);
 }
 
@@ -318,6 +365,10 @@ bool Recovery::adopt_cluster() {
   if (!is_sufficient(replies_)) return false;
   if (is_list_new) state_.set_initial_membership(select_member_lists(replies_, state_.config.id)->initial);
   if (is_log_id_new) state_.adopt_log_id(*log_id);
+  // Once this disk records generations, it looks like a stale one, and the others recover without the
+  // command.
+  if (std::ranges::count(reinitialized_voters_, state_.config.id) > 0)
+    state_.raise_term(select_forced_term(replies_));
   // The generations in these replies were not recorded, so they must be requested again.
   replies_.clear();
   confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
@@ -332,9 +383,10 @@ void Recovery::evaluate_replies() {
   });
   replies_[config.id] = describe_monitor(state_);
   discard_removal_by_learners(replies_, config.id);
+  reinitialized_voters_ = list_reinitialized_voters(replies_, config.id);
   if (!adopt_cluster()) return;
   const bool is_forced =
-      evaluate_recovery_quorum(replies_, config, forced_monitors_) == RecoveryQuorum::forced;
+      evaluate_recovery_quorum(replies_, config, command_.monitors) == RecoveryQuorum::forced;
   if (state_.get_metadata().generation == Generation{} ||
       (is_forced && !has_forced_claim_ && !state_.is_disk_current())) {
     // A claim displaces any other process of this name, so it waits until this one can take its place.

@@ -21,6 +21,10 @@ namespace seqlink::consensus {
 void answer_probe(State& state, MonitorId sender, const PeerMessage& request);
 void answer_copy(State& state, MonitorId sender, const PeerMessage& request, bool can_provide_copy);
 
+// The fork that gave up uncommitted entries of this log which a client may have seen confirmed, or nullptr. A
+// monitor stores its commit index late or never, so those entries can be the last copy of a confirmed write.
+[[nodiscard]] const Fork* find_discarding_fork(const State& state, const Forks& forks);
+
 class Recovery {
  public:
   // Sends the first probe after `delay`.
@@ -33,10 +37,10 @@ class Recovery {
   void handle_copy_reply(MonitorId sender, const PeerMessage& reply);
   // Abandons any copy and probes again after heartbeat_interval.
   void restart_probing();
-  // See Replica::force_recovery.
-  void force_recovery(std::vector<MonitorId> monitors, WallTime time) {
-    forced_monitors_ = std::move(monitors);
-    forced_time_ = time;
+  void force_recovery(RecoveryCommand command);
+  // `host_time` includes pauses of this process, unlike State::now.
+  void expire_command(TimePoint host_time) {
+    if (host_time >= command_.deadline) command_ = {};
   }
   // Whether the messages of a peer with this log count. Precondition: the own log's ID is not committed.
   [[nodiscard]] bool accepts_log(const LogIdentity& peer) const {
@@ -55,6 +59,11 @@ class Recovery {
   [[nodiscard]] std::vector<MonitorId> get_awaited_monitors() const;
   // See ReplicaStatus::outdated_monitor.
   [[nodiscard]] std::optional<MonitorId> find_outdated_monitor() const;
+  [[nodiscard]] const std::vector<MonitorId>& get_reinitialized_voters() const {
+    return reinitialized_voters_;
+  }
+  // Set if the log to copy has a fork that conflicts with this one. The replica must then stop.
+  [[nodiscard]] const std::optional<Fork>& get_excluding_fork() const { return excluding_fork_; }
   [[nodiscard]] bool needs_list_confirmation() const {
     return !has_omitted_monitor_ && is_adoption_blocked(replies_);
   }
@@ -87,16 +96,18 @@ class Recovery {
   void evaluate_replies();
   [[nodiscard]] Position get_copy_end() const;
   void evaluate_round(const Round& round);
+  // A term of the history that command_ starts, and not below any in `replies`.
+  [[nodiscard]] Term select_forced_term(const Replies& replies) const;
   void advance_copy();
   // Moves the staged entries up to `index` to the log. Returns false if one contradicts a committed entry.
   [[nodiscard]] bool merge_staged_entries(LogIndex index);
   void install_copy(Term term);
 
   State& state_;
-  std::vector<MonitorId> forced_monitors_;
-  WallTime forced_time_;
+  RecoveryCommand command_;  // Without one, `monitors` is empty.
   TimePoint broadcast_time_;
   bool has_forced_claim_ = false;
+  bool has_forced_copy_ = false;
 
   std::set<MonitorId> contacts_;
   // A monitor outside the configured list has replied from an initialized disk without a member list. It
@@ -104,6 +115,8 @@ class Recovery {
   bool has_omitted_monitor_ = false;
   Replies replies_;
   std::map<MonitorId, TimePoint> reply_times_;
+  std::vector<MonitorId> reinitialized_voters_;
+  std::optional<Fork> excluding_fork_;
   bool has_new_reply_ = false;
   Confirmation confirmation_;
   std::optional<Copy> copy_;

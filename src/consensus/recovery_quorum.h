@@ -19,6 +19,10 @@ enum class RecoveryQuorum {
 // clusters. Precondition: `replies` includes that of `own_id`.
 [[nodiscard]] const MemberLists* select_member_lists(const Replies& replies, MonitorId own_id);
 
+// The voters whose disks `init` has replaced since they voted for the log of another reply, if those and the
+// empty disks exceed the fault budget. Only the operator knows whether that log is to be kept or discarded.
+[[nodiscard]] std::vector<MonitorId> list_reinitialized_voters(const Replies& replies, MonitorId own_id);
+
 // `forced_monitors` is empty, or holds the monitors that the operator could reach.
 [[nodiscard]] RecoveryQuorum evaluate_recovery_quorum(const Replies& replies, const Config& config,
                                                       const std::vector<MonitorId>& forced_monitors);

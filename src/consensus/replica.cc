@@ -62,7 +62,7 @@ class RaftReplica final : public Replica {
       return;
     }
     if (affinity == Affinity::undecided && get_role() != Role::recovering) start_recovery({});
-    if (const Fork* fork = state_.find_conflict(message)) return handle_conflict(*fork);
+    if (const Fork* fork = find_conflict(message)) return handle_conflict(*fork);
     // The sender's generations may be those of a separate cluster, until this monitor has adopted its list
     // and log ID.
     if (affinity == Affinity::undecided || (message.origin != 0 && state_.get_origin() == 0)) {
@@ -156,8 +156,8 @@ class RaftReplica final : public Replica {
     retention_.retain_for_host(index, extra_bytes);
   }
 
-  void force_recovery(std::vector<MonitorId> monitors, WallTime time) override {
-    if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->force_recovery(std::move(monitors), time);
+  void force_recovery(RecoveryCommand command) override {
+    if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->force_recovery(std::move(command));
   }
 
   void resign_leadership(MonitorId successor) override {
@@ -238,6 +238,8 @@ class RaftReplica final : public Replica {
             .is_fenced = is_fenced_,
             .excluding_fork = excluding_fork_,
             .needs_list_confirmation = recovery != nullptr && recovery->needs_list_confirmation(),
+            .reinitialized_voters =
+                recovery != nullptr ? recovery->get_reinitialized_voters() : std::vector<MonitorId>(),
             .is_syncing = state_.is_syncing(),
             .is_isolated = leader != nullptr && leader->is_isolated(),
             .copy_provider = get_copy_provider(),
@@ -271,6 +273,7 @@ class RaftReplica final : public Replica {
   void advance_time(TimePoint now) {
     state_.now += std::clamp(now - host_time_, Duration::zero(), state_.config.heartbeat_interval);
     host_time_ = now;
+    if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->expire_command(now);
   }
 
   [[nodiscard]] bool is_halted() const { return is_fenced_ || excluding_fork_; }
@@ -350,7 +353,17 @@ class RaftReplica final : public Replica {
 
   void start_recovery(Duration delay) {
     role_.emplace<Recovery>(state_, delay);
+    is_commit_index_current_ = false;
     leader_.reset();
+  }
+
+  [[nodiscard]] const Fork* find_conflict(const PeerMessage& message) const {
+    if (const Fork* fork = state_.find_conflict(message)) return fork;
+    if (message.type == MessageType::append && message.term < state_.get_term()) return nullptr;
+    // A leader that is still heard has the same entries, and stops if it has confirmed one.
+    const bool is_leader_heard = leader_ && host_time_ - leader_round_time_ < state_.config.election_timeout;
+    return is_commit_index_current_ || is_leader_heard ? nullptr
+                                                       : find_discarding_fork(state_, message.forks);
   }
 
   void handle_conflict(const Fork& fork) {
@@ -371,6 +384,8 @@ class RaftReplica final : public Replica {
   void advance_role() {
     if (auto* recovery = std::get_if<Recovery>(&role_)) {
       recovery->advance_recovery();
+      if (const std::optional<Fork> excluding = recovery->get_excluding_fork())
+        return handle_conflict(*excluding);
       if (!recovery->is_complete()) return;
       state_.set_disk_current(true);
       become_follower();
@@ -385,7 +400,10 @@ class RaftReplica final : public Replica {
       role_.emplace<Leader>(state_);
       leader_ = state_.config.id;
     }
-    if (auto* leader = std::get_if<Leader>(&role_)) leader->advance_replication();
+    if (auto* leader = std::get_if<Leader>(&role_)) {
+      leader->advance_replication();
+      is_commit_index_current_ = leader->has_committed_entry();
+    }
   }
 
   void handle_restart_message(MonitorId sender, const PeerMessage& message) {
@@ -407,6 +425,8 @@ class RaftReplica final : public Replica {
           const TimePoint isolation_time = state_.now - state_.config.get_isolation_timeout();
           leader_contact_time_ =
               message.is_reply_requested ? std::min(leader_contact_time_, isolation_time) : state_.now;
+          leader_round_time_ = host_time_;
+          is_commit_index_current_ = entry_arrival_time_ <= isolation_time;
         }
         return answer_confirm(sender, message);
       case MessageType::confirm_reply:
@@ -484,6 +504,10 @@ class RaftReplica final : public Replica {
     election_timeout_ = state_.config.election_timeout;
     reset_election_timer();
     if (state_.is_syncing()) return;
+    if (!request.entries.empty()) {
+      entry_arrival_time_ = state_.now;
+      is_commit_index_current_ = false;
+    }
 
     const Position previous = request.position;
     if (previous.index >= state_.log.get_base().index && !state_.log.contains_position(previous)) {
@@ -540,6 +564,11 @@ class RaftReplica final : public Replica {
   std::optional<MonitorId> leader_;
   RunId leader_run_id_{};
   TimePoint leader_contact_time_;
+  TimePoint leader_round_time_;  // On the host's clock.
+  TimePoint entry_arrival_time_;
+  // Whether the entries above the commit index count as unconfirmed: this process was their leader, or it
+  // still heard their leader long after a commit would have been announced.
+  bool is_commit_index_current_ = false;
   Duration election_timeout_{};  // Below config.election_timeout only in a failover.
   TimePoint election_deadline_;
   std::uint64_t vote_write_ = 0;  // The write that holds the last vote.
@@ -570,6 +599,19 @@ Result<void> validate_config(const Config& config) {
   return {};
 }
 
+// Such a disk stores no member list, but its vote is an index in the list that was configured then.
+Result<void> check_vote_of_release_0_1(const Config& config, const LogMetadata& metadata) {
+  const std::size_t count = config.configured_membership.members.size();
+  if (!metadata.initial_membership.members.empty() || metadata.voted_for >= kMaxMonitors ||
+      metadata.voted_for < count) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    fmt::format("[[monitors]] lists {} monitors, but this disk of release 0.1.0 belongs to a "
+                                "cluster of at least {}; list all of them, also those that cannot return",
+                                count, metadata.voted_for + 1));
+}
+
 }  // namespace
 
 std::string_view to_string(Role role) {
@@ -582,6 +624,7 @@ Result<std::unique_ptr<Replica>> Replica::create(const Config& config, const Log
                                                  LogReader& reader,
                                                  std::function<std::uint64_t()> draw_random, TimePoint now) {
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
+  SEQLINK_RETURN_IF_ERROR(check_vote_of_release_0_1(config, metadata));
   const Position applied = store.position;
   if (applied.index <= metadata.base.index && applied != metadata.base) {
     return make_error(

@@ -74,6 +74,18 @@ struct Ready {
   std::optional<SyncRequest> sync_request;
 };
 
+// The operator's command: lets the current recovery finish from the most recent log among the replies, once
+// all of `monitors` and a majority have answered. A write that only other monitors hold is lost, so a new
+// history starts at `time`. The command also confirms the configured list for disks that store none.
+struct RecoveryCommand {
+  std::vector<MonitorId> monitors;
+  WallTime time;
+  // Among `monitors`, before the command. Those that get the same term and time start the same history.
+  std::optional<Term> highest_term;
+  // The command is dropped unless it has selected a log by then.
+  TimePoint deadline = TimePoint::max();
+};
+
 struct ReplicaStatus {
   Role role = Role::recovering;
   Term term;
@@ -82,9 +94,11 @@ struct ReplicaStatus {
   bool is_initialized = false;
   bool is_disk_current = false;  // It has recovered, or its write marker matched.
   bool is_fenced = false;        // Another process has replaced it. It stays recovering and sends nothing.
-  // This fork gave up an entry that this monitor has committed. It stays recovering and sends nothing.
+  // This fork gave up an entry of this log that may have been confirmed. It stays recovering and sends
+  // nothing.
   std::optional<Fork> excluding_fork;
   bool needs_list_confirmation = false;  // Recovery waits for force_recovery, because no disk stores a list.
+  std::vector<MonitorId> reinitialized_voters;  // If there are any, recovery waits for force_recovery.
   bool is_syncing = false;
   bool is_isolated = false;  // It leads, but no majority has answered within the isolation timeout.
   std::optional<MonitorId> copy_provider;  // The peer whose log a recovering monitor is copying.
@@ -108,7 +122,8 @@ class Replica {
  public:
   // Starts in Role::recovering. `write_marker` is the last Ready::write_marker, or 0. Reads the whole log
   // once. `reader` must outlive the replica. `draw_random` must not repeat across starts of the process.
-  // Returns invalid_argument for a bad `config`, and corrupt_data if the log has a gap or starts after
+  // Returns invalid_argument for a bad `config`, or one whose list is too short for a disk of release 0.1.0.
+  // Returns corrupt_data if the log has a gap or starts after
   // `store`; the host then sets the disk aside and starts on an empty one.
   [[nodiscard]] static Result<std::unique_ptr<Replica>> create(const Config& config,
                                                                const LogMetadata& metadata,
@@ -133,10 +148,8 @@ class Replica {
   virtual void finish_sync(const AppliedState& store, TimePoint now) = 0;
   // Until the next call, keeps the log after `index`, up to max_retained_log_bytes + `extra_bytes`.
   virtual void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) = 0;
-  // The operator's command: lets the current recovery finish from the most recent log among the replies, once
-  // all of `monitors` and a majority have answered. A write that only other monitors hold is lost, so a
-  // new history starts at `time`. The command also confirms the configured list for disks that store none.
-  virtual void force_recovery(std::vector<MonitorId> monitors, WallTime time) = 0;
+  // Does nothing unless this monitor is recovering.
+  virtual void force_recovery(RecoveryCommand command) = 0;
   // If this is the leader, it steps down and the voters start an election at once, `successor` first.
   virtual void resign_leadership(MonitorId successor) = 0;
 

@@ -18,12 +18,11 @@ void Node::stop_for_conflict(std::string reason) {
 void Node::stop_if_given_up(const consensus::ReplicaStatus& status) {
   if (!status.excluding_fork) return;
   const consensus::Fork& fork = *status.excluding_fork;
-  stop_for_conflict(
-      fmt::format("this disk holds committed writes, through index {}, that `seqlink monitor recover` gave "
-                  "up: the cluster "
-                  "started history {} after term {} index {}",
-                  status.commit_index.value, consensus::get_history_id(fork.term), fork.parent.term.value,
-                  fork.parent.index.value));
+  stop_for_conflict(fmt::format(
+      "this disk holds writes that `seqlink monitor recover` gave up: its log ends at index {} and is "
+      "known to be committed through {}, and the cluster started history {} after term {} index {}",
+      status.last_position.index.value, status.commit_index.value, consensus::get_history_id(fork.term),
+      fork.parent.term.value, fork.parent.index.value));
 }
 
 // A new leader's map is current once an entry of its own term is applied, and the epoch is of this history.

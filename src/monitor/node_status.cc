@@ -113,6 +113,12 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
     return fmt::format("no disk stores a member list, so an operator must confirm [{}]{}",
                        fmt::join(replica_->get_membership().list_names(), ", "), names);
   }
+  if (!status.reinitialized_voters.empty()) {
+    return "`seqlink-monitor init` has replaced too many disks of an earlier log; to discard that log, "
+           "initialize "
+           "its remaining disks too" +
+           names;
+  }
   return fmt::format("recovery needs replies from enough monitors with initialized disks{}{}",
                      status.is_initialized ? "" : " (this monitor's disk is empty)", names);
 }
@@ -149,11 +155,18 @@ client::proto::MonitorStatus Node::get_status() const {
   status.set_state(std::string(describe_state(replica)));
   for (std::string& name : replica_->get_committed_membership().list_names())
     status.add_member_names(std::move(name));
+  for (const auto& [id, member] : replica_->get_membership().members) {
+    if (member.is_voter) status.add_voter_names(member.name);
+  }
+  status.set_clock_us(
+      std::chrono::floor<std::chrono::microseconds>(environment_.get_time().time_since_epoch()).count());
+  status.set_wall_time_us(environment_.get_wall_time().time_since_epoch().count());
   const std::string conflict = directory_->describe_peer_conflict();
   status.set_member_list_mismatch(conflict.empty() ? directory_->describe_configuration_mismatch()
                                                    : conflict);
   status.set_needs_list_confirmation(replica.needs_list_confirmation);
-  status.set_is_disk_initialized(replica.is_initialized);
+  status.set_is_disk_initialized(replica.is_initialized &&
+                                 std::ranges::count(replica.reinitialized_voters, config_.consensus.id) == 0);
   status.set_is_rollback_reported(environment_.get_time() < rollback_expiry_time_);
   status.set_last_log_term(replica.last_position.term.value);
   status.set_last_log_index(replica.last_position.index.value);

@@ -87,6 +87,32 @@ bool has_release_without_histories(const MonitorStatus& monitor) {
   return monitor.version.starts_with("0.2.");
 }
 
+bool is_reachable(const MonitorStatus& monitor) {
+  return monitor.state != "unreachable" && monitor.state != "failed";
+}
+
+// Returns nullptr if every monitor that answers has an empty disk.
+const MonitorStatus* find_most_recent_log(const std::vector<MonitorStatus>& monitors) {
+  const MonitorStatus* source = nullptr;
+  for (const MonitorStatus& monitor : monitors) {
+    if (!is_reachable(monitor) || !monitor.is_disk_initialized) continue;
+    if (source == nullptr || std::tie(monitor.last_log_term, monitor.last_log_index) >
+                                 std::tie(source->last_log_term, source->last_log_index)) {
+      source = &monitor;
+    }
+  }
+  return source;
+}
+
+// The voters by which the monitors judge a recovery. If none reports them, every monitor counts.
+std::vector<std::string> list_voter_names(const std::vector<MonitorStatus>& monitors) {
+  const MonitorStatus* source = find_most_recent_log(monitors);
+  if (source != nullptr && !source->voter_names.empty()) return source->voter_names;
+  std::vector<std::string> names;
+  std::ranges::transform(monitors, std::back_inserter(names), &MonitorStatus::name);
+  return names;
+}
+
 void append_recovery_advice(Report& report, const ClusterStatus& status) {
   if (status.members || std::ranges::none_of(status.monitors, is_waiting_for_disks)) return;
   constexpr std::string_view kCommand = "seqlink monitor recover --yes";
@@ -121,23 +147,21 @@ Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
   if (status.members)
     return make_error(ErrorCode::invalid_argument, "the cluster commits writes, so it needs no recovery");
   RecoveryPlan plan;
-  const MonitorStatus* source = nullptr;
+  const MonitorStatus* source = find_most_recent_log(status.monitors);
   std::vector<std::string> missing_names;
   for (const MonitorStatus& monitor : status.monitors) {
-    const bool is_reachable = monitor.state != "unreachable" && monitor.state != "failed";
-    if (is_reachable) plan.reachable_names.push_back(monitor.name);
-    if (!is_reachable || !monitor.is_disk_initialized) {
-      missing_names.push_back(monitor.name);
-    } else if (source == nullptr || std::tie(monitor.last_log_term, monitor.last_log_index) >
-                                        std::tie(source->last_log_term, source->last_log_index)) {
-      source = &monitor;
-    }
+    if (is_reachable(monitor)) plan.reachable_names.push_back(monitor.name);
+    if (!is_reachable(monitor) || !monitor.is_disk_initialized) missing_names.push_back(monitor.name);
   }
-  if (2 * plan.reachable_names.size() <= status.monitors.size()) {
+  const std::vector<std::string> voter_names = list_voter_names(status.monitors);
+  const auto reachable_count = std::ranges::count_if(voter_names, [&](const std::string& name) {
+    return std::ranges::count(plan.reachable_names, name) > 0;
+  });
+  if (2 * reachable_count <= std::ssize(voter_names)) {
     return make_error(
         ErrorCode::unavailable,
         fmt::format("only {} of {} monitors answer; start a majority, on empty disks where theirs are lost",
-                    plan.reachable_names.size(), status.monitors.size()));
+                    reachable_count, voter_names.size()));
   }
   if (source == nullptr)
     return make_error(ErrorCode::unavailable,
@@ -194,7 +218,7 @@ Result<ClusterStatus> collect_cluster_status(MonitorClient& client, Duration tim
 Report make_status_report(const ClusterStatus& status) {
   const std::size_t voter_count =
       status.members ? std::ranges::count(status.members->members, true, &MonitorMember::is_voter)
-                     : status.monitors.size();
+                     : list_voter_names(status.monitors).size();
   const std::size_t following_count = std::ranges::count_if(
       status.monitors, [&](const MonitorStatus& monitor) { return status.is_following(monitor.name); });
   Report report{.json = {{"has_quorum", status.members.has_value()},

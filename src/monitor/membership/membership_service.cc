@@ -51,6 +51,33 @@ Result<void> validate_request(const MembershipRequest& request) {
   }
 }
 
+Result<consensus::RecoveryCommand> decode_recovery_scope(const MembershipRequest& request,
+                                                         Environment& environment) {
+  using std::chrono::microseconds;
+  constexpr auto kDefaultLifetime = std::chrono::seconds(10);
+  constexpr auto kMaxLifetime = std::chrono::days(1);
+  // Keeps the new history's terms below the limit of the consensus messages.
+  constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 61;
+  const TimePoint now = environment.get_time();
+  if (!request.has_recovery_scope())
+    return consensus::RecoveryCommand{.time = environment.get_wall_time(),
+                                      .deadline = now + kDefaultLifetime};
+  const client::proto::RecoveryScope& scope = request.recovery_scope();
+  if (scope.highest_term() > kMaxCounter || std::cmp_greater(scope.wall_time_us(), kMaxCounter)) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("highest_term {} or wall_time_us {} exceeds {}", scope.highest_term(),
+                                  scope.wall_time_us(), kMaxCounter));
+  }
+  const auto clock = std::chrono::ceil<microseconds>(now.time_since_epoch());
+  if (scope.incarnation() != environment.get_incarnation().value || scope.deadline_us() <= clock.count())
+    return make_error(ErrorCode::unavailable,
+                      "the recovery request has expired, or the monitor has restarted");
+  return consensus::RecoveryCommand{
+      .time = consensus::WallTime(microseconds(scope.wall_time_us())),
+      .highest_term = consensus::Term{scope.highest_term()},
+      .deadline = TimePoint(std::min<microseconds>(microseconds(scope.deadline_us()), clock + kMaxLifetime))};
+}
+
 }  // namespace
 
 void MembershipService::handle_request(const std::string& client_name, std::string_view encoded,
@@ -93,14 +120,16 @@ Result<void> MembershipService::force_recovery(const PendingRequest& pending) {
   if (const std::string conflict = directory_.describe_log_conflict(); !conflict.empty())
     return make_error(ErrorCode::invalid_argument,
                       conflict + "; stop the monitors of one log before a recovery");
-  std::vector<MonitorId> ids{own_id_};
+  Result<consensus::RecoveryCommand> command = decode_recovery_scope(pending.request, environment_);
+  SEQLINK_RETURN_IF_ERROR(command);
+  command->monitors = {own_id_};
   for (const std::string& name : pending.request.reachable_names()) {
-    if (const std::optional<MonitorId> id = directory_.register_peer(name)) ids.push_back(*id);
+    if (const std::optional<MonitorId> id = directory_.register_peer(name)) command->monitors.push_back(*id);
   }
   environment_.write_log(LogLevel::warning, fmt::format("{} forces a recovery from the most recent log of {}",
                                                         pending.client_name,
                                                         fmt::join(pending.request.reachable_names(), ", ")));
-  replica_.force_recovery(std::move(ids), environment_.get_wall_time());
+  replica_.force_recovery(std::move(*command));
   pending.respond(std::string());
   return {};
 }

@@ -128,11 +128,29 @@ def wait_for_log_text(monitor, text):
 
 
 @pytest.mark.parametrize("release", ["0.1.0"])
+def test_released_disk_refuses_a_list_that_omits_its_vote(process_group, tmp_path, fixture_directory):
+    cluster_directory = tmp_path / "cluster"
+    create_released_cluster(cluster_directory, fixture_directory, "killed")
+    config_path = cluster_directory / "monitor.0/seqlink.toml"
+    original_text = config_path.read_text()
+    omit_monitor(config_path, "monitor.2")
+    command = [SEQLINK_MONITOR, "run", "--config", config_path]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode != 0
+    assert "belongs to a cluster of at least 3" in result.stderr
+
+    config_path.write_text(original_text)
+    start_monitors(process_group, cluster_directory, needs_confirmation=True)
+    assert_store_equals(cluster_directory, fixture_directory / "killed", "0.1.0")
+
+
+# No disk of the fixture "clean" has voted for monitor.2.
+@pytest.mark.parametrize("release", ["0.1.0"])
 def test_released_disks_refuse_a_list_that_omits_a_running_monitor(
     process_group, tmp_path, fixture_directory
 ):
     cluster_directory = tmp_path / "cluster"
-    create_released_cluster(cluster_directory, fixture_directory, "killed")
+    create_released_cluster(cluster_directory, fixture_directory, "clean")
     original_texts = {path: path.read_text() for path in cluster_directory.glob("monitor.[01]/seqlink.toml")}
     for path in original_texts:
         omit_monitor(path, "monitor.2")
@@ -140,7 +158,7 @@ def test_released_disks_refuse_a_list_that_omits_a_running_monitor(
     for index in (0, 1):
         monitors.append(start_monitor(process_group, cluster_directory, index))
         wait_for_log_text(monitors[-1], "[monitor.0, monitor.1] omits monitor.2")
-    run_command(cluster_directory, "monitor", "recover", "--yes")
+    assert run_command(cluster_directory, "monitor", "recover", "--yes", "--timeout=3").returncode == 4
     assert run_command(cluster_directory, "kv", "put", "key", "value", "--timeout=6").returncode == 3
 
     for monitor in monitors:
@@ -149,13 +167,13 @@ def test_released_disks_refuse_a_list_that_omits_a_running_monitor(
     for path, text in original_texts.items():
         path.write_text(text)
     start_monitors(process_group, cluster_directory, needs_confirmation=True)
-    assert_store_equals(cluster_directory, fixture_directory / "killed", "0.1.0")
+    assert_store_equals(cluster_directory, fixture_directory / "clean", "0.1.0")
 
 
 @pytest.mark.parametrize("release", ["0.1.0"])
 def test_status_is_unhealthy_when_an_omitted_monitor_starts_late(process_group, tmp_path, fixture_directory):
     cluster_directory = tmp_path / "cluster"
-    create_released_cluster(cluster_directory, fixture_directory, "killed")
+    create_released_cluster(cluster_directory, fixture_directory, "clean")
     for index in (0, 1):
         omit_monitor(cluster_directory / f"monitor.{index}/seqlink.toml", "monitor.2")
         monitor = start_monitor(process_group, cluster_directory, index)

@@ -7,7 +7,8 @@ target_include_directories(seqlink_monitor_simulation PUBLIC ${PROJECT_SOURCE_DI
 seqlink_add_executable(monitor_simulator SOURCES main.cc LIBRARIES seqlink::monitor_simulation seqlink::seed_sweep)
 
 seqlink_add_test(monitor_simulation_test LABEL simulation
-  SOURCES checker_test.cc history_scenario_test.cc operator_scenario_test.cc random_run_test.cc restart_scenario_test.cc
+  SOURCES checker_test.cc forced_recovery_scenario_test.cc
+          history_scenario_test.cc operator_scenario_test.cc random_run_test.cc restart_scenario_test.cc
           slow_disk_scenario_test.cc slow_leader_scenario_test.cc sync_scenario_test.cc watch_scenario_test.cc
   LIBRARIES seqlink::monitor_simulation)
 

@@ -193,7 +193,12 @@ void Checker::check_conflict(MonitorId id, const ReplicaStatus& status) {
   ++coverage.conflict_count;
   const Position committed = find_ancestor(status.last_position, status.commit_index);
   const auto is_lacking = [&](const auto& item) {
-    return item.first > committed.term && !contains_position(item.second.parent, committed);
+    // Beyond its commit index, a monitor cannot know which of its entries were confirmed.
+    const bool has_discarded_suffix =
+        get_history_id(item.first) > get_history_id(status.last_position.term) &&
+        status.last_position > item.second.parent;
+    return has_discarded_suffix ||
+           (item.first > committed.term && !contains_position(item.second.parent, committed));
   };
   if (std::ranges::any_of(terms_, is_lacking)) return;
   scheduler_.report_violation(fmt::format("false_conflict: monitor {} stops, but every leader has {}", id,

@@ -90,6 +90,15 @@ bool Cluster::has_converged(consensus::LogIndex index) const {
   return true;
 }
 
+consensus::RecoveryCommand Cluster::plan_recovery(const std::vector<MonitorId>& reachable_ids) const {
+  consensus::Term highest_term;
+  for (MonitorId id = 0; id < get_machine_count(); ++id) {
+    if (is_running(id) && std::ranges::count(reachable_ids, get_monitor_id(id)) > 0)
+      highest_term = std::max(highest_term, get_status(id).term);
+  }
+  return {reachable_ids, get_wall_time(), highest_term, scheduler.get_time() + std::chrono::seconds(10)};
+}
+
 void Cluster::send_to_monitor(Packet packet) {
   if (sends_as_release_0_2 && packet.kind < kSyncRequestKind) {
     consensus::PeerMessage message = consensus::decode_message(packet.message.payload).value();

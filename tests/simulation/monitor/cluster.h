@@ -72,6 +72,9 @@ class Cluster {
   // Whether every running member is a voter that has applied `index`.
   [[nodiscard]] bool has_converged(consensus::LogIndex index) const;
 
+  // What `seqlink monitor recover` would send now to the monitors `reachable_ids`.
+  [[nodiscard]] consensus::RecoveryCommand plan_recovery(const std::vector<MonitorId>& reachable_ids) const;
+
   // For processes and workloads. An input is dropped if the monitor is down, and waits while it is paused.
   void deliver_input(MonitorId id, const std::function<void()>& input);
   // Sends `packet` to each machine in use whose monitor is packet.recipient.

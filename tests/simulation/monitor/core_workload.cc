@@ -94,8 +94,8 @@ class CoreProcess final : public Process {
     std::ignore = replica_->propose_membership(membership);
   }
 
-  void force_recovery(const std::vector<MonitorId>& reachable_ids) override {
-    replica_->force_recovery(reachable_ids, cluster_.get_wall_time());
+  void force_recovery(const consensus::RecoveryCommand& command) override {
+    replica_->force_recovery(command);
   }
 
   void flush_output() override {

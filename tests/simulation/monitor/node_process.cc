@@ -59,10 +59,16 @@ void NodeProcess::submit_membership_request(const client::proto::MembershipReque
                                client::encode_message(client::MessageType::request, envelope));
 }
 
-void NodeProcess::force_recovery(const std::vector<MonitorId>& reachable_ids) {
+void NodeProcess::force_recovery(const consensus::RecoveryCommand& command) {
   client::proto::MembershipRequest request;
   request.set_operation(client::proto::MembershipRequest::RECOVER);
-  for (const MonitorId id : reachable_ids) request.add_reachable_names(names_[id]);
+  for (const MonitorId id : command.monitors) request.add_reachable_names(names_[id]);
+  using std::chrono::microseconds;
+  client::proto::RecoveryScope& scope = *request.mutable_recovery_scope();
+  scope.set_incarnation(incarnation_.value);
+  scope.set_deadline_us(std::chrono::floor<microseconds>(command.deadline.time_since_epoch()).count());
+  scope.set_wall_time_us(command.time.time_since_epoch().count());
+  scope.set_highest_term(command.highest_term.value_or(consensus::Term{}).value);
   submit_membership_request(request);
 }
 

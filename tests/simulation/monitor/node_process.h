@@ -36,7 +36,10 @@ class NodeProcess final : public Process, monitor::Environment {
   void handle_tick() override { node_->handle_tick(); }
   void handle_disconnect(MonitorId peer) override { node_->handle_monitor_disconnect(names_[peer]); }
   void change_membership(MonitorId id, bool is_added) override;
-  void force_recovery(const std::vector<MonitorId>& reachable_ids) override;
+  void force_recovery(const consensus::RecoveryCommand& command) override;
+  void force_recovery(const std::vector<MonitorId>& reachable_ids) {
+    force_recovery(cluster_.plan_recovery(reachable_ids));
+  }
   void flush_output() override;
   [[nodiscard]] const consensus::Replica& get_replica() const override { return node_->get_replica(); }
   [[nodiscard]] StoreSummary get_store_summary() const override;

@@ -43,9 +43,10 @@ bool FaultInjector::force_recovery() {
   cluster_.network.partition_monitors(holders);
   random_.run_for(1s);
   random_.schedule_after(500ms, [this] { cluster_.network.heal_partitions(); });
+  const consensus::RecoveryCommand command = cluster_.plan_recovery(ids);
   for (MonitorId machine = 0; machine < machine_count_; ++machine) {
-    cluster_.deliver_input(machine,
-                           [this, machine, ids] { cluster_.get_process(machine).force_recovery(ids); });
+    cluster_.deliver_input(
+        machine, [this, machine, command] { cluster_.get_process(machine).force_recovery(command); });
   }
   return true;
 }
@@ -62,12 +63,14 @@ void FaultInjector::force_recovery_of(MonitorSet reachable) {
   for (MonitorId machine = 0; machine < machine_count_; ++machine) {
     if (reachable[machine]) ids.push_back(cluster_.get_monitor_id(machine));
   }
+  const consensus::RecoveryCommand command = cluster_.plan_recovery(ids);
   for (MonitorId machine = 0; machine < machine_count_; ++machine) {
     if (!reachable[machine]) continue;
-    random_.schedule_after(random_.draw_duration(random_.draw_choice({1ms, 300ms})), [this, machine, ids] {
-      cluster_.deliver_input(machine,
-                             [this, machine, ids] { cluster_.get_process(machine).force_recovery(ids); });
-    });
+    random_.schedule_after(
+        random_.draw_duration(random_.draw_choice({1ms, 300ms})), [this, machine, command] {
+          cluster_.deliver_input(
+              machine, [this, machine, command] { cluster_.get_process(machine).force_recovery(command); });
+        });
   }
 }
 

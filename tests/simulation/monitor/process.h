@@ -48,7 +48,7 @@ class Process {
   virtual void handle_disconnect(MonitorId peer) = 0;
   // The operator adds or removes monitor `id`. A refusal has no effect.
   virtual void change_membership(MonitorId id, bool is_added) = 0;
-  virtual void force_recovery(const std::vector<MonitorId>& reachable_ids) = 0;
+  virtual void force_recovery(const consensus::RecoveryCommand& command) = 0;
   // Ends a batch of inputs.
   virtual void flush_output() = 0;
 

@@ -99,7 +99,7 @@ TEST_F(HistoryReplicaTest, ForkOfAnAbandonedHistoryOrOfADeposedLeaderStopsNoMoni
 TEST_F(HistoryReplicaTest, ForcedRecoveryClaimsAGenerationFarAboveAllKnownOnes) {
   write_log({1});
   start_replica();
-  replica->force_recovery({0, 1, 2}, kEarliestWallTime);
+  replica->force_recovery({{0, 1, 2}, kEarliestWallTime});
   answer_probe_with({1, 2}, {.registrations = {{4, {{std::uint64_t{7} << 32}}}}});
   EXPECT_GT(disk.metadata.generation.value >> 32, 7 + 1000);
 }
@@ -153,7 +153,7 @@ TEST_F(HistoryReplicaTest, ForcedRecoveryIsDroppedIfAMonitorOfRelease02Answers) 
   write_log({1});
   for (const bool is_outdated : {true, false}) {
     start_replica();
-    replica->force_recovery({0, 1, 2}, kEarliestWallTime);
+    replica->force_recovery({{0, 1, 2}, kEarliestWallTime});
     for (int count = 0; count < 3; ++count) {
       answer_probe_with({1, 2}, {.is_from_release_0_2 = is_outdated});
       advance_time(config.heartbeat_interval);
@@ -178,7 +178,7 @@ TEST_F(HistoryReplicaTest, UsedDisksWithoutAListWaitForTheOperator) {
   answer_probe({1, 2, 3, 4});
   EXPECT_TRUE(get_status().needs_list_confirmation);
   EXPECT_EQ(disk.metadata.generation, Generation{});
-  replica->force_recovery({0, 1, 2, 3, 4}, kEarliestWallTime);
+  replica->force_recovery({{0, 1, 2, 3, 4}, kEarliestWallTime});
   advance_time(config.heartbeat_interval);
   answer_probe({1, 2, 3, 4});
   answer_confirm({1, 2, 3, 4});

@@ -295,7 +295,7 @@ TEST_F(RecoveryTest, Rule7NeverInitializesWithoutAnInitializedMajority) {
 TEST_F(RecoveryTest, ForcedRecoveryWaitsForEveryNamedMonitorAndCopiesTheMostRecentLog) {
   write_log({1});
   start_replica();
-  replica->force_recovery({0, 1, 2, 3}, kEarliestWallTime);
+  replica->force_recovery({{0, 1, 2, 3}, kEarliestWallTime});
   answer_probe_as_restarted({1, 2}, false);
   EXPECT_FALSE(has_started_round());
   answer_probe({3}, {1}, make_position(1, 2));
@@ -305,7 +305,7 @@ TEST_F(RecoveryTest, ForcedRecoveryWaitsForEveryNamedMonitorAndCopiesTheMostRece
 
 TEST_F(RecoveryTest, ForcedRecoveryNeedsAMajority) {
   start_replica();
-  replica->force_recovery({0, 1}, kEarliestWallTime);
+  replica->force_recovery({{0, 1}, kEarliestWallTime});
   answer_probe({1});
   EXPECT_FALSE(has_started_round());
 }

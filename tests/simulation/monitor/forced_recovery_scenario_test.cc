@@ -1,0 +1,156 @@
+// The limits of the operator's recovery command, and the disks that need it, with the default timeouts.
+#include <gmock/gmock.h>
+
+#include "simulation/monitor/scenario.h"
+
+namespace seqlink::monitor_simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class ForcedRecoveryScenarioTest : public ScenarioTest {
+ protected:
+  // Only ids[0] to ids[2] store the write, and none of them learns from its disk that it is committed.
+  void confirm_write_on_bare_majority() {
+    cluster->scheduler.run_for(3s);
+    for (const MonitorId id : {ids[3], ids[4]}) cluster->kill_monitor(id);
+    put_keys(1);
+    for (const MonitorId id : ids) cluster->kill_monitor(id);
+    cluster->network.drop_held_packets();
+  }
+
+  // Without ids[0] and ids[1], and with an empty disk for ids[2].
+  std::vector<MonitorId> start_remaining_majority() {
+    cluster->restart_monitor(ids[2], Damage::empty);
+    for (const MonitorId id : {ids[3], ids[4]}) cluster->restart_monitor(id);
+    return {ids[2], ids[3], ids[4]};
+  }
+
+  void send_command(const consensus::RecoveryCommand& command) {
+    for (const MonitorId id : command.monitors)
+      cluster->deliver_input(id, [=, this] { workload->get_process(id).force_recovery(command); });
+  }
+
+  void expect_stop_with_unchanged_log(MonitorId id) {
+    cluster->restart_monitor(id);
+    const consensus::Position position = cluster->get_status(id).last_position;
+    wait_until([&] { return get_node(id).is_stopped(); }, 5s);
+    EXPECT_THAT(get_node(id).get_status().wait_reason(), HasSubstr("gave up"));
+    EXPECT_EQ(cluster->get_status(id).last_position, position);
+  }
+
+  void initialize_disks(std::initializer_list<MonitorId> monitors) {
+    for (const MonitorId id : ids) cluster->kill_monitor(id);
+    cluster->checker.allow_loss();
+    for (const MonitorId id : monitors) cluster->restart_monitor(id, Damage::stale, 0);
+  }
+};
+
+TEST_F(ForcedRecoveryScenarioTest, CommandThatWaitsForAPausedMonitorExpires) {
+  start_cluster();
+  confirm_write_on_bare_majority();
+  const consensus::RecoveryCommand command = cluster->plan_recovery(start_remaining_majority());
+  cluster->pause_monitor(ids[4]);
+  send_command(command);
+  cluster->scheduler.run_for(command.deadline - cluster->scheduler.get_time());
+  cluster->resume_monitor(ids[4]);
+  cluster->scheduler.run_for(5s);
+  for (const MonitorId id : command.monitors) EXPECT_EQ(get_role(id), Role::recovering);
+  for (const MonitorId id : {ids[0], ids[1]}) cluster->restart_monitor(id);
+  verify_cluster();
+  EXPECT_THAT(cluster->checker.get_committed_forks(), testing::IsEmpty());
+}
+
+TEST_F(ForcedRecoveryScenarioTest, CommandOutlastsItsDeadlineOnceASyncHasStarted) {
+  settings.consensus.retained_log_bytes = settings.consensus.max_retained_log_bytes = 1024;
+  start_cluster();
+  put_keys(100);
+  confirm_write_on_bare_majority();
+  cluster->checker.allow_loss();
+  cluster->set_lane_delay(ids[2], static_cast<std::size_t>(monitor::Lane::apply), 15s);
+  send_command(cluster->plan_recovery(start_remaining_majority()));
+  cluster->scheduler.run_for(12s);
+  ASSERT_TRUE(cluster->get_status(ids[2]).is_syncing);
+  cluster->set_lane_delay(ids[2], static_cast<std::size_t>(monitor::Lane::apply), 0s);
+  wait_until([&] { return !cluster->checker.get_committed_forks().empty(); });
+}
+
+TEST_F(ForcedRecoveryScenarioTest, MonitorsOfOneCommandStartOneHistory) {
+  start_cluster();
+  confirm_write_on_bare_majority();
+  cluster->checker.allow_loss();
+  const consensus::RecoveryCommand command = cluster->plan_recovery(start_remaining_majority());
+  std::set<std::uint64_t> history_ids;
+  for (const MonitorId id : command.monitors) {
+    cluster->deliver_input(id, [&] { workload->get_process(id).force_recovery(command); });
+    wait_until([&] { return get_role(id) != Role::recovering; });
+    history_ids.insert(get_history_id(cluster->get_status(id).term));
+    cluster->scheduler.run_for(1500ms);
+  }
+  EXPECT_EQ(history_ids.size(), 1);
+}
+
+TEST_F(ForcedRecoveryScenarioTest, MonitorWithAGivenUpWriteStopsWithoutKnowingThatItWasCommitted) {
+  start_cluster();
+  confirm_write_on_bare_majority();
+  cluster->checker.allow_loss();
+  send_command(cluster->plan_recovery(start_remaining_majority()));
+  wait_until([&] { return !cluster->checker.get_committed_forks().empty(); });
+  for (const MonitorId id : {ids[0], ids[1]}) expect_stop_with_unchanged_log(id);
+}
+
+TEST_F(ForcedRecoveryScenarioTest, MonitorWithAGivenUpWriteCopiesNoUncommittedFork) {
+  start_cluster();
+  confirm_write_on_bare_majority();
+  cluster->checker.allow_loss();
+  cluster->network.held_kinds.set(get_kind(consensus::MessageType::append));
+  send_command(cluster->plan_recovery(start_remaining_majority()));
+  wait_until([&] { return cluster->find_leader().has_value(); });
+  cluster->scheduler.run_for(100ms);
+  expect_stop_with_unchanged_log(ids[1]);
+}
+
+TEST_F(ForcedRecoveryScenarioTest, MonitorWithOnlyAnUncommittedEmptyEntryRejoins) {
+  start_cluster();
+  cluster->scheduler.run_for(3s);
+  const consensus::Position shared_position = cluster->get_status(ids[0]).last_position;
+  cluster->network.partition_monitors(make_group({ids[0]}));
+  cluster->deliver_input(ids[0], [&] { workload->get_process(ids[0]).submit_membership_request({}); });
+  cluster->scheduler.run_for(50ms);
+  for (const MonitorId id : ids) cluster->kill_monitor(id);
+  cluster->network.drop_held_packets();
+  cluster->network.heal_partitions();
+  cluster->checker.allow_loss();
+  send_command(cluster->plan_recovery(start_remaining_majority()));
+  wait_until([&] { return !cluster->checker.get_committed_forks().empty(); });
+  cluster->restart_monitor(ids[0]);
+  ASSERT_GT(cluster->get_status(ids[0]).last_position, shared_position);
+  wait_until([&] { return get_role(ids[0]) == Role::follower; }, 5s);
+}
+
+TEST_F(ForcedRecoveryScenarioTest, OldDiskBesideAnInitializedMajorityWaitsForTheOperator) {
+  start_cluster();
+  put_keys(5);
+  initialize_disks({ids[1], ids[2], ids[3]});
+  for (const MonitorId id : {ids[0], ids[4]}) cluster->restart_monitor(id);
+  cluster->scheduler.run_for(10s);
+  for (const MonitorId id : ids) {
+    ASSERT_EQ(get_role(id), Role::recovering);
+    EXPECT_THAT(get_node(id).get_status().wait_reason(), HasSubstr("`seqlink-monitor init` has replaced"));
+  }
+  send_command(cluster->plan_recovery({ids.begin(), ids.end()}));
+  wait_until([&] { return !cluster->checker.get_committed_forks().empty(); });
+  verify_cluster();
+}
+
+TEST_F(ForcedRecoveryScenarioTest, InitializedMinorityCatchesUpWithoutTheOperator) {
+  start_cluster();
+  put_keys(5);
+  initialize_disks({ids[1], ids[2]});
+  for (const MonitorId id : {ids[0], ids[3], ids[4]}) cluster->restart_monitor(id);
+  verify_cluster();
+  EXPECT_THAT(cluster->checker.get_committed_forks(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace seqlink::monitor_simulation
