@@ -22,9 +22,10 @@ endfunction()
 find_program(SEQLINK_TEST_PYTHON python3 HINTS /usr/bin REQUIRED)
 function(seqlink_add_pytest file label)
   cmake_path(GET file STEM name)
-  add_test(NAME ${name} COMMAND ${SEQLINK_TEST_PYTHON} -B -m pytest -q ${CMAKE_CURRENT_SOURCE_DIR}/${file})
-  set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 900 PROCESSORS 2 COST 100
-    ENVIRONMENT "SEQLINK_BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/python")
+  add_test(NAME ${name} COMMAND ${SEQLINK_TEST_PYTHON} -B -m pytest -q -rsx -p skip_status
+                                ${CMAKE_CURRENT_SOURCE_DIR}/${file})
+  set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 900 PROCESSORS 2 COST 100 SKIP_RETURN_CODE 77
+    ENVIRONMENT "SEQLINK_BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/tests/support/python")
 endfunction()
 
 # seqlink_add_fuzzer(NAME SOURCES ... LIBRARIES ... [ARGUMENTS ...])

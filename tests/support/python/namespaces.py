@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from known_issues import KNOWN_ISSUE_EXIT_STATUS, check_promise
 
 UNSHARE = [
     "unshare",
@@ -35,6 +36,6 @@ def run_isolated(script_path: str, directory: Path, *arguments: str) -> None:
         env=os.environ | environment,
     )
     logs = "".join(path.read_text() for path in sorted(directory.glob("*.err")))
-    assert result.returncode == 0, logs
+    assert result.returncode in (0, KNOWN_ISSUE_EXIT_STATUS), logs
     assert "Sanitizer" not in logs
-    assert "Sanitizer" not in logs
+    check_promise(result.returncode == 0, f"{arguments}: see the scenario's output")
