@@ -15,8 +15,12 @@ bool is_client_refused(const MonitorLink& link) {
   if (status.connection.connection_count > 0 &&
       Clock::now() - status.connection.changed_at < kReconnectTimeout)
     return false;
-  return status.last_connection_error_code == ErrorCode::permission_denied ||
-         status.last_connection_error_code == ErrorCode::not_found;
+  return status.last_connection_error_code == ErrorCode::permission_denied;
+}
+
+bool has_connection_failed(const MonitorLink& link) {
+  const SessionStatus status = link.session.get_status();
+  return status.connection.state == ConnectionState::disconnected && status.last_connection_error_code;
 }
 
 std::string_view get_unreachable_leader(const MonitorLinks& links, const MonitorLink& link, TimePoint now) {

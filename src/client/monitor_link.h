@@ -21,8 +21,11 @@ struct MonitorLink {
 
 using MonitorLinks = std::map<std::string, MonitorLink>;  // By monitor name.
 
-// Whether the monitor refuses the client's certificate or cluster_id.
+// Whether the monitor refuses the client's certificate or cluster_id. Another name of this cluster at the
+// monitor's address is no refusal: the monitor may have been replaced.
 [[nodiscard]] bool is_client_refused(const MonitorLink& link);
+// Whether it has no connection, and not only because the first attempt is in progress.
+[[nodiscard]] bool has_connection_failed(const MonitorLink& link);
 // The leader that `link` has named, if that has left a probe unanswered for a second, and otherwise "".
 [[nodiscard]] std::string_view get_unreachable_leader(const MonitorLinks& links, const MonitorLink& link,
                                                       TimePoint now);

@@ -273,13 +273,11 @@ proto::Response make_error_response(const proto::Request& request, const Error& 
 
 void fit_channels_to_protocol(MessengerConfig& config) {
   constexpr std::size_t kDefaultPayloadDivisor = 16;
-  constexpr std::size_t kMaxControlMessageBytes = std::size_t{8} << 20;
   const std::size_t limit_bytes = detail::get_fitted_limit(config, detail::read_memory_limit());
   if (!config.channel_max_message_bytes.empty() || config.max_message_bytes < kMaxConsensusMessageBytes ||
       limit_bytes < kMinQueueLimitBytes || limit_bytes / kDefaultPayloadDivisor >= kMaxConsensusMessageBytes)
     return;
-  config.channel_max_message_bytes = {kMaxConsensusMessageBytes, kMaxControlMessageBytes, kMaxRequestBytes,
-                                      kMaxReadResponseBytes};
+  config.channel_max_message_bytes.assign(kMaxChannelMessageBytes.begin(), kMaxChannelMessageBytes.end());
 }
 
 }  // namespace seqlink::client

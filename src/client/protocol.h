@@ -4,6 +4,7 @@
 // All functions are safe from any thread.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <string>
@@ -37,6 +38,9 @@ inline constexpr Channel kReadChannel = 3;     // Responses to reads.
 // The largest log entry, after a full batch of smaller ones, and their framing. Monitors send it on channel
 // 0.
 inline constexpr std::size_t kMaxConsensusMessageBytes = kMaxRequestBytes + (std::size_t{3} << 19);
+// The largest message of each channel that a monitor uses.
+inline constexpr std::array kMaxChannelMessageBytes{kMaxConsensusMessageBytes, std::size_t{8} << 20,
+                                                    kMaxRequestBytes, kMaxReadResponseBytes};
 // The smallest queue limits that carry the largest key and value.
 inline constexpr std::size_t kMinQueueLimitBytes = std::size_t{224} << 20;
 

@@ -51,6 +51,11 @@ void RequestRouter::run_locked(Action action) {
   is_running_completion = was_running_completion;
 }
 
+bool RequestRouter::PendingRequest::is_outstanding_on(const Session& session) const {
+  return std::ranges::any_of(unanswered_attempts,
+                             [&](const auto& attempt) { return attempt.second == session; });
+}
+
 RequestRouter::RequestRouter(const ProcessConfig& config, MonitorClientOptions options)
     : options_(options),
       client_id_(generate_client_id()),
@@ -152,10 +157,16 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   if (is_store_write(pending.request)) pending.request.set_client_id(client_id_);
   pending.size_bytes = pending.request.ByteSizeLong() + kMessageOverheadBytes;
   Result<void> admission = validate_request(pending.request);
-  if (admission && pending.size_bytes > messenger_->get_max_message_bytes()) {
+  // Monitors reduce such a limit instead.
+  if (const std::uint32_t limit = pending.request.list().limit(); limit > kMaxListEntries) {
+    admission = make_error(ErrorCode::invalid_argument,
+                           fmt::format("limit {} exceeds the {} entries of a page", limit, kMaxListEntries));
+  }
+  const std::size_t max_bytes = messenger_->get_max_message_bytes(kRequestChannel);
+  if (admission && pending.size_bytes > max_bytes) {
     admission = make_error(ErrorCode::invalid_argument,
                            fmt::format("request of {} bytes exceeds this client's message limit of {} bytes",
-                                       pending.size_bytes, messenger_->get_max_message_bytes()));
+                                       pending.size_bytes, max_bytes));
   }
   if (admission && is_closed_) admission = make_error(ErrorCode::shutting_down, "the client was destroyed");
   // A watch has one small request at a time, and no caller that could retry it.
@@ -189,7 +200,10 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   // After an idle period the target may have lost its leadership, or its quorum.
   if (leader_requests_.empty() && now > next_probe_time_) {
     is_target_leader_ = false;
-    selector_.select_target(selector_.get_target());  // Clears the deadlines of earlier requests.
+    // The selector's deadlines stay if they show a fault, because one request may be too short to reach them.
+    const MonitorLink& link = monitors_.at(selector_.get_target());
+    if (!link.is_probe_outstanding && !has_connection_failed(link))
+      selector_.select_target(selector_.get_target());
   }
   if (is_store_write(pending.request)) write_numbers_.insert(write_numbers_.end(), number);
   if (pending.request.has_watch()) {
@@ -210,6 +224,7 @@ void RequestRouter::handle_message(const Delivery& delivery) {
   if (type == MessageType::directory) {
     const Result<bool> has_changed = directory_.apply_message(name, delivery.message);
     if (!has_changed) SEQLINK_LOG(warning, "message from {} ignored: {}", name, has_changed.error().message);
+    has_directory_ = has_directory_ || has_changed.has_value();
     if (has_changed.value_or(false)) apply_directory();
     return;
   }
@@ -276,6 +291,7 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   record_position(response);
   link.wait_reason = "it leads, and has not completed the request";
   const TimePoint now = Clock::now();
+  quorum_time_ = now;
   selector_.handle_reply(name, /*is_still_waiting=*/false, now);
   if (is_target_leader_ && name != selector_.get_target()) return;
   next_probe_time_ = now + get_probe_interval();
@@ -283,7 +299,7 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   if (std::exchange(is_target_leader_, true)) return;
   unsent_numbers_.clear();
   for (auto& [number, pending] : leader_requests_) {
-    if (pending.session == link.session) continue;
+    if (pending.is_outstanding_on(link.session)) continue;
     release_window_slot(pending);
     unsent_numbers_.insert(unsent_numbers_.end(), number);
   }
@@ -338,6 +354,7 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
   const proto::Code code = response.code();
   if (code == proto::OK) {
     if (is_leader_request && entry->second.is_in_window) window_.handle_success(now);
+    if (is_leader_request) quorum_time_ = now;
     record_position(response);
     return complete_request(number, std::move(response));
   }
@@ -358,8 +375,11 @@ void RequestRouter::handle_failed_attempt(const std::string& name, PendingReques
   if (code == proto::RECORD_EXPIRED && pending.unrefused_attempt_count > 0) {
     return fail_request(response.request_number(), ErrorCode::outcome_unknown, response.error_message());
   }
-  if (response.attempt() != pending.request.attempt()) return;
-  pending.session = {};
+  const auto is_answered = [&](const auto& attempt) { return attempt.first == response.attempt(); };
+  if (std::erase_if(pending.unanswered_attempts, is_answered) == 0 ||
+      pending.is_outstanding_on(monitors_.at(selector_.get_target()).session))
+    return;
+  if (code != proto::NOT_LEADER) pending.is_accepted = false;
   release_window_slot(pending);
   unsent_numbers_.insert(response.request_number());
   // After RECORD_EXPIRED, the probe that follows supplies a current first_seen_index.
@@ -380,6 +400,11 @@ void RequestRouter::handle_reset(const Session& session) {
 
 void RequestRouter::handle_tick(TimePoint tick_time) {
   if (tick_time == next_tick_time_) next_tick_time_ = TimePoint::max();
+  for (const std::uint64_t number : std::exchange(shed_numbers_, {})) {
+    if (!leader_requests_.contains(number)) continue;
+    fail_request(number, ErrorCode::unavailable,
+                 "the monitors are overloaded, and request_timeout is about to expire");
+  }
   expire_requests(Clock::now());
 }
 
@@ -399,7 +424,7 @@ void RequestRouter::advance_requests() {
     const Session& session = monitors_.at(pending.monitor_name).session;
     pending.request.set_cluster_id(directory_.get_cluster_id());
     // After a refusal, the next tick tries again.
-    if (pending.session != session) std::ignore = send_attempt(pending, session);
+    if (!pending.is_outstanding_on(session)) std::ignore = send_attempt(pending, session);
   }
   if (!leader_requests_.empty()) {
     if (selector_.poll_target_change(now)) {
@@ -426,8 +451,8 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
     const std::uint64_t number = *unsent_numbers_.begin();
     PendingRequest& pending = leader_requests_.at(number);
     if (window_.is_deadline_too_near(pending.deadline, now)) {
-      fail_request(number, ErrorCode::unavailable,
-                   "the monitors are overloaded, and request_timeout is about to expire");
+      unsent_numbers_.erase(unsent_numbers_.begin());
+      shed_numbers_.push_back(number);
       continue;
     }
     if (is_store_write(pending.request)) {
@@ -467,10 +492,11 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
 
 bool RequestRouter::send_attempt(PendingRequest& pending, const Session& session) {
   pending.request.set_attempt(pending.request.attempt() + 1);
-  pending.session = {};
   const Channel channel = pending.monitor_name.empty() ? kRequestChannel : kControlChannel;
   if (!session.send(encode_message(MessageType::request, pending.request, channel))) return false;
-  pending.session = session;
+  std::erase_if(pending.unanswered_attempts, [](const auto& attempt) { return attempt.second.is_reset(); });
+  pending.unanswered_attempts.emplace_back(pending.request.attempt(), session);
+  pending.is_accepted = true;
   ++pending.unrefused_attempt_count;
   return true;
 }
@@ -501,6 +527,15 @@ void RequestRouter::fail_request(std::uint64_t number, ErrorCode code, const std
   complete_request(number, make_error(code, cause));
 }
 
+bool RequestRouter::is_refused_by_cluster(bool is_final) const {
+  const auto is_refusing = [](const auto& monitor) { return is_client_refused(monitor.second); };
+  if (is_target_leader_ || std::ranges::count_if(monitors_, is_refusing) * 2 <= std::ssize(monitors_))
+    return false;
+  return is_final || has_directory_ || std::ranges::all_of(monitors_, [&](const auto& monitor) {
+           return is_refusing(monitor) || has_connection_failed(monitor.second);
+         });
+}
+
 void RequestRouter::expire_requests(TimePoint now) {
   for (auto entry = direct_requests_.begin(); entry != direct_requests_.end();) {
     const auto& [number, pending] = *entry++;
@@ -512,19 +547,27 @@ void RequestRouter::expire_requests(TimePoint now) {
     }
   }
   if (leader_requests_.empty()) return;
-  const auto is_refusing = [](const auto& monitor) { return is_client_refused(monitor.second); };
-  const bool is_refused =
-      !is_target_leader_ && std::ranges::count_if(monitors_, is_refusing) * 2 > std::ssize(monitors_);
+  const bool fails_all = is_refused_by_cluster(/*is_final=*/false);
+  bool is_refused = false;
   std::string cause;
-  while (!deadlines_.empty() && (is_refused || now >= deadlines_.begin()->first)) {
+  while (!deadlines_.empty() && (fails_all || now >= deadlines_.begin()->first)) {
+    const std::uint64_t number = deadlines_.begin()->second;
+    if (PendingRequest& pending = leader_requests_.at(number);
+        !fails_all && pending.progress && pending.is_accepted &&
+        now < quorum_time_ + options_.request_timeout) {
+      deadlines_.erase(deadlines_.begin());
+      pending.deadline = quorum_time_ + options_.request_timeout;
+      deadlines_.emplace(pending.deadline, number);
+      continue;
+    }
     if (cause.empty()) {
+      is_refused = fails_all || is_refused_by_cluster(/*is_final=*/true);
       cause = is_refused ? std::string(kCertificateRefusal)
                          : fmt::format("no quorum answered within {} s",
                                        std::chrono::duration<double>(options_.request_timeout).count());
       cause += " (" + describe_links(monitors_) + ")";
     }
-    fail_request(deadlines_.begin()->second,
-                 is_refused ? ErrorCode::permission_denied : ErrorCode::unavailable, cause);
+    fail_request(number, is_refused ? ErrorCode::permission_denied : ErrorCode::unavailable, cause);
   }
 }
 

@@ -3,6 +3,8 @@
 // A request is sent only to a monitor that has just said that it leads or forwards to the leader, so without
 // a quorum a write has no effect. A write's outcome is unknown exactly when some attempt was sent and not
 // refused. Sessions are lossless, so a request is not sent again on the session where it is outstanding.
+// A watch's request stays pending while a quorum answers, because a new one would only queue another copy of
+// the response behind the one that is arriving.
 //
 // Safe from any thread. Completions run with no lock held.
 #pragma once
@@ -63,10 +65,14 @@ class RequestRouter {
     TimePoint deadline;
     Completion completion;
     WatchProgress progress;
-    std::string monitor_name;  // Empty: the leader.
-    Session session;           // Where its latest attempt is outstanding, if anywhere.
+    std::string monitor_name;                                            // Empty: the leader.
+    std::vector<std::pair<std::uint64_t, Session>> unanswered_attempts;  // At most one on each session.
     std::uint64_t unrefused_attempt_count = 0;
     bool is_in_window = false;
+    bool is_accepted =
+        false;  // Its last attempt was sent, and was refused at most for a change of the leader.
+
+    [[nodiscard]] bool is_outstanding_on(const Session& session) const;
   };
   using RequestMap = std::map<std::uint64_t, PendingRequest>;
 
@@ -99,6 +105,8 @@ class RequestRouter {
   [[nodiscard]] bool send_attempt(PendingRequest& pending, const Session& session);
   void complete_request(std::uint64_t number, Result<proto::Response>&& result);
   void fail_request(std::uint64_t number, ErrorCode code, const std::string& cause);
+  // Whether most monitors refuse this client, and no other can still name their successors.
+  [[nodiscard]] bool is_refused_by_cluster(bool is_final) const;
   void expire_requests(TimePoint now);
 
   const MonitorClientOptions options_;
@@ -111,6 +119,8 @@ class RequestRouter {
   MonitorSelector selector_;
   bool is_target_leader_ = false;
   bool is_closed_ = false;
+  bool has_directory_ = false;  // A monitor of the cluster has sent its member list.
+  TimePoint quorum_time_;       // Of the last OK from a leader.
   TimePoint next_tick_time_ = TimePoint::max();
   TimePoint next_probe_time_;
   SendWindow window_;
@@ -122,6 +132,8 @@ class RequestRouter {
   RequestMap direct_requests_;
   std::set<std::uint64_t> unsent_numbers_;  // The leader requests that are not outstanding on the target.
   std::set<std::uint64_t> write_numbers_;   // The leader requests that have retry records.
+  // Too near their deadlines to be sent. The next tick fails them, so that no call runs another's completion.
+  std::vector<std::uint64_t> shed_numbers_;
   std::size_t watch_count_ = 0;
   std::size_t pending_bytes_ = 0;
   std::vector<std::pair<Completion, Result<proto::Response>>> finished_requests_;

@@ -202,6 +202,9 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
 
 void Node::handle_monitor_disconnect(const std::string& monitor_name) {
   map_service_.handle_disconnect(monitor_name, environment_.get_time());
+  // The directory keeps each name permanently, and each session of a client has a new one.
+  if (get_certificate_name(monitor_name) != monitor_name || get_peer_role(monitor_name) != PeerRole::monitor)
+    return;
   const std::optional<consensus::MonitorId> peer = directory_->register_peer(monitor_name);
   if (!peer || is_stopped()) return;
   if (peer == handled_status_.leader) disconnected_leader_ = peer;

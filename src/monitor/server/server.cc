@@ -101,14 +101,17 @@ class MessengerServer final : public Server, Environment {
     auto messenger = Messenger::create(std::move(messenger_config), make_handlers());
     SEQLINK_RETURN_IF_ERROR(messenger);
     messenger_ = std::move(*messenger);
-    if (messenger_->get_max_message_bytes() < client::kMaxConsensusMessageBytes) {
+    for (Channel channel = 0; channel <= client::kReadChannel; ++channel) {
+      if (messenger_->get_max_message_bytes(channel) >= client::kMaxChannelMessageBytes[channel]) continue;
       is_stopping_ = true;
       return config::make_key_error(
           config_.process.path, find_limiting_key(config_.process.messenger),
-          fmt::format("the [messenger] limits allow messages of {} bytes, and a monitor needs {} to "
-                      "replicate the largest write; raise max_message_mib, and the queue limits to {} MiB",
-                      messenger_->get_max_message_bytes(), client::kMaxConsensusMessageBytes,
-                      client::kMinQueueLimitBytes >> 20));
+          fmt::format(
+              "the [messenger] limits allow messages of {} bytes on channel {}, and a monitor needs {} for "
+              "the largest key and value; raise max_message_mib or channel_max_message_mib, and the queue "
+              "limits to {} MiB",
+              messenger_->get_max_message_bytes(channel), channel, client::kMaxChannelMessageBytes[channel],
+              client::kMinQueueLimitBytes >> 20));
     }
     messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
     announce_configured_members(config_.process.messenger.peer_addresses);

@@ -33,6 +33,15 @@ TEST_F(MonitorServiceTest, RefusesLimitsThatCannotReplicateTheLargestWrite) {
   EXPECT_THAT(result.standard_error, HasSubstr("raise max_message_mib"));
 }
 
+TEST_F(MonitorServiceTest, RefusesChannelLimitsThatCannotCarryTheLargestResponse) {
+  create_cluster(
+      {.monitor_count = 1, .monitor_toml = "[messenger]\nchannel_max_message_mib = [64, 64, 64]\n"});
+  const deploy::ProgramResult result =
+      run_monitor_program({"run", "--config", get_layout().get_config_path("monitor.0")});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("on channel 3"));
+}
+
 TEST_F(MonitorServiceTest, ReadsStatusesOfADaemonThatReadsNothing) {
   start_cluster({.monitor_count = 1, .daemon_count = 1});
   const ClusterConfig config = unwrap_result(load_cluster_config(get_layout().get_config_path("daemon.0")));

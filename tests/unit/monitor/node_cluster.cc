@@ -16,6 +16,9 @@ class NodeCluster::Machine final : public Environment {
                              std::function<void(Result<void>)> done) override {
     run_task(Lane::address_check, [] { return Result<void>{}; }, std::move(done));
   }
+  void close_monitor_session(const std::string& monitor_name) override {
+    cluster_.closed_session_names.insert(monitor_name);
+  }
   void send_to_monitor(const std::string& monitor_name, Message message) override {
     cluster_.packets.push_back(
         {id_, static_cast<std::size_t>(monitor_name.back() - '0'), std::move(message)});

@@ -61,6 +61,7 @@ class NodeCluster {
   std::deque<Packet> packets;
   std::set<std::pair<std::size_t, Lane>> stalled_lanes;  // The tasks of such a monitor and lane wait.
   std::vector<Message> client_map_messages;
+  std::set<std::string> closed_session_names;
 
  private:
   class Machine;

@@ -166,5 +166,14 @@ TEST(NodeTest, RefusesDiskOfAnotherMonitor) {
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("belongs to monitor.1")));
 }
 
+TEST(NodeTest, KeepsNoNameOfADisconnectedClient) {
+  NodeCluster cluster(1);
+  for (const char* name : {"admin.0#1", "daemon.0#1", "daemon.1", "monitor.8#1", "monitor.9"})
+    cluster.get_node(0).handle_monitor_disconnect(name);
+  // Each second, the node visits every name that it knows.
+  cluster.run_for(std::chrono::seconds(2));
+  EXPECT_THAT(cluster.closed_session_names, testing::ElementsAre("monitor.9"));
+}
+
 }  // namespace
 }  // namespace seqlink::monitor

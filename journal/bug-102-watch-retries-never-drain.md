@@ -1,0 +1,17 @@
+# One large change for many watchers saturated the link permanently
+
+**Found by** the tester of histories, a model.
+
+**Symptom.** With 40 watchers behind 100 Mbit/s and one value of 4 MiB, 8 had the change after 150 s and 1,750 MiB. The others
+reported "no quorum" from a healthy cluster.
+
+**Cause.** A watch's request expired while its response was arriving, and the next request queued another copy behind it. Each change
+of the client's target also sent a request again on a session where an earlier attempt was outstanding.
+
+**Fix.** A watch's request stays pending while the leader answers probes or other requests. The client remembers each session with an
+unanswered attempt, and sends no second one there. With these two changes alone, all 40 watchers had the change after 472 MiB; the
+remaining copies came through followers (bug 114).
+
+**Test.** `RequestRouterTest.WatchAcceptsAResponseThatTakesLongerThanTheTimeout`.
+
+**Limit.** A `get_value`, a `list_keys` or the first request of a watch still ends at its timeout, and its response is still sent.

@@ -1,0 +1,142 @@
+// The client's timeouts and callbacks, against a mock of the leader.
+#include <thread>
+
+#include "client/protocol.h"
+#include "support/cluster/command_test.h"
+
+namespace seqlink::test {
+namespace {
+
+using namespace std::chrono_literals;
+using client::MessageType;
+using client::proto::Request;
+using client::proto::Response;
+using testing::HasSubstr;
+
+class RequestRouterTest : public CommandTest {
+ protected:
+  using RequestHandler = std::function<void(const Session&, const Request&)>;
+
+  static void send_response(const Session& session, const Response& response) {
+    std::ignore = session.send(client::encode_message(MessageType::response, response));
+  }
+
+  // Unless it is silent, the mock answers each probe, and passes the other requests to `handle_request`.
+  std::unique_ptr<Messenger> start_mock(const std::string& name, const RequestHandler& handle_request) {
+    const auto handle_message = [this, name, handle_request](Delivery& delivery) {
+      if (name == "monitor.0" && is_first_monitor_silent) return;
+      Request request;
+      ASSERT_TRUE(client::decode_message(delivery.message, MessageType::request, request));
+      if (!request.has_find_leader()) return handle_request(delivery.session, request);
+      Response response = client::make_response(request);
+      if (name != "monitor.0" && !is_first_monitor_silent) {
+        response.set_code(client::proto::NOT_LEADER);
+        response.set_leader_name("monitor.0");
+      }
+      send_response(delivery.session, response);
+    };
+    return unwrap_result(Messenger::create({.name = name,
+                                            .credentials = load_config(name).messenger.credentials,
+                                            .data_directory = get_temporary_directory() / ("mock-" + name),
+                                            .listen_address = {"127.0.0.1", 0}},
+                                           {.on_message = handle_message}));
+  }
+
+  ProcessConfig load_config(const std::string& name) {
+    return unwrap_result(load_process_config(get_layout().get_config_path(name)));
+  }
+
+  std::unique_ptr<MonitorClient> connect_client(std::map<std::string, Address> addresses, Duration timeout) {
+    ProcessConfig config = load_config("admin.0");
+    config.path.clear();  // No saved directory, and no reload.
+    config.messenger.peer_addresses = std::move(addresses);
+    return unwrap_result(MonitorClient::create(config, {.request_timeout = timeout}));
+  }
+
+  std::atomic<bool> is_first_monitor_silent =
+      false;  // monitor.0 leads until then, and the others afterwards.
+};
+
+TEST_F(RequestRouterTest, WatchAcceptsAResponseThatTakesLongerThanTheTimeout) {
+  create_cluster({.monitor_count = 1});
+  const auto mock = start_mock("monitor.0", [](const Session& session, const Request& request) {
+    Response response = client::make_response(request);
+    if (!request.watch().has_after_version()) return send_response(session, response);
+    response.set_index(request.watch().after_version() + 1);
+    response.add_entries()->set_version(response.index());
+    session.get_messenger().schedule_task(Clock::now() + 6s, [=] { send_response(session, response); });
+  });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, 5s);
+  const Watch watch = unwrap_result(client->watch_prefix(""));
+  const std::optional<KeyChange> change = unwrap_result(watch.wait_for_change(kTimeout));
+  EXPECT_EQ(change.value_or(KeyChange{}).version, 1);
+}
+
+TEST_F(RequestRouterTest, CallRunsNoCallbackOfAnotherRequest) {
+  create_cluster({.monitor_count = 1});
+  const auto mock = start_mock("monitor.0", [](const Session& session, const Request& request) {
+    send_response(session, client::make_error_response(request, {ErrorCode::would_block, "overloaded"}));
+  });
+  std::atomic<int> shed_count = 0;
+  int foreign_callback_count = 0;
+  std::uint64_t running_call = 0;
+  const std::thread::id caller = std::this_thread::get_id();
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, 1s);
+  for (const TimePoint deadline = Clock::now() + kTimeout; shed_count < 100 && Clock::now() < deadline;) {
+    ++running_call;
+    client->get_value_async("key", [&, caller, call = running_call](const Result<GetResult>& result) {
+      if (result.error().code == ErrorCode::shutting_down) return;
+      if (std::this_thread::get_id() == caller && running_call != call) ++foreign_callback_count;
+      if (result.error().message.ends_with("is about to expire")) ++shed_count;
+    });
+  }
+  EXPECT_EQ(foreign_callback_count, 0);
+  EXPECT_GE(shed_count, 100);
+}
+
+TEST_F(RequestRouterTest, ClientWithAShortTimeoutLeavesASilentLeader) {
+  create_cluster();
+  const auto answer_request = [](const Session& session, const Request& request) {
+    send_response(session, client::make_response(request));
+  };
+  const auto leader = start_mock("monitor.0", answer_request);
+  const auto successor = start_mock("monitor.1", answer_request);
+  const auto client = connect_client(
+      {{"monitor.0", leader->get_listen_address()}, {"monitor.1", successor->get_listen_address()}}, 250ms);
+  // Each read follows an idle period.
+  const auto can_read = [&] {
+    std::this_thread::sleep_for(150ms);
+    return client->get_value("key").has_value();
+  };
+  wait_until("the leader answers", can_read);
+  is_first_monitor_silent = true;
+  wait_until("the successor answers", can_read);
+}
+
+TEST_F(RequestRouterTest, ListLimitAboveThePageLimitIsRefused) {
+  start_cluster({.monitor_count = 1});
+  EXPECT_TRUE(get_client().list_keys({.limit = kMaxListEntries}));
+  const Result<ListPage> page = get_client().list_keys({.limit = kMaxListEntries + 1});
+  ASSERT_FALSE(page);
+  EXPECT_THAT(page.error().message, HasSubstr("limit 10001 exceeds"));
+}
+
+TEST_F(RequestRouterTest, OneSlowCorrectAddressSufficesBesideReusedAddresses) {
+  start_cluster({.monitor_count = 1});
+  const Address address = load_config("admin.0").messenger.peer_addresses.at("monitor.0");
+  const auto successor = start_mock("monitor.0", {});
+  const Address reused_address = successor->get_listen_address();
+  // An initial member list that omits most known monitors would count as a separate cluster.
+  run_json({"monitor", "add", "monitor.9", to_string(reused_address)});
+  pause_process("monitor.0");
+  const auto client = connect_client(
+      {{"monitor.0", address}, {"monitor.1", reused_address}, {"monitor.2", reused_address}}, kTimeout);
+  const std::jthread resumer([this] {
+    std::this_thread::sleep_for(1s);
+    resume_process("monitor.0");
+  });
+  unwrap_result(client->get_value("key"));
+}
+
+}  // namespace
+}  // namespace seqlink::test
