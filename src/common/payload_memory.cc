@@ -18,6 +18,7 @@ constexpr std::size_t kMinDiscardBytes = std::size_t{512} << 10;
 constexpr Duration kIdleInterval = std::chrono::seconds(1);
 // The caller is a dispatch thread, so extents are unmapped in batches.
 constexpr std::size_t kUnmapBatchBytes = std::size_t{8} << 20;
+constexpr std::size_t kDiscardBatchSlabCount = 16;
 constexpr Duration kUnmapBatchInterval = std::chrono::milliseconds(2);
 // The heap is faster, but only its owner may trim it. So it holds this much, and a backlog goes to slabs.
 constexpr std::size_t kMaxHeapBytes = std::size_t{16} << 20;
@@ -125,11 +126,13 @@ TimePoint release_idle_payload_memory(TimePoint now) {
   if (now >= memory.interval_end) {
     memory.interval_end = now + kIdleInterval;
     memory.idle_extent_bytes = memory.pool.take_min_free_bytes();
+    memory.slabs.start_interval();
   }
   const std::size_t batch_bytes = std::min(memory.idle_extent_bytes, kUnmapBatchBytes);
   memory.pool.unmap_free_bytes(batch_bytes);
   memory.idle_extent_bytes -= batch_bytes;
-  return now + (memory.idle_extent_bytes > 0 ? kUnmapBatchInterval : kIdleInterval);
+  const bool has_idle_slabs = memory.slabs.discard_idle_pages(kDiscardBatchSlabCount);
+  return now + (memory.idle_extent_bytes > 0 || has_idle_slabs ? kUnmapBatchInterval : kIdleInterval);
 }
 
 void release_free_payload_memory() {

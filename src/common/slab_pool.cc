@@ -1,7 +1,11 @@
 #include "common/slab_pool.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <bit>
+#include <memory>
 
 namespace seqlink {
 namespace {
@@ -9,6 +13,13 @@ namespace {
 constexpr std::size_t kMinSlabBytes = std::size_t{256} << 10;
 constexpr std::size_t kMinSlotCount = 8;
 constexpr std::size_t kSizeClassesPerDoubling = 32;  // A slot is at most 3% larger than its block.
+
+void discard_whole_pages(void* address, std::size_t size) {
+  const auto page_bytes = static_cast<std::size_t>(::getpagesize());
+  // After a failure, the pages only stay resident.
+  if (std::align(page_bytes, page_bytes, address, size) != nullptr)
+    ::madvise(address, size - size % page_bytes, MADV_DONTNEED);
+}
 
 }  // namespace
 
@@ -27,7 +38,9 @@ std::byte* SlabPool::allocate_block(std::size_t size, std::size_t alignment_byte
       slab.free_slots.push_back(address + index * slot_bytes);
     key = partial_slabs_.emplace(slot_bytes, address).first;
   }
-  std::vector<std::byte*>& free_slots = slabs_.at(key->second).free_slots;
+  Slab& slab = slabs_.at(key->second);
+  slab.allocation_interval = interval_;
+  std::vector<std::byte*>& free_slots = slab.free_slots;
   std::byte* block = free_slots.back();
   free_slots.pop_back();
   if (free_slots.empty()) full_slabs_.insert(partial_slabs_.extract(key));
@@ -41,11 +54,39 @@ bool SlabPool::free_block(std::byte* block) {
   const SlabKey key(slab.slot_bytes, address);
   if (slab.free_slots.empty()) partial_slabs_.insert(full_slabs_.extract(key));
   slab.free_slots.push_back(block);
+  slab.has_undiscarded_pages = true;
   if (slab.free_slots.size() < slab.slot_count) return false;
   extents_.free_extent(address, slab.slot_count * slab.slot_bytes);
   partial_slabs_.erase(key);
   slabs_.erase(entry);
   return true;
+}
+
+void SlabPool::start_interval() {
+  const MutexLock lock(mutex_);
+  ++interval_;
+  discard_position_ = {};
+}
+
+// The lock keeps the free slots from being allocated during madvise.
+bool SlabPool::discard_idle_pages(std::size_t max_slab_count) {
+  const MutexLock lock(mutex_);
+  for (auto key = partial_slabs_.upper_bound(discard_position_); key != partial_slabs_.end(); ++key) {
+    if (max_slab_count == 0) return true;
+    discard_position_ = *key;
+    Slab& slab = slabs_.at(key->second);
+    if (interval_ < slab.allocation_interval + 2 || !std::exchange(slab.has_undiscarded_pages, false))
+      continue;
+    --max_slab_count;
+    std::ranges::sort(slab.free_slots, std::greater{});
+    for (auto slot = slab.free_slots.rbegin(); slot != slab.free_slots.rend();) {
+      std::byte* const begin = *slot;
+      std::byte* end = begin;
+      for (; slot != slab.free_slots.rend() && *slot == end; ++slot) end += slab.slot_bytes;
+      discard_whole_pages(begin, static_cast<std::size_t>(end - begin));
+    }
+  }
+  return false;
 }
 
 }  // namespace seqlink

@@ -1,6 +1,8 @@
 #include "common/slab_pool.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <random>
@@ -29,6 +31,41 @@ TEST(SlabPoolTest, BlocksAreAlignedAndDisjointAndEmptySlabsReturn) {
   }
   std::ignore = extents.take_min_free_bytes();
   EXPECT_GE(extents.take_min_free_bytes(), total_bytes);
+}
+
+TEST(SlabPoolTest, LongLivedBlocksKeepOnlyTheirOwnPagesResident) {
+  const auto page_bytes = static_cast<std::size_t>(::getpagesize());
+  ExtentPool extents;
+  SlabPool slabs(extents);
+  std::vector<std::byte*> blocks(1000);
+  for (std::byte*& block : blocks) {
+    block = slabs.allocate_block(2 * page_bytes + 100, 1);
+    std::fill_n(block, 2 * page_bytes + 100, std::byte{1});
+  }
+  constexpr std::size_t kKeptInterval = 7;  // Below the slot count, so no slab becomes empty.
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    if (index % kKeptInterval != 0) slabs.free_block(blocks[index]);
+  }
+  const auto count_resident_blocks = [&] {
+    return std::ranges::count_if(blocks, [&](std::byte* block) {
+      unsigned char state = 0;
+      std::byte* page = block + page_bytes - reinterpret_cast<std::uintptr_t>(block) % page_bytes;
+      return ::mincore(page, page_bytes, &state) == 0 && (state & 1) != 0;
+    });
+  };
+  const auto finish_interval = [&] {
+    slabs.start_interval();
+    while (slabs.discard_idle_pages(3)) {
+    }
+  };
+
+  finish_interval();
+  EXPECT_EQ(count_resident_blocks(), 1000);
+  finish_interval();
+  EXPECT_LE(count_resident_blocks(), 1000 / kKeptInterval + 8);
+  for (std::size_t index = 0; index < blocks.size(); index += kKeptInterval)
+    EXPECT_EQ(std::count(blocks[index], blocks[index] + 2 * page_bytes + 100, std::byte{1}),
+              2 * page_bytes + 100);
 }
 
 }  // namespace
