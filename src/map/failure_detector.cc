@@ -40,7 +40,7 @@ std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
       verdict = check_up_daemon(index, evaluation);
     } else if (observation.entry->state == DaemonState::down) {
       if (!evaluation.findings[index].blame) verdict = check_recovery(observation);
-      if (!verdict) verdict = check_retirement(observation);
+      if (!verdict) verdict = check_retirement(observation, evaluation);
     }
     if (verdict) verdicts.push_back(std::move(*verdict));
   }
@@ -150,16 +150,16 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
   // The daemon may have returned during a pause of this monitor.
   if (clock_ < resume_time_ + kReportCollectionTime) return std::nullopt;
   // A leader that is cut off from the daemons would otherwise mark all of them down and then retire them,
-  // which ends sessions that are working. A daemon without peers has no witness but its closed connection.
+  // which ends sessions that are working.
   const ClusterSettings& settings = map_.get_settings();
   // After such a cut, a reporter can return before the daemon and the peers that hear it.
   const auto is_reported_after_return = [&](const Path& path) {
     return is_reported(path) &&
            clock_ - observations_[path.peer].report_start_time >= settings.peer_query_timeout;
   };
-  const bool is_corroborated =
-      evaluation.is_hearing_most || std::ranges::any_of(daemon.paths, is_reported_after_return) ||
-      (observation.disconnect_time && observation.status && !observation.status->has_peers);
+  const bool is_corroborated = evaluation.is_hearing_most ||
+                               std::ranges::any_of(daemon.paths, is_reported_after_return) ||
+                               has_exited_without_peers(observation);
   const Duration timeout = is_corroborated
                                ? settings.peer_query_timeout
                                : std::max(settings.peer_query_timeout, settings.isolated_leader_timeout);
@@ -228,7 +228,8 @@ std::optional<Verdict> FailureDetector::check_recovery(const Observation& observ
                  entry.cause == StateCause::boot ? StateCause::boot : StateCause::recovery};
 }
 
-std::optional<Verdict> FailureDetector::check_retirement(Observation& observation) const {
+std::optional<Verdict> FailureDetector::check_retirement(Observation& observation,
+                                                         const Evaluation& evaluation) const {
   const MapEntry& entry = *observation.entry;
   const ClusterSettings& settings = map_.get_settings();
   StateTimers& timers = observation.timers;
@@ -236,8 +237,21 @@ std::optional<Verdict> FailureDetector::check_retirement(Observation& observatio
   const bool is_waiting = (entry.is_held || entry.cause == StateCause::boot) &&
                           clock_ - observation.contact_time < settings.status_timeout;
   if (is_waiting || is_in_maintenance(entry, settings)) timers.start_time = clock_;
+  const bool has_exited = entry.cause == StateCause::crash || entry.cause == StateCause::shutdown ||
+                          has_exited_without_peers(observation);
+  if (!has_exited && !(evaluation.is_hearing_most && evaluation.is_hearing_any))
+    timers.unobserved_time = clock_;
   if (clock_ - timers.start_time < settings.retirement_timeout) return std::nullopt;
-  if (clock_ - timers.remote_peer_heard_time < kRetirementHeardLifetime) return std::nullopt;
+  // A pause closes no connection.
+  const Duration heard_lifetime =
+      observation.disconnect_time
+          ? kMinRetirementHeardLifetime
+          : std::clamp(settings.retirement_timeout, kMinRetirementHeardLifetime, kMaxRetirementHeardLifetime);
+  if (clock_ - timers.remote_peer_heard_time < heard_lifetime) return std::nullopt;
+  // A leader that is cut off from the daemons gets no report of a contact, whether or not there is one.
+  if (clock_ - timers.unobserved_time < kMinRetirementHeardLifetime &&
+      clock_ - std::max(timers.start_time, timers.remote_peer_heard_time) < settings.isolated_leader_timeout)
+    return std::nullopt;
   return Verdict{entry.name, map_.get_epoch(), DaemonState::retired, StateCause::down_timeout,
                  fmt::format("down for {:.0f} s, and no peer on another host hears it",
                              to_seconds(clock_ - timers.start_time))};

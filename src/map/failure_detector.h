@@ -90,6 +90,7 @@ class FailureDetector {
     Duration last_stall_time{};  // When it last had an impaired path.
     Duration peer_heard_time = kNever;
     Duration remote_peer_heard_time = kNever;  // By a peer on another host.
+    Duration unobserved_time = kNever;         // When such a peer's report could not have reached the leader.
   };
 
   struct Observation {
@@ -112,6 +113,7 @@ class FailureDetector {
     PathGraph graph;
     std::vector<Finding> findings;
     bool is_hearing_most = false;
+    bool is_hearing_any = false;  // is_hearing_most also holds if no daemon is up.
   };
 
   // failure_evidence.cc
@@ -122,6 +124,8 @@ class FailureDetector {
   [[nodiscard]] bool is_unheard(const Observation& observation) const;
   // Also true if only late statuses arrive, as when the monitors' packets do not reach the daemon.
   [[nodiscard]] bool lacks_reports(const Observation& observation) const;
+  // A daemon without peers has no witness but its closed connection.
+  [[nodiscard]] static bool has_exited_without_peers(const Observation& observation);
   [[nodiscard]] bool has_current_status(const Observation& observation) const;
   [[nodiscard]] Evaluation collect_evidence();
   void add_daemons(Evaluation& evaluation);
@@ -135,7 +139,8 @@ class FailureDetector {
   [[nodiscard]] std::optional<Verdict> check_silence(DaemonIndex index, const Evaluation& evaluation) const;
   [[nodiscard]] std::optional<Verdict> check_stall(Observation& observation, const Finding& finding) const;
   [[nodiscard]] std::optional<Verdict> check_recovery(const Observation& observation) const;
-  [[nodiscard]] std::optional<Verdict> check_retirement(Observation& observation) const;
+  [[nodiscard]] std::optional<Verdict> check_retirement(Observation& observation,
+                                                        const Evaluation& evaluation) const;
   [[nodiscard]] Verdict make_mark_down(const Observation& observation, const Blame& blame) const;
 
   const DaemonMap& map_;

@@ -98,6 +98,10 @@ bool FailureDetector::lacks_reports(const Observation& observation) const {
   return clock_ - observation.timers.report_time >= map_.get_settings().status_timeout;
 }
 
+bool FailureDetector::has_exited_without_peers(const Observation& observation) {
+  return observation.disconnect_time && observation.status && !observation.status->has_peers;
+}
+
 bool FailureDetector::has_current_status(const Observation& observation) const {
   return observation.status && last_call_time_ <= observation.status->expiry &&
          observation.status->map_epoch >= observation.entry->state_epoch;
@@ -204,6 +208,7 @@ void FailureDetector::add_daemons(Evaluation& evaluation) {
   // After a partition, the daemons return one by one, and none has seen the peer query yet.
   if (heard_count < unheard_up_count) isolation_time_ = clock_;
   evaluation.is_hearing_most = clock_ - isolation_time_ >= settings.peer_query_timeout;
+  evaluation.is_hearing_any = heard_count > 0;
 }
 
 // The daemons that wait longest for a CPU cannot say so, but those that share it with them can.

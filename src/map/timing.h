@@ -64,8 +64,10 @@ inline constexpr Duration kMapProgressTimeout = std::chrono::seconds(20);
 inline constexpr Duration kMaxStatusGap = std::chrono::seconds(10);
 // A peer's statement that it hears a daemon keeps that daemon up for this long.
 inline constexpr Duration kHeardLifetime = std::chrono::seconds(4);
-// The same for a retirement. The longer lifetime lets that peer change its monitor.
-inline constexpr Duration kRetirementHeardLifetime = std::chrono::seconds(10);
+// The same for a retirement. The minimum lets that peer change its monitor. The maximum, which applies unless
+// retirement_timeout is shorter, covers a pause of 30 s and the reconnect after it.
+inline constexpr Duration kMinRetirementHeardLifetime = std::chrono::seconds(10);
+inline constexpr Duration kMaxRetirementHeardLifetime = std::chrono::seconds(45);
 
 // The first status to a monitor has no heartbeat to echo, so the second one carries the reports.
 static_assert(2 * kStatusInterval + kForwardInterval < kReportCollectionTime);

@@ -172,7 +172,10 @@ void World::check_retirement(const MapEntry& previous) {
   environment_.require_invariant(
       previous.state == DaemonState::down && down_duration >= settings.retirement_timeout,
       "{} was retired after {} ms down", previous.name, down_duration / 1ms);
-  if (environment_.get_time() - monitor_fault_end_time_ < kLivenessBound) return;
+  // A fault of the monitors can hide a peer's report. That is no excuse while they reach no daemon at all.
+  const bool has_monitor_fault = environment_.get_time() - monitor_fault_end_time_ < kLivenessBound;
+  const bool is_hearing_any = environment_.get_time() - monitor_contact_time_ < kLivenessBound;
+  if (has_monitor_fault && (is_hearing_any || down_duration >= settings.isolated_leader_timeout)) return;
   for (const DaemonSlot& slot : slots_) {
     for (const auto& process : slot.processes) {
       environment_.require_invariant(
@@ -204,6 +207,7 @@ void World::check_detection() {
     // It answers no peer until it learns that its boot is committed.
     if (process->get_state() == MemberState::booting) record_daemon_fault(parse_name_index(name), {});
     if (process->get_port() != entry.address.port) record_daemon_fault(parse_name_index(name), {});
+    if (process->has_monitor_contact()) monitor_contact_time_ = now;
     ++running_count;
   }
   // The bound holds while at least half of the daemons run.

@@ -137,6 +137,7 @@ class World {
   std::map<StateCause, std::size_t> change_counts_;
   std::size_t checked_epoch_ = 0;
   TimePoint monitor_fault_end_time_;  // Includes cuts between daemons and monitors.
+  TimePoint monitor_contact_time_;    // When a monitor last answered any daemon.
   TimePoint no_quorum_time_;          // When the monitors last could not commit, which is unhealthy.
   TimePoint unheard_time_;            // The latest of any DaemonRecord.
   // For each host, and each other host with a fault toward only some hosts, including that one.
