@@ -15,3 +15,7 @@ Member changes are rare, so the condition alone suffices here, unlike for the ma
 **Test.** `DelayedRequestTest.CopyDoesNotRevertALaterChangeOfTheMembers`, which fails with the monitor of 0.3.0.
 
 **Cost.** One more commit for each command, and up to 1 s more while a member answers but stores nothing.
+
+The first run of the tester's script with the fix reverted nothing in 29 of its 30 trials, and then reached its limit of 175 s. Each
+`monitor remove` of a learner that had never run waited 0.45 s for it, because a new member counts as active. The leader no longer
+waits for a learner that has stored nothing.

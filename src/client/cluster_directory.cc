@@ -186,6 +186,9 @@ Result<bool> ClusterDirectory::merge_update(const proto::Directory& update) {
   } else if (!addresses->empty() && update.member_list_version() >= member_list_version_) {
     member_list_version_ = update.member_list_version();
     if (update.origin() != 0) origin_ = update.origin();
+    for (const std::string& name : update.unconfirmed_names()) {
+      if (addresses->contains(name) && monitors_.contains(name)) addresses->at(name) = monitors_.at(name);
+    }
     has_changed = has_changed || monitors_ != *addresses;
     monitors_ = std::move(*addresses);
   }

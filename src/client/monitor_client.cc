@@ -201,14 +201,11 @@ Result<std::vector<MonitorStatus>> MonitorClient::get_monitor_statuses(Duration 
         [&](auto done) { router.send_to_monitor(monitor.first, request, timeout, std::move(done)); });
   }
   std::vector<MonitorStatus> statuses;
-  std::size_t refusal_count = 0;
+  std::vector<std::string> refusals;
   for (auto& [name, future] : responses) {
     const auto response = future.get();
-    if (!response && response.error().code == ErrorCode::permission_denied &&
-        ++refusal_count * 2 > responses.size()) {
-      return make_error(ErrorCode::permission_denied,
-                        fmt::format("{} ({})", client::kCertificateRefusal, response.error().message));
-    }
+    if (!response && response.error().code == ErrorCode::permission_denied)
+      refusals.push_back(response.error().message);
     statuses.push_back(response
                            ? to_monitor_status(response->status())
                            : MonitorStatus{.state = "unreachable", .wait_reason = response.error().message});
@@ -219,6 +216,10 @@ Result<std::vector<MonitorStatus>> MonitorClient::get_monitor_statuses(Duration 
   if (!std::ranges::equal(addresses, responses,
                           [](const auto& left, const auto& right) { return left.first == right.first; })) {
     return get_monitor_statuses(timeout);
+  }
+  if (refusals.size() * 2 > responses.size()) {
+    return make_error(ErrorCode::permission_denied,
+                      fmt::format("{} ({})", client::kCertificateRefusal, refusals.back()));
   }
   for (MonitorStatus& status : statuses) status.address = addresses.at(status.name);
   return statuses;

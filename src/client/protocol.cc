@@ -257,6 +257,16 @@ Result<void> authorize_request(const proto::Request& request, std::string_view p
                   get_certificate_name(peer_name)));
 }
 
+Result<void> check_response_size(const proto::Request& request, std::size_t size_bytes,
+                                 std::string_view subject) {
+  if (!request.has_max_response_bytes() || size_bytes <= request.max_response_bytes()) return {};
+  return make_error(
+      ErrorCode::message_too_large,
+      fmt::format("{} needs a response of {} bytes, which exceeds this client's message limit of {} "
+                  "bytes; give the client more memory, or raise its [messenger] limits",
+                  subject, size_bytes, request.max_response_bytes()));
+}
+
 proto::Response make_response(const proto::Request& request) {
   proto::Response response;
   response.set_request_number(request.request_number());

@@ -77,6 +77,10 @@ enum class MessageType : std::uint8_t {
 // Checks the role: all but key-value operations, statuses and reads of the map need an admin.* name.
 [[nodiscard]] Result<void> authorize_request(const proto::Request& request, std::string_view peer_name);
 
+// Errors: message_too_large, which names `subject`, if `size_bytes` exceeds request.max_response_bytes.
+[[nodiscard]] Result<void> check_response_size(const proto::Request& request, std::size_t size_bytes,
+                                               std::string_view subject);
+
 // An OK response with the request's number and attempt.
 [[nodiscard]] proto::Response make_response(const proto::Request& request);
 [[nodiscard]] proto::Response make_error_response(const proto::Request& request, const Error& error);

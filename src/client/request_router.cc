@@ -155,6 +155,8 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   const std::uint64_t number = next_request_number_++;
   pending.request.set_request_number(number);
   if (is_store_write(pending.request)) pending.request.set_client_id(client_id_);
+  if (!has_side_effect(pending.request))
+    pending.request.set_max_response_bytes(messenger_->get_max_message_bytes(kReadChannel));
   pending.size_bytes = pending.request.ByteSizeLong() + kMessageOverheadBytes;
   Result<void> admission = validate_request(pending.request);
   // Monitors reduce such a limit instead.

@@ -38,6 +38,8 @@ class Watch::State : public std::enable_shared_from_this<State> {
     std::unique_lock lock(mutex_);
     is_polling_ = false;
     if (response) {
+      // Releases before 0.4.0 return the changes also with stops_before_change.
+      is_change_waiting_ = stops_before_change_ && (response->has_more() || !response->entries().empty());
       for (client::proto::Entry& entry : *response->mutable_entries()) {
         changes_.push_back({.key = std::move(*entry.mutable_key()), .version = entry.version()});
         if (!entry.is_deleted()) changes_.back().value = std::move(*entry.mutable_value());
@@ -52,7 +54,7 @@ class Watch::State : public std::enable_shared_from_this<State> {
       error_ = response.error();
     }
     has_result_.notify_all();
-    poll_if_buffer_has_space(std::move(lock));
+    poll_if_needed(std::move(lock));
   }
 
   Result<std::optional<KeyChange>> wait_for_change(Duration timeout) {
@@ -71,7 +73,7 @@ class Watch::State : public std::enable_shared_from_this<State> {
     change = std::move(changes_.front());
     changes_.pop_front();
     buffered_bytes_ -= get_charged_bytes(*change);
-    poll_if_buffer_has_space(std::move(lock));
+    poll_if_needed(std::move(lock));
     return change;
   }
 
@@ -81,9 +83,13 @@ class Watch::State : public std::enable_shared_from_this<State> {
   }
 
  private:
-  void poll_if_buffer_has_space(std::unique_lock<std::mutex> lock) {
-    if (error_ || buffered_bytes_ >= kMaxBufferedBytes || std::exchange(is_polling_, true)) return;
+  void poll_if_needed(std::unique_lock<std::mutex> lock) {
+    // With a full buffer, the watch still advances to its next change, so that other writes do not cancel it.
+    const bool is_full = buffered_bytes_ >= kMaxBufferedBytes;
+    if (error_ || (is_full && is_change_waiting_) || std::exchange(is_polling_, true)) return;
+    stops_before_change_ = is_full;
     Request request;
+    request.mutable_watch()->set_stops_before_change(is_full);
     request.mutable_watch()->set_prefix(prefix_);
     request.mutable_watch()->set_accepts_progress(true);
     // After an outage, the answer that ends it must not wait.
@@ -109,6 +115,8 @@ class Watch::State : public std::enable_shared_from_this<State> {
   std::deque<KeyChange> changes_;
   std::size_t buffered_bytes_ = 0;
   bool is_polling_ = false;
+  bool stops_before_change_ = false;  // Of the latest request.
+  bool is_change_waiting_ = false;    // That request has found a change.
   std::optional<Error> error_;
   std::optional<Error> outage_;  // Why the latest request has timed out.
   bool is_outage_reported_ = false;

@@ -15,6 +15,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <vector>
 
 #include "consensus/history.h"
 #include "seqlink/error.h"
@@ -44,6 +45,7 @@ struct MemberAddresses {
   std::map<std::string, std::string> addresses;  // Name to HOST:PORT.
   std::uint64_t origin = 0;                      // The fingerprint of the initial list.
   std::optional<std::uint64_t> log_id;           // Known once this process has had a leader.
+  std::vector<std::string> unconfirmed_names;    // Their addresses may be outdated.
 
   friend bool operator==(const MemberAddresses&, const MemberAddresses&) = default;
 };

@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "common/address.h"
+
 namespace seqlink::monitor {
 namespace {
 
 using consensus::Membership;
 
 constexpr auto kPeerListLifetime = std::chrono::seconds(5);
+constexpr auto kAddressUpdateInterval = std::chrono::milliseconds(100);
 
 std::string format_names(const Membership& membership) {
   return fmt::format("[{}]", fmt::join(membership.list_names(), ", "));
@@ -30,6 +33,31 @@ std::optional<consensus::MonitorId> MemberDirectory::register_peer(const std::st
 const std::string& MemberDirectory::get_name(consensus::MonitorId id) const {
   const auto known = names_.find(id);
   return known != names_.end() ? known->second : replica_.get_membership().members.at(id).name;
+}
+
+const std::string& MemberDirectory::get_address(const std::string& name) const {
+  const auto reported = reported_addresses_.find(name);
+  return reported != reported_addresses_.end() ? reported->second : addresses_.at(name);
+}
+
+bool MemberDirectory::update_reported_addresses() {
+  if (environment_.get_time() < next_address_update_time_) return false;
+  next_address_update_time_ = environment_.get_time() + kAddressUpdateInterval;
+  Addresses reported;
+  for (const auto& [name, peer] : peer_lists_) {
+    if (peer.address.empty() || !is_recent(peer) || !is_member(name) ||
+        !replica_.get_committed_membership().has_voter(consensus::get_monitor_id(name)))
+      continue;
+    reported[name] = peer.address;
+    if (!addresses_.contains(name) || peer.address == addresses_.at(name) ||
+        peer.address == get_address(name))
+      continue;
+    environment_.write_log(
+        LogLevel::warning,
+        fmt::format("{} has the address {}, and this monitor dials {}; correct its [[monitors]] table", name,
+                    peer.address, addresses_.at(name)));
+  }
+  return std::exchange(reported_addresses_, reported) != reported;
 }
 
 bool MemberDirectory::is_member(const std::string& name) const {
@@ -88,7 +116,9 @@ void MemberDirectory::publish_changes() {
   const consensus::ReplicaStatus status = replica_.get_status();
   const bool has_new_log_id =
       !published_log_id_ && status.leader && status.log_identity.state == consensus::LogState::committed;
-  if (!is_stored() || (published_ == committed && !has_new_log_id) || !has_entries()) return;
+  const bool has_new_address = update_reported_addresses();
+  if (!is_stored() || (published_ == committed && !has_new_log_id && !has_new_address) || !has_entries())
+    return;
   if (has_new_log_id) published_log_id_ = status.log_identity.id.value;
   const bool is_list_new = published_ != committed;
   add_contacts(committed);
@@ -104,8 +134,11 @@ void MemberDirectory::publish_changes() {
   MemberAddresses members{.version = committed.index.value + 1,
                           .origin = get_initial_membership().compute_fingerprint(),
                           .log_id = published_log_id_};
-  for (const auto& [id, member] : committed.members)
-    members.addresses[member.name] = addresses_.at(member.name);
+  for (const auto& [id, member] : committed.members) {
+    members.addresses[member.name] = get_address(member.name);
+    if (id != own_id_ && !reported_addresses_.contains(member.name))
+      members.unconfirmed_names.push_back(member.name);
+  }
   if (committed.members.contains(own_id_)) environment_.announce_members(members);
   if (!is_list_new) return;
   environment_.write_log(LogLevel::info,
@@ -129,6 +162,7 @@ const Membership& MemberDirectory::get_initial_membership() const {
 void MemberDirectory::describe_lists(proto::PeerProbe& probe) const {
   probe.set_is_membership_stored(is_stored());
   probe.set_has_entries(has_entries());
+  probe.set_address(addresses_.at(own_name_));
   const consensus::ReplicaStatus status = replica_.get_status();
   probe.set_log_id(status.log_identity.id.value);
   probe.set_is_log_id_undecided(!status.log_identity.is_committed());
@@ -148,7 +182,8 @@ void MemberDirectory::record_peer_lists(const std::string& name, const proto::Pe
                        environment_.get_time(),
                        probe.is_log_id_undecided()
                            ? consensus::LogIdentity{}
-                           : consensus::make_committed_identity({probe.log_id()}, {probe.last_index()})};
+                           : consensus::make_committed_identity({probe.log_id()}, {probe.last_index()}),
+                       parse_host_port(probe.address()) ? probe.address() : ""};
 }
 
 bool MemberDirectory::is_recent(const PeerLists& peer) const {

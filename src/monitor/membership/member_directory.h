@@ -3,6 +3,9 @@
 //
 // The replica's list decides who is a member. The configuration file only supplies addresses, which take
 // precedence over stored ones until `seqlink monitor add` commits a newer one.
+//
+// Both can be outdated: `seqlink cluster set-address` stores nothing, and a file may not have been copied. So
+// clients get the address that each voter reports for itself, and are told which members have reported none.
 #pragma once
 
 #include <set>
@@ -25,7 +28,7 @@ class MemberDirectory {
   // Precondition: `id` comes from the replica or from register_peer.
   [[nodiscard]] const std::string& get_name(consensus::MonitorId id) const;
   // Precondition: `name` was in a list of the replica at the last publish_changes.
-  [[nodiscard]] const std::string& get_address(const std::string& name) const { return addresses_.at(name); }
+  [[nodiscard]] const std::string& get_address(const std::string& name) const;
   // Whether `name` is in the latest list, and has not reported a separately formed cluster.
   [[nodiscard]] bool is_member(const std::string& name) const;
   // The other members, and the monitors that may have to learn that they are none.
@@ -61,11 +64,14 @@ class MemberDirectory {
     consensus::Membership committed;
     TimePoint time;
     consensus::LogIdentity log_identity;
+    std::string address;  // Empty before release 0.4.0.
   };
 
   [[nodiscard]] bool is_stored() const { return !replica_.get_metadata().initial_membership.members.empty(); }
   [[nodiscard]] const consensus::Membership& get_initial_membership() const;
   [[nodiscard]] bool has_entries() const;
+  // Returns whether reported_addresses_ has changed.
+  [[nodiscard]] bool update_reported_addresses();
   [[nodiscard]] bool is_recent(const PeerLists& peer) const;
   [[nodiscard]] bool is_conflicting(const PeerLists& peer) const;
   [[nodiscard]] bool has_other_log(const std::string& name) const;
@@ -76,7 +82,9 @@ class MemberDirectory {
   Environment& environment_;
   consensus::Membership configured_;
   std::map<consensus::MonitorId, std::string> names_;
-  Addresses addresses_;
+  Addresses addresses_;           // Those that this monitor dials.
+  Addresses reported_addresses_;  // Of the other voters that have sent a recent probe.
+  TimePoint next_address_update_time_;
   std::map<std::string, PeerLists> peer_lists_;
   consensus::Membership known_latest_;  // At the last publish_changes.
   std::optional<consensus::Membership> published_;

@@ -198,7 +198,10 @@ Result<bool> MembershipService::advance_request(PendingRequest& pending, consens
   const TimePoint now = environment_.get_time();
   if (!pending.barrier_deadline) pending.barrier_deadline = now + kBarrierTimeout;
   const auto is_awaited = [&](const consensus::FollowerStatus& follower) {
-    return follower.is_active && follower.match_index < pending.barrier_index;
+    // A learner counts as active from its addition, also if it does not run yet.
+    const bool has_started =
+        follower.match_index.value > 0 || replica_.get_membership().has_voter(follower.id);
+    return follower.is_active && has_started && follower.match_index < pending.barrier_index;
   };
   if (now < *pending.barrier_deadline && std::ranges::any_of(replica_.get_followers(now), is_awaited))
     return false;

@@ -316,6 +316,8 @@ class MessengerServer final : public Server, Environment {
     directory.clear_log_id();
     if (members_.log_id) directory.set_log_id(*members_.log_id);
     *directory.mutable_addresses() = {members_.addresses.begin(), members_.addresses.end()};
+    directory.mutable_unconfirmed_names()->Assign(members_.unconfirmed_names.begin(),
+                                                  members_.unconfirmed_names.end());
     clients_.publish_directory(client::encode_message(client::MessageType::directory, directory));
   }
 

@@ -318,6 +318,9 @@ void ClientService::fail_pending_requests() {
 
 void ClientService::send_read_response(const std::string& client_name, const Request& request,
                                        const Response& response) {
+  if (const auto checked = client::check_response_size(request, response.ByteSizeLong(), "the request");
+      !checked)
+    return send_error(client_name, request, checked.error());
   if (!output_.try_send_message(client_name, client::encode_message(client::MessageType::response, response,
                                                                     client::kReadChannel))) {
     send_error(client_name, request, {ErrorCode::would_block, "the client's send queue is full"});

@@ -1,6 +1,6 @@
 #include "monitor/service/read_queue.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
@@ -37,6 +37,33 @@ Result<void> verify_seen_position(const Snapshot& snapshot, const client::proto:
                   "the client saw at index {}, so a majority of the monitors' disks was rolled back or given "
                   "up; restart the client to accept the loss",
                   response.index(), seen.index()));
+  return {};
+}
+
+// Ends a List or a Watch before the first entry that the client cannot or need not receive. Errors:
+// message_too_large (that is the first entry).
+Result<void> fit_entries(const Request& request, Response& response) {
+  constexpr std::size_t kMaxOtherFieldBytes = 128;
+  constexpr std::size_t kMaxEntryHeaderBytes = 6;
+  if (request.watch().stops_before_change() && !response.entries().empty()) {
+    response.set_index(response.entries(0).version() - 1);
+    response.set_has_more(true);
+    response.clear_entries();
+  }
+  if (!request.has_max_response_bytes()) return {};
+  std::size_t size_bytes = kMaxOtherFieldBytes;
+  for (int index = 0; index < response.entries_size(); ++index) {
+    const client::proto::Entry& entry = response.entries(index);
+    size_bytes += kMaxEntryHeaderBytes + entry.ByteSizeLong();
+    if (size_bytes <= request.max_response_bytes()) continue;
+    if (index == 0) {
+      return client::check_response_size(request, size_bytes,
+                                         fmt::format("key {:?} at version {}", entry.key(), entry.version()));
+    }
+    if (request.has_watch()) response.set_index(entry.version() - 1);
+    response.set_has_more(request.has_list());
+    response.mutable_entries()->DeleteSubrange(index, response.entries_size() - index);
+  }
   return {};
 }
 
@@ -242,6 +269,8 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
       continue;
     }
     SEQLINK_RETURN_IF_ERROR(executed);
+    if (const Result<void> fitted = fit_entries(request, response); !fitted)
+      response = client::make_error_response(request, fitted.error());
     if (!response.entries().empty()) {
       message = client::encode_message(client::MessageType::response, std::exchange(response, {}),
                                        client::kReadChannel);
@@ -287,6 +316,9 @@ void ReadQueue::finish_read(PendingRead read, ExecutedRead result, bool may_wait
   // Its store can also be ahead of the access policy that it knows.
   if (!may_wait) return fail_read(read);
   if (read.denial) return fail_read(read, *read.denial);
+  const std::size_t size_bytes = result.message ? result.message->payload.size() : 0;
+  if (const auto checked = client::check_response_size(read.request, size_bytes, "the value"); !checked)
+    return fail_read(read, checked.error());
   if (!result.message) {
     host_.send_response(read.client_name, result.response);
   } else if (!output_.try_send_message(read.client_name, std::move(*result.message))) {

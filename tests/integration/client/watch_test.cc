@@ -1,3 +1,4 @@
+#include <latch>
 #include <thread>
 
 #include "support/cluster/command_test.h"
@@ -109,6 +110,28 @@ TEST_F(WatchTest, LargeWritesUnderAnotherPrefixAdvanceWatchesAndCancelNone) {
     wait_until("the watch has passed the other writes", [&] { return watch.get_version() >= version + 4; });
     EXPECT_FALSE(unwrap_result(watch.wait_for_change({})));
   }
+}
+
+TEST_F(WatchTest, WatchWithAFullBufferAdvancesToItsNextChange) {
+  start_cluster({.monitor_count = 1, .monitor_toml = "[monitor]\nretained_log_mib = 16"});
+  const Watch watch = unwrap_result(get_client().watch_prefix("config/"));
+  unwrap_result(get_client().put_value("config/large", std::string(1 << 20, 'v')));
+  // These keys exceed the leader's index of recent changes, and with their values its log.
+  for (int round = 0; round < 30; ++round) {
+    std::latch completions(100);
+    for (int count = 0; count < 100; ++count) {
+      get_client().put_value_async(std::string(kMaxKeyBytes, 'k'), std::string(20'000, 'v'),
+                                   [&](const Result<WriteResult>& result) {
+                                     EXPECT_TRUE(result);
+                                     completions.count_down();
+                                   });
+    }
+    completions.wait();
+  }
+  wait_until("the log is trimmed", [&] { return count_log_matches("monitor.0", "trimmed the log") > 0; });
+  unwrap_result(get_client().put_value("config/next", "value"));
+  for (const char* key : {"config/large", "config/next"})
+    EXPECT_EQ(unwrap_result(watch.wait_for_change(kTimeout)).value_or(KeyChange{}).key, key);
 }
 
 TEST_F(WatchTest, EndsWithItsClient) {
