@@ -59,7 +59,10 @@ Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator
       workers_("seqlink-tls", std::min(count_usable_cpus() - 1, kMaxWorkerCount)) {}
 
 Result<void> Connector::start_thread() {
-  auto thread = create_library_thread("seqlink-connect", [this] { run_loop(); });
+  auto thread = create_library_thread("seqlink-connect", [this] {
+    run_loop();
+    release_openssl_thread_state();
+  });
   SEQLINK_RETURN_IF_ERROR(thread);
   thread_ = std::move(*thread);
   return {};

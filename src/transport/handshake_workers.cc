@@ -1,6 +1,7 @@
 #include "transport/handshake_workers.h"
 
 #include "common/thread.h"
+#include "transport/openssl.h"
 
 namespace seqlink::transport {
 
@@ -14,7 +15,10 @@ bool HandshakeWorkers::submit_job(std::function<void()> job, std::size_t waiting
   });
   if (workers_.size() < std::min(max_thread_count_, waiting_count / kWaitingJobsPerThread)) {
     Worker& worker = workers_.emplace_back();
-    if (auto thread = create_library_thread(thread_name_, [this, &worker] { run_worker(worker); })) {
+    if (auto thread = create_library_thread(thread_name_, [this, &worker] {
+          run_worker(worker);
+          release_openssl_thread_state();
+        })) {
       worker.thread = std::move(*thread);
     } else {
       workers_.pop_back();

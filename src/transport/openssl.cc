@@ -8,34 +8,78 @@
 #include <atomic>
 #include <thread>
 
+#include "common/fork.h"
 #include "transport/tls_provider.h"
 
 namespace seqlink::transport {
 namespace {
 
-std::atomic<int> open_scope_count = 0;  // Only the outermost scope of each thread counts.
+constexpr int kForkInProgress = -1;
+constexpr std::chrono::microseconds kPollInterval(200);
+
+// Only the outermost scope of each thread counts. kForkInProgress keeps every other thread out.
+std::atomic<int> open_scope_count = 0;
+std::atomic<int> waiting_fork_count = 0;
 std::atomic<bool> has_cleanup_started = false;
 thread_local int scope_depth = 0;
+
+int count_own_scopes() { return scope_depth > 0 ? 1 : 0; }
 
 // OPENSSL_cleanup calls this before it frees anything.
 void wait_for_open_scopes() {
   has_cleanup_started = true;
-  while (open_scope_count > (scope_depth > 0 ? 1 : 0))
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  while (open_scope_count > count_own_scopes()) std::this_thread::sleep_for(kPollInterval);
+}
+
+void prepare_fork() {
+  ++waiting_fork_count;
+  for (int count = count_own_scopes(); !open_scope_count.compare_exchange_strong(count, kForkInProgress);
+       count = count_own_scopes())
+    std::this_thread::sleep_for(kPollInterval);
+  --waiting_fork_count;
+}
+
+void finish_fork_in_parent() { open_scope_count = count_own_scopes(); }
+
+void finish_fork_in_child() {
+  waiting_fork_count = 0;
+  open_scope_count = count_own_scopes();
+}
+
+bool register_fork_handlers() {
+  // Prepare handlers run in reverse order. So the open scopes end before the descriptors' lock is taken,
+  // which they may need.
+  std::ignore = ForkDetector();
+  while (::pthread_atfork(&prepare_fork, &finish_fork_in_parent, &finish_fork_in_child) != 0)
+    handle_allocation_failure();
+  return true;
+}
+
+void add_open_scope() {
+  // A waiting fork goes first, but only for a while: an open scope may need a lock that this thread holds.
+  constexpr int kMaxYieldCount = 100;
+  for (int yield_count = 0; waiting_fork_count > 0 && yield_count < kMaxYieldCount; ++yield_count)
+    std::this_thread::sleep_for(kPollInterval);
+  for (int count = open_scope_count;; count = open_scope_count) {
+    if (count == kForkInProgress) {
+      std::this_thread::sleep_for(kPollInterval);
+    } else if (open_scope_count.compare_exchange_strong(count, count + 1)) {
+      return;
+    }
+  }
 }
 
 bool initialize_openssl() {
-  // The threads that hold scopes do not exist in a child process.
-  ::pthread_atfork(nullptr, nullptr, [] { open_scope_count = 0; });
   // OPENSSL_INIT_NO_ATEXIT has an effect only in the first initialization of the process.
   return OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1 && OPENSSL_init_ssl(0, nullptr) == 1 &&
          OPENSSL_atexit(&wait_for_open_scopes) == 1;
 }
 
 bool enter_scope() {
-  static const bool is_initialized = initialize_openssl();
+  [[maybe_unused]] static const bool has_fork_handlers = register_fork_handlers();
   if (scope_depth == 0) {
-    ++open_scope_count;
+    add_open_scope();
+    static const bool is_initialized = initialize_openssl();
     if (!is_initialized || has_cleanup_started) {
       --open_scope_count;
       return false;
@@ -64,6 +108,10 @@ bool OpenSslScope::is_cleanup_waiting() { return has_cleanup_started; }
 
 OpenSslScope::~OpenSslScope() {
   if (is_usable_ && --scope_depth == 0) --open_scope_count;
+}
+
+void release_openssl_thread_state() {
+  if (const OpenSslScope scope; scope) OPENSSL_thread_stop();
 }
 
 void wait_for_openssl_memory() {

@@ -21,6 +21,8 @@ namespace seqlink::transport {
 // If the host process has initialized OpenSSL before this library, exit() frees that state while library
 // threads and the destructors of globals still run. That cleanup waits for the open scopes, and later scopes
 // are false.
+//
+// fork() also waits for the open scopes, so that the child inherits none of OpenSSL's locks.
 class OpenSslScope {
  public:
   OpenSslScope();
@@ -56,6 +58,9 @@ struct OpenSslDeleter {
 
 template <typename T>
 using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter>;
+
+// For the end of a library thread. OpenSSL would otherwise free that state outside of any scope.
+void release_openssl_thread_state();
 
 // Allocates and frees more than OpenSSL needs to initialize itself and to create a key or a TLS context.
 void wait_for_openssl_memory();

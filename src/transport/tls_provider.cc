@@ -133,6 +133,8 @@ LibraryContext create_library_context() {
 }
 
 const LibraryContext& get_library_context() {
+  const OpenSslScope
+      scope;  // A child that is forked during the initialization would wait for it permanently.
   static const LibraryContext library_context = retry_openssl_call(create_library_context);
   return library_context;
 }
