@@ -74,6 +74,23 @@ std::vector<bool> find_faulted_seconds(const History& history, const LivenessSum
   return is_faulted;
 }
 
+// A daemon cannot know about an external fault, so no operation of the affected seconds counts as healthy.
+std::vector<bool> find_external_fault_seconds(const History& history, const LivenessSummary& liveness) {
+  return find_faulted_seconds(history, liveness, [](const Fault& fault) {
+    return fault.is_external && !fault.daemons.empty() && fault.kind != "clock_step";
+  });
+}
+
+// Refused operations, which are recorded with a nominal latency, do not count.
+std::uint64_t count_slow_operations(const LatencyRecord& record, std::uint64_t min_latency_ns) {
+  std::uint64_t count = 0;
+  for (std::size_t index = 0; index < record.counts.size(); ++index) {
+    if ((record.counts.size() + index) << (record.octave - LatencyRecord::kBucketBits) >= min_latency_ns)
+      count += record.counts[index];
+  }
+  return count - std::min<std::uint64_t>(count, record.refused_count);
+}
+
 struct TrafficHistograms {
   LatencyHistogram all;
   LatencyHistogram healthy;
@@ -180,6 +197,34 @@ double LatencyHistogram::compute_percentile_ms(double fraction) const {
   return 0;
 }
 
+void check_operation_latency(const History& history, const LivenessSummary& liveness, Findings& findings) {
+  constexpr std::uint64_t kSecondNs = 1'000'000'000;
+  constexpr std::uint64_t kLatencyLimitNs = 5 * kSecondNs;
+  const std::vector<bool> has_external_fault = find_external_fault_seconds(history, liveness);
+  for (const auto& processes : history.daemons) {
+    for (const ProcessHistory& process : processes) {
+      for (const LatencyRecord& record : process.latencies) {
+        if (record.is_healthy == 0 || record.max_ns < kLatencyLimitNs ||
+            record.traffic_index >= history.run.traffic_names.size() ||
+            record.second >= has_external_fault.size())
+          continue;
+        // A fault that begins within the limit may have delayed the operations.
+        const auto first = has_external_fault.begin() + record.second;
+        const auto last = first + std::min<std::ptrdiff_t>(has_external_fault.end() - first,
+                                                           kLatencyLimitNs / kSecondNs + 1);
+        if (std::find(first, last, true) != last) continue;
+        const std::uint64_t count = count_slow_operations(record, kLatencyLimitNs);
+        findings.add_violation(Violation::slow_operation, count,
+                               "{} operations of {} between healthy daemons, which daemon {} scheduled in "
+                               "second {}, took over {} ms",
+                               count, history.run.traffic_names[record.traffic_index],
+                               process.record.daemon_index, record.second,
+                               std::max(kLatencyLimitNs, std::uint64_t{1} << record.octave) / 1'000'000);
+      }
+    }
+  }
+}
+
 void add_throughput(const History& history, Report& report, Report& timeline) {
   Usage total;
   Usage hottest;
@@ -213,11 +258,7 @@ void add_throughput(const History& history, Report& report, Report& timeline) {
 }
 
 void add_traffic(const History& history, const LivenessSummary& liveness, Report& report, Report& timeline) {
-  // A daemon cannot know about an external fault, so no operation of the affected seconds counts as healthy.
-  const std::vector<bool> has_external_fault =
-      find_faulted_seconds(history, liveness, [](const Fault& fault) {
-        return fault.is_external && !fault.daemons.empty() && fault.kind != "clock_step";
-      });
+  const std::vector<bool> has_external_fault = find_external_fault_seconds(history, liveness);
   const std::vector<bool> is_faulted =
       find_faulted_seconds(history, liveness, [](const Fault&) { return true; });
   const std::vector<LatencyHistogram> empty_seconds(is_faulted.size());

@@ -36,6 +36,9 @@ class LatencyHistogram {
 // Rounds to three decimal places.
 [[nodiscard]] double round_figure(double value);
 
+// P3 for whole operations: a session can confirm messages all the time while its queue is many seconds long.
+void check_operation_latency(const History& history, const LivenessSummary& liveness, Findings& findings);
+
 // Each adds its keys to `report`, and its series to `timeline`.
 void add_throughput(const History& history, Report& report, Report& timeline);
 void add_traffic(const History& history, const LivenessSummary& liveness, Report& report, Report& timeline);

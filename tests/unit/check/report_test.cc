@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include "unit/check/history_fixture.h"
 
 namespace seqlink::check {
@@ -41,6 +43,26 @@ TEST_F(ReportTest, SeparatesTheWorstSecondAndHealthyOperations) {
   EXPECT_EQ(traffic["reset"], 10);
 }
 
+TEST_F(ReportTest, HealthyOperationThatTakesOverFiveSecondsIsAViolation) {
+  record_operations(100, 1, 4900);
+  record_operations(3, 2, 5200);
+  record_operations(2, 2, 59'000);
+  record_operations(100, 2, 0, OperationOutcome::refused);
+  record_operations(100, 3, 20'000, OperationOutcome::completed, false);
+  EXPECT_EQ(get_violations(finish_and_report()), (ViolationCounts{{"slow_operation", 5}}));
+}
+
+TEST_F(ReportTest, ExternalFaultExcusesOnlyTheOperationsThatItCanHaveDelayed) {
+  const auto faults_file = write_external_faults(
+      fmt::format(R"({{"kind": "pause", "start_unix_s": {}, "duration_s": 10, "hosts": [0]}})",
+                  manifest.start_unix_s + 20.5));
+  record_operations(1, 10, 20'000);
+  record_operations(100, 19, 12'000);
+  record_operations(100, 22, 9000);
+  record_operations(2, 45, 6000);
+  EXPECT_EQ(get_violations(finish_and_report(faults_file)), (ViolationCounts{{"slow_operation", 3}}));
+}
+
 TEST_F(ReportTest, SeparatesQuietSecondsFromThoseOfEachFault) {
   add_fault("pause", 5, 1.5, {0});
   record_operations(100, 4.5, 1);
@@ -65,7 +87,8 @@ TEST_F(ReportTest, PageNamesDateVersionSeedAndTheUntestedPromise) {
 TEST(ReleasedHistoryTest, HistoryOfFormat1GivesTheFiguresThatItsReleaseReported) {
   const std::filesystem::path directory = SEQLINK_SOURCE_DIRECTORY "/tests/unit/check/history-0.1.0";
   Report expected = Report::parse(read_file(directory / "report.json").value());
-  expected["violations"]["undrained"] = 0;  // That release counted them as lost.
+  expected["violations"]["undrained"] = 0;       // That release counted them as lost.
+  expected["violations"]["slow_operation"] = 0;  // It had no such check.
   const Report report = build_report({directory}).value();
   EXPECT_EQ(report["version"], "0.1.0");
   for (const char* key : {"checked_messages", "violations", "errors", "handshakes", "monitor"})

@@ -216,6 +216,7 @@ Result<CheckedRun> find_max_rate(const BenchOptions& options, RunConfig config) 
                       "--find-max-rate needs a [[traffic]] with rate_per_daemon");
   }
   const auto is_reported = [&](const CheckedRun& run) {
+    if (has_only_slow_operations(run.report)) return false;
     return run.exit_status != 0 || is_rate_sustained(run.report, first_stream.name);
   };
   RateSearch search(options.rate_scale);
@@ -223,7 +224,7 @@ Result<CheckedRun> find_max_rate(const BenchOptions& options, RunConfig config) 
   while (const std::optional<double> scale = search.get_next_scale()) {
     config.rate_scale = *scale;
     Result<CheckedRun> run = run_and_check(options, config, is_reported);
-    if (!run || run->exit_status != 0) return run;
+    if (!run || (run->exit_status != 0 && !has_only_slow_operations(run->report))) return run;
     const bool is_sustained = is_reported(*run);
     print_progress(fmt::format("rate scale {:.3f}: {:.0f} messages/s, p99 {:.2f} ms: {}", *scale,
                                run->report["messages_per_s"].get<double>(),

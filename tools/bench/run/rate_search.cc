@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace seqlink::bench {
 namespace {
@@ -23,6 +24,11 @@ bool is_rate_sustained(const check::Report& report, const std::string& first_str
                refused_count + stream.at("completed").get<double>() + stream.at("reset").get<double>();
            return refused_count == 0 || refused_count < kMaxRefusedFraction * total_count;
          });
+}
+
+bool has_only_slow_operations(check::Report report) {
+  return std::exchange(report["violations"]["slow_operation"], 0) != 0 &&
+         check::get_exit_status(report) == 0 && report["process_failures"].empty();
 }
 
 std::optional<double> RateSearch::get_next_scale() const {

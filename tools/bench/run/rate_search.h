@@ -10,6 +10,9 @@ namespace seqlink::bench {
 // Whether the first stream's p99 is at most 10 ms and every stream has under 0.1% refused.
 [[nodiscard]] bool is_rate_sustained(const check::Report& report, const std::string& first_stream_name);
 
+// Whether slow operations are the run's only failure. That is the expected result of a rate that is too high.
+[[nodiscard]] bool has_only_slow_operations(check::Report report);
+
 // Doubles or halves the scale until the limit is bracketed, then bisects until it is known within 5%.
 class RateSearch {
  public:
