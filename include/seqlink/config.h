@@ -25,7 +25,7 @@ enum class Security {
 
 // When a process counts as joined. Until then, being superseded makes it continue with a higher incarnation.
 enum class JoinPolicy {
-  first_session,  // When its first session opens.
+  first_session,  // When its first session with a server opens. A session with a client does not count.
   manual,         // At Messenger::mark_joined.
 };
 

@@ -14,9 +14,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kMinPauseDuration = milliseconds(1000);
-// A peer's time slice is bounded, so that a flood cannot delay the other peers. A bound on its events would
-// starve the busiest peer of a loop that has fallen behind.
-constexpr Duration kTimeSlice = std::chrono::microseconds(500);
 // After a dispatch phase of this length, the sends of other threads go to an I/O thread.
 constexpr Duration kMaxQueueDelay = milliseconds(1);
 constexpr std::size_t kEventsPerBulkRead = 8;
@@ -44,6 +41,7 @@ EventLoop::EventLoop(transport::Poller poller, FileDescriptor stall_timer, const
       stall_timer_(std::move(stall_timer)),
       transmit_queue_(
           std::min(config.max_io_threads, count_usable_cpus() - 1)),  // The dispatch thread needs one.
+      closing_connections_(peer_settings.handshake_timeout),
       poller_(std::move(poller)) {}
 
 EventLoop::~EventLoop() = default;
@@ -147,6 +145,11 @@ void EventLoop::retire_connection(LinkConnections& connections, LinkConnections:
   retired_.splice(retired_.end(), connections, position);
 }
 
+void EventLoop::close_gracefully(transport::Connection connection) {
+  closing_connections_.add_connection(std::move(connection), Clock::now());
+  poller_.wake_waiter();
+}
+
 TaskKey EventLoop::schedule_task(TimePoint time, Task task) {
   TaskKey key;
   {
@@ -195,6 +198,7 @@ void EventLoop::run_dispatch_loop() {
     if (!config_.separate_handler_thread) stall_timer_.end_phase();
   }
   dispatch_final_events();
+  closing_connections_.finish_connections();
   const MutexLock lock(mutex_);
   has_dispatch_ended_ = true;
   poller_.wake_waiter();
@@ -268,8 +272,8 @@ void EventLoop::collect_work(TimePoint now) {
 }
 
 std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
-  const auto events =
-      poller_.wait_for_events_until(std::min(deadline, replay_scheduler_.get_next_deadline()));
+  const auto events = poller_.wait_for_events_until(
+      std::min({deadline, replay_scheduler_.get_next_deadline(), closing_connections_.get_next_deadline()}));
   for (const epoll_event& event : events) prefetch_object(event.data.ptr, 1);
   prefetch_object(&handlers_, 1);
   prefetch_object(&peer_settings_);
@@ -294,6 +298,7 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
   // A nearly idle loop ticks up to half an interval early, which saves it a wake-up.
   if (now + std::min(gap, now - get_last_tick_time()) >= get_next_tick_time()) handle_timers(now);
   replay_scheduler_.update_batches(now);
+  closing_connections_.update_connections(now);
   polled_loop = nullptr;
   return events.size();
 }
@@ -356,10 +361,12 @@ void EventLoop::run_handler(Function&& function) {
 }
 
 void EventLoop::dispatch_work(TimePoint now) {
+  turn_allocator_.begin_phase(now);
   for (const auto& link : dispatching_) {
-    if (&link != &dispatching_.front()) now = Clock::now();
-    dispatch_time_slices(*link, now);
+    const bool is_finished = dispatch_time_slices(*link, now);
     transmit_queue_.flush_links(iteration_work_);
+    const TimePoint started_at = std::exchange(now, Clock::now());
+    turn_allocator_.record_turn(now - started_at, is_finished);
   }
   dispatching_.clear();
   for (const TaskKey key : due_tasks_) {
@@ -370,22 +377,25 @@ void EventLoop::dispatch_work(TimePoint now) {
   due_tasks_.clear();
 }
 
-// A link gets one time slice for each multiple of the lowest weight in its channel's weight. What the
-// handlers of a slice have sent leaves at its end.
-void EventLoop::dispatch_time_slices(PeerLink& link, TimePoint now) {
-  TimePoint slice_end = now + kTimeSlice;
+// A link gets one time slice for each multiple of the lowest weight in its channel's weight, and then spare
+// ones. What the handlers of a slice have sent leaves at its end. Returns false if the slices have run out.
+bool EventLoop::dispatch_time_slices(PeerLink& link, TimePoint now) {
+  TimePoint slice_end = now + TurnAllocator::kTimeSlice;
   std::uint32_t slice_count = 0;
+  Duration::rep extra_count = 0;
   bool is_slice_over = false;
   while (auto event = link.take_event(is_slice_over || is_stopping_)) {
     const Channel channel = event->message.channel;
     run_handler([&] { dispatch_event(handlers_, *event); });
     if (Clock::now() < slice_end) continue;
     transmit_queue_.flush_links(iteration_work_);
-    slice_end = Clock::now() + kTimeSlice;
+    slice_end = Clock::now() + TurnAllocator::kTimeSlice;
     const std::uint32_t relative_weight =
         config_.channel_weights[channel] / std::ranges::min(config_.channel_weights);
-    is_slice_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices);
+    is_slice_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices) &&
+                    !turn_allocator_.try_take_extra_slice(extra_count++);
   }
+  return !is_slice_over;
 }
 
 void EventLoop::dispatch_final_events() {

@@ -23,9 +23,11 @@
 #include "messenger/stall_timer.h"
 #include "messenger/task_queue.h"
 #include "messenger/transmit_queue.h"
+#include "messenger/turn_allocator.h"
 #include "messenger/wakeup_limiter.h"
 #include "seqlink/messenger.h"
 #include "session/peer.h"
+#include "transport/closing_connections.h"
 #include "transport/poller.h"
 
 namespace seqlink::detail {
@@ -47,7 +49,8 @@ class EventLoop {
   // Starts those that have not started. After an error, request_stop and join_threads end the thread that did
   // start.
   [[nodiscard]] Result<void> start_threads();
-  // After the running handler, the loop resets its sessions, dispatches the notices and ends.
+  // After the running handler, the loop resets its sessions, dispatches the notices, waits for the closing
+  // connections and ends.
   void request_stop();
   void join_threads();
 
@@ -67,6 +70,8 @@ class EventLoop {
   void request_batch(std::shared_ptr<session::PacedLink> link, session::ConnectionId connection);
   // Destroys a closed connection once no epoll event can refer to it.
   void retire_connection(LinkConnections& connections, LinkConnections::iterator position);
+  // Closes a connection, which the poller no longer has, after the peer has received its last record.
+  void close_gracefully(transport::Connection connection);
   // A loop that is stopping discards the task.
   TaskKey schedule_task(TimePoint time, Task task);
   // Returns true if the task had not started. It is then destroyed, and never runs.
@@ -92,7 +97,7 @@ class EventLoop {
   void collect_work(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wake_dispatch_thread();
   void dispatch_work(TimePoint now);
-  void dispatch_time_slices(PeerLink& link, TimePoint now);
+  [[nodiscard]] bool dispatch_time_slices(PeerLink& link, TimePoint now);
   [[nodiscard]] Task take_task(TaskKey key);
   void dispatch_final_events();
   [[nodiscard]] bool has_dispatch_ended();
@@ -130,11 +135,13 @@ class EventLoop {
   TransmitQueue transmit_queue_;
   LinkTable link_table_;
   session::ReplayScheduler replay_scheduler_;  // Updated with io_mutex_ held.
+  transport::ClosingConnections closing_connections_;
 
   // Owned by the dispatch thread.
   std::size_t iteration_work_ = 0;  // For TransmitQueue::flush_links.
   std::optional<RunQueueDelayReader> delay_reader_;
   WakeupLimiter wakeup_limiter_;
+  TurnAllocator turn_allocator_;
   Links dispatching_;
   std::vector<TaskKey> due_tasks_;
 

@@ -39,20 +39,22 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, Ti
     }
     return is_done();
   };
-  // A deferred message has no sequence number, because an earlier one can be withdrawn.
-  const std::uint64_t last_ticket = session.last_deferral_ticket;
-  const auto is_accepted = [&] { return !session.has_deferred_message(last_ticket); };
-  std::array<SequenceNumber, kChannelCount> targets;
+  session::FlushTarget target{.last_ticket = session.last_deferral_ticket};
+  for (Channel channel = 0; channel < kChannelCount; ++channel)
+    target.sequences[channel] = session.get_last_accepted(channel);
+  const auto is_accepted = [&] { return !session.has_deferred_message(target.last_ticket); };
   const auto is_confirmed = [&] {
     for (Channel channel = 0; channel < kChannelCount; ++channel) {
-      if (session.get_confirmed(channel) < targets[channel]) return false;
+      if (session.get_confirmed(channel) < target.sequences[channel]) return false;
     }
     return true;
   };
-  if (is_accepted() || wait_for(is_accepted)) {
-    for (Channel channel = 0; channel < kChannelCount; ++channel)
-      targets[channel] = session.get_last_accepted(channel);
-    if (wait_for(is_confirmed) && !session.has_lost_messages) return {};
+  // The notice of an earlier reset may have taken the unconfirmed messages already.
+  if (!session.has_lost_messages) {
+    session.flush_targets.push_back(&target);
+    const bool is_flushed = (is_accepted() || wait_for(is_accepted)) && wait_for(is_confirmed);
+    std::erase(session.flush_targets, &target);
+    if (is_flushed) return {};
   }
   if (is_shutting_down_) return tl::unexpected(ErrorCode::shutting_down);
   return tl::unexpected(session.reset_reason ? ErrorCode::session_reset : ErrorCode::timed_out);
@@ -104,6 +106,7 @@ void PeerLink::receive_frames(LinkConnection& connection) {
         mutex_.assume_locked();
         received_bytes += frames.size();
         peer_.handle_frames(connection.id, frames, get_receive_time());
+        learn_dialer_address();
         return !connection.is_closed;
       });
   connection.is_receiving_bulk = received_bytes > wire::kMaxRecordFrameBytes;

@@ -27,10 +27,12 @@ struct LinkConnection {
   std::shared_ptr<PeerLink> link;
   session::ConnectionId id;
   bool is_closed = false;
+  bool closes_gracefully = false;
   bool is_polling_write = false;
   bool is_receiving_bulk = false;   // The last read exceeded one full record. Owned by the polling thread.
   bool has_collapsed_rate = false;  // Its replacement has been requested.
   std::uint64_t written_bytes = 0;
+  std::unique_ptr<Address> dialer_address;  // Of an accepted connection, until it becomes active.
   transport::Connection connection;
 };
 
@@ -116,6 +118,9 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   session::SendPosition get_send_position() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_frames(session::ConnectionId id, wire::Bytes frames) override
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void set_graceful_close(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    find_connection(id)->closes_gracefully = true;
+  }
   void close_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void handle_connection_activated() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void handle_connection_deactivated() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { active_ = nullptr; }
@@ -145,6 +150,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   Outcome write_records(Writer writer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wait_for_running_send() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_polling_write(LinkConnection& connection, bool is_polling) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void learn_dialer_address() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void update_address(const Address& address) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] LinkConnection* register_connection(std::unique_ptr<transport::Connection> connection)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -65,15 +65,23 @@ void PeerLink::add_accepted_connection(transport::EstablishedConnection establis
                                        const wire::Identify& identify, wire::Bytes frames) {
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const auto source = transport::get_remote_address(established.connection->get_socket());
-    const LinkConnection* added = register_connection(std::move(established.connection));
+    LinkConnection* added = register_connection(std::move(established.connection));
     if (added == nullptr) return;
+    if (identify.listen_port != 0 && source)
+      added->dialer_address = std::make_unique<Address>(source->ip, identify.listen_port);
     const session::ConnectionId id = added->id;
     const TimePoint now = Clock::now();
     peer.add_accepted_connection(id, identify, get_attempt_start(established, loop_));
     peer.handle_frames(id, frames, now);
-    if (!is_address_configured_ && identify.listen_port != 0 && source)
-      update_address({source->ip, identify.listen_port});
+    learn_dialer_address();
   });
+}
+
+// Only the handshake shows that the dialer is not a superseded process of that name.
+void PeerLink::learn_dialer_address() {
+  if (active_ == nullptr || !active_->dialer_address) return;
+  const std::unique_ptr<Address> address = std::move(active_->dialer_address);
+  if (!is_address_configured_) update_address(*address);
 }
 
 void PeerLink::set_address(const Address& address) {
@@ -142,18 +150,23 @@ void PeerLink::close_connection(session::ConnectionId id) {
   if (connection == active_) active_ = nullptr;
   connection->is_closed = true;
   loop_.get_poller().remove_descriptor(connection->connection.get_socket());
-  connection->connection.close_socket();
+  if (connection->closes_gracefully) {
+    loop_.close_gracefully(std::move(connection->connection));
+  } else {
+    connection->connection.close_socket();
+  }
   const auto position = std::ranges::find(connections_, id, &LinkConnection::id);
   loop_.retire_connection(connections_, position);
 }
 
 void PeerLink::handle_connection_activated() {
   active_ = find_connection(peer_.get_active_connection());
+  active_->closes_gracefully = false;
   peer_key_fingerprints_.clear();
   for (const CertificateInfo& certificate : active_->connection.get_peer_chain())
     peer_key_fingerprints_.push_back(certificate.key_fingerprint);
   if (loop_.is_standby_active()) ++stalled_handshake_count_;
-  runtime_->handle_session_opened();
+  runtime_->handle_session_opened(get_name());
 }
 
 Incarnation PeerLink::get_max_incarnation() const { return seqlink::get_max_incarnation(); }

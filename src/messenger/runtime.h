@@ -49,7 +49,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor);
   void end_incarnation();
   void mark_joined();
-  void handle_session_opened();  // Takes no lock.
+  void handle_session_opened(std::string_view peer_name);  // Takes no lock.
   // For the connector's thread.
   void handle_superseded(std::string_view reporter_name, Incarnation own, Incarnation reported);
 

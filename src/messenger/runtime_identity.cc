@@ -15,8 +15,11 @@ bool Runtime::may_connect_to(std::string_view peer_name) const {
          peer_name.starts_with(config_.peer_prefix_before_join);
 }
 
-void Runtime::handle_session_opened() {
-  if (config_.join_policy == JoinPolicy::first_session) has_joined_ = true;
+// Only a process that has not joined believes a client. If a new client's session counted, a server that has
+// lost its incarnation would permanently be refused by the clients that remember it.
+void Runtime::handle_session_opened(std::string_view peer_name) {
+  const bool is_client_instance = get_certificate_name(peer_name) != peer_name;
+  if (config_.join_policy == JoinPolicy::first_session && !is_client_instance) has_joined_ = true;
 }
 
 void Runtime::mark_joined() {

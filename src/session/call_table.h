@@ -67,6 +67,12 @@ class CallTable {
   [[nodiscard]] std::size_t get_call_count() const { return calls_.size(); }
   [[nodiscard]] bool has_call(CallId id) const { return calls_.contains(id); }
 
+  // The maximum if the call has ended.
+  [[nodiscard]] TimePoint get_deadline(CallId id) const {
+    const auto entry = calls_.find(id);
+    return entry != calls_.end() ? entry->second.deadline : TimePoint::max();
+  }
+
   // Removes the call. Returns an empty function if it has already ended.
   [[nodiscard]] CallCallback take_callback(CallId id) {
     auto node = calls_.extract(id);

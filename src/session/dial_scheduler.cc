@@ -16,7 +16,7 @@ Duration DialScheduler::get_window() const {
 }
 
 Duration DialScheduler::draw_backoff() {
-  const Duration limit = is_successor_awaited_ ? std::max(kMaxBackoff, 2 * get_window()) : kMaxBackoff;
+  const Duration limit = is_idle_ ? std::max(kMaxBackoff, get_window()) : kMaxBackoff;
   const Duration backoff =
       std::min<Duration>(limit, std::chrono::milliseconds(5 << std::min(failure_count_, 10U)));
   return backoff / 2 + draw_duration(backoff / 2);
@@ -30,8 +30,9 @@ Duration DialScheduler::draw_idle_delay(Side side) {
 
 std::optional<DialedConnection> DialScheduler::request_dial(Side side, bool has_waiting_message) {
   const bool is_urgent = has_waiting_message || max_delay_ == Duration::zero();
-  // A first message expedites a dial, but never shortens a backoff.
+  // A first message expedites a dial, but never shortens a backoff below kMaxBackoff.
   if (!is_enabled_ || (is_dialing_ && !is_outdated_ && !(is_idle_ && is_urgent))) return std::nullopt;
+  is_idle_ = !is_urgent && (failure_count_ == 0 || (is_successor_awaited_ && get_window() > kMaxBackoff));
   std::optional<DialedConnection> dialed;
   if (failure_count_ > 0) {
     host_.start_dial(draw_backoff(), is_urgent);
@@ -41,7 +42,6 @@ std::optional<DialedConnection> DialScheduler::request_dial(Side side, bool has_
     host_.start_dial(std::min(max_delay_, draw_idle_delay(side)), false);
   }
   is_dialing_ = true;
-  is_idle_ = !is_urgent && failure_count_ == 0;
   is_outdated_ = false;
   return dialed;
 }

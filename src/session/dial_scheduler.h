@@ -39,7 +39,7 @@ class DialScheduler {
   void handle_dial_failure();
   // Call after each dial failure that shows the session's peer process to be gone. All its peers are dialing
   // too, and would take the CPU that its successor needs to start. So this skips the short backoffs, and
-  // with many peers allows longer ones: the successor dials, or the map announces it.
+  // with many peers allows longer ones while no message waits.
   void handle_peer_exit(bool can_peer_dial);
   void increase_backoff() {
     ++failure_count_;
@@ -75,7 +75,7 @@ class DialScheduler {
   bool is_successor_awaited_ = false;  // By the latest failure.
   bool is_enabled_ = false;
   bool is_dialing_ = false;
-  bool is_idle_ = false;  // The dial is neither urgent nor a backoff.
+  bool is_idle_ = false;  // The dial may be later than a waiting message allows.
   bool is_outdated_ = false;
 };
 

@@ -286,7 +286,7 @@ class Peer {
   [[nodiscard]] bool is_within_send_limits(const Message& message) const {
     return send_limits_.allows_message(message.channel, message.payload.size(), message.metadata.size());
   }
-  [[nodiscard]] static CallCallback take_reply_callback(SessionState& session, CallTag reply_tag);
+  [[nodiscard]] CallCallback take_reply_callback(SessionState& session, CallTag reply_tag);
   void update_deferrals(TimePoint now);
   // Returns false if the next message exceeds the peer's maximum, and cannot be withdrawn.
   [[nodiscard]] bool try_accept_deferred_messages(SessionState& session, Channel channel);

@@ -208,9 +208,14 @@ void Peer::expire_calls(SessionState& session, TimePoint now) {
 }
 
 CallCallback Peer::take_reply_callback(SessionState& session, CallTag reply_tag) {
+  const CallId id = get_call_id(reply_tag);
   // A correct peer does not answer a call that it has not received.
-  if (find_deferred_call(session, get_call_id(reply_tag)) != nullptr) return nullptr;
-  return session.calls.take_callback(get_call_id(reply_tag));
+  if (find_deferred_call(session, id) != nullptr) return nullptr;
+  // After a pause or a blocked handler, the reply is dispatched before the host's timer has run.
+  if (const TimePoint deadline = session.calls.get_deadline(id);
+      deadline != TimePoint::max() && host_.get_time() >= deadline)
+    end_call(session, id, ErrorCode::timed_out);
+  return session.calls.take_callback(id);
 }
 
 void Peer::update_deferrals(TimePoint now) {
@@ -246,7 +251,9 @@ bool Peer::try_accept_deferred_messages(SessionState& session, Channel channel) 
     // The peer's limit is unknown until the session first connects.
     if (!is_within_send_limits(entry.message))
       return withdraw_call(session, id, ErrorCode::message_too_large);
-    if (!accept_message(session, entry.message)) break;
+    const SendResult sequence = accept_message(session, entry.message);
+    if (!sequence) break;
+    session.update_flush_targets(entry, *sequence);
     release_deferred(session, entry.message);
     return_holds(session, entry.holds);
     queue.call_count -= session.deferrals->calls.erase(id);
@@ -297,6 +304,7 @@ void Peer::return_deferred_messages(SessionState& session, Channel channel, Sequ
     release_deferred(session, entry.message);
     return_holds(session, entry.holds);
     last_accepted = last_accepted.get_next();
+    session.update_flush_targets(entry, last_accepted);
     unconfirmed.push_back({last_accepted, DeliveryState::never_sent, std::move(entry.message)});
   }
 }

@@ -36,7 +36,8 @@ Result<void> check_incarnation(Identity identity, const PeerHost& host) {
 
 // After a change of incarnation, a Restart or the next handshake gives the peer the exact reason.
 std::optional<wire::Close::Cause> get_close_cause(ResetReason reason) {
-  if (reason == ResetReason::local_close || reason == ResetReason::shutdown)
+  if (reason == ResetReason::local_close || reason == ResetReason::shutdown ||
+      reason == ResetReason::session_timeout)
     return wire::Close::Cause::closed;
   if (reason == ResetReason::message_too_large) return wire::Close::Cause::message_too_large;
   if (reason == ResetReason::delivery_abandoned) return wire::Close::Cause::delivery_abandoned;
@@ -369,7 +370,10 @@ void Peer::reset_session(ResetReason reason, Disposal disposal, TimePoint now) {
     wire::FrameWriter writer(buffer);
     if (active_.is_resume_pending) write_resume(writer, false, now);
     for (ChannelState& channel : current_->channels) channel.receiver.write_ack(writer);
-    if (const auto cause = get_close_cause(reason)) writer.write_frame(wire::Close{*cause});
+    if (const auto cause = get_close_cause(reason)) {
+      writer.write_frame(wire::Close{*cause});
+      host_.set_graceful_close(connection);
+    }
     if (!writer.get_written_bytes().empty()) host_.send_frames(connection, writer.get_written_bytes());
     // A client's next session has another name, so it needs another connection.
     const bool is_kept =

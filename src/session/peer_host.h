@@ -62,6 +62,9 @@ class PeerHost : public WakeupHandler {
   [[nodiscard]] virtual bool may_connect() const { return true; }
   // Sends one record, after everything written to that connection so far.
   virtual void send_frames(ConnectionId connection, wire::Bytes frames) = 0;
+  // The last record tells the peer that the session has ended, and no later connection may repeat that. So
+  // close_connection lets it arrive, unless the connection is activated again first.
+  virtual void set_graceful_close(ConnectionId /*connection*/) {}
   // The host may still pass frames of that connection; they are ignored.
   virtual void close_connection(ConnectionId connection) = 0;
   virtual void handle_connection_activated() = 0;

@@ -287,9 +287,13 @@ void Peer::revoke_inbox_memory(TimePoint now) {
     handle_connection_error(active_.id, {ErrorCode::timed_out, "a stuck peer holds credit that others need"},
                             now);
   }
-  if (active_.id.value != 0) return;
-  if (liveness_.is_silent() || (is_short && unanswered_time >= kProbeTimeout)) {
-    for (ChannelState& channel : current_->channels) channel.receiver.discard_partial_message();
+  if (active_.id.value != 0 || !is_short || unanswered_time < kProbeTimeout) return;
+  // A message that needs longer than a connection lasts arrives only if its part is kept.
+  for (ChannelState& channel : current_->channels) {
+    if (!channel.receiver.has_partial_message()) continue;
+    if (settings_.inbox_budget->is_short(channel.receiver.get_account().get_capacity()) ||
+        settings_.inbox_budget->has_other_waiter(host_))
+      channel.receiver.discard_partial_message();
   }
 }
 

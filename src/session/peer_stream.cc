@@ -129,6 +129,7 @@ Result<void> Peer::handle_control_frame(const wire::Frame& frame, TimePoint now)
   } else if (const auto* pong = std::get_if<wire::Pong>(&frame)) {
     if (!liveness_.handle_pong(*pong))
       return wire::make_protocol_error("PONG {} answers no PING", pong->identifier);
+    for (ChannelState& channel : current_->channels) channel.sender.get_watchdog().record_pong();
     handle_wakeup(now);
   } else if (const auto* close = std::get_if<wire::Close>(&frame)) {
     reset_session(get_reset_reason(*close), Disposal::keep_as_spare, now);
@@ -142,12 +143,23 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   if (active_.state != ActiveConnection::State::awaiting_resume)
     return wire::make_protocol_error("RESUME before ACCEPT");
   std::size_t backlog_bytes = 0;
+  Duration failure_time{};
   for (Channel index = 0; index < kChannelCount; ++index) {
     const wire::ChannelPosition& position = resume.channels[index];
     if (current_->channels.find_channel(index) == nullptr && position.credit_bytes == 0) continue;
     SendChannel& sender = use_channel(*current_, index).sender;
     SEQLINK_RETURN_IF_ERROR(sender.resume_at(position));
     backlog_bytes += sender.get_account().get_used_bytes();
+    ReplayWatchdog& watchdog = sender.get_watchdog();
+    watchdog.record_resume(position, sender.has_unwritten_message(), now);
+    active_.is_ping_pending |= watchdog.needs_ping();
+    failure_time = std::max(failure_time, watchdog.get_failure_time(now));
+  }
+  if (failure_time >= settings_.session_timeout) {
+    last_connection_error_ = {ErrorCode::timed_out,
+                              "handshakes succeed, but the peer has received no data for session_timeout"};
+    reset_session(ResetReason::session_timeout, Disposal::close, now);
+    return {};
   }
   active_.state = ActiveConnection::State::streaming;
   active_.last_written_at = now;

@@ -54,6 +54,7 @@ class ReceiveChannel {
   [[nodiscard]] bool has_revocable_memory() const {
     return account_.is_borrowing() && (partial_ || granted_bytes_ > account_.get_standing_bytes());
   }
+  [[nodiscard]] bool has_partial_message() const { return partial_ != nullptr; }
   // The sender replays it. Precondition: no connection is active.
   void discard_partial_message();
   // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.

@@ -9,6 +9,7 @@
 #include "common/ring_queue.h"
 #include "seqlink/status.h"
 #include "session/call_tag.h"
+#include "session/replay_watchdog.h"
 #include "session/send_quota.h"
 
 namespace seqlink::session {
@@ -85,6 +86,7 @@ class SendChannel {
   [[nodiscard]] bool is_replaying() const { return cursor_.written < cursor_.replay_end; }
   [[nodiscard]] std::size_t get_credit_bytes() const { return cursor_.credit_bytes; }
   [[nodiscard]] bool has_credit_return() const { return cursor_.credit_return_bytes > 0; }
+  [[nodiscard]] ReplayWatchdog& get_watchdog() { return watchdog_; }
   [[nodiscard]] const SendQuota& get_quota() const { return quota_; }
   [[nodiscard]] bool has_refusal() const { return quota_.has_refusal(); }
   [[nodiscard]] MemoryAccount& get_account() { return quota_.get_account(); }
@@ -138,6 +140,7 @@ class SendChannel {
   SendQuota quota_;
   SequenceNumber sampled_;  // The message whose confirmation is being timed, or 0.
   TimePoint sampled_at_;
+  ReplayWatchdog watchdog_;
 };
 
 }  // namespace seqlink::session

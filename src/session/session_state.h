@@ -106,6 +106,13 @@ class ChannelList {
   std::optional<ChannelState> first_;  // Stored inline: most sessions use one channel.
 };
 
+// The messages that one flush waits for.
+struct FlushTarget {
+  std::uint64_t last_ticket =
+      0;  // A deferred message has no sequence number, because an earlier one can be withdrawn.
+  std::array<SequenceNumber, kChannelCount> sequences;
+};
+
 class SessionState {
  public:
   [[nodiscard]] SequenceNumber get_confirmed(Channel index) const {
@@ -122,6 +129,12 @@ class SessionState {
     return deferrals && std::ranges::any_of(deferrals->queues, [&](const DeferredQueue& queue) {
              return !queue.messages.empty() && queue.messages.front().ticket <= max_ticket;
            });
+  }
+  // `entry` is accepted, or is returned in the reset notice, with that number.
+  void update_flush_targets(const DeferredMessage& entry, SequenceNumber sequence) const {
+    for (FlushTarget* target : flush_targets) {
+      if (entry.ticket <= target->last_ticket) target->sequences[entry.message.channel] = sequence;
+    }
   }
   [[nodiscard]] std::size_t get_deferred_count() const {
     if (!deferrals) return 0;
@@ -182,6 +195,7 @@ class SessionState {
   std::unique_ptr<Completions> completions;  // Null unless an event is pending.
   std::unique_ptr<Deferrals> deferrals;      // Null unless a message is deferred.
   std::uint64_t last_deferral_ticket = 0;
+  std::vector<FlushTarget*> flush_targets;  // The host adds one for each waiting flush.
   CallTable calls;
   ChannelList channels;
 };

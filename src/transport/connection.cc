@@ -73,6 +73,25 @@ void Connection::close_socket() {
   socket_.close();
 }
 
+void Connection::send_end_of_stream() {
+  if (has_unsent_bytes()) send_unsent_bytes();
+  if (!has_unsent_bytes()) ::shutdown(socket_.get(), SHUT_WR);
+}
+
+bool Connection::discard_input() {
+  constexpr int kMaxReadCount = 8;  // A peer that streams cannot keep the thread.
+  for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
+    partial_record_.clear();
+    const auto input = receive_bytes();
+    if (!input || input->empty()) return !input;
+  }
+  return false;
+}
+
+std::size_t Connection::count_undelivered_bytes() const {
+  return unsent_.size() + count_unacked_bytes(socket_.get());
+}
+
 void Connection::update_readable_threshold(std::size_t max_frame_size) {
   const std::size_t threshold = receiver_->get_overhead_bytes() + wire::kIdleFrameBytes + 1;
   // The last bytes of a record must wake the reader, however few they are.

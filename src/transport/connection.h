@@ -93,6 +93,13 @@ class Connection {
     return registration_->get_peer_chain();
   }
   [[nodiscard]] int get_socket() const { return socket_.get(); }
+  // These three are for ClosingConnections. No record is sent or received afterwards.
+  // Sends what the socket takes of the unsent bytes, and a FIN after the last one.
+  void send_end_of_stream();
+  // Returns true once the peer has closed its end, or the connection has failed.
+  [[nodiscard]] bool discard_input();
+  [[nodiscard]] std::size_t count_undelivered_bytes() const;
+
   // Only the destructor may follow.
   void close_socket();
 

@@ -10,3 +10,7 @@ target_link_options(local_pause_test PRIVATE -Wl,--wrap=_ZNSt6chrono3_V212steady
 seqlink_add_test(blocked_disk_test LABEL integration SOURCES blocked_disk_test.cc
                  LIBRARIES seqlink::messenger_test_support)
 target_link_options(blocked_disk_test PRIVATE -Wl,--wrap=fsync)
+
+seqlink_add_test(delayed_read_test LABEL integration SOURCES delayed_read_test.cc
+                 LIBRARIES seqlink::messenger_test_support)
+target_link_options(delayed_read_test PRIVATE -Wl,--wrap=recv)

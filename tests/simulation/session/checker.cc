@@ -285,6 +285,12 @@ void Checker::check_reset_cause(const SessionRecord& session) {
       break;
     case ResetReason::session_timeout:
       has_cause = scheduler_.get_time() - session.connected_at >= session_timeout_;
+      // With connections, a message must have waited for that long while none before it was dispatched.
+      for (const SessionRecord::Stream& stream : session.streams) {
+        has_cause |=
+            session.connection.connection_count >= 2 && stream.dispatched_count < stream.messages.size() &&
+            scheduler_.get_time() - std::max(session.created_at, stream.confirmed_at) >= session_timeout_;
+      }
       break;
     case ResetReason::message_too_large:
       has_cause = counterpart != nullptr && (has_oversized_message(session, *counterpart) ||

@@ -105,6 +105,24 @@ void Network::transmit_record(Socket& target, std::uint64_t end_offset, Duration
       draw_latency() + enqueue_on_link(source_index, target_index, record->frames.size());
   record->arrival_time = now + latency;
   scheduler_.schedule_step(latency, [this, &target] { deliver_records(target); });
+  if (find_link_idle_time(source_index, target_index) == nullptr) return;
+  constexpr Duration kMinPartialRecordTime = 200ms;
+  if (get_transmit_time(source_index, record->frames.size()) < kMinPartialRecordTime) return;
+  constexpr std::size_t kSegmentBytes = 1448;
+  for (std::size_t bytes = kSegmentBytes; bytes < record->frames.size(); bytes += kSegmentBytes) {
+    scheduler_.schedule_step(latency - get_transmit_time(source_index, bytes),
+                             [=, this, &target] { deliver_partial_record(target, end_offset, bytes); });
+  }
+}
+
+void Network::deliver_partial_record(Socket& target, std::uint64_t end_offset, std::size_t missing_bytes) {
+  const std::size_t source_index = target.remote->owner->get_node_index();
+  const std::size_t target_index = target.owner->get_node_index();
+  if (target.inbound.empty() || target.inbound.front().end_offset != end_offset ||
+      !is_reachable(source_index, target_index) || !is_reachable(target_index, source_index))
+    return;
+  target.remote->partially_acked_bytes = end_offset - missing_bytes;
+  if (!target.is_closed && !target.owner->is_paused()) target.owner->handle_partial_record(target);
 }
 
 void Network::acknowledge_records(Socket& target) {

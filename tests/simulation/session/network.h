@@ -1,5 +1,5 @@
 // Virtual TCP connections that carry records. The transport discards a partial record, so a cut at any byte
-// reaches the session core as a cut between two records.
+// reaches the session core as a cut between two records. On a slow link, both ends see a record's progress.
 #pragma once
 
 #include <deque>
@@ -20,6 +20,7 @@ class SocketOwner {
   [[nodiscard]] virtual bool is_paused() const = 0;
   // Also called for a socket that the owner has closed, as a real host may have read ahead.
   virtual void handle_record(Socket& socket, wire::Bytes frames) = 0;
+  virtual void handle_partial_record(Socket& socket) = 0;
   virtual void handle_remote_close(Socket& socket) = 0;
   virtual void handle_writable(Socket& socket) = 0;
 };
@@ -48,6 +49,7 @@ struct Socket {
   // The sending half of TCP. Its acknowledgements need no running process, and wait in the reverse queue.
   std::uint64_t written_bytes = 0;
   std::uint64_t acked_bytes = 0;
+  std::uint64_t partially_acked_bytes = 0;  // Includes the part of a record that has crossed a slow link.
   std::uint64_t retransmission_count = 0;
   std::uint64_t received_bytes = 0;
   std::deque<Ack> acks;                 // On their way to the remote end.
@@ -102,6 +104,7 @@ class Network {
   [[nodiscard]] Duration get_transmit_time(std::size_t source_index, std::size_t bytes) const;
   void enqueue_record(Socket& target, wire::Bytes frames);
   void transmit_record(Socket& target, std::uint64_t end_offset, Duration retransmission_timeout);
+  void deliver_partial_record(Socket& target, std::uint64_t end_offset, std::size_t missing_bytes);
   void acknowledge_records(Socket& target);
   void deliver_records(Socket& socket);
 

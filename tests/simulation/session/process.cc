@@ -141,7 +141,7 @@ void Link::check_urgency() {
       std::ranges::none_of(current_session->streams, has_unsent_message))
     return;
   if (connections.empty()) {
-    check_that(has_dial_begun_ || dial_due_at_ <= get_time() + max_backoff_,
+    check_that(has_dial_begun_ || dial_due_at_ <= get_time() + (may_back_off_ ? 1s : 0s),
                "P3: a message of {} waits for an idle dial of {}", owner.label, peer_name);
   } else if (activated_session_ != current_session) {
     check_that(!std::ranges::all_of(connections,
@@ -157,6 +157,12 @@ Duration Link::get_send_idle_time() {
   return socket.remote->inbound_bytes > 0 ? 0s : get_time() - socket.last_written_at;
 }
 
+SendPosition Link::get_send_position() {
+  Socket& socket = owner.world.network.get_socket(active_connection_);
+  owner.world.network.update_acked_bytes(socket);
+  return {std::max(socket.acked_bytes, socket.partially_acked_bytes), socket.written_bytes};
+}
+
 std::optional<DialedConnection> Link::dial_now() {
   World& world = owner.world;
   Process* target = draw_target();
@@ -167,8 +173,7 @@ std::optional<DialedConnection> Link::dial_now() {
 }
 
 void Link::start_dial(Duration delay, bool /*is_urgent*/) {
-  check_that(delay <= std::max<Duration>(2s, max_backoff_), "P3: a dial's delay of {} ms exceeds its window",
-             delay / 1ms);
+  check_that(delay <= 2s, "P3: a dial's delay of {} ms exceeds 2 s", delay / 1ms);
   if (has_dial_begun_) {
     is_dial_repeated_ = owner.world.scheduler.draw_percent(50);
     return;
@@ -266,11 +271,7 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
   if (is_repeated && !has_failed) start_dial({}, true);
   if (has_failed) {
     const bool is_refused = target == nullptr || !target->is_alive;
-    // The successor of an exited peer can dial a server.
-    const bool awaits_successor = is_refused && !owner.settings.is_client;
-    const DialSpread& spread = *owner.settings.dial_spread;
-    const Duration window = spread.window_per_peer * spread.peer_count.load();
-    max_backoff_ = awaits_successor ? std::clamp<Duration>(2 * window, 1s, 4s) : 1s;
+    may_back_off_ = true;
     peer.handle_dial_failure(
         {is_refused ? ErrorCode::connection_refused : ErrorCode::timed_out, "the dial failed"});
   } else {
@@ -321,7 +322,7 @@ void Link::check_replacement(const Socket& closed) const {
 void Link::close_connection(ConnectionId connection) {
   owner.world.scheduler.write_trace("{} closes connection {}", owner.label, connection.value);
   std::erase(connections, connection);
-  max_backoff_ = connection == healthy_connection_ ? 0s : 1s;
+  may_back_off_ = connection != healthy_connection_;
   check_replacement(owner.world.network.get_socket(connection));
   owner.world.network.close_socket(owner.world.network.get_socket(connection));
 }
@@ -640,6 +641,13 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
   if (entry == socket_links.end()) return accept_connection(socket, frames);
   entry->second->update_peer(
       [&](Peer& peer) { peer.handle_frames(socket.id, frames, world.scheduler.get_time()); });
+}
+
+void Process::handle_partial_record(Socket& socket) {
+  const auto entry = socket_links.find(socket.id);
+  if (entry == socket_links.end()) return;
+  entry->second->update_peer(
+      [&](Peer& peer) { peer.handle_partial_record(socket.id, world.scheduler.get_time()); });
 }
 
 void Process::accept_connection(Socket& socket, wire::Bytes frames) {

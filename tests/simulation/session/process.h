@@ -53,6 +53,7 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   void cancel_dial() override;
   [[nodiscard]] TimePoint get_time() const override;
   Duration get_send_idle_time() override;
+  SendPosition get_send_position() override;
   void send_frames(ConnectionId connection, wire::Bytes frames) override;
   void close_connection(ConnectionId connection) override;
   void handle_connection_activated() override;
@@ -98,7 +99,7 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   const SessionRecord* activated_session_ = nullptr;
   const SessionRecord* session_with_lost_message_ = nullptr;
   ConnectionId healthy_connection_;  // Deactivated in this step, after it has lasted or carried data.
-  Duration max_backoff_{};
+  bool may_back_off_ = false;
   bool has_dial_begun_ = false;
   bool is_dial_repeated_ =
       false;  // A start_dial reaches the connector only after the running dial has ended.
@@ -135,6 +136,7 @@ class Process final : public SocketOwner, public ProcessRecord {
   [[nodiscard]] std::size_t get_node_index() const override { return node_index_; }
   [[nodiscard]] bool is_paused() const override { return paused_at_.has_value(); }
   void handle_record(Socket& socket, wire::Bytes frames) override;
+  void handle_partial_record(Socket& socket) override;
   void handle_remote_close(Socket& socket) override;
   void handle_writable(Socket& socket) override;
 

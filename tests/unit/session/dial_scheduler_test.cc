@@ -73,13 +73,19 @@ TEST_F(DialSchedulerTest, BackoffReachesFourSecondsOnlyIfManyPeersAwaitASuccesso
     for (int count = 0; count < 12; ++count) {
       dialer.handle_dial_failure();
       if (has_peer_exited) dialer.handle_peer_exit(can_peer_dial);
-      request_dial(Side::first, true);
+      request_dial(Side::first, false);
     }
     return delays.back();
   };
   EXPECT_LE(fail_dials(true, true), 1s);
   spread->peer_count += 200;
-  EXPECT_THAT(fail_dials(true, true), AllOf(Ge(2s), Le(4s)));
+  EXPECT_THAT(fail_dials(true, true), AllOf(Ge(1s), Le(2s)));
+  request_dial(Side::first, true);
+  EXPECT_LE(delays.back(), 1s);
+  dialer.handle_dial_failure();
+  dialer.handle_peer_exit(true);
+  request_dial(Side::first, true);
+  EXPECT_LE(delays.back(), 1s);
   EXPECT_LE(fail_dials(false, true), 1s);
   EXPECT_LE(fail_dials(true, false), 1s);
 }

@@ -1,0 +1,49 @@
+// What a server concludes from the processes that connect to it: its own incarnation, and their addresses.
+#include "integration/messenger/fixture.h"
+
+namespace seqlink::test {
+namespace {
+
+using IdentityTest = MessengerTest;
+
+TEST_F(IdentityTest, NewClientDoesNotKeepAServerFromLearningItsEarlierIncarnation) {
+  const TestNode server(make_config(1));
+  const TestNode new_client(environment.make_client_config("client.new"));
+  establish_session(new_client, server);
+
+  // It knows a previous process, whose clock was ahead and whose disk is gone.
+  const Incarnation earlier_incarnation{server->get_incarnation().value + 3'600'000'000};
+  const TestNode earlier_client(environment.make_client_config("client.earlier"));
+  earlier_client->update_peer(server->get_name(), {.incarnation = earlier_incarnation});
+  establish_session(earlier_client, server);
+  EXPECT_GT(server->get_incarnation(), earlier_incarnation);
+}
+
+// The parameter is the server's index. Its peer is daemon.1.
+class LearnedAddressTest : public MessengerTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(LearnedAddressTest, RefusedProcessDoesNotReplaceTheAddressOfItsSuccessor) {
+  const TestNode server(make_config(GetParam()));
+  const TestNode old_process(make_config(1));
+  MessengerConfig config = make_config(1);
+  config.data_directory = environment.directory / "successor";
+  const TestNode successor(config);
+  ASSERT_GT(successor->get_incarnation(), old_process->get_incarnation());
+  establish_session(successor, server);
+  const Session session = server.open_session("daemon.1");
+  ASSERT_EQ(session.get_status().peer_address, successor->get_listen_address());
+
+  // A process that has joined stops when it is refused.
+  const TestNode bystander(make_config(3));
+  establish_session(old_process, bystander);
+  const Session refused_session = old_process.connect_to(server);
+  send_messages(refused_session, 0, 1);
+  ASSERT_TRUE(wait_until([&] { return refused_session.is_reset(); }));
+  EXPECT_EQ(session.get_status().peer_address, successor->get_listen_address());
+}
+
+INSTANTIATE_TEST_SUITE_P(Server, LearnedAddressTest, testing::Values(0, 2),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace seqlink::test
