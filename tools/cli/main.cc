@@ -1,4 +1,3 @@
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -8,6 +7,7 @@
 
 #include "cli/command_line.h"
 #include "cli/output.h"
+#include "cli/standard_streams.h"
 #include "seqlink/secure_memory.h"
 #include "seqlink/version.h"
 
@@ -36,15 +36,6 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
                         remaining.empty() ? "" : fmt::format(", found \"{}\"", remaining.front()));
   }
   return fmt::format("{}. See `{} --help`", cause, command_line);
-}
-
-// A closed standard stream's number would go to a socket or an eventfd, which a command would then read or
-// write. With these substitutes, input and output fail with EBADF, and error messages are discarded.
-void reserve_standard_descriptors() {
-  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (::fcntl(descriptor, F_GETFD) < 0)
-      ::open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY);
-  }
 }
 
 int run_command(int argc, char** argv) {

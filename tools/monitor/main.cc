@@ -9,6 +9,7 @@
 
 #include "cli/command.h"
 #include "cli/command_line.h"
+#include "cli/standard_streams.h"
 #include "common/address.h"
 #include "common/result.h"
 #include "monitor/directory_owner.h"
@@ -132,14 +133,15 @@ Result<void> run_trust_disk(const Arguments& arguments) {
   return trust_disk(**disk, owner).map([] { std::cout << "The disk is trusted. Start the monitor.\n"; });
 }
 
-void print_store_state(const StoreState& state) {
-  fmt::print("applied_index {}, key_count {}, digest {}\n", state.applied.index.value, state.digest.key_count,
-             to_string(state.digest));
+Result<void> print_store_state(const StoreState& state) {
+  return cli::write_standard_output(fmt::format("applied_index {}, key_count {}, digest {}\n",
+                                                state.applied.index.value, state.digest.key_count,
+                                                to_string(state.digest)));
 }
 
 Result<void> run_reinstate(const Arguments& arguments) {
   return open_rocksdb_disk(arguments.data_directory, OpenMode::read_write).and_then([&](const auto& disk) {
-    return reinstate_disk(*disk).map(print_store_state);
+    return reinstate_disk(*disk).and_then(print_store_state);
   });
 }
 
@@ -161,8 +163,7 @@ Result<void> run_backup(const Arguments& arguments) {
         std::optional<ReplayLimit> limit;
         if (!arguments.uncommitted.empty())
           limit = arguments.uncommitted == "include" ? ReplayLimit::whole_log : ReplayLimit::committed;
-        return write_backup(*disk, arguments.backup_path, limit).map([&](const BackupSummary& summary) {
-          print_store_state(summary.state);
+        return write_backup(*disk, arguments.backup_path, limit).and_then([&](const BackupSummary& summary) {
           if (!summary.divergence.empty()) {
             std::cerr << "This monitor has failed, so the backup may differ from the cluster's store: " +
                              summary.divergence + "\n";
@@ -171,6 +172,7 @@ Result<void> run_backup(const Arguments& arguments) {
               summary.suffix, limit == ReplayLimit::whole_log
                                   ? "They are in the backup."
                                   : "They are not in the backup; `--uncommitted include` adds them.");
+          return print_store_state(summary.state);
         });
       });
 }
@@ -182,9 +184,9 @@ Result<void> run_restore(const Arguments& arguments) {
     return restore_backup(*disk, arguments.owner, arguments.backup_path,
                           {consensus::WallTime(std::chrono::microseconds(arguments.restore_time_us)),
                            arguments.min_version, *membership})
-        .map([](const StoreState& state) {
-          print_store_state(state);
-          fmt::print("first_version {}\n", state.get_version());
+        .and_then([](const StoreState& state) -> Result<void> {
+          SEQLINK_RETURN_IF_ERROR(print_store_state(state));
+          return cli::write_standard_output(fmt::format("first_version {}\n", state.get_version()));
         });
   });
 }
@@ -248,6 +250,7 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
 }  // namespace seqlink::monitor
 
 int main(int argc, char** argv) {
+  seqlink::cli::reserve_standard_descriptors();
   seqlink::enable_openssl_memory_erasure();
   // A write past RLIMIT_FSIZE then fails with an error that can be reported, as on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);

@@ -276,3 +276,20 @@ def test_directory_that_root_creates_belongs_to_the_owner_of_its_parent(cluster)
     assert cluster.run_offline("init", "--cluster-id=new", "--name=monitor.0").returncode == 0
     paths = [cluster.data_directory, *cluster.data_directory.rglob("*")]
     assert {(path.stat().st_uid, path.stat().st_gid) for path in paths} == {(4321, 4322)}
+
+
+def test_closed_standard_streams_are_not_replaced_by_files_of_the_disk(cluster):
+    config_path = cluster.directory / "monitor.0/seqlink.toml"
+    script = 'exec "$0" run --config "$1" <&- >&- 2>&-'
+    monitor = cluster.process_group.start_program("sh", "-c", script, SEQLINK_MONITOR, config_path)
+    cluster.put_value("key")
+    for descriptor in range(3):
+        assert os.readlink(f"/proc/{monitor.child.pid}/fd/{descriptor}") == "/dev/null"
+
+
+def test_failed_output_of_an_offline_command_is_an_error(cluster, tmp_path):
+    command = [SEQLINK_MONITOR, "backup", "--data-directory", cluster.data_directory, "--output=backup"]
+    with Path("/dev/full").open("wb") as output:
+        result = subprocess.run(command, cwd=tmp_path, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 1
+    assert "write standard output" in result.stderr
