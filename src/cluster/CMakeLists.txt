@@ -1,10 +1,10 @@
 # The sans-I/O part, which the simulator runs.
 seqlink_add_library(cluster_agent
-  SOURCES address_checker.cc agent.cc map_subscriber.cc observer_selection.cc peer_observer.cc
+  SOURCES address_checker.cc agent.cc map_subscriber.cc neighbor_checker.cc observer_selection.cc peer_observer.cc
   PUBLIC seqlink::client seqlink::map)
 
 seqlink_add_library(cluster
-  SOURCES address_prober.cc advertised_ip.cc cluster_client.cc cluster_config.cc cluster_member.cc map_runtime.cc
-          member_runtime.cc session_report.cc
+  SOURCES address_prober.cc advertised_ip.cc cluster_client.cc cluster_config.cc cluster_member.cc local_networks.cc
+          map_runtime.cc member_runtime.cc session_report.cc
   PUBLIC seqlink::messenger seqlink::map
   PRIVATE seqlink::cluster_agent seqlink::metrics seqlink::transport)

@@ -1,6 +1,7 @@
 #include "cluster/address_checker.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "map/timing.h"
 
@@ -16,7 +17,17 @@ constexpr Duration kSuccessLifetime = map::kAddressQueryTime;
 // Lets each success be renewed before it expires.
 constexpr Duration kMinSuccessAge = map::kStatusInterval * 3 / 2;
 
+map::proto::NeighborReport::Result to_neighbor_result(ProbeResult result) {
+  using map::proto::NeighborReport;
+  if (result == ProbeResult::reached) return NeighborReport::REACHED;
+  return result == ProbeResult::no_answer ? NeighborReport::NO_ANSWER : NeighborReport::FAILED;
+}
+
 }  // namespace
+
+void AddressChecker::set_neighbors(const std::vector<const map::MapEntry*>& neighbors, TimePoint now) {
+  std::ranges::move(neighbor_checker_.schedule_probes(neighbors, now), std::back_inserter(probes_));
+}
 
 void AddressChecker::set_peers(const std::vector<ObservedPeer>& peers, TimePoint now) {
   std::map<TargetKey, Target> previous_targets = std::exchange(targets_, {});
@@ -71,19 +82,23 @@ void AddressChecker::schedule_probes(TimePoint now) {
     if (key.second != AddressKind::source && ++probe_count > kMaxProbeCount) continue;
     target.is_probing = true;
     target.probe_time = now;
-    probes_.push_back(
-        {key.first, target.address, key.second, !target.peer.entry->version.starts_with("0.2.")});
+    probes_.push_back({key.first, target.address, key.second, supports_name_query(*target.peer.entry)});
   }
 }
 
 void AddressChecker::handle_probe_result(const AddressProbe& probe, ProbeResult result) {
-  const bool is_client_address = probe.kind == AddressKind::client;
-  has_reached_client_network_ |= is_client_address && result != ProbeResult::failed;
+  if (result == ProbeResult::reached || result == ProbeResult::other_name)
+    reached_networks_.emplace(probe.kind, probe.network);
+  const bool has_route = reached_networks_.contains({probe.kind, probe.network});
+  if (probe.is_for_neighbor) {
+    return neighbor_checker_.record_result(
+        probe, has_route ? to_neighbor_result(result) : map::proto::NeighborReport::UNKNOWN);
+  }
   const auto found = targets_.find({probe.peer_name, probe.kind});
   if (found == targets_.end()) return;
   Target& target = found->second;
   if (target.address != probe.address || !std::exchange(target.is_probing, false)) return;
-  if (!is_client_address || has_reached_client_network_) target.result = result;
+  target.result = probe.kind != AddressKind::client || has_route ? result : ProbeResult::reached;
   target.is_failure_outdated = false;
   if (result == ProbeResult::reached) {
     if (std::exchange(target.success_time, target.probe_time) == TimePoint())

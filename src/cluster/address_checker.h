@@ -8,34 +8,15 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "map/daemon_map.h"
+#include "cluster/neighbor_checker.h"
 #include "map/path_report.h"
 
 namespace seqlink::cluster {
-
-// For the connect, with one retransmission of the SYN, and again for the answer.
-inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
-
-enum class AddressKind : std::uint8_t {
-  peer,
-  client,
-  // The advertised port at the IP that the session's connection comes from. It is probed while the advertised
-  // address fails: an answer there shows that the advertised IP is wrong, and that no firewall is the cause.
-  source,
-};
-
-struct AddressProbe {
-  std::string peer_name;
-  Address address;  // The advertised one. The owner replaces its IP for AddressKind::source.
-  AddressKind kind = AddressKind::peer;
-  bool can_query_name = true;  // Release 0.2.0 has no name query.
-};
-
-enum class ProbeResult : std::uint8_t { reached, failed, other_name };
 
 class AddressChecker {
  public:
@@ -51,10 +32,17 @@ class AddressChecker {
   void set_peers(const std::vector<ObservedPeer>& peers, TimePoint now);
   [[nodiscard]] map::PathFlags get_flags(const std::string& peer_name, TimePoint now) const;
 
+  // Call it once a status interval.
+  void set_neighbors(const std::vector<const map::MapEntry*>& neighbors, TimePoint now);
+  [[nodiscard]] const NeighborChecker& get_neighbor_checker() const { return neighbor_checker_; }
+
   // The owner runs each probe, and passes its result to handle_probe_result.
   [[nodiscard]] std::vector<AddressProbe> take_probes() { return std::exchange(probes_, {}); }
   void handle_probe_result(const AddressProbe& probe, ProbeResult result);
-  void clear_results() { targets_.clear(); }
+  void clear_results() {
+    targets_.clear();
+    neighbor_checker_.clear_results();
+  }
 
  private:
   struct Target {
@@ -80,8 +68,10 @@ class AddressChecker {
 
   std::map<TargetKey, Target> targets_;
   std::vector<AddressProbe> probes_;
-  // Until then, this host may have no route to the clients' network, which is no fault.
-  bool has_reached_client_network_ = false;
+  NeighborChecker neighbor_checker_;
+  // Where an address of that kind has answered. This host may have no route to another network, which is no
+  // fault unless a session needs it.
+  std::set<std::pair<AddressKind, std::string>> reached_networks_;
 };
 
 }  // namespace seqlink::cluster

@@ -40,6 +40,7 @@ std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, T
   if (running.has_sent_query) {
     if (const auto result = receive_answer(socket, running.probe.peer_name)) return result;
     running.is_answer_overdue = age >= kProbeTimeout && transport::count_unacked_bytes(socket) == 0;
+    if (running.is_answer_overdue && running.probe.is_for_neighbor) return ProbeResult::no_answer;
     if (running.is_answer_overdue && age < kOverloadAnswerTimeout) return std::nullopt;
   } else if (transport::has_connect_ended(socket)) {
     if (!running.probe.can_query_name) {
@@ -68,6 +69,7 @@ void AddressProber::start_probes(AddressChecker& checker, const Messenger& messe
     return Address{session->remote_ip, probe.address.port};
   };
   for (AddressProbe& probe : checker.take_probes()) {
+    probe.network = networks_.find_network(probe.address.ip, now);
     const std::optional<Address> address =
         probe.kind == AddressKind::source ? find_source_address(probe) : probe.address;
     auto socket = address ? transport::start_connect(

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/address_checker.h"
+#include "cluster/local_networks.h"
 #include "common/file.h"
 #include "seqlink/messenger.h"
 
@@ -36,6 +37,7 @@ class AddressProber {
   void start_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now);
 
   std::string source_ip_;
+  LocalNetworks networks_;
   std::vector<RunningProbe> probes_;
   TimePoint poll_time_ = TimePoint::max();
 };

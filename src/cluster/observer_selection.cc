@@ -1,6 +1,7 @@
 #include "cluster/observer_selection.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 #include <unordered_map>
 
@@ -8,6 +9,36 @@
 #include "map/timing.h"
 
 namespace seqlink::cluster {
+namespace {
+
+// Bounds the probes of a daemon if most others are down, or on one host.
+constexpr std::size_t kMaxNeighborCount = 64;
+
+}  // namespace
+
+std::vector<const map::MapEntry*> select_neighbors(const DaemonInfo& self, const map::DaemonMap& daemon_map) {
+  const std::uint64_t own_hash = map::hash_name(self.name);
+  std::vector<std::pair<std::uint64_t, const map::MapEntry*>> successors;  // With their distances.
+  for (const auto& [name, entry] : daemon_map.get_entries()) {
+    const bool is_relevant =
+        entry.host == self.host ? entry.state == DaemonState::up : entry.state != DaemonState::retired;
+    if (is_relevant && name != self.name) successors.emplace_back(map::hash_name(name) - own_hash, &entry);
+  }
+  const auto end =
+      successors.begin() + static_cast<std::ptrdiff_t>(std::min(successors.size(), kMaxNeighborCount));
+  std::ranges::partial_sort(successors, end, {}, [](const auto& successor) { return successor.first; });
+  successors.erase(end, successors.end());
+
+  std::vector<const map::MapEntry*> neighbors;
+  std::set<std::string_view> nearer_hosts;
+  for (const auto& [distance, entry] : successors) {
+    if (entry->host == self.host) break;
+    if (nearer_hosts.size() - nearer_hosts.count(entry->host) < map::kNeighborHostCount)
+      neighbors.push_back(entry);
+    if (entry->state == DaemonState::up) nearer_hosts.insert(entry->host);
+  }
+  return neighbors;
+}
 
 std::vector<const map::MapEntry*> select_observed_peers(const DaemonInfo& self,
                                                         const std::vector<const map::MapEntry*>& peers) {

@@ -1,4 +1,4 @@
-// Chooses the peers that a daemon observes closely. Stateless.
+// Chooses the peers that a daemon observes closely, and the neighbors that it probes. Stateless.
 #pragma once
 
 #include <vector>
@@ -12,5 +12,11 @@ namespace seqlink::cluster {
 // daemon is observed by about as many peers as it observes.
 [[nodiscard]] std::vector<const map::MapEntry*> select_observed_peers(
     const DaemonInfo& self, const std::vector<const map::MapEntry*>& peers);
+
+// The daemons form a ring, by the hashes of their names. Each one that is not retired is a neighbor of its
+// nearest predecessors that are up, one on each of map::kNeighborHostCount other hosts. Takes time linear in
+// the map's size.
+[[nodiscard]] std::vector<const map::MapEntry*> select_neighbors(const DaemonInfo& self,
+                                                                 const map::DaemonMap& daemon_map);
 
 }  // namespace seqlink::cluster

@@ -43,7 +43,7 @@ class PeerObserver {
   [[nodiscard]] bool handle_connection(std::string_view peer_name);
   // Withdraws the reports about the peer's previous address.
   void handle_contact_change(std::string_view peer_name);
-  // Fills in peer_count, peer_filter, the path reports and is_discounted.
+  // Fills in peer_count, peer_filter, the reports of paths and neighbors, and is_discounted.
   void add_reports(map::proto::DaemonStatus& status, TimePoint now) const;
 
   [[nodiscard]] bool is_up_and_refusing(std::string_view peer_name) const;
@@ -83,6 +83,7 @@ class PeerObserver {
   AddressChecker address_checker_;
   std::vector<std::string> queried_daemons_;             // Sorted.
   std::map<std::string, PeerState, std::less<>> peers_;  // Those in the map.
+  std::vector<const map::MapEntry*> neighbors_;
   MapEpoch selection_epoch_;
   std::size_t selection_session_count_ = 0;
   std::string peer_filter_;

@@ -55,7 +55,7 @@ std::optional<Verdict> FailureDetector::check_up_daemon(DaemonIndex index, const
   if (auto verdict = check_crash(index, evaluation)) return verdict;
   if (auto verdict = check_silence(index, evaluation)) return verdict;
   if (finding.blame && blame_duration >= kAttributionTime) return make_mark_down(observation, *finding.blame);
-  return check_stall(observation, finding);
+  return check_stall(observation, evaluation.graph.daemons[index], finding);
 }
 
 // The order is that of urgency, because late statuses and reports of addresses can last indefinitely.
@@ -168,12 +168,29 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
                  fmt::format("no status for {:.1f} s, and no peer hears it", to_seconds(status_age))};
 }
 
-std::optional<Verdict> FailureDetector::check_stall(Observation& observation, const Finding& finding) const {
+// One host's success refutes every failure, because the others may not need their paths.
+bool FailureDetector::has_unreachable_address(const Observation& observation,
+                                              const DaemonNode& daemon) const {
+  return std::ranges::any_of(observation.timers.probe_times, [&](const ProbeTimes& times) {
+    // A shortage of CPU delays an answer, and does not fail a connect.
+    const Duration failure_time =
+        std::max(times.failure_time, daemon.is_overloaded ? kNever : times.no_answer_time);
+    return clock_ - failure_time < kReportLifetime && clock_ - times.success_time >= kHeardLifetime;
+  });
+}
+
+std::optional<Verdict> FailureDetector::check_stall(Observation& observation, const DaemonNode& daemon,
+                                                    const Finding& finding) const {
   const MapEntry& entry = *observation.entry;
   StateTimers& timers = observation.timers;
   const Duration map_delay = observation.contact_time - timers.map_progress_time;
   const bool has_old_map = map_delay >= kMapProgressTimeout;
-  if (has_old_map || finding.has_impaired_path) timers.last_stall_time = clock_;
+  const bool is_unreachable = has_unreachable_address(observation, daemon);
+  // After a pause or an outage, the neighbors' next probes end within kAddressQueryTime.
+  const bool stays_unreachable = track_condition(timers.unreachable_time, is_unreachable && daemon.is_heard,
+                                                 clock_) >= kAddressQueryTime;
+  const bool is_cut_off = has_old_map || stays_unreachable;
+  if (has_old_map || is_unreachable || finding.has_impaired_path) timers.last_stall_time = clock_;
   // A second fault can make a bad path only overdue for a while, which must not restart the hysteresis.
   const bool is_stall_pending =
       !finding.stalled_peers.empty() || (timers.stall_time && finding.has_impaired_path);
@@ -188,12 +205,12 @@ std::optional<Verdict> FailureDetector::check_stall(Observation& observation, co
     return make_verdict(cause);
   }
 
-  if (!has_old_map && finding.stalled_peers.empty()) {
+  if (!is_cut_off && finding.stalled_peers.empty()) {
     const bool has_ended =
         has_own_cause || (entry.is_stalled && clock_ - timers.last_stall_time >= kStallHysteresis);
     return has_ended ? std::optional(make_verdict({})) : std::nullopt;
   }
-  if (!entry.is_stalled && !has_old_map && !finding.has_lasting_stall && duration < kStallHysteresis)
+  if (!entry.is_stalled && !is_cut_off && !finding.has_lasting_stall && duration < kStallHysteresis)
     return std::nullopt;
   // Each change costs an epoch, so the names stay while one of them is right.
   const auto is_listed = [&](DaemonIndex peer) {
@@ -209,11 +226,15 @@ std::optional<Verdict> FailureDetector::check_stall(Observation& observation, co
   for (const std::string_view name : names) {
     if (verdict.stalled_peers.size() < kMaxStalledPeers) verdict.stalled_peers.emplace_back(name);
   }
-  verdict.evidence =
-      names.empty()
-          ? fmt::format("it has sent statuses but received no map update for {:.0f} s", to_seconds(map_delay))
-          : fmt::format("its paths to {} peers are bad, such as {}", names.size(),
-                        fmt::join(verdict.stalled_peers, ", "));
+  if (!names.empty()) {
+    verdict.evidence = fmt::format("its paths to {} peers are bad, such as {}", names.size(),
+                                   fmt::join(verdict.stalled_peers, ", "));
+  } else if (has_old_map) {
+    verdict.evidence =
+        fmt::format("it has sent statuses but received no map update for {:.0f} s", to_seconds(map_delay));
+  } else {
+    verdict.evidence = "no other host gets an answer at its address, or at its client_address";
+  }
   return verdict;
 }
 

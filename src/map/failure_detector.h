@@ -6,6 +6,7 @@
 // while the monitor is paused. Sans-I/O, and owned by the map service's thread.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <deque>
 #include <optional>
@@ -74,6 +75,13 @@ class FailureDetector {
     TimePoint expiry;  // Not a value of clock_: a report also ages during a pause of this monitor.
   };
 
+  // When a probe of one address, from another host, was last reported with each result. Values of clock_.
+  struct ProbeTimes {
+    Duration success_time = kNever;
+    Duration failure_time = kNever;
+    Duration no_answer_time = kNever;
+  };
+
   // What restarts when the daemon enters a state. Each Duration is a value of clock_.
   struct StateTimers {
     MapEpoch epoch;
@@ -87,9 +95,11 @@ class FailureDetector {
     std::optional<Duration> crash_time;
     std::optional<Duration> blame_time;
     std::optional<Duration> stall_time;
+    std::optional<Duration> unreachable_time;
     Duration last_stall_time{};  // When it last had an impaired path.
     Duration peer_heard_time = kNever;
-    Duration remote_peer_heard_time = kNever;  // By a peer on another host.
+    Duration remote_peer_heard_time = kNever;  // By a peer or a neighbor on another host.
+    std::array<ProbeTimes, 2> probe_times;     // Of its address, and of its client address.
     Duration unobserved_time = kNever;         // When such a peer's report could not have reached the leader.
   };
 
@@ -105,6 +115,8 @@ class FailureDetector {
     Duration last_report_time = kNever;       // The same, without late statuses.
     Duration report_start_time{};             // Of the first such status after the daemon was unheard.
     std::optional<Duration> disconnect_time;  // See DaemonStatus.is_disconnected.
+    Duration other_process_time =
+        kNever;  // Of the last status of another process with this name and address.
     StateTimers timers;
   };
 
@@ -121,6 +133,7 @@ class FailureDetector {
   void follow_map();
   void update_observation(const MapEntry& entry);
   void read_reports(const proto::DaemonStatus& message, DaemonIndex sender_index);
+  void read_neighbor_reports(const proto::DaemonStatus& message);
   [[nodiscard]] bool is_unheard(const Observation& observation) const;
   // Also true if only late statuses arrive, as when the monitors' packets do not reach the daemon.
   [[nodiscard]] bool lacks_reports(const Observation& observation) const;
@@ -137,7 +150,9 @@ class FailureDetector {
   void update_queries(const Evaluation& evaluation);
   [[nodiscard]] std::optional<Verdict> check_crash(DaemonIndex index, const Evaluation& evaluation);
   [[nodiscard]] std::optional<Verdict> check_silence(DaemonIndex index, const Evaluation& evaluation) const;
-  [[nodiscard]] std::optional<Verdict> check_stall(Observation& observation, const Finding& finding) const;
+  [[nodiscard]] bool has_unreachable_address(const Observation& observation, const DaemonNode& daemon) const;
+  [[nodiscard]] std::optional<Verdict> check_stall(Observation& observation, const DaemonNode& daemon,
+                                                   const Finding& finding) const;
   [[nodiscard]] std::optional<Verdict> check_recovery(const Observation& observation) const;
   [[nodiscard]] std::optional<Verdict> check_retirement(Observation& observation,
                                                         const Evaluation& evaluation) const;

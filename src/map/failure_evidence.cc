@@ -110,10 +110,15 @@ bool FailureDetector::has_current_status(const Observation& observation) const {
 void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint now) {
   advance_clock(now);
   const MapEntry* sender = map_.find_entry(status.name());
-  if (sender == nullptr || !is_status_of_entry(status, *sender)) return;
+  if (sender == nullptr) return;
   follow_map();
   const DaemonIndex index = indexes_.at(sender);
   Observation& observation = observations_[index];
+  if (!is_status_of_entry(status, *sender)) {
+    if (status.ip().empty() || (status.ip() == sender->address.ip && status.port() == sender->address.port))
+      observation.other_process_time = clock_;
+    return;
+  }
   // The daemon has changed its monitor, and the previous one passed this on late.
   if (observation.status && status.sequence() < observation.status->sequence) return;
   if (status.is_disconnected()) {
@@ -136,6 +141,7 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
                         .good_reports = std::move(previous.good_reports),
                         .expiry = now + kReportLifetime};
   read_reports(status, index);
+  read_neighbor_reports(status);
   if (status.is_stalled() && status.stall_cause() != proto::NETWORK)
     observation.status->stall_cause = static_cast<StallCause>(status.stall_cause());
   observation.disconnect_time.reset();
@@ -159,10 +165,32 @@ void FailureDetector::read_reports(const proto::DaemonStatus& message, DaemonInd
   });
   const HostIndex sender_host = observations_[sender_index].host;
   for (const Report& report : status.good_reports) {
-    if ((report.flags & kHeard) == 0) continue;
     Observation& peer = observations_[report.peer];
+    if ((report.flags & kReachable) != 0) peer.timers.probe_times[0].success_time = clock_;
+    if ((report.flags & kClientReachable) != 0) peer.timers.probe_times[1].success_time = clock_;
+    if ((report.flags & kHeard) == 0) continue;
     peer.timers.peer_heard_time = clock_;
     if (peer.host != sender_host) peer.timers.remote_peer_heard_time = clock_;
+  }
+}
+
+void FailureDetector::read_neighbor_reports(const proto::DaemonStatus& message) {
+  for (const proto::NeighborReport& report : message.neighbor_reports()) {
+    const auto index = peer_keys_.find_index(get_peer_key(report.name()));
+    if (!index) continue;
+    Observation& neighbor = observations_[*index];
+    StateTimers& timers = neighbor.timers;
+    ProbeTimes& times = timers.probe_times.at(report.is_client_address() ? 1 : 0);
+    if (report.result() == proto::NeighborReport::REACHED) {
+      times.success_time = clock_;
+      // An answer has only a name, so it may be that of a process that is retired, or cannot boot.
+      if (clock_ - neighbor.other_process_time >= map_.get_settings().status_timeout)
+        timers.peer_heard_time = timers.remote_peer_heard_time = clock_;
+    }
+    if (message.is_late() || MapEpoch{message.map_epoch()} < std::max(timers.epoch, neighbor.address_epoch))
+      continue;
+    if (report.result() == proto::NeighborReport::FAILED) times.failure_time = clock_;
+    if (report.result() == proto::NeighborReport::NO_ANSWER) times.no_answer_time = clock_;
   }
 }
 

@@ -22,6 +22,8 @@ inline constexpr Duration kRefusalRepeatDelay = std::chrono::milliseconds(650);
 inline constexpr Duration kHeardThreshold = std::chrono::seconds(3);
 // The peers that a daemon observes closely.
 inline constexpr std::size_t kObservedPeerCount = 16;
+// The other hosts that probe a daemon's addresses without a session.
+inline constexpr std::size_t kNeighborHostCount = 3;
 
 // Daemon and leader. After an outage, every session has reconnected within this time.
 inline constexpr Duration kWitnessHoldTime = std::chrono::seconds(10);

@@ -33,6 +33,7 @@ struct DaemonSlot {
   bool is_wrong_address_in_use = false;  // Another name answers there, and dials do not time out.
   // Each counts overlapping faults.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
+  int mute_listener_count = 0;  // Its listeners accept, and never answer.
   int update_loss_count = 0;    // Its path from the monitors passes handshakes and no map update.
   int full_disk_count = 0;
   std::vector<std::unique_ptr<DaemonProcess>> processes;  // The dead ones too, oldest first.
@@ -64,9 +65,12 @@ class DaemonProcess final : public AgentHost {
   // How long its oldest message for that peer has waited, not counting the time before this process's last
   // pause.
   [[nodiscard]] Duration get_message_wait(std::size_t peer_index) const;
+  // Whether a connect succeeds. The listener may still not answer.
   [[nodiscard]] bool can_open_connection(std::size_t peer_index, bool is_client_address) const;
   [[nodiscard]] bool is_observing(std::size_t peer_index) const { return peers_[peer_index].is_observed; }
-  [[nodiscard]] bool has_reached_client_network() const { return has_reached_client_network_; }
+  [[nodiscard]] bool has_reached_network(bool is_client_network) const {
+    return reached_kinds_.contains(is_client_network ? AddressKind::client : AddressKind::peer);
+  }
   // Whether a monitor has answered its latest statuses.
   [[nodiscard]] bool has_monitor_contact() const {
     return environment_.get_time() - heartbeat_time_ < 1500ms;
@@ -154,7 +158,7 @@ class DaemonProcess final : public AgentHost {
   bool is_alive_ = true;
   bool has_closed_sockets_ = false;
   bool is_joined_ = false;
-  bool has_reached_client_network_ = false;
+  std::set<AddressKind> reached_kinds_;
   bool has_reported_overload_ = false;
   int pause_count_ = 0;
   Duration running_time_{};

@@ -12,6 +12,8 @@ constexpr Duration kIdleKeepaliveInterval = 20s;
 constexpr Duration kReplacementAge = 1500ms;
 constexpr Duration kCloseAge = kConnectionTimeout - kKeepaliveInterval;
 constexpr Duration kMaxIdleDialDelay = 2s;
+// For an observed peer whose kernel has received the query, if there are several.
+constexpr Duration kAnswerTimeout = 8s;
 constexpr std::uint64_t kMessageBytes = 4096;
 
 }  // namespace
@@ -81,6 +83,7 @@ ProbeResult DaemonProcess::run_probe(const AddressProbe& probe) const {
   const bool can_connect = probe.kind == AddressKind::source
                                ? can_reach_host(peer_index)
                                : can_open_connection(peer_index, is_client_address);
+  if (can_connect && slot.mute_listener_count > 0) return ProbeResult::no_answer;
   if (can_connect && std::ranges::any_of(slot.processes, is_answering)) return ProbeResult::reached;
   return probe.kind == AddressKind::peer && has_other_name_at_address(peer_index) ? ProbeResult::other_name
                                                                                   : ProbeResult::failed;
@@ -96,14 +99,21 @@ void DaemonProcess::run_probes() {
   AddressChecker& checker = agent_.get_address_checker();
   for (const AddressProbe& probe : checker.take_probes()) {
     const ProbeResult result = run_probe(probe);
-    has_reached_client_network_ |= probe.kind == AddressKind::client && result == ProbeResult::reached;
-    probe_results_.emplace(running_time_ + (result == ProbeResult::failed ? kProbeTimeout : kStep),
-                           std::pair(probe, result));
+    if (result == ProbeResult::reached) reached_kinds_.insert(probe.kind);
+    Duration delay =
+        result == ProbeResult::failed || result == ProbeResult::no_answer ? kProbeTimeout : kStep;
+    if (result == ProbeResult::no_answer && !probe.is_for_neighbor) delay = kAnswerTimeout;
+    probe_results_.emplace(running_time_ + delay, std::pair(probe, result));
   }
-  while (!probe_results_.empty() && probe_results_.begin()->first <= running_time_) {
-    const auto [probe, result] = probe_results_.extract(probe_results_.begin()).mapped();
-    checker.handle_probe_result(probe, result);
-  }
+  std::erase_if(probe_results_, [&](const auto& item) {
+    auto [probe, result] = item.second;
+    // A listener that recovers answers the queries that have waited.
+    const bool has_recovered = result == ProbeResult::no_answer && run_probe(probe) == ProbeResult::reached;
+    if (!has_recovered && item.first > running_time_) return false;
+    if (result == ProbeResult::no_answer && !probe.is_for_neighbor) result = ProbeResult::failed;
+    checker.handle_probe_result(probe, has_recovered ? ProbeResult::reached : result);
+    return true;
+  });
 }
 
 // Each frame also says how much data has arrived.
@@ -167,7 +177,7 @@ void DaemonProcess::dial_peer(std::size_t peer_index) {
        (can_reach_address(peer_index) && has_power && !has_listener(peer_index, peer.port)));
   if (!std::exchange(peer.is_dial_refused, is_refused) && is_refused)
     agent_.handle_refused_dial(slot.name, peer.incarnation, get_local_time());
-  if (!can_reach_address(peer_index)) return;
+  if (!can_reach_address(peer_index) || slot.mute_listener_count > 0) return;
   for (const auto& remote : slot.processes) {
     if (!remote->is_running() || !remote->is_joined_ || remote->port_ != peer.port) continue;
     if (remote->incarnation_ < peer.lowest_accepted) continue;

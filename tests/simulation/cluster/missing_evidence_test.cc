@@ -39,5 +39,53 @@ TEST_P(ClusterScenarioTest, PauseOfThirtySecondsDoesNotRetireADaemonThatHasLongB
   EXPECT_TRUE(wait_until_state(0, DaemonState::retired, 50s));
 }
 
+TEST_P(ClusterScenarioTest, DaemonWithoutSessionsIsStalledWhileAnAddressOfItFails) {
+  for (const std::size_t host_count : {2, 8}) {
+    for (const PathFault kind : {PathFault::dropped_dials, PathFault::client_dials}) {
+      start_cluster({.host_count = host_count, .peer_percent = 0, .has_client_network = true});
+      world->add_host_fault({0, kind, Direction::incoming}, 2min);
+      world->run_for(14s);
+      EXPECT_EQ(list_stalled_daemons(), make_indexes(3));
+      world->run_for(2min - 14s);
+      EXPECT_EQ(count_mark_downs(), 0);
+      world->require_convergence();
+      ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+    }
+  }
+}
+
+TEST_P(ClusterScenarioTest, HostWithoutSessionsThatIsCutOnlyFromTheMonitorsStaysUp) {
+  for (const std::size_t host_count : {2, 8}) {
+    start_cluster({.host_count = host_count, .peer_percent = 0});
+    world->cut_host(0, Scope::monitors, 10min);
+    world->run_for(6min);
+    EXPECT_EQ(count_mark_downs(), 0);
+    world->kill_daemon(0, true);
+    EXPECT_TRUE(wait_until_state(0, DaemonState::down));
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
+TEST_P(ClusterScenarioTest, DaemonsThatNeverHadARouteToEachOtherAreHealthy) {
+  create_world({.peer_percent = 0});
+  for (std::size_t host = 0; host < 5; ++host) world->add_host_fault({host}, 1h);
+  world->start_all_daemons();
+  world->require_convergence();
+  EXPECT_FALSE(world->run_until([&] { return !world->is_healthy(); }, 1min));
+}
+
+// The World requires the cluster to be unhealthy within 15 s, whatever the phase of the observers' probes.
+TEST_P(ClusterScenarioTest, ListenersThatNeverAnswerMakeTheClusterUnhealthy) {
+  for (Duration offset{}; offset < 8s; offset += 1s) {
+    start_cluster({.host_count = 3});
+    world->run_for(offset);
+    for (const std::size_t index : {0, 3}) world->mute_listeners(index, 30s);
+    world->run_for(14s);
+    EXPECT_FALSE(world->is_healthy());
+    world->run_for(16s);
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace seqlink::cluster::simulation

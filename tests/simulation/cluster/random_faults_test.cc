@@ -164,7 +164,7 @@ class RandomRun {
   }
 
   void inject_network_fault() {
-    const std::size_t kind = environment_.draw_index(8);
+    const std::size_t kind = environment_.draw_index(9);
     if (kind < 4) return inject_fault_matrix();
     const std::size_t index = environment_.draw_index(world_.get_daemon_count());
     const std::size_t host_index = index / topology_.daemons_per_host;
@@ -176,6 +176,9 @@ class RandomRun {
     if (kind == 4) {
       world_.get_slot(index).is_wrong_address_in_use = environment_.draw_boolean();
       world_.make_address_wrong(index, duration);
+    } else if (kind == 8) {
+      for (std::size_t count = 1 + environment_.draw_index(3); count > 0; --count)
+        world_.mute_listeners(environment_.draw_index(world_.get_daemon_count()), duration);
     } else if (kind == 5) {
       world_.reject_host_dials(host_index, duration);
     } else {

@@ -195,6 +195,7 @@ void World::record_monitor_health() {
 void World::check_detection() {
   const TimePoint now = environment_.get_time();
   record_monitor_health();
+  if (!is_healthy()) unhealthy_time_ = now;
   std::size_t running_count = 0;
   Duration bound = kLivenessBound;
   for (const auto& [name, entry] : get_map().get_entries()) {
@@ -228,8 +229,11 @@ void World::check_detection() {
     const DaemonSlot& slot = slots_[parse_name_index(name)];
     record_isolation(slot, *process);
     check_stalled_messages(slot, *process);
-    check_address(slot, false);
-    if (slot.has_client_address) check_address(slot, true);
+    for (const bool is_client_address : {false, true}) {
+      if (is_client_address && !slot.has_client_address) continue;
+      check_address(slot, is_client_address);
+      check_address_without_sessions(slot, is_client_address);
+    }
   }
 }
 
@@ -270,7 +274,25 @@ void World::check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& 
   }
 }
 
-// An address can be checked only from another host that has a session with the daemon.
+// It takes another host, whose daemons have each shown that they have a route to that network.
+void World::check_address_without_sessions(const DaemonSlot& slot, bool is_client_address) {
+  const TimePoint now = environment_.get_time();
+  TimePoint& answer_time = records_[slot.index].answer_times.at(is_client_address ? 1 : 0);
+  const auto may_get_answer = [&](const DaemonSlot& other) {
+    if (other.host == slot.host) return false;
+    const MapEntry* entry = get_map().find_entry(other.name);
+    const DaemonProcess* process = entry == nullptr ? nullptr : find_process(*entry);
+    return process == nullptr || !process->has_reached_network(is_client_address) ||
+           (slot.mute_listener_count == 0 && process->can_open_connection(slot.index, is_client_address));
+  };
+  if (topology_.host_count == 1 || std::ranges::any_of(slots_, may_get_answer)) answer_time = now;
+  environment_.require_invariant(
+      now - std::max({answer_time, unhealthy_time_, records_[slot.index].up_time}) <= kUnhealthyBound,
+      "no host has had an answer at the {} of {} for 15 s, and the cluster is healthy",
+      is_client_address ? "client address" : "address", slot.name);
+}
+
+// Here only the hosts that have a session with the daemon count.
 void World::check_address(const DaemonSlot& slot, bool is_client_address) {
   const TimePoint now = environment_.get_time();
   TimePoint& reachable_time = records_[slot.index].reachable_times.at(is_client_address ? 1 : 0);
@@ -282,7 +304,7 @@ void World::check_address(const DaemonSlot& slot, bool is_client_address) {
     reachable_time = std::max(reachable_time, records_[peer_index].up_time);  // Its evidence restarts.
     has_observer |= peer.is_observing(slot.index) &&
                     peer.get_connected_duration(slot.index, get_entry(slot.index)) > 0s &&
-                    (!is_client_address || peer.has_reached_client_network());
+                    (!is_client_address || peer.has_reached_network(true));
   }
   if (!has_observer) reachable_time = now;
   const TimePoint start =

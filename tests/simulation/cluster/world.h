@@ -67,6 +67,7 @@ class World {
   void add_host_fault(const HostFault& fault, Duration duration);
   // Its connections also close, so that it has to dial. By itself, this justifies no mark-down.
   void reject_host_dials(std::size_t host_index, Duration duration);
+  void mute_listeners(std::size_t index, Duration duration);
   void make_address_wrong(std::size_t index, Duration duration);
   // Closes its connections with peers and monitors. By itself, this justifies no mark-down.
   void abort_connections(std::size_t index);
@@ -108,6 +109,7 @@ class World {
     TimePoint down_time;
     TimePoint up_time;
     std::array<TimePoint, 2> reachable_times;  // Of its address and its client address.
+    std::array<TimePoint, 2> answer_times;     // The same from any other host, with or without a session.
     TimePoint last_running_time;               // Of the process in the map.
   };
 
@@ -127,6 +129,7 @@ class World {
   void record_isolation(const DaemonSlot& slot, const DaemonProcess& process);
   void check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& process);
   void check_address(const DaemonSlot& slot, bool is_client_address);
+  void check_address_without_sessions(const DaemonSlot& slot, bool is_client_address);
   [[nodiscard]] const DaemonProcess* find_process(const map::MapEntry& entry) const;
 
   Environment environment_;
@@ -139,7 +142,8 @@ class World {
   TimePoint monitor_fault_end_time_;  // Includes cuts between daemons and monitors.
   TimePoint monitor_contact_time_;    // When a monitor last answered any daemon.
   TimePoint no_quorum_time_;          // When the monitors last could not commit, which is unhealthy.
-  TimePoint unheard_time_;            // The latest of any DaemonRecord.
+  TimePoint unhealthy_time_;
+  TimePoint unheard_time_;  // The latest of any DaemonRecord.
   // For each host, and each other host with a fault toward only some hosts, including that one.
   std::map<std::size_t, std::map<std::size_t, TimePoint>> partial_fault_end_times_;
   MonitorGroup monitors_;

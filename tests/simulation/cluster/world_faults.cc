@@ -136,6 +136,11 @@ void World::make_address_wrong(std::size_t index, Duration duration) {
   increment_for(slots_[index].wrong_address_count, duration);
 }
 
+void World::mute_listeners(std::size_t index, Duration duration) {
+  record_daemon_fault(index, duration);
+  increment_for(slots_[index].mute_listener_count, duration);
+}
+
 // The monitors take the close as their latest evidence until the daemon reaches one of them again.
 void World::abort_connections(std::size_t index) {
   get_process(index).abort_connections();

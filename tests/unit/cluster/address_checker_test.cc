@@ -60,6 +60,26 @@ TEST(AddressCheckerTest, AddressIsWrongOnlyIfItFailsAfterTheSourceIpHasAnswered)
   EXPECT_EQ(run_probes(), map::kUnreachable | map::kMisaddressed);
 }
 
+TEST(AddressCheckerTest, ClientAddressIsUnreachableOnlyInANetworkThatHasAnswered) {
+  std::vector<map::MapEntry> entries;
+  for (const char* name : {"daemon.1", "daemon.2", "daemon.3"})
+    entries.push_back({{.name = name, .client_address = Address{"192.0.2.1", 7300}}});
+  AddressChecker checker;
+  const TimePoint now = TimePoint() + 1h;
+  std::vector<AddressChecker::ObservedPeer> peers;
+  peers.reserve(entries.size());
+  for (const map::MapEntry& entry : entries)
+    peers.push_back({.entry = &entry, .is_heard = true, .is_queried = true});
+  checker.set_peers(peers, now);
+  for (AddressProbe& probe : checker.take_probes()) {
+    probe.network = probe.peer_name == "daemon.3" ? "another rack" : "this rack";
+    const bool is_reached = probe.kind == AddressKind::peer || probe.peer_name == "daemon.1";
+    checker.handle_probe_result(probe, is_reached ? ProbeResult::reached : ProbeResult::failed);
+  }
+  EXPECT_EQ(checker.get_flags("daemon.2", now), map::kReachable | map::kClientUnreachable);
+  EXPECT_EQ(checker.get_flags("daemon.3", now), map::kReachable);
+}
+
 TEST(AddressCheckerTest, PeerOfThePreviousReleaseGetsNoNameQuery) {
   for (const std::string version : {"0.2.0", "0.3.0"}) {
     const map::MapEntry entry{{.name = "daemon.1", .address = {"192.0.2.1", 7000}, .version = version}};

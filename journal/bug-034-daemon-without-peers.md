@@ -1,0 +1,23 @@
+# Bug 34: a daemon without daemon sessions had no observer
+
+**Found by** the tester of the cluster library, a model.
+
+**Symptom.** A firewall drops the packets to the port of a daemon that serves only clients. The cluster stays healthy without end.
+If such a daemon is cut only from the monitors, it is marked down and retired, which resets its clients' working sessions.
+
+**Cause.** Observers were chosen only among the application's sessions.
+
+**Fix.** The daemons form a ring by the hashes of their names. Each is probed every 3 s by its nearest predecessors on 3 other hosts.
+An answer counts as contact. A daemon is `stalled` if probes of one address fail, and no host has reported a success for 8 s.
+
+These results stay out of the graph from which the leader assigns blame, so they can prevent a mark-down and never cause one. No work
+may depend on such a path: daemons that only serve clients need no route to each other. So a failure counts only once the prober has
+had an answer from that network. An answer has only a name, so it is no contact while another process of that name and address sends statuses.
+
+**Tests.** `DaemonWithoutSessionsIsStalledWhileAnAddressOfItFails`, `HostWithoutSessionsThatIsCutOnlyFromTheMonitorsStaysUp`,
+`DaemonsThatNeverHadARouteToEachOtherAreHealthy` and `NeighborSelectionTest`. The simulator checks every daemon's addresses from all hosts now.
+
+**Cost.** On average one more connection a second for each daemon and address, and one pass over the map in each second with a new epoch.
+
+**Not covered.** A cluster on one host. A port that has never worked, if its probers reach nobody else in that network. Daemons of
+release 0.3.0 probe no neighbors, and those of 0.2.0 are not probed either.

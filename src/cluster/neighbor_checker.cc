@@ -1,0 +1,69 @@
+#include "cluster/neighbor_checker.h"
+
+#include "map/timing.h"
+
+namespace seqlink::cluster {
+namespace {
+
+using map::proto::NeighborReport;
+
+// An address that answers is probed in every third status interval. One that fails is probed without a delay.
+constexpr Duration kMinProbeInterval = map::kStatusInterval * 5 / 2;
+
+std::optional<Address> get_address(const map::MapEntry& entry, AddressKind kind) {
+  return kind == AddressKind::client ? entry.client_address : entry.address;
+}
+
+}  // namespace
+
+bool NeighborChecker::Target::is_current(AddressKind kind) const {
+  return entry != nullptr && entry->incarnation == incarnation && get_address(*entry, kind) == address;
+}
+
+std::vector<AddressProbe> NeighborChecker::schedule_probes(const std::vector<const map::MapEntry*>& neighbors,
+                                                           TimePoint now) {
+  auto previous_targets = std::exchange(targets_, {});
+  std::vector<AddressProbe> probes;
+  for (const map::MapEntry* entry : neighbors) {
+    for (const AddressKind kind : {AddressKind::peer, AddressKind::client}) {
+      const std::optional<Address> address = get_address(*entry, kind);
+      if (!address || !supports_name_query(*entry)) continue;
+      const std::pair key(entry->name, kind);
+      targets_.insert(previous_targets.extract(key));
+      Target& target = targets_[key];
+      if (!target.is_current(kind))
+        target = {.entry = entry, .address = *address, .incarnation = entry->incarnation};
+      const bool has_failed =
+          target.result == NeighborReport::FAILED || target.result == NeighborReport::NO_ANSWER;
+      if (target.is_probing || (!has_failed && now - target.probe_time < kMinProbeInterval)) continue;
+      target.is_probing = true;
+      target.probe_time = now;
+      probes.push_back(
+          {.peer_name = entry->name, .address = *address, .kind = kind, .is_for_neighbor = true});
+    }
+  }
+  return probes;
+}
+
+void NeighborChecker::record_result(const AddressProbe& probe, NeighborReport::Result result) {
+  const auto found = targets_.find({probe.peer_name, probe.kind});
+  if (found == targets_.end()) return;
+  Target& target = found->second;
+  if (target.address != probe.address || !std::exchange(target.is_probing, false)) return;
+  target.result = result;
+  target.result_time = target.probe_time;
+}
+
+void NeighborChecker::add_reports(map::proto::DaemonStatus& status, TimePoint now) const {
+  for (const auto& [key, target] : targets_) {
+    const bool is_expired =
+        target.result == NeighborReport::REACHED && now - target.result_time >= map::kHeardThreshold;
+    if (target.result == NeighborReport::UNKNOWN || is_expired || !target.is_current(key.second)) continue;
+    NeighborReport& report = *status.add_neighbor_reports();
+    report.set_name(key.first);
+    report.set_is_client_address(key.second == AddressKind::client);
+    report.set_result(target.result);
+  }
+}
+
+}  // namespace seqlink::cluster
