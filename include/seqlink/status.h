@@ -82,6 +82,8 @@ struct SessionStatus {
   std::uint64_t inbox_bytes = 0;        // Received and not yet released by the application.
   std::uint64_t send_credit_bytes = 0;  // What the peer allows this side to send now.
   Duration round_trip_time{};           // The kernel's estimate for the active connection.
+  // What the active connection's kernel has received, plus what the peer's has acknowledged.
+  std::uint64_t transferred_bytes = 0;
   std::string remote_ip;  // Of the active connection. If the peer dialed, it can differ from peer_address.
   // Time without a frame from the peer, across sessions, less any time that this process was paused.
   // It counts from the opening of the session if that is later.

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "messenger/runtime.h"
+#include "transport/send_rate.h"
 #include "transport/socket.h"
 
 namespace seqlink::detail {
@@ -76,7 +77,9 @@ std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
   status.peer_address = address_;
   if (active_ != nullptr && include_round_trip_time) {
     const int socket = active_->connection.get_socket();
-    status.round_trip_time = transport::get_round_trip_time(socket);
+    const transport::SendRate rate = transport::get_send_rate(socket);
+    status.round_trip_time = rate.round_trip_time;
+    status.transferred_bytes = rate.acked_bytes + rate.received_bytes;
     status.remote_ip = transport::get_remote_address(socket).value_or(Address{}).ip;
   }
   return status;

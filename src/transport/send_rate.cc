@@ -30,7 +30,8 @@ SendRate get_send_rate(int socket) {
           .sent_segment_count = info.tcpi_data_segs_out,
           .retransmitted_segment_count = info.tcpi_total_retrans,
           .is_losing_packets = info.tcpi_ca_state != TCP_CA_Open,
-          .acked_bytes = info.tcpi_bytes_acked};
+          .acked_bytes = info.tcpi_bytes_acked,
+          .received_bytes = info.tcpi_bytes_received};
 }
 
 }  // namespace seqlink::transport

@@ -18,7 +18,8 @@ struct SendRate {
   std::uint64_t sent_segment_count = 0;
   std::uint64_t retransmitted_segment_count = 0;
   bool is_losing_packets = false;
-  std::uint64_t acked_bytes = 0;  // Since the connection was made.
+  std::uint64_t acked_bytes = 0;     // Since the connection was made.
+  std::uint64_t received_bytes = 0;  // Likewise.
 
   // It sends far less than a segment in each round trip, on a path that has no queue and no loss any more.
   [[nodiscard]] bool is_collapsed() const;

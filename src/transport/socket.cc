@@ -146,8 +146,6 @@ bool has_connect_ended(int socket) {
 Result<Address> get_local_address(int socket) { return query_address(socket, &::getsockname); }
 Result<Address> get_remote_address(int socket) { return query_address(socket, &::getpeername); }
 
-Duration get_round_trip_time(int socket) { return std::chrono::microseconds(get_tcp_info(socket).tcpi_rtt); }
-
 Duration get_receive_idle_time(int socket) {
   return std::chrono::milliseconds(get_tcp_info(socket).tcpi_last_data_recv);
 }

@@ -18,7 +18,6 @@ namespace seqlink::transport {
 [[nodiscard]] bool has_connect_ended(int socket);
 [[nodiscard]] Result<Address> get_local_address(int socket);
 [[nodiscard]] Result<Address> get_remote_address(int socket);
-[[nodiscard]] Duration get_round_trip_time(int socket);
 // Written to the socket, and not acknowledged by the peer's kernel.
 [[nodiscard]] std::size_t count_unacked_bytes(int socket);
 [[nodiscard]] std::uint32_t count_retransmissions(int socket);
