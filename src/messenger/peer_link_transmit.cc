@@ -96,7 +96,8 @@ std::optional<session::TcpStatus> PeerLink::get_tcp_status(session::ConnectionId
       .written_bytes = active_->written_bytes,
       .unacked_bytes = transport::count_unacked_bytes(socket),
       .retransmission_count = transport::count_retransmissions(socket),
-      .min_round_trip_time = peer_.get_min_round_trip_time()};
+      .min_round_trip_time = peer_.get_min_round_trip_time(),
+      .accepted_bytes = peer_.get_accepted_bytes()};
 }
 
 void PeerLink::grant_batch(session::ConnectionId id, std::size_t byte_budget) {

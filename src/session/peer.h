@@ -158,6 +158,10 @@ class Peer {
   // waits for one, and the host then asks its ReplayScheduler. The host calls this after any other call.
   [[nodiscard]] bool take_budget_request();
   void set_byte_budget(std::size_t bytes);
+  // With an estimate for each message's frame.
+  [[nodiscard]] std::uint64_t get_accepted_bytes() const {
+    return counters_.payload_bytes_accepted + counters_.messages_accepted * wire::kMaxDataOverheadBytes;
+  }
   [[nodiscard]] Duration get_min_round_trip_time() const {
     return min_round_trip_time_.value_or(Duration::zero());
   }

@@ -11,15 +11,21 @@ constexpr std::size_t kMinBatchBytes = 4 << 10;
 constexpr std::size_t kMaxBatchBytes = 1 << 20;
 // A batch is late after this and two round trips. It is Linux's shortest retransmission timeout.
 constexpr Duration kBatchTimeout = std::chrono::milliseconds(200);
+// A retransmission at this age is the second. Two more losses of that packet would end its connection.
+constexpr Duration kRepeatedLossAge = 3 * kBatchTimeout;
 // Every connection makes progress, however small the window is.
 constexpr Duration kMaxBatchWait = std::chrono::seconds(2);
 // The kernel has no event for an acknowledgement, so a batch is polled at an eighth of its age.
 constexpr Duration kMinCheckInterval = std::chrono::milliseconds(1);
 constexpr int kCheckIntervalDivisor = 8;
 constexpr std::size_t kBatchGrowthDivisor = 8;
-// The window is stable when under 2% of the batches lose a packet. At 11%, some connection loses the same
+// The window is stable when under 1% of the batches lose a packet. At 11%, some connection loses the same
 // packet often enough to time out.
-constexpr std::size_t kWindowGrowthDivisor = 64;
+constexpr std::size_t kWindowGrowthDivisor = 128;
+constexpr Duration kTrafficInterval = std::chrono::seconds(1);
+// What a replay must write for each byte of new messages, and what a doubled window must gain in throughput.
+constexpr double kMinGain = 1.25;
+constexpr std::size_t kMinWindowDecayDivisor = 8;
 
 }  // namespace
 
@@ -34,8 +40,13 @@ void ReplayScheduler::update_batches(TimePoint now) {
   // What an earlier replay measured is outdated.
   if (now - std::exchange(last_update_at_, now) > kMaxBatchWait && sending_.empty()) {
     window_bytes_ = kInitialWindowBytes;
+    min_window_bytes_ = kInitialBatchBytes;
     is_in_slow_start_ = true;
+    traffic_ = {.started_at = now};
+    was_behind_ = false;
+    rate_before_raise_.reset();
   }
+  update_min_window(now);
   std::vector<Request> requests;
   {
     const MutexLock lock(mutex_);
@@ -50,8 +61,10 @@ void ReplayScheduler::update_batches(TimePoint now) {
   });
   while (!queued_.empty()) {
     const PacedLink::Flow& flow = queued_.front()->flow_;
-    const std::size_t share_bytes = window_bytes_ / (queued_.size() + sending_.size());
-    const std::size_t bytes = std::min(flow.next_batch_bytes, std::max(kInitialBatchBytes, share_bytes));
+    const std::size_t flow_count = queued_.size() + sending_.size();
+    const std::size_t bytes =
+        std::max(std::min(flow.next_batch_bytes, std::max(kInitialBatchBytes, window_bytes_ / flow_count)),
+                 (min_window_bytes_ - kInitialBatchBytes) / flow_count);
     if (used_window_bytes_ + bytes > window_bytes_ && now < flow.queued_at + kMaxBatchWait) break;
     start_batch(queued_.front(), bytes, now);
     queued_.pop_front();
@@ -60,6 +73,29 @@ void ReplayScheduler::update_batches(TimePoint now) {
   next_deadline_ = queued_.empty() ? TimePoint::max() : queued_.front()->flow_.queued_at + kMaxBatchWait;
   for (const LinkPointer& link : sending_)
     next_deadline_ = std::min(next_deadline_, link->flow_.batch->next_check_at);
+}
+
+void ReplayScheduler::update_min_window(TimePoint now) {
+  if (now < traffic_.started_at + kTrafficInterval) return;
+  const Traffic traffic = std::exchange(traffic_, {.started_at = now});
+  const auto written_bytes = static_cast<double>(traffic.written_bytes);
+  const double rate = written_bytes / std::chrono::duration<double>(now - traffic.started_at).count();
+  const std::optional<double> previous_rate = std::exchange(rate_before_raise_, std::nullopt);
+  const bool is_behind = written_bytes < kMinGain * static_cast<double>(traffic.accepted_bytes);
+  const bool stays_behind = std::exchange(was_behind_, is_behind) && is_behind;
+  const bool has_gained = previous_rate && rate > kMinGain * *previous_rate;
+  if ((stays_behind || has_gained) && traffic.lost_count > traffic.delayed_count) {
+    // At this size, no flow is paced any more.
+    const std::size_t max_bytes = 2 * kMaxBatchBytes * (queued_.size() + sending_.size() + 1);
+    min_window_bytes_ = std::min(2 * min_window_bytes_, max_bytes);
+    window_bytes_ = std::max(window_bytes_, min_window_bytes_);
+    rate_before_raise_ = rate;
+  } else {
+    // A raise that gained nothing is undone.
+    const std::size_t decrease_bytes =
+        min_window_bytes_ / (previous_rate && !has_gained ? 2 : kMinWindowDecayDivisor);
+    min_window_bytes_ = std::max(kInitialBatchBytes, min_window_bytes_ - decrease_bytes);
+  }
 }
 
 void ReplayScheduler::handle_request(const Request& request, TimePoint now) {
@@ -82,14 +118,20 @@ bool ReplayScheduler::check_batch(PacedLink& link, TimePoint now) {
   PacedLink::Batch& batch = *flow.batch;
   const std::optional<TcpStatus> status = link.get_tcp_status(flow.connection);
   if (!status) return true;
+  if (const std::optional<TcpStatus> previous = std::exchange(flow.last_status, status)) {
+    traffic_.accepted_bytes += status->accepted_bytes - previous->accepted_bytes;
+    traffic_.written_bytes += status->written_bytes - previous->written_bytes;
+  }
   // The age starts here and is judged only while bytes are unacknowledged, so a delay of this thread does not
   // count.
   if (!batch.first_check_at) {
     batch.first_check_at = now;
     batch.retransmission_count = status->retransmission_count;
   }
+  batch.has_retransmission |= status->retransmission_count != batch.retransmission_count;
   if (!batch.end_offset && !status->has_output) batch.end_offset = status->written_bytes;
   if (batch.end_offset && status->written_bytes - *batch.end_offset >= status->unacked_bytes) {
+    if (batch.is_late) ++(batch.has_retransmission ? traffic_.lost_count : traffic_.delayed_count);
     if (batch.is_late || !flow.has_request) return true;
     flow.next_batch_bytes = batch.bytes + batch.bytes / (flow.is_in_slow_start ? 1 : kBatchGrowthDivisor);
     if (batch.is_limited_by_window || is_window_full_)
@@ -107,7 +149,8 @@ bool ReplayScheduler::check_batch(PacedLink& link, TimePoint now) {
   }
   if (std::exchange(batch.retransmission_count, status->retransmission_count) !=
       status->retransmission_count) {
-    window_bytes_ = std::max(window_bytes_, kInitialBatchBytes + batch.bytes) - batch.bytes;
+    const std::size_t decrease_bytes = std::max(batch.bytes, age >= kRepeatedLossAge ? window_bytes_ / 2 : 0);
+    window_bytes_ = std::max(window_bytes_, min_window_bytes_ + decrease_bytes) - decrease_bytes;
     is_in_slow_start_ = false;
   }
   return false;

@@ -7,6 +7,9 @@
 // batches share. The peer's kernel acknowledges, so a peer that waits for a CPU does not look like a full
 // link.
 //
+// A path can also lose packets while it is idle. So the window has a minimum, which doubles while losses
+// without a queue keep the backlog from shrinking, and then for as long as that raises the throughput.
+//
 // Sans-I/O. request_batch is thread-safe. One thread at a time calls the rest, and holds no link's lock.
 #pragma once
 
@@ -27,6 +30,7 @@ struct TcpStatus {
   std::uint64_t unacked_bytes = 0;
   std::uint64_t retransmission_count = 0;
   Duration min_round_trip_time{};
+  std::uint64_t accepted_bytes = 0;  // Of all messages that the application has sent to this peer.
 };
 
 // A Peer's host, as the scheduler sees it. Both functions ignore a connection that is no longer active.
@@ -45,8 +49,9 @@ class PacedLink {
   struct Batch {
     std::size_t bytes = 0;
     bool is_limited_by_window = false;
-    bool is_late = false;                     // It then no longer counts in the window.
-    std::uint64_t retransmission_count = 0;   // Of the connection. Later ones have not shrunk the window.
+    bool is_late = false;                    // It then no longer counts in the window.
+    std::uint64_t retransmission_count = 0;  // Of the connection. Later ones have not shrunk the window.
+    bool has_retransmission = false;
     std::optional<std::uint64_t> end_offset;  // In the TCP stream, once it is written.
     std::optional<TimePoint> first_check_at;
     TimePoint next_check_at;
@@ -58,6 +63,7 @@ class PacedLink {
     bool is_in_slow_start = true;
     bool has_request = false;
     TimePoint queued_at;
+    std::optional<TcpStatus> last_status;
     std::optional<Batch> batch;  // Exactly while the link is in ReplayScheduler::sending_.
   };
 
@@ -88,6 +94,17 @@ class ReplayScheduler {
 
   static constexpr std::size_t kInitialWindowBytes = 4 * kInitialBatchBytes;
 
+  // The bytes of all flows in one interval.
+  struct Traffic {
+    TimePoint started_at;
+    std::uint64_t accepted_bytes = 0;
+    std::uint64_t written_bytes = 0;
+    // Late batches, with and without a retransmission. The second kind has waited in a queue.
+    std::size_t lost_count = 0;
+    std::size_t delayed_count = 0;
+  };
+
+  void update_min_window(TimePoint now);
   void handle_request(const Request& request, TimePoint now);
   // Returns true if the batch has ended.
   [[nodiscard]] bool check_batch(PacedLink& link, TimePoint now);
@@ -101,6 +118,10 @@ class ReplayScheduler {
   std::deque<LinkPointer> queued_;  // They have a request and no batch. Oldest first.
   std::vector<LinkPointer> sending_;
   std::size_t window_bytes_ = kInitialWindowBytes;
+  std::size_t min_window_bytes_ = kInitialBatchBytes;
+  Traffic traffic_;
+  bool was_behind_ = false;                  // In the last interval.
+  std::optional<double> rate_before_raise_;  // If the last interval has ended with a raise of that minimum.
   std::size_t used_window_bytes_ = 0;
   bool is_window_full_ = false;  // After the last update. An unused window does not grow.
   bool is_in_slow_start_ = true;

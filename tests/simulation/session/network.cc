@@ -94,7 +94,8 @@ void Network::transmit_record(Socket& target, std::uint64_t end_offset, Duration
   const std::size_t fitted_bytes = drop_rule_ == DropRule::record_must_fit ? record->frames.size() : 0;
   if (const TimePoint* idle_at = find_link_idle_time(source_index, target_index);
       idle_at != nullptr &&
-      *idle_at + get_transmit_time(source_index, fitted_bytes) - now > options_.max_link_delay) {
+      (*idle_at + get_transmit_time(source_index, fitted_bytes) - now > options_.max_link_delay ||
+       (loss_percent_ > 0 && scheduler_.draw_percent(loss_percent_)))) {
     ++drop_count_;
     return scheduler_.schedule_step(retransmission_timeout, [=, this, &target] {
       ++target.remote->retransmission_count;

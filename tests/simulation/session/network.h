@@ -81,6 +81,8 @@ class Network {
                                          std::size_t bytes);
   [[nodiscard]] Duration get_max_link_delay() const { return max_link_delay_; }
   void set_drop_rule(DropRule rule) { drop_rule_ = rule; }
+  // The limited link loses this part of its records, however empty its queue is.
+  void set_loss_percent(unsigned percent) { loss_percent_ = percent; }
   [[nodiscard]] std::size_t get_drop_count() const { return drop_count_; }
 
   void send_record(Socket& socket, wire::Bytes frames);
@@ -118,6 +120,7 @@ class Network {
   std::size_t max_record_bytes_ = wire::kMaxRecordFrameBytes;
   std::size_t record_count_ = 0;
   std::size_t drop_count_ = 0;
+  unsigned loss_percent_ = 0;
   DropRule drop_rule_ = DropRule::record_must_fit;
   bool has_faults_ = true;
 };

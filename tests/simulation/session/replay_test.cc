@@ -107,6 +107,24 @@ INSTANTIATE_TEST_SUITE_P(RuleAndSeed, ReplayLossTest,
                                                           DropRule::queue_is_overfull),
                                           testing::Range<std::uint64_t>(1, 4)));
 
+TEST(ReplayProgressTest, RandomLossOnAnIdleLinkDoesNotKeepTheBacklogGrowing) {
+  Options options = make_options(Direction::uplink);
+  options.uplink_bytes_per_second *= 100;
+  options.latency = 20ms;
+  options.send_interval /= 4;
+  Simulation simulation(1, options);
+  Process& lossy = simulation.get_process(0);
+  lossy.world.network.set_loss_percent(5);
+  simulation.run_for(2s);
+  simulation.set_isolated(0, true);
+  simulation.run_for(7s);
+  const std::size_t backlog_bytes = lossy.queued_bytes;
+  simulation.set_isolated(0, false);
+  simulation.run_for(20s);
+  EXPECT_LT(lossy.queued_bytes, backlog_bytes / 3);
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+}
+
 TEST(ReplayProgressTest, ReceiverThatWaitsForACpuDoesNotSlowTheReplay) {
   Options options = make_options(Direction::none);
   options.daemon_count = 2;
