@@ -110,7 +110,8 @@ class ClusterMember {
   // Errors: timed_out (the message says what the boot waits for), shutting_down, unavailable (retired).
   [[nodiscard]] Result<void> wait_until_joined(Duration timeout) const;
 
-  // Valid for the life of the member, which alone calls its rebind, mark_joined and advance_incarnation.
+  // Valid for the life of the member, which alone calls its rebind, set_published_port, mark_joined and
+  // advance_incarnation.
   [[nodiscard]] Messenger& get_messenger() const;
 
   [[nodiscard]] MemberState get_state() const;
@@ -125,7 +126,8 @@ class ClusterMember {
 
   // Listens on a new port of ClusterConfig::rebind_ports, replaces every connection and publishes the
   // returned address in the map. Keeps the incarnation, the state and the sessions. Does not wait, and may
-  // run in a handler. Errors: io_error (no port is free; the old one stays).
+  // run in a handler. The old port accepts until the map has had the new one for 2 s.
+  // Errors: io_error (no port is free; the old one stays).
   [[nodiscard]] Result<Address> rebind();
 
   // Uses `credentials` for later handshakes, with peers and with monitors. No session is reset.

@@ -322,6 +322,8 @@ class Messenger {
   // Each old connection carries traffic until its replacement is ready, and the old port accepts for 2 s
   // more.
   [[nodiscard]] Result<Address> rebind(std::uint16_t port = 0);
+  // The port that peers are told to dial. After a rebind, it accepts until 2 s after another one is set.
+  void set_published_port(std::uint16_t port);
 
   // Also accepts connections at `address`, until shutdown. Port 0 picks a free port. Returns the bound
   // address.

@@ -54,6 +54,7 @@ Result<void> MemberRuntime::start(Handlers handlers) {
   transport::warn_about_low_limits(kExpectedConnectionCount);
   SEQLINK_RETURN_IF_ERROR(
       start_application_messenger(config_.messenger, wrap_application_handlers(std::move(handlers))));
+  messenger_->set_published_port(messenger_->get_listen_address().port);
   if (config_.client_address) {
     auto address = messenger_->add_listener(*config_.client_address);
     SEQLINK_RETURN_IF_ERROR(address);
@@ -277,6 +278,10 @@ void MemberRuntime::update_address(TimePoint now) {
     advertised_ip_ = *ip;
   }
   agent_->set_address({advertised_ip_, messenger_->get_listen_address().port}, now);
+  // Without a quorum, peers never learn the port of a rebind.
+  if (const map::MapEntry* entry = get_map().find_entry(config_.messenger.name);
+      entry != nullptr && entry->incarnation == messenger_->get_incarnation())
+    messenger_->set_published_port(entry->address.port);
 }
 
 Result<Incarnation> MemberRuntime::advance_incarnation(Incarnation floor) {

@@ -161,6 +161,11 @@ std::optional<CertificateInfo> Messenger::get_peer_certificate(std::string_view 
   return runtime_->get_connector().get_authenticator().get_peer_certificate(get_certificate_name(peer_name));
 }
 
+void Messenger::set_published_port(std::uint16_t port) {
+  if (is_in_child(*runtime_)) return;
+  runtime_->get_connector().set_published_port(port);
+}
+
 void Messenger::mark_joined() {
   if (is_in_child(*runtime_)) return;
   runtime_->mark_joined();

@@ -54,6 +54,7 @@ class Connector {
   [[nodiscard]] Result<Address> replace_listener(const Address& address) {
     return listeners_.replace_listener(address);
   }
+  void set_published_port(std::uint16_t port) { listeners_.set_published_port(port); }
   [[nodiscard]] Result<Address> add_listener(const Address& address) {
     return listeners_.add_listener(address);
   }

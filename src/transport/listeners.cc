@@ -22,31 +22,45 @@ Result<Address> Listeners::open_socket(const Address& address, Role role) {
   if (is_dual_stack) bound_address->ip = address.ip;
   set_deferred_accept(*socket);
   SEQLINK_RETURN_IF_ERROR(poller_.add_descriptor(socket->get(), is_accepting_ ? EPOLLIN : 0U, this));
-  listeners_.push_back({std::move(*socket), role});
+  listeners_.push_back({std::move(*socket), role, *bound_address});
   return bound_address;
 }
 
-void Listeners::close_sockets(Role role) {
+void Listeners::close_sockets(TimePoint max_close_at) {
   std::erase_if(listeners_, [&](const Listener& listener) {
-    if (listener.role == role) poller_.remove_descriptor(listener.socket.get());
-    return listener.role == role;
+    if (listener.close_at <= max_close_at) poller_.remove_descriptor(listener.socket.get());
+    return listener.close_at <= max_close_at;
   });
 }
 
-Result<Address> Listeners::replace_listener(const Address& address) {
+void Listeners::schedule_close(Listener& listener) {
   // After a rebind, peers dial the old port until they learn the new one.
   constexpr Duration kReplacedListenerLifetime = std::chrono::seconds(2);
+  const bool is_needed = listener.role != Role::replaced || listener.address.port == published_port_;
+  listener.close_at =
+      is_needed ? TimePoint::max() : std::min(listener.close_at, Clock::now() + kReplacedListenerLifetime);
+  if (!is_needed) poller_.wake_waiter();
+}
+
+Result<Address> Listeners::replace_listener(const Address& address) {
   const MutexLock lock(mutex_);
-  close_sockets(Role::replaced);  // It may hold the requested port.
-  auto bound_address = open_socket(address, Role::primary);
+  const bool is_open = std::ranges::any_of(listeners_, [&](const Listener& listener) {
+    return listener.role == Role::replaced && listener.address.port == address.port;
+  });
+  Result<Address> bound_address = is_open ? address : open_socket(address, Role::primary);
   SEQLINK_RETURN_IF_ERROR(bound_address);
-  if (Listener& oldest = *std::ranges::find(listeners_, Role::primary, &Listener::role);
-      &oldest != &listeners_.back()) {
-    oldest.role = Role::replaced;
-    replaced_deadline_ = Clock::now() + kReplacedListenerLifetime;
-    poller_.wake_waiter();
+  for (Listener& listener : listeners_) {
+    if (listener.role == Role::additional) continue;
+    listener.role = listener.address.port == bound_address->port ? Role::primary : Role::replaced;
+    schedule_close(listener);
   }
   return bound_address;
+}
+
+void Listeners::set_published_port(std::uint16_t port) {
+  const MutexLock lock(mutex_);
+  if (std::exchange(published_port_, port) == port) return;
+  for (Listener& listener : listeners_) schedule_close(listener);
 }
 
 Result<Address> Listeners::add_listener(const Address& address) {
@@ -57,7 +71,7 @@ Result<Address> Listeners::add_listener(const Address& address) {
 void Listeners::close_listeners() {
   const MutexLock lock(mutex_);
   is_closed_ = true;
-  for (const Role role : {Role::primary, Role::replaced, Role::additional}) close_sockets(role);
+  close_sockets(TimePoint::max());
 }
 
 Result<void> Listeners::accept_connections(std::size_t max_count, std::vector<FileDescriptor>& sockets) {
@@ -90,11 +104,10 @@ void Listeners::set_accepting(bool is_accepting) {
 
 TimePoint Listeners::close_replaced_listener(TimePoint now) {
   const MutexLock lock(mutex_);
-  if (now >= replaced_deadline_) {
-    close_sockets(Role::replaced);
-    replaced_deadline_ = TimePoint::max();
-  }
-  return replaced_deadline_;
+  close_sockets(now);
+  TimePoint deadline = TimePoint::max();
+  for (const Listener& listener : listeners_) deadline = std::min(deadline, listener.close_at);
+  return deadline;
 }
 
 }  // namespace seqlink::transport

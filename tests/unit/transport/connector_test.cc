@@ -159,7 +159,7 @@ class ConnectorTest : public SetupTest {
 };
 
 // The thread is not started, so no time passes for the previous listener.
-TEST_F(ConnectorTest, KeepsOnlyThePreviousPortAndCanReturnToIt) {
+TEST_F(ConnectorTest, KeepsThePreviousPortAndCanReturnToIt) {
   create_connector(1h);
   const Address next_address = unwrap_result(connector->replace_listener({"127.0.0.1", 0}));
   EXPECT_FALSE(open_listener(listen_address));
@@ -167,6 +167,16 @@ TEST_F(ConnectorTest, KeepsOnlyThePreviousPortAndCanReturnToIt) {
   EXPECT_FALSE(open_listener(next_address));
   connector->stop_thread();
   EXPECT_TRUE(open_listener(next_address));
+}
+
+TEST_F(ConnectorTest, LaterRebindsKeepAnEarlierPortWhetherTheyFailOrSucceed) {
+  create_connector(1h);
+  const FileDescriptor other_listener = unwrap_result(open_listener({"127.0.0.1", 0}));
+  unwrap_result(connector->replace_listener({"127.0.0.1", 0}));
+  EXPECT_FALSE(connector->replace_listener(unwrap_result(get_local_address(other_listener.get()))));
+  EXPECT_FALSE(open_listener(listen_address));
+  unwrap_result(connector->replace_listener({"127.0.0.1", 0}));
+  EXPECT_FALSE(open_listener(listen_address));
 }
 
 TEST_F(ConnectorTest, AdditionalListenerOutlastsRebinds) {
