@@ -210,6 +210,12 @@ void Recovery::evaluate_round(const Round& round) {
     excluding_fork_ = *fork;
     return;
   }
+  for (const auto& [id, reply] : round.counted) {
+    if (id != copy.provider && id != state_.config.id && reply.position.term == copy.target.term &&
+        reply.log_identity.id == copy.log_id) {
+      copy.untried_providers.push_back(id);
+    }
+  }
   state_.set_initial_membership(select_member_lists(round.counted, state_.config.id)->initial);
   state_.confirm_generation();
   confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
@@ -242,6 +248,19 @@ Position Recovery::get_copy_end() const {
                                        : copy_->staged_entries.back().get_position();
 }
 
+bool Recovery::try_next_provider() {
+  if (copy_->untried_providers.empty()) return false;
+  if (!std::exchange(copy_->has_changed_provider, true)) copy_->untried_providers.push_back(copy_->provider);
+  copy_->provider = copy_->untried_providers.front();
+  copy_->untried_providers.pop_front();
+  copy_->staged_entries.clear();
+  return true;
+}
+
+void Recovery::handle_failed_copy() {
+  if (!copy_->has_changed_provider || !try_next_provider()) restart_probing();
+}
+
 bool Recovery::merge_staged_entries(LogIndex index) {
   std::vector<Entry>& staged = copy_->staged_entries;
   const auto end = std::ranges::upper_bound(staged, index, {}, &Entry::index);
@@ -253,15 +272,16 @@ bool Recovery::merge_staged_entries(LogIndex index) {
 void Recovery::handle_copy_reply(MonitorId sender, const PeerMessage& reply) {
   if (!copy_ || sender != copy_->provider || copy_->request != reply.round) return;
   copy_->request.reset();
-  if (!reply.is_accepted) return restart_probing();
+  if (!reply.is_accepted) return handle_failed_copy();
   state_.raise_term(reply.term);
   if (reply.is_trimmed) {
     copy_->staged_entries.clear();
     if (state_.log.contains_position(reply.position)) return state_.raise_commit_index(reply.position.index);
-    return state_.request_sync(sender, reply);
+    if (!try_next_provider()) state_.request_sync(sender, reply);
+    return;
   }
   // A log that ends below the target was rolled back after the probe.
-  if (reply.position != get_copy_end() || reply.entries.empty()) return restart_probing();
+  if (reply.position != get_copy_end() || reply.entries.empty()) return handle_failed_copy();
 
   copy_->staged_entries.insert(copy_->staged_entries.end(), reply.entries.begin(), reply.entries.end());
   const Position end = get_copy_end();
@@ -332,10 +352,10 @@ std::optional<LogId> Recovery::select_log_id() const {
   for (const auto& [id, reply] : replies_) {
     if (!reply.log_identity.is_committed()) continue;
     // A log whose ID is not committed counts for any, because its monitor may need the same replies to
-    // discard it.
+    // discard it. A later restore does not count for an earlier one, which it would never adopt.
     Replies compatible = replies_;
     std::erase_if(compatible, [candidate = reply.log_identity](const auto& item) {
-      return item.second.log_identity.conflicts_with(candidate);
+      return item.second.log_identity.is_committed() && item.second.log_identity.differs_from(candidate.id);
     });
     if (compatible.size() <= selected_count || !is_sufficient(compatible)) continue;
     selected = reply.log_identity.id;

@@ -8,6 +8,7 @@
 // staged in memory until the install. Owned by the replica's thread.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -78,6 +79,9 @@ class Recovery {
     std::optional<std::uint64_t> request;  // The round number of the unanswered request.
     bool is_request_lost = false;          // The provider has answered a probe that followed the request.
     TimePoint deadline;
+    // Other monitors with entries of the target's term. Any log that reaches the target will do.
+    std::deque<MonitorId> untried_providers;
+    bool has_changed_provider = false;
   };
 
   [[nodiscard]] bool is_probing() const { return !copy_ && !install_write_; }
@@ -98,6 +102,9 @@ class Recovery {
   void evaluate_round(const Round& round);
   // A term of the history that command_ starts, and not below any in `replies`.
   [[nodiscard]] Term select_forced_term(const Replies& replies) const;
+  // Avoids a sync if the provider's log is trimmed, and another is not. Ends with the first provider again.
+  [[nodiscard]] bool try_next_provider();
+  void handle_failed_copy();
   void advance_copy();
   // Moves the staged entries up to `index` to the log. Returns false if one contradicts a committed entry.
   [[nodiscard]] bool merge_staged_entries(LogIndex index);

@@ -36,6 +36,11 @@ class RaftReplica final : public Replica {
         applied_index_(store.position.index) {
     state_.adopt_store(store);
     if (!metadata.settled_index) state_.raise_settled_index(store.position.index);
+    // A log without a settled index has seen no fork. See State::raise_commit_index for the other condition.
+    if (const Position applied = store.unflushed_position;
+        state_.log.contains_position(applied) && (!metadata.settled_index || applied.term == metadata.term)) {
+      state_.raise_settled_index(applied.index);
+    }
     // The process may have stopped between a write and its marker.
     state_.set_disk_current(
         write_marker != 0 && metadata.generation != Generation{} &&
@@ -247,6 +252,7 @@ class RaftReplica final : public Replica {
             .last_position = state_.log.get_last_position(),
             .commit_index = state_.get_commit_index(),
             .log_bytes = state_.log.get_bytes_after({}),
+            .uncommitted_bytes = state_.log.get_bytes_after(state_.get_commit_index()),
             .log_identity = state_.get_log_identity(),
             .outdated_monitor = recovery != nullptr ? recovery->find_outdated_monitor() : std::nullopt};
   }

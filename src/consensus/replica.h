@@ -53,6 +53,7 @@ struct AppliedState {
   Position position;
   std::optional<Membership> membership;  // That of the last membership entry, if there was one.
   LogId log_id;
+  Position unflushed_position;  // At a start: an entry that an earlier process has applied, if one is known.
 };
 
 // A batch of work. Only write_marker has an order, because the replica holds back each message that
@@ -106,6 +107,7 @@ struct ReplicaStatus {
   Position last_position;
   LogIndex commit_index;
   std::uint64_t log_bytes = 0;
+  std::uint64_t uncommitted_bytes = 0;
   LogIdentity log_identity;
   // It runs release 0.2.0 and answers this monitor's probes, so recovery starts no new history.
   std::optional<MonitorId> outdated_monitor;

@@ -72,8 +72,11 @@ Result<void> Node::load_state() {
   const Result<StoreState> state = read_store_state(*get_store()->create_snapshot());
   SEQLINK_RETURN_IF_ERROR(state);
   SEQLINK_RETURN_IF_ERROR(load_map());
-  const Result<consensus::AppliedState> applied = read_applied_state(*get_store()->create_snapshot());
+  Result<consensus::AppliedState> applied = read_applied_state(*get_store()->create_snapshot());
   SEQLINK_RETURN_IF_ERROR(applied);
+  const Result<LastBatch> last_batch = get_store()->read_last_batch();
+  SEQLINK_RETURN_IF_ERROR(last_batch);
+  applied->unflushed_position = decode_applied_position(last_batch->metadata);
   config_.consensus.may_promote_learner = [this](const consensus::Member& learner) {
     return address_verifier_.is_address_reached(learner);
   };
