@@ -13,7 +13,7 @@ struct MonitorLink {
   Session session;
   bool is_probe_outstanding = false;
   TimePoint last_probe_time;
-  bool has_verified_position = false;  // It leads, and its history includes all that the client has seen.
+  std::uint64_t probed_index = 0;  // Of the write position in the last probe.
   bool is_of_another_cluster = false;
   std::string wait_reason;  // From its latest refusal.
   std::string leader_name;  // Likewise.

@@ -285,12 +285,19 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   MonitorLink& link = monitors_.at(name);
   link.is_probe_outstanding = false;
   link.is_of_another_cluster = response.code() == proto::WRONG_CLUSTER;
-  link.has_verified_position = response.code() == proto::OK;
   while (response.code() == proto::CLUSTER_BEHIND && !leader_requests_.empty()) {
     fail_request(leader_requests_.begin()->first, ErrorCode::corrupt_data, response.error_message());
   }
   if (response.code() != proto::OK) return handle_refusal(name, response);
-  record_position(response);
+  // A probe can wait for its monitor while the client sees later writes, which that monitor may lack.
+  const bool is_verified = link.probed_index == seen_position_.index() ||
+                           (response.position().leadership_id() == seen_position_.leadership_id() &&
+                            response.position().index() >= seen_position_.index());
+  if (is_verified) record_position(response);
+  if (!is_verified && !(is_target_leader_ && name == selector_.get_target())) {
+    selector_.handle_reply(name, /*is_still_waiting=*/false, Clock::now());
+    return send_probe(name, Clock::now());
+  }
   link.wait_reason = "it leads, and has not completed the request";
   const TimePoint now = Clock::now();
   quorum_time_ = now;
@@ -320,7 +327,6 @@ void RequestRouter::handle_watch_progress(const Message& message) {
 
 void RequestRouter::handle_refusal(const std::string& name, const proto::Response& response) {
   MonitorLink& link = monitors_.at(name);
-  link.has_verified_position = false;
   link.leader_name = response.leader_name();
   link.wait_reason = response.error_message();
   if (link.wait_reason.empty()) {
@@ -487,7 +493,8 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
   probe.set_cluster_id(directory_.get_cluster_id());
   probe.set_unreachable_leader(std::string(get_unreachable_leader(monitors_, link, now)));
   proto::FindLeader& find_leader = *probe.mutable_find_leader();
-  if (!link.has_verified_position) *find_leader.mutable_seen_position() = seen_position_;
+  *find_leader.mutable_seen_position() = seen_position_;
+  link.probed_index = seen_position_.index();
   link.last_probe_time = now;
   link.is_probe_outstanding = link.session.send(encode_message(MessageType::request, probe)).has_value();
 }

@@ -35,8 +35,9 @@ MapEntry apply_daemon_operation(MapEntry entry, AdminRequest::Operation operatio
   if (entry.is_held == is_held) return entry;
   entry.is_held = is_held;
   entry.changed_epoch = epoch;
-  return entry.state == DaemonState::up ? change_state(entry, DaemonState::down, StateCause::hold, epoch)
-                                        : entry;
+  if (entry.state != DaemonState::up) return entry;
+  entry.has_booted_before_hold = entry.state_epoch < epoch;
+  return change_state(entry, DaemonState::down, StateCause::hold, epoch);
 }
 
 Result<void> apply_settings_operation(const DaemonMap& map, const AdminRequest& request,

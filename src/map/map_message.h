@@ -57,6 +57,7 @@ void apply_metadata(const proto::DaemonMetadata& metadata, DaemonInfo& daemon);
 struct MapEntry : DaemonInfo {
   std::uint64_t boot_nonce = 0;
   MapEpoch changed_epoch;
+  bool has_booted_before_hold = false;  // The boot of a held daemon has the cause `hold` too.
 
   friend bool operator==(const MapEntry&, const MapEntry&) = default;
 };

@@ -179,8 +179,9 @@ std::string MapStore::make_history_command(MapEpoch first_epoch, bool is_epoch_s
     if (is_epoch_settled || entry.changed_epoch != map_.get_epoch()) continue;
     if (entry.state_epoch == map_.get_epoch()) {
       entry.state_epoch = first_epoch;
+      const bool is_held_boot = entry.cause == StateCause::hold && !entry.has_booted_before_hold;
       // Another process may have booted with this incarnation in the history that was given up.
-      if (entry.cause == StateCause::boot || entry.cause == StateCause::hold) {
+      if (entry.cause == StateCause::boot || is_held_boot) {
         entry = change_state(entry, DaemonState::retired, StateCause::history_lost, first_epoch);
         entry.incarnation = cluster.incarnation_floor;
       }

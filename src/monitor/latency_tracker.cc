@@ -38,7 +38,7 @@ void LatencyTracker::advance_clock(TimePoint now) {
 void LatencyTracker::record_echo(MonitorId peer, Duration send_clock) {
   // An echo from the future answers an earlier run of this monitor.
   if (send_clock > clock_ || send_clock < Duration::zero()) return;
-  peers_[peer].round_trips.add_sample(clock_ - send_clock);
+  if (send_clock >= backlog_clock_) peers_[peer].round_trips.add_sample(clock_ - send_clock);
   peers_[peer].echo_clock = clock_;
 }
 
@@ -70,14 +70,17 @@ Duration LatencyTracker::compute_majority_round_trip(MonitorId own_id,
   return round_trips.at(membership.get_majority() - 1);
 }
 
-std::optional<Duration> LatencyTracker::get_offer() const {
-  return clock_ >= cooldown_end_clock_ ? std::optional(estimate_) : std::nullopt;
-}
-
 std::optional<MonitorId> LatencyTracker::finish_interval(
     MonitorId own_id, const consensus::Membership& membership,
-    const std::vector<consensus::FollowerStatus>& followers, std::uint64_t total_bytes) {
-  const bool is_busy = total_bytes - std::exchange(total_bytes_, total_bytes) > kBusyLinkBytes;
+    const std::vector<consensus::FollowerStatus>& followers, const Load& load) {
+  const Load previous = std::exchange(load_, load);
+  const bool has_backlog =
+      load.commit_index == previous.commit_index && load.uncommitted_bytes > kBacklogBytes;
+  const bool is_busy = has_backlog || load.total_bytes - previous.total_bytes > kBusyLinkBytes;
+  if (has_backlog) {
+    backlog_clock_ = clock_;
+    for (auto& [id, peer] : peers_) peer.round_trips = {};
+  }
   const Duration disk_latency = std::max(log_writes_.get_maximum(kLogWriteOutlierCount), get_stall_age());
   // A pause of length p delays the share p / kProbeInterval of the inputs, by p / 2 on average.
   const Seconds mean_wait(std::exchange(squared_pause_seconds_, 0) / 2 / Seconds(kProbeInterval).count());
@@ -86,12 +89,13 @@ std::optional<MonitorId> LatencyTracker::finish_interval(
 
   std::optional<std::pair<Duration, MonitorId>> best;
   for (const consensus::FollowerStatus& follower : followers) {
-    const std::optional<Duration>& offer = peers_[follower.id].offer;
+    const std::optional<Offer>& offer = peers_[follower.id].offer;
     if (!offer || !follower.is_caught_up || !membership.has_voter(follower.id)) continue;
-    if (!best || *offer < best->first) best = {*offer, follower.id};
+    const Duration latency = is_busy || offer->is_in_cooldown ? disk_latency : estimate_;
+    if (latency <= kSlowFactor * offer->estimate + kSlowMargin) continue;
+    if (!best || offer->estimate < best->first) best = {offer->estimate, follower.id};
   }
-  const bool is_slow = best && (is_busy ? disk_latency : estimate_) > kSlowFactor * best->first + kSlowMargin;
-  slow_interval_count_ = is_slow ? slow_interval_count_ + 1 : 0;
+  slow_interval_count_ = best ? slow_interval_count_ + 1 : 0;
   if (slow_interval_count_ < kSlowIntervalCount) return std::nullopt;
   slow_interval_count_ = 0;
   cooldown_end_clock_ = clock_ + kCooldown;

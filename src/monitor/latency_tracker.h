@@ -22,12 +22,30 @@ class LatencyTracker {
   static constexpr int kSlowFactor = 4;
   static constexpr Duration kSlowMargin = std::chrono::milliseconds(50);
   static constexpr int kSlowIntervalCount = 4;
-  // A monitor that has resigned is no successor for this long, in case the load made it slow.
+  // The load may have made a leader slow. So for this long after it has resigned, it succeeds only a leader
+  // whose disk is slow.
   static constexpr Duration kCooldown = std::chrono::minutes(10);
   // Load delays the lanes of the store, so only a longer wait counts.
   static constexpr Duration kLaneStallTimeout = std::chrono::seconds(3);
   // With more traffic in one interval, round trips and waits measure the load instead of the machine.
   static constexpr std::uint64_t kBusyLinkBytes = std::uint64_t{4} << 20;
+
+  // So they do in an interval without a commit, if more than this waits for one: a slow link may be sending
+  // it.
+  static constexpr std::uint64_t kBacklogBytes = std::uint64_t{64} << 10;
+
+  // What a peer's probe says about it.
+  struct Offer {
+    Duration estimate{};
+    bool is_in_cooldown = false;
+    bool is_disk_stalled = false;
+  };
+
+  struct Load {
+    std::uint64_t total_bytes = 0;  // All data replicated or provided so far.
+    consensus::LogIndex commit_index;
+    std::uint64_t uncommitted_bytes = 0;
+  };
 
   // Call on each tick. The tracker's clock leaves out the time in which this process was not scheduled.
   void advance_clock(TimePoint now);
@@ -39,17 +57,20 @@ class LatencyTracker {
   bool start_operation(Lane lane);
   void finish_operation(Lane lane);
 
-  // Ends a probe interval. `total_bytes` counts all data replicated or provided so far. Returns the voter in
+  // Ends a probe interval. Returns the voter in
   // whose favor the leader should resign, if there is one. `followers` is empty on other monitors.
   [[nodiscard]] std::optional<consensus::MonitorId> finish_interval(
       consensus::MonitorId own_id, const consensus::Membership& membership,
-      const std::vector<consensus::FollowerStatus>& followers, std::uint64_t total_bytes);
+      const std::vector<consensus::FollowerStatus>& followers, const Load& load);
 
   [[nodiscard]] Duration get_estimate() const { return estimate_; }
-  // The estimate to report to peers. Empty during the cooldown.
-  [[nodiscard]] std::optional<Duration> get_offer() const;
-  void record_offer(consensus::MonitorId peer, std::optional<Duration> offer) { peers_[peer].offer = offer; }
+  [[nodiscard]] bool is_in_cooldown() const { return clock_ < cooldown_end_clock_; }
+  void record_offer(consensus::MonitorId peer, std::optional<Offer> offer) { peers_[peer].offer = offer; }
   [[nodiscard]] bool is_disk_stalled() const { return get_stall_age() > Duration::zero(); }
+  [[nodiscard]] bool is_peer_disk_stalled(consensus::MonitorId id) const {
+    const auto peer = peers_.find(id);
+    return peer != peers_.end() && peer->second.offer && peer->second.offer->is_disk_stalled;
+  }
 
  private:
   class Samples {
@@ -65,7 +86,7 @@ class LatencyTracker {
   struct Peer {
     Samples round_trips;
     Duration echo_clock{};
-    std::optional<Duration> offer;
+    std::optional<Offer> offer;
   };
 
   // The age of the oldest unfinished operation, or 0 if it is below kLaneStallTimeout.
@@ -80,7 +101,8 @@ class LatencyTracker {
   std::map<Lane, Duration> operation_start_clocks_;
   Samples log_writes_;
   Duration estimate_{};
-  std::uint64_t total_bytes_ = 0;
+  Load load_;                 // At the end of the last interval.
+  Duration backlog_clock_{};  // When the last interval with a backlog ended.
   int slow_interval_count_ = 0;
   Duration cooldown_end_clock_{};
 };

@@ -107,6 +107,8 @@ Result<void> Node::load_state() {
       directory_->list_contacts(), environment_.get_time() + (was_retaining ? config_.sync.retention_timeout
                                                                             : config_.sync.progress_timeout));
   update_log_retention();
+  stored_rollback_report_time_us_ = volume_->get_superblock().rollback_report_time_us();
+  adopt_rollback_report(stored_rollback_report_time_us_);
   divergence_ = volume_->get_superblock().divergence();
   // This reason is not stored, because a corrected configuration file removes it.
   if (divergence_.empty()) divergence_ = directory_->describe_wrong_initialization();
@@ -248,6 +250,7 @@ void Node::handle_tick() {
   requester_.handle_tick();
   map_service_.handle_tick(environment_.get_time());
   send_announcements();
+  store_rollback_report_if_due();
   flush_store_if_due();
   expire_retry_records_if_due();
 }

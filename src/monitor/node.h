@@ -75,8 +75,11 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   }
   [[nodiscard]] bool is_leader() const override;
   [[nodiscard]] client::proto::MonitorStatus get_status() const override;
+  // A follower whose store is stalled applies nothing, but its log still counts toward a commit.
+  enum class StalledStores { excluded, included };
   // The voters that store what this leader commits, itself included. 0 unless it leads and its disk works.
-  [[nodiscard]] std::size_t count_following_voters() const;
+  [[nodiscard]] std::size_t count_following_voters(
+      StalledStores stalled_stores = StalledStores::excluded) const;
   [[nodiscard]] const consensus::Replica& get_replica() const { return *replica_; }
   [[nodiscard]] const StoreState& get_store_state() const { return store_state_; }
   [[nodiscard]] std::shared_ptr<Database> get_store() const { return volume_->get_store(); }
@@ -157,6 +160,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void log_role_change(const consensus::ReplicaStatus& status);
   void log_wait_reason();
   void record_rollback_reports();
+  // The monitors announce and store the last report, so that it outlasts the one that received it.
+  void adopt_rollback_report(std::int64_t time_us);
+  void store_rollback_report_if_due();
   [[nodiscard]] std::vector<std::string> list_awaited_monitors(const consensus::ReplicaStatus& status) const;
   [[nodiscard]] std::string_view describe_state(const consensus::ReplicaStatus& status) const;
   [[nodiscard]] std::string describe_wait(const consensus::ReplicaStatus& status) const;
@@ -204,6 +210,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::string logged_peer_conflict_;
   std::uint64_t rollback_report_count_ = 0;
   TimePoint rollback_expiry_time_;
+  std::int64_t rollback_report_time_us_ = 0;
+  std::int64_t stored_rollback_report_time_us_ = 0;
+  TimePoint next_rollback_store_time_;
   TimePoint next_wait_log_time_;
   NodeCounters counters_;
 };

@@ -11,6 +11,14 @@ namespace {
 constexpr std::size_t kProbePaddingBytes = 9216;
 constexpr std::uint64_t kProbesPerPaddedProbe = 2;
 
+std::optional<LatencyTracker::Offer> decode_offer(const proto::PeerProbe& probe) {
+  const bool is_in_cooldown = probe.has_cooldown_estimate_ms();
+  if (!is_in_cooldown && !probe.has_latency_estimate_ms()) return std::nullopt;
+  return LatencyTracker::Offer{
+      std::chrono::milliseconds(is_in_cooldown ? probe.cooldown_estimate_ms() : probe.latency_estimate_ms()),
+      is_in_cooldown, probe.is_disk_stalled()};
+}
+
 }  // namespace
 
 void Node::probe_peers_if_due() {
@@ -29,10 +37,14 @@ void Node::probe_peers_if_due() {
   proto::PeerProbe probe;
   directory_->describe_lists(probe);
   probe.set_send_clock_ns(std::chrono::nanoseconds(latency_.get_clock()).count());
-  if (const std::optional<Duration> offer = latency_.get_offer()) {
-    probe.set_latency_estimate_ms(
-        static_cast<std::uint32_t>(std::chrono::floor<std::chrono::milliseconds>(*offer).count()));
+  const auto estimate_ms = static_cast<std::uint32_t>(
+      std::chrono::floor<std::chrono::milliseconds>(latency_.get_estimate()).count());
+  if (latency_.is_in_cooldown()) {
+    probe.set_cooldown_estimate_ms(estimate_ms);
+  } else {
+    probe.set_latency_estimate_ms(estimate_ms);
   }
+  probe.set_is_disk_stalled(latency_.is_disk_stalled());
   const bool is_padded = ++probe_count_ % kProbesPerPaddedProbe == 0;
   for (const std::string& name : directory_->list_contacts()) {
     // Padding for a peer that is down would only fill its send queue.
@@ -47,10 +59,7 @@ void Node::handle_peer_probe(consensus::MonitorId sender, const proto::PeerProbe
   directory_->record_peer_lists(name, probe);
   if (std::string reason = directory_->describe_second_cluster(); !reason.empty())
     return stop_for_conflict(std::move(reason));
-  latency_.record_offer(sender,
-                        probe.has_latency_estimate_ms()
-                            ? std::optional<Duration>(std::chrono::milliseconds(probe.latency_estimate_ms()))
-                            : std::nullopt);
+  latency_.record_offer(sender, decode_offer(probe));
   proto::PeerEcho echo;
   echo.set_send_clock_ns(probe.send_clock_ns());
   environment_.send_to_monitor(name, make_peer_message(config_.cluster_id, PeerMessageKind::peer_echo, echo));
@@ -63,7 +72,8 @@ void Node::handle_peer_probe(consensus::MonitorId sender, const proto::PeerProbe
 void Node::resign_if_slow() {
   const std::optional<consensus::MonitorId> successor = latency_.finish_interval(
       config_.consensus.id, replica_->get_membership(), replica_->get_followers(environment_.get_time()),
-      counters_.applied_bytes + provider_.get_sent_bytes());
+      {counters_.applied_bytes + provider_.get_sent_bytes(), handled_status_.commit_index,
+       handled_status_.uncommitted_bytes});
   if (!successor) return;
   environment_.write_log(LogLevel::warning,
                          fmt::format("resigning in favor of {}: this monitor needs {:.3f} s for a commit",
@@ -73,10 +83,11 @@ void Node::resign_if_slow() {
   handle_role_change();
 }
 
-std::size_t Node::count_following_voters() const {
+std::size_t Node::count_following_voters(StalledStores stalled_stores) const {
   if (!is_leader() || latency_.is_disk_stalled()) return 0;
-  const auto is_following_voter = [this](const consensus::FollowerStatus& follower) {
-    return follower.is_caught_up && replica_->get_membership().has_voter(follower.id);
+  const auto is_following_voter = [&](const consensus::FollowerStatus& follower) {
+    return follower.is_caught_up && replica_->get_membership().has_voter(follower.id) &&
+           (stalled_stores == StalledStores::included || !latency_.is_peer_disk_stalled(follower.id));
   };
   return 1 + std::ranges::count_if(replica_->get_followers(environment_.get_time()), is_following_voter);
 }

@@ -11,6 +11,7 @@ using consensus::Role;
 
 constexpr auto kWaitLogInterval = std::chrono::seconds(2);
 constexpr auto kRollbackReportLifetime = std::chrono::minutes(5);
+constexpr auto kRollbackStoreInterval = std::chrono::seconds(1);
 
 std::uint64_t count_microseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::microseconds>(duration).count();
@@ -136,6 +137,29 @@ void Node::record_rollback_reports() {
   const std::uint64_t count = client_service_->get_counters().cluster_behind_count;
   if (std::exchange(rollback_report_count_, count) == count) return;
   rollback_expiry_time_ = environment_.get_time() + kRollbackReportLifetime;
+  adopt_rollback_report(environment_.get_wall_time().time_since_epoch().count());
+}
+
+void Node::adopt_rollback_report(std::int64_t time_us) {
+  if (time_us <= rollback_report_time_us_) return;
+  rollback_report_time_us_ = time_us;
+  const Duration age = std::clamp<std::chrono::microseconds>(
+      environment_.get_wall_time().time_since_epoch() - std::chrono::microseconds(time_us), {},
+      kRollbackReportLifetime);
+  rollback_expiry_time_ =
+      std::max(rollback_expiry_time_, environment_.get_time() + kRollbackReportLifetime - age);
+}
+
+void Node::store_rollback_report_if_due() {
+  if (rollback_report_time_us_ == stored_rollback_report_time_us_ ||
+      environment_.get_time() < next_rollback_store_time_) {
+    return;
+  }
+  next_rollback_store_time_ = environment_.get_time() + kRollbackStoreInterval;
+  stored_rollback_report_time_us_ = rollback_report_time_us_;
+  run_maintenance([&volume = *volume_, time_us = rollback_report_time_us_] {
+    return volume.store_rollback_report_time(time_us);
+  });
 }
 
 void Node::log_wait_reason() {

@@ -112,6 +112,7 @@ void Node::send_announcements() {
   announcement.set_origin(replica_->get_metadata().initial_membership.compute_fingerprint());
   announcement.set_is_leader(is_leader());
   announcement.set_serves_forwarded_requests(true);
+  announcement.set_rollback_report_time_us(rollback_report_time_us_);
   const Message message = make_peer_message(config_.cluster_id, PeerMessageKind::announcement, announcement);
   for (const std::string& name : directory_->list_contacts()) environment_.send_to_monitor(name, message);
 }
@@ -127,6 +128,7 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
           {announcement.state().log_id()}, {announcement.state().applied_index()}))) {
     return;
   }
+  adopt_rollback_report(announcement.rollback_report_time_us());
   peers_[directory_->get_name(sender)] = {announcement, environment_.get_time()};
   log_retention_.handle_announcement(directory_->get_name(sender), announcement,
                                      environment_.get_time() + config_.sync.retention_timeout);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/address.h"
+#include "monitor/membership/list_version.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -131,7 +132,7 @@ void MemberDirectory::publish_changes() {
     }
   }
   const bool is_configuration_new = !std::exchange(published_, committed);
-  MemberAddresses members{.version = committed.index.value + 1,
+  MemberAddresses members{.version = compute_list_version(committed) + 1,
                           .origin = get_initial_membership().compute_fingerprint(),
                           .log_id = published_log_id_};
   for (const auto& [id, member] : committed.members) {
@@ -217,7 +218,8 @@ std::string MemberDirectory::describe_exclusion() const {
   const Membership* latest = is_stored() ? &replica_.get_membership() : nullptr;
   for (const auto& [name, peer] : peer_lists_) {
     if (!peer.is_stored || !is_recent(peer) || is_conflicting(peer) || has_other_log(name)) continue;
-    if (latest == nullptr || peer.committed.index > latest->index) latest = &peer.committed;
+    if (latest == nullptr || compute_list_version(peer.committed) > compute_list_version(*latest))
+      latest = &peer.committed;
   }
   if (latest == nullptr || latest->members.contains(own_id_)) return "";
   return fmt::format(

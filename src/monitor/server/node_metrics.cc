@@ -28,11 +28,11 @@ std::vector<metrics::Metric> collect_metrics(const Node& node) {
   const consensus::Membership& membership = node.get_replica().get_membership();
   add_gauge("seqlink_monitor_can_commit",
             "1 on a leader whose disk works and whose entries a majority stores.",
-            node.count_following_voters() >= membership.get_majority());
+            node.count_following_voters(Node::StalledStores::included) >= membership.get_majority());
   add_gauge("seqlink_monitor_members", "Monitors in the member list, learners included.",
             membership.members.size());
   add_gauge("seqlink_monitor_following_voters",
-            "On the leader: the voters that store its entries, itself included.",
+            "On the leader: the voters that store and apply its entries, itself included.",
             node.count_following_voters());
   add_gauge("seqlink_monitor_term", "The current term.", status.term());
   add_gauge("seqlink_monitor_commit_index", "The last log index known to be committed.",

@@ -22,6 +22,8 @@
 namespace seqlink::monitor {
 namespace {
 
+constexpr Duration kMinReconnectDelay = std::chrono::seconds(1);
+constexpr Duration kMaxReconnectDelay = std::chrono::seconds(16);
 constexpr auto kTickInterval = std::chrono::milliseconds(10);
 constexpr std::array<const char*, kLaneCount> kLaneNames = {
     "monitor-log",     "monitor-apply", "monitor-read",  "monitor-read",   "monitor-read",
@@ -165,13 +167,7 @@ class MessengerServer final : public Server, Environment {
               run_peer_input(session, [&] { handle_connection_change(session, change.state); });
             },
         .on_superseded =
-            [this](Incarnation incarnation) {
-              run_node_input([&] {
-                report_failure(
-                    {ErrorCode::session_reset, fmt::format("another process runs as {}, with incarnation {}",
-                                                           config_.node.name, incarnation.value)});
-              });
-            },
+            [this](Incarnation incarnation) { run_node_input([&] { handle_supersession(incarnation); }); },
     };
   }
 
@@ -240,7 +236,8 @@ class MessengerServer final : public Server, Environment {
   void flush_node() {
     node_->flush();
     if (node_->get_client_service().get_access_policy() != enforced_policy_) enforce_revocations();
-    if (!has_joined_ && node_->get_replica().get_status().role != consensus::Role::recovering) {
+    if (!has_joined_ &&
+        (node_->is_stopped() || node_->get_replica().get_status().role != consensus::Role::recovering)) {
       has_joined_ = true;
       messenger_->mark_joined();
     }
@@ -248,6 +245,31 @@ class MessengerServer final : public Server, Environment {
     if (node_->get_replica().get_status().is_fenced) {
       report_failure({ErrorCode::session_reset, "another process runs as " + config_.node.name});
     }
+  }
+
+  // The other process may be one that can never serve, so only consensus decides which of them stays. This
+  // one leaves it time to confirm its generation, and then reconnects to learn whether it has.
+  void handle_supersession(Incarnation incarnation) {
+    const std::string cause =
+        fmt::format("another process runs as {}, with incarnation {}", config_.node.name, incarnation.value);
+    if (node_->is_stopped()) return report_failure({ErrorCode::session_reset, cause});
+    const TimePoint now = Clock::now();
+    const bool is_repeated = now < reconnect_time_ + kMaxReconnectDelay;
+    reconnect_delay_ = is_repeated ? std::min(2 * reconnect_delay_, kMaxReconnectDelay) : kMinReconnectDelay;
+    reconnect_time_ = now + reconnect_delay_;
+    SEQLINK_LOG(warning, "{}; reconnecting in {} s, to learn whether it has replaced this one", cause,
+                std::chrono::duration<double>(reconnect_delay_).count());
+    messenger_->schedule_task(reconnect_time_,
+                              [=, this] { run_node_input([&] { reconnect(incarnation); }); });
+  }
+
+  void reconnect(Incarnation floor) {
+    run_task(
+        Lane::address_check, [=, this] { return messenger_->advance_incarnation(floor); },
+        [this](const Result<Incarnation>& incarnation) {
+          if (!incarnation) return report_failure(incarnation.error());
+          has_joined_ = false;
+        });
   }
 
   void report_failure(const Error& error) {
@@ -457,6 +479,8 @@ class MessengerServer final : public Server, Environment {
   client::ClusterDirectory saved_directory_{config_.process};
   std::shared_ptr<const client::proto::AccessPolicy> enforced_policy_;
   MemberAddresses members_;
+  Duration reconnect_delay_ = kMinReconnectDelay;
+  TimePoint reconnect_time_ = TimePoint::min();
   bool has_replicated_members_ = false;
   std::map<std::string, LogRateLimiter> log_rate_limiters_;
   std::optional<Error> failure_;

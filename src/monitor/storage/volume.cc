@@ -271,6 +271,11 @@ Result<void> Volume::mark_damaged(const std::string& reason) {
   return update_superblock([&](proto::Superblock& superblock) { superblock.set_damage(reason); });
 }
 
+Result<void> Volume::store_rollback_report_time(std::int64_t time_us) {
+  return update_superblock(
+      [&](proto::Superblock& superblock) { superblock.set_rollback_report_time_us(time_us); });
+}
+
 Result<void> Volume::mark_diverged(const std::string& reason) {
   return update_superblock([&](proto::Superblock& superblock) { superblock.set_divergence(reason); });
 }

@@ -62,6 +62,7 @@ class Volume {
   [[nodiscard]] Result<void> mark_damaged(const std::string& reason);
   // An empty `reason` clears the mark.
   [[nodiscard]] Result<void> mark_diverged(const std::string& reason);
+  [[nodiscard]] Result<void> store_rollback_report_time(std::int64_t time_us);
 
  private:
   Volume(Disk& disk, proto::Superblock superblock, std::unique_ptr<LogStorage> log,

@@ -113,6 +113,49 @@ TEST_F(RequestRouterTest, ClientWithAShortTimeoutLeavesASilentLeader) {
   wait_until("the successor answers", can_read);
 }
 
+// Each mock answers for the history that it has at that time, and the client has seen a write of the other.
+TEST_F(RequestRouterTest, ReadFailsIfAMonitorThatWasVerifiedEarlierLacksASeenWrite) {
+  create_cluster();
+  std::atomic<int> leader_number = 0;
+  std::vector<std::unique_ptr<Messenger>> mocks;
+  std::map<std::string, Address> addresses;
+  for (const int number : {0, 1}) {
+    const auto handle_message = [&, number](Delivery& delivery) {
+      Request request;
+      ASSERT_TRUE(client::decode_message(delivery.message, MessageType::request, request));
+      Response response = client::make_response(request);
+      response.mutable_position()->set_leadership_id(100 + number);
+      response.mutable_position()->set_index(10 + number);
+      if (request.find_leader().seen_position().index() > response.position().index())
+        response.set_code(client::proto::CLUSTER_BEHIND);
+      if (number == 1 && leader_number != 1) response.set_code(client::proto::NOT_LEADER);
+      // A pause: the responses of monitor.0 leave when it leads again.
+      const auto send_when_running = [&, number, response,
+                                      session = delivery.session](const auto& self) -> void {
+        if (number == 1 || leader_number == 0) return send_response(session, response);
+        session.get_messenger().schedule_task(Clock::now() + 10ms, [self] { self(self); });
+      };
+      send_when_running(send_when_running);
+    };
+    const std::string name = "monitor." + std::to_string(number);
+    mocks.push_back(
+        unwrap_result(Messenger::create({.name = name,
+                                         .credentials = load_config(name).messenger.credentials,
+                                         .data_directory = get_temporary_directory() / ("mock-" + name),
+                                         .listen_address = {"127.0.0.1", 0}},
+                                        {.on_message = handle_message})));
+    addresses[name] = mocks.back()->get_listen_address();
+  }
+  const auto client = connect_client(addresses, kTimeout);
+  ASSERT_TRUE(client->get_value("key"));
+  leader_number = 1;
+  ASSERT_TRUE(client->put_value("key", "value"));
+  leader_number = 0;
+  const Result<GetResult> result = client->get_value("key");
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::corrupt_data);
+}
+
 TEST_F(RequestRouterTest, ListLimitAboveThePageLimitIsRefused) {
   start_cluster({.monitor_count = 1});
   EXPECT_TRUE(get_client().list_keys({.limit = kMaxListEntries}));

@@ -1,7 +1,9 @@
 // The exit status of `seqlink monitor recover`, and the monitors that it counts.
 #include <future>
+#include <regex>
 #include <thread>
 
+#include "common/file.h"
 #include "support/cluster/command_test.h"
 
 namespace seqlink::test {
@@ -56,6 +58,34 @@ TEST_F(RecoverCommandTest, ExitStatus3MeansThatNoMonitorRecoversLater) {
   wait_for_recovery_plan();
   start_process("monitor.2");
   EXPECT_EQ(run_json({"kv", "get", "key", "--timeout", "60"}).at("value"), "new");
+}
+
+TEST_F(RecoverCommandTest, ReturningProcessWithLostWritesExitsAndItsReplacementStays) {
+  start_cluster();
+  wait_for_convergence();
+  kill_process("monitor.0");
+  run_json({"kv", "put", "key", "given up", "--timeout", "60"});
+  for (const char* name : {"monitor.1", "monitor.2"}) kill_process(name);
+  const std::filesystem::path path = get_layout().get_config_path("monitor.1");
+  const std::filesystem::path old_path = path.parent_path() / "old.toml";
+  std::filesystem::copy_file(path, old_path);
+  const Address address = unwrap_result(load_process_config(get_layout().get_config_path("admin.0")))
+                              .messenger.peer_addresses.at("monitor.2");
+  run_json({"cluster", "set-address", "monitor.2", "127.0.0.1:1"});
+  run_json({"cluster", "set-address", "monitor.1", to_string(address)});
+  unwrap_result(write_file_atomically(
+      path, std::regex_replace(unwrap_result(read_file(path)), std::regex("data_directory = .*"),
+                               "data_directory = 'new_data'")));
+  for (const char* name : {"monitor.0", "monitor.1"}) start_process(name);
+  wait_for_recovery_plan();
+  run_json({"monitor", "recover", "--yes", "--timeout", "60"});
+  run_json({"kv", "put", "key", "recovered", "--timeout", "60"});
+
+  deploy::ChildProcess old_process = unwrap_result(deploy::ChildProcess::start_program(
+      {deploy::get_sibling_program_path("seqlink-monitor"), "run", "--config", old_path},
+      get_temporary_directory() / "old.log"));
+  EXPECT_EQ(old_process.wait_for_exit(kTimeout), 3);
+  run_json({"kv", "put", "key", "after", "--timeout", "60"});
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // The limits of the operator's recovery command, and the disks that need it, with the default timeouts.
 #include <gmock/gmock.h>
 
+#include "monitor/membership/list_version.h"
 #include "simulation/monitor/scenario.h"
 
 namespace seqlink::monitor_simulation {
@@ -126,6 +127,35 @@ TEST_F(ForcedRecoveryScenarioTest, MonitorWithOnlyAnUncommittedEmptyEntryRejoins
   cluster->restart_monitor(ids[0]);
   ASSERT_GT(cluster->get_status(ids[0]).last_position, shared_position);
   wait_until([&] { return get_role(ids[0]) == Role::follower; }, 5s);
+}
+
+TEST_F(ForcedRecoveryScenarioTest, ReportOfALostWriteOutlastsItsMonitorAndEveryRestartForFiveMinutes) {
+  start_cluster();
+  client::proto::Request probe;
+  probe.mutable_find_leader()->mutable_seen_position()->set_index(1000);
+  workload->intercept_response = [](const client::proto::Response&) {};
+  cluster->deliver_input(ids[0], [&] {
+    get_node(ids[0]).handle_client_message("admin.client0",
+                                           client::encode_message(client::MessageType::request, probe));
+  });
+  cluster->scheduler.run_for(1s);
+  cluster->kill_monitor(ids[0]);
+  for (const MonitorId id : std::span(ids).subspan(1)) cluster->restart_monitor(id);
+  cluster->scheduler.run_for(295s);
+  EXPECT_TRUE(get_node(ids[1]).get_status().is_rollback_reported());
+  cluster->scheduler.run_for(6s);
+  EXPECT_FALSE(get_node(ids[1]).get_status().is_rollback_reported());
+}
+
+TEST(ListVersionTest, ListOfAForkExceedsTheListsThatItGaveUp) {
+  for (const consensus::WallTime time : {consensus::WallTime{}, consensus::kEarliestWallTime}) {
+    const consensus::Fork first{{{1}, {20}}, consensus::get_next_history_term({1}, time)};
+    const consensus::Fork second{{first.term, {21}}, consensus::get_next_history_term(first.term, time)};
+    EXPECT_EQ(monitor::compute_list_version({.index = {504}}), 504);
+    EXPECT_GT(monitor::compute_list_version({.index = {21}, .forks = {first}}), 504);
+    EXPECT_GT(monitor::compute_list_version({.index = {22}, .forks = {first, second}}),
+              monitor::compute_list_version({.index = {504}, .forks = {first}}));
+  }
 }
 
 TEST_F(ForcedRecoveryScenarioTest, OldDiskBesideAnInitializedMajorityWaitsForTheOperator) {

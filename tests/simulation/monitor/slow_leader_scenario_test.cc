@@ -99,6 +99,38 @@ TEST_F(SlowLeaderScenarioTest, LeaderThatIsStarvedOfCpuTimeIsReplaced) {
   expect_replacement_within(10s);
 }
 
+TEST_F(SlowLeaderScenarioTest, LeaderWithAHungStoreIsReplacedByMonitorsThatHaveResigned) {
+  start_cluster();
+  for (std::size_t count = 0; count < ids.size() + 1; ++count) {
+    const MonitorId leader = cluster->find_leader().value();
+    cluster->stall_lane(leader, static_cast<std::size_t>(monitor::Lane::apply),
+                        cluster->scheduler.get_time() + 12s);
+    wait_until([&] { return cluster->find_leader().value_or(leader) != leader; }, 10s);
+    cluster->scheduler.run_for(10s);
+  }
+}
+
+TEST_F(SlowLeaderScenarioTest, LeaderStaysWhileItsLinkSendsALargeValue) {
+  start_cluster();
+  // Probes pass the queued value, but wait for the socket's buffer.
+  cluster->network.held_kinds.set(get_kind(consensus::MessageType::append));
+  cluster->network.ports[ids[0]].delay = 100ms;
+  workload->submit_put(*cluster, "key", std::string(1 << 20, 'v'));
+  cluster->scheduler.run_for(20s);
+  cluster->network.ports[ids[0]].delay = 0ms;
+  cluster->network.held_kinds.reset();
+  cluster->network.release_packets();
+  expect_no_further_election(1);
+}
+
+TEST_F(SlowLeaderScenarioTest, FollowerWithAHungStoreCountsOnlyTowardACommit) {
+  start_cluster();
+  delay_lane(ids[1], monitor::Lane::apply, 1h);
+  cluster->scheduler.run_for(6s);
+  EXPECT_EQ(get_node(ids[0]).count_following_voters(), 4);
+  EXPECT_EQ(get_node(ids[0]).count_following_voters(monitor::Node::StalledStores::included), 5);
+}
+
 TEST_F(SlowLeaderScenarioTest, EquallySlowMonitorsKeepTheirLeader) {
   start_cluster();
   for (const MonitorId id : ids) {

@@ -313,6 +313,23 @@ TEST_F(MapServiceTest, HistoryRetiresOnlyTheBootsOfAnUnsettledEpoch) {
   EXPECT_FALSE(loaded.is_skipped_epoch({2}));
 }
 
+TEST_F(MapServiceTest, HistoryRetiresTheUnsettledBootOfAHeldDaemonButNotItsHold) {
+  const auto count_retired_after_history = [this](std::uint64_t first_epoch) {
+    EXPECT_TRUE(load_store(service));
+    proposals.push_back(service.make_history_command({first_epoch}, /*is_epoch_settled=*/false));
+    commit_proposals();
+    return service.get_summary().retired_count;
+  };
+  boot_daemon("daemon.0");
+  send_admin_request(AdminRequest::HOLD, {"daemon.0"});
+  commit_proposals();
+  ASSERT_EQ(service.get_summary().down_count, 1);
+  EXPECT_EQ(count_retired_after_history(1000), 0);
+  boot_daemon("daemon.0", std::uint64_t{1} << 50);
+  ASSERT_EQ(service.get_epoch(), MapEpoch{1001});
+  EXPECT_EQ(count_retired_after_history(2000), 1);
+}
+
 TEST_F(MapServiceTest, EpochsThatAHistorySkippedStayRefusedAfterARestart) {
   send_status(make_boot("daemon.0"));
   commit_proposals();
