@@ -27,3 +27,10 @@ Every exit flushes or reports:
 
 `test_cancelled_block_flushes_or_warns`, `test_cancellation_ends_the_closing_flush_and_warns` and the three cases of
 `test_exit_without_an_error_reports_unconfirmed_messages` in `test_python_interruptions.py` fail on 0.3.0. Both scripts pass.
+
+## What the tester of this fix found
+
+- `__aexit__` queued on the default executor, behind sends that only its `close` would end, so Ctrl-C had no effect for 25 s. It now has a
+  thread of its own: `test_exit_does_not_need_the_default_executor`.
+- Python showed only the first of three warnings with the same text. They now bypass that registry:
+  `test_each_of_several_equal_losses_is_reported`.

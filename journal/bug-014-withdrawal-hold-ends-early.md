@@ -25,3 +25,13 @@ So the ticket is taken when `receive_async` is called, not when its coroutine ru
 ## Test
 
 The first four cases of `test_python_withdrawals.py` fail on 0.3.0. The tester's script: 0 of 19 in both cases.
+
+## What the tester of this fix found
+
+Two bugs of the first version:
+
+- A `flush` in `to_thread` shared the ticket of a pending `create_task(receive_async())`, and ended the hold before the program had awaited
+  the result: 19 of 19 writes behind the gap. A wait now ends its caller's holds only at its start, and not that of a result which went to
+  another task and has not been read: `test_flush_keeps_the_hold_of_a_result_that_is_not_awaited_yet`.
+- A finished task that was still referenced kept its ticket, and the channel stopped. The messenger now asks the receiving task, or executor
+  job, whether it is done: `test_finished_task_or_job_that_is_still_referenced_keeps_no_hold`.

@@ -27,3 +27,10 @@ calling frame is still at the instruction that made the call, the program never 
 `test_interrupted_next_of_a_watch_skips_no_change` in `test_python_interruptions.py` fails on 0.3.0.
 `test_change_that_the_program_discards_is_not_repeated` guards the other direction. The tester's script, unchanged: 0 gaps in 100
 interrupts.
+
+## What the tester of this fix found
+
+The first version repeated a message without end in `map(zlib.decompress, iter(receive, None))`, where a C function fails within the calling
+instruction, and where a later frame had the same address and offset. The test is now the exception's traceback, whose first entry is that
+frame and instruction only if the result was on its stack, and it compares the code object too:
+`test_event_on_which_a_c_function_fails_is_not_repeated`.

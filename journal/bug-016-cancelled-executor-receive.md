@@ -26,3 +26,10 @@ A program that awaited `to_thread(receive)`, which the guide forbade, must use `
 
 `test_receive_is_refused_as_a_job_that_asyncio_awaits` in `test_python_interruptions.py` fails on 0.3.0. In the tester's script the server
 now raises, and the client's flush reports its messages as unconfirmed.
+
+## What the tester of this fix found
+
+- A wrapper that does more than return the result, such as `lambda: messenger.receive().payload`, is not refused, and its cancellation drops
+  what it returns.
+- With a thread pool of the program's own, 1 of 200 calls escaped the refusal, because the event was ready before asyncio had attached
+  itself to the job.

@@ -19,3 +19,8 @@ A timer signal interrupts the write every 100 ms, and the handler then checks fo
 
 `test_both_sides_exit_while_the_output_is_full[True]` and `test_receiver_exits_if_the_sender_fails_before_any_input` in `test_pipe.py` fail
 on 0.3.0. The tester's script passes.
+
+## What the tester of this fix found
+
+A sender whose first read failed closed its session before it had a connection, and the receiver kept waiting. It now flushes first:
+`test_closed_input_is_an_error`.

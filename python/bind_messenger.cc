@@ -146,7 +146,7 @@ void bind_messenger(py::module_& module) {
       .def_property_readonly("listen_address",
                              [](Self self) { return to_string(self.get_messenger().get_listen_address()); });
   Py_AtExit(&QueueMessenger::close_remaining_messengers);
-  protect_result_from_signals(messenger, "_try_receive", "max_count, ticket", "max_count, ticket");
+  protect_result_from_signals(messenger, "_try_receive", "max_count, caller", "max_count, caller");
   protect_result_from_signals(messenger, "receive", "timeout=None", "timeout");
   protect_result_from_signals(messenger, "receive_batch",
                               fmt::format("max_count={}, timeout=None", kDefaultBatchCount),

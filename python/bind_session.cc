@@ -92,13 +92,20 @@ void bind_events(py::module_& module) {
 
   EventClass<QueuedCallResult> result_class(module, "CallResult", py::dynamic_attr(),
                                             detect_discarded_results());
-  result_class.def_readonly("call_id", &QueuedCallResult::call_id)
-      .def_readonly("is_never_sent", &QueuedCallResult::is_never_sent)
-      .def_readonly("is_rejected", &QueuedCallResult::is_rejected)
-      .def_property_readonly("session", [](const QueuedCallResult& self) { return self.session; })
-      .def_property_readonly("error", [](const QueuedCallResult& self) {
-        return self.reply ? std::nullopt : std::optional(to_string(self.error));
-      });
+  const auto add_result_property = [&](const char* name, auto get_value) {
+    result_class.def_property_readonly(name, [get_value](const QueuedCallResult& self) {
+      if (const auto queue = self.is_withdrawn ? self.session.queue.lock() : nullptr)
+        queue->get_withdrawal_holds().set_unread(self.call_id, false);
+      return std::invoke(get_value, self);
+    });
+  };
+  add_result_property("call_id", &QueuedCallResult::call_id);
+  add_result_property("is_never_sent", &QueuedCallResult::is_never_sent);
+  add_result_property("is_rejected", &QueuedCallResult::is_rejected);
+  add_result_property("session", &QueuedCallResult::session);
+  add_result_property("error", [](const QueuedCallResult& self) {
+    return self.reply ? std::nullopt : std::optional(to_string(self.error));
+  });
   add_cached_property(result_class, "reply", &QueuedCallResult::reply);
 
   EventClass<Timer>(module, "Timer", detect_discarded_results()).def("cancel", [](const Timer& self) {

@@ -9,6 +9,7 @@ namespace {
 // The pointers are only compared.
 struct ProtectedResults {
   const PyObject* frame = nullptr;
+  const PyObject* code = nullptr;  // A later frame can have the same address.
   int instruction_offset = 0;
   std::vector<const PyObject*> objects;
   std::function<void(py::handle)> restore_result;
@@ -26,31 +27,56 @@ py::object get_calling_frame(const py::object& frame) {
   return py::reinterpret_steal<py::object>(reinterpret_cast<PyObject*>(PyFrame_GetBack(to_frame(frame))));
 }
 
-// Returns null unless each frame from `frame` up to an executor's job returns the result of its call at once.
-py::object find_executor_future(py::object frame) {
-  for (; frame; frame = get_calling_frame(frame)) {
-    PyCodeObject* code = PyFrame_GetCode(to_frame(frame));
-    const auto code_owner = py::reinterpret_steal<py::object>(reinterpret_cast<PyObject*>(code));
-    if (PyUnicode_CompareWithASCIIString(code->co_qualname, "_WorkItem.run") == 0)
-      return py::getattr(frame.attr("f_locals")["self"], "future", py::handle());
+py::object get_code(const py::object& frame) {
+  return py::reinterpret_steal<py::object>(reinterpret_cast<PyObject*>(PyFrame_GetCode(to_frame(frame))));
+}
 
-    const auto bytecode = py::reinterpret_steal<py::bytes>(PyCode_GetCode(code));
-    if (!bytecode) throw py::error_already_set();
-    const std::string_view instructions = bytecode;
+// Whether `frame` returns the result of its running call at once.
+bool is_returning_result(const py::object& frame) {
+  const auto bytecode = py::reinterpret_steal<py::bytes>(
+      PyCode_GetCode(reinterpret_cast<PyCodeObject*>(get_code(frame).ptr())));
+  if (!bytecode) throw py::error_already_set();
+  const std::string_view instructions = bytecode;
+  const auto get_opcode = [&](std::size_t index) {
+    return index < instructions.size() ? static_cast<unsigned char>(instructions[index]) : NOP;
+  };
+  const auto get_next_offset = [&](std::size_t offset) {
     constexpr std::size_t kInstructionBytes = 2;
-    std::size_t offset = static_cast<std::size_t>(PyFrame_GetLasti(to_frame(frame))) + kInstructionBytes;
-    while (offset < instructions.size() && instructions[offset] == CACHE) offset += kInstructionBytes;
-    if (offset >= instructions.size() || instructions[offset] != RETURN_VALUE) break;
+    for (offset += kInstructionBytes; get_opcode(offset) == CACHE;) offset += kInstructionBytes;
+    return offset;
+  };
+  auto offset = static_cast<std::size_t>(PyFrame_GetLasti(to_frame(frame)));
+#ifdef PRECALL  // In Python 3.11, it makes the call of a builtin itself, and skips the next instruction.
+  if (get_opcode(offset) == PRECALL) offset = get_next_offset(offset);
+#endif
+  return get_opcode(get_next_offset(offset)) == RETURN_VALUE;
+}
+
+// The future of the executor's job that runs `frame`. Null if there is none, or if a frame between them fails
+// `predicate`.
+py::object find_executor_future(py::object frame, bool (*predicate)(const py::object&)) {
+  for (; frame; frame = get_calling_frame(frame)) {
+    PyObject* name = reinterpret_cast<PyCodeObject*>(get_code(frame).ptr())->co_qualname;
+    if (PyUnicode_CompareWithASCIIString(name, "_WorkItem.run") == 0)
+      return py::getattr(frame.attr("f_locals")["self"], "future", py::handle());
+    if (!predicate(frame)) break;
   }
   return {};
+}
+
+// A C function that fails on the result destroys it before the interpreter adds the frame to the traceback.
+bool is_unwinding_protected_call(PyObject* traceback) {
+  if (traceback == nullptr || !PyTraceBack_Check(traceback)) return false;
+  const auto* entry = reinterpret_cast<PyTracebackObject*>(traceback);
+  const auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(entry->tb_frame));
+  return frame.ptr() == protected_results.frame && get_code(frame).ptr() == protected_results.code &&
+         entry->tb_lasti == protected_results.instruction_offset;
 }
 
 void destroy_result(PyObject* object) {
   if (PyErr_Occurred() != nullptr && std::erase(protected_results.objects, object) > 0) {
     const py::error_scope pending_exception;
-    const py::object frame = get_current_frame();
-    if (frame && frame.ptr() == protected_results.frame &&
-        PyFrame_GetLasti(to_frame(frame)) == protected_results.instruction_offset) {
+    if (is_unwinding_protected_call(pending_exception.trace)) {
       Py_SET_REFCNT(object, 1);  // So that a temporary reference does not destroy it again.
       protected_results.restore_result(object);
       Py_SET_REFCNT(object, 0);
@@ -65,7 +91,7 @@ void destroy_result(PyObject* object) {
 CallSite::CallSite(Callee callee) : frame_(get_current_frame()) {
   protected_results = {};
   if (frame_ && callee == Callee::wrapped) frame_ = get_calling_frame(frame_);
-  executor_future_ = find_executor_future(frame_);
+  executor_future_ = find_executor_future(frame_, is_returning_result);
 }
 
 void CallSite::check_not_awaited(std::string_view operation) const {
@@ -83,11 +109,19 @@ void CallSite::check_not_awaited(std::string_view operation) const {
   }
 }
 
+py::object CallSite::find_calling_job() const {
+  const py::dict modules = py::module_::import("sys").attr("modules");
+  if (modules.contains("asyncio") && !modules["asyncio"].attr("_get_running_loop")().is_none())
+    return modules["asyncio"].attr("current_task")();
+  const py::object future = find_executor_future(frame_, [](const py::object&) { return true; });
+  return future ? future : py::none();
+}
+
 void CallSite::protect_results(std::vector<const PyObject*> objects,
                                std::function<void(py::handle)> restore_result) const {
   if (!frame_) return;
-  protected_results = {frame_.ptr(), PyFrame_GetLasti(to_frame(frame_)), std::move(objects),
-                       std::move(restore_result)};
+  protected_results = {frame_.ptr(), get_code(frame_).ptr(), PyFrame_GetLasti(to_frame(frame_)),
+                       std::move(objects), std::move(restore_result)};
 }
 
 py::custom_type_setup detect_discarded_results() {

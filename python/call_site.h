@@ -21,13 +21,14 @@ class CallSite {
 
   explicit CallSite(Callee callee);
 
-  // Whether the result passes through `return` statements alone to the future of an executor's job.
-  [[nodiscard]] bool returns_to_executor() const { return static_cast<bool>(executor_future_); }
-  // Raises InvalidArgumentError if asyncio awaits that future. The message names `operation`_async.
+  // Raises InvalidArgumentError if the result passes through `return` statements alone to an executor's job
+  // that asyncio awaits. The message names `operation`_async.
   void check_not_awaited(std::string_view operation) const;
+  // The asyncio task that is calling, or else the future of the executor's job that is, or else None.
+  [[nodiscard]] py::object find_calling_job() const;
 
   // Until this thread's next CallSite, calls restore_result(object) for each of `objects` that an exception
-  // destroys before this instruction has ended. Their classes need detect_discarded_results.
+  // removes from the stack at this instruction. Their classes need detect_discarded_results.
   void protect_results(std::vector<const PyObject*> objects,
                        std::function<void(py::handle)> restore_result) const;
 

@@ -24,8 +24,10 @@ void check_max_count(std::size_t max_count) {
   if (max_count == 0) raise_error({ErrorCode::invalid_argument, "max_count 0 must be at least 1"});
 }
 
+// Without a registry, so that a repeated loss with the same text is shown again.
 void emit_warning(const std::string& text) {
-  if (PyErr_WarnEx(PyExc_RuntimeWarning, text.c_str(), 1) != 0) PyErr_WriteUnraisable(nullptr);
+  if (PyErr_WarnExplicit(PyExc_RuntimeWarning, text.c_str(), "seqlink", 0, "seqlink", nullptr) != 0)
+    PyErr_WriteUnraisable(nullptr);
 }
 
 // Precondition: `resets` is not empty.
@@ -136,9 +138,7 @@ py::list QueueMessenger::wait_for_events(const char* operation, std::size_t max_
   get_value_or_raise(fork_detector_.check_process(operation));
   check_max_count(max_count);
   const CallSite call_site(CallSite::Callee::wrapped);
-  ReceiveTicket ticket = renew_receive_ticket(queue_);
-  // The thread of an executor does not handle the event, and may not run the next receive.
-  if (call_site.returns_to_executor()) ticket = nullptr;
+  const ReceiveTicket ticket = renew_ticket();
   std::vector<Event> events;
   // Events are popped with the GIL held, so no other thread takes a later one before these are restored.
   const auto try_pop = [&] {
@@ -151,24 +151,48 @@ py::list QueueMessenger::wait_for_events(const char* operation, std::size_t max_
            timeout, [&](Duration wait_timeout) { queue_->wait_for_event(wait_timeout); }, try_pop))) {
     return py::list();
   }
-  return take_events(call_site, std::move(events));
+  return take_events(call_site, {ticket, {}}, std::move(events));
+}
+
+ReceiveTicket QueueMessenger::renew_ticket() {
+  // `done` may let another thread run, which changes hold_owners_.
+  for (const HoldOwner& owner : std::vector(hold_owners_)) {
+    const py::object job = owner.job();
+    if (job.is_none() || job.attr("done")().cast<bool>()) {
+      queue_->get_withdrawal_holds().release_holds(owner.ticket.lock());
+      std::erase_if(hold_owners_, [&](const HoldOwner& other) { return other.job.is(owner.job); });
+    }
+  }
+  ReceiveTicket ticket = renew_receive_ticket(queue_);
+  std::erase_if(hold_owners_, [](const HoldOwner& owner) { return owner.ticket.expired(); });
+  return ticket;
+}
+
+void QueueMessenger::record_hold_owner(const CallSite& call_site, const Caller& caller,
+                                       std::uint64_t call_id) {
+  const py::object running_job = call_site.find_calling_job();
+  const py::object& job = caller.job ? caller.job : running_job;
+  queue_->get_withdrawal_holds().set_unread(call_id, !job.is(running_job));
+  if (!job.is_none()) hold_owners_.push_back({caller.ticket, py::weakref(job)});
 }
 
 py::capsule QueueMessenger::start_receive() {
   get_value_or_raise(fork_detector_.check_process("receive_async"));
-  return make_capsule(renew_receive_ticket(queue_));
+  return make_capsule(Caller{renew_ticket(), CallSite(CallSite::Callee::native).find_calling_job()});
 }
 
-py::list QueueMessenger::try_receive_events(std::size_t max_count, const py::capsule& ticket) {
+py::list QueueMessenger::try_receive_events(std::size_t max_count, const py::capsule& caller_capsule) {
   get_value_or_raise(fork_detector_.check_process("receive_async"));
   check_max_count(max_count);
   const CallSite call_site(CallSite::Callee::wrapped);
   std::vector<Event> events;
-  if (!queue_->pop_events(events, max_count, get_capsule_value<ReceiveTicket>(ticket))) return py::list();
-  return take_events(call_site, std::move(events));
+  const auto& caller = get_capsule_value<Caller>(caller_capsule);
+  if (!queue_->pop_events(events, max_count, caller.ticket)) return py::list();
+  return take_events(call_site, caller, std::move(events));
 }
 
-py::list QueueMessenger::take_events(const CallSite& call_site, std::vector<Event> events) {
+py::list QueueMessenger::take_events(const CallSite& call_site, const Caller& caller,
+                                     std::vector<Event> events) {
   if (events.empty()) raise_error({ErrorCode::shutting_down, "the messenger is closed"});
   py::list objects;
   try {
@@ -178,6 +202,9 @@ py::list QueueMessenger::take_events(const CallSite& call_site, std::vector<Even
       objects.append(object);
       addresses.push_back(object.ptr());
     }
+    const auto* result = std::get_if<std::shared_ptr<QueuedCallResult>>(&events.front());
+    if (result != nullptr && (*result)->is_withdrawn)
+      record_hold_owner(call_site, caller, (*result)->call_id);
     // A confirmation cannot be undone, so no signal handler may run after this.
     run_signal_handlers();
     // A list destroys its last item first, which keeps the order.
@@ -225,11 +252,11 @@ void QueueMessenger::flush_before_exit(const py::object& exception) {
     return;
   }
   const bool is_normal = is_normal_exit(exception);  // A cancelled task may not have handled its withdrawal.
-  const ReceiveTicket ticket = get_receive_ticket(queue_);
+  if (is_normal) queue_->get_withdrawal_holds().release_read_holds(get_receive_ticket(queue_), nullptr);
   std::vector<Session> sessions = queue_->list_sessions_to_flush();
   for (const Session& session : sessions) session.request_confirmation();
   retry_until_timeout(timeout, [&](Duration wait_timeout) {
-    if (is_normal) queue_->get_withdrawal_holds().release_holds(ticket, nullptr);
+    if (is_normal) queue_->get_withdrawal_holds().release_read_holds(nullptr, nullptr);
     for (; !sessions.empty(); sessions.pop_back()) {
       const auto result = sessions.back().flush(wait_timeout);
       if (!result && result.error() == ErrorCode::timed_out) return false;

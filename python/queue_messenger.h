@@ -33,10 +33,10 @@ class QueueMessenger {
   // Each returns None or an empty list after `timeout`.
   py::object receive_event(std::optional<double> timeout);
   py::list receive_events(std::size_t max_count, std::optional<double> timeout);
-  // The steps of receive_async. start_receive runs in the caller's task, and returns the `ticket` of each
+  // The steps of receive_async. start_receive runs in the caller's task, and returns the `caller` of each
   // try.
   py::capsule start_receive();
-  py::list try_receive_events(std::size_t max_count, const py::capsule& ticket);
+  py::list try_receive_events(std::size_t max_count, const py::capsule& caller);
 
   void add_wakeup_descriptor(int descriptor);
   void remove_wakeup_descriptor(int descriptor);
@@ -52,14 +52,27 @@ class QueueMessenger {
   static void close_remaining_messengers();
 
  private:
+  struct Caller {
+    ReceiveTicket ticket;
+    py::object job;  // See CallSite::find_calling_job. Null if it is that of the running call.
+  };
+  // The job of a caller that has got a withdrawal. A job that is done can stay referenced, with its ticket.
+  struct HoldOwner {
+    std::weak_ptr<const void> ticket;
+    py::weakref job;
+  };
+
+  ReceiveTicket renew_ticket();
+  void record_hold_owner(const CallSite& call_site, const Caller& caller, std::uint64_t call_id);
   py::list wait_for_events(const char* operation, std::size_t max_count, std::optional<double> timeout);
-  py::list take_events(const CallSite& call_site, std::vector<Event> events);
+  py::list take_events(const CallSite& call_site, const Caller& caller, std::vector<Event> events);
   // Returns an empty string if nothing is lost. Precondition: the messenger has shut down.
   [[nodiscard]] std::string describe_losses() const;
 
   bool confirm_on_receive_;
   std::optional<double> flush_timeout_seconds_;
   bool has_exited_context_ = false;
+  std::vector<HoldOwner> hold_owners_;
   ForkDetector fork_detector_;
   std::shared_ptr<EventQueue> queue_ = std::make_shared<EventQueue>();
   std::unique_ptr<Messenger> messenger_;  // Destroyed first, because its handlers use queue_.

@@ -26,7 +26,7 @@ ReceiveTicket renew_receive_ticket(const std::shared_ptr<EventQueue>& queue) {
   TicketTable tickets = read_tickets();
   std::erase_if(tickets, [](const auto& entry) { return entry.first.expired(); });
   ReceiveTicket ticket = std::make_shared<char>();
-  queue->get_withdrawal_holds().release_holds(std::exchange(tickets[queue], ticket), nullptr);
+  queue->get_withdrawal_holds().release_holds(std::exchange(tickets[queue], ticket));
   queue->get_withdrawal_holds().record_receive(ticket);
   const auto token = py::reinterpret_steal<py::object>(
       PyContextVar_Set(get_context_variable(), make_capsule(std::move(tickets)).ptr()));

@@ -55,7 +55,7 @@ Payload make_payload(py::handle object) {
 // task that is about to wait on the session has handled the one that it received last.
 void prepare_wait(const QueueSession& session) {
   if (const auto queue = session.queue.lock())
-    queue->get_withdrawal_holds().release_holds(get_receive_ticket(queue), &session);
+    queue->get_withdrawal_holds().release_read_holds(get_receive_ticket(queue), &session);
 }
 
 // The sessions of the same messenger that wait for a CallResult which nobody handles while the caller waits.
@@ -73,7 +73,9 @@ auto wait_for_result(const char* operation, const QueueSession& session, std::op
       timeout, [&](Duration wait_timeout) { result = try_operation(wait_timeout); },
       [&] {
         if (!has_error(result, ErrorCode::timed_out)) return true;
-        prepare_wait(session);  // The owner of a hold may have ended meanwhile.
+        // The owner of a hold may have ended meanwhile.
+        if (const auto queue = session.queue.lock())
+          queue->get_withdrawal_holds().release_read_holds(nullptr, &session);
         if (std::ranges::count(list_blocked_sessions(session, channel), session) > 0) {
           raise_error({ErrorCode::would_block,
                        fmt::format("{} on the session with {} waits for the program to receive and handle "

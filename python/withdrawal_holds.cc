@@ -38,15 +38,31 @@ void WithdrawalHolds::record_receive(const ReceiveTicket& ticket) {
   latest_ticket_ = ticket;
 }
 
-void WithdrawalHolds::release_holds(const ReceiveTicket& ticket, const Session* session) {
+void WithdrawalHolds::release_holds_if(const ReceiveTicket& ticket, const auto& predicate) {
   Entries released_entries;  // Destroyed after the lock.
   const std::lock_guard lock(mutex_);
   for (auto next = assigned_entries_.begin(); next != assigned_entries_.end();) {
     const auto entry = next++;
     const ReceiveTicket owner = entry->second.ticket.lock();
-    if ((!owner || owner == ticket) && (session == nullptr || entry->second.session == *session))
+    if ((!owner || owner == ticket) && predicate(entry->second))
       released_entries.insert(assigned_entries_.extract(entry));
   }
+}
+
+void WithdrawalHolds::release_holds(const ReceiveTicket& ticket) {
+  release_holds_if(ticket, [](const Entry&) { return true; });
+}
+
+void WithdrawalHolds::release_read_holds(const ReceiveTicket& ticket, const Session* session) {
+  release_holds_if(ticket, [&](const Entry& entry) {
+    return !entry.is_unread && (session == nullptr || entry.session == *session);
+  });
+}
+
+void WithdrawalHolds::set_unread(std::uint64_t call_id, bool is_unread) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = assigned_entries_.find(call_id); entry != assigned_entries_.end())
+    entry->second.is_unread = is_unread;
 }
 
 std::vector<Session> WithdrawalHolds::list_blocked_sessions(const ReceiveTicket& ticket,

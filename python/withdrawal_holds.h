@@ -26,9 +26,13 @@ class WithdrawalHolds {
 
   // Makes `ticket` that of the latest call of receive.
   void record_receive(const ReceiveTicket& ticket);
-  // Ends the holds that are assigned to `ticket`, or to one that nobody keeps. If `session` is not null, only
-  // those of that session.
-  void release_holds(const ReceiveTicket& ticket, const Session* session);
+  // Ends the holds that are assigned to `ticket`, or to one that nobody keeps.
+  void release_holds(const ReceiveTicket& ticket);
+  // The same for a caller that is about to wait on `session` (by default, on any), and is not receiving. It
+  // keeps the holds of results that are unread, because the caller may not have them yet.
+  void release_read_holds(const ReceiveTicket& ticket, const Session* session);
+  // The result of `call_id` goes to another task than the caller's, which gets it from there.
+  void set_unread(std::uint64_t call_id, bool is_unread);
 
   // The sessions that a hold stops on `channel` (by default, any), and that would not continue while the
   // owner of `ticket` waits: it is itself the receiver, or the program has left the hold for 5 s.
@@ -42,8 +46,11 @@ class WithdrawalHolds {
     std::shared_ptr<const void> hold;
     TimePoint change_time;  // When it was added or assigned.
     std::weak_ptr<const void> ticket;
+    bool is_unread = false;
   };
   using Entries = std::map<std::uint64_t, Entry>;  // By call_id.
+
+  void release_holds_if(const ReceiveTicket& ticket, const auto& predicate);
 
   std::mutex mutex_;  // Guards every member below.
   Entries queued_entries_;

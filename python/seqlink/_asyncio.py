@@ -6,7 +6,9 @@ queues without the event loop, and a loop over results that are ready would star
 """
 
 import asyncio
+import contextvars
 import os
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from seqlink import UnavailableError
@@ -28,14 +30,14 @@ async def wait_until_receivable(messenger: Any) -> None:
         os.close(descriptor)
 
 
-async def receive_async(messenger: Any, ticket: object) -> Any:
-    [event] = await receive_batch_async(messenger, 1, ticket)
+async def receive_async(messenger: Any, caller: object) -> Any:
+    [event] = await receive_batch_async(messenger, 1, caller)
     return event
 
 
-async def receive_batch_async(messenger: Any, max_count: int, ticket: object) -> Any:
+async def receive_batch_async(messenger: Any, max_count: int, caller: object) -> Any:
     await asyncio.sleep(0)
-    while not (events := messenger._try_receive(max_count, ticket)):
+    while not (events := messenger._try_receive(max_count, caller)):
         await wait_until_receivable(messenger)
     return events
 
@@ -56,10 +58,18 @@ async def enter_messenger(messenger: Any) -> Any:
 
 
 async def exit_messenger(messenger: Any, exception: BaseException | None) -> None:
+    # The default executor may be full of sends that only the close ends.
+    executor = ThreadPoolExecutor(1)
+
+    def flush_and_close() -> None:
+        messenger._flush_before_exit(exception)
+        messenger.close()
+
     try:
-        await asyncio.to_thread(messenger._flush_before_exit, exception)
-        await asyncio.to_thread(messenger.close)
+        await asyncio.wrap_future(executor.submit(contextvars.copy_context().run, flush_and_close))
     except BaseException as interruption:
         messenger._finish_exit(interruption, True)  # Closing ends the thread's flush.
         raise
+    finally:
+        executor.shutdown(wait=False)
     messenger._finish_exit(exception, False)

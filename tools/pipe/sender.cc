@@ -25,6 +25,10 @@ class Sender {
     SEQLINK_RETURN_IF_ERROR(send_chunk(ChunkKind::data, {}));
     for (bool is_end = false; !is_end;) {
       const Result<Payload> chunk = read_chunk();
+      if (!chunk && chunk.error().code != ErrorCode::shutting_down) {
+        // The receiver then has the input so far, and learns of the failure by the reset.
+        std::ignore = retry_until_stopped([&] { return session_.flush(kStopPollInterval); });
+      }
       SEQLINK_RETURN_IF_ERROR(chunk);
       is_end = chunk->empty();
       SEQLINK_RETURN_IF_ERROR(send_chunk(is_end ? ChunkKind::end : ChunkKind::data, *chunk));

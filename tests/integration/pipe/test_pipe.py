@@ -193,13 +193,14 @@ def test_unreachable_receiver_fails_after_timeout(pipe: Pipe) -> None:
 
 
 def test_closed_input_is_an_error(pipe: Pipe) -> None:
-    _, address = pipe.start_receiver()
+    receiver, address = pipe.start_receiver()
     sender = pipe.process_group.start_program(
         *("sh", "-c", 'exec "$@" <&-', "sh", SEQLINK, "pipe", "send", "sink", address),
         *("--name=source", f"--credentials={pipe.directory}/keys"),
     )
     sender.assert_exit_status(1)
     assert "read standard input: Bad file descriptor" in sender.read_errors()
+    receiver.assert_exit_status(1)
 
 
 def test_missing_certificate_is_named(pipe: Pipe) -> None:

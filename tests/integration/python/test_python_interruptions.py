@@ -5,6 +5,7 @@ import contextlib
 import signal
 import sys
 import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -135,6 +136,41 @@ def test_change_that_the_program_discards_is_not_repeated(
         with pytest.raises(TypeError):
             len(next(watch))  # type: ignore[arg-type]
         assert next(watch).key == b"c"
+
+
+def test_event_on_which_a_c_function_fails_is_not_repeated(network: Network) -> None:
+    server = network.create_messenger("server")
+    session = network.create_messenger("client").open_session("server")
+    for payload in (b"invalid", zlib.compress(b"valid")):
+        session.send(payload)
+    records = map(zlib.decompress, iter(server.receive, None))
+    with pytest.raises(zlib.error):
+        next(records)
+    assert next(records) == b"valid"
+
+
+def test_each_of_several_equal_losses_is_reported(process_group: ProcessGroup) -> None:
+    program = """
+import contextlib, seqlink
+credentials = seqlink.CertificateAuthority("test").issue_credentials("client")
+for _ in range(3):
+    with contextlib.suppress(KeyError), seqlink.Messenger("client", credentials) as client:
+        client.open_session("absent").send(b"")
+        raise KeyError
+"""
+    assert run_python(process_group, program).count("closed with 1 unconfirmed messages") == 3
+
+
+def test_exit_does_not_need_the_default_executor(network: Network) -> None:
+    async def exit_beside_a_blocked_job() -> None:
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+        async with create_client(network) as client:
+            job = asyncio.create_task(asyncio.to_thread(lambda: [client.receive(20)]))
+            await asyncio.sleep(0)
+        with pytest.raises(seqlink.ClosedError):
+            await job
+
+    asyncio.run(exit_beside_a_blocked_job())
 
 
 def test_rejection_with_session_reset_does_not_skip_the_flush(network: Network) -> None:

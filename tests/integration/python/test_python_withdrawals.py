@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -105,6 +106,50 @@ def test_next_receive_ends_a_hold_whose_receiver_has_ended(gap: Gap, uses_execut
         gap.assert_is_held()
         assert gap.primary.receive(0) is None
         gap.assert_is_released()
+
+
+@pytest.mark.parametrize("is_finished_before_flush", [False, True])
+def test_flush_keeps_the_hold_of_a_result_that_is_not_awaited_yet(
+    gap: Gap, is_finished_before_flush: bool
+) -> None:
+    gap.withdraw_call()
+
+    async def flush_beside_a_receive() -> None:
+        receiving = gap.primary.receive_async()
+        if not is_finished_before_flush:
+            flushing = asyncio.get_running_loop().run_in_executor(
+                None, contextvars.copy_context().run, gap.target.flush, 20
+            )
+        task = asyncio.create_task(receiving)
+        await asyncio.wait([task])
+        with pytest.raises(seqlink.WouldBlockError):
+            await (asyncio.to_thread(gap.target.flush, 20) if is_finished_before_flush else flushing)
+        gap.assert_is_held()
+        assert task.result().is_never_sent
+        with contextlib.suppress(TimeoutError):
+            gap.target.flush(0.01)
+        gap.assert_is_released()
+
+    asyncio.run(flush_beside_a_receive())
+
+
+def test_finished_task_or_job_that_is_still_referenced_keeps_no_hold(gap: Gap) -> None:
+    async def read_event() -> object:
+        return await gap.primary.receive_async()
+
+    async def receive_in_a_task() -> set[asyncio.Task[object]]:
+        return (await asyncio.wait([asyncio.create_task(read_event())]))[0]
+
+    with ThreadPoolExecutor(1) as executor:
+        for receive in (
+            lambda: asyncio.run(receive_in_a_task()),
+            lambda: executor.submit(lambda: [gap.primary.receive(TIMEOUT_SECONDS)]).result(),
+        ):
+            gap.withdraw_call()
+            finished_work = receive()
+            assert gap.primary.receive(0) is None
+            gap.assert_is_released()
+            assert finished_work
 
 
 def test_withdrawal_precedes_the_backlog_of_requests(gap: Gap) -> None:
