@@ -50,6 +50,8 @@ void Agent::handle_message(const std::string& monitor_name, const Message& messa
       event.changes || (event.heartbeat && event.heartbeat->epoch() <= map_.get_epoch().value);
   if (has_map && !min_boot_incarnation_ && state_ == MemberState::booting) start_boot(now);
   if (event.changes) handle_map_changes(*event.changes, now);
+  // A monitor ignores the close of a connection whose latest echo is old, and so would miss a crash.
+  if (event.is_echo_outdated) next_status_time_ = now;
   if (event.heartbeat) observer_.set_queried_daemons(*event.heartbeat);
   if (event.history_error && state_ != MemberState::retired)
     end_incarnation(StateCause::history_lost, *event.history_error + ", so it can join only after a restart",
@@ -270,7 +272,7 @@ void Agent::handle_timeout(TimePoint now) {
     follow_own_entry(now);
     next_status_time_ = get_next_periodic_time(config_.boot_nonce, now);
     // Also during the boot, so that the first status after it already reports the shortage of a cold start.
-    overload_detector_.record_status(lateness, host_.get_thread_metrics(), now);
+    overload_detector_.record_status(lateness, host_.read_run_queue_wait(), host_.get_thread_metrics(), now);
     if (state_ == MemberState::up || state_ == MemberState::down) measure_health(now);
   } else if (!is_urgent && !is_repeat_due) {
     return;
@@ -320,6 +322,7 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
   if (state_ == MemberState::up || state_ == MemberState::down) {
     observer_.add_reports(status, now);
     status.set_is_overloaded(overload_detector_.is_overloaded(now));
+    status.set_is_on_time(!overload_detector_.is_starved(now));
     status.set_is_stalled(stall_cause_.has_value());
     status.set_stall_cause(stall_cause_.value_or(map::proto::HANDLER));
   }

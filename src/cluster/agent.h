@@ -31,6 +31,9 @@ class AgentHost : public virtual SubscriberHost {
   // Resets every session, also if it fails.
   [[nodiscard]] virtual Result<Incarnation> advance_incarnation(Incarnation floor) = 0;
 
+  // For how long the agent's thread has waited for a CPU in total, if the kernel measures that.
+  [[nodiscard]] virtual std::optional<Duration> read_run_queue_wait() const = 0;
+
   virtual void report_map_changes(const MapChanges& changes) = 0;
   virtual void report_state(MemberState state) = 0;
   virtual void report_join(Incarnation incarnation) = 0;

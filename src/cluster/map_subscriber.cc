@@ -51,8 +51,12 @@ Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monit
   }
   // Only a heartbeat shows that the monitor is in contact with the leader.
   if (!body.has_heartbeat() || !contacted_monitors_.contains(monitor_name)) return Event{};
+  const std::uint64_t echo_time_ms = contacted_monitors_.at(monitor_name).heartbeat_time_ms;
+  const std::chrono::milliseconds echo_age(
+      static_cast<std::int64_t>(body.heartbeat().time_ms() - echo_time_ms));
   handle_heartbeat(monitor_name, body.heartbeat(), now);
-  return Event{.heartbeat = std::move(*body.mutable_heartbeat())};
+  return Event{.heartbeat = std::move(*body.mutable_heartbeat()),
+               .is_echo_outdated = echo_time_ms != 0 && echo_age >= map::kMaxEchoAge - map::kStatusInterval};
 }
 
 void MapSubscriber::handle_heartbeat(const std::string& monitor_name, const map::proto::Heartbeat& heartbeat,

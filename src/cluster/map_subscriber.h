@@ -34,11 +34,13 @@ class SubscriberHost {
 
 class MapSubscriber {
  public:
-  // What one message meant. At most one member has a value.
+  // What one message meant. At most one optional member has a value.
   struct Event {
     std::optional<MapChanges> changes;
     std::optional<map::proto::Heartbeat> heartbeat;
     std::optional<std::string> history_error;  // The monitors have lost an epoch of this map.
+    bool is_echo_outdated =
+        false;  // With `heartbeat`: the echo that the monitor has expires before the next status.
   };
 
   // `host` must outlive the subscriber. With an empty `cluster_id`, it takes that of the first answer.

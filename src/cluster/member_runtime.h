@@ -9,6 +9,7 @@
 #include "cluster/address_prober.h"
 #include "cluster/agent.h"
 #include "cluster/map_runtime.h"
+#include "common/run_queue_delay.h"
 #include "seqlink/metrics.h"
 
 namespace seqlink::cluster {
@@ -71,6 +72,12 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   }
   void mark_joined() override { messenger_->mark_joined(); }
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor) override;
+  [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override {
+    // A reader measures the thread that constructs it.
+    thread_local const RunQueueDelayReader reader;
+    const RunQueueDelay delay = reader.read_delay();
+    return delay.wait_count > 0 ? std::optional(delay.wait_time) : std::nullopt;
+  }
   void report_map_changes(const MapChanges& changes) override { queue_map_changes(changes); }
   void report_state(MemberState state) override;
   void report_join(Incarnation incarnation) override;

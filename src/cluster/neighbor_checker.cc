@@ -10,15 +10,7 @@ using map::proto::NeighborReport;
 // An address that answers is probed in every third status interval. One that fails is probed without a delay.
 constexpr Duration kMinProbeInterval = map::kStatusInterval * 5 / 2;
 
-std::optional<Address> get_address(const map::MapEntry& entry, AddressKind kind) {
-  return kind == AddressKind::client ? entry.client_address : entry.address;
-}
-
 }  // namespace
-
-bool NeighborChecker::Target::is_current(AddressKind kind) const {
-  return entry != nullptr && entry->incarnation == incarnation && get_address(*entry, kind) == address;
-}
 
 std::vector<AddressProbe> NeighborChecker::schedule_probes(const std::vector<const map::MapEntry*>& neighbors,
                                                            TimePoint now) {
@@ -26,13 +18,17 @@ std::vector<AddressProbe> NeighborChecker::schedule_probes(const std::vector<con
   std::vector<AddressProbe> probes;
   for (const map::MapEntry* entry : neighbors) {
     for (const AddressKind kind : {AddressKind::peer, AddressKind::client}) {
-      const std::optional<Address> address = get_address(*entry, kind);
+      const std::optional<Address> address =
+          kind == AddressKind::client ? entry->client_address : entry->address;
       if (!address || !supports_name_query(*entry)) continue;
       const std::pair key(entry->name, kind);
       targets_.insert(previous_targets.extract(key));
       Target& target = targets_[key];
-      if (!target.is_current(kind))
-        target = {.entry = entry, .address = *address, .incarnation = entry->incarnation};
+      if (target.entry == nullptr || target.incarnation != entry->incarnation)
+        target = {.entry = entry, .incarnation = entry->incarnation};
+      // A failure stays until the new address has been probed, or each rebind would restart the leader's
+      // timeout.
+      if (std::exchange(target.address, *address) != *address) target.is_probing = false;
       const bool has_failed =
           target.result == NeighborReport::FAILED || target.result == NeighborReport::NO_ANSWER;
       if (target.is_probing || (!has_failed && now - target.probe_time < kMinProbeInterval)) continue;
@@ -58,7 +54,9 @@ void NeighborChecker::add_reports(map::proto::DaemonStatus& status, TimePoint no
   for (const auto& [key, target] : targets_) {
     const bool is_expired =
         target.result == NeighborReport::REACHED && now - target.result_time >= map::kHeardThreshold;
-    if (target.result == NeighborReport::UNKNOWN || is_expired || !target.is_current(key.second)) continue;
+    if (target.result == NeighborReport::UNKNOWN || is_expired ||
+        target.incarnation != target.entry->incarnation)
+      continue;
     NeighborReport& report = *status.add_neighbor_reports();
     report.set_name(key.first);
     report.set_is_client_address(key.second == AddressKind::client);

@@ -31,8 +31,6 @@ class NeighborChecker {
     TimePoint probe_time;  // The start of the latest probe.
     map::proto::NeighborReport::Result result = map::proto::NeighborReport::UNKNOWN;
     TimePoint result_time;  // The start of the probe that gave `result`.
-
-    [[nodiscard]] bool is_current(AddressKind kind) const;
   };
 
   std::map<std::pair<std::string, AddressKind>, Target> targets_;

@@ -1,9 +1,10 @@
-// Tells a lasting shortage of CPU from a single pause, by how often the daemon's threads run late or its
-// event loops wait for a CPU. Sans-I/O, and owned by the agent's thread.
+// Tells a lasting shortage of CPU from pauses, by how often the daemon's threads wait for a CPU. A stopped
+// process is not runnable, so it accumulates no run-queue delay. Sans-I/O, and owned by the agent's thread.
 #pragma once
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <utility>
 
 #include "seqlink/status.h"
@@ -12,25 +13,43 @@ namespace seqlink::cluster {
 
 class OverloadDetector {
  public:
-  // Call once for each status. `lateness` is that of its timer.
-  void record_status(Duration lateness, const MessengerMetrics& metrics, TimePoint now) {
+  // Call once for each status. `lateness` is that of its timer, and `run_queue_wait` the total of its thread.
+  // If the kernel does not measure that, any lateness counts.
+  void record_status(Duration lateness, std::optional<Duration> run_queue_wait,
+                     const MessengerMetrics& metrics, TimePoint now) {
+    const bool has_waited =
+        !run_queue_wait ||
+        *run_queue_wait - std::exchange(run_queue_wait_, *run_queue_wait) >= kMinLateness / 2;
     const bool was_paused = std::exchange(last_pause_end_, metrics.last_pause_end) != metrics.last_pause_end;
+    const bool was_late = lateness >= kMinLateness || was_paused;
     const bool had_shortage =
         std::exchange(last_cpu_shortage_end_, metrics.last_cpu_shortage_end) != metrics.last_cpu_shortage_end;
-    if (lateness < kMinLateness && !was_paused && !had_shortage) return;
-    std::shift_left(late_times_.begin(), late_times_.end(), 1);
-    late_times_.back() = now;
+    if (was_late && has_waited) add_time(late_times_, now);
+    if ((was_late && has_waited) || had_shortage) add_time(shortage_times_, now);
   }
-  [[nodiscard]] bool is_overloaded(TimePoint now) const {
-    return late_times_.front() != TimePoint() && now - late_times_.front() < kWindow;
-  }
+  // Its sessions may be slow.
+  [[nodiscard]] bool is_overloaded(TimePoint now) const { return is_frequent(shortage_times_, now); }
+  // The process may even fall silent. This implies is_overloaded.
+  [[nodiscard]] bool is_starved(TimePoint now) const { return is_frequent(late_times_, now); }
 
  private:
   static constexpr Duration kMinLateness = std::chrono::milliseconds(200);
   static constexpr Duration kWindow = std::chrono::seconds(15);
 
-  // The latest ones, oldest first. One pause can cause two: the agent's, and then the event loop's.
-  std::array<TimePoint, 3> late_times_{};
+  // The latest ones, oldest first. One long wait can cause two: the agent's, and then the event loop's.
+  using Times = std::array<TimePoint, 3>;
+
+  static void add_time(Times& times, TimePoint now) {
+    std::shift_left(times.begin(), times.end(), 1);
+    times.back() = now;
+  }
+  static bool is_frequent(const Times& times, TimePoint now) {
+    return times.front() != TimePoint() && now - times.front() < kWindow;
+  }
+
+  Times late_times_{};
+  Times shortage_times_{};
+  Duration run_queue_wait_{};
   TimePoint last_pause_end_;
   TimePoint last_cpu_shortage_end_;
 };

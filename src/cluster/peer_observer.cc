@@ -149,6 +149,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
   std::vector<AddressChecker::ObservedPeer> probed_peers;
   std::size_t added_count = 0;
   std::size_t confirming_count = 0;
+  std::set<std::string_view> peer_hosts;
   up_peer_count_ = 0;
   awaited_peers_ = {};
   for (auto& [name, peer] : peers_) {
@@ -178,9 +179,13 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     if (is_observed && entry.host != self_.host)
       probed_peers.push_back({&entry, session.connection.connection_count, is_peer_heard, is_queried});
     up_peer_count_ += entry.state == DaemonState::up ? 1 : 0;
+    if (entry.state == DaemonState::up && entry.host != self_.host &&
+        peer_hosts.size() < map::kRequiredHostCount)
+      peer_hosts.insert(entry.host);
     awaited_peers_.has_up_peer |= (peer.flags & map::kRefusing) != 0;
     awaited_peers_.has_down_peer |= entry.state != DaemonState::up && (peer.flags & map::kSilent) != 0;
   }
+  up_peer_host_count_ = static_cast<std::uint32_t>(peer_hosts.size());
   address_checker_.set_peers(probed_peers, now);
   for (const AddressChecker::ObservedPeer& peer : probed_peers)
     peers_.at(peer.entry->name).flags |= address_checker_.get_flags(peer.entry->name, now);
@@ -237,6 +242,7 @@ void PeerObserver::handle_contact_change(std::string_view peer_name) {
 
 void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) const {
   status.set_peer_count(up_peer_count_);
+  status.set_peer_host_count(up_peer_host_count_);
   status.set_peer_filter(peer_filter_);
   status.set_is_discounted(now < discount_end_time_);
   address_checker_.get_neighbor_checker().add_reports(status, now);

@@ -43,7 +43,7 @@ class PeerObserver {
   [[nodiscard]] bool handle_connection(std::string_view peer_name);
   // Withdraws the reports about the peer's previous address.
   void handle_contact_change(std::string_view peer_name);
-  // Fills in peer_count, peer_filter, the reports of paths and neighbors, and is_discounted.
+  // Fills in peer_count, peer_host_count, peer_filter, the reports of paths and neighbors, and is_discounted.
   void add_reports(map::proto::DaemonStatus& status, TimePoint now) const;
 
   [[nodiscard]] bool is_up_and_refusing(std::string_view peer_name) const;
@@ -88,6 +88,7 @@ class PeerObserver {
   std::size_t selection_session_count_ = 0;
   std::string peer_filter_;
   std::uint32_t up_peer_count_ = 0;
+  std::uint32_t up_peer_host_count_ = 0;  // See DaemonStatus.peer_host_count.
   AwaitedPeers awaited_peers_;
   TimePoint discount_end_time_;
 };

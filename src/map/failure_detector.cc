@@ -105,9 +105,13 @@ std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Eva
   const auto is_refusal_repeated = [&](const Path& path) {
     return is_refused(path) && observations_[path.peer].last_report_time >= min_repeat_time;
   };
+  // Only a peer with a session dials. The daemon's own count includes the peers whose reports do not arrive.
+  std::size_t possible_host_count = evaluation.graph.count_other_up_hosts(daemon.host);
+  if (observation.status && observation.status->has_peers)
+    possible_host_count = std::min(possible_host_count, observation.status->peer_host_count);
   const auto list_witnesses = [&](const auto& is_witness) {
     const auto local = std::ranges::find_if(daemon.paths, is_witness);
-    return evaluation.graph.count_other_up_hosts(daemon.host) == 0 && local != daemon.paths.end()
+    return possible_host_count == 0 && local != daemon.paths.end()
                ? std::vector{local->peer}
                : list_peers_by_host(evaluation.graph, daemon, is_witness);
   };
@@ -117,7 +121,7 @@ std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Eva
                                       }).size();
   const bool is_immediate =
       blame.witnesses.size() >= std::clamp(peer_host_count, kRequiredHostCount, kImmediateCrashHostCount);
-  const std::size_t required_count = evaluation.graph.count_required_witnesses(daemon.host);
+  const std::size_t required_count = std::clamp<std::size_t>(possible_host_count, 1, kRequiredHostCount);
   const Duration duration =
       track_condition(observation.timers.crash_time, blame.witnesses.size() >= required_count, clock_);
   if (is_immediate) return make_mark_down(observation, blame);
@@ -131,8 +135,9 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
   const Observation& observation = observations_[index];
   const DaemonNode& daemon = evaluation.graph.daemons[index];
   const Duration status_age = clock_ - observation.timers.status_time;
-  // A shortage of CPU does not explain a refused dial.
-  const bool may_wait_for_cpu = daemon.is_overloaded && (daemon.incoming_flags & kRefusing) == 0;
+  // A shortage of CPU does not explain a refused dial, nor silence while the other daemons' statuses are on
+  // time.
+  const bool may_wait_for_cpu = daemon.is_starved && (daemon.incoming_flags & kRefusing) == 0;
   if (!is_unheard(observation) || (may_wait_for_cpu && status_age < kOverloadTimeout)) return std::nullopt;
 
   const auto is_reported = [](const Path& path) { return (path.incoming & kSilent) != 0; };

@@ -67,8 +67,10 @@ class FailureDetector {
     MapEpoch map_epoch;
     bool requests_mark_up = false;
     bool has_peers = false;
+    std::size_t peer_host_count = 0;  // See DaemonStatus. An upper bound, for an earlier release.
     bool is_discounted = false;
     bool is_overloaded = false;
+    bool is_starved = false;
     std::optional<StallCause> stall_cause;  // Never StallCause::network.
     std::vector<Report> impaired_reports;
     std::vector<Report> good_reports;
@@ -142,7 +144,7 @@ class FailureDetector {
   [[nodiscard]] bool has_current_status(const Observation& observation) const;
   [[nodiscard]] Evaluation collect_evidence();
   void add_daemons(Evaluation& evaluation);
-  void mark_overloaded_daemons(PathGraph& graph) const;
+  void mark_overloaded_daemons(PathGraph& graph, bool Status::* reported_flag, bool DaemonNode::* flag) const;
   void add_reports(PathGraph& graph) const;
 
   // failure_detector.cc

@@ -131,15 +131,18 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
     observation.timers.map_progress_time = clock_;
   }
   Status previous = std::move(observation.status).value_or(Status());  // Its buffers are reused.
-  observation.status = {.sequence = status.sequence(),
-                        .map_epoch = map_epoch,
-                        .requests_mark_up = status.request() == proto::DaemonStatus::MARK_UP,
-                        .has_peers = status.peer_count() > 0,
-                        .is_discounted = status.is_discounted(),
-                        .is_overloaded = status.is_overloaded(),
-                        .impaired_reports = std::move(previous.impaired_reports),
-                        .good_reports = std::move(previous.good_reports),
-                        .expiry = now + kReportLifetime};
+  observation.status = {
+      .sequence = status.sequence(),
+      .map_epoch = map_epoch,
+      .requests_mark_up = status.request() == proto::DaemonStatus::MARK_UP,
+      .has_peers = status.peer_count() > 0,
+      .peer_host_count = status.has_peer_host_count() ? status.peer_host_count() : status.peer_count(),
+      .is_discounted = status.is_discounted(),
+      .is_overloaded = status.is_overloaded(),
+      .is_starved = status.is_overloaded() && !status.is_on_time(),
+      .impaired_reports = std::move(previous.impaired_reports),
+      .good_reports = std::move(previous.good_reports),
+      .expiry = now + kReportLifetime};
   read_reports(status, index);
   read_neighbor_reports(status);
   if (status.is_stalled() && status.stall_cause() != proto::NETWORK)
@@ -198,7 +201,8 @@ FailureDetector::Evaluation FailureDetector::collect_evidence() {
   follow_map();
   Evaluation evaluation;
   add_daemons(evaluation);
-  mark_overloaded_daemons(evaluation.graph);
+  mark_overloaded_daemons(evaluation.graph, &Status::is_overloaded, &DaemonNode::is_overloaded);
+  mark_overloaded_daemons(evaluation.graph, &Status::is_starved, &DaemonNode::is_starved);
   add_reports(evaluation.graph);
   evaluation.findings = locator_.locate_faults(evaluation.graph, clock_);
   return evaluation;
@@ -240,7 +244,8 @@ void FailureDetector::add_daemons(Evaluation& evaluation) {
 }
 
 // The daemons that wait longest for a CPU cannot say so, but those that share it with them can.
-void FailureDetector::mark_overloaded_daemons(PathGraph& graph) const {
+void FailureDetector::mark_overloaded_daemons(PathGraph& graph, bool Status::* reported_flag,
+                                              bool DaemonNode::* flag) const {
   struct Counts {
     std::size_t total = 0;
     std::size_t overloaded = 0;
@@ -250,17 +255,17 @@ void FailureDetector::mark_overloaded_daemons(PathGraph& graph) const {
   for (DaemonIndex index = 0; index < observations_.size(); ++index) {
     const Observation& observation = observations_[index];
     if (!observation.status || clock_ - observation.contact_time > kOverloadTimeout) continue;
-    graph.daemons[index].is_overloaded = observation.status->is_overloaded;
+    graph.daemons[index].*flag = (*observation.status).*reported_flag;
     for (Counts* counts : {&cluster, &hosts[observation.host]}) {
       ++counts->total;
-      counts->overloaded += observation.status->is_overloaded ? 1 : 0;
+      counts->overloaded += graph.daemons[index].*flag ? 1 : 0;
     }
   }
   const auto is_overloaded = [](const Counts& counts) {
     return counts.overloaded > 1 && counts.overloaded * kOverloadShareDivisor >= counts.total;
   };
   for (DaemonNode& daemon : graph.daemons)
-    daemon.is_overloaded |= is_overloaded(cluster) || is_overloaded(hosts[daemon.host]);
+    daemon.*flag |= is_overloaded(cluster) || is_overloaded(hosts[daemon.host]);
 }
 
 void FailureDetector::add_reports(PathGraph& graph) const {

@@ -36,6 +36,7 @@ struct DaemonNode {
   bool is_heard = false;           // The leader has a recent status, from a connection that is still open.
   bool is_discounted = false;      // See DaemonStatus.
   bool is_overloaded = false;      // It, most of its host or much of the cluster is short of CPU.
+  bool is_starved = false;         // Likewise, and so much that their statuses are late.
   bool is_query_complete = false;  // Its observers have had the time to probe its addresses.
   PathFlags incoming_flags = 0;    // Of all reports about it.
   // In PathGraph::paths. A peer can occur several times. The good ones are complete only if it may be blamed.

@@ -147,7 +147,7 @@ TEST_P(ClusterScenarioTest, DaemonsThatWaitLongForACpuStayUpAndADeadOneDoesNot) 
     for (Duration start{}; start < 70s;) {
       const bool is_long = start > 20s && index < 3;
       const Duration wait = world->get_environment().draw_duration(500ms, is_long ? 15s : 2s);
-      world->schedule_action(start, [=, this] { world->pause_daemon(index, wait); });
+      world->schedule_action(start, [=, this] { world->starve_daemon(index, wait); });
       start += wait + 300ms;
     }
   }
@@ -163,7 +163,7 @@ TEST_P(ClusterScenarioTest, OverloadDoesNotHideARefusingDaemonWhoseCloseNoMonito
   start_cluster({.monitor_count = 1, .host_count = 5, .daemons_per_host = 1});
   for (const std::size_t index : {0, 1, 2}) {
     for (Duration start{}; start < 40s; start += 3s)
-      world->schedule_action(start, [=, this] { world->pause_daemon(index, 500ms); });
+      world->schedule_action(start, [=, this] { world->starve_daemon(index, 500ms); });
   }
   world->run_for(15s);
   ASSERT_TRUE(world->get_process(0).has_reported_overload());

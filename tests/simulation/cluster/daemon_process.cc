@@ -194,7 +194,9 @@ Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& 
 
 MessengerMetrics DaemonProcess::get_thread_metrics() const {
   const TimePoint now = environment_.get_time();
-  return {.dispatch_stall = now - handler_start_time_.value_or(now), .last_pause_end = last_pause_end_};
+  return {.dispatch_stall = now - handler_start_time_.value_or(now),
+          .last_pause_end = last_pause_end_,
+          .last_cpu_shortage_end = has_cpu_shortage_ ? now : TimePoint()};
 }
 
 void DaemonProcess::mark_joined() {

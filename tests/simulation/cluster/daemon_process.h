@@ -48,7 +48,10 @@ class DaemonProcess final : public AgentHost {
   // With `is_power_loss`, its peers' connections stay open until they time out.
   void kill_process(bool is_power_loss);
   void add_pause(int count);
+  void add_run_queue_wait(Duration duration) { run_queue_wait_ += duration; }
   void set_handler_blocked(bool is_blocked);
+  // Its event loops wait for a CPU, and its agent does not.
+  void set_cpu_shortage(bool has_shortage) { has_cpu_shortage_ = has_shortage; }
   void step_clock_back(Duration amount) { clock_offset_ -= amount; }
   void rebind_listener();
   void abort_connections();
@@ -142,6 +145,7 @@ class DaemonProcess final : public AgentHost {
   void update_peer(const std::string& name, const PeerInfo& info) override;
   void mark_joined() override;
   Result<Incarnation> advance_incarnation(Incarnation floor) override;
+  [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override { return run_queue_wait_; }
   void report_map_changes(const MapChanges& /*changes*/) override {}
   void report_state(MemberState /*state*/) override {}
   void report_join(Incarnation /*incarnation*/) override {}
@@ -158,10 +162,12 @@ class DaemonProcess final : public AgentHost {
   bool is_alive_ = true;
   bool has_closed_sockets_ = false;
   bool is_joined_ = false;
+  bool has_cpu_shortage_ = false;
   std::set<AddressKind> reached_kinds_;
   bool has_reported_overload_ = false;
   int pause_count_ = 0;
   Duration running_time_{};
+  Duration run_queue_wait_{};
   TimePoint last_step_time_;
   TimePoint heartbeat_time_;
   Duration clock_offset_{};

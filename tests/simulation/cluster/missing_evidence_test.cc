@@ -87,5 +87,51 @@ TEST_P(ClusterScenarioTest, ListenersThatNeverAnswerMakeTheClusterUnhealthy) {
   }
 }
 
+TEST_P(ClusterScenarioTest, ShortPausesDoNotDelayALaterMarkDown) {
+  start_cluster({.host_count = 4, .daemons_per_host = 1});
+  for (int count = 0; count < 3; ++count) {
+    world->pause_daemon(0, 1500ms);
+    world->run_for(3500ms);
+  }
+  world->kill_daemon(0, true);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down));
+}
+
+TEST_P(ClusterScenarioTest, CpuShortageWithTimelyStatusesExcusesASlowPathAndNoSilence) {
+  start_cluster();
+  for (std::size_t index = 0; index < world->get_daemon_count(); ++index)
+    world->get_process(index).set_cpu_shortage(true);
+  world->run_for(map::kWitnessHoldTime);
+  world->add_host_fault({4, PathFault::large_packets}, 20s);
+  world->run_for(40s);
+  EXPECT_EQ(count_mark_downs(), 0);
+  world->pause_daemon(0, 30s);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down));
+}
+
+TEST_P(ClusterScenarioTest, CrashWithOnePeerIsDetectedWithinASecond) {
+  for (const std::size_t daemons_per_host : {1, 2}) {  // With 2, the peer is on the same host.
+    create_world({.host_count = 4, .daemons_per_host = daemons_per_host, .peer_percent = 0});
+    for (std::size_t index = 0; index < world->get_daemon_count(); ++index)
+      world->get_slot(index).peer_indexes = {index ^ 1};
+    world->start_all_daemons();
+    world->run_for(5s);
+    world->kill_daemon(0);
+    EXPECT_TRUE(wait_until_state(0, DaemonState::down, 100ms + 1s)) << "a simulated dial takes up to 100 ms";
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
+TEST_P(ClusterScenarioTest, CrashJustAfterAPauseIsDetectedWithinASecond) {
+  for (Duration pause = 2s; pause <= 4500ms; pause += 100ms) {
+    start_cluster({.monitor_count = GetParam() % 2 * 2 + 1, .host_count = 6, .daemons_per_host = 1});
+    world->pause_daemon(0, pause);
+    world->run_for(pause + 200ms);
+    world->kill_daemon(0);
+    EXPECT_TRUE(wait_until_state(0, DaemonState::down, 1s)) << pause / 1ms << " ms";
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace seqlink::cluster::simulation

@@ -100,7 +100,11 @@ class RandomRun {
         world_.schedule_action(duration, start_daemon);
         break;
       case 1:
-        world_.pause_daemon(index, duration);
+        if (environment_.draw_index(4) == 0) {
+          world_.starve_daemon(index, duration);
+        } else {
+          world_.pause_daemon(index, duration);
+        }
         break;
       case 2:  // The old process stays alive.
         if (environment_.draw_boolean()) world_.pause_daemon(index, duration);
@@ -164,7 +168,7 @@ class RandomRun {
   }
 
   void inject_network_fault() {
-    const std::size_t kind = environment_.draw_index(9);
+    const std::size_t kind = environment_.draw_index(10);
     if (kind < 4) return inject_fault_matrix();
     const std::size_t index = environment_.draw_index(world_.get_daemon_count());
     const std::size_t host_index = index / topology_.daemons_per_host;
@@ -179,6 +183,8 @@ class RandomRun {
     } else if (kind == 8) {
       for (std::size_t count = 1 + environment_.draw_index(3); count > 0; --count)
         world_.mute_listeners(environment_.draw_index(world_.get_daemon_count()), duration);
+    } else if (kind == 9) {  // The fault matrix seldom has this alone, which no_progress needs.
+      world_.add_host_fault({host_index, PathFault::large_packets}, duration);
     } else if (kind == 5) {
       world_.reject_host_dials(host_index, duration);
     } else {

@@ -192,18 +192,28 @@ void World::record_monitor_health() {
     unheard_time_ = records_[parse_name_index(name)].unheard_time = environment_.get_time();
 }
 
+// Whether this daemon, or two others, have been short of CPU. A daemon reports that for 15 s, and the leader
+// believes its last status for kOverloadTimeout.
+bool World::may_be_overloaded(std::size_t index) const {
+  const TimePoint start_time = std::max(records_[index].last_running_time, monitor_fault_end_time_);
+  const auto was_starved = [&](const DaemonRecord& record) {
+    return record.starvation_end_time != TimePoint() &&
+           std::max(record.starvation_end_time + 15s, monitor_fault_end_time_) + map::kOverloadTimeout >=
+               start_time;
+  };
+  return was_starved(records_[index]) || std::ranges::count_if(records_, was_starved) >= 2;
+}
+
 void World::check_detection() {
   const TimePoint now = environment_.get_time();
   record_monitor_health();
   if (!is_healthy()) unhealthy_time_ = now;
   std::size_t running_count = 0;
-  Duration bound = kLivenessBound;
   for (const auto& [name, entry] : get_map().get_entries()) {
     const DaemonProcess* process = find_process(entry);
     if (process == nullptr) continue;
     TimePoint& running_time = records_[parse_name_index(name)].last_running_time;
     running_time = std::max(running_time, process->get_last_step_time());
-    if (process->has_reported_overload()) bound = map::kOverloadTimeout + kLivenessBound;
     if (!process->is_running()) continue;
     // It answers no peer until it learns that its boot is committed.
     if (process->get_state() == MemberState::booting) record_daemon_fault(parse_name_index(name), {});
@@ -217,6 +227,9 @@ void World::check_detection() {
   for (const auto& [name, entry] : get_map().get_entries()) {
     const DaemonRecord& record = records_[parse_name_index(name)];
     const TimePoint start = std::max(record.last_running_time, monitor_fault_end_time_);
+    const bool is_late = entry.state == DaemonState::up && now - start > kLivenessBound;
+    const Duration bound =
+        kLivenessBound + (is_late && may_be_overloaded(parse_name_index(name)) ? map::kOverloadTimeout : 0s);
     environment_.require_invariant(entry.state != DaemonState::up || now - start <= bound,
                                    "{} is up {} s after it stopped running", name, bound / 1s);
     environment_.require_invariant(

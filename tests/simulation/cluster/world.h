@@ -67,6 +67,8 @@ class World {
   void add_host_fault(const HostFault& fault, Duration duration);
   // Its connections also close, so that it has to dial. By itself, this justifies no mark-down.
   void reject_host_dials(std::size_t host_index, Duration duration);
+  // Like a pause, but the process is runnable.
+  void starve_daemon(std::size_t index, Duration duration);
   void mute_listeners(std::size_t index, Duration duration);
   void make_address_wrong(std::size_t index, Duration duration);
   // Closes its connections with peers and monitors. By itself, this justifies no mark-down.
@@ -106,6 +108,7 @@ class World {
     TimePoint unreported_time;  // When no monitor last answered it, or any peer that it had one to.
     TimePoint connected_time;   // When it last had a working connection to another host.
     TimePoint unheard_time;     // When the leader last listed it as unheard, which is unhealthy.
+    TimePoint starvation_end_time;
     TimePoint down_time;
     TimePoint up_time;
     std::array<TimePoint, 2> reachable_times;  // Of its address and its client address.
@@ -125,6 +128,7 @@ class World {
   void check_mark_down(const map::MapEntry& entry);
   void check_retirement(const map::MapEntry& previous);
   void record_monitor_health();
+  [[nodiscard]] bool may_be_overloaded(std::size_t index) const;
   void check_detection();
   void record_isolation(const DaemonSlot& slot, const DaemonProcess& process);
   void check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& process);

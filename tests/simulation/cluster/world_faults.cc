@@ -44,6 +44,13 @@ void World::pause_daemon(std::size_t index, Duration duration) {
   schedule_action(duration, [process] { process->add_pause(-1); });
 }
 
+void World::starve_daemon(std::size_t index, Duration duration) {
+  pause_daemon(index, duration);
+  get_process(index).add_run_queue_wait(duration);
+  TimePoint& end_time = records_[index].starvation_end_time;
+  end_time = std::max(end_time, environment_.get_time() + duration);
+}
+
 void World::record_host_fault(std::size_t host_index, Duration duration) {
   for (const DaemonSlot& slot : slots_) {
     if (slot.machine == topology_.monitor_count + host_index) record_daemon_fault(slot.index, duration);

@@ -45,6 +45,7 @@ class AgentStatusTest : public testing::Test, public AgentHost {
   void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}
   void mark_joined() override {}
   Result<Incarnation> advance_incarnation(Incarnation floor) override { return floor; }
+  [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override { return {}; }
   void report_map_changes(const MapChanges& /*changes*/) override {}
   void report_state(MemberState /*state*/) override {}
   void report_join(Incarnation /*incarnation*/) override {}

@@ -65,6 +65,7 @@ class Process : public AgentHost {
     if (is_disk_full) return make_error(ErrorCode::io_error, "the disk is full");
     return incarnation_ = std::max(incarnation_, floor).get_next();
   }
+  [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override { return {}; }
   void report_map_changes(const MapChanges& /*changes*/) override {}
   void report_state(MemberState /*state*/) override {}
   void report_join(Incarnation /*incarnation*/) override {}

@@ -14,11 +14,28 @@ TEST(OverloadDetectorTest, LoopThatWaitsForACpuIsOverloadedAlthoughEachStatusIsO
   for (int count = 0; count < 3; ++count) {
     EXPECT_FALSE(detector.is_overloaded(now));
     metrics.last_cpu_shortage_end = now += 1s;
-    detector.record_status(0s, metrics, now);
+    detector.record_status(0s, 0s, metrics, now);
   }
   EXPECT_TRUE(detector.is_overloaded(now));
-  for (int count = 0; count < 15; ++count) detector.record_status(0s, metrics, now += 1s);
+  for (int count = 0; count < 15; ++count) detector.record_status(0s, 0s, metrics, now += 1s);
   EXPECT_FALSE(detector.is_overloaded(now));
+}
+
+TEST(OverloadDetectorTest, LateStatusesAreOverloadUnlessTheThreadIsKnownNotToHaveWaitedForACpu) {
+  OverloadDetector paused;
+  OverloadDetector starved;
+  OverloadDetector unmeasured;
+  MessengerMetrics metrics;
+  TimePoint now;
+  for (int count = 1; count <= 3; ++count) {
+    metrics.last_pause_end = now += 3s;
+    paused.record_status(1s, count * 1ms, metrics, now);
+    starved.record_status(1s, count * 1s, metrics, now);
+    unmeasured.record_status(1s, std::nullopt, metrics, now);
+  }
+  EXPECT_FALSE(paused.is_overloaded(now));
+  EXPECT_TRUE(starved.is_overloaded(now));
+  EXPECT_TRUE(unmeasured.is_overloaded(now));
 }
 
 }  // namespace
