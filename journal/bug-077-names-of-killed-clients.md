@@ -10,4 +10,8 @@
 
 **Test.** `NodeTest.KeepsNoNameOfADisconnectedClient`.
 
+**Measured.** The tester's script reads the resident size, which also follows the peak number of sessions. With the fix it gave 133 bytes
+for each client at a load average above 130 on 32 cores, and 0 at 86. A heap profile after 2,000 killed clients showed no live allocation
+for each of them.
+
 **Cost.** None.

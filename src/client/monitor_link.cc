@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <vector>
 
 namespace seqlink::client {
@@ -23,12 +24,26 @@ bool has_connection_failed(const MonitorLink& link) {
   return status.connection.state == ConnectionState::disconnected && status.last_connection_error_code;
 }
 
+void update_link_progress(MonitorLink& link, TimePoint now) {
+  constexpr Duration kMinProbeAge = std::chrono::milliseconds(100);
+  // Keepalives do not count: they also pass on a path that drops large packets.
+  constexpr std::uint64_t kMinProgressBytes = 1024;
+  if (!link.is_probe_outstanding || now - link.last_probe_time < kMinProbeAge) return;
+  const std::uint64_t byte_count = link.session.get_status().transferred_bytes;
+  // A new connection starts at 0.
+  if (link.transferred_bytes && byte_count >= *link.transferred_bytes) {
+    if (byte_count - *link.transferred_bytes < kMinProgressBytes) return;
+    link.progress_time = now;
+  }
+  link.transferred_bytes = byte_count;
+}
+
 std::string_view get_unreachable_leader(const MonitorLinks& links, const MonitorLink& link, TimePoint now) {
   // The monitors replace a dead or paused leader sooner.
   constexpr Duration kProbeTimeout = std::chrono::seconds(1);
   const auto leader = links.find(link.leader_name);
   if (leader == links.end() || !leader->second.is_probe_outstanding ||
-      now - leader->second.last_probe_time < kProbeTimeout)
+      now - std::max(leader->second.last_probe_time, leader->second.progress_time) < kProbeTimeout)
     return "";
   return link.leader_name;
 }

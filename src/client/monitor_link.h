@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "seqlink/messenger.h"
@@ -13,6 +14,9 @@ struct MonitorLink {
   Session session;
   bool is_probe_outstanding = false;
   TimePoint last_probe_time;
+  // While the probe is outstanding: when the connection last carried data, and its byte count then.
+  TimePoint progress_time;
+  std::optional<std::uint64_t> transferred_bytes;
   std::uint64_t probed_index = 0;  // Of the write position in the last probe.
   bool is_of_another_cluster = false;
   std::string wait_reason;  // From its latest refusal.
@@ -26,7 +30,10 @@ using MonitorLinks = std::map<std::string, MonitorLink>;  // By monitor name.
 [[nodiscard]] bool is_client_refused(const MonitorLink& link);
 // Whether it has no connection, and not only because the first attempt is in progress.
 [[nodiscard]] bool has_connection_failed(const MonitorLink& link);
-// The leader that `link` has named, if that has left a probe unanswered for a second, and otherwise "".
+// Call on each tick. On a slow link, a probe waits behind the data of a large request or response.
+void update_link_progress(MonitorLink& link, TimePoint now);
+// The leader that `link` has named, if that has left a probe unanswered and its connection has carried no
+// data for a second, and otherwise "".
 [[nodiscard]] std::string_view get_unreachable_leader(const MonitorLinks& links, const MonitorLink& link,
                                                       TimePoint now);
 // Why the monitor has not completed a request.

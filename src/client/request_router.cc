@@ -413,7 +413,9 @@ void RequestRouter::handle_tick(TimePoint tick_time) {
     fail_request(number, ErrorCode::unavailable,
                  "the monitors are overloaded, and request_timeout is about to expire");
   }
-  expire_requests(Clock::now());
+  const TimePoint now = Clock::now();
+  for (auto& [name, link] : monitors_) update_link_progress(link, now);
+  expire_requests(now);
 }
 
 bool RequestRouter::has_only_sent_watches() const {
@@ -496,6 +498,7 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
   *find_leader.mutable_seen_position() = seen_position_;
   link.probed_index = seen_position_.index();
   link.last_probe_time = now;
+  link.transferred_bytes.reset();
   link.is_probe_outstanding = link.session.send(encode_message(MessageType::request, probe)).has_value();
 }
 

@@ -1,6 +1,7 @@
 // The client's timeouts and callbacks, against a mock of the leader.
 #include <thread>
 
+#include "client/monitor_link.h"
 #include "client/protocol.h"
 #include "support/cluster/command_test.h"
 
@@ -154,6 +155,35 @@ TEST_F(RequestRouterTest, ReadFailsIfAMonitorThatWasVerifiedEarlierLacksASeenWri
   const Result<GetResult> result = client->get_value("key");
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::corrupt_data);
+}
+
+TEST_F(RequestRouterTest, LeaderIsReachableWhileItsConnectionCarriesData) {
+  create_cluster({.monitor_count = 1});
+  const auto leader = start_mock("monitor.0", [](const Session&, const Request&) {});
+  const auto messenger =
+      unwrap_result(Messenger::create({.name = "admin.0",
+                                       .credentials = load_config("admin.0").messenger.credentials,
+                                       .peer_addresses = {{"monitor.0", leader->get_listen_address()}},
+                                       .is_client = true},
+                                      {.on_message = [](Delivery&) {}}));
+  const TimePoint probe_time = Clock::now();
+  client::MonitorLinks links{{"monitor.0",
+                              {.session = unwrap_result(messenger->open_session("monitor.0")),
+                               .is_probe_outstanding = true,
+                               .last_probe_time = probe_time}}};
+  client::MonitorLink& link = links.at("monitor.0");
+  const auto find_unreachable_leader = [&](Duration probe_age) {
+    client::update_link_progress(link, probe_time + probe_age);
+    return std::string(
+        client::get_unreachable_leader(links, {.leader_name = "monitor.0"}, probe_time + probe_age));
+  };
+  EXPECT_EQ(find_unreachable_leader(200ms), "");
+  Request request;
+  request.mutable_write()->set_value(std::string(100'000, 'v'));
+  ASSERT_TRUE(link.session.send(client::encode_message(MessageType::request, request)));
+  ASSERT_TRUE(link.session.flush(kTimeout));
+  EXPECT_EQ(find_unreachable_leader(1500ms), "");
+  EXPECT_EQ(find_unreachable_leader(2500ms), "monitor.0");
 }
 
 TEST_F(RequestRouterTest, ListLimitAboveThePageLimitIsRefused) {
