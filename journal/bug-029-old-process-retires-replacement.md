@@ -20,12 +20,12 @@ Two rules, which bugs 30 and 31 share:
 - The agent decides from that entry. An automatic boot continues only while the entry is its own retirement by `down_timeout`. Otherwise it
   ends with the entry's cause, or with `boot`.
 
-No log entry changes its meaning, and no field is new. A daemon of an earlier release repeats its `BOOT` with the epoch that it has
+No log entry changes its meaning, and these two rules need no new field. A daemon of an earlier release repeats its `BOOT` with the epoch that it has
 received.
 
 ## Cost
 
-A boot takes one more round trip to a monitor. A daemon of an earlier release that restarts under a new leader can take one more status
+A boot under a name that the map has takes one more round trip to a monitor. A daemon of an earlier release that restarts under a new leader can take one more status
 interval, 1 s. Neither was measured.
 
 ## Test

@@ -13,20 +13,33 @@ A booting agent took every entry at or above its incarnation for an old disk or 
 
 ## Fix
 
-The agent sends `BOOT` only after its first map, and notes the lowest incarnation that this boot can commit. An entry that later reaches
-that incarnation, and is not its own membership, ends the boot: it was retired or replaced. A replacement's incarnation exceeds a committed
-boot's whatever its clock, because of the boot floor.
+The entry says whether a boot is over:
 
-## Rejected by reasoning
+- Retired with the agent's own incarnation and nonce: the boot ends with that cause.
+- Listed in the new field `superseded_boots`: it ends with the cause `boot`. The leader lists the last four boots that another process has
+  replaced.
+- The leader also lists, and does not accept, a boot that began over 3 s before that of the entry's process, unless that process has ended.
+  Each status carries its boot's age, so the leader compares durations on its own clock.
 
-Ending at any change of the entry to another process would stop a restarted daemon whose killed predecessor's boot commits just after its
-start. `SuccessorBootsAfterTheLateBootOfItsPredecessor` guards that.
+Records are stored as the leader encoded them, so the field needs no gate. An earlier release's leader drops it.
+
+## The first attempt
+
+The agent sent `BOOT` only after its first map, and ended if another process's entry later reached its own incarnation. Both scripts passed.
+The tester of that fix, a model, found two cases:
+
+- A replacement with a slow clock got its first map from a lagging follower, took the later boot of its dead predecessor for its own
+  replacement, and never booted. 0.3.0 boots there.
+- A daemon that restarted while it was cut off had no first map, and retired the replacement that the operator had started meanwhile.
+
+Making the first map fresh was rejected by reasoning: a follower serves for a second after each change of the leader, whatever its lag.
 
 ## What remains
 
-If two boots of one name are in progress at once and neither has committed, only their incarnations order them. A successor with a clock
-that is behind and an empty disk then ends with cause `boot` if its predecessor's request commits first. It is told, and displaces nobody.
+A boot that has never committed displaces a later one if they began within 3 s, if the leader is new and has had no status from the later
+process, or if one of the three runs an earlier release. That is what a restart at that moment would do.
 
 ## Test
 
-`UnseenBootDoesNotUndoItsRetirement` and `UnseenBootDoesNotRetireTheReplacement` in `boot_test.cc` fail without the fix. Both scripts pass.
+`UnseenBootDoesNotUndoItsRetirement` and `UnseenBootDoesNotRetireTheReplacement` in `boot_test.cc` fail without the fix.
+`ReplacementWithAStaleFirstMapBoots` and `ProcessThatWasCutOffSinceItsStartDoesNotRetireALaterOne` are the tester's cases. All four scripts pass.

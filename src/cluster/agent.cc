@@ -42,13 +42,11 @@ Agent::Agent(AgentConfig config, AgentHost& host, TimePoint now)
       map_(host.get_map()),
       observer_(map_, describe_self(config_), config_.stall_threshold),
       subscriber_(config_.name, config_.cluster_id, config_.monitor_names, config_.boot_nonce, host),
+      boot_start_time_(now),
       next_status_time_(now) {}
 
 void Agent::handle_message(const std::string& monitor_name, const Message& message, TimePoint now) {
   const MapSubscriber::Event event = subscriber_.handle_message(monitor_name, message, now);
-  const bool has_map =
-      event.changes || (event.heartbeat && event.heartbeat->epoch() <= map_.get_epoch().value);
-  if (has_map && !min_boot_incarnation_ && state_ == MemberState::booting) start_boot(now);
   if (event.changes) handle_map_changes(*event.changes, now);
   // A monitor ignores the close of a connection whose latest echo is old, and so would miss a crash.
   if (event.is_echo_outdated) next_status_time_ = now;
@@ -109,7 +107,7 @@ void Agent::follow_own_entry(TimePoint now) {
 }
 
 void Agent::start_boot(TimePoint now) {
-  min_boot_incarnation_ = std::max(config_.incarnation, map_.get_boot_floor(config_.name).get_next());
+  boot_start_time_ = now;
   set_state(MemberState::booting);
   next_status_time_ = now;
 }
@@ -119,9 +117,9 @@ void Agent::start_boot(TimePoint now) {
 bool Agent::is_boot_superseded(const map::MapEntry& entry) const {
   const bool is_own_process = entry.boot_nonce == config_.boot_nonce;
   if (is_boot_automatic_ && (!is_own_process || entry.cause != StateCause::down_timeout)) return true;
-  // This boot has committed and was retired, or may have committed and was replaced. A lower incarnation is
-  // that of a predecessor, whose boot was still in progress.
-  return min_boot_incarnation_ && entry.incarnation >= *min_boot_incarnation_;
+  // An entry of any other process is that of a predecessor, however late a lagging monitor shows it.
+  return (is_own_process && entry.incarnation == config_.incarnation) ||
+         map::has_superseded_boot(entry, config_.boot_nonce, config_.incarnation);
 }
 
 void Agent::continue_boot(bool is_committed, TimePoint now) {
@@ -291,7 +289,7 @@ TimePoint Agent::get_next_deadline() const {
 DaemonStatus::Request Agent::get_request() const {
   if (is_shutting_down_) return DaemonStatus::MARK_DOWN;
   if (is_incarnation_ended_ || config_.address.ip.empty()) return DaemonStatus::NONE;
-  if (state_ == MemberState::booting) return min_boot_incarnation_ ? DaemonStatus::BOOT : DaemonStatus::NONE;
+  if (state_ == MemberState::booting) return DaemonStatus::BOOT;
   return recovery_ && recovery_->has_reached_peers ? DaemonStatus::MARK_UP : DaemonStatus::NONE;
 }
 
@@ -330,6 +328,7 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
   status.set_name(config_.name);
   status.set_incarnation(config_.incarnation.value);
   status.set_boot_nonce(config_.boot_nonce);
+  status.set_boot_age_ms(static_cast<std::uint64_t>((now - boot_start_time_) / std::chrono::milliseconds(1)));
   status.set_sequence(++status_sequence_);
   status.set_map_epoch(map_.get_epoch().value);
   status.set_request(get_request());

@@ -125,8 +125,7 @@ class Agent {
   bool is_incarnation_ended_ = false;
   bool should_boot_again_ = false;  // Once the next incarnation is stored.
   bool is_boot_automatic_ = false;  // The retirement by down_timeout justifies it, not the application.
-  // The lowest incarnation that this boot can commit. Empty until the first map, which BOOT waits for.
-  std::optional<Incarnation> min_boot_incarnation_;
+  TimePoint boot_start_time_;
 
   TimePoint next_status_time_;
   std::uint64_t status_sequence_ = 0;

@@ -15,6 +15,19 @@ Address get_address(const DaemonStatus& status) {
   return {status.ip(), static_cast<std::uint16_t>(status.port())};
 }
 
+void add_superseded_boot(MapEntry& entry, std::uint64_t boot_nonce, Incarnation incarnation) {
+  constexpr std::size_t kMaxSupersededBootCount = 4;
+  entry.superseded_boots.push_back(boot_nonce + incarnation.value);
+  if (entry.superseded_boots.size() > kMaxSupersededBootCount)
+    entry.superseded_boots.erase(entry.superseded_boots.begin());
+}
+
+// No process runs that an older one could displace, and no administrator has retired the name.
+bool has_process_ended(const MapEntry& entry) {
+  return entry.cause == StateCause::crash || entry.cause == StateCause::shutdown ||
+         entry.cause == StateCause::down_timeout;
+}
+
 std::optional<MapEntry> make_boot_entry(const DaemonMap& map, const DaemonStatus& status) {
   const std::uint64_t floor = map.get_boot_floor(status.name()).value;
   if (status.incarnation() <= floor ||
@@ -32,7 +45,18 @@ std::optional<MapEntry> make_boot_entry(const DaemonMap& map, const DaemonStatus
   const MapEntry* previous = map.find_entry(status.name());
   if (previous == nullptr) return entry;
   // A delayed request, or one from a stale map, must not undo a later boot or retirement.
-  if (status.map_epoch() < previous->changed_epoch.value) return std::nullopt;
+  if (status.map_epoch() < previous->changed_epoch.value ||
+      has_superseded_boot(*previous, entry.boot_nonce, entry.incarnation))
+    return std::nullopt;
+  if (status.is_older_boot() && !has_process_ended(*previous)) {
+    MapEntry kept_entry = *previous;
+    add_superseded_boot(kept_entry, entry.boot_nonce, entry.incarnation);
+    kept_entry.changed_epoch = epoch;
+    return kept_entry;
+  }
+  entry.superseded_boots = previous->superseded_boots;
+  if (previous->boot_nonce != entry.boot_nonce)
+    add_superseded_boot(entry, previous->boot_nonce, previous->incarnation);
   entry.is_held = previous->is_held;
   if (entry.is_held) return change_state(entry, DaemonState::down, StateCause::hold, epoch);
   // The fault that retired this process may persist, and a new incarnation is no evidence of its end.
@@ -67,6 +91,10 @@ MapEntry change_state(MapEntry entry, DaemonState state, StateCause cause, MapEp
   entry.stalled_peers.clear();
   entry.changed_epoch = epoch;
   return entry;
+}
+
+bool has_superseded_boot(const MapEntry& entry, std::uint64_t boot_nonce, Incarnation incarnation) {
+  return std::ranges::count(entry.superseded_boots, boot_nonce + incarnation.value) > 0;
 }
 
 bool is_suspected(const MapEntry& entry) {

@@ -13,6 +13,11 @@ namespace seqlink::map {
 // Whether the failure detector, and not the daemon's request alone, decides when `entry` is marked up.
 [[nodiscard]] bool is_suspected(const MapEntry& entry);
 
+// Whether another process has replaced that boot, or began its own later. The entry lists only the latest
+// ones.
+[[nodiscard]] bool has_superseded_boot(const MapEntry& entry, std::uint64_t boot_nonce,
+                                       Incarnation incarnation);
+
 // The sender's entry in the next epoch, or nothing if `status` changes nothing.
 // Precondition: `status` has been validated.
 [[nodiscard]] std::optional<MapEntry> make_requested_entry(const DaemonMap& map,

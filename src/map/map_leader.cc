@@ -62,7 +62,9 @@ void MapLeader::handle_status(const proto::DaemonStatus& status, TimePoint now) 
   detector_.record_status(status, now);
   has_urgent_status_ |=
       is_urgent_status(status) || (detector_.is_awaiting_refusal() && !status.refusing_peers().empty());
-  if (make_requested_entry(map_, status)) requests_[status.name()] = status;
+  const bool is_older_boot = boot_order_.record_status(map_, status, now);
+  if (make_requested_entry(map_, status))
+    (requests_[status.name()] = status).set_is_older_boot(is_older_boot);
 }
 
 void MapLeader::enqueue_admin_request(std::string_view peer_name, proto::AdminRequest request,

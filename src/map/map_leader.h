@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "map/admin_operations.h"
+#include "map/boot_order.h"
 #include "map/failure_detector.h"
 #include "map/map_service.h"
 #include "map/map_store.h"
@@ -72,6 +73,7 @@ class MapLeader {
   const DaemonMap& map_;
   MapHost& host_;
   FailureDetector detector_;
+  BootOrder boot_order_;
   TimePoint last_evaluation_time_;
   bool has_urgent_status_ = false;  // Since the last evaluation.
   TimePoint next_proposal_time_;

@@ -155,6 +155,7 @@ std::string encode_record(const MapEntry& entry) {
   record.set_port(entry.address.port);
   record.set_incarnation(entry.incarnation.value);
   record.set_boot_nonce(entry.boot_nonce);
+  record.mutable_superseded_boots()->Add(entry.superseded_boots.begin(), entry.superseded_boots.end());
   record.set_state(static_cast<proto::DaemonState>(entry.state));
   record.set_cause(static_cast<proto::StateCause>(entry.cause));
   record.set_is_stalled(entry.is_stalled);
@@ -191,6 +192,7 @@ Result<MapEntry> decode_record(std::string_view encoded) {
                  record.boot_nonce(),
                  MapEpoch{record.changed_epoch()},
                  record.has_booted_before_hold()};
+  entry.superseded_boots.assign(record.superseded_boots().begin(), record.superseded_boots().end());
   apply_metadata(record.metadata(), entry);
   return entry;
 }

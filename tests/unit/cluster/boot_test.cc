@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/agent.h"
+#include "map/boot_order.h"
 #include "map/daemon_requests.h"
 #include "map/map_message.h"
 
@@ -15,7 +16,9 @@ constexpr const char* kName = "daemon.0";
 
 class Process : public AgentHost {
  public:
-  Process(std::uint64_t incarnation, std::uint64_t boot_nonce) : incarnation_{incarnation} {
+  // All processes of a test share the clock `now`.
+  Process(std::uint64_t incarnation, std::uint64_t boot_nonce, TimePoint& now)
+      : incarnation_{incarnation}, now_(now) {
     agent.emplace(AgentConfig{.name = kName,
                               .host = "host",
                               .address = {"10.0.0.1", 7000},
@@ -75,7 +78,7 @@ class Process : public AgentHost {
   }
 
   Incarnation incarnation_;
-  TimePoint now_;
+  TimePoint& now_;
   map::DaemonMap map_;
   std::optional<map::proto::DaemonStatus> status_;
 };
@@ -90,7 +93,8 @@ class BootTest : public testing::Test {
     ASSERT_TRUE(leader_map.apply_update(update));
   }
 
-  void handle_status(const map::proto::DaemonStatus& status) {
+  void handle_status(map::proto::DaemonStatus status) {
+    status.set_is_older_boot(boot_order.record_status(leader_map, status, now));
     if (const auto entry = map::make_requested_entry(leader_map, status)) commit_entry(*entry);
   }
 
@@ -124,9 +128,11 @@ class BootTest : public testing::Test {
 
   [[nodiscard]] const map::MapEntry& get_entry() const { return *leader_map.find_entry(kName); }
 
+  TimePoint now;
   map::DaemonMap leader_map;
-  Process old_process{1000, 1};
-  Process new_process{10, 2};  // Its clock is behind, and its disk is empty.
+  map::BootOrder boot_order;
+  Process old_process{1000, 1, now};
+  Process new_process{10, 2, now};  // Its clock is behind, and its disk is empty.
 };
 
 TEST_F(BootTest, StaleDownTimeoutDoesNotRetireTheReplacement) {
@@ -160,7 +166,7 @@ TEST_F(BootTest, UnseenBootDoesNotUndoItsRetirement) {
   EXPECT_EQ(get_entry().state, DaemonState::retired);
   EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::administrator));
 
-  old_process.agent.value().boot_again({});
+  old_process.agent.value().boot_again(now);
   exchange_statuses(old_process);
   expect_owner(1);
 }
@@ -172,7 +178,7 @@ TEST_F(BootTest, UnseenBootDoesNotRetireTheReplacement) {
   expect_owner(2);
   EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::boot));
 
-  old_process.agent.value().boot_again({});
+  old_process.agent.value().boot_again(now);
   exchange_statuses(old_process);
   expect_owner(1);
 }
@@ -186,13 +192,48 @@ TEST_F(BootTest, DelayedBootDoesNotRetireTheSuccessor) {
 
 TEST_F(BootTest, SuccessorBootsAfterTheLateBootOfItsPredecessor) {
   const auto delayed_status = take_boot_request(old_process);
-  Process successor(1001, 3);
+  Process successor(1001, 3, now);
   const auto overtaken_status = take_boot_request(successor);
   handle_status(delayed_status);
   handle_status(overtaken_status);
   exchange_statuses(successor);
   expect_owner(3);
   EXPECT_THAT(successor.retirement_causes, IsEmpty());
+}
+
+TEST_F(BootTest, ReplacementWithAStaleFirstMapBoots) {
+  exchange_statuses(old_process);
+  const map::DaemonMap stale_map = leader_map;
+  Process predecessor(2000, 3, now);
+  exchange_statuses(predecessor);
+  Process replacement(10, 4, now);
+  replacement.receive_map(stale_map);
+  exchange_statuses(replacement);
+  expect_owner(4);
+  EXPECT_THAT(replacement.retirement_causes, IsEmpty());
+}
+
+TEST_F(BootTest, ProcessThatWasCutOffSinceItsStartDoesNotRetireALaterOne) {
+  now += std::chrono::seconds(4);
+  Process replacement(2000, 3, now);
+  exchange_statuses(replacement);
+  exchange_statuses(old_process);
+  expect_owner(3);
+  EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::boot));
+
+  old_process.agent.value().boot_again(now);
+  exchange_statuses(old_process);
+  expect_owner(1);
+}
+
+TEST_F(BootTest, ProcessThatWasCutOffSinceItsStartSucceedsALaterOneThatHasCrashed) {
+  now += std::chrono::seconds(4);
+  Process replacement(2000, 3, now);
+  exchange_statuses(replacement);
+  commit_entry(map::change_state(get_entry(), DaemonState::down, StateCause::crash,
+                                 leader_map.get_epoch().get_next()));
+  exchange_statuses(old_process);
+  expect_owner(1);
 }
 
 }  // namespace
