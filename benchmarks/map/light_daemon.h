@@ -41,6 +41,7 @@ class LightDaemon final : private cluster::AgentHost {
   void set_closely_observed(const std::string& /*name*/, bool /*is_observed*/) override {}
   void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}
   void mark_joined() override {}
+  [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override { return {}; }
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor) override {
     return floor.get_next();
   }
