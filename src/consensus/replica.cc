@@ -278,6 +278,8 @@ class RaftReplica final : public Replica {
   // queued messages before it judges a peer silent.
   void advance_time(TimePoint now) {
     state_.now += std::clamp(now - host_time_, Duration::zero(), state_.config.heartbeat_interval);
+    if (now - host_time_ >= state_.config.election_timeout)
+      pause_expiry_time_ = now + 2 * state_.config.get_silence_timeout();
     host_time_ = now;
     if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->expire_command(now);
   }
@@ -359,17 +361,24 @@ class RaftReplica final : public Replica {
 
   void start_recovery(Duration delay) {
     role_.emplace<Recovery>(state_, delay);
-    is_commit_index_current_ = false;
+    is_suffix_unconfirmed_ = false;
     leader_.reset();
   }
 
-  [[nodiscard]] const Fork* find_conflict(const PeerMessage& message) const {
+  // Whether this process leads or has just heard its leader. After a pause, both may be long past.
+  [[nodiscard]] bool is_leader_in_office() const {
+    if (host_time_ < pause_expiry_time_) return false;
+    if (const auto* leader = std::get_if<Leader>(&role_)) return leader->has_committed_entry();
+    return state_.now < leader_round_expiry_time_;
+  }
+
+  [[nodiscard]] const Fork* find_conflict(const PeerMessage& message) {
     if (const Fork* fork = state_.find_conflict(message)) return fork;
     if (message.type == MessageType::append && message.term < state_.get_term()) return nullptr;
-    // A leader that is still heard has the same entries, and stops if it has confirmed one.
-    const bool is_leader_heard = leader_ && host_time_ - leader_round_time_ < state_.config.election_timeout;
-    return is_commit_index_current_ || is_leader_heard ? nullptr
-                                                       : find_discarding_fork(state_, message.forks);
+    const Fork* fork = find_discarding_fork(state_, message.forks);
+    // A leader that is still in office has the same entries, and stops if it has confirmed one.
+    if (fork != nullptr && is_leader_in_office()) is_suffix_unconfirmed_ = true;
+    return is_suffix_unconfirmed_ ? nullptr : fork;
   }
 
   void handle_conflict(const Fork& fork) {
@@ -404,12 +413,10 @@ class RaftReplica final : public Replica {
       vote_write_ = election->get_vote_write().value_or(vote_write_);
       if (!election->has_won()) return;
       role_.emplace<Leader>(state_);
+      is_suffix_unconfirmed_ = false;
       leader_ = state_.config.id;
     }
-    if (auto* leader = std::get_if<Leader>(&role_)) {
-      leader->advance_replication();
-      is_commit_index_current_ = leader->has_committed_entry();
-    }
+    if (auto* leader = std::get_if<Leader>(&role_)) leader->advance_replication();
   }
 
   void handle_restart_message(MonitorId sender, const PeerMessage& message) {
@@ -431,8 +438,7 @@ class RaftReplica final : public Replica {
           const TimePoint isolation_time = state_.now - state_.config.get_isolation_timeout();
           leader_contact_time_ =
               message.is_reply_requested ? std::min(leader_contact_time_, isolation_time) : state_.now;
-          leader_round_time_ = host_time_;
-          is_commit_index_current_ = entry_arrival_time_ <= isolation_time;
+          leader_round_expiry_time_ = state_.now + state_.config.election_timeout;
         }
         return answer_confirm(sender, message);
       case MessageType::confirm_reply:
@@ -510,16 +516,13 @@ class RaftReplica final : public Replica {
     election_timeout_ = state_.config.election_timeout;
     reset_election_timer();
     if (state_.is_syncing()) return;
-    if (!request.entries.empty()) {
-      entry_arrival_time_ = state_.now;
-      is_commit_index_current_ = false;
-    }
 
     const Position previous = request.position;
     if (previous.index >= state_.log.get_base().index && !state_.log.contains_position(previous)) {
       return reject_append(sender, request);
     }
     if (!state_.merge_entries(request.entries)) return;
+    if (!request.entries.empty()) is_suffix_unconfirmed_ = false;
     // Entries beyond this index have not passed the log matching check.
     const LogIndex match_index{previous.index.value + request.entries.size()};
     state_.raise_commit_index(std::min(request.index, match_index));
@@ -570,12 +573,10 @@ class RaftReplica final : public Replica {
   std::optional<MonitorId> leader_;
   RunId leader_run_id_{};
   TimePoint leader_contact_time_;
-  TimePoint leader_round_time_;  // On the host's clock.
-  TimePoint entry_arrival_time_;
-  // Whether the entries above the commit index count as unconfirmed: this process was their leader, or it
-  // still heard their leader long after a commit would have been announced.
-  bool is_commit_index_current_ = false;
-  Duration election_timeout_{};  // Below config.election_timeout only in a failover.
+  TimePoint leader_round_expiry_time_;
+  TimePoint pause_expiry_time_;  // On the host's clock. A leader without a quorum has stepped down by then.
+  bool is_suffix_unconfirmed_ = false;  // The entries above the commit index may be discarded for a fork.
+  Duration election_timeout_{};         // Below config.election_timeout only in a failover.
   TimePoint election_deadline_;
   std::uint64_t vote_write_ = 0;  // The write that holds the last vote.
 

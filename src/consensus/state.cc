@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxHeldMessages = 256;
 // Exceeds the unproven starts that the monitors of a forced recovery can have missed.
 constexpr std::uint64_t kForcedGenerationIncrement = 4096;
+// A client's next write usually follows sooner, and then stores the settled index without another fsync.
+constexpr Duration kSettlingDelay = std::chrono::milliseconds(10);
 
 bool is_acknowledgement(const PeerMessage& message) {
   return message.type == MessageType::append_reply && message.is_accepted;
@@ -243,7 +245,10 @@ std::optional<Duration> State::get_write_age() const {
 }
 
 void State::probe_disk_if_idle() {
-  if (!get_write_age() && now - write_start_time_ >= config.disk_probe_interval) is_disk_probe_due_ = true;
+  if (get_write_age()) return;
+  const bool is_settling_due =
+      metadata_.settled_index != settled_index_ && now - write_end_time_ >= kSettlingDelay;
+  if (is_settling_due || now - write_start_time_ >= config.disk_probe_interval) is_disk_probe_due_ = true;
 }
 
 void State::start_write() {
@@ -265,6 +270,7 @@ void State::complete_write() {
   SEQLINK_ASSERT(!is_write_completed(started_write_count_), "write {} completed twice", started_write_count_);
   ++completed_write_count_;
   log.complete_write();
+  write_end_time_ = now;
   durable_write_id_ = metadata_.write_id;
   if (is_disk_current_) ready.write_marker = metadata_.write_id;
   while (!held_messages_.empty() && is_write_completed(held_messages_.front().write_number)) {

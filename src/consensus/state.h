@@ -86,7 +86,7 @@ class State {
   void raise_commit_index(LogIndex index);
   // The entries through it are committed, and no fork that this log lacks has renumbered them. The commit
   // index has only the first property: it can stop among the kept entries of a fork that has yet to arrive.
-  // Each write stores it, and it causes none.
+  // Each write stores it, and probe_disk_if_idle causes one for it.
   [[nodiscard]] LogIndex get_settled_index() const { return settled_index_; }
   void raise_settled_index(LogIndex index);
   // Makes the log and the commit index agree with `store`.
@@ -121,7 +121,7 @@ class State {
   }
   // How long the outstanding write has taken so far, if there is one.
   [[nodiscard]] std::optional<Duration> get_write_age() const;
-  // Causes a write without a change, if none has started for disk_probe_interval.
+  // Causes a write if none has started for disk_probe_interval, or soon after the settled index has changed.
   void probe_disk_if_idle();
   // Sets ready.write, if something has changed and no write is outstanding.
   void start_write();
@@ -165,6 +165,7 @@ class State {
   std::uint64_t started_write_count_ = 0;
   std::uint64_t completed_write_count_ = 0;
   TimePoint write_start_time_;
+  TimePoint write_end_time_;
   std::deque<HeldMessage> held_messages_;
 };
 

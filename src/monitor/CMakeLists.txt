@@ -52,6 +52,7 @@ seqlink_add_library(monitor
     server/peer_groups.cc
     server/server.cc
     server/server_config.cc
+    server/successor_check.cc
     storage/garbage_collector.cc
     storage/last_batch_file.cc
     storage/log_record.cc

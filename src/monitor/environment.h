@@ -41,7 +41,7 @@ inline constexpr std::array kReadLanes = {Lane::read, Lane::second_read, Lane::t
 
 // The committed member list, for clients and daemons.
 struct MemberAddresses {
-  std::uint64_t version = 0;                     // The list's log index plus 1. A configured list has 0.
+  std::uint64_t version = 0;                     // compute_list_version plus 1. A configured list has 0.
   std::map<std::string, std::string> addresses;  // Name to HOST:PORT.
   std::uint64_t origin = 0;                      // The fingerprint of the initial list.
   std::optional<std::uint64_t> log_id;           // Known once this process has had a leader.

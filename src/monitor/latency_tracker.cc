@@ -87,17 +87,22 @@ std::optional<MonitorId> LatencyTracker::finish_interval(
   estimate_ = disk_latency + std::chrono::round<Duration>(std::min<Seconds>(mean_wait, kProbeInterval)) +
               compute_majority_round_trip(own_id, membership);
 
+  // The best offer of each interval would be the lowest of several noisy samples, so each peer has its own
+  // count.
+  const std::map<MonitorId, int> previous_counts = std::exchange(slow_interval_counts_, {});
   std::optional<std::pair<Duration, MonitorId>> best;
   for (const consensus::FollowerStatus& follower : followers) {
     const std::optional<Offer>& offer = peers_[follower.id].offer;
     if (!offer || !follower.is_caught_up || !membership.has_voter(follower.id)) continue;
     const Duration latency = is_busy || offer->is_in_cooldown ? disk_latency : estimate_;
     if (latency <= kSlowFactor * offer->estimate + kSlowMargin) continue;
-    if (!best || offer->estimate < best->first) best = {offer->estimate, follower.id};
+    const int count = 1 + (previous_counts.contains(follower.id) ? previous_counts.at(follower.id) : 0);
+    slow_interval_counts_[follower.id] = count;
+    if (count >= kSlowIntervalCount && (!best || offer->estimate < best->first))
+      best = {offer->estimate, follower.id};
   }
-  slow_interval_count_ = best ? slow_interval_count_ + 1 : 0;
-  if (slow_interval_count_ < kSlowIntervalCount) return std::nullopt;
-  slow_interval_count_ = 0;
+  if (!best) return std::nullopt;
+  slow_interval_counts_.clear();
   cooldown_end_clock_ = clock_ + kCooldown;
   return best->second;
 }

@@ -101,9 +101,9 @@ class LatencyTracker {
   std::map<Lane, Duration> operation_start_clocks_;
   Samples log_writes_;
   Duration estimate_{};
-  Load load_;                 // At the end of the last interval.
-  Duration backlog_clock_{};  // When the last interval with a backlog ended.
-  int slow_interval_count_ = 0;
+  Load load_;                                                 // At the end of the last interval.
+  Duration backlog_clock_{};                                  // When the last interval with a backlog ended.
+  std::map<consensus::MonitorId, int> slow_interval_counts_;  // By the peer that was faster in all of them.
   Duration cooldown_end_clock_{};
 };
 

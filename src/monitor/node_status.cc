@@ -182,6 +182,10 @@ client::proto::MonitorStatus Node::get_status() const {
   for (const auto& [id, member] : replica_->get_membership().members) {
     if (member.is_voter) status.add_voter_names(member.name);
   }
+  for (const auto& [id, registration] : replica_->get_metadata().registrations) {
+    if (registration.is_confirmed)
+      (*status.mutable_confirmed_generations())[id] = registration.generation.value;
+  }
   status.set_clock_us(
       std::chrono::floor<std::chrono::microseconds>(environment_.get_time().time_since_epoch()).count());
   status.set_wall_time_us(environment_.get_wall_time().time_since_epoch().count());

@@ -15,6 +15,7 @@
 #include "monitor/server/node_metrics.h"
 #include "monitor/server/peer_groups.h"
 #include "monitor/server/priority_mutex.h"
+#include "monitor/server/successor_check.h"
 #include "monitor/storage/rocksdb_disk.h"
 #include "monitor/storage/write_marker_file.h"
 #include "transport/socket_limits.h"
@@ -22,7 +23,7 @@
 namespace seqlink::monitor {
 namespace {
 
-constexpr Duration kMinReconnectDelay = std::chrono::seconds(1);
+constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(750);
 constexpr Duration kMaxReconnectDelay = std::chrono::seconds(16);
 constexpr auto kTickInterval = std::chrono::milliseconds(10);
 constexpr std::array<const char*, kLaneCount> kLaneNames = {
@@ -236,8 +237,9 @@ class MessengerServer final : public Server, Environment {
   void flush_node() {
     node_->flush();
     if (node_->get_client_service().get_access_policy() != enforced_policy_) enforce_revocations();
-    if (!has_joined_ &&
-        (node_->is_stopped() || node_->get_replica().get_status().role != consensus::Role::recovering)) {
+    // Until then, a higher incarnation is that of an earlier process, which the messenger overtakes at once.
+    if (!has_joined_ && (has_heard_monitor_ || node_->is_stopped() ||
+                         node_->get_replica().get_status().role != consensus::Role::recovering)) {
       has_joined_ = true;
       messenger_->mark_joined();
     }
@@ -248,28 +250,30 @@ class MessengerServer final : public Server, Environment {
   }
 
   // The other process may be one that can never serve, so only consensus decides which of them stays. This
-  // one leaves it time to confirm its generation, and then reconnects to learn whether it has.
+  // one leaves it time to confirm its generation, and reconnects unless it has. A process that is still
+  // waiting for a quorum waits longer each time, so that it does not keep a voter disconnected.
   void handle_supersession(Incarnation incarnation) {
     const std::string cause =
         fmt::format("another process runs as {}, with incarnation {}", config_.node.name, incarnation.value);
     if (node_->is_stopped()) return report_failure({ErrorCode::session_reset, cause});
-    const TimePoint now = Clock::now();
-    const bool is_repeated = now < reconnect_time_ + kMaxReconnectDelay;
-    reconnect_delay_ = is_repeated ? std::min(2 * reconnect_delay_, kMaxReconnectDelay) : kMinReconnectDelay;
-    reconnect_time_ = now + reconnect_delay_;
-    SEQLINK_LOG(warning, "{}; reconnecting in {} s, to learn whether it has replaced this one", cause,
+    const consensus::ReplicaStatus status = node_->get_replica().get_status();
+    const bool is_confirmed = status.role != consensus::Role::recovering || status.copy_provider;
+    reconnect_delay_ = is_confirmed ? kMinReconnectDelay : std::min(4 * reconnect_delay_, kMaxReconnectDelay);
+    SEQLINK_LOG(warning, "{}; reconnecting in {} s, unless it has replaced this one", cause,
                 std::chrono::duration<double>(reconnect_delay_).count());
-    messenger_->schedule_task(reconnect_time_,
-                              [=, this] { run_node_input([&] { reconnect(incarnation); }); });
-  }
-
-  void reconnect(Incarnation floor) {
-    run_task(
-        Lane::address_check, [=, this] { return messenger_->advance_incarnation(floor); },
-        [this](const Result<Incarnation>& incarnation) {
-          if (!incarnation) return report_failure(incarnation.error());
-          has_joined_ = false;
-        });
+    const auto reconnect =
+        [=, this, generation = node_->get_replica().get_metadata().generation]() -> Result<Incarnation> {
+      if (is_confirmed && has_confirmed_successor(config_, generation))
+        return make_error(ErrorCode::session_reset, cause);
+      return messenger_->advance_incarnation(incarnation);
+    };
+    const auto handle_result = [this](const Result<Incarnation>& result) {
+      if (!result) return report_failure(result.error());
+      has_joined_ = false;
+    };
+    messenger_->schedule_task(Clock::now() + reconnect_delay_, [=, this] {
+      run_node_input([&] { run_task(Lane::address_check, reconnect, handle_result); });
+    });
   }
 
   void report_failure(const Error& error) {
@@ -351,7 +355,10 @@ class MessengerServer final : public Server, Environment {
   void handle_message(const Session& session, const Message& message) {
     const std::string& name = session.get_peer_name();
     // The node refuses a monitor that is not a member.
-    if (is_monitor_peer(name)) return node_->handle_monitor_message(name, message);
+    if (is_monitor_peer(name)) {
+      has_heard_monitor_ = true;
+      return node_->handle_monitor_message(name, message);
+    }
     clients_.add_session(session);
     node_->handle_client_message(name, message, session.get_peer_key_fingerprints());
   }
@@ -480,7 +487,7 @@ class MessengerServer final : public Server, Environment {
   std::shared_ptr<const client::proto::AccessPolicy> enforced_policy_;
   MemberAddresses members_;
   Duration reconnect_delay_ = kMinReconnectDelay;
-  TimePoint reconnect_time_ = TimePoint::min();
+  bool has_heard_monitor_ = false;
   bool has_replicated_members_ = false;
   std::map<std::string, LogRateLimiter> log_rate_limiters_;
   std::optional<Error> failure_;

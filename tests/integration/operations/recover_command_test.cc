@@ -88,5 +88,29 @@ TEST_F(RecoverCommandTest, ReturningProcessWithLostWritesExitsAndItsReplacementS
   run_json({"kv", "put", "key", "after", "--timeout", "60"});
 }
 
+TEST_F(RecoverCommandTest, DuplicateThatCannotRecoverLeavesTheVoterConnected) {
+  start_cluster();
+  wait_for_convergence();
+  kill_process("monitor.0");
+  const std::filesystem::path path = get_layout().get_config_path("monitor.1");
+  const std::string original_text = unwrap_result(read_file(path));
+  const Address address = unwrap_result(load_process_config(get_layout().get_config_path("admin.0")))
+                              .messenger.peer_addresses.at("monitor.1");
+  const std::string moved_text = std::regex_replace(original_text, std::regex(to_string(address)),
+                                                    "127.0.0.2:" + std::to_string(address.port));
+  const std::filesystem::path duplicate_path = path.parent_path() / "duplicate.toml";
+  unwrap_result(write_file_atomically(
+      duplicate_path,
+      std::regex_replace(moved_text, std::regex("data_directory = .*"), "data_directory = 'new_data'")));
+  const deploy::ChildProcess duplicate = unwrap_result(deploy::ChildProcess::start_program(
+      {deploy::get_sibling_program_path("seqlink-monitor"), "run", "--config", duplicate_path},
+      get_temporary_directory() / "duplicate.log"));
+  wait_until("the duplicate backs off", [&] {
+    return read_file(get_temporary_directory() / "duplicate.log").value_or("").find("reconnecting in 12") !=
+           std::string::npos;
+  });
+  run_json({"kv", "put", "key", "value", "--timeout", "60"});
+}
+
 }  // namespace
 }  // namespace seqlink::test

@@ -1,5 +1,6 @@
 // Scripted forced recoveries and separately formed clusters, with the default timeouts.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/monitor/scenario.h"
 
@@ -64,8 +65,27 @@ class HistoryScenarioTest : public ScenarioTest {
     EXPECT_THAT(get_node(id).get_status().wait_reason(), HasSubstr(reason));
   }
 
+  void expect_same_version_after_power_loss(Duration idle_time) {
+    start_cluster();
+    const std::uint64_t version = call_leader('a', make_write("key", "value")).index();
+    cluster->scheduler.run_for(idle_time);
+    for (const MonitorId id : ids) cluster->reboot_machine(id);
+    force_recovery({ids[1], ids[2]}, {ids[3], ids[4]});
+    EXPECT_EQ(read_entry("key").version(), version) << "a confirmed write has a new version";
+  }
+
   std::optional<client::proto::Response> response;
 };
+
+using HistoryKnownIssueTest = HistoryScenarioTest;
+
+TEST_F(HistoryKnownIssueTest, RecoveryKeepsTheVersionOfAWriteThatWasConfirmedAtThePowerLoss) {
+  EXPECT_NONFATAL_FAILURE(expect_same_version_after_power_loss(0ms), "a confirmed write has a new version");
+}
+
+TEST_F(HistoryScenarioTest, RecoveryKeepsTheVersionOfAWriteThatWasConfirmedShortlyBeforeThePowerLoss) {
+  expect_same_version_after_power_loss(30ms);
+}
 
 TEST_F(HistoryScenarioTest, StoreWithGivenUpWritesIsNeverInstalled) {
   settings.consensus.retained_log_bytes = 1024;
@@ -100,6 +120,20 @@ TEST_F(HistoryScenarioTest, MonitorWithOnlyKeptWritesRejoinsWithoutASync) {
   verify_cluster();
   EXPECT_FALSE(cluster->checker.has_given_up_entries());
   EXPECT_EQ(get_node(ids[0]).get_counters().sync_count, 0);
+}
+
+TEST_F(HistoryScenarioTest, FollowerThatIsCutOffDuringASlowCommitKeepsTheGivenUpWrite) {
+  start_cluster();
+  cluster->kill_monitor(ids[4]);
+  for (const MonitorId id : {ids[0], ids[2], ids[3]})
+    cluster->set_lane_delay(id, static_cast<std::size_t>(monitor::Lane::log), 1s);
+  send_request(ids[0], 'a', make_write("key", "value"));
+  cluster->scheduler.run_for(700ms);
+  cluster->network.partition_monitors(make_group({ids[1]}));
+  wait_until([&] { return response && response->code() == client::proto::OK; });
+  force_recovery({ids[4]}, {ids[0], ids[2], ids[3]});
+  cluster->network.heal_partitions();
+  wait_for_conflict(ids[1], "gave up");
 }
 
 // The kept log is longer than the committed one of the monitor that returns, so only the entries differ.
