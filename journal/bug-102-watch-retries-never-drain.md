@@ -10,7 +10,7 @@ of the client's target also sent a request again on a session where an earlier a
 
 **Fix.** A watch's request stays pending while the leader answers probes or other requests. The client remembers each session with an
 unanswered attempt, and sends no second one there. With these two changes alone, all 40 watchers had the change after 472 MiB; the
-remaining copies came through followers (bug 114).
+remaining copies came through followers (bug 114). With that fix too, it took 162 MiB.
 
 **Test.** `RequestRouterTest.WatchAcceptsAResponseThatTakesLongerThanTheTimeout`.
 

@@ -14,7 +14,13 @@ monitor logs a warning when its file differs from a report.
 Publishing the stored addresses, as the report suggests, breaks `cluster set-address`, which works without a quorum and stores
 nothing. A monitor cannot tell whether its file or its store is the newer, but each member knows where it listens.
 
-**Test.** `MonitorAddressTest.OutdatedFileOfAMonitorReplacesNoCorrectAddressOfAClient`.
+The first version marked every member without a report as unconfirmed. The tester of the quorum's fixes, a model, showed that clients
+then never learned the new address of a monitor of 0.3.0, which reports none. Such a member, and a learner, now count as confirmed at
+this monitor's address for them while they send probes. So an outdated file can still spread the address of a monitor that is not
+upgraded yet.
+
+**Tests.** `NodeTest.ConfirmsTheAddressOfAMemberOfAnEarlierReleaseWhileItAnswers` and
+`MonitorAddressTest.OutdatedFileOfAMonitorReplacesNoCorrectAddressOfAClient`.
 
 **Cost.** One more directory for each subscriber when a voter fails or returns. A monitor still dials the address of its file, and
 relies on the other's dial if that is outdated.

@@ -45,8 +45,12 @@ bool MemberDirectory::update_reported_addresses() {
   if (environment_.get_time() < next_address_update_time_) return false;
   next_address_update_time_ = environment_.get_time() + kAddressUpdateInterval;
   Addresses reported;
+  std::set<std::string> heard_names;
   for (const auto& [name, peer] : peer_lists_) {
-    if (peer.address.empty() || !is_recent(peer) || !is_member(name) ||
+    if (!is_recent(peer) || !is_member(name)) continue;
+    heard_names.insert(name);
+    // A learner's address is the one of `seqlink monitor add`, which the leader has yet to verify.
+    if (peer.address.empty() ||
         !replica_.get_committed_membership().has_voter(consensus::get_monitor_id(name)))
       continue;
     reported[name] = peer.address;
@@ -58,7 +62,8 @@ bool MemberDirectory::update_reported_addresses() {
         fmt::format("{} has the address {}, and this monitor dials {}; correct its [[monitors]] table", name,
                     peer.address, addresses_.at(name)));
   }
-  return std::exchange(reported_addresses_, reported) != reported;
+  const bool has_other_names = std::exchange(heard_names_, heard_names) != heard_names;
+  return std::exchange(reported_addresses_, reported) != reported || has_other_names;
 }
 
 bool MemberDirectory::is_member(const std::string& name) const {
@@ -137,7 +142,7 @@ void MemberDirectory::publish_changes() {
                           .log_id = published_log_id_};
   for (const auto& [id, member] : committed.members) {
     members.addresses[member.name] = get_address(member.name);
-    if (id != own_id_ && !reported_addresses_.contains(member.name))
+    if (id != own_id_ && !heard_names_.contains(member.name))
       members.unconfirmed_names.push_back(member.name);
   }
   if (committed.members.contains(own_id_)) environment_.announce_members(members);

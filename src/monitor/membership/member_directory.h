@@ -5,7 +5,7 @@
 // precedence over stored ones until `seqlink monitor add` commits a newer one.
 //
 // Both can be outdated: `seqlink cluster set-address` stores nothing, and a file may not have been copied. So
-// clients get the address that each voter reports for itself, and are told which members have reported none.
+// clients get the address that each voter reports for itself, and are told which members are silent.
 #pragma once
 
 #include <set>
@@ -70,7 +70,7 @@ class MemberDirectory {
   [[nodiscard]] bool is_stored() const { return !replica_.get_metadata().initial_membership.members.empty(); }
   [[nodiscard]] const consensus::Membership& get_initial_membership() const;
   [[nodiscard]] bool has_entries() const;
-  // Returns whether reported_addresses_ has changed.
+  // Returns whether reported_addresses_ or heard_names_ has changed.
   [[nodiscard]] bool update_reported_addresses();
   [[nodiscard]] bool is_recent(const PeerLists& peer) const;
   [[nodiscard]] bool is_conflicting(const PeerLists& peer) const;
@@ -82,8 +82,9 @@ class MemberDirectory {
   Environment& environment_;
   consensus::Membership configured_;
   std::map<consensus::MonitorId, std::string> names_;
-  Addresses addresses_;           // Those that this monitor dials.
-  Addresses reported_addresses_;  // Of the other voters that have sent a recent probe.
+  Addresses addresses_;                // Those that this monitor dials.
+  Addresses reported_addresses_;       // Of the other voters that have sent a recent probe.
+  std::set<std::string> heard_names_;  // The other members that have sent a recent probe.
   TimePoint next_address_update_time_;
   std::map<std::string, PeerLists> peer_lists_;
   consensus::Membership known_latest_;  // At the last publish_changes.

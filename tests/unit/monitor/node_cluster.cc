@@ -16,6 +16,9 @@ class NodeCluster::Machine final : public Environment {
                              std::function<void(Result<void>)> done) override {
     run_task(Lane::address_check, [] { return Result<void>{}; }, std::move(done));
   }
+  void announce_members(const MemberAddresses& members) override {
+    cluster_.announced_members[id_] = members;
+  }
   void close_monitor_session(const std::string& monitor_name) override {
     cluster_.closed_session_names.insert(monitor_name);
   }

@@ -1,4 +1,5 @@
 #include "monitor/offline/offline.h"
+#include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
 namespace seqlink::monitor {
@@ -164,6 +165,21 @@ TEST(NodeTest, RefusesDiskOfAnotherMonitor) {
   NodeCluster cluster;
   EXPECT_THAT([&] { cluster.start_monitor(0, cluster.get_disk(1).get_durable_image()); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("belongs to monitor.1")));
+}
+
+TEST(NodeTest, ConfirmsTheAddressOfAMemberOfAnEarlierReleaseWhileItAnswers) {
+  NodeCluster cluster;
+  cluster.filter_packet = [](Packet& packet) {
+    if (!packet.has_kind(PeerMessageKind::peer_probe)) return true;
+    auto probe =
+        parse_proto<proto::PeerProbe>(packet.message.payload.get_text()).value_or(proto::PeerProbe());
+    probe.clear_address();
+    packet.message = make_peer_message(kClusterId, PeerMessageKind::peer_probe, probe);
+    return true;
+  };
+  cluster.stop_monitor(2);
+  cluster.run_for(7s);
+  EXPECT_THAT(cluster.announced_members.at(0).unconfirmed_names, testing::ElementsAre("monitor.2"));
 }
 
 TEST(NodeTest, KeepsNoNameOfADisconnectedClient) {
