@@ -47,6 +47,9 @@ struct PeerGroup {
   // Further peers that dial are refused. A client counts until its session ends, any other peer permanently.
   std::size_t max_peer_count = std::numeric_limits<std::size_t>::max();
   std::optional<Duration> session_timeout;  // Replaces that of the MessengerConfig.
+  // Messenger::create adds this group's queue limits to those that must fit in the process's memory limit.
+  // Set it to false only if the group's peers cannot fill them.
+  bool reserves_memory = true;
 };
 
 struct MessengerConfig {

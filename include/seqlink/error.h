@@ -20,7 +20,7 @@ enum class ErrorCode {
   already_exists,
   permission_denied,
   unavailable,      // The service cannot take the request now, which had no effect.
-  outcome_unknown,  // A write may or may not have been applied.
+  outcome_unknown,  // A write or a call may or may not take effect.
   io_error,
   corrupt_data,
   protocol_error,

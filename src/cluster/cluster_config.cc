@@ -150,7 +150,8 @@ Result<ClusterConfig> cluster::complete_config(ClusterConfig config) {
   // Session queries get their own thread and memory, so they are answered while the application is stalled.
   config.messenger.peer_groups.insert(
       config.messenger.peer_groups.begin(),
-      {.contains_peer = [](std::string_view name) { return get_peer_role(name) == PeerRole::admin; }});
+      {.contains_peer = [](std::string_view name) { return get_peer_role(name) == PeerRole::admin; },
+       .reserves_memory = false});
   config.messenger.supersede_policy = SupersedePolicy::monitors;
   config.messenger.join_policy = JoinPolicy::manual;
   config.messenger.peer_prefix_before_join = map::kAdminPrefix;

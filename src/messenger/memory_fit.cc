@@ -62,12 +62,19 @@ void read_control_group_limits(const std::filesystem::path& root, MemoryLimit& t
   }
 }
 
+// Each peer group has both limits, and so have the other peers together.
+std::size_t count_limit_pairs(const MessengerConfig& config) {
+  return 1 +
+         static_cast<std::size_t>(std::ranges::count(config.peer_groups, true, &PeerGroup::reserves_memory));
+}
+
 // Returns the send queue limit and the inbox limit.
 std::array<std::size_t, 2> get_fitted_limits(const MessengerConfig& config, const MemoryLimit& memory) {
   const std::size_t default_bytes = MessengerConfig().send_queue_limit_bytes;
   std::array limits{config.send_queue_limit_bytes, config.inbox_limit_bytes};
   const auto default_count = static_cast<std::size_t>(std::ranges::count(limits, default_bytes));
-  const std::size_t excess_bytes = subtract_saturating(limits[0] + limits[1], memory.available_bytes / 8 * 7);
+  const std::size_t excess_bytes =
+      subtract_saturating(limits[0] + limits[1], memory.available_bytes / count_limit_pairs(config) / 8 * 7);
   if (default_count == 0 || excess_bytes == 0) return limits;
   const std::size_t fitted_bytes =
       subtract_saturating(default_bytes, (excess_bytes + default_count - 1) / default_count);
@@ -92,7 +99,8 @@ std::size_t get_fitted_limit(const MessengerConfig& config, const MemoryLimit& m
 
 Result<void> fit_limits_to_memory(MessengerConfig& config, const MemoryLimit& memory) {
   const auto [send_bytes, inbox_bytes] = get_fitted_limits(config, memory);
-  const bool fits = send_bytes + inbox_bytes <= memory.available_bytes;
+  const std::size_t pair_count = count_limit_pairs(config);
+  const bool fits = send_bytes + inbox_bytes <= memory.available_bytes / pair_count;
   if (fits && send_bytes == config.send_queue_limit_bytes && inbox_bytes == config.inbox_limit_bytes)
     return {};
 
@@ -109,13 +117,15 @@ Result<void> fit_limits_to_memory(MessengerConfig& config, const MemoryLimit& me
     keeps_messages = config.is_client || maxima[0] >= std::min(max_bytes, kMinServerMessageBytes);
   }
   const std::string cause = fmt::format(
-      "send_queue_limit_bytes {} and inbox_limit_bytes {} do not fit in the memory limit {} of {} bytes",
-      config.send_queue_limit_bytes, config.inbox_limit_bytes, memory.name, memory.limit_bytes);
+      "send_queue_limit_bytes {} and inbox_limit_bytes {}{} do not fit in the memory limit {} of {} bytes",
+      config.send_queue_limit_bytes, config.inbox_limit_bytes,
+      pair_count > 1 ? fmt::format(", {} times with peer_groups,", pair_count) : "", memory.name,
+      memory.limit_bytes);
   if (!fits || !keeps_messages ||
       session::get_sufficient_limit(limit_bytes, config.max_message_bytes, maxima) != limit_bytes) {
     return make_error(ErrorCode::resource_exhausted,
                       fmt::format("{}; raise it, or set queue limits that add up to at most {} bytes", cause,
-                                  memory.available_bytes / 8 * 7));
+                                  memory.available_bytes / pair_count / 8 * 7));
   }
   SEQLINK_LOG(warning, "{}: {}; using {} and {}, with payloads of at most {} bytes", config.name, cause,
               send_bytes, inbox_bytes, maxima[0]);

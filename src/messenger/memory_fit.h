@@ -22,9 +22,9 @@ struct MemoryLimit {
 // The smaller queue limit after fit_limits_to_memory.
 [[nodiscard]] std::size_t get_fitted_limit(const MessengerConfig& config, const MemoryLimit& memory);
 
-// If the queue limits exceed 7/8 of the available memory, lowers those that have their default value, and
-// logs that. Fails with resource_exhausted if that is not enough, or if a server would lose messages of 16
-// MiB.
+// If the queue limits of all peer groups exceed 7/8 of the available memory, lowers those that have their
+// default value, and logs that. Fails with resource_exhausted if that is not enough, or if a server would
+// lose messages of 16 MiB.
 [[nodiscard]] Result<void> fit_limits_to_memory(MessengerConfig& config, const MemoryLimit& memory);
 
 }  // namespace seqlink::detail

@@ -10,9 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-// These three are above the base delay. The slowest 1% of messages take about four times the target.
+// These two are above the base delay.
 constexpr Duration kPromptDelay = 100ms;
-constexpr Duration kTargetDelay = 250ms;
 constexpr Duration kLateDelay = 500ms;
 // Messages that one pause has delayed are released together, and those of a queue over at least this long.
 constexpr Duration kSlowInterval = 250ms;
@@ -21,6 +20,7 @@ constexpr Duration kBasePeriod = 10s;
 constexpr Duration kFloorTimeout = 5s;
 constexpr Duration kFixedBaseInterval = 30s;
 constexpr Duration kBurstStallTimeout = 300ms;  // Longer than a tick.
+constexpr std::size_t kMaxPassCount = 2;
 constexpr std::size_t kBurstDivisor = 16;
 constexpr std::size_t kBurstGrowthFactor = 4;
 constexpr std::size_t kFloorDivisor = 128;
@@ -38,6 +38,7 @@ void DelayLimiter::record_release(std::size_t bytes, Duration delay, std::size_t
   const bool is_prompt = delay <= base_delay + kPromptDelay;
   slow_since_ = is_prompt ? TimePoint::max() : std::min(slow_since_, now);
   if (is_prompt) prompt_at_ = now;
+  if (is_prompt && has_slow_peers(now)) pass_count_ = std::min(pass_count_ + 1, kMaxPassCount);
   if (delay > base_delay + kLateDelay) late_at_ = now;
   // Messages pass the queued bytes, so those wait for something else.
   if (is_prompt && now - late_at_ >= kLateDelay) limit_bytes_ = std::max(limit_bytes_, queued_bytes);
@@ -61,6 +62,15 @@ void DelayLimiter::record_release(std::size_t bytes, Duration delay, std::size_t
   }
 }
 
+void DelayLimiter::record_progress(Duration age, TimePoint now) {
+  if (age - kLateDelay > std::min(get_base_delay(), kLateDelay)) slow_progress_at_ = now;
+}
+
+// Without them, waiters move quickly, and a pass could only give memory to a peer that has just stopped.
+bool DelayLimiter::has_slow_peers(TimePoint now) const {
+  return is_limiting() || now - std::max(late_at_, slow_progress_at_) < 2 * kLateDelay;
+}
+
 void DelayLimiter::record_rejection(std::size_t stalled_bytes) {
   burst_bytes_ = std::min(burst_bytes_, stalled_bytes + max_bytes_ / kBurstDivisor);
   update_burst_bytes(burst_bytes_);
@@ -74,7 +84,7 @@ Duration DelayLimiter::update_base_delay(Duration delay, TimePoint now) {
     period_end_ = now + kBasePeriod;
   }
   min_delays_[0] = std::min(min_delays_[0], delay);
-  return std::min(min_delays_[0], min_delays_[1]);
+  return get_base_delay();
 }
 
 void DelayLimiter::update_rate(std::size_t released_bytes, TimePoint now) {
@@ -98,6 +108,12 @@ void DelayLimiter::handle_tick(bool has_progress, std::size_t queued_bytes, std:
   update_rate(0, now);
   update_burst_bytes(queued_bytes);
   if (has_progress) progress_at_ = now;
+  if (!has_slow_peers(now)) {
+    pass_count_ = 0;
+  } else if (pass_count_ == 0 && now >= next_pass_at_) {
+    pass_count_ = 1;
+    next_pass_at_ = now + kTargetDelay;
+  }
   // Prompt messages pass the stalled bytes, so those are no burst.
   if (now - prompt_at_ < kLateDelay)
     burst_bytes_ = std::max(burst_bytes_, stalled_bytes + max_bytes_ / kBurstDivisor);

@@ -46,6 +46,7 @@ void MemoryAccount::remove_used_bytes(std::size_t bytes, bool is_oldest) {
   budget_.remove_used_bytes(bytes);
   sample_.released_bytes += bytes;
   needed_bytes_ = subtract_saturating(needed_bytes_, bytes);
+  passed_bytes_ = subtract_saturating(passed_bytes_, bytes);
   stalled_bytes_ = std::min(used_bytes_, subtract_saturating(stalled_bytes_, is_oldest ? bytes : 0));
   if (!is_closed_) record_progress();
 }
@@ -117,7 +118,7 @@ void MemoryAccount::set_pool_bytes(std::size_t bytes) {
     loan.returning_bytes = loan.borrowed_bytes;
     // An overtaken message is in no FIFO queue.
     const std::size_t queued_bytes =
-        subtract_saturating(needed_bytes_, get_standing_bytes() + overtaken_bytes_);
+        subtract_saturating(needed_bytes_, get_standing_bytes() + overtaken_bytes_ + passed_bytes_);
     loan.queued_bytes = std::min(loan.borrowed_bytes, queued_bytes);
   }
   if (activity_ == Activity::active)
@@ -220,6 +221,11 @@ MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, st
   if (auto queued = std::tie(waiter.bytes, waiter.min_bytes, waiter.is_ready, waiter.is_deferred);
       waiter.state == Waiter::State::queued && queued != request) {
     queued = request;
+    // An account without a sample ranks last among the timely ones. Rejected retries give no samples.
+    waiter.last_delay =
+        last_delays_[0] == Duration::max() ? DelayLimiter::kTargetDelay : std::ranges::min(last_delays_);
+    if (last_answer == Answer::rejection) waiter.last_delay = Duration::max();
+    budget_.channels_[channel_].may_have_timely_waiter = true;
     budget_.serve_waiters(&waiter);
   }
   is_waiting_ = waiter.state == Waiter::State::queued;
@@ -229,6 +235,7 @@ MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, st
   ticket_ = 0;
   budget_.replace_loan(channel_, result.get_loan(), {});
   needed_bytes_ = used_bytes_ + result.bytes;
+  passed_bytes_ = result.has_pass ? result.bytes : 0;
   set_pool_bytes(std::max(loan_.pool_bytes, subtract_saturating(needed_bytes_, share_bytes_)));
   budget_.serve_waiters();
   return WaitResult::granted;
@@ -269,8 +276,12 @@ void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool 
     stalled_bytes_ = used_bytes_;
   const MutexLock lock(budget_.mutex_);
   MemoryBudget::ChannelPool& pool = budget_.channels_[channel_];
+  if (sample_.is_running() && !is_stalling())
+    pool.delay_limiter.record_progress(now - sample_.started_at, now);
   pool.delay_limiter.handle_tick(loan_.queued_bytes > 0 && !is_stalling(), pool.queued_bytes,
                                  pool.queued_bytes - pool.active_bytes, now);
+  if (is_stalling() || (sample_.is_running() && !pool.delay_limiter.is_timely(now - sample_.started_at)))
+    passed_bytes_ = 0;
   activity_ = activity;
   set_pool_bytes(loan_.pool_bytes);  // The standing bytes follow the number of sessions.
   budget_.serve_waiters();
@@ -305,8 +316,8 @@ void MemoryAccount::update_sample(TimePoint now) {
   if (sample_.is_running()) {
     const MutexLock lock(budget_.mutex_);
     MemoryBudget::ChannelPool& pool = budget_.channels_[channel_];
-    pool.delay_limiter.record_release(sample_.released_bytes, now - sample_.started_at, pool.queued_bytes,
-                                      now);
+    last_delays_ = {now - sample_.started_at, last_delays_[0]};
+    pool.delay_limiter.record_release(sample_.released_bytes, last_delays_[0], pool.queued_bytes, now);
     budget_.serve_waiters();
   }
   // Acks of fewer bytes are delayed on purpose.

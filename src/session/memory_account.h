@@ -152,7 +152,11 @@ class MemoryAccount {
   std::size_t needed_bytes_ = 0;   // The capacity that present and announced messages need.
   std::size_t stalled_bytes_ = 0;  // What remains of the messages that the last stall exempted.
   std::size_t overtaken_bytes_ = 0;
+  // A message with a pass does not count as queued while it is timely, or passes could starve other waiters.
+  std::size_t passed_bytes_ = 0;
   DelaySample sample_;
+  // Of the last two samples. The lower one counts, so that one delay by another cause costs no pass.
+  std::array<Duration, 2> last_delays_{Duration::max(), Duration::max()};
   Backlog backlog_;
   Duration backlog_lag_{};    // By how much it is behind the rate at which it would drain in kMaxDrainTime.
   std::uint64_t ticket_ = 0;  // The position in the queue, or 0.

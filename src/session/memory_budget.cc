@@ -169,14 +169,42 @@ bool MemoryBudget::serve_channel(Channel channel, const Waiter* caller) {
     const std::size_t future_free_bytes = get_free_bytes(channel, waiter.is_deferred, returning_bytes_);
     const std::size_t bytes = waiter.bytes <= future_free_bytes ? waiter.bytes : waiter.min_bytes;
     if (bytes > future_free_bytes) continue;
-    if (bytes > free_bytes || !fits_active_limit(channel, bytes)) return false;
+    if (bytes > free_bytes) return false;
+    if (!fits_active_limit(channel, bytes)) {
+      serve_timely_waiters(channel, bytes, caller);
+      if (waiter.state == Waiter::State::queued) return false;
+      continue;
+    }
     waiter.bytes = bytes;
-    waiter.state = Waiter::State::granted;
     channels_[channel].served_ticket = std::max(channels_[channel].served_ticket, ticket);
-    replace_loan(channel, {}, waiter.get_loan());
-    if (&waiter != caller) waiter.handler->schedule_wakeup();
+    grant_loan(channel, waiter, caller);
   }
   return true;
+}
+
+void MemoryBudget::serve_timely_waiters(Channel channel, std::size_t kept_bytes, const Waiter* caller) {
+  ChannelPool& pool = channels_[channel];
+  while (pool.may_have_timely_waiter && pool.delay_limiter.has_pass()) {
+    Waiter* fastest = nullptr;
+    for (auto& [ticket, waiter] : pool.waiters) {
+      if (waiter.state == Waiter::State::queued && waiter.is_ready &&
+          (fastest == nullptr || waiter.last_delay < fastest->last_delay))
+        fastest = &waiter;
+    }
+    pool.may_have_timely_waiter = fastest != nullptr && pool.delay_limiter.is_timely(fastest->last_delay);
+    if (!pool.may_have_timely_waiter ||
+        fastest->bytes + kept_bytes > get_free_bytes(channel, fastest->is_deferred))
+      return;
+    pool.delay_limiter.take_pass();
+    fastest->has_pass = true;
+    grant_loan(channel, *fastest, caller);
+  }
+}
+
+void MemoryBudget::grant_loan(Channel channel, Waiter& waiter, const Waiter* caller) {
+  waiter.state = Waiter::State::granted;
+  replace_loan(channel, {}, waiter.get_loan());
+  if (&waiter != caller) waiter.handler->schedule_wakeup();
 }
 
 }  // namespace seqlink::session

@@ -8,7 +8,8 @@
 //   when it asks for one more message.
 // - The active limit, against peers that stop at once and against queueing delay. Active accounts hold at
 //   most as much as is free, and a channel's at most what its DelayLimiter allows. A channel without any gets
-//   one message. Others wait in FIFO order, higher channels first.
+//   one message. Others wait in FIFO order, higher channels first. An account whose messages were timely gets
+//   one message with a pass of the DelayLimiter, so that it does not wait for slow peers.
 //
 // Invariant: the capacities of all accounts add up to at most the limit or, in a send limit, three quarters
 // of it with the shares and one maximum-size message of each channel.
@@ -110,9 +111,12 @@ class MemoryBudget {
     std::size_t min_bytes = 0;
     bool is_ready = false;
     bool is_deferred = false;
+    bool has_pass = false;
+    Duration last_delay{};  // Of its account's messages.
 
     [[nodiscard]] Loan get_loan() const {
-      return state == State::granted ? Loan{bytes, bytes, bytes, bytes, bytes} : Loan{};
+      const std::size_t active_bytes = has_pass ? 0 : bytes;
+      return state == State::granted ? Loan{bytes, bytes, active_bytes, active_bytes, bytes} : Loan{};
     }
   };
 
@@ -123,6 +127,7 @@ class MemoryBudget {
     std::size_t queued_account_count = 0;
     DelayLimiter delay_limiter;
     std::map<std::uint64_t, Waiter> waiters;  // By ticket.
+    bool may_have_timely_waiter = false;
     std::uint64_t served_ticket = 0;
     std::array<std::uint64_t, kAnswerCount> last_tickets{};
 
@@ -154,6 +159,11 @@ class MemoryBudget {
   [[nodiscard]] std::size_t get_small_window() const;
   // Wakes each waiter that it serves, except the caller.
   void serve_waiters(const Waiter* caller = nullptr) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void grant_loan(Channel channel, Waiter& waiter, const Waiter* caller)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // While the channel has passes, serves the waiter with the lowest delay. `kept_bytes` stay free.
+  void serve_timely_waiters(Channel channel, std::size_t kept_bytes, const Waiter* caller)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns false if a waiter keeps later ones from their turn.
   [[nodiscard]] bool serve_channel(Channel channel, const Waiter* caller)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -38,6 +38,7 @@ class PeerLiveness {
     if (pong.identifier > wire::to_clock_ns(last_sent_at_)) return false;
     ready_channels_ = pong.ready_channels;
     has_recent_pong_ = true;
+    clear_probe();  // The Peer acts on a Pong at once, before record_frame counts its record.
     return true;
   }
   // A frame has arrived on a streaming connection. Returns true if the peer was unresponsive.

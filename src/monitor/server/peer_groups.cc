@@ -27,8 +27,11 @@ std::vector<PeerGroup> make_peer_groups(std::uint64_t descriptor_limit) {
   const std::uint64_t sixteenth =
       std::max<std::uint64_t>(1, std::min(available_count, kMaxSessionCount) / 16);
   const auto make_group = [](bool (*contains_peer)(std::string_view), std::uint64_t max_peer_count) {
-    return PeerGroup{
-        .contains_peer = contains_peer, .max_peer_count = max_peer_count, .session_timeout = kSessionTimeout};
+    // Limits of a quarter of a small container would not carry a consensus message.
+    return PeerGroup{.contains_peer = contains_peer,
+                     .max_peer_count = max_peer_count,
+                     .session_timeout = kSessionTimeout,
+                     .reserves_memory = false};
   };
   return {make_group([](std::string_view name) { return get_peer_role(name) == PeerRole::daemon; },
                      kDaemonSixteenthCount * sixteenth),

@@ -1,4 +1,5 @@
 // Messages that are deferred for stuck or slow peers must not stop the others.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/session/simulation.h"
@@ -136,6 +137,82 @@ TEST_F(BacklogTest, SendGetsItsTurnWhileHandlersKeepDeferring) {
     ASSERT_EQ(primary.application.get_refused_bytes(*replica_link.current_session, 1), 0U)
         << "round " << round;
   }
+  simulation_->finish_run();
+}
+
+// The clients write through the first daemon, whose worker takes 200 ms for each write.
+TEST_F(BacklogTest, SlowReplicaDoesNotDelayTheAdmissionOfOtherWrites) {
+  constexpr std::size_t kWriteBytes = kLimitBytes / 256;
+  constexpr std::size_t kClientCount = 32;
+  options_.client_count = kClientCount;
+  start_cluster();
+  get_calls(0).worker_time = 200ms;
+  Process& primary = get_process(kPrimaryIndex);
+  get_calls(kPrimaryIndex).choose_replica = [&](const SessionRecord& session) -> Link& {
+    const bool is_writer = session.link->peer_name == get_process(kWriterIndex).name;
+    return primary.get_link(get_process(is_writer ? kReplicaIndex : 0).name);
+  };
+  std::function<void()> send_slow_writes = [&] {
+    for (std::size_t index = options_.daemon_count; index < options_.daemon_count + kClientCount; ++index) {
+      if (get_calls(index).get_open_call_count() == 0) send_request(index, kWriteBytes, 1);
+    }
+    if (primary.world.has_faults) primary.schedule_step(20ms, send_slow_writes);
+  };
+  EXPECT_LE(measure_writes(100ms, kWriteBytes, 1) / 1ms, kMaxWait / 1ms);
+  send_slow_writes();
+  for (int round = 0; round < 10; ++round) {
+    simulation_->run_for(2s);
+    EXPECT_LE(measure_writes(100ms, kWriteBytes, 1) / 1ms, kMaxWait / 1ms) << "round " << round;
+  }
+  simulation_->finish_run();
+}
+
+// Each client is killed while the worker has its request, whose reply is then deferred.
+TEST_F(BacklogTest, KilledClientsThatHoldTheInboxAreEvicted) {
+  options_.client_count = 14;
+  options_.send_limit_factor = 3;
+  start_cluster();
+  get_calls(kPrimaryIndex).worker_time = 400ms;
+  get_calls(kPrimaryIndex).choose_reply_bytes = [this](std::size_t) { return options_.max_message_bytes; };
+  // A full queue to another peer leaves a disconnected client no room.
+  for (int count = 0; count < 40; ++count)
+    get_process(kPrimaryIndex)
+        .application.send_message(get_process(kPrimaryIndex).get_link("absent.0"), 3,
+                                  options_.max_message_bytes);
+  for (std::size_t index = 0; index < options_.client_count; ++index) {
+    send_request(options_.daemon_count + index, options_.max_message_bytes, 0);
+    simulation_->run_for(50ms);
+    get_process(options_.daemon_count + index).crash_process(/*is_silent=*/false);
+    simulation_->run_for(1s);
+  }
+  EXPECT_LE(measure_writes(1s, options_.max_message_bytes, 0) / 1ms, kMaxWait / 1ms);
+  EXPECT_GT(simulation_->get_statistics().notices.count(ResetReason::evicted), 0U);
+  simulation_->finish_run();
+}
+
+using BacklogKnownIssueTest = BacklogTest;
+
+// The windows of all senders take the first daemon's link about 12 s.
+TEST_F(BacklogKnownIssueTest, AdmissionShortensTheQueuesOfManySendersToOneReceiver) {
+  constexpr std::size_t kPayloadBytes = kLimitBytes / 1024;
+  options_.downlink_bytes_per_second = 64 * kPayloadBytes;
+  options_.socket_buffer_bytes = options_.record_bytes = 4 << 10;
+  start_cluster();
+  std::size_t max_queued_bytes = 0;
+  for (Duration time{}; time < 60s; time += 100ms) {
+    std::size_t queued_bytes = 0;
+    for (std::size_t index = 1; index <= kReaderCount; ++index) {
+      Process& sender = get_process(index);
+      for (std::size_t count = time == 0s ? 80 : 4; count > 0; --count)
+        sender.application.send_message(sender.get_link(get_process(0).name), 0, kPayloadBytes);
+      queued_bytes += sender.queued_bytes;
+    }
+    simulation_->run_for(100ms);
+    if (time > 30s) max_queued_bytes = std::max(max_queued_bytes, queued_bytes);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_queued_bytes, 3 * options_.downlink_bytes_per_second)
+                              << "the queueing delay exceeds 3 s",
+                          "the queueing delay exceeds 3 s");
   simulation_->finish_run();
 }
 

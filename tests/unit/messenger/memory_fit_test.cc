@@ -57,6 +57,15 @@ TEST(MemoryFitTest, RefusalNamesTheQueueLimitsAndTheMemoryLimit) {
   }
 }
 
+TEST(MemoryFitTest, LimitsOfAllPeerGroupsMustFit) {
+  MessengerConfig config{.peer_groups = {PeerGroup{}, PeerGroup{.reserves_memory = false}}};
+  EXPECT_TRUE(fit_limits_to_memory(config, make_limit(4096)));
+  EXPECT_THAT((std::array{config.send_queue_limit_bytes, config.inbox_limit_bytes}), Each(896 * kMiB));
+  const Result<void> result = fit_limits_to_memory(config, make_limit(2048));
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("2 times with peer_groups"));
+}
+
 TEST(MemoryFitTest, ClientStartsInASmallContainer) {
   MessengerConfig config{.is_client = true};
   EXPECT_TRUE(fit_limits_to_memory(config, make_limit(64)));

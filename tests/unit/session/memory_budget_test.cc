@@ -116,6 +116,19 @@ TEST_P(ThreeQuartersTest, StuckPeersBelowItLeaveOneMessageForEachChannel) {
   }
 }
 
+TEST_P(ThreeQuartersTest, PeersThatReconnectBeforeTheyAreStuckNeverExceedTheLimit) {
+  FakePeer reconnecting_peer;
+  reconnecting_peer.liveness.record_disconnection();
+  while (send_budget.get_used_bytes() + kMiB < kLimitBytes / 4 * 3 &&
+         try_add_message(add_send_account(0), kMiB))
+    run_ticks(send_accounts.back(), reconnecting_peer, 250ms);
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    while (try_add_message(add_send_account(channel), get_max_cost(channel)))
+      run_ticks(send_accounts.back(), reconnecting_peer, 250ms);
+  }
+  EXPECT_LE(send_budget.get_peak_bytes(), kLimitBytes);
+}
+
 TEST_P(ThreeQuartersTest, ActivePeersNeverExceedTheLimit) {
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     while (try_add_message(add_send_account(channel), get_max_cost(channel))) {
@@ -312,6 +325,12 @@ TEST_F(MemoryBudgetTest, OneDeferredMessageBesideStuckPeersStopsNoDispatch) {
   EXPECT_FALSE(budget.get_deferral_gate().is_closed(0));
   add_account(1).add_deferred_bytes(kMiB);
   EXPECT_TRUE(budget.get_deferral_gate().is_closed(0));
+}
+
+// Otherwise a client is evicted in the step that reads its answer.
+TEST_F(MemoryBudgetTest, PongEndsTheUnansweredTimeBeforeItsRecordIsCounted) {
+  stopped_peer.answer_ping(0xff);
+  EXPECT_EQ(stopped_peer.liveness.get_unanswered_time(), 0s);
 }
 
 TEST(MemoryShareTest, SmallLimitWithFewSessionsGuaranteesSmallMessages) {
