@@ -27,3 +27,7 @@ same bytes again in place was not tried, because it depends on that same state o
 
 **What remains.** If 0.3.0 left a gap above the store's last flush, and the machine lost power before the upgrade, the disk lacks entries that
 it needs. It is quarantined, and syncs from a peer.
+
+**Second attempt.** The tester of the disks, a model, got the same `EIO` in 9 of 42 full pools, with no lost key, from the seal after the truncation and from
+`LAST_BATCH` and `LAST_WRITE`, which a start now reads. That seal is now synced or removed again, and an unreadable one of those files counts as empty and is truncated.
+`test_monitor_starts_after_the_writeback_of_its_unsynced_files_failed` covers the files; only the tester's script covers the seal.

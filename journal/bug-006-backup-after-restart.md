@@ -14,3 +14,8 @@ The offline commands also apply the log up to its settled index, which helps on 
 `AppliedIndexStaysUncertainAfterARebootUntilTheReplayEnds`. In the original script, the backup lacks 0 of 18,401 writes.
 
 **Cost.** None.
+
+**A second trigger,** from the tester of the disks, a model: a file system that fails and is mounted again loses its cache within one boot, so an older `LAST_BATCH` counted as exact,
+and the backup had 99 of 100 keys. Each batch now also stores its index in the write marker's file on tmpfs, and a lower `LAST_BATCH` is not exact. That costs one more `pwrite` for each
+batch, not measured. A missing seal as the sign was rejected on paper, because most kills under load leave none.
+The test is `test_backup_distrusts_a_last_batch_that_a_lost_page_cache_has_outdated`.

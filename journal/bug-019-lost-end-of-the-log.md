@@ -26,3 +26,6 @@ reverse, and costs an `fsync`.
 reach the same write ID with a probability near 2^-32 instead of 2^-63.
 
 **What remains.** No evidence survives if the whole directory is rolled back and the machine reboots, or if a power loss also takes the last update of `LAST_WRITE`.
+
+**A hole in the first fix,** from the tester of the disks, a model: a copy from before the first start had no write ID, so the marker seemed to be another disk's. `init` and `restore` now
+draw the first ID. The test is `test_copy_of_the_only_monitor_from_before_its_first_start_is_quarantined`. A copy from the `init` of 0.3.0 still has none.

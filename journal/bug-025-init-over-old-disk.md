@@ -16,3 +16,7 @@ Numbering the databases from the clock, as `restore` does, would not have covere
 **Test.** `test_disk_copied_over_that_of_another_cluster_is_refused` also checks that no file changes. The original script passes.
 
 **Cost.** Disk format 5, because 0.3.0 would add segments without the ID.
+
+**A hole in the first fix,** from the tester of the disks, a model: an upgraded log kept the ID 0, so two disks of 0.3.0 still mixed after the upgrade. Such a log now draws an even ID for its next segment.
+The only change of ID that loads is from 0 to an even one, and only under a superblock of format 5. The tests are `SegmentOfAnEarlierFormatCannotFollowAnUpgradedOne` and
+`test_released_disk_copied_over_an_upgraded_one_is_refused`. Two used disks that are mixed before either has run format 5 carry no evidence.

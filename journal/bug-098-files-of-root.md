@@ -12,3 +12,6 @@ the configuration, the credentials and a backup may be readable only by root. A 
 **Test.** `test_killed_run_of_root_leaves_only_files_of_the_owner`. The original script passes.
 
 **Cost.** On another user's directory, root needs `CAP_SETUID`, `CAP_SETGID` and `CAP_SETPCAP`.
+
+**A regression of the first fix,** from the tester of the disks, a model: the marker that 0.3.0 had created as root was refused after the upgrade, so every start was unproven. A marker of the
+real user is now accepted and given to the owner. The test is `test_root_keeps_its_write_marker_when_it_first_works_as_the_owner`.

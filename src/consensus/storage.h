@@ -32,15 +32,22 @@ struct LogMetadata {
   friend bool operator==(const LogMetadata&, const LogMetadata&) = default;
 };
 
+// A disk that has not run has no write_id, but an offline command has drawn its previous_write_id.
+[[nodiscard]] inline std::uint64_t get_last_write_id(const LogMetadata& metadata) {
+  return metadata.write_id != 0 ? metadata.write_id : metadata.previous_write_id;
+}
+
 // The write IDs of a disk ascend from a random number, with a random step at each start. So two copies of a
 // disk continue with different IDs, and the IDs of unrelated disks are far apart.
 [[nodiscard]] inline std::uint64_t get_first_write_id(const LogMetadata& metadata, std::uint64_t random) {
-  return metadata.write_id + 1 + (metadata.write_id == 0 ? random / 2 : random >> 32);
+  const std::uint64_t last_id = get_last_write_id(metadata);
+  return last_id + 1 + (last_id == 0 ? random / 2 : random >> 32);
 }
 
 // Whether `write_id` belongs to a later write of the disk that has `metadata`, within about 500 starts.
 [[nodiscard]] inline bool is_later_write(const LogMetadata& metadata, std::uint64_t write_id) {
-  return write_id > metadata.write_id && write_id - metadata.write_id < std::uint64_t{1} << 40;
+  const std::uint64_t last_id = get_last_write_id(metadata);
+  return write_id > last_id && write_id - last_id < std::uint64_t{1} << 40;
 }
 
 // Both ends are included.

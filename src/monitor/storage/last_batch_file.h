@@ -8,6 +8,7 @@
 
 #include "monitor/storage/progress_file.h"
 #include "monitor/storage/storage.h"
+#include "monitor/storage/write_marker_file.h"
 
 namespace seqlink::monitor {
 
@@ -23,6 +24,7 @@ class LastBatchFile {
 
  private:
   ProgressFile file_;
+  AppliedIndexMarker marker_;
   std::string boot_id_;
   LastBatch initial_batch_;
   consensus::Position replay_end_;  // The highest position that an earlier process may have applied.

@@ -18,6 +18,8 @@ class LogStorage : public consensus::LogReader {
   [[nodiscard]] virtual Result<void> write_log(const consensus::LogWrite& write) = 0;
   // Precondition: a durable write has a base at or above `base_index`.
   [[nodiscard]] virtual Result<void> discard_trimmed_entries(consensus::LogIndex base_index) = 0;
+  // Whether a process of disk format 5 or later has written to the log. Call before the first write.
+  [[nodiscard]] virtual bool has_directory_id() const { return false; }
   // Call once after opening, with the store's durable position. Trims the log past any lost write whose
   // entries the store holds. Errors: corrupt_data if the log has lost its end, and the store lacks those
   // entries.

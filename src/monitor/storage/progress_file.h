@@ -21,12 +21,16 @@ class ProgressFile {
     std::string value;
   };
 
-  // A missing or torn file reads as an empty record.
+  // A missing or torn file reads as an empty record. So does an unreadable one, which a failed writeback
+  // leaves.
   [[nodiscard]] static Result<Record> read_record(const std::filesystem::path& path) {
-    const Result<std::string> contents = read_file(path);
-    if (!contents && contents.error().code == ErrorCode::not_found) return Record{};
-    SEQLINK_RETURN_IF_ERROR(contents);
-    std::string_view rest = *contents;
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file && errno == ENOENT) return Record{};
+    const off_t file_bytes = file ? ::lseek(file.get(), 0, SEEK_END) : -1;
+    if (file_bytes < 0) return make_system_error("open " + path.string());
+    std::string contents(static_cast<std::size_t>(file_bytes), '\0');
+    if (::pread(file.get(), contents.data(), contents.size(), 0) < 0) return Record{};
+    std::string_view rest = contents;
     const auto checksum = consume_integer<std::uint64_t>(rest);
     const std::string_view body = rest;
     const std::optional<RecordView> record = consume_record(rest);
@@ -36,8 +40,11 @@ class ProgressFile {
 
   [[nodiscard]] Result<void> open_file(std::filesystem::path path) {
     path_ = std::move(path);
-    file_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    file_ = FileDescriptor(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
     if (!file_) return make_system_error("open " + path_.string());
+    // A write to an unreadable page would fail too.
+    if (char byte = 0; ::pread(file_.get(), &byte, 1, 0) < 0 && ::ftruncate(file_.get(), 0) != 0)
+      return make_system_error("truncate " + path_.string());
     return {};
   }
 

@@ -35,6 +35,15 @@ constexpr Duration kIdleInterval = std::chrono::milliseconds(200);
 // Holds the number and the last_index of the latest durable write with entries.
 constexpr const char* kLastWriteFileName = "LAST_WRITE";
 
+// Set in the ID of a log that has had one from its first segment. A log of an earlier format gets one without
+// it.
+constexpr std::uint64_t kCreatedLogBit = 1;
+
+std::uint64_t draw_directory_id() {
+  std::random_device random_device;
+  return std::uniform_int_distribution<std::uint64_t>(kCreatedLogBit + 1)(random_device) & ~kCreatedLogBit;
+}
+
 // Adjacent records, which hold the current version of `indexes`.
 struct Extent {
   consensus::IndexRange indexes;
@@ -57,8 +66,7 @@ class SegmentLog final : public LogStorage {
 
   Result<void> create_directory() {
     if (::mkdir(directory_.c_str(), 0700) != 0) return make_system_error("create " + directory_.string());
-    std::random_device random_device;
-    directory_id_ = std::uniform_int_distribution<std::uint64_t>(1)(random_device);
+    directory_id_ = draw_directory_id() | kCreatedLogBit;
     return {};
   }
 
@@ -86,6 +94,8 @@ class SegmentLog final : public LogStorage {
       SEQLINK_RETURN_IF_ERROR(write_file_atomically(get_path(number), contents, 0600));
     return sync_directory(directory_);  // The previous process may have ended in that loop.
   }
+
+  bool has_directory_id() const override { return directory_id_ != 0; }
 
   Result<void> reconcile_with_store(consensus::Position applied) override {
     return verify_last_write(applied.index).and_then([&] { return trim_missing_entries(applied); });
@@ -223,7 +233,9 @@ class SegmentLog final : public LogStorage {
 
   Result<void> adopt_directory_id(const LogRecord& record) {
     const std::uint64_t id = decode_directory_id(record);
-    if (std::exchange(directory_id_, id) == id || segments_.empty()) return {};
+    const std::uint64_t previous_id = std::exchange(directory_id_, id);
+    const bool is_upgrade = previous_id == 0 && (id & kCreatedLogBit) == 0;
+    if (id == previous_id || is_upgrade || segments_.empty()) return {};
     return make_error(
         ErrorCode::already_exists,
         fmt::format("{} and {} belong to different disks, so one data directory was copied over "
@@ -311,10 +323,7 @@ class SegmentLog final : public LogStorage {
       last_evicted_page_ = {};
     }
     if (Result<void> written = write_at_end(buffer_).and_then([&] { return sync_file(); }); !written) {
-      // Once the pages of a failed write have left the cache, ext4 can fail every read of them until a
-      // remount.
-      if (::ftruncate(file_.get(), static_cast<off_t>(end_.offset)) == 0)
-        std::ignore = write_at_end(encode_log_seal(end_));
+      discard_failed_write();
       return written;
     }
     file_bytes_ = std::max(file_bytes_, end_.offset + buffer_.size());
@@ -328,6 +337,16 @@ class SegmentLog final : public LogStorage {
     std::ignore = last_write_file_.write_record(
         "", encode_integer(write_number_) + encode_integer(write.metadata.last_index.value));
     return {};
+  }
+
+  // Once the pages of a failed write have left the cache, ext4 can fail every read of them until a remount.
+  void discard_failed_write() const {
+    const auto truncate_file = [this] {
+      return ::ftruncate(file_.get(), static_cast<off_t>(end_.offset)) == 0;
+    };
+    if (!truncate_file() || end_.offset == 0) return;
+    // The seal spares the next start a copy of the segment, but its write can fail in the same way.
+    if (!write_at_end(encode_log_seal(end_)).and_then([&] { return sync_file(); })) truncate_file();
   }
 
   // Waits for the disk as a write does, but takes no space.
@@ -350,6 +369,7 @@ class SegmentLog final : public LogStorage {
   }
 
   Result<void> start_segment() {
+    if (directory_id_ == 0) directory_id_ = draw_directory_id();
     if (!file_) SEQLINK_RETURN_IF_ERROR(last_write_file_.open_file(directory_ / kLastWriteFileName));
     end_ = {end_.segment_number + 1, 0};
     const std::optional<fs::path> spare_path = take_spare_above(0);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <random>
 
 #include "common/result.h"
 #include "monitor/storage/encoding.h"
@@ -55,12 +56,11 @@ Result<void> check_no_other_database(Disk& disk, const proto::Superblock& superb
   return {};
 }
 
-// The segments of earlier formats do not name their log, but a disk that has not run has only its first
-// write.
-Result<void> check_no_other_log(const proto::Superblock& superblock, const consensus::LogMetadata& metadata) {
-  if (superblock.version() >= kFirstVersionWithDirectoryId || !superblock.is_unused() ||
-      metadata.write_id == 0)
-    return {};
+// A disk of an earlier format has no segment that names its log, and only its first write if it has not run.
+Result<void> check_no_other_log(const proto::Superblock& superblock, const LogStorage& log,
+                                const consensus::LogMetadata& metadata) {
+  const bool is_foreign = log.has_directory_id() || (superblock.is_unused() && metadata.write_id != 0);
+  if (superblock.version() >= kFirstVersionWithDirectoryId || !is_foreign) return {};
   return make_error(
       ErrorCode::already_exists,
       fmt::format("db-{} also holds the log of an earlier monitor, so one data directory was copied "
@@ -147,7 +147,7 @@ Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, const proto::
   SEQLINK_RETURN_IF_ERROR(log);
   const Result<consensus::LogMetadata> metadata = (*log)->read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
-  SEQLINK_RETURN_IF_ERROR(check_no_other_log(superblock, *metadata));
+  SEQLINK_RETURN_IF_ERROR(check_no_other_log(superblock, **log, *metadata));
   auto store = disk.open_database({superblock.store_database()}, mode);
   SEQLINK_RETURN_IF_ERROR(store);
   const Result<StoreState> state = read_store_state(*(*store)->create_snapshot());
@@ -224,8 +224,13 @@ Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owne
   SEQLINK_RETURN_IF_ERROR(log);
   auto store = disk.open_database(log_id.get_next(), OpenMode::create);
   SEQLINK_RETURN_IF_ERROR(store);
-  const Result<consensus::LogMetadata> metadata = initialize ? initialize(*store) : consensus::LogMetadata{};
+  Result<consensus::LogMetadata> metadata = initialize ? initialize(*store) : consensus::LogMetadata{};
   SEQLINK_RETURN_IF_ERROR(metadata);
+  if (initialize) {
+    std::random_device random_device;
+    metadata->previous_write_id =
+        std::uniform_int_distribution<std::uint64_t>(1, UINT64_MAX / 2)(random_device);
+  }
   std::unique_ptr<Volume> volume(new Volume(disk, superblock, std::move(*log), std::move(*store)));
   SEQLINK_RETURN_IF_ERROR(volume->log_->write_log({.metadata = *metadata}));
   SEQLINK_RETURN_IF_ERROR(volume->update_superblock([](proto::Superblock&) {}));

@@ -8,6 +8,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <array>
 #include <climits>
 
 #include "common/result.h"
@@ -20,21 +21,38 @@ namespace {
 constexpr std::string_view kFilePrefix = "seqlink-write-marker-1-";
 constexpr off_t kPathOffset = sizeof(std::uint64_t);
 
+// Past the longest trailer: the key of a store, and its applied index.
+constexpr off_t kAppliedIndexOffset = off_t{2} * PATH_MAX;
+using AppliedIndexRecord = std::array<std::uint64_t, 2>;
+
 std::string get_canonical_path(const std::filesystem::path& directory) {
   std::error_code error;
   return weakly_canonical(absolute(directory, error), error);
 }
 
-Result<FileDescriptor> open_locked_file(const std::filesystem::path& path, int flags) {
+Result<FileDescriptor> open_private_file(const std::filesystem::path& path, int flags) {
   FileDescriptor file(::open(path.c_str(), flags | O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
   struct stat status{};
   if (!file || ::fstat(file.get(), &status) != 0) return make_system_error("open " + path.string());
-  if (status.st_uid != ::geteuid() || status.st_nlink != 1 || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+  const bool is_own = status.st_uid == ::geteuid() || status.st_uid == ::getuid();
+  if (!is_own || status.st_nlink != 1 || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
     return make_error(ErrorCode::permission_denied,
                       fmt::format("{} is not private to user {}", path.string(), ::geteuid()));
   }
-  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) return make_system_error("lock " + path.string());
+  // Root works as the owner of the data directory, but an earlier process of root may not have.
+  if (status.st_uid != ::geteuid() && ::fchown(file.get(), ::geteuid(), ::getegid()) != 0)
+    return make_system_error("chown " + path.string());
   return file;
+}
+
+Result<FileDescriptor> open_locked_file(const std::filesystem::path& path, int flags) {
+  Result<FileDescriptor> file = open_private_file(path, flags);
+  if (file && ::flock(file->get(), LOCK_EX | LOCK_NB) != 0) return make_system_error("lock " + path.string());
+  return file;
+}
+
+std::uint64_t compute_store_key(const std::filesystem::path& store_directory) {
+  return compute_checksum(read_boot_id() + store_directory.filename().string());
 }
 
 bool is_on_tmpfs(const FileDescriptor& file) {
@@ -113,6 +131,25 @@ Result<void> WriteMarkerFile::store_marker(std::uint64_t marker) {
   if (::pwrite(file_.get(), &marker, sizeof(marker), 0) != kPathOffset)
     return make_system_error("store the write marker");
   return {};
+}
+
+std::uint64_t AppliedIndexMarker::load_index(const std::filesystem::path& store_directory) {
+  const std::filesystem::path path = WriteMarkerFile::get_path(store_directory.parent_path());
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  AppliedIndexRecord record{};
+  if (!file || ::pread(file.get(), record.data(), sizeof(record), kAppliedIndexOffset) < 0) return 0;
+  return record[0] == compute_store_key(store_directory) ? record[1] : 0;
+}
+
+void AppliedIndexMarker::open_file(const std::filesystem::path& store_directory) {
+  store_key_ = compute_store_key(store_directory);
+  if (auto file = open_private_file(WriteMarkerFile::get_path(store_directory.parent_path()), 0))
+    file_ = std::move(*file);
+}
+
+void AppliedIndexMarker::store_index(std::uint64_t index) {
+  const AppliedIndexRecord record{store_key_, index};
+  if (file_) std::ignore = ::pwrite(file_.get(), record.data(), sizeof(record), kAppliedIndexOffset);
 }
 
 }  // namespace seqlink::monitor

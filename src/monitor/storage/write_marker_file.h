@@ -41,4 +41,20 @@ class WriteMarkerFile {
   FileDescriptor file_;  // Holds the marker in 8 bytes, and then trailer_.
 };
 
+// A store's applied index, in the marker file of its data directory. It shows that LAST_BATCH is outdated if
+// the file system has lost its cache without a reboot. It can only add doubt, so errors are ignored.
+class AppliedIndexMarker {
+ public:
+  // Returns 0 if this boot has stored none.
+  [[nodiscard]] static std::uint64_t load_index(const std::filesystem::path& store_directory);
+
+  // Does nothing unless a WriteMarkerFile has created the file.
+  void open_file(const std::filesystem::path& store_directory);
+  void store_index(std::uint64_t index);
+
+ private:
+  FileDescriptor file_;
+  std::uint64_t store_key_ = 0;  // A hash of the boot ID and the store's name.
+};
+
 }  // namespace seqlink::monitor

@@ -3,6 +3,7 @@
 import ctypes
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -79,6 +80,12 @@ def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
+def extract_released_disks(directory):
+    with tarfile.open(SOURCE_DIRECTORY / "tests/integration/upgrade/fixtures/0.3.0.tar.xz") as archive:
+        archive.extractall(directory)
+    return directory
+
+
 def truncate_before(path, text):
     os.truncate(path, path.read_bytes().index(text))
 
@@ -103,10 +110,11 @@ def mount_volume(process_group):
         subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
 
 
-@needs_root
-@pytest.mark.skipif(not shutil.which("mkfs.ext4"), reason="needs mkfs.ext4")
-def test_write_whose_fdatasync_failed_is_not_taken_from_the_page_cache(cluster, tmp_path, mount_volume):
-    # A thin volume whose metadata and journal are provisioned, so that only the writeback of file data fails.
+@pytest.fixture
+def pool(cluster, tmp_path, mount_volume):
+    """Moves the disk to a thin volume with provisioned metadata, so only the writeback of data can fail."""
+    if not shutil.which("mkfs.ext4"):
+        pytest.skip("needs mkfs.ext4")
     pool = tmp_path / "pool"
     pool.mkdir()
     mount_volume("-t", "tmpfs", "-o", "size=32m", "tmpfs", pool)
@@ -117,11 +125,37 @@ def test_write_whose_fdatasync_failed_is_not_taken_from_the_page_cache(cluster, 
     cluster.data_directory.mkdir()
     mount_volume("-o", "loop", pool / "volume", cluster.data_directory)
     shutil.copytree(tmp_path / "initial", cluster.data_directory, dirs_exist_ok=True)
+    return pool
+
+
+def fill_file_system(path):
+    with path.open("wb") as filler:
+        subprocess.run(["cat", "/dev/zero"], stdout=filler, stderr=subprocess.DEVNULL)
+
+
+@needs_root
+def test_monitor_starts_after_the_writeback_of_its_unsynced_files_failed(cluster, pool):
+    cluster.write_in_one_run("key")
+    fill_file_system(pool / "filler")
+    for path in cluster.data_directory.glob("db-*/LAST_*"):
+        contents = path.read_bytes()
+        path.unlink()
+        with path.open("wb", buffering=0) as file:
+            file.write(contents.ljust(8 << 20, b"\0"))
+            with pytest.raises(OSError, match=r"No space left|Input/output error"):
+                os.fdatasync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    (pool / "filler").unlink()
+    assert "listens on" in cluster.start_monitor()
+    cluster.put_value("later")
+
+
+@needs_root
+def test_write_whose_fdatasync_failed_is_not_taken_from_the_page_cache(cluster, pool, mount_volume):
     cluster.start_monitor()
     cluster.put_value("before")
 
-    with (pool / "filler").open("wb") as filler:
-        subprocess.run(["cat", "/dev/zero"], stdout=filler, stderr=subprocess.DEVNULL)
+    fill_file_system(pool / "filler")
     command = [SEQLINK, "kv", "put", "failed", "--file=-", "--timeout=3", "--directory", cluster.directory]
 
     def write_until_exit():
@@ -202,9 +236,7 @@ def test_disk_copied_over_that_of_another_cluster_is_refused(cluster, tmp_path, 
             old_cluster.write_in_one_run(key)
         old_directory = old_cluster.data_directory
     else:
-        with tarfile.open(SOURCE_DIRECTORY / "tests/integration/upgrade/fixtures/0.3.0.tar.xz") as archive:
-            archive.extractall(tmp_path / "old")
-        old_directory = tmp_path / "old/killed/monitor.0"
+        old_directory = extract_released_disks(tmp_path / "old") / "killed/monitor.0"
     if has_run:
         cluster.write_in_one_run("new")
     shutil.copytree(cluster.data_directory, old_directory, dirs_exist_ok=True)
@@ -237,8 +269,7 @@ def test_leftover_store_is_deleted_on_a_full_disk(cluster, tmp_path, mount_volum
     mount_volume("-t", "tmpfs", "-o", "size=8m", "tmpfs", cluster.data_directory)
     shutil.copytree(tmp_path / "initial", cluster.data_directory, dirs_exist_ok=True)
     (cluster.data_directory / "db-3").mkdir()
-    with (cluster.data_directory / "db-3/load-1.table").open("wb") as table:
-        subprocess.run(["cat", "/dev/zero"], stdout=table, stderr=subprocess.DEVNULL)
+    fill_file_system(cluster.data_directory / "db-3/load-1.table")
     assert "listens on" in cluster.start_monitor()
     cluster.put_value("later")
 
@@ -293,3 +324,51 @@ def test_failed_output_of_an_offline_command_is_an_error(cluster, tmp_path):
         result = subprocess.run(command, cwd=tmp_path, stdout=output, stderr=subprocess.PIPE, text=True)
     assert result.returncode == 1
     assert "write standard output" in result.stderr
+
+
+@needs_root
+def test_root_keeps_its_write_marker_when_it_first_works_as_the_owner(cluster):
+    cluster.write_in_one_run("key")
+    run_program("chown", "-R", "4321:4322", cluster.data_directory)
+    assert "is_disk_current true" in cluster.start_monitor()
+
+
+def test_copy_of_the_only_monitor_from_before_its_first_start_is_quarantined(cluster, tmp_path):
+    shutil.copytree(cluster.data_directory, tmp_path / "copy")
+    cluster.write_in_one_run("key")
+    shutil.rmtree(cluster.data_directory)
+    (tmp_path / "copy").rename(cluster.data_directory)
+    cluster.assert_quarantines("write marker")
+
+
+def test_released_disk_copied_over_an_upgraded_one_is_refused(cluster, tmp_path):
+    fixtures = extract_released_disks(tmp_path / "fixtures")
+    cluster_id = (fixtures / "cluster_id").read_text().strip()
+    config_path = cluster.directory / "monitor.0/seqlink.toml"
+    config_path.write_text(
+        re.sub(r'cluster_id = ".*"', f'cluster_id = "{cluster_id}"', config_path.read_text())
+    )
+    shutil.rmtree(cluster.data_directory)
+    shutil.copytree(fixtures / "clean/monitor.0", cluster.data_directory)
+    cluster.start_monitor()
+    wait_until(lambda: len(cluster.list_segments()) == 3 and cluster.list_segments()[2].stat().st_size > 0)
+    cluster.stop_monitor()
+    assert cluster.run_offline("dump").returncode == 0
+    shutil.copytree(fixtures / "clean/monitor.1", cluster.data_directory, dirs_exist_ok=True)
+    assert "copied over another" in cluster.run_offline("dump").stderr
+
+
+def test_backup_distrusts_a_last_batch_that_a_lost_page_cache_has_outdated(cluster, tmp_path):
+    last_batch_path = cluster.data_directory / "db-2/LAST_BATCH"
+    cluster.start_monitor()
+    cluster.put_value("first")
+    outdated_record = last_batch_path.read_bytes()
+    cluster.put_value("second")
+    cluster.stop_monitor(signal.SIGKILL)
+    last_batch_path.write_bytes(outdated_record)
+    result = cluster.run_offline("backup", "--output", tmp_path / "backup")
+    # An idle monitor soon settles its last entry, and the backup is then complete.
+    if result.returncode == 0:
+        assert b"second" in (tmp_path / "backup").read_bytes()
+    else:
+        assert "--uncommitted" in result.stderr

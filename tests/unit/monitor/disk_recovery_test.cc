@@ -11,6 +11,7 @@
 #include "common/file.h"
 #include "monitor/offline/backup.h"
 #include "monitor/offline/offline.h"
+#include "monitor/storage/log_record.h"
 #include "monitor/storage/rocksdb_disk.h"
 #include "unit/monitor/node_cluster.h"
 #include "unit/monitor/test_helpers.h"
@@ -212,6 +213,20 @@ TEST_F(DiskRecoveryTest, WriterThatFailsOrIsOvertakenPublishesNoUnfinishedFile) 
   require_value(stream_file_atomically(path, write_interleaved, 0600));
   EXPECT_EQ(require_value(read_file(path)), "first half, second half");
   EXPECT_EQ(require_value(read_file(directory / "backup.partial")), "other");
+}
+
+TEST_F(DiskRecoveryTest, SegmentOfAnEarlierFormatCannotFollowAnUpgradedOne) {
+  const auto write_earlier_segment = [&](std::uint64_t number) {
+    std::string contents;
+    encode_log_write({.metadata = metadata}, number, {number, 0}, contents);
+    std::ofstream(directory / ("db-1/00000000000" + std::to_string(number) + ".log")) << contents;
+  };
+  write_earlier_segment(1);
+  restart_volume();
+  write_log_through(1);
+  restart_volume();
+  write_earlier_segment(3);
+  EXPECT_EQ(get_error_code(take_backup()), ErrorCode::already_exists);
 }
 
 TEST_F(DiskRecoveryTest, RepeatedWriteTakesNoSpace) {
