@@ -62,9 +62,6 @@ class EventLoop {
   void queue_dispatch(std::shared_ptr<PeerLink> link);
   // Makes the link send after the running handler or poll, so that its acks and messages share a record.
   void queue_transmit(std::shared_ptr<Transmitter> link);
-  // For a thread that has output for a link of this loop. If it is not behind, it writes by itself, which
-  // wakes no thread.
-  [[nodiscard]] bool should_queue_send() { return transmit_queue_.record_caller_send(Clock::now()); }
   // The polling thread runs both of these, so they wait for no handler.
   void queue_wakeup(std::shared_ptr<PeerLink> link);
   void request_batch(std::shared_ptr<session::PacedLink> link, session::ConnectionId connection);

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "messenger/event_loop.h"
+#include "messenger/send_burst_detector.h"
 #include "messenger/session_handle.h"
 #include "session/peer.h"
 #include "transport/connector.h"
@@ -172,6 +173,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // In the loop's LinkTable. Only a tick postpones it, so that a message rarely moves it.
   TimePoint deadline_ ABSL_GUARDED_BY(mutex_) = LinkTable::kInitialDeadline;
   std::size_t table_index_hint_ ABSL_GUARDED_BY(mutex_) = 0;
+  SendBurstDetector burst_detector_ ABSL_GUARDED_BY(mutex_);
   std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   session::Peer peer_ ABSL_GUARDED_BY(mutex_);
 

@@ -164,7 +164,7 @@ void PeerLink::finish_update() {
     queue_transmit(*calling_loop);
   } else if (active_ != nullptr && !active_->is_polling_write && peer_.has_output()) {
     // While the socket is polled for writing, the loop continues the stream.
-    if (loop_.should_queue_send()) {
+    if (burst_detector_.record_send(Clock::now())) {
       queue_transmit(loop_);
     } else {
       queue_events();  // The dispatch thread must not wait for this send.

@@ -12,18 +12,6 @@ bool TransmitQueue::add_link(std::shared_ptr<Transmitter> link) {
   return links_.size() == 1;
 }
 
-bool TransmitQueue::record_caller_send(TimePoint now) {
-  // A caller that waits for a CPU sends at a low rate, however far behind it is.
-  if (has_threads()) return true;
-  // About three times the CPU time of a send, so that an application keeps most of its threads' time.
-  constexpr Duration kTimePerSend = std::chrono::microseconds(50);
-  constexpr Duration kMaxBacklog = 8 * kTimePerSend;
-  const TimePoint start =
-      std::clamp(backlog_end_.load(std::memory_order_relaxed), now, now + 2 * kMaxBacklog);
-  backlog_end_.store(start + kTimePerSend, std::memory_order_relaxed);
-  return start >= now + kMaxBacklog;
-}
-
 void TransmitQueue::flush_links(std::size_t& iteration_work) {
   if (!has_links()) return;
   const MutexLock lock(mutex_);
@@ -83,7 +71,6 @@ bool TransmitQueue::activate_thread() {
     return false;
   }
   *entry = std::move(*thread);
-  has_threads_.store(true, std::memory_order_relaxed);
   ++active_thread_count_;
   return true;
 }
@@ -113,7 +100,6 @@ void TransmitQueue::run_io_thread(Threads::iterator own_thread) {
     if (is_stopping_) return;
     previous_thread = std::exchange(exited_thread_, std::move(*own_thread));
     threads_.erase(own_thread);
-    has_threads_.store(!threads_.empty(), std::memory_order_relaxed);
   }
   if (previous_thread.joinable()) previous_thread.join();
 }

@@ -42,9 +42,6 @@ class TransmitQueue {
 
   // Returns true if the queue was empty.
   bool add_link(std::shared_ptr<Transmitter> link) ABSL_LOCKS_EXCLUDED(mutex_);
-  // Counts a send of another thread than the loop's. Returns true if such sends arrive faster than they could
-  // be written one by one, or if has_threads().
-  [[nodiscard]] bool record_caller_send(TimePoint now);
   // Sends on the calling thread until the queue is empty or I/O threads are responsible for it.
   // `iteration_work` accumulates the caller's work; the caller resets it in each iteration of its loop.
   void flush_links(std::size_t& iteration_work) ABSL_LOCKS_EXCLUDED(mutex_);
@@ -53,8 +50,6 @@ class TransmitQueue {
   // Sends for one link, if there is one. For a thread that would otherwise sleep.
   void transmit_next_link() ABSL_LOCKS_EXCLUDED(mutex_);
   [[nodiscard]] bool has_links() const { return has_links_.load(std::memory_order_relaxed); }
-  // True from when the loop is behind until kThreadIdleTimeout after it has caught up.
-  [[nodiscard]] bool has_threads() const { return has_threads_.load(std::memory_order_relaxed); }
   // Joins the I/O threads and releases the queued links. No thread starts afterwards.
   void stop_threads() ABSL_LOCKS_EXCLUDED(mutex_);
 
@@ -70,9 +65,6 @@ class TransmitQueue {
 
   const std::size_t max_thread_count_;
   std::atomic<bool> has_links_ = false;
-  std::atomic<bool> has_threads_ = false;
-  // When the counted sends would have been written. Concurrent updates may lose one of them.
-  std::atomic<TimePoint> backlog_end_{};
   std::condition_variable_any activation_condition_;
 
   Mutex mutex_;

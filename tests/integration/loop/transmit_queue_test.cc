@@ -1,6 +1,7 @@
 #include "messenger/transmit_queue.h"
 
 #include "integration/loop/thread_list.h"
+#include "messenger/send_burst_detector.h"
 #include "support/messenger/test_node.h"
 
 namespace seqlink::test {
@@ -82,30 +83,19 @@ TEST_F(TransmitQueueTest, LoopAddsAThreadBesideADelayedOne) {
   link->gate.open();
 }
 
-TEST_F(TransmitQueueTest, CallersAreBehindAboveASustainedRateAndRecoverAfterAPause) {
+TEST(SendBurstDetectorTest, CallersAreBehindAboveASustainedRateAndRecoverAfterAPause) {
   using namespace std::chrono_literals;
-  TransmitQueue queue(0);
+  detail::SendBurstDetector detector;
   TimePoint now = Clock::now();
   const auto count_queued_sends = [&](int send_count, Duration gap) {
     int queued_count = 0;
-    while (send_count-- > 0) queued_count += queue.record_caller_send(now += gap) ? 1 : 0;
+    while (send_count-- > 0) queued_count += detector.record_send(now += gap) ? 1 : 0;
     return queued_count;
   };
   EXPECT_EQ(count_queued_sends(1000, 100us), 0);
   EXPECT_GT(count_queued_sends(1000, 25us), 950);
   now += 1ms;
   EXPECT_EQ(count_queued_sends(10, 0us), 2);
-}
-
-TEST_F(TransmitQueueTest, SlowCallerIsBehindForAsLongAsAThreadExists) {
-  using namespace std::chrono_literals;
-  TransmitQueue queue(1);
-  TimePoint now = Clock::now();
-  run_iteration(queue, 100);
-  ASSERT_TRUE(link->gate.wait_for_arrival());
-  EXPECT_TRUE(queue.record_caller_send(now += 1s));
-  link->gate.open();
-  EXPECT_TRUE(wait_until([&] { return !queue.record_caller_send(now += 1s); }));
 }
 
 TEST_F(TransmitQueueTest, CallerStartsAThreadOnlyForABacklogOrADelayedLoop) {
