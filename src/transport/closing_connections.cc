@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMinCheckInterval = std::chrono::milliseconds(1);
 constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(50);
 constexpr int kCheckIntervalDivisor = 4;  // Of the newest connection's age.
+// Without progress. It outlasts a peer's pause of 30 s.
+constexpr Duration kStallTimeout = std::chrono::seconds(40);
 // At shutdown: without progress, and after the peer's kernel has every byte.
 constexpr Duration kFinalStallTimeout = std::chrono::seconds(1);
 constexpr Duration kFinalCloseTimeout = std::chrono::milliseconds(100);
@@ -34,8 +36,8 @@ bool ClosingConnections::update_entry(Entry& entry, bool is_final, TimePoint now
   if (undelivered_bytes < std::exchange(entry.undelivered_bytes, undelivered_bytes)) entry.progress_at = now;
   // Bytes that the peer's kernel has acknowledged stay readable after a reset, so a paused peer need not be
   // waited for. The FIN counts as one byte.
-  const Duration final_timeout = undelivered_bytes <= 1 ? kFinalCloseTimeout : kFinalStallTimeout;
-  return now - entry.progress_at >= (is_final ? std::min(final_timeout, timeout_) : timeout_);
+  if (undelivered_bytes <= 1) return now - entry.progress_at >= (is_final ? kFinalCloseTimeout : timeout_);
+  return now - entry.progress_at >= (is_final ? kFinalStallTimeout : kStallTimeout);
 }
 
 void ClosingConnections::update_entries(bool is_final, TimePoint now) {

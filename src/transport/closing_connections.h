@@ -16,6 +16,7 @@ namespace seqlink::transport {
 
 class ClosingConnections {
  public:
+  // `timeout` bounds finish_connections, and the wait for the close of a peer that has every byte.
   explicit ClosingConnections(Duration timeout) : timeout_(timeout) {}
 
   // The caller then has update_connections called soon.

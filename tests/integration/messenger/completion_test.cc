@@ -126,6 +126,25 @@ TEST_P(CloseBehindBacklogTest, PeerGetsItsNotice) {
   EXPECT_EQ(server.wait_for_reset().reason, ResetReason::peer_closed);
 }
 
+TEST_F(CompletionTest, CloseBehindABacklogOutlastsAStallOfMoreThanHandshakeTimeout) {
+  const TestNode server(make_config(1));
+  TcpRelay relay(server->get_listen_address());
+  MessengerConfig config = environment.make_client_config("client.0");
+  config.handshake_timeout = 2s;
+  const TestNode client(config);
+  const Session session = establish_session(client.connect_to("daemon.1", relay.get_address()));
+  relay.set_rate_limit(4 * kMiB);
+  send_messages(session, 1, 24, 512 * kKiB);
+  ASSERT_TRUE(server.wait_for_deliveries(3));
+  relay.set_stalled(Direction::to_dialer, true);
+  relay.set_stalled(Direction::to_target, true);
+  session.close();
+  std::this_thread::sleep_for(2500ms);
+  relay.set_rate_limit(0);
+  relay.set_stalled(Direction::to_target, false);
+  EXPECT_EQ(server.wait_for_reset().reason, ResetReason::peer_closed);
+}
+
 INSTANTIATE_TEST_SUITE_P(IsShutdown, CloseBehindBacklogTest, testing::Bool(),
                          testing::PrintToStringParamName());
 
