@@ -49,6 +49,7 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
     ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
     if (channel == nullptr) break;
     current_->record_fragment_write(now);
+    channel->sender.get_watchdog().record_write(now);
     const auto [cost, is_replay] = channel->sender.write_fragment(
         writer, now, may_send_frame<wire::CallData>(),
         has_failed_while_paced_ ? active_.byte_budget : wire::kMaxRecordFrameBytes);

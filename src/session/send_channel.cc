@@ -175,7 +175,6 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
       writer.write_frame(data);
     }
   }
-  watchdog_.record_write();
   cursor_.offset += fragment.size();
   if (cursor_.offset == metadata.size() + payload.size()) {
     cursor_.offset = 0;

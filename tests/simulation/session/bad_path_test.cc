@@ -99,6 +99,7 @@ TEST_P(BadPathTest, WaitForCreditAcrossManyReconnectsEndsNoSession) {
   // The third daemon fills the inbox first, so the sender's backlog gets no credit.
   for (Process* source : {&simulation->get_process(2), sender}) {
     receiver->application.pause_delivery(receiver->get_link(source->name), 1h);
+    send_message(*source, *receiver, 100);  // Each first flight repeats it.
     for (int count = 0; count < 100; ++count) {
       send_message(*source, *receiver, 100'000);
       simulation->run_for(20ms);

@@ -285,11 +285,17 @@ void Checker::check_reset_cause(const SessionRecord& session) {
       break;
     case ResetReason::session_timeout:
       has_cause = scheduler_.get_time() - session.connected_at >= session_timeout_;
-      // With connections, a message must have waited for that long while none before it was dispatched.
-      for (const SessionRecord::Stream& stream : session.streams) {
-        has_cause |=
-            session.connection.connection_count >= 2 && stream.dispatched_count < stream.messages.size() &&
-            scheduler_.get_time() - std::max(session.created_at, stream.confirmed_at) >= session_timeout_;
+      // With connections, a channel was without progress for that long, and the path has lost its data or
+      // every Ping.
+      for (Channel channel = 0; channel < kChannelCount && counterpart != nullptr; ++channel) {
+        const SessionRecord::Stream& stream = session.streams[channel];
+        const ChannelState* remote = counterpart->channels.find_channel(channel);
+        const std::uint64_t received_count = remote != nullptr ? remote->receiver.get_received().value : 0;
+        const TimePoint start = scheduler_.get_time() - session_timeout_;
+        const bool has_lost_frames = received_count < stream.written_count ||
+                                     (received_count < stream.messages.size() && session.pong_at <= start);
+        has_cause |= session.connection.connection_count >= 2 && has_lost_frames &&
+                     std::max(session.created_at, stream.confirmed_at) <= start;
       }
       break;
     case ResetReason::message_too_large:

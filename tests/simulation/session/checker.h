@@ -69,6 +69,7 @@ struct SessionRecord : SessionState {
   SessionRecord* connection_counterpart = nullptr;  // The other side, as shown by the latest handshake.
   TimePoint created_at;
   TimePoint connected_at;                       // The last step with a connection, or created_at.
+  TimePoint pong_at;                            // When the last Pong arrived.
   std::optional<ResetReason> requested_reason;  // Of the application's first close.
   bool has_notice = false;
 

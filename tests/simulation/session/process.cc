@@ -640,6 +640,11 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
   }
   const auto entry = socket_links.find(socket.id);
   if (entry == socket_links.end()) return accept_connection(socket, frames);
+  for (wire::Bytes rest = frames;
+       socket.id == entry->second->peer.get_active_connection() && !rest.empty();) {
+    if (std::holds_alternative<wire::Pong>(wire::decode_frame(rest).value()))
+      entry->second->current_session->pong_at = world.scheduler.get_time();
+  }
   entry->second->update_peer(
       [&](Peer& peer) { peer.handle_frames(socket.id, frames, world.scheduler.get_time()); });
 }

@@ -320,8 +320,17 @@ void Simulation::wait_for_drained_queues() {
 void Simulation::check_idle_state() {
   for (const Process* process : nodes_) {
     world_.checker.check_notices(*process);
-    check_that(process->inbox_budget.get_used_bytes() == 0 &&
-                   process->inbox_budget.get_borrowed_bytes() == 0 &&
+    // A dead peer's part of one message stays until memory is short or the session ends.
+    std::size_t partial_bytes = 0;
+    for (const Link* link : process->list_links()) {
+      if (link->current_session == nullptr || has_live_peer(*link)) continue;
+      for (const ChannelState& channel : link->current_session->channels) {
+        if (channel.receiver.has_partial_message() && channel.receiver.get_oldest_held().value == 0)
+          partial_bytes += channel.receiver.get_account().get_used_bytes();
+      }
+    }
+    check_that(process->inbox_budget.get_used_bytes() == partial_bytes &&
+                   process->inbox_budget.get_borrowed_bytes() <= partial_bytes &&
                    process->send_budget.get_borrowed_bytes() == 0,
                "P4: the idle {} has {} inbox bytes, and borrows {} inbox bytes and {} send queue bytes",
                process->label, process->inbox_budget.get_used_bytes(),

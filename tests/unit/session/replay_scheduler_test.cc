@@ -102,6 +102,29 @@ TEST_F(ReplaySchedulerTest, LossShrinksTheWindowButNoConnectionWaitsLongerThanTw
   EXPECT_EQ(count_started_links(), links.size());
 }
 
+TEST_F(ReplaySchedulerTest, SecondRetransmissionOfABatchHalvesTheWindow) {
+  // Slow start enlarges the window, while the first batch stays unacknowledged.
+  add_links(21);
+  for (std::size_t index = 1; index < links.size(); ++index) links[index]->is_acknowledging = true;
+  run_for(3ms);
+  for (const auto& link : links) link->is_acknowledging = false;
+  run_for(1s);
+  const auto count_window_batches = [&] {
+    const std::size_t previous_count = count_started_links();
+    add_links(100);
+    run_for(10ms);
+    const std::size_t batch_count = count_started_links() - previous_count;
+    for (std::size_t index = 1; index < links.size(); ++index) links[index]->connection = {};
+    run_for(500ms);
+    return batch_count;
+  };
+  const std::size_t batch_count = count_window_batches();
+  ASSERT_GE(batch_count, 8U);
+  ++links[0]->status.retransmission_count;
+  run_for(500ms);
+  EXPECT_EQ(count_window_batches(), batch_count / 2);
+}
+
 TEST_F(ReplaySchedulerTest, RepeatedRequestGetsOneBatch) {
   add_links(1);
   links[0]->request_batch();
