@@ -264,7 +264,7 @@ struct Handlers {
   // the messenger neither dials nor answers until advance_incarnation.
   std::function<void(Incarnation)> on_superseded;
   // The process has taken this incarnation, by advance_incarnation or because it was superseded before it
-  // joined. Every session has been reset.
+  // joined. Every session has been reset, except as advance_incarnation says.
   std::function<void(Incarnation)> on_incarnation_change;
   // Runs in Messenger::create, on the calling thread, before any other handler can run. It must not wait for
   // the messenger. If create fails afterward, the messenger is destroyed.
@@ -348,8 +348,10 @@ class Messenger {
   void mark_joined();
 
   // Stores and takes an incarnation above both the current one and `floor`, and resets every session. The
-  // process then counts as not joined and not superseded.
-  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor = {});
+  // process then counts as not joined and not superseded. With `keeps_unopened_sessions`, the sessions that
+  // wait for mark_joined stay, with their messages.
+  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor = {},
+                                                        bool keeps_unopened_sessions = false);
   // Resets every session, and neither dials nor answers until advance_incarnation succeeds. Needs no disk.
   void end_incarnation();
 

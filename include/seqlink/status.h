@@ -75,6 +75,10 @@ struct SessionStatus {
   // Over all sessions with this peer.
   std::uint64_t messages_accepted = 0;
   std::uint64_t payload_bytes_accepted = 0;
+  std::uint64_t messages_confirmed = 0;
+  std::uint64_t messages_delivered = 0;
+  std::uint64_t handshakes = 0;
+  // Of this session.
   std::uint64_t queued_messages = 0;  // Accepted and not confirmed, over all channels.
   std::uint64_t queued_bytes = 0;
   std::uint64_t deferred_messages = 0;  // Waiting for space in the queue.
@@ -85,8 +89,8 @@ struct SessionStatus {
   // What the active connection's kernel has received, plus what the peer's has acknowledged.
   std::uint64_t transferred_bytes = 0;
   std::string remote_ip;  // Of the active connection. If the peer dialed, it can differ from peer_address.
-  // Time without a frame from the peer, across sessions, less any time that this process was paused.
-  // It counts from the opening of the session if that is later.
+  // Time without a frame from the peer, or since the opening of the session if that is later, less any time
+  // that this process was paused.
   Duration silence{};
   // How long the peer's next frame has been overdue, across reconnects, less any time that this process was
   // paused. It is 0 for a healthy session, also an idle one.
@@ -97,7 +101,8 @@ struct SessionStatus {
   Duration transmit_stall{};
   // How long ago the oldest unconfirmed message was accepted, and the oldest unconfirmed delivery was
   // received. Progress of other messages restarts neither. They exclude pauses of this process, and are up
-  // to 2 s too low.
+  // to 2 s too low. delivery_stall includes the messages behind pause_delivery, and omits a channel that only
+  // a deferred message has paused, because that waits for another session.
   Duration unconfirmed_age{};
   Duration delivery_stall{};
   std::optional<ResetReason> last_reset_reason;  // Of the previous session with this peer.

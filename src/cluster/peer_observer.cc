@@ -16,8 +16,6 @@ using map::PathFlags;
 
 // After a pause, the peers may have closed their connections, and the new ones take a moment.
 constexpr Duration kPauseDiscountInterval = std::chrono::seconds(3);
-// A probe starts when a keepalive is overdue. The timeouts count from the last frame.
-constexpr Duration kKeepaliveInterval = std::chrono::seconds(2);
 // A path that drops large packets can still pass smaller messages.
 constexpr std::int64_t kMultiPacketMessageBytes = 2048;
 
@@ -41,6 +39,7 @@ bool may_recover(const map::MapEntry& peer) {
 
 void PeerObserver::discard_evidence() {
   peers_.clear();
+  histories_.clear();
   address_checker_.clear_results();
 }
 
@@ -87,10 +86,15 @@ void PeerObserver::select_peers(const std::vector<SessionStatus>& sessions) {
   for (const std::uint64_t hash : hashes) map::add_to_filter(peer_filter_, hash);
 }
 
-PathFlags PeerObserver::find_faults(const PeerState& peer, TimePoint now) const {
+Duration PeerObserver::get_slow_timeout() const {
+  return std::max(stall_threshold_, map_.get_settings().report_timeout);
+}
+
+PathFlags PeerObserver::find_faults(const PeerState& peer, const PathHistory& history, TimePoint now) const {
   const SessionStatus& session = *peer.session;
   const ClusterSettings& settings = map_.get_settings();
-  const Duration probe_age = session.unanswered_probe_age + kKeepaliveInterval;
+  const Duration probe_age =
+      std::max(session.unanswered_probe_age + map::kKeepaliveInterval, history.get_silence());
   const Duration evidence_age = now - peer.evidence_start_time;
   // Data also stalls toward a dead or paused peer, so this counts only up to the peer's last frame.
   const Duration data_age = session.transmit_stall - session.silence;
@@ -106,12 +110,14 @@ PathFlags PeerObserver::find_faults(const PeerState& peer, TimePoint now) const 
     if (data_age >= settings.progress_timeout) flags |= map::kNoProgress;
     return flags;
   }
-  const Duration silence_timeout = session.connection.connection_count == 0
-                                       ? std::max(settings.report_timeout, settings.first_connection_timeout)
-                                       : settings.report_timeout;
+  const Duration silence_timeout =
+      session.connection.connection_count == 0 && !history.has_connected_earlier()
+          ? std::max(settings.report_timeout, settings.first_connection_timeout)
+          : settings.report_timeout;
   if (std::min(probe_age, evidence_age) >= silence_timeout) flags |= map::kSilent;
   if (std::min(data_age, evidence_age) >= settings.progress_timeout) flags |= map::kNoProgress;
-  if (std::min(session.unconfirmed_age, evidence_age) >= std::max(stall_threshold_, settings.report_timeout))
+  if (std::min(std::max(session.unconfirmed_age, history.get_unconfirmed_age()), evidence_age) >=
+      get_slow_timeout())
     flags |= map::kSlow;
   if (session.connection.is_dial_refused && session.peer_incarnation == peer.entry->incarnation)
     flags |= map::kRefusing;
@@ -145,6 +151,8 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
   if (match_sessions(sessions) || selection_epoch_ != map_.get_epoch() ||
       selection_session_count_ != sessions.size())
     select_peers(sessions);
+  const Duration elapsed = now - std::exchange(measurement_time_, now);
+  for (auto& [name, history] : histories_) history.advance_time(elapsed);
   std::vector<ObservationChange> changes;
   std::vector<AddressChecker::ObservedPeer> probed_peers;
   std::size_t added_count = 0;
@@ -155,8 +163,10 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
   for (auto& [name, peer] : peers_) {
     const SessionStatus& session = *peer.session;
     const map::MapEntry& entry = *peer.entry;
-    if (std::exchange(peer.state_epoch, entry.state_epoch) != entry.state_epoch)
-      peer.evidence_start_time = now;
+    PathHistory& history = histories_[name];
+    history.record_session(session, entry, now);
+    peer.state_epoch = entry.state_epoch;
+    peer.evidence_start_time = history.get_start_time();
     const bool is_queried = std::ranges::binary_search(queried_daemons_, name);
     // The leader must learn of any working session before a mark-down for silence, or a retirement.
     const bool is_staying_down =
@@ -166,7 +176,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     const bool is_observed = peer.is_selected || (is_needed && ++added_count <= map::kObservedPeerCount);
     if (is_observed != session.is_closely_observed) changes.push_back({&entry, is_observed});
 
-    peer.flags = find_faults(peer, now);
+    peer.flags = find_faults(peer, history, now);
     record_confirmations(peer, now);
     if (peer.flags == 0 && now - peer.confirmation_time < map::kHeardThreshold &&
         ++confirming_count <= map::kObservedPeerCount) {
@@ -185,6 +195,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     awaited_peers_.has_up_peer |= (peer.flags & map::kRefusing) != 0;
     awaited_peers_.has_down_peer |= entry.state != DaemonState::up && (peer.flags & map::kSilent) != 0;
   }
+  std::erase_if(histories_, [](const auto& item) { return item.second.is_expired(); });
   up_peer_host_count_ = static_cast<std::uint32_t>(peer_hosts.size());
   address_checker_.set_peers(probed_peers, now);
   for (const AddressChecker::ObservedPeer& peer : probed_peers)
@@ -253,6 +264,13 @@ void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) 
       continue;
     map::add_path_report(status, name, peer.flags);
     if (peer.is_in_doubt && (peer.flags & map::kHeard) != 0) status.add_heard_peers(name);
+  }
+  // Between two sessions. Only a slow path is reported, because that marks no daemon down.
+  for (const auto& [name, history] : histories_) {
+    if (history.get_unconfirmed_age() < get_slow_timeout() || peers_.contains(name)) continue;
+    const map::MapEntry& entry = *map_.find_entry(name);
+    if (entry.state == DaemonState::up && entry.state_epoch == history.get_state_epoch())
+      map::add_path_report(status, name, map::kSlow);
   }
 }
 

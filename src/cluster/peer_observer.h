@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/address_checker.h"
+#include "cluster/path_history.h"
 #include "map/daemon_map.h"
 #include "seqlink/status.h"
 
@@ -73,7 +74,9 @@ class PeerObserver {
   // Returns whether the set of peers has changed.
   bool match_sessions(const std::vector<SessionStatus>& sessions);
   void select_peers(const std::vector<SessionStatus>& sessions);
-  [[nodiscard]] map::PathFlags find_faults(const PeerState& peer, TimePoint now) const;
+  [[nodiscard]] map::PathFlags find_faults(const PeerState& peer, const PathHistory& history,
+                                           TimePoint now) const;
+  [[nodiscard]] Duration get_slow_timeout() const;
   static void record_confirmations(PeerState& peer, TimePoint now);
   [[nodiscard]] bool is_missing_most_hosts() const;
 
@@ -83,6 +86,9 @@ class PeerObserver {
   AddressChecker address_checker_;
   std::vector<std::string> queried_daemons_;             // Sorted.
   std::map<std::string, PeerState, std::less<>> peers_;  // Those in the map.
+  std::map<std::string, PathHistory, std::less<>>
+      histories_;  // Also of the peers whose session has just ended.
+  TimePoint measurement_time_;
   std::vector<const map::MapEntry*> neighbors_;
   MapEpoch selection_epoch_;
   std::size_t selection_session_count_ = 0;

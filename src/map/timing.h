@@ -17,6 +17,9 @@ inline constexpr Duration kRefusalStatusInterval = std::chrono::milliseconds(10)
 inline constexpr Duration kRecoveryStatusInterval = std::chrono::milliseconds(100);
 // A refusal by a peer that is still up is reported again after this time. See kMinRepeatedRefusalDelay.
 inline constexpr Duration kRefusalRepeatDelay = std::chrono::milliseconds(650);
+// Of an observed peer. A probe starts when a keepalive is overdue, and the timeouts count from the last
+// frame.
+inline constexpr Duration kKeepaliveInterval = std::chrono::seconds(2);
 // A peer that has been silent for less counts as heard. This exceeds the interval of an observed peer's
 // keepalives, which also carry its progress.
 inline constexpr Duration kHeardThreshold = std::chrono::seconds(3);

@@ -176,9 +176,9 @@ void Messenger::end_incarnation() {
   runtime_->end_incarnation();
 }
 
-Result<Incarnation> Messenger::advance_incarnation(Incarnation floor) {
+Result<Incarnation> Messenger::advance_incarnation(Incarnation floor, bool keeps_unopened_sessions) {
   SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("advance_incarnation"));
-  return runtime_->advance_incarnation(floor);
+  return runtime_->advance_incarnation(floor, keeps_unopened_sessions);
 }
 
 TaskHandle Messenger::schedule_task(TimePoint time, std::function<void()> task) {

@@ -46,7 +46,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   // runtime_identity.cc
   [[nodiscard]] Incarnation get_incarnation() const;
-  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor);
+  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor, bool keeps_unopened_sessions);
   void end_incarnation();
   void mark_joined();
   void handle_session_opened(std::string_view peer_name);  // Takes no lock.
@@ -86,11 +86,11 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void handle_dialed(transport::EstablishedConnection established);
   void handle_dial_failure(const std::string& peer_name, const Error& error);
   [[nodiscard]] Result<void> handle_accepted(transport::EstablishedConnection established);
-  [[nodiscard]] Result<Incarnation> take_incarnation(Incarnation floor)
+  [[nodiscard]] Result<Incarnation> take_incarnation(Incarnation floor, bool keeps_unopened_sessions = false)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(identity_mutex_);
   void replace_superseded_identity(Incarnation own, Incarnation reported);
-  void apply_identity(std::optional<session::Identity> identity, ResetReason reason)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(identity_mutex_);
+  void apply_identity(std::optional<session::Identity> identity, ResetReason reason,
+                      bool keeps_unopened_sessions = false);
 
   const MessengerConfig config_;
   const ForkDetector fork_detector_;
@@ -106,7 +106,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   Mutex peer_update_mutex_;  // Serializes update_peer. Before the mutex of resolver_.
   Mutex shutdown_mutex_;     // Held while the threads are joined.
-  Mutex identity_mutex_;     // Orders changes of identity, with their disk writes. Before table_mutex_.
+  Mutex identity_mutex_;     // Orders new identities, with their disk writes. Before table_mutex_.
   IncarnationFile incarnation_file_ ABSL_GUARDED_BY(identity_mutex_);
 
   mutable Mutex table_mutex_;  // Before a PeerLink's mutex.

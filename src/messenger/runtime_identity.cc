@@ -29,33 +29,36 @@ void Runtime::mark_joined() {
   for (const auto& [name, link] : links_) link->set_may_connect(true);
 }
 
-Result<Incarnation> Runtime::advance_incarnation(Incarnation floor) {
+Result<Incarnation> Runtime::advance_incarnation(Incarnation floor, bool keeps_unopened_sessions) {
   const MutexLock identity_lock(identity_mutex_);
-  return take_incarnation(floor);
+  return take_incarnation(floor, keeps_unopened_sessions);
 }
 
-void Runtime::end_incarnation() {
-  const MutexLock identity_lock(identity_mutex_);
-  apply_identity(std::nullopt, ResetReason::incarnation_changed);
-}
+// Without identity_mutex_, which a write to a hung disk may hold.
+void Runtime::end_incarnation() { apply_identity(std::nullopt, ResetReason::incarnation_changed); }
 
-Result<Incarnation> Runtime::take_incarnation(Incarnation floor) {
+Result<Incarnation> Runtime::take_incarnation(Incarnation floor, bool keeps_unopened_sessions) {
   if (const MutexLock lock(table_mutex_); is_shutting_down_) {
     return make_error(ErrorCode::shutting_down, "the messenger has shut down");
   }
   auto incarnation = incarnation_file_.take_incarnation(floor);
   SEQLINK_RETURN_IF_ERROR(incarnation);
-  apply_identity(session::Identity{*incarnation, draw_random_number()}, ResetReason::incarnation_changed);
+  apply_identity(session::Identity{*incarnation, draw_random_number()}, ResetReason::incarnation_changed,
+                 keeps_unopened_sessions);
   get_first_loop().schedule_task({}, [this, taken = *incarnation] {
     if (handlers_.on_incarnation_change) handlers_.on_incarnation_change(taken);
   });
   return incarnation;
 }
 
-void Runtime::apply_identity(std::optional<session::Identity> identity, ResetReason reason) {
+void Runtime::apply_identity(std::optional<session::Identity> identity, ResetReason reason,
+                             bool keeps_unopened_sessions) {
   const MutexLock lock(table_mutex_);
-  // Every link stops before any restarts, so that the process never acts as two incarnations at once.
-  for (const auto& [name, link] : links_) link->change_identity(std::nullopt, reason);
+  // Every link stops before any restarts, so that the process never acts as two incarnations at once. A link
+  // that may not connect acts as none.
+  for (const auto& [name, link] : links_) {
+    if (!keeps_unopened_sessions || may_connect_to(name)) link->change_identity(std::nullopt, reason);
+  }
   is_superseded_ = !identity;
   if (!identity) return;
   identity_ = *identity;

@@ -58,7 +58,8 @@ void SessionHandle::add_deferrals(session::Peer& peer, Channel channel, int coun
 
 void SessionHandle::update_pause(session::Peer& peer, Channel channel) {
   const PauseState& state = pause_states_[channel];
-  peer.set_paused(*this, channel, state.is_paused_by_application || state.deferral_count != 0);
+  peer.set_paused(*this, channel, state.is_paused_by_application || state.deferral_count != 0,
+                  !state.is_paused_by_application);
 }
 
 Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, PendingDelivery& source,

@@ -68,7 +68,7 @@ class Peer {
   void release_deferred(SessionState& session, const Message& message);
   [[nodiscard]] ErrorCode get_refusal_code(const SessionState& session, Channel channel) const;
   static void request_confirmation(SessionState& session);
-  void set_paused(SessionState& session, Channel channel, bool is_paused);
+  void set_paused(SessionState& session, Channel channel, bool is_paused, bool is_for_deferral_only = false);
   // `reason` is local_close or delivery_abandoned.
   void close_session(SessionState& session, ResetReason reason, TimePoint now);
   [[nodiscard]] bool has_event() const;
@@ -139,7 +139,7 @@ class Peer {
   // Records an incarnation that the cluster map reports. A retired incarnation n counts as n + 1.
   void observe_incarnation(Incarnation incarnation, bool is_retired, TimePoint now);
   // Resets the session. Without `identity`, the Peer stays stopped. With the reason incarnation_changed, it
-  // keeps the connection for the next identity.
+  // keeps the connection for the next identity, and with an `identity` also a session that has not opened.
   void change_identity(std::optional<Identity> identity, ResetReason reason, TimePoint now);
   [[nodiscard]] ConnectionId get_active_connection() const { return active_.id; }
   [[nodiscard]] Incarnation get_known_incarnation() const { return handshake_.get_peer_incarnation(); }
@@ -260,6 +260,7 @@ class Peer {
   struct Counters {
     std::uint64_t messages_accepted = 0;
     std::uint64_t messages_delivered = 0;
+    std::uint64_t messages_returned = 0;  // Accepted, and unconfirmed when their session ended.
     std::uint64_t payload_bytes_accepted = 0;
     std::uint64_t payload_bytes_delivered = 0;
     std::uint64_t messages_replayed = 0;

@@ -70,8 +70,10 @@ void Peer::request_confirmation(SessionState& session) {
   for (ChannelState& channel : session.channels) channel.sender.request_confirmation();
 }
 
-void Peer::set_paused(SessionState& session, Channel channel, bool is_paused) {
-  ReceiveChannel& receiver = use_channel(session, channel).receiver;
+void Peer::set_paused(SessionState& session, Channel channel, bool is_paused, bool is_for_deferral_only) {
+  ChannelState& state = use_channel(session, channel);
+  state.is_paused_for_deferral = is_paused && is_for_deferral_only;
+  ReceiveChannel& receiver = state.receiver;
   receiver.set_paused(is_paused);
   if (!session.reset_reason) update_receiver(receiver);
 }
@@ -99,6 +101,7 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
     if (reason == ResetReason::shutdown) channel.receiver.discard_undispatched();
   }
   const std::size_t unconfirmed_count = count_unconfirmed_messages(*session);
+  counters_.messages_returned += unconfirmed_count;
   session->has_lost_messages = unconfirmed_count + session->get_deferred_count() > 0;
   const bool is_requested = reason == ResetReason::local_close || reason == ResetReason::shutdown ||
                             reason == ResetReason::peer_closed;
@@ -225,6 +228,10 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
   if (last_connection_error_) status.last_connection_error_code = last_connection_error_->code;
   status.messages_accepted = counters_.messages_accepted;
   status.payload_bytes_accepted = counters_.payload_bytes_accepted;
+  status.messages_confirmed = counters_.messages_accepted - counters_.messages_returned -
+                              (current_ ? count_unconfirmed_messages(*current_) : 0);
+  status.messages_delivered = counters_.messages_delivered;
+  status.handshakes = counters_.handshakes;
   status.deferred_messages = session.get_deferred_count();
   status.queued_messages = count_unconfirmed_messages(session);
   for (const ChannelState& channel : session.channels) {
@@ -233,7 +240,7 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
     status.deferred_bytes += channel.sender.get_account().get_deferred_bytes();
     status.inbox_bytes += channel.receiver.get_account().get_used_bytes();
     status.unconfirmed_age = std::max(status.unconfirmed_age, channel.get_unconfirmed_age(now));
-    if (!channel.receiver.is_paused())
+    if (!channel.is_paused_for_deferral)
       status.delivery_stall = std::max(status.delivery_stall, channel.get_delivery_age(now));
     if (!session.reset_reason && is_streaming())
       status.send_credit_bytes += channel.sender.get_credit_bytes();

@@ -267,7 +267,10 @@ void Peer::observe_incarnation(Incarnation incarnation, bool is_retired, TimePoi
   if (lowest_valid <= handshake_.get_peer_incarnation()) return;
   // These lead to a process that may be gone, and would delay a dial for handshake_timeout.
   close_candidates({Candidate::State::spare, Candidate::State::requested});
-  if (handshake_.record_peer_identity({lowest_valid, 0})) {
+  // A session that has not opened was meant for the incarnation that was known. If none was, as before the
+  // first map, it waits for the peer's next boot.
+  const bool ends_unopened_session = is_retired && current_ && handshake_.get_peer_incarnation().value != 0;
+  if (handshake_.record_peer_identity({lowest_valid, 0}) || ends_unopened_session) {
     reset_session(is_retired ? ResetReason::peer_retired : ResetReason::peer_restarted, Disposal::close, now);
   }
   update_dial();
@@ -409,7 +412,9 @@ void Peer::reset_session(ResetReason reason, Disposal disposal, TimePoint now) {
 
 void Peer::change_identity(std::optional<Identity> identity, ResetReason reason, TimePoint now) {
   const bool continues = reason == ResetReason::incarnation_changed;
-  if (current_) reset_session(reason, continues ? Disposal::keep_as_spare : Disposal::close, now);
+  const bool keeps_session = continues && identity && !handshake_.is_epoch_open();
+  if (current_ && !keeps_session)
+    reset_session(reason, continues ? Disposal::keep_as_spare : Disposal::close, now);
   close_handshakes();
   if (!continues) close_candidates({Candidate::State::spare});
   is_stopped_ = !identity;

@@ -28,7 +28,8 @@ struct ChannelState {
   }
 
   const Channel index;
-  bool is_unavailable = false;  // As of the last tick, a refused send would fail with that code.
+  bool is_unavailable = false;          // As of the last tick, a refused send would fail with that code.
+  bool is_paused_for_deferral = false;  // And not by the application.
   std::unique_ptr<ChannelState> next;
   std::array<std::uint64_t, 2> virtual_times{};  // For each Resource: the service received, over the weight.
   ReceiveChannel receiver;

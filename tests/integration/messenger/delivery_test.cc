@@ -163,7 +163,7 @@ TEST_F(BlockedForwardTest, ResetOfTheSourceDoesNotCancelTheDeferredMessage) {
   EXPECT_TRUE(wait_until([&] { return forwarder->get_metrics().inbox_bytes == 0; }));
 }
 
-TEST_F(DeliveryTest, DeliveryStallLastsUntilTheConfirmationAndExcludesAPausedChannel) {
+TEST_F(DeliveryTest, DeliveryStallLastsUntilTheConfirmationAlsoOnAPausedChannel) {
   const TestNode client(make_config(1));
   const TestNode server(make_config(2), make_deferring_handlers());
   send_messages(client.connect_to(server), 0, 1);
@@ -171,7 +171,7 @@ TEST_F(DeliveryTest, DeliveryStallLastsUntilTheConfirmationAndExcludesAPausedCha
   const Session session = server.open_session("daemon.1");
   ASSERT_TRUE(wait_until([&] { return session.get_status().delivery_stall > 0s; }));
   session.pause_delivery(0);
-  EXPECT_EQ(session.get_status().delivery_stall, 0s);
+  EXPECT_GT(session.get_status().delivery_stall, 0s);
   session.resume_delivery(0);
   EXPECT_TRUE(wait_until([&] { return session.get_status().delivery_stall > 0s; }));
   request.confirm();

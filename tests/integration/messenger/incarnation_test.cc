@@ -154,6 +154,21 @@ TEST_P(IncarnationTest, RetirementResetsTheSessionAndSupersedesTheProcess) {
   establish_session(node, peer);
 }
 
+TEST_P(IncarnationTest, RetirementResetsASessionThatHasNotConnected) {
+  const TestNode node(make_node_config());
+  const Session session = node.open_session("daemon.9");
+  ASSERT_TRUE(session.send({.payload = Payload::copy_from("hello")}));
+  node->update_peer("daemon.9", {.incarnation = {5}, .is_retired = true});
+  node->update_peer("daemon.9", {.incarnation = {7}});
+  EXPECT_FALSE(session.is_reset()) << "it waits for the boot that follows an earlier retirement";
+  node->update_peer("daemon.9", {.incarnation = {7}, .is_retired = true});
+  ASSERT_TRUE(session.is_reset());
+  const ResetNotice notice = node.wait_for_reset();
+  EXPECT_EQ(notice.reason, ResetReason::peer_retired);
+  ASSERT_EQ(notice.channels[0].unconfirmed.size(), 1);
+  EXPECT_EQ(notice.channels[0].unconfirmed[0].state, DeliveryState::never_sent);
+}
+
 TEST_P(IncarnationTest, AdvanceIncarnationResetsEverySession) {
   const TestNode peer(make_config(2));
   const TestNode node(make_node_config());

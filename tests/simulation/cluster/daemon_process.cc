@@ -96,6 +96,7 @@ void DaemonProcess::run_step() {
   last_step_time_ = environment_.get_time();
   if (running_time_ % kPeerStep == Duration::zero()) {
     for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
+      close_or_reopen_session(peer_index);
       if (peers_[peer_index].is_open) run_peer_session(peer_index);
     }
   }

@@ -29,6 +29,10 @@ struct DaemonSlot {
   Incarnation stored_incarnation;
   Duration wall_clock_offset{};
   DaemonLabels labels;
+  // Its application closes a session whose message has waited this long, and opens the next one after a
+  // delay.
+  Duration close_timeout = Duration::max();
+  Duration reopen_delay{};
   Duration status_delay{};               // Of its messages to the monitors.
   bool is_wrong_address_in_use = false;  // Another name answers there, and dials do not time out.
   // Each counts overlapping faults.
@@ -102,6 +106,10 @@ class DaemonProcess final : public AgentHost {
     Duration progress_time{};  // When the peer last reported the arrival of data.
     Duration backlog{};        // Of a path with too little bandwidth.
     std::uint64_t confirmed_count = 0;
+    std::uint64_t handshake_count = 0;
+    Duration closed_wait{};  // Of the closed sessions since the last confirmation.
+    std::optional<ResetReason> last_reset_reason;
+    TimePoint reopen_time = TimePoint::max();
     bool is_dial_refused = false;
     bool has_met_other_name = false;
     TimePoint established_time;
@@ -135,6 +143,8 @@ class DaemonProcess final : public AgentHost {
   void dial_peer(std::size_t peer_index);
   void accept_connection(DaemonProcess& remote);
   void reset_session(std::size_t peer_index);
+  void open_session(std::size_t peer_index);
+  void close_or_reopen_session(std::size_t peer_index);
 
   void send_to_monitor(const std::string& monitor_name, const Message& message) override;
   void close_monitor_session(const std::string& monitor_name) override;

@@ -31,7 +31,9 @@ Duration DaemonProcess::get_unconfirmed_age(std::size_t peer_index) const {
 
 Duration DaemonProcess::get_message_wait(std::size_t peer_index) const {
   if (!is_running() || !is_joined_) return {};
-  return std::min(get_unconfirmed_age(peer_index), get_local_time() - last_pause_end_);
+  const Peer& peer = peers_[peer_index];
+  return std::min(peer.closed_wait + (peer.is_open ? get_unconfirmed_age(peer_index) : Duration()),
+                  get_local_time() - last_pause_end_);
 }
 
 Duration DaemonProcess::get_keepalive_interval(std::size_t peer_index) const {
@@ -128,6 +130,7 @@ void DaemonProcess::receive_frame(std::size_t peer_index) {
   const Duration elapsed = running_time_ - std::exchange(peer.progress_time, running_time_);
   const bool is_slow = environment_.has_fault(PathFault::bandwidth, slot_.machine, machine);
   peer.backlog = is_slow ? peer.backlog + elapsed / 2 : Duration();
+  peer.closed_wait = {};
   peer.confirmed_count += has_traffic(peer_index) ? 1 : 0;
 }
 
@@ -190,13 +193,13 @@ void DaemonProcess::dial_peer(std::size_t peer_index) {
 void DaemonProcess::accept_connection(DaemonProcess& remote) {
   const std::size_t peer_index = remote.slot_.index;
   Peer& peer = peers_[peer_index];
-  if (!std::exchange(peer.is_open, true) ||
-      (peer.connection_count > 0 && peer.incarnation != remote.incarnation_))
-    reset_session(peer_index);
+  if (!peer.is_open) open_session(peer_index);
+  if (peer.connection_count > 0 && peer.incarnation != remote.incarnation_) reset_session(peer_index);
   if (peer.remote != &remote) peer.last_failure_time = environment_.get_time();
   peer.incarnation = peer.lowest_accepted = remote.incarnation_;
   peer.remote = &remote;
   ++peer.connection_count;
+  ++peer.handshake_count;
   peer.needs_new_connection = false;
   peer.is_dial_refused = false;
   if (const AwaitedPeers awaited = agent_.get_awaited_peers(); awaited.has_up_peer || awaited.has_down_peer)
@@ -217,7 +220,32 @@ void DaemonProcess::reset_session(std::size_t peer_index) {
           .heard_time = running_time_,
           .probe_time = running_time_ + get_keepalive_interval(peer_index),
           .progress_time = running_time_,
-          .confirmed_count = peer.confirmed_count};
+          .confirmed_count = peer.confirmed_count,
+          .handshake_count = peer.handshake_count,
+          .reopen_time = peer.reopen_time};
+}
+
+void DaemonProcess::open_session(std::size_t peer_index) {
+  const Peer previous = peers_[peer_index];
+  reset_session(peer_index);
+  Peer& peer = peers_[peer_index];
+  peer.is_open = true;
+  peer.closed_wait = previous.closed_wait;
+  peer.last_reset_reason = previous.last_reset_reason;
+  peer.reopen_time = TimePoint::max();
+}
+
+void DaemonProcess::close_or_reopen_session(std::size_t peer_index) {
+  Peer& peer = peers_[peer_index];
+  if (peer.is_open && is_joined_ && get_unconfirmed_age(peer_index) >= slot_.close_timeout) {
+    const Duration wait = peer.closed_wait + running_time_ - peer.progress_time;
+    reset_session(peer_index);
+    peer.is_open = false;
+    peer.closed_wait = wait + slot_.reopen_delay;
+    peer.last_reset_reason = ResetReason::local_close;
+    peer.reopen_time = environment_.get_time() + slot_.reopen_delay;
+  }
+  if (environment_.get_time() >= peer.reopen_time) open_session(peer_index);
 }
 
 std::vector<SessionStatus> DaemonProcess::list_sessions() const {
@@ -236,8 +264,13 @@ std::vector<SessionStatus> DaemonProcess::list_sessions() const {
         .is_dial_refused = peer.is_dial_refused};
     if (peer.has_met_other_name) session.last_connection_error_code = ErrorCode::not_found;
     session.is_closely_observed = peer.is_observed;
-    session.messages_accepted = peer.confirmed_count;
-    session.payload_bytes_accepted = peer.confirmed_count * kMessageBytes;
+    session.queued_messages = has_traffic(peer_index) ? 1 : 0;
+    session.queued_bytes = session.queued_messages * kMessageBytes;
+    session.messages_confirmed = peer.confirmed_count;
+    session.messages_accepted = peer.confirmed_count + session.queued_messages;
+    session.payload_bytes_accepted = session.messages_accepted * kMessageBytes;
+    session.handshakes = peer.handshake_count;
+    session.last_reset_reason = peer.last_reset_reason;
     session.silence = running_time_ - peer.heard_time;
     session.unanswered_probe_age = std::max(Duration(), running_time_ - peer.probe_time);
     session.unconfirmed_age = get_unconfirmed_age(peer_index);

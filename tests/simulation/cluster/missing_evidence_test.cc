@@ -133,5 +133,26 @@ TEST_P(ClusterScenarioTest, CrashJustAfterAPauseIsDetectedWithinASecond) {
   }
 }
 
+TEST_P(ClusterScenarioTest, FaultsShowAlthoughTheApplicationClosesSessionsAfterATimeout) {
+  const std::vector<std::pair<HostFault, DaemonState>> cases{
+      {{}, DaemonState::down},
+      {{.other_hosts = {1}}, DaemonState::up},
+      {{.kind = PathFault::large_packets, .other_hosts = {1}}, DaemonState::up}};
+  for (const auto& [fault, expected_state] : cases) {
+    start_cluster({.daemons_per_host = 1});
+    for (std::size_t index = 0; index < world->get_daemon_count(); ++index) {
+      world->get_slot(index).close_timeout = 3s;
+      world->get_slot(index).reopen_delay = 100ms;
+    }
+    world->run_for(map::kWitnessHoldTime);
+    world->add_host_fault(fault, 1min);
+    world->run_for(14s);
+    EXPECT_EQ(world->get_entry(0).state, expected_state);
+    EXPECT_FALSE(world->run_until([&] { return world->is_healthy(); }, 46s));
+    world->require_convergence();
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace seqlink::cluster::simulation

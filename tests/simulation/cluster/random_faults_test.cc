@@ -24,6 +24,17 @@ class RandomRun {
     environment_.write_trace("{} monitors, and {} hosts of {} daemons with {}% peers and {}% traffic",
                              topology_.monitor_count, topology_.host_count, topology_.daemons_per_host,
                              topology_.peer_percent, topology_.traffic_percent);
+    if (environment_.draw_index(4) == 0) {
+      // The model's confirmations are up to 2 s apart on a healthy path.
+      const Duration close_timeout = environment_.draw_duration(2500ms, 9s);
+      const Duration reopen_delay = environment_.draw_duration({}, 1s);
+      environment_.write_trace("sessions close after {} ms, for {} ms", close_timeout / 1ms,
+                               reopen_delay / 1ms);
+      for (std::size_t index = 0; index < world_.get_daemon_count(); ++index) {
+        world_.get_slot(index).close_timeout = close_timeout;
+        world_.get_slot(index).reopen_delay = reopen_delay;
+      }
+    }
     world_.start_all_daemons();
     if (environment_.draw_index(4) != 0) world_.require_convergence();
     // A run has only some kinds of fault, so that the stricter checks stay in force.

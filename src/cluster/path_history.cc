@@ -1,0 +1,76 @@
+#include "cluster/path_history.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "map/timing.h"
+
+namespace seqlink::cluster {
+namespace {
+
+// A longer interval is a pause of this process.
+constexpr Duration kMaxTimeStep = map::kStatusInterval * 3 / 2;
+// The longest delay before the application's next attempt over which evidence adds up.
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
+// Nothing shows the end of a fault between two attempts, so a report ends by itself.
+constexpr Duration kUnconfirmedReportLifetime = std::chrono::seconds(4);
+
+}  // namespace
+
+void PathHistory::advance_time(Duration elapsed) {
+  const Duration step = std::clamp(elapsed, Duration::zero(), kMaxTimeStep);
+  time_without_session_ += step;
+  time_without_message_ += step;
+  if (time_without_message_ > kMaxRetryDelay) unconfirmed_age_.reset();
+  if (silence_) *silence_ += step;
+  if (unconfirmed_age_) *unconfirmed_age_ += step;
+}
+
+void PathHistory::record_session(const SessionStatus& session, const map::MapEntry& entry, TimePoint now) {
+  if (entry.incarnation != incarnation_) {
+    *this = {};
+    incarnation_ = entry.incarnation;
+    handshakes_ = session.handshakes;
+  }
+  if (std::exchange(state_epoch_, entry.state_epoch) != entry.state_epoch) {
+    start_time_ = now;
+    unconfirmed_age_.reset();
+  }
+  time_without_session_ = {};
+  is_continued_ = session.last_reset_reason == ResetReason::local_close ||
+                  session.last_reset_reason == ResetReason::peer_closed ||
+                  session.last_reset_reason == ResetReason::session_timeout;
+
+  // A whole session can lie between two calls, so only the totals show that the path has worked.
+  const bool has_handshake = std::exchange(handshakes_, session.handshakes) != session.handshakes;
+  is_unconnected_ = session.connection.connection_count == 0;
+  has_connected_ |= has_handshake || (!is_unconnected_ && session.peer_incarnation == incarnation_);
+  if (!is_unconnected_) {
+    silence_.reset();
+    if (session.unanswered_probe_age > Duration::zero())
+      silence_ = session.unanswered_probe_age + map::kKeepaliveInterval;
+  } else if (has_handshake || !silence_) {
+    silence_ = session.silence;
+  }
+
+  const bool has_confirmation =
+      std::exchange(messages_confirmed_, session.messages_confirmed) != session.messages_confirmed;
+  const bool has_delivery =
+      std::exchange(messages_delivered_, session.messages_delivered) != session.messages_delivered;
+  // An application may close a session when it has the reply, which can precede the confirmation.
+  if (has_confirmation || (has_delivery && !has_transmit_stall_)) unconfirmed_age_.reset();
+  if (!unconfirmed_age_) has_transmit_stall_ = false;
+  if (session.queued_messages == 0) return;
+  time_without_message_ = {};
+  unconfirmed_age_ = unconfirmed_age_.value_or(Duration::zero());
+  has_transmit_stall_ |= session.transmit_stall >= map::kKeepaliveInterval;
+}
+
+Duration PathHistory::get_unconfirmed_age() const {
+  if (!is_continued_ || !unconfirmed_age_ || time_without_message_ > kUnconfirmedReportLifetime) return {};
+  return *unconfirmed_age_ - time_without_message_;
+}
+
+bool PathHistory::is_expired() const { return time_without_session_ > kMaxRetryDelay; }
+
+}  // namespace seqlink::cluster
