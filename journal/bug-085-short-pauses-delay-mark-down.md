@@ -13,3 +13,6 @@ paused daemons then stayed up. A status now says whether the shortage has delaye
 **Tests.** `ShortPausesDoNotDelayALaterMarkDown`, `CpuShortageWithTimelyStatusesExcusesASlowPathAndNoSilence` and `OverloadDetectorTest`.
 The simulator tells starvation from a pause now. Its bound of 10 s became 70 s for every daemon after any report of overload. It now
 depends on the injected starvation, of that daemon or of two others, and ends with it.
+
+**A false mark-down beside it.** After an unrelated change had shifted its random numbers, `DaemonsThatWaitLongForACpuStayUpAndADeadOneDoesNot` failed on
+seed 4. Three waits of up to 15 s do not fit in the window of 15 s, so the daemons that waited longest reported no shortage. Each second of a wait now counts.

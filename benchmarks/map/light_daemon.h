@@ -42,7 +42,7 @@ class LightDaemon final : private cluster::AgentHost {
   void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}
   void mark_joined() override {}
   [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override { return {}; }
-  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor) override {
+  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor, bool /*is_for_boot*/) override {
     return floor.get_next();
   }
   void report_map_changes(const cluster::MapChanges& /*changes*/) override {}

@@ -150,7 +150,7 @@ void Agent::end_incarnation(StateCause cause, std::string_view explanation, Time
               notice.is_booting_again ? "booting again" : "waiting for the application");
   recovery_.reset();
   // This resets every session, and the messenger connects to no daemon until the next boot is committed.
-  advance_incarnation(now);
+  advance_incarnation(now, /*is_for_boot=*/false);
   is_boot_automatic_ = notice.is_booting_again;
   should_boot_again_ = notice.is_booting_again && is_incarnation_ended_;
   if (notice.is_booting_again && !is_incarnation_ended_) {
@@ -162,8 +162,8 @@ void Agent::end_incarnation(StateCause cause, std::string_view explanation, Time
 }
 
 // After a failure, the next status interval causes another attempt.
-void Agent::advance_incarnation(TimePoint now) {
-  const auto incarnation = host_.advance_incarnation(map_.get_boot_floor(config_.name));
+void Agent::advance_incarnation(TimePoint now, bool is_for_boot) {
+  const auto incarnation = host_.advance_incarnation(map_.get_boot_floor(config_.name), is_for_boot);
   is_incarnation_ended_ = !incarnation;
   if (!incarnation) {
     SEQLINK_LOG(error, "{} cannot take a new incarnation: {}", config_.name, incarnation.error().message);

@@ -28,8 +28,9 @@ class AgentHost : public virtual SubscriberHost {
   virtual void set_closely_observed(const std::string& name, bool is_observed) = 0;
   virtual void update_peer(const std::string& name, const PeerInfo& info) = 0;
   virtual void mark_joined() = 0;
-  // Resets every session, also if it fails.
-  [[nodiscard]] virtual Result<Incarnation> advance_incarnation(Incarnation floor) = 0;
+  // Resets every session, also if it fails. With `is_for_boot`, the current incarnation is too low to boot or
+  // has already ended, and the sessions that wait for the boot may stay. A hung disk is a failure.
+  [[nodiscard]] virtual Result<Incarnation> advance_incarnation(Incarnation floor, bool is_for_boot) = 0;
 
   // For how long the agent's thread has waited for a CPU in total, if the kernel measures that.
   [[nodiscard]] virtual std::optional<Duration> read_run_queue_wait() const = 0;
@@ -103,7 +104,7 @@ class Agent {
   [[nodiscard]] bool is_boot_superseded(const map::MapEntry& entry) const;
   void continue_boot(bool is_committed, TimePoint now);
   void end_incarnation(StateCause cause, std::string_view explanation, TimePoint now);
-  void advance_incarnation(TimePoint now);
+  void advance_incarnation(TimePoint now, bool is_for_boot = true);
   void start_recovery(const map::MapEntry& entry, TimePoint now);
   void continue_recovery(TimePoint now);
   void set_state(MemberState state);

@@ -15,6 +15,7 @@ namespace seqlink::cluster {
 namespace {
 
 constexpr Duration kShutdownAnnouncementTimeout = std::chrono::milliseconds(500);
+constexpr Duration kIncarnationWriteTimeout = std::chrono::milliseconds(500);
 // 200 peers, each with its old and its new connection during a rebind.
 constexpr std::uint64_t kExpectedConnectionCount = 400;
 // Below the status interval, so that the check runs with each status and needs no timer.
@@ -284,9 +285,33 @@ void MemberRuntime::update_address(TimePoint now) {
     messenger_->set_published_port(entry->address.port);
 }
 
-Result<Incarnation> MemberRuntime::advance_incarnation(Incarnation floor) {
-  auto incarnation = messenger_->advance_incarnation(floor);
+// The short wait lets the application open its next sessions in on_reset and on_retired, as long as the disk
+// works. After it, the incarnation ends without the disk, and the agent's next attempts collect the result.
+Result<Incarnation> MemberRuntime::advance_incarnation(Incarnation floor, bool is_for_boot) {
+  const bool is_new_write = !incarnation_write_;
+  if (is_new_write) {
+    incarnation_write_ = {
+        .previous_incarnation = messenger_->get_incarnation(),
+        .result = std::async([=, this] { return messenger_->advance_incarnation(floor, is_for_boot); })};
+  }
+  IncarnationWrite& write = *incarnation_write_;
+  const bool is_pending = write.result.wait_for(is_new_write ? kIncarnationWriteTimeout : Duration()) ==
+                          std::future_status::timeout;
+  if (!is_for_boot && (is_pending || !is_new_write)) {
+    messenger_->end_incarnation();
+    write.is_result_ended = messenger_->get_incarnation() != write.previous_incarnation;
+  }
+  if (is_pending) {
+    return make_error(ErrorCode::timed_out,
+                      fmt::format("the write of the incarnation file has taken over {} ms",
+                                  kIncarnationWriteTimeout / std::chrono::milliseconds(1)));
+  }
+  Result<Incarnation> incarnation = write.result.get();
+  const bool is_result_ended = write.is_result_ended;
+  incarnation_write_.reset();
   if (!incarnation) messenger_->end_incarnation();
+  if (incarnation && is_result_ended)
+    return make_error(ErrorCode::unavailable, "it has ended during its write");
   return incarnation;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -34,6 +35,13 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
     std::string peer_name;
     Incarnation peer_incarnation;
     bool is_dial_refused = false;  // Otherwise it has connected.
+  };
+
+  // A call of Messenger::advance_incarnation on a thread of its own.
+  struct IncarnationWrite {
+    Incarnation previous_incarnation;
+    std::future<Result<Incarnation>> result;
+    bool is_result_ended = false;  // end_incarnation may have followed the write, and ended its incarnation.
   };
 
   [[nodiscard]] Handlers wrap_application_handlers(Handlers handlers);
@@ -71,7 +79,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
     messenger_->update_peer(name, info);
   }
   void mark_joined() override { messenger_->mark_joined(); }
-  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor) override;
+  [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor, bool is_for_boot) override;
   [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override {
     // A reader measures the thread that constructs it.
     thread_local const RunQueueDelayReader reader;
@@ -100,6 +108,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
 
   // Owned by the protocol's thread.
   std::optional<Agent> agent_;
+  std::optional<IncarnationWrite> incarnation_write_;
   AddressProber prober_;
   TimePoint next_address_check_time_;
   std::optional<TimePoint> boot_warning_time_;

@@ -17,15 +17,23 @@ class OverloadDetector {
   // If the kernel does not measure that, any lateness counts.
   void record_status(Duration lateness, std::optional<Duration> run_queue_wait,
                      const MessengerMetrics& metrics, TimePoint now) {
-    const bool has_waited =
-        !run_queue_wait ||
-        *run_queue_wait - std::exchange(run_queue_wait_, *run_queue_wait) >= kMinLateness / 2;
+    const Duration wait =
+        run_queue_wait ? *run_queue_wait - std::exchange(run_queue_wait_, *run_queue_wait) : Duration();
+    const bool has_waited = !run_queue_wait || wait >= kMinLateness / 2;
     const bool was_paused = std::exchange(last_pause_end_, metrics.last_pause_end) != metrics.last_pause_end;
     const bool was_late = lateness >= kMinLateness || was_paused;
     const bool had_shortage =
         std::exchange(last_cpu_shortage_end_, metrics.last_cpu_shortage_end) != metrics.last_cpu_shortage_end;
-    if (was_late && has_waited) add_time(late_times_, now);
-    if ((was_late && has_waited) || had_shortage) add_time(shortage_times_, now);
+    if (!was_late || !has_waited) {
+      if (had_shortage) add_time(shortage_times_, now);
+      return;
+    }
+    // Each second of a long wait counts, because the window has no room for three such waits.
+    const std::int64_t count = std::min(lateness, wait) / std::chrono::seconds(1) + 1;
+    for (std::int64_t index = 0; index < std::min(count, std::ssize(late_times_)); ++index) {
+      add_time(late_times_, now);
+      add_time(shortage_times_, now);
+    }
   }
   // Its sessions may be slow.
   [[nodiscard]] bool is_overloaded(TimePoint now) const { return is_frequent(shortage_times_, now); }

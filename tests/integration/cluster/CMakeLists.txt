@@ -7,3 +7,7 @@ seqlink_add_test(cluster_member_test LABEL integration PROCESSORS 2
   SOURCES administration_test.cc client_test.cc member_test.cc rebind_test.cc
   LIBRARIES seqlink::cluster seqlink::test_cluster seqlink::transport nlohmann_json::nlohmann_json)
 add_dependencies(cluster_member_test seqlink_cli seqlink-load seqlink-monitor)
+# It replaces fsync for its whole process.
+seqlink_add_test(cluster_incarnation_test LABEL integration PROCESSORS 2 SOURCES incarnation_test.cc
+  LIBRARIES seqlink::cluster seqlink::test_cluster)
+add_dependencies(cluster_incarnation_test seqlink_cli seqlink-load seqlink-monitor)

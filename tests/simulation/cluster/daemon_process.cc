@@ -230,7 +230,7 @@ void DaemonProcess::rebind_listener() {
   agent_.set_address(get_address(), get_local_time());
 }
 
-Result<Incarnation> DaemonProcess::advance_incarnation(Incarnation floor) {
+Result<Incarnation> DaemonProcess::advance_incarnation(Incarnation floor, bool /*is_for_boot*/) {
   is_joined_ = false;
   for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) reset_session(peer_index);
   if (slot_.full_disk_count > 0) return make_error(ErrorCode::io_error, "the disk is full");

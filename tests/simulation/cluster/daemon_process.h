@@ -154,7 +154,7 @@ class DaemonProcess final : public AgentHost {
   void set_closely_observed(const std::string& name, bool is_observed) override;
   void update_peer(const std::string& name, const PeerInfo& info) override;
   void mark_joined() override;
-  Result<Incarnation> advance_incarnation(Incarnation floor) override;
+  Result<Incarnation> advance_incarnation(Incarnation floor, bool is_for_boot) override;
   [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override { return run_queue_wait_; }
   void report_map_changes(const MapChanges& /*changes*/) override {}
   void report_state(MemberState /*state*/) override {}

@@ -64,7 +64,7 @@ class Process : public AgentHost {
   void set_closely_observed(const std::string& /*name*/, bool /*is_observed*/) override {}
   void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}
   void mark_joined() override {}
-  Result<Incarnation> advance_incarnation(Incarnation floor) override {
+  Result<Incarnation> advance_incarnation(Incarnation floor, bool /*is_for_boot*/) override {
     if (is_disk_full) return make_error(ErrorCode::io_error, "the disk is full");
     return incarnation_ = std::max(incarnation_, floor).get_next();
   }

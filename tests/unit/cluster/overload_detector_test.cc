@@ -38,5 +38,12 @@ TEST(OverloadDetectorTest, LateStatusesAreOverloadUnlessTheThreadIsKnownNotToHav
   EXPECT_TRUE(unmeasured.is_overloaded(now));
 }
 
+TEST(OverloadDetectorTest, OneWaitOfSeveralSecondsForACpuIsStarvation) {
+  OverloadDetector detector;
+  const TimePoint now = TimePoint() + 1h;
+  detector.record_status(10s, 10s, {}, now);
+  EXPECT_TRUE(detector.is_starved(now));
+}
+
 }  // namespace
 }  // namespace seqlink::cluster
