@@ -14,3 +14,4 @@ Applying only durable entries was rejected without a run: a leader with a slow d
 **Test.** `DiskRecoveryTest.BackupFailsIfTheLogLacksAppliedEntries`. In the original script, all three backups fail.
 
 **Cost.** Such a monitor must rejoin before its backup. After a power loss, `LAST_BATCH` is only a lower bound, so the disk may not show that entries are missing.
+`BackupKnownIssueTest.PowerLossHidesAppliedEntriesThatTheLogLacks` shows that case, which is open.

@@ -1,4 +1,5 @@
 // What a start and a backup make of lost writes and interrupted replays, on real files.
+#include <gtest/gtest-spi.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -253,6 +254,18 @@ TEST_F(DiskRecoveryTest, StoreOpensAlthoughTheTestsForIncrementalWritebackFail) 
       EXPECT_TRUE(Volume::open(*disk, kOwner, OpenMode::read_write)) << call_number;
     }).join();
   }
+}
+
+using BackupKnownIssueTest = DiskRecoveryTest;
+
+TEST_F(BackupKnownIssueTest, PowerLossHidesAppliedEntriesThatTheLogLacks) {
+  write_log_through(3, 3);
+  apply_through(5);
+  std::ofstream(directory / "db-2/LAST_BATCH") << "torn";
+  const Result<std::uint64_t> backup_index = take_backup();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!backup_index || *backup_index == 5)
+                              << "the backup lacks applied entries",
+                          "the backup lacks applied entries");
 }
 
 TEST(IdleLogTest, DiskProbeRepeatsTheLastWrite) {
