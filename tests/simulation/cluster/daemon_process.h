@@ -35,6 +35,7 @@ struct DaemonSlot {
   Duration reopen_delay{};
   Duration status_delay{};               // Of its messages to the monitors.
   bool is_wrong_address_in_use = false;  // Another name answers there, and dials do not time out.
+  bool has_port_proxy = false;           // It accepts and closes each dial while no process listens.
   // Each counts overlapping faults.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
   int mute_listener_count = 0;  // Its listeners accept, and never answer.

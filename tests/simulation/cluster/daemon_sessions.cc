@@ -173,11 +173,11 @@ void DaemonProcess::dial_peer(std::size_t peer_index) {
   const bool has_power = !slot.processes.empty() &&
                          (slot.processes.back()->is_alive_ || slot.processes.back()->has_closed_sockets_);
   peer.has_met_other_name = has_other_name_at_address(peer_index);
-  const bool is_refused =
-      peer.remote == nullptr &&
-      (peer.has_met_other_name ||
-       environment_.has_fault(PathFault::rejected_dials, slot_.machine, slot.machine) ||
-       (can_reach_address(peer_index) && has_power && !has_listener(peer_index, peer.port)));
+  const bool is_refused = peer.remote == nullptr &&
+                          (peer.has_met_other_name ||
+                           environment_.has_fault(PathFault::rejected_dials, slot_.machine, slot.machine) ||
+                           (can_reach_address(peer_index) && has_power && !slot.has_port_proxy &&
+                            !has_listener(peer_index, peer.port)));
   if (!std::exchange(peer.is_dial_refused, is_refused) && is_refused)
     agent_.handle_refused_dial(slot.name, peer.incarnation, get_local_time());
   if (!can_reach_address(peer_index) || slot.mute_listener_count > 0) return;

@@ -1,4 +1,6 @@
 // Faults under which reports or sessions are missing, which is no evidence for or against a daemon.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/scenario_fixture.h"
 
 namespace seqlink::cluster::simulation {
@@ -153,6 +155,27 @@ TEST_P(ClusterScenarioTest, FaultsShowAlthoughTheApplicationClosesSessionsAfterA
     ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
   }
 }
+
+class ClusterKnownIssueTest : public ClusterScenarioTest {
+ protected:
+  void expect_prompt_mark_down_after_crash() {
+    world->kill_daemon(0);
+    EXPECT_TRUE(wait_until_state(0, DaemonState::down, 100ms + 1s)) << "a crashed daemon is up after 1 s";
+  }
+};
+
+TEST_P(ClusterKnownIssueTest, CrashBehindAPortProxyIsDetectedWithinASecond) {
+  start_cluster();
+  world->get_slot(0).has_port_proxy = true;
+  EXPECT_NONFATAL_FAILURE(expect_prompt_mark_down_after_crash(), "a crashed daemon is up after 1 s");
+}
+
+TEST_P(ClusterKnownIssueTest, CrashOfADaemonWithoutPeersIsDetectedWithinASecond) {
+  start_cluster({.peer_percent = 0});
+  EXPECT_NONFATAL_FAILURE(expect_prompt_mark_down_after_crash(), "a crashed daemon is up after 1 s");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ClusterKnownIssueTest, testing::Values(1));
 
 }  // namespace
 }  // namespace seqlink::cluster::simulation
