@@ -1,0 +1,17 @@
+# A close behind a backlog never reached the peer
+
+**Found by** the tester of sessions, a model.
+
+**Symptom.** 58 of 60 sessions had no `on_reset` at the server after 30 s.
+
+**Cause.** Closing the socket discarded the unsent bytes, with the `CLOSE`. Later input made the kernel discard the rest.
+
+**Fix.** `ClosingConnections` sends the rest and a FIN, and discards input until the peer closes. `shutdown` waits for that while bytes move. The script now has 0 of 20.
+
+**Failed attempt.** The first version gave up after `handshake_timeout` without progress. Another tester of sessions, a model, lost the `CLOSE` with a pause of 8 s. The limit is now 40 s.
+
+**Tests.** `CloseBehindBacklogTest` and `CompletionTest.CloseBehindABacklogOutlastsAStallOfMoreThanHandshakeTimeout`.
+
+**Cost.** `shutdown` takes a round trip longer, 100 ms beside a paused peer, and 1 s beside one that takes no bytes.
+
+**What remains.** That last peer misses the `CLOSE` of a `shutdown`. No bounded wait covers every pause.

@@ -1,0 +1,18 @@
+# A paced replay over a shallow queue lost connections
+
+**Found by** the author of the [paced replay](replay-pacing.md), a model.
+
+**Symptom.** 4 of 96 seeds of `ReplayLossTest` replaced a connection.
+
+**Cause.** The window lost packets often enough that one record was dropped several times in a row.
+
+**Fix.** Both earlier candidates are applied: growth of 1/128, and halving at a batch's second retransmission. The [window's minimum](bug-115-pacing-on-lossy-path.md) bounds what they cost on a lossy link.
+
+| 96 seeds with each of the two drop rules | Failed runs | Of those, over the test's drop count | Replaced a connection |
+| --- | --- | --- | --- |
+| Growth of 1/128 | 4 | Not separated | At least 1 |
+| Both | 4 | 3 | 1 |
+
+**Test.** `ReplaySchedulerTest.SecondRetransmissionOfABatchHalvesTheWindow`. `ReplayLossTest` still runs three seeds.
+
+**What remains.** Seed 90 of `queue_is_overfull` replaced a connection just after its backlog had drained. The cause was not found. In seed 47, 3,072 of 3,260 drops were in the first 2 s, during the handshakes.
