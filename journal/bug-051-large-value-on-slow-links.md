@@ -2,10 +2,14 @@
 
 Found by the tester of the store's leads, a model. One value of 8 MiB on links of 10 Mbit/s never committed in 120 s, with 13 or 14 new terms.
 
-There were two causes. Heartbeats waited behind unsent socket data, which is a matter of the links. And each leader resigned as slow: its probes waited
+There were two causes. Heartbeats waited about a second behind the value, in the socket and the link's queue. And each leader resigned as slow: its probes waited
 behind the value, while it counted as busy only by applied bytes, of which there were none.
 
 An interval without a commit, in which more than 64 KiB wait for one, now counts as busy, and its round trips are discarded. A leader with a slow link whose
 commits continue still resigns. Counting every sent byte was rejected on paper, because the busy limit of 4 MiB a second is above such a link's rate.
 
-Test: `SlowLeaderScenarioTest.LeaderStaysWhileItsLinkSendsALargeValue`. A leader whose link needs over a second for each entry is no longer replaced during such a load.
+That alone left 13 new terms. So a follower now counts 24 KiB of TCP progress within 300 ms, on its connection to the leader, as contact, and tells the leader with a
+`confirm` reply of round 0, which counts toward no quorum. A paused leader's kernel transfers data too, so this ends 3.6 s after the last round. With both changes, the value
+committed in 29 s with no new term (one run, at a load average above 100). Below 80 KiB/s for each follower, the rule does not apply.
+
+Tests: `ElectionTest.BulkTransferCountsAsContactForAFewSecondsAfterTheLastRound`, and `SlowLeaderScenarioTest.LeaderStaysWhileItsLinkSendsALargeValue`. A leader whose link needs over a second for each entry is no longer replaced during such a load.

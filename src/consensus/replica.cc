@@ -127,6 +127,17 @@ class RaftReplica final : public Replica {
     suspect_leader(peer, peer);
   }
 
+  void handle_leader_transfer(TimePoint now) override {
+    advance_time(now);
+    // The kernel of a paused leader transfers data too.
+    if (!leader_ || get_role() != Role::follower ||
+        state_.now >= leader_round_expiry_time_ + 2 * state_.config.get_silence_timeout()) {
+      return;
+    }
+    leader_contact_time_ = state_.now;
+    answer_confirm(*leader_, {.run_id = leader_run_id_});
+  }
+
   void handle_write_completed(TimePoint now) override {
     advance_time(now);
     const bool was_writing_vote = is_writing_vote();

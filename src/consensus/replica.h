@@ -141,6 +141,9 @@ class Replica {
   // The connection to `peer` closed. If it is the leader, an election starts without election_timeout.
   // A false report is harmless: the pre-vote fails while a majority still hears the leader.
   virtual void handle_disconnect(MonitorId peer, TimePoint now) = 0;
+  // The connection to the leader is carrying bulk data, behind which its messages may wait. That counts as
+  // contact on both sides, for a few seconds after the leader's last round.
+  virtual void handle_leader_transfer(TimePoint now) = 0;
   virtual void handle_write_completed(TimePoint now) = 0;
   virtual void handle_applied(LogIndex index) = 0;
   // No crash can take the store below `index` once a later LogWrite is durable. Permits trimming up to it.

@@ -59,6 +59,14 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void handle_monitor_reset(const std::string& monitor_name);
   void handle_client_message(const std::string& client_name, const Message& message,
                              const ClientKeys& client_keys = {});
+  // See Replica::handle_leader_transfer.
+  void handle_leader_transfer() { replica_->handle_leader_transfer(environment_.get_time()); }
+  // "" unless this node follows a leader.
+  [[nodiscard]] std::string get_followed_leader() const {
+    return handled_status_.leader && !is_leader() && !is_stopped()
+               ? directory_->get_name(*handled_status_.leader)
+               : "";
+  }
   void handle_client_reset(const std::string& client_name);
   void set_configured_addresses(const MemberDirectory::Addresses& addresses) {
     directory_->set_configured_addresses(addresses);

@@ -25,6 +25,12 @@ namespace {
 
 constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(750);
 constexpr Duration kMaxReconnectDelay = std::chrono::seconds(16);
+// A voter that the quorum does not need leaves another process of its name this long to recover.
+constexpr Duration kSuccessorTimeout = std::chrono::seconds(30);
+// A transfer is bulk if it exceeds a padded probe in each direction.
+constexpr std::uint64_t kBulkBytes = 24 << 10;
+constexpr auto kBulkWindow = std::chrono::milliseconds(300);
+constexpr auto kTransferPollInterval = std::chrono::milliseconds(50);
 constexpr auto kTickInterval = std::chrono::milliseconds(10);
 constexpr std::array<const char*, kLaneCount> kLaneNames = {
     "monitor-log",     "monitor-apply", "monitor-read",  "monitor-read",   "monitor-read",
@@ -48,6 +54,14 @@ struct ClientBatch {
 };
 // All events of a session run on one thread, which serves only one server.
 thread_local ClientBatch client_batch;
+
+// Another process has connected under this monitor's name.
+struct Supersession {
+  Incarnation incarnation;
+  std::string cause;
+  std::optional<consensus::Generation> generation;  // The own one, if it is confirmed.
+  TimePoint deadline;
+};
 
 class MessengerServer final : public Server, Environment {
  public:
@@ -259,16 +273,26 @@ class MessengerServer final : public Server, Environment {
     const consensus::ReplicaStatus status = node_->get_replica().get_status();
     const bool is_confirmed = status.role != consensus::Role::recovering || status.copy_provider;
     reconnect_delay_ = is_confirmed ? kMinReconnectDelay : std::min(4 * reconnect_delay_, kMaxReconnectDelay);
-    SEQLINK_LOG(warning, "{}; reconnecting in {} s, unless it has replaced this one", cause,
+    SEQLINK_LOG(warning, "{}; reconnecting in {} s or later, unless it has replaced this one", cause,
                 std::chrono::duration<double>(reconnect_delay_).count());
-    const auto reconnect =
-        [=, this, generation = node_->get_replica().get_metadata().generation]() -> Result<Incarnation> {
-      if (is_confirmed && has_confirmed_successor(config_, generation))
-        return make_error(ErrorCode::session_reset, cause);
-      return messenger_->advance_incarnation(incarnation);
+    std::optional<consensus::Generation> generation;
+    if (is_confirmed) generation = node_->get_replica().get_metadata().generation;
+    schedule_reconnect({incarnation, cause, generation, Clock::now() + kSuccessorTimeout});
+  }
+
+  void schedule_reconnect(const Supersession& supersession) {
+    // Returns whether the messenger has reconnected.
+    const auto reconnect = [=, this, membership = node_->get_replica().get_membership()]() -> Result<bool> {
+      const SuccessorState state = supersession.generation
+                                       ? check_successor(config_, *supersession.generation, membership)
+                                       : SuccessorState::impossible;
+      if (state == SuccessorState::confirmed) return make_error(ErrorCode::session_reset, supersession.cause);
+      if (state == SuccessorState::possible && Clock::now() < supersession.deadline) return false;
+      return messenger_->advance_incarnation(supersession.incarnation).map([](Incarnation) { return true; });
     };
-    const auto handle_result = [this](const Result<Incarnation>& result) {
-      if (!result) return report_failure(result.error());
+    const auto handle_result = [=, this](const Result<bool>& has_reconnected) {
+      if (!has_reconnected) return report_failure(has_reconnected.error());
+      if (!*has_reconnected) return schedule_reconnect(supersession);
       has_joined_ = false;
     };
     messenger_->schedule_task(Clock::now() + reconnect_delay_, [=, this] {
@@ -285,10 +309,25 @@ class MessengerServer final : public Server, Environment {
   void schedule_tick() {
     messenger_->schedule_task(Clock::now() + kTickInterval, [this] {
       run_node_input([&] {
+        poll_leader_transfer();
         node_->handle_tick();
         schedule_tick();
       });
     });
+  }
+
+  void poll_leader_transfer() {
+    const TimePoint now = Clock::now();
+    if (now < next_transfer_poll_time_) return;
+    next_transfer_poll_time_ = now + kTransferPollInterval;
+    const auto outbox = monitors_.find(node_->get_followed_leader());
+    if (outbox == monitors_.end()) return;
+    const std::uint64_t byte_count = outbox->second.get_session().get_status().transferred_bytes;
+    const bool is_expired = now - transfer_mark_time_ > kBulkWindow;
+    if (!is_expired && byte_count < transfer_mark_bytes_ + kBulkBytes) return;
+    if (!is_expired) node_->handle_leader_transfer();
+    transfer_mark_time_ = now;
+    transfer_mark_bytes_ = byte_count;
   }
 
   void enforce_revocations() {
@@ -488,6 +527,9 @@ class MessengerServer final : public Server, Environment {
   MemberAddresses members_;
   Duration reconnect_delay_ = kMinReconnectDelay;
   bool has_heard_monitor_ = false;
+  TimePoint next_transfer_poll_time_;
+  TimePoint transfer_mark_time_;
+  std::uint64_t transfer_mark_bytes_ = 0;
   bool has_replicated_members_ = false;
   std::map<std::string, LogRateLimiter> log_rate_limiters_;
   std::optional<Error> failure_;

@@ -4,7 +4,8 @@
 
 namespace seqlink::monitor {
 
-bool has_confirmed_successor(const ServerConfig& config, consensus::Generation generation) {
+SuccessorState check_successor(const ServerConfig& config, consensus::Generation generation,
+                               const consensus::Membership& membership) {
   using client::proto::Response;
   constexpr Duration kTimeout = std::chrono::milliseconds(500);
   // The credentials may have been renewed since the start. Without a path, the client saves no directory.
@@ -12,7 +13,7 @@ bool has_confirmed_successor(const ServerConfig& config, consensus::Generation g
   process.path.clear();
   process.messenger.data_directory.clear();
   const auto router = client::RequestRouter::create(process, {});
-  if (!router) return false;
+  if (!router) return SuccessorState::impossible;
   client::proto::Request request;
   request.mutable_get_status();
   std::vector<std::future<Result<Response>>> responses;
@@ -21,13 +22,20 @@ bool has_confirmed_successor(const ServerConfig& config, consensus::Generation g
     responses.push_back(client::start_call<Response>(
         [&](auto done) { (*router)->send_to_monitor(monitor.first, request, kTimeout, std::move(done)); }));
   }
-  return std::ranges::any_of(responses, [&](std::future<Result<Response>>& future) {
+  std::set<consensus::MonitorId> voting_ids;
+  for (std::future<Result<Response>>& future : responses) {
     const Result<Response> response = future.get();
-    if (!response) return false;
-    const auto& generations = response->status().confirmed_generations();
-    const auto found = generations.find(consensus::get_monitor_id(config.node.name));
-    return found != generations.end() && found->second > generation.value;
-  });
+    if (!response) continue;
+    const client::proto::MonitorStatus& status = response->status();
+    const auto found = status.confirmed_generations().find(consensus::get_monitor_id(config.node.name));
+    if (found != status.confirmed_generations().end() && found->second > generation.value)
+      return SuccessorState::confirmed;
+    if (!status.leader_name().empty() && status.wait_reason().empty())
+      voting_ids.insert(consensus::get_monitor_id(status.name()));
+  }
+  return membership.has_majority([&](consensus::MonitorId id) { return voting_ids.contains(id); })
+             ? SuccessorState::possible
+             : SuccessorState::impossible;
 }
 
 }  // namespace seqlink::monitor

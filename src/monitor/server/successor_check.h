@@ -5,9 +5,14 @@
 
 namespace seqlink::monitor {
 
-// Whether one of them reports a confirmed generation of this name above `generation`. False also if none
-// answers. Unlike a session under the monitor's own name, this supersedes no process. Blocks for about half a
-// second.
-[[nodiscard]] bool has_confirmed_successor(const ServerConfig& config, consensus::Generation generation);
+enum class SuccessorState {
+  confirmed,  // A monitor reports a confirmed generation of this name above the own one.
+  possible,  // The others are a working majority, so another process can recover, and this one is not needed.
+  impossible,
+};
+
+// Unlike a session under the monitor's own name, this supersedes no process. Blocks for about half a second.
+[[nodiscard]] SuccessorState check_successor(const ServerConfig& config, consensus::Generation generation,
+                                             const consensus::Membership& membership);
 
 }  // namespace seqlink::monitor

@@ -1,4 +1,5 @@
 // The client's timeouts and callbacks, against a mock of the leader.
+#include <future>
 #include <thread>
 
 #include "client/monitor_link.h"
@@ -151,8 +152,12 @@ TEST_F(RequestRouterTest, ReadFailsIfAMonitorThatWasVerifiedEarlierLacksASeenWri
   ASSERT_TRUE(client->get_value("key"));
   leader_number = 1;
   ASSERT_TRUE(client->put_value("key", "value"));
+  // The read waits for the answer to a probe that preceded the write.
+  leader_number = 2;
+  auto read = std::async(std::launch::async, [&] { return client->get_value("key"); });
+  std::this_thread::sleep_for(200ms);
   leader_number = 0;
-  const Result<GetResult> result = client->get_value("key");
+  const Result<GetResult> result = read.get();
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::corrupt_data);
 }

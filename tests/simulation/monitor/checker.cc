@@ -192,10 +192,13 @@ bool Checker::is_permitted_given_up_position(MonitorId id, Position position) co
 void Checker::check_conflict(MonitorId id, const ReplicaStatus& status) {
   ++coverage.conflict_count;
   const Position committed = find_ancestor(status.last_position, status.commit_index);
+  const bool has_uncommitted_data =
+      status.uncommitted_bytes >
+      (status.last_position.index.value - status.commit_index.value) * consensus::kEntryOverheadBytes;
   const auto is_lacking = [&](const auto& item) {
     // Beyond its commit index, a monitor cannot know which of its entries were confirmed.
     const bool has_discarded_suffix =
-        get_history_id(item.first) > get_history_id(status.last_position.term) &&
+        has_uncommitted_data && get_history_id(item.first) > get_history_id(status.last_position.term) &&
         status.last_position > item.second.parent;
     return has_discarded_suffix ||
            (item.first > committed.term && !contains_position(item.second.parent, committed));

@@ -80,6 +80,7 @@ TEST_F(ForcedRecoveryScenarioTest, MonitorsOfOneCommandStartOneHistory) {
   start_cluster();
   confirm_write_on_bare_majority();
   cluster->checker.allow_loss();
+  for (const MonitorId id : ids) cluster->reboot_machine(id);
   const consensus::RecoveryCommand command = cluster->plan_recovery(start_remaining_majority());
   std::set<std::uint64_t> history_ids;
   for (const MonitorId id : command.monitors) {

@@ -153,6 +153,23 @@ TEST_F(ElectionTest, LeadersRoundsCountAsContactWhileALargeEntryArrives) {
   EXPECT_EQ(get_status().leader, 1);
 }
 
+TEST_F(ElectionTest, BulkTransferCountsAsContactForAFewSecondsAfterTheLastRound) {
+  start_follower();
+  receive_append(1, 1, {});
+  receive_message(1, {.type = MessageType::confirm});
+  const auto transfer_for = [this](Duration duration) {
+    for (const TimePoint end = now + duration; now < end;) {
+      replica->handle_leader_transfer(now);
+      advance_time(100ms);
+    }
+  };
+  transfer_for(3s);
+  EXPECT_EQ(get_status().leader, 1);
+  EXPECT_EQ(list_sent(1, MessageType::confirm_reply).size(), 31);
+  transfer_for(2s);
+  EXPECT_EQ(get_status().leader, std::nullopt);
+}
+
 TEST_F(ElectionTest, NamedSuccessorOfAResigningLeaderStartsFirst) {
   start_follower();
   receive_append(1, 1, {});
