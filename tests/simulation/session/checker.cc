@@ -133,6 +133,7 @@ void Checker::check_committed(const std::string& name, Incarnation incarnation) 
 }
 
 void Checker::record_retirement(LinkRecord& link, Incarnation incarnation) {
+  if (incarnation > link.retired_incarnation) link.retirement_learned_at = scheduler_.get_time();
   link.retired_incarnation = std::max(link.retired_incarnation, incarnation);
   retired_incarnations_[link.peer_name] = std::max(retired_incarnations_[link.peer_name], incarnation);
 }
@@ -272,8 +273,10 @@ void Checker::check_reset_cause(const SessionRecord& session) {
                   get_highest_incarnation(session.link->peer_name) > session.peer_incarnation;
       break;
     case ResetReason::peer_retired:
-      has_cause = session.peer_incarnation.value != 0 &&
-                  session.link->retired_incarnation >= session.peer_incarnation;
+      // A session that has not opened ends only by a retirement that its process learns of during its life.
+      has_cause = session.peer_incarnation.value != 0
+                      ? session.link->retired_incarnation >= session.peer_incarnation
+                      : session.link->retirement_learned_at >= session.created_at;
       break;
     case ResetReason::peer_closed:
       // A client cannot tell a dropped record from another process that has no record of it.

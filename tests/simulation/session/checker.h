@@ -35,6 +35,7 @@ struct LinkRecord {
   TimePoint first_session_at = TimePoint::max();
   Identity delivered_identity;
   Incarnation retired_incarnation;
+  TimePoint retirement_learned_at = TimePoint::min();
   std::array<std::size_t, kChannelCount> queued_bytes{};
 };
 
