@@ -85,7 +85,7 @@ Under overload idle daemons are still not probed, for the cost measured above.
 - `overload --seed 1` measured 9.25 MB in an inbox of 8.39.
 - Session seed 765710 evicted a client without cause.
 
-A next attempt needs those three as tests. Counting a shared payload once would also remove the first limit below.
+[Backlogs](backlogs.md) has what replaced it, without a transfer. Counting a shared payload once would also remove the first limit below.
 
 ## Limits
 

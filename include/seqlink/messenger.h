@@ -142,6 +142,10 @@ class Session {
 // - The handler of a message can still defer on a higher channel, which stops the dispatch of all lower ones.
 // - Any other deferral on a dispatch thread, such as in a task, gets resource_exhausted.
 // - Any other thread waits, and gets timed_out after `max_wait`. It should hold no lock that a handler needs.
+//
+// Such a thread also waits while its target has deferred 3/8 of the limit on that channel. If that peer is
+// too slow to take those in 8 s, the reply to its call can get unavailable; reject the call then. So does
+// every deferral once stuck peers hold 15/16 of the limit.
 class DeliveryContext {
  public:
   // Sends `message` now, or keeps it until `target` has space. Meanwhile, the received message stays
@@ -156,7 +160,9 @@ class DeliveryContext {
   // `timeout` includes the deferral. A call that is still deferred is withdrawn by unavailable, by its
   // timeout, by cancel, and by the reset of the session that carried the received message (cancelled). Once
   // `target` is stuck, it no longer pauses the received message's channel. Memory also counts as short if
-  // 1/32 of the limit is deferred on that channel of `target`.
+  // 1/32 of the limit is deferred on that channel of `target`. An accepted call ends early with
+  // outcome_unknown if `target` is paused, unreachable or stalled for 10 s, while senders wait for the inbox
+  // that holds the received message.
   [[nodiscard]] CallHandle call_or_defer(const Session& target, const Message& request, Duration timeout,
                                          CallCallback callback, Duration max_wait = kDefaultMaxWait) const;
 
@@ -226,8 +232,8 @@ class Delivery : public DeliveryContext {
   Message message;
 };
 
-// The reply to a call, or an error. After timed_out, cancelled or session_reset, the peer may still execute
-// the request, unless is_never_sent(). It exists only during its callback.
+// The reply to a call, or an error. After timed_out, cancelled, outcome_unknown or session_reset, the peer
+// may still execute the request, unless is_never_sent(). It exists only during its callback.
 class CallResult : public Expected<Delivery, ErrorCode> {
  public:
   using Expected::Expected;

@@ -69,17 +69,12 @@ Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, P
   if (!is_refusal(result.error())) return tl::unexpected(result.error());
   // The holds begin first, because the dispatch thread may end them as soon as the message is queued.
   const session::DeferralHolds holds{std::make_shared<PauseHold>(source),
-                                     ConfirmationHold::create(source, shared_from_this()),
-                                     source.get_source(), source.handle.get() == this};
-  Duration stall_time{};
+                                     ConfirmationHold::create(source, shared_from_this())};
   const auto deferral = link->retry_until_writable(*this, make_deadline(max_wait), [&](session::Peer& peer) {
-    stall_time = peer.get_stall_time(*this, message.channel);
     return peer.send_or_defer(*this, message, holds, get_overdraft_of_thread(message.channel));
   });
-  if (!deferral) return deferral;
-  extend_gate_closure(*this);
-  if (!holds.is_for_source_session) exempt_source(source, stall_time);
-  return {};
+  if (deferral) extend_gate_closure(*this);
+  return deferral;
 }
 
 CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCallback callback,

@@ -14,8 +14,6 @@ namespace seqlink::session {
 struct DeferralHolds {
   std::shared_ptr<void> pause;         // Of that message's channel.
   std::shared_ptr<void> confirmation;  // Delays that message's release.
-  std::weak_ptr<const MessageSource> source;
-  bool is_for_source_session = false;  // The deferred message goes to the sender of that message.
 };
 
 // How far a deferred message may take the send queues beyond their limit. Only a thread that cannot wait
@@ -41,7 +39,6 @@ struct DeferredQueue {
   std::list<DeferredMessage> messages;
   std::size_t call_count = 0;         // Calls that are not withdrawn.
   std::uint64_t unpaused_ticket = 0;  // The newest message when the peer was last found stalled.
-  SourceInboxes source_inboxes;       // Of the messages that are not calls.
   std::vector<CallId> overdue_calls;  // Their deadline passed while a withdrawn call was first.
   std::uint64_t refusal_ticket = 0;   // The newest message when this queue refused a sender, or 0.
   bool is_senders_turn = false;       // The messages up to that one have been accepted.

@@ -59,9 +59,9 @@ void MemoryAccount::add_stalled_bytes(std::size_t bytes) {
   budget_.serve_waiters();
 }
 
-void MemoryAccount::add_deferred_bytes(std::size_t bytes) {
+void MemoryAccount::add_deferred_bytes(std::size_t bytes, bool is_call_reply) {
   budget_.add_used_bytes(bytes);
-  set_backlog(backlog_.bytes + bytes, backlog_.state);
+  set_backlog(backlog_.bytes + bytes, backlog_.state, is_call_reply);
 }
 
 void MemoryAccount::remove_deferred_bytes(std::size_t bytes) {
@@ -80,10 +80,10 @@ bool MemoryAccount::is_backlog_full(std::size_t bytes) const {
          (backlog_.state != Backlog::State::draining && budget_.is_full());
 }
 
-void MemoryAccount::set_backlog(std::size_t bytes, Backlog::State state) {
+void MemoryAccount::set_backlog(std::size_t bytes, Backlog::State state, bool adds_call_reply) {
   const std::size_t hysteresis_bytes = backlog_.is_oversized ? budget_.limit_bytes_ / 64 : 0;
   const bool may_be_oversized =
-      bytes > backlog_.bytes ? backlog_.bytes > 0 : backlog_.is_oversized && bytes > 0;
+      (adds_call_reply && backlog_.bytes > 0) || (backlog_.is_oversized && bytes > 0);
   const Backlog backlog{
       bytes, state,
       may_be_oversized && budget_.is_short() && bytes + hysteresis_bytes > budget_.get_max_backlog_bytes()};
@@ -263,7 +263,7 @@ void MemoryAccount::dismiss_waiters() {
 void MemoryAccount::handle_tick(const PeerLiveness& peer, bool is_blocked, bool may_exempt, Duration elapsed,
                                 TimePoint now) {
   is_peer_silent_ = !peer.is_responsive() && (peer.is_connected() || stall_time_ >= kStuckTimeout);
-  const bool is_idle = !is_blocked && !is_borrowing() && !(is_awaited_ && used_bytes_ > 0);
+  const bool is_idle = !is_blocked && !is_borrowing();
   if (is_idle) {
     record_progress();
   } else if (!std::exchange(has_progress_, false)) {

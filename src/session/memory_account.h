@@ -29,8 +29,9 @@ class MemoryAccount {
   void add_stalled_bytes(std::size_t bytes);
   // No message is on its way to the unused capacity. Takes effect with the next change of the capacity.
   void clear_needed_bytes() { needed_bytes_ = used_bytes_; }
-  // Deferred messages count toward the budget, and need no capacity.
-  void add_deferred_bytes(std::size_t bytes);
+  // Deferred messages count toward the budget, and need no capacity. Only the replies to calls can make a
+  // backlog oversized: a forward pauses the source that adds to it, so it need not stop other sessions.
+  void add_deferred_bytes(std::size_t bytes, bool is_call_reply = false);
   void remove_deferred_bytes(std::size_t bytes);
   // Whether another deferred message of `bytes` would take memory that the other sessions need.
   [[nodiscard]] bool is_backlog_full(std::size_t bytes) const;
@@ -69,8 +70,6 @@ class MemoryAccount {
                    TimePoint now);
   // For an inbox, at each tick: a sender that is ready waits for `bytes`, or none does if that is 0.
   void update_blocked(std::size_t bytes);
-  // For a send queue, at each tick: requests wait for these messages, so even small ones can stall.
-  void set_awaited(bool is_awaited) { is_awaited_ = is_awaited; }
   // Times the messages for the DelayLimiter. Called soon after the used bytes change.
   void sample_delay(TimePoint now) {
     if (sample_.is_running() ? sample_.is_complete() : is_borrowing()) update_sample(now);
@@ -129,7 +128,7 @@ class MemoryAccount {
   // The window for credit that no message needs yet.
   [[nodiscard]] std::size_t get_credit_window() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   void set_activity(Activity activity);
-  void set_backlog(std::size_t bytes, Backlog::State state);
+  void set_backlog(std::size_t bytes, Backlog::State state, bool adds_call_reply = false);
   void update_backlog_state(const PeerLiveness& peer, Duration elapsed);
   void end_stall();
   void update_sample(TimePoint now);
@@ -145,7 +144,6 @@ class MemoryAccount {
   bool is_waiting_ = false;
   bool is_blocked_ = false;  // It counts in the budget's InboxPressure.
   bool had_waiting_sender_ = false;
-  bool is_awaited_ = false;
   bool is_flushing_backlog_ = false;
   bool is_closed_ = false;
   Duration stall_time_{};

@@ -1,4 +1,4 @@
-// What the session of a call or of a deferred message knows of its source, the received message for which it
+// What the session of a call knows of its source, the received message for which it
 // was sent. The source's inbox can be that of another peer group or messenger, so these types are shared.
 #pragma once
 
@@ -26,14 +26,13 @@ struct MessageSource {
   return source && source->inbox->blocked_count > 0;
 }
 
-// The inboxes that may hold the sources of one channel's messages.
+// The inboxes that may hold the sources of one session's calls.
 class SourceInboxes {
  public:
   void add_source(const std::weak_ptr<const MessageSource>& weak_source) {
     const auto source = weak_source.lock();
     if (source && std::ranges::count(inboxes_, source->inbox) == 0) inboxes_.push_back(source->inbox);
   }
-  void clear_inboxes() { inboxes_.clear(); }
 
   [[nodiscard]] bool is_under_pressure() const {
     return std::ranges::any_of(inboxes_, [](const auto& inbox) { return inbox->is_under_pressure.load(); });

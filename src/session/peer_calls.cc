@@ -41,20 +41,6 @@ bool is_deferred_call(const DeferredMessage& entry) {
   return is_request_tag(entry.message.call_tag) && !entry.is_withdrawn;
 }
 
-// A message that is not a call is delivered or returned like an accepted one, so its source can be confirmed.
-void release_blocking_sources(SessionState& session, DeferredQueue& queue) {
-  if (!queue.source_inboxes.is_blocked()) return;
-  queue.source_inboxes.clear_inboxes();
-  for (DeferredMessage& entry : queue.messages) {
-    if (is_request_tag(entry.message.call_tag) || !entry.holds.confirmation) continue;
-    if (is_blocking_inbox(entry.holds.source)) {
-      return_hold(session, entry.holds.confirmation);
-    } else {
-      queue.source_inboxes.add_source(entry.holds.source);
-    }
-  }
-}
-
 // Whether a deferral must fail, because it would stop other sessions for as long as a peer is slow or stuck.
 bool is_backlog_excessive(const SessionState& session, const Message& message, Overdraft overdraft,
                           const PeerSettings& settings) {
@@ -64,6 +50,8 @@ bool is_backlog_excessive(const SessionState& session, const Message& message, O
   if (backlog.state == Backlog::State::draining || !account.is_backlog_full(get_message_cost(message)))
     return false;
   if (backlog.state == Backlog::State::stuck) return true;
+  // A call can be rejected instead. The sender of any other message relies on being slowed.
+  if (!is_reply_tag(message.call_tag)) return false;
   // Under overload, many backlogs are slow, and none is the cause.
   if (backlog.bytes <= settings.send_budget->get_max_backlog_bytes() / 3 * 2) return false;
   if (overdraft != Overdraft::none) return true;
@@ -137,10 +125,8 @@ Expected<void, ErrorCode> Peer::send_or_defer(SessionState& session, const Messa
     session.deferrals->calls.emplace(get_call_id(message.call_tag), std::prev(queue.messages.end()));
     ++queue.call_count;
     if (is_excessive) withdraw_call(session, get_call_id(message.call_tag), ErrorCode::unavailable);
-  } else {
-    queue.source_inboxes.add_source(holds.source);
+    update_stuck_calls(session, message.channel);
   }
-  update_stuck_calls(session, message.channel);
   return {};
 }
 
@@ -234,7 +220,6 @@ void Peer::update_deferrals(TimePoint now) {
       queue.overdue_calls.clear();
     }
     update_stuck_calls(session, channel);
-    if (get_stall_time(session, channel) >= kStuckTimeout) release_blocking_sources(session, queue);
   }
   if (session.completions && session.completions->is_empty()) session.completions.reset();
   if (std::ranges::all_of(session.deferrals->queues, [](const DeferredQueue& queue) {
@@ -267,18 +252,17 @@ bool Peer::try_accept_deferred_messages(SessionState& session, Channel channel) 
   return true;
 }
 
-// The source's later messages may be for healthy peers, so a message for a stalled one does not keep them
-// paused. A reply does, because they would only add more replies.
+// The source's later requests may be for healthy peers, so a call for a stalled one does not keep them
+// paused. Any other message does: that pause is the only backpressure on its source.
 void Peer::update_stuck_calls(SessionState& session, Channel channel) {
   DeferredQueue& queue = session.deferrals->queues[channel];
-  if (queue.messages.empty()) return;
+  if (queue.call_count == 0) return;
   const Duration stall_time = get_stall_time(session, channel);
   if (stall_time < kProbeTimeout) return;
   auto entry = queue.messages.end();
   while (entry != queue.messages.begin() && std::prev(entry)->ticket > queue.unpaused_ticket) --entry;
   for (; entry != queue.messages.end(); ++entry) {
-    if (is_deferred_call(*entry) || !entry->holds.is_for_source_session)
-      return_hold(session, entry->holds.pause);
+    if (is_deferred_call(*entry)) return_hold(session, entry->holds.pause);
   }
   queue.unpaused_ticket = session.last_deferral_ticket;
   // Each call also holds its source, so a long queue is a shortage in the inboxes of the sources' sessions.

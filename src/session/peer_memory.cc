@@ -9,6 +9,8 @@ namespace {
 
 constexpr int kTicksPerCreditReturn = 8;
 constexpr Duration kRecentMessageInterval = std::chrono::seconds(2);
+// A peer that runs and takes its messages may only be slow to answer them, as with a group commit.
+constexpr Duration kUnconfirmedCallTimeout = std::chrono::seconds(10);
 // The stall that confirms an early eviction.
 constexpr Duration kEarlyStallTimeout = std::chrono::milliseconds(100);
 // A client whose deferred messages exceed this fraction of the send limit can be evicted early.
@@ -94,7 +96,7 @@ bool Peer::try_charge_deferred(SessionState& session, const Message& message, bo
     refused_deferral_channel_ = std::max(refused_deferral_channel_, message.channel);
     return false;
   }
-  account.add_deferred_bytes(get_message_cost(message));
+  account.add_deferred_bytes(get_message_cost(message), is_reply_tag(message.call_tag));
   return true;
 }
 
@@ -193,12 +195,13 @@ void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
   revoke_inbox_memory(now);
   sample_delays(now);
   for (ChannelState& channel : current_->channels) {
-    channel.sender.get_account().set_awaited(current_->calls.is_source_under_pressure(channel.index));
     channel.sender.handle_tick(liveness_, elapsed, now);
     channel.receiver.handle_tick(liveness_, elapsed, now);
     // An accepted request cannot be taken back. But the end of its call lets the application release the
     // source.
-    if (get_stall_time(*current_, channel.index) >= kStuckTimeout) {
+    const SendQuota& quota = channel.sender.get_quota();
+    if (std::max(liveness_.get_unanswered_time(), quota.get_paused_time()) >= kStuckTimeout ||
+        quota.get_stall_time() >= kUnconfirmedCallTimeout) {
       for (const CallId id : current_->calls.take_blocking_calls(channel.index)) {
         if (!withdraw_call(*current_, id, ErrorCode::unavailable))
           end_call(*current_, id, ErrorCode::outcome_unknown);

@@ -36,6 +36,7 @@ class SendQuota {
   }
   // A peer that has paused the channel may still receive messages, which the account takes for progress.
   [[nodiscard]] Duration get_stall_time() const { return std::max(account_.get_stall_time(), paused_time_); }
+  [[nodiscard]] Duration get_paused_time() const { return paused_time_; }
   // The first tick after the last confirmation.
   [[nodiscard]] TimePoint get_release_time(TimePoint now) const { return has_release_ ? now : released_at_; }
   [[nodiscard]] bool has_refusal() const { return max_refused_cost_ > 0; }

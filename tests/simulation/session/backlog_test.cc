@@ -216,6 +216,45 @@ TEST_F(BacklogKnownIssueTest, AdmissionShortensTheQueuesOfManySendersToOneReceiv
   simulation_->finish_run();
 }
 
+// No client stops. The primary's link drops what exceeds a short queue.
+TEST(CongestionKnownIssueTest, SaturatedLinkEvictsNoClient) {
+  constexpr std::size_t kClientCount = 100;
+  Simulation simulation(1, {.client_count = kClientCount,
+                            .limit_bytes = 4 << 20,
+                            .max_message_bytes = 16 << 10,
+                            .uplink_bytes_per_second = 1 << 20,
+                            .max_link_delay = 10ms,
+                            .send_interval = 1'000'000h,
+                            .payload_bytes = 16 << 10,
+                            .has_fixed_size = true,
+                            .has_calls = true});
+  for (Duration time{}; time < 10s; time += 100ms) {
+    for (std::size_t index = 0; index < kClientCount; ++index) {
+      Process& client = simulation.get_process(2 + index);
+      CallWorkload& calls = client.application.get_calls();
+      for (std::size_t count = calls.get_open_call_count(); count < 4; ++count)
+        calls.send_request(client.get_link("daemon.0"), 0);
+    }
+    simulation.run_for(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation.get_statistics().notices.count(ResetReason::evicted), 0U)
+                              << "a healthy client is evicted",
+                          "a healthy client is evicted");
+}
+
+TEST(AlignmentKnownIssueTest, InboxCountsThePaddingOfAnAlignedPayload) {
+  constexpr std::size_t kAlignmentBytes = 4096;
+  const std::vector<std::byte> payload(kAlignmentBytes + 4);
+  MemoryBudget inbox(MessengerConfig().inbox_limit_bytes, MessengerConfig().max_message_bytes);
+  ReceiveChannel receiver(inbox, 0);
+  std::ignore = receiver.take_position();
+  const wire::Data data{0, {1}, 0, 0, static_cast<std::uint32_t>(payload.size()), {}, payload};
+  ASSERT_TRUE(receiver.handle_data(data, kAlignmentBytes));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(inbox.get_used_bytes(), 2 * kAlignmentBytes)
+                              << "the padding is not counted",
+                          "the padding is not counted");
+}
+
 INSTANTIATE_TEST_SUITE_P(ReplicaCounts, ReadBacklogTest, testing::Values(0U, 1U));
 
 }  // namespace

@@ -52,7 +52,7 @@ void CallWorkload::start_call(SessionRecord& session, std::size_t payload_bytes,
   Message request =
       make_message(session, source ? kReplication : kClientRequest, payload_bytes, replica_count);
   CallCallback callback = CallToken{calls_.size()};
-  const DeferralHolds holds = source ? begin_holds(source, session) : DeferralHolds();
+  const DeferralHolds holds = source ? begin_holds(source) : DeferralHolds();
   Expected<CallId, ErrorCode> id;
   get_link(session).update_peer([&](Peer& peer) {
     id = peer.start_call(session, request, deadline, callback, source ? &holds : nullptr,
@@ -291,7 +291,7 @@ void CallWorkload::reject_request(const RequestPointer& request) {
 Expected<void, ErrorCode> CallWorkload::send_answer(const RequestPointer& request, const Message& message,
                                                     Overdraft overdraft) {
   SessionRecord& session = *request->session;
-  const DeferralHolds holds = begin_holds(request, session);
+  const DeferralHolds holds = begin_holds(request);
   Expected<void, ErrorCode> result;
   get_link(session).update_peer([&](Peer& peer) {
     result = peer.send_or_defer(session, message, holds, overdraft);
@@ -301,11 +301,10 @@ Expected<void, ErrorCode> CallWorkload::send_answer(const RequestPointer& reques
   return result;
 }
 
-DeferralHolds CallWorkload::begin_holds(const RequestPointer& request, const SessionRecord& target) {
+DeferralHolds CallWorkload::begin_holds(const RequestPointer& request) {
   ++request->deferral_count;
   process_.application.change_pause_count(*request->session, request->channel, 1);
-  return {std::make_shared<Hold>(Hold{request, true}), std::make_shared<Hold>(Hold{request, false}),
-          request->source, request->session == &target};
+  return {std::make_shared<Hold>(Hold{request, true}), std::make_shared<Hold>(Hold{request, false})};
 }
 
 void CallWorkload::end_unused_holds(const DeferralHolds& holds) {

@@ -102,7 +102,7 @@ class CallWorkload {
                                                       Overdraft overdraft);
   [[nodiscard]] Message make_message(const SessionRecord& session, Channel channel, std::size_t payload_bytes,
                                      std::uint32_t replica_count) const;
-  [[nodiscard]] DeferralHolds begin_holds(const RequestPointer& request, const SessionRecord& target);
+  [[nodiscard]] DeferralHolds begin_holds(const RequestPointer& request);
   void end_hold(const std::shared_ptr<void>& hold);
   void end_unused_holds(const DeferralHolds& holds);
   void confirm_request(Request& request, ReleasedBy released_by);

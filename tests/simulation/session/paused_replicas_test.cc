@@ -114,6 +114,19 @@ TEST_F(PausedReplicasTest, CallsOutlastAPauseWhileNoSenderWaitsForTheInbox) {
   EXPECT_EQ(simulation_->finish_run().rejected_calls, 0U);
 }
 
+TEST_F(PausedReplicasTest, CallsToAReplicaThatAnswersOnceASecondGetTheirReplies) {
+  start_cluster(/*paused_count=*/20, /*send_limit_factor=*/1);
+  get_primary().application.get_calls().forward_bytes = 0;
+  get_primary().application.get_calls().choose_replica = [this](const SessionRecord&) -> Link& {
+    return get_primary().get_link(simulation_->get_process(1).name);
+  };
+  simulation_->get_process(1).application.get_calls().worker_time = 1s;
+  for (std::size_t index = 0; index < options_.client_count; ++index) send_write(index);
+  simulation_->run_for(30s);
+  EXPECT_EQ(simulation_->get_statistics().rejected_calls, 0U);
+  simulation_->finish_run();
+}
+
 TEST_F(PausedReplicasTest, IdleReplicasThatPauseTogetherCostOneTimeout) {
   start_cluster(/*paused_count=*/20, /*send_limit_factor=*/8);
   for (std::size_t index = 1; index < options_.client_count; ++index) {

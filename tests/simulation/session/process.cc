@@ -478,9 +478,15 @@ void Process::record_stall(Link& link) {
   const SessionRecord* session = link.current_session;
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     const ChannelState* state = session != nullptr ? session->channels.find_channel(channel) : nullptr;
-    if (state != nullptr && inbox_budget.get_pressure()->blocked_count > 0 &&
-        now - std::max(link.first_session_at, session->streams[channel].confirmed_at) >= kMinStuckDuration)
-      link.blocked_inbox_at[channel] = now;
+    if (state != nullptr && inbox_budget.get_pressure()->blocked_count > 0) {
+      // A peer that answers and takes messages is stuck only after 10 s, less the rounding of its ticks.
+      const bool has_stopped = session->connection.state == ConnectionState::disconnected ||
+                               link.peer.get_status(*session, now).silence >= kMinStuckDuration ||
+                               (link.ready_channels >> channel & 1U) == 0;
+      if (now - std::max(link.first_session_at, session->streams[channel].confirmed_at) >=
+          (has_stopped ? kMinStuckDuration : 9s))
+        link.blocked_inbox_at[channel] = now;
+    }
     TimePoint& waiting_since = link.waiting_since[channel];
     if (state == nullptr || (state->sender.get_queued_count() == 0 && !state->sender.has_refusal())) {
       waiting_since = {};
@@ -640,6 +646,11 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
   }
   const auto entry = socket_links.find(socket.id);
   if (entry == socket_links.end()) return accept_connection(socket, frames);
+  for (wire::Bytes rest = frames; world.options.has_calls && !rest.empty();) {
+    const wire::Frame frame = wire::decode_frame(rest).value();
+    if (const auto* pong = std::get_if<wire::Pong>(&frame))
+      entry->second->ready_channels = pong->ready_channels;
+  }
   for (wire::Bytes rest = frames;
        socket.id == entry->second->peer.get_active_connection() && !rest.empty();) {
     if (std::holds_alternative<wire::Pong>(wire::decode_frame(rest).value()))

@@ -70,8 +70,9 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   std::vector<ConnectionId> connections;  // Those that are open on this side.
   // Since when each channel has had a queued or a refused message, or the default value.
   std::array<TimePoint, kChannelCount> waiting_since{};
-  // The last step at which each channel may have been stuck while a sender waited for the inbox.
+  // The last step at which each channel was stuck while a sender waited for the inbox.
   std::array<TimePoint, kChannelCount> blocked_inbox_at{};
+  std::uint8_t ready_channels = 0xff;  // Of the last Pong.
 
  private:
   void finish_step();

@@ -1,0 +1,15 @@
+# Bug 65: requests that waited for paused replicas filled the inbox
+
+Recorded in [isolation-bound.md](isolation-bound.md). The tester of overload, a model, showed it with one replica and the default limits: healthy writes waited 14 s.
+
+**Cause.** A request stays in the inbox until its accepted call ends, and nothing ended that call before its timeout.
+
+**Fix.** While a sender waits for that inbox, the call to a silent or paused peer ends with `outcome_unknown`, and the primary rejects the request. Idle daemons are probed
+while senders wait, and a peer that is already silent holds no active memory.
+
+**A regression on the way.** The first version used the ordinary stuck timeout. The tester of sessions, a model, showed that a replica with a group commit of 1 s then lost 840 of 1,172 replies.
+A peer that runs and takes messages now has 10 s, so one whose workers hang can block the inbox for that long, and for longer if it has under 16 small calls.
+
+**Tests.** `PausedReplicasTest`, with the four restored cases, and the restored seeds with unequal limits, of which 6 in 20,000 failed before.
+
+**Cost.** A call can end before its timeout. A call with a source takes one more lock, and its source one allocation.

@@ -1,0 +1,12 @@
+# Bug 90: the send limit was exceeded beside peers that only reconnected
+
+Found by the tester of cluster members, a model, after a reviewer of the history suspected it: 64.94 MiB of 64, in 59 of 59 rounds.
+
+**Cause.** A disconnected peer's memory stopped counting as active at its next tick, and that alone allowed the excess.
+
+**Fix.** The excess needs an account without progress for 750 ms.
+
+**Tests.** `ThreeQuartersTest.PeersThatReconnectBeforeTheyAreStuckNeverExceedTheLimit`. The simulator now lets an excess begin only within 500 ms of a peer that has confirmed nothing
+for 700 ms. Before, the first send turned its wider limit on permanently. The script peaks at 60.94 MiB.
+
+**Cost.** A message that needs the excess waits up to 250 ms longer.
