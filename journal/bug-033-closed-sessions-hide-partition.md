@@ -14,3 +14,9 @@ slow, which only stalls: a session that closes early cannot tell lost data from 
 **Tests.** `FaultsShowAlthoughTheApplicationClosesSessionsAfterATimeout`. A quarter of the simulator's random runs now close their sessions.
 
 **Not covered.** Attempts more than 10 s apart. The neighbors' probes (bug 34) still show a host that nobody reaches.
+
+**A regression, found by the tester of the detector, a model.** Sessions that were closed after 0.5 s without a flush never saw their delayed
+confirmations, and made a healthy cluster `stalled`. A sample now counts only if a confirmation is due (`PathHistoryTest`).
+
+**Open, from the same tester.** Sessions of under 1 s can miss the samples. With a timeout of 200 ms and a retry every 3 s, a cut between two hosts
+stays hidden. The fix needs the totals of peers without a current session, which `list_sessions` omits.

@@ -21,3 +21,9 @@ had an answer from that network. An answer has only a name, so it is no contact 
 
 **Not covered.** A cluster on one host. A port that has never worked, if its probers reach nobody else in that network. Daemons of
 release 0.3.0 probe no neighbors, and those of 0.2.0 are not probed either.
+
+**A regression, found by the tester of the detector, a model.** A restarted process that could not reach the monitors, or one with a revoked
+certificate, answered its neighbors, and so kept its entry from a mark-down or a retirement without end. A process that has not joined now
+answers differently, and a peer's report of silence or a revoked key outweighs an answer (`NeighborAnswerTest`,
+`SuccessorThatCannotBootDoesNotKeepADeadDaemonUp`). A daemon without peers still stays up, and unheard, if its certificate has
+expired, or if the leader has had no status from it before the revocation.

@@ -72,6 +72,7 @@ struct SessionStatus {
   ConnectionChange connection;
   bool is_paused = false;
   bool is_closely_observed = false;
+  bool is_confirmation_requested = false;  // As by flush, and it has not arrived. Others can take 2 s.
   // Over all sessions with this peer.
   std::uint64_t messages_accepted = 0;
   std::uint64_t payload_bytes_accepted = 0;

@@ -107,7 +107,8 @@ void Agent::follow_own_entry(TimePoint now) {
 }
 
 void Agent::start_boot(TimePoint now) {
-  boot_start_time_ = now;
+  // An automatic boot must not outrank a process that an operator has started since.
+  if (!is_boot_automatic_) boot_start_time_ = now;
   set_state(MemberState::booting);
   next_status_time_ = now;
 }

@@ -14,6 +14,8 @@ constexpr Duration kMaxTimeStep = map::kStatusInterval * 3 / 2;
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
 // Nothing shows the end of a fault between two attempts, so a report ends by itself.
 constexpr Duration kUnconfirmedReportLifetime = std::chrono::seconds(4);
+// A session that has been unconnected for less may just have been opened.
+constexpr Duration kMinDialWait = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -60,7 +62,12 @@ void PathHistory::record_session(const SessionStatus& session, const map::MapEnt
   // An application may close a session when it has the reply, which can precede the confirmation.
   if (has_confirmation || (has_delivery && !has_transmit_stall_)) unconfirmed_age_.reset();
   if (!unconfirmed_age_) has_transmit_stall_ = false;
-  if (session.queued_messages == 0) return;
+  // An idle peer delays a confirmation that nobody has requested, so a short session may rightly end without
+  // one.
+  const bool is_confirmation_due = session.is_confirmation_requested ||
+                                   session.transmit_stall >= map::kHeardThreshold ||
+                                   (is_unconnected_ && !has_handshake && session.silence >= kMinDialWait);
+  if (session.queued_messages == 0 || !is_confirmation_due) return;
   time_without_message_ = {};
   unconfirmed_age_ = unconfirmed_age_.value_or(Duration::zero());
   has_transmit_stall_ |= session.transmit_stall >= map::kKeepaliveInterval;

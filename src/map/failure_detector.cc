@@ -40,7 +40,7 @@ std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
       verdict = check_up_daemon(index, evaluation);
     } else if (observation.entry->state == DaemonState::down) {
       if (!evaluation.findings[index].blame) verdict = check_recovery(observation);
-      if (!verdict) verdict = check_retirement(observation, evaluation);
+      if (!verdict) verdict = check_retirement(index, evaluation);
     }
     if (verdict) verdicts.push_back(std::move(*verdict));
   }
@@ -152,6 +152,7 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
 
   const StateTimers& timers = observation.timers;
   if (!timers.silence_query_time || clock_ - timers.peer_heard_time < kHeardLifetime) return std::nullopt;
+  if (clock_ - get_answer_time(observation, daemon) < kHeardLifetime) return std::nullopt;
   // The daemon may have returned during a pause of this monitor.
   if (clock_ < resume_time_ + kReportCollectionTime) return std::nullopt;
   // A leader that is cut off from the daemons would otherwise mark all of them down and then retire them,
@@ -254,8 +255,8 @@ std::optional<Verdict> FailureDetector::check_recovery(const Observation& observ
                  entry.cause == StateCause::boot ? StateCause::boot : StateCause::recovery};
 }
 
-std::optional<Verdict> FailureDetector::check_retirement(Observation& observation,
-                                                         const Evaluation& evaluation) const {
+std::optional<Verdict> FailureDetector::check_retirement(DaemonIndex index, const Evaluation& evaluation) {
+  Observation& observation = observations_[index];
   const MapEntry& entry = *observation.entry;
   const ClusterSettings& settings = map_.get_settings();
   StateTimers& timers = observation.timers;
@@ -274,6 +275,8 @@ std::optional<Verdict> FailureDetector::check_retirement(Observation& observatio
           ? kMinRetirementHeardLifetime
           : std::clamp(settings.retirement_timeout, kMinRetirementHeardLifetime, kMaxRetirementHeardLifetime);
   if (clock_ - timers.remote_peer_heard_time < heard_lifetime) return std::nullopt;
+  if (clock_ - get_answer_time(observation, evaluation.graph.daemons[index]) < heard_lifetime)
+    return std::nullopt;
   // A leader that is cut off from the daemons gets no report of a contact, whether or not there is one.
   if (clock_ - timers.unobserved_time < kMinRetirementHeardLifetime &&
       clock_ - std::max(timers.start_time, timers.remote_peer_heard_time) < settings.isolated_leader_timeout)

@@ -9,6 +9,7 @@
 #include <array>
 #include <cstddef>
 #include <deque>
+#include <functional>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -39,8 +40,13 @@ struct Queries {
 
 class FailureDetector {
  public:
+  using KeyPredicate = std::function<bool(const std::string& fingerprint)>;
+
   // `map` must outlive the detector.
-  FailureDetector(const DaemonMap& map, TimePoint now) : map_(map), last_call_time_(now) {}
+  FailureDetector(
+      const DaemonMap& map, TimePoint now,
+      KeyPredicate is_key_revoked = [](const std::string&) { return false; })
+      : map_(map), is_key_revoked_(std::move(is_key_revoked)), last_call_time_(now) {}
 
   // Ignores the status of any process but the one in the map.
   void record_status(const proto::DaemonStatus& status, TimePoint now);
@@ -100,7 +106,8 @@ class FailureDetector {
     std::optional<Duration> unreachable_time;
     Duration last_stall_time{};  // When it last had an impaired path.
     Duration peer_heard_time = kNever;
-    Duration remote_peer_heard_time = kNever;  // By a peer or a neighbor on another host.
+    Duration remote_peer_heard_time = kNever;  // By a peer on another host.
+    Duration answer_time = kNever;             // Of its name, to a neighbor.
     std::array<ProbeTimes, 2> probe_times;     // Of its address, and of its client address.
     Duration unobserved_time = kNever;         // When such a peer's report could not have reached the leader.
   };
@@ -119,6 +126,7 @@ class FailureDetector {
     std::optional<Duration> disconnect_time;  // See DaemonStatus.is_disconnected.
     Duration other_process_time =
         kNever;  // Of the last status of another process with this name and address.
+    std::vector<std::string> key_fingerprints;  // Of the last status.
     StateTimers timers;
   };
 
@@ -141,6 +149,8 @@ class FailureDetector {
   [[nodiscard]] bool lacks_reports(const Observation& observation) const;
   // A daemon without peers has no witness but its closed connection.
   [[nodiscard]] static bool has_exited_without_peers(const Observation& observation);
+  // When a neighbor last had an answer that counts as contact.
+  [[nodiscard]] Duration get_answer_time(const Observation& observation, const DaemonNode& daemon) const;
   [[nodiscard]] bool has_current_status(const Observation& observation) const;
   [[nodiscard]] Evaluation collect_evidence();
   void add_daemons(Evaluation& evaluation);
@@ -156,11 +166,11 @@ class FailureDetector {
   [[nodiscard]] std::optional<Verdict> check_stall(Observation& observation, const DaemonNode& daemon,
                                                    const Finding& finding) const;
   [[nodiscard]] std::optional<Verdict> check_recovery(const Observation& observation) const;
-  [[nodiscard]] std::optional<Verdict> check_retirement(Observation& observation,
-                                                        const Evaluation& evaluation) const;
+  [[nodiscard]] std::optional<Verdict> check_retirement(DaemonIndex index, const Evaluation& evaluation);
   [[nodiscard]] Verdict make_mark_down(const Observation& observation, const Blame& blame) const;
 
   const DaemonMap& map_;
+  KeyPredicate is_key_revoked_;
   TimePoint last_call_time_;
   Duration clock_{};
   Duration isolation_time_ = kNever;      // When the leader last heard fewer than half of the daemons.

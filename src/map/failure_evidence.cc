@@ -102,6 +102,14 @@ bool FailureDetector::has_exited_without_peers(const Observation& observation) {
   return observation.disconnect_time && observation.status && !observation.status->has_peers;
 }
 
+// An answer needs no certificate, so it does not show that a session can work. A peer's report of silence
+// outweighs it.
+Duration FailureDetector::get_answer_time(const Observation& observation, const DaemonNode& daemon) const {
+  const bool is_refuted = (daemon.incoming_flags & kSilent) != 0 ||
+                          std::ranges::any_of(observation.key_fingerprints, is_key_revoked_);
+  return is_refuted ? kNever : observation.timers.answer_time;
+}
+
 bool FailureDetector::has_current_status(const Observation& observation) const {
   return observation.status && last_call_time_ <= observation.status->expiry &&
          observation.status->map_epoch >= observation.entry->state_epoch;
@@ -145,6 +153,8 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
       .expiry = now + kReportLifetime};
   read_reports(status, index);
   read_neighbor_reports(status);
+  if (!std::ranges::equal(observation.key_fingerprints, status.key_fingerprints()))
+    observation.key_fingerprints.assign(status.key_fingerprints().begin(), status.key_fingerprints().end());
   if (status.is_stalled() && status.stall_cause() != proto::NETWORK)
     observation.status->stall_cause = static_cast<StallCause>(status.stall_cause());
   observation.disconnect_time.reset();
@@ -188,7 +198,7 @@ void FailureDetector::read_neighbor_reports(const proto::DaemonStatus& message) 
       times.success_time = clock_;
       // An answer has only a name, so it may be that of a process that is retired, or cannot boot.
       if (clock_ - neighbor.other_process_time >= map_.get_settings().status_timeout)
-        timers.peer_heard_time = timers.remote_peer_heard_time = clock_;
+        timers.answer_time = clock_;
     }
     if (message.is_late() || MapEpoch{message.map_epoch()} < std::max(timers.epoch, neighbor.address_epoch))
       continue;

@@ -47,7 +47,7 @@ MapLeader::MapLeader(const MapStore& store, MapHost& host, TimePoint now)
     : store_(store),
       map_(store.get_map()),
       host_(host),
-      detector_(map_, now),
+      detector_(map_, now, [&host](const std::string& key) { return host.is_key_revoked(key); }),
       last_evaluation_time_(now - kEvaluationInterval),
       next_proposal_time_(now),
       epoch_budget_time_(now) {}

@@ -235,6 +235,7 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
   status.deferred_messages = session.get_deferred_count();
   status.queued_messages = count_unconfirmed_messages(session);
   for (const ChannelState& channel : session.channels) {
+    status.is_confirmation_requested |= channel.sender.is_waiting_for_ack();
     status.is_paused |= channel.receiver.is_paused();
     status.queued_bytes += channel.sender.get_account().get_used_bytes();
     status.deferred_bytes += channel.sender.get_account().get_deferred_bytes();

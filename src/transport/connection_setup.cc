@@ -36,7 +36,7 @@ ConnectionSetup::State ConnectionSetup::begin_dial() {
   return State::established;
 }
 
-Result<ConnectionSetup::State> ConnectionSetup::receive_input() {
+Result<ConnectionSetup::State> ConnectionSetup::receive_input(bool is_joined) {
   if (result_.connection) return receive_first_records();
   std::array<std::byte, 16 << 10> buffer;
   const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
@@ -46,7 +46,7 @@ Result<ConnectionSetup::State> ConnectionSetup::receive_input() {
   has_received_input_ = true;
   input_.insert(input_.end(), buffer.begin(), buffer.begin() + size);
   if (tls_) return State::needs_tls_step;
-  if (std::ranges::equal(input_, std::as_bytes(std::span(kNameQuery)))) return answer_name_query();
+  if (std::ranges::equal(input_, std::as_bytes(std::span(kNameQuery)))) return answer_name_query(is_joined);
   // No TLS record starts with the first byte of a request.
   if (input_.front() != static_cast<std::byte>(ResumeRequest::kMagic.front()))
     return is_partial_tls_record(input_) ? State::needs_input : State::needs_tls_step;
@@ -62,8 +62,8 @@ std::string ConnectionSetup::find_claimed_name() const {
   return std::string(entry.substr(std::min(entry.size(), kServerMarker.size())));
 }
 
-Result<ConnectionSetup::State> ConnectionSetup::answer_name_query() {
-  const std::string answer = make_name_answer(authenticator_->get_name());
+Result<ConnectionSetup::State> ConnectionSetup::answer_name_query(bool is_joined) {
+  const std::string answer = make_name_answer(authenticator_->get_name(), is_joined);
   // The answer shares a packet with the close.
   return send_flight(std::as_bytes(std::span(answer)), MSG_MORE).map([] { return State::answered; });
 }

@@ -34,7 +34,8 @@ class ConnectionSetup {
   // The dialer's first step, once the socket is connected. An acceptor starts in needs_input.
   [[nodiscard]] State begin_dial();
   // After an error of these, the socket stays open until the destruction, and only discard_input may follow.
-  [[nodiscard]] Result<State> receive_input();
+  // `is_joined` selects the answer to a name query.
+  [[nodiscard]] Result<State> receive_input(bool is_joined = true);
   [[nodiscard]] Result<State> run_tls_step();
   void refuse_secret();
   [[nodiscard]] EstablishedConnection take_connection() { return std::move(result_); }
@@ -52,7 +53,7 @@ class ConnectionSetup {
   [[nodiscard]] bool is_resumed() const { return is_resumed_; }
 
  private:
-  [[nodiscard]] Result<State> answer_name_query();
+  [[nodiscard]] Result<State> answer_name_query(bool is_joined);
   [[nodiscard]] Result<State> accept_request();
   [[nodiscard]] Result<State> accept_connection(Authenticator::Authentication authentication,
                                                 wire::Bytes input);

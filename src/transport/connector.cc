@@ -377,7 +377,7 @@ void Connector::handle_socket_event(Attempt& attempt) {
     handle_setup_state(attempt,
                        get_connect_result(attempt.socket).map([&] { return attempt.setup.begin_dial(); }));
   } else if (attempt.stage == Stage::awaiting_input) {
-    handle_setup_state(attempt, attempt.setup.receive_input());
+    handle_setup_state(attempt, attempt.setup.receive_input(is_joined_));
   } else if (attempt.stage == Stage::refused) {
     close_after_refusal(attempt);
   } else {

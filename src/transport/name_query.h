@@ -10,8 +10,9 @@ namespace seqlink::transport {
 inline constexpr std::string_view kNameQuery = "seqlink name?\n";
 inline constexpr std::string_view kNameAnswerPrefix = "seqlink name ";
 
-[[nodiscard]] inline std::string make_name_answer(std::string_view name) {
-  return std::string(kNameAnswerPrefix).append(name).append("\n");
+// A process that has not joined must not pass for the incarnation in the map, which may be dead.
+[[nodiscard]] inline std::string make_name_answer(std::string_view name, bool is_joined = true) {
+  return std::string(kNameAnswerPrefix).append(name).append(is_joined ? "\n" : " (not joined)\n");
 }
 
 }  // namespace seqlink::transport

@@ -80,7 +80,8 @@ ProbeResult DaemonProcess::run_probe(const AddressProbe& probe) const {
   const DaemonSlot& slot = slots_[peer_index];
   const bool is_client_address = probe.kind == AddressKind::client;
   const auto is_answering = [&](const auto& remote) {
-    return remote->is_running() && (is_client_address || remote->port_ == probe.address.port);
+    return remote->is_running() && remote->is_joined_ &&
+           (is_client_address || remote->port_ == probe.address.port);
   };
   const bool can_connect = probe.kind == AddressKind::source
                                ? can_reach_host(peer_index)
@@ -266,6 +267,7 @@ std::vector<SessionStatus> DaemonProcess::list_sessions() const {
     session.is_closely_observed = peer.is_observed;
     session.queued_messages = has_traffic(peer_index) ? 1 : 0;
     session.queued_bytes = session.queued_messages * kMessageBytes;
+    session.is_confirmation_requested = has_traffic(peer_index);
     session.messages_confirmed = peer.confirmed_count;
     session.messages_accepted = peer.confirmed_count + session.queued_messages;
     session.payload_bytes_accepted = session.messages_accepted * kMessageBytes;

@@ -68,6 +68,16 @@ TEST_P(ClusterScenarioTest, HostWithoutSessionsThatIsCutOnlyFromTheMonitorsStays
   }
 }
 
+TEST_P(ClusterScenarioTest, SuccessorThatCannotBootDoesNotKeepADeadDaemonUp) {
+  start_cluster({.daemons_per_host = 1, .peer_percent = 0});
+  world->cut_host(0, Scope::monitors, 10min);
+  world->run_for(20s);
+  world->kill_daemon(0);
+  world->start_daemon(0);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down));
+  EXPECT_TRUE(wait_until_state(0, DaemonState::retired, 61s));
+}
+
 TEST_P(ClusterScenarioTest, DaemonsThatNeverHadARouteToEachOtherAreHealthy) {
   create_world({.peer_percent = 0});
   for (std::size_t host = 0; host < 5; ++host) world->add_host_fault({host}, 1h);

@@ -226,6 +226,17 @@ TEST_F(BootTest, ProcessThatWasCutOffSinceItsStartDoesNotRetireALaterOne) {
   expect_owner(1);
 }
 
+TEST_F(BootTest, AutomaticBootDoesNotOutrankAReplacementThatHasStartedBeforeIt) {
+  exchange_statuses(old_process);
+  retire_daemon(StateCause::down_timeout);
+  now += std::chrono::seconds(60);
+  Process replacement(2000, 3, now);
+  now += std::chrono::seconds(5);
+  exchange_statuses(old_process);
+  exchange_statuses(replacement);
+  expect_owner(3);
+}
+
 TEST_F(BootTest, ProcessThatWasCutOffSinceItsStartSucceedsALaterOneThatHasCrashed) {
   now += std::chrono::seconds(4);
   Process replacement(2000, 3, now);

@@ -49,7 +49,8 @@ class FailureDetectorTest : public testing::Test {
   TimePoint now{1h};
   DaemonMap daemon_map;
   std::vector<proto::DaemonStatus> statuses;
-  FailureDetector detector{daemon_map, now};
+  std::string revoked_key;
+  FailureDetector detector{daemon_map, now, [this](const std::string& key) { return key == revoked_key; }};
 };
 
 TEST_F(FailureDetectorTest, LastingAddressReportsDoNotDisplaceTheQueryOfAnUnheardDaemon) {
@@ -63,6 +64,36 @@ TEST_F(FailureDetectorTest, LastingAddressReportsDoNotDisplaceTheQueryOfAnUnhear
   const auto verdict = std::ranges::find(verdicts, make_name(kDaemonCount - 1), &Verdict::name);
   ASSERT_NE(verdict, verdicts.end());
   EXPECT_EQ(verdict->cause, StateCause::silence);
+}
+
+class NeighborAnswerTest : public FailureDetectorTest {
+ protected:
+  // The last daemon sends no more statuses, and answers a neighbor.
+  void SetUp() override {
+    add_daemons(4);
+    statuses.back().add_key_fingerprints("key");
+    run_for(1s);
+    statuses.pop_back();
+    proto::NeighborReport& report = *statuses[0].add_neighbor_reports();
+    report.set_name(make_name(3));
+    report.set_result(proto::NeighborReport::REACHED);
+    ASSERT_THAT(run_for(20s), testing::IsEmpty());
+  }
+
+  void expect_mark_down() {
+    EXPECT_THAT(run_for(kEvaluationInterval),
+                testing::Contains(testing::Field(&Verdict::cause, StateCause::silence)));
+  }
+};
+
+TEST_F(NeighborAnswerTest, RevokedCertificateOutweighsIt) {
+  revoked_key = "key";
+  expect_mark_down();
+}
+
+TEST_F(NeighborAnswerTest, ReportOfSilenceOutweighsIt) {
+  add_path_report(statuses[1], make_name(3), kSilent);
+  expect_mark_down();
 }
 
 // A second fault silences the peer, which makes its failed probe meaningless.

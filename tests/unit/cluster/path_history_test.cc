@@ -1,0 +1,34 @@
+#include "cluster/path_history.h"
+
+#include <gtest/gtest.h>
+
+namespace seqlink::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each sample sees a new, connected session with one message, and none is ever confirmed.
+Duration measure_short_sessions(bool is_confirmation_requested) {
+  const map::MapEntry entry{{.name = "daemon.1", .incarnation = {1}}};
+  PathHistory history;
+  SessionStatus session{.peer_incarnation = {1},
+                        .connection = {.connection_count = 1},
+                        .is_confirmation_requested = is_confirmation_requested,
+                        .queued_messages = 1,
+                        .transmit_stall = 500ms,
+                        .last_reset_reason = ResetReason::local_close};
+  for (Duration time{}; time <= 20s; time += 1s) {
+    ++session.handshakes;
+    history.advance_time(1s);
+    history.record_session(session, entry, TimePoint() + time);
+  }
+  return history.get_unconfirmed_age();
+}
+
+TEST(PathHistoryTest, ShortSessionsAddUpOnlyIfTheirConfirmationsAreDue) {
+  EXPECT_EQ(measure_short_sessions(false), 0s);
+  EXPECT_EQ(measure_short_sessions(true), 20s);
+}
+
+}  // namespace
+}  // namespace seqlink::cluster
