@@ -16,3 +16,6 @@ wait. A daemon that has crashed or shut down does not wait.
 before. The simulator's check of retirements was off under any fault of the monitors. It now also applies while they reach no daemon.
 
 **Cost.** A daemon that lost power is retired up to 15 s after the end of such a partition, or after 300 s.
+
+**Another trigger, found by the tester of the detector, a model.** A leader that heard the only daemon that was up retired three held ones. The half
+now includes the daemons that are down for a cause that does not suggest an exit (`LeaderThatHearsOneOfFourDaemonsRetiresNoHeldOne`).

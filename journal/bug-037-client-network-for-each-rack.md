@@ -13,3 +13,7 @@ interfaces, or else a /24 or /64. Rack labels were not used, because they are op
 **Tests.** `ClientAddressIsUnreachableOnlyInANetworkThatHasAnswered` and `LocalNetworksTest`.
 
 **Cost.** A `client_address` that has never worked is not noticed if no other one in its network answers its observers.
+
+**A regression, found by the tester of the detector, a model.** With one client subnet and a firewall for each rack, a neighbor's success in its own
+rack enabled the reports about all racks, and 6 of 6 daemons were `stalled`. A neighbor's client address now counts only after an answer from
+that host, and enables no other report (`ClientPortsThatOnlyTheirOwnRackReachesAreHealthy`).

@@ -14,3 +14,6 @@ allows 20 s. A pause closes no connection, so the 10 s stay for a daemon whose m
 **Test.** `PauseOfThirtySecondsDoesNotRetireADaemonThatHasLongBeenDown` failed on all 4 seeds before.
 
 **Cost.** If a daemon that has long been down loses power, it is retired after about 45 s, not 10 s.
+
+**Another trigger, found by the tester of the detector, a model.** A firewall had reset the monitor connection a minute before the pause. The 10 s now
+apply only if the contact ended with that close (`PauseLongAfterTheCloseOfItsMonitorConnectionRetiresNoDaemon`).

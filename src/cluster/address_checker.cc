@@ -88,8 +88,8 @@ void AddressChecker::schedule_probes(TimePoint now) {
 
 void AddressChecker::handle_probe_result(const AddressProbe& probe, ProbeResult result) {
   if (result == ProbeResult::reached || result == ProbeResult::other_name)
-    reached_networks_.emplace(probe.kind, probe.network);
-  const bool has_route = reached_networks_.contains({probe.kind, probe.network});
+    reached_networks_.emplace(probe.kind, probe.network, probe.host);
+  const bool has_route = reached_networks_.contains({probe.kind, probe.network, probe.host});
   if (probe.is_for_neighbor) {
     return neighbor_checker_.record_result(
         probe, has_route ? to_neighbor_result(result) : map::proto::NeighborReport::UNKNOWN);

@@ -10,6 +10,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -71,7 +72,7 @@ class AddressChecker {
   NeighborChecker neighbor_checker_;
   // Where an address of that kind has answered. This host may have no route to another network, which is no
   // fault unless a session needs it.
-  std::set<std::pair<AddressKind, std::string>> reached_networks_;
+  std::set<std::tuple<AddressKind, std::string, std::string>> reached_networks_;  // With AddressProbe::host.
 };
 
 }  // namespace seqlink::cluster

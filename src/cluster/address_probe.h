@@ -26,6 +26,9 @@ struct AddressProbe {
   bool can_query_name = true;
   bool is_for_neighbor = false;  // See NeighborChecker.
   std::string network;           // The owner sets it, by LocalNetworks::find_network.
+  // Of a neighbor's client address. A firewall may admit only some hosts there, so an answer from another
+  // host does not show that this probe can succeed.
+  std::string host;
 };
 
 // no_answer: the listener's kernel has received the query. Only the probe of a neighbor ends this way.

@@ -34,8 +34,11 @@ std::vector<AddressProbe> NeighborChecker::schedule_probes(const std::vector<con
       if (target.is_probing || (!has_failed && now - target.probe_time < kMinProbeInterval)) continue;
       target.is_probing = true;
       target.probe_time = now;
-      probes.push_back(
-          {.peer_name = entry->name, .address = *address, .kind = kind, .is_for_neighbor = true});
+      probes.push_back({.peer_name = entry->name,
+                        .address = *address,
+                        .kind = kind,
+                        .is_for_neighbor = true,
+                        .host = kind == AddressKind::client ? entry->host : ""});
     }
   }
   return probes;

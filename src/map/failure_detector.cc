@@ -266,20 +266,22 @@ std::optional<Verdict> FailureDetector::check_retirement(DaemonIndex index, cons
   if (is_waiting || is_in_maintenance(entry, settings)) timers.start_time = clock_;
   const bool has_exited = entry.cause == StateCause::crash || entry.cause == StateCause::shutdown ||
                           has_exited_without_peers(observation);
-  if (!has_exited && !(evaluation.is_hearing_most && evaluation.is_hearing_any))
+  if (!has_exited && !(evaluation.is_hearing_most && evaluation.is_hearing_most_running))
     timers.unobserved_time = clock_;
   if (clock_ - timers.start_time < settings.retirement_timeout) return std::nullopt;
-  // A pause closes no connection.
+  const Duration contact_time =
+      std::max(timers.remote_peer_heard_time, get_answer_time(observation, evaluation.graph.daemons[index]));
+  // A pause closes no connection. A daemon that was heard long after the close has not exited at it.
+  const bool is_silent_since_close =
+      observation.disconnect_time && contact_time <= *observation.disconnect_time + kHeardLifetime;
   const Duration heard_lifetime =
-      observation.disconnect_time
+      is_silent_since_close
           ? kMinRetirementHeardLifetime
           : std::clamp(settings.retirement_timeout, kMinRetirementHeardLifetime, kMaxRetirementHeardLifetime);
-  if (clock_ - timers.remote_peer_heard_time < heard_lifetime) return std::nullopt;
-  if (clock_ - get_answer_time(observation, evaluation.graph.daemons[index]) < heard_lifetime)
-    return std::nullopt;
+  if (clock_ - contact_time < heard_lifetime) return std::nullopt;
   // A leader that is cut off from the daemons gets no report of a contact, whether or not there is one.
   if (clock_ - timers.unobserved_time < kMinRetirementHeardLifetime &&
-      clock_ - std::max(timers.start_time, timers.remote_peer_heard_time) < settings.isolated_leader_timeout)
+      clock_ - std::max(timers.start_time, contact_time) < settings.isolated_leader_timeout)
     return std::nullopt;
   return Verdict{entry.name, map_.get_epoch(), DaemonState::retired, StateCause::down_timeout,
                  fmt::format("down for {:.0f} s, and no peer on another host hears it",

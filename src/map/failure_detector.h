@@ -135,7 +135,9 @@ class FailureDetector {
     PathGraph graph;
     std::vector<Finding> findings;
     bool is_hearing_most = false;
-    bool is_hearing_any = false;  // is_hearing_most also holds if no daemon is up.
+    // At least one daemon, and half of those that may run. is_hearing_most counts only unheard ones that are
+    // up.
+    bool is_hearing_most_running = false;
   };
 
   // failure_evidence.cc

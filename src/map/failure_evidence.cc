@@ -20,6 +20,13 @@ struct Edge {
   PathFlags flags = 0;
 };
 
+// Whether it is down for a cause that does not suggest the end of its process.
+bool is_down_and_may_run(const MapEntry& entry) {
+  return entry.state == DaemonState::down && entry.cause != StateCause::crash &&
+         entry.cause != StateCause::shutdown && entry.cause != StateCause::silence &&
+         entry.cause != StateCause::peer_reports;
+}
+
 // A counting sort, with one path for each end of an edge.
 void set_paths(PathGraph& graph, const std::vector<Edge>& edges) {
   std::vector<std::size_t> offsets(graph.daemons.size() + 1);
@@ -225,6 +232,7 @@ void FailureDetector::add_daemons(Evaluation& evaluation) {
   graph.daemons.reserve(observations_.size());
   std::size_t heard_count = 0;
   std::size_t unheard_up_count = 0;
+  std::size_t unheard_down_count = 0;
   std::set<std::string_view> domains;
   for (const Observation& observation : observations_) {
     const MapEntry& entry = *observation.entry;
@@ -234,6 +242,7 @@ void FailureDetector::add_daemons(Evaluation& evaluation) {
     const bool is_reporting = is_heard && !lacks_reports(observation);
     heard_count += is_reporting ? 1 : 0;
     unheard_up_count += is_up && !is_reporting ? 1 : 0;
+    unheard_down_count += is_down_and_may_run(entry) && !is_reporting ? 1 : 0;
     if (is_up && !observation.disconnect_time) graph.hosts[observation.host].is_up = true;
     if (entry.state != DaemonState::retired && domains.size() <= kRequiredHostCount)
       domains.insert(get_failure_domain(entry));
@@ -250,7 +259,8 @@ void FailureDetector::add_daemons(Evaluation& evaluation) {
   // After a partition, the daemons return one by one, and none has seen the peer query yet.
   if (heard_count < unheard_up_count) isolation_time_ = clock_;
   evaluation.is_hearing_most = clock_ - isolation_time_ >= settings.peer_query_timeout;
-  evaluation.is_hearing_any = heard_count > 0;
+  evaluation.is_hearing_most_running =
+      heard_count > 0 && heard_count >= unheard_up_count + unheard_down_count;
 }
 
 // The daemons that wait longest for a CPU cannot say so, but those that share it with them can.

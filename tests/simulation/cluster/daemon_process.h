@@ -79,6 +79,10 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] bool has_reached_network(bool is_client_network) const {
     return reached_kinds_.contains(is_client_network ? AddressKind::client : AddressKind::peer);
   }
+  [[nodiscard]] bool has_always_missed_client_addresses(const std::string& host) const {
+    const auto found = neighbor_client_hosts_.find(host);
+    return found != neighbor_client_hosts_.end() && !found->second;
+  }
   // Whether a monitor has answered its latest statuses.
   [[nodiscard]] bool has_monitor_contact() const {
     return environment_.get_time() - heartbeat_time_ < 1500ms;
@@ -174,7 +178,8 @@ class DaemonProcess final : public AgentHost {
   bool has_closed_sockets_ = false;
   bool is_joined_ = false;
   bool has_cpu_shortage_ = false;
-  std::set<AddressKind> reached_kinds_;
+  std::set<AddressKind> reached_kinds_;                // Without the client addresses of neighbors.
+  std::map<std::string, bool> neighbor_client_hosts_;  // Whether each has ever answered.
   bool has_reported_overload_ = false;
   int pause_count_ = 0;
   Duration running_time_{};

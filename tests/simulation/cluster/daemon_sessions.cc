@@ -102,7 +102,12 @@ void DaemonProcess::run_probes() {
   AddressChecker& checker = agent_.get_address_checker();
   for (const AddressProbe& probe : checker.take_probes()) {
     const ProbeResult result = run_probe(probe);
-    if (result == ProbeResult::reached) reached_kinds_.insert(probe.kind);
+    if (probe.is_for_neighbor && probe.kind == AddressKind::client) {
+      neighbor_client_hosts_[slots_[parse_name_index(probe.peer_name)].host] |=
+          result == ProbeResult::reached;
+    } else if (result == ProbeResult::reached) {
+      reached_kinds_.insert(probe.kind);
+    }
     Duration delay =
         result == ProbeResult::failed || result == ProbeResult::no_answer ? kProbeTimeout : kStep;
     if (result == ProbeResult::no_answer && !probe.is_for_neighbor) delay = kAnswerTimeout;

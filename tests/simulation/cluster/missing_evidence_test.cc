@@ -166,6 +166,39 @@ TEST_P(ClusterScenarioTest, FaultsShowAlthoughTheApplicationClosesSessionsAfterA
   }
 }
 
+TEST_P(ClusterScenarioTest, ClientPortsThatOnlyTheirOwnRackReachesAreHealthy) {
+  create_world({.host_count = 8, .daemons_per_host = 1, .hosts_per_rack = 2, .has_client_network = true});
+  for (std::size_t host = 0; host < 8; ++host) {
+    std::vector<std::size_t>& peers = world->get_slot(host).peer_indexes;
+    std::erase(peers, host ^ 1);
+    world->add_host_fault({host, PathFault::client_dials, Direction::incoming, peers}, 1h);
+  }
+  world->start_all_daemons();
+  world->require_convergence();
+  EXPECT_FALSE(world->run_until([&] { return !world->is_healthy(); }, 1min));
+}
+
+TEST_P(ClusterScenarioTest, LeaderThatHearsOneOfFourDaemonsRetiresNoHeldOne) {
+  start_cluster({.host_count = 4, .daemons_per_host = 1});
+  world->send_admin_request(AdminRequest::HOLD, make_indexes(3));
+  world->run_for(5s);
+  for (std::size_t host = 0; host < 3; ++host) world->cut_host(host, Scope::monitors, 2min);
+  world->cut_host(3, Scope::peers, 2min);
+  world->run_for(150s);
+  EXPECT_EQ(world->count_changes(StateCause::down_timeout), 0);
+}
+
+TEST_P(ClusterScenarioTest, PauseLongAfterTheCloseOfItsMonitorConnectionRetiresNoDaemon) {
+  start_cluster({.daemons_per_host = 1});
+  world->send_admin_request(AdminRequest::HOLD, {0});
+  world->run_for(5s);
+  world->get_process(0).abort_monitor_connections();
+  world->cut_host(0, Scope::monitors, 1h);
+  world->run_for(70s);
+  world->pause_daemon(0, 30s);
+  EXPECT_FALSE(wait_until_state(0, DaemonState::retired, 1min));
+}
+
 class ClusterKnownIssueTest : public ClusterScenarioTest {
  protected:
   void expect_prompt_mark_down_after_crash() {
@@ -183,6 +216,19 @@ TEST_P(ClusterKnownIssueTest, CrashBehindAPortProxyIsDetectedWithinASecond) {
 TEST_P(ClusterKnownIssueTest, CrashOfADaemonWithoutPeersIsDetectedWithinASecond) {
   start_cluster({.peer_percent = 0});
   EXPECT_NONFATAL_FAILURE(expect_prompt_mark_down_after_crash(), "a crashed daemon is up after 1 s");
+}
+
+TEST_P(ClusterKnownIssueTest, CutShowsAlthoughEachSessionEndsWithinATenthOfASecond) {
+  start_cluster({.daemons_per_host = 1});
+  for (const std::size_t index : {0, 1}) {
+    world->get_slot(index).close_timeout = 100ms;
+    world->get_slot(index).reopen_delay = 2900ms;
+  }
+  world->cut_hosts_apart(0, 1, 1min);
+  world->run_for(30s);
+  const std::optional<std::string> violation = world->get_environment().get_violation();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "has waited for 15 s, and both are healthy");
+  create_world();  // TearDown requires a World without a violation.
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ClusterKnownIssueTest, testing::Values(1));

@@ -295,7 +295,9 @@ void World::check_address_without_sessions(const DaemonSlot& slot, bool is_clien
     if (other.host == slot.host) return false;
     const MapEntry* entry = get_map().find_entry(other.name);
     const DaemonProcess* process = entry == nullptr ? nullptr : find_process(*entry);
-    return process == nullptr || !process->has_reached_network(is_client_address) ||
+    return process == nullptr ||
+           (is_client_address ? process->has_always_missed_client_addresses(slot.host)
+                              : !process->has_reached_network(false)) ||
            (slot.mute_listener_count == 0 && process->can_open_connection(slot.index, is_client_address));
   };
   if (topology_.host_count == 1 || std::ranges::any_of(slots_, may_get_answer)) answer_time = now;
