@@ -109,7 +109,7 @@ void PeerLink::receive_frames(LinkConnection& connection) {
         mutex_.assume_locked();
         received_bytes += frames.size();
         peer_.handle_frames(connection.id, frames, get_receive_time());
-        learn_dialer_address();
+        exchange_listen_ports(connection);
         return !connection.is_closed;
       });
   connection.is_receiving_bulk = received_bytes > wire::kMaxRecordFrameBytes;

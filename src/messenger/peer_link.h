@@ -28,6 +28,7 @@ struct LinkConnection {
   std::shared_ptr<PeerLink> link;
   session::ConnectionId id;
   bool is_closed = false;
+  bool is_accepted = false;
   bool closes_gracefully = false;
   bool is_polling_write = false;
   bool is_receiving_bulk = false;   // The last read exceeded one full record. Owned by the polling thread.
@@ -85,6 +86,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void add_accepted_connection(transport::EstablishedConnection established, const wire::Identify& identify,
                                wire::Bytes frames);
   void set_address(const Address& address);
+  void handle_rebind();
   void set_may_connect(bool may_connect);
   void change_identity(std::optional<session::Identity> identity, ResetReason reason);
   // Makes sends and waits fail with shutting_down.
@@ -151,7 +153,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   Outcome write_records(Writer writer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wait_for_running_send() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_polling_write(LinkConnection& connection, bool is_polling) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void learn_dialer_address() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void exchange_listen_ports(const LinkConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void update_address(const Address& address) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] LinkConnection* register_connection(std::unique_ptr<transport::Connection> connection)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -180,6 +182,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   LinkConnections connections_ ABSL_GUARDED_BY(mutex_);
   session::ConnectionId last_connection_id_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::string> peer_key_fingerprints_ ABSL_GUARDED_BY(mutex_);  // Of the last active connection.
+  // The last connection before a rebind, until a later one is active.
+  std::optional<session::ConnectionId> rebound_after_ ABSL_GUARDED_BY(mutex_);
   std::optional<Address> address_ ABSL_GUARDED_BY(mutex_);
   bool is_address_configured_ ABSL_GUARDED_BY(mutex_) = false;
   bool may_connect_ ABSL_GUARDED_BY(mutex_) = false;

@@ -67,18 +67,26 @@ void PeerLink::add_accepted_connection(transport::EstablishedConnection establis
     const auto source = transport::get_remote_address(established.connection->get_socket());
     LinkConnection* added = register_connection(std::move(established.connection));
     if (added == nullptr) return;
+    added->is_accepted = true;
     if (identify.listen_port != 0 && source)
       added->dialer_address = std::make_unique<Address>(source->ip, identify.listen_port);
     const session::ConnectionId id = added->id;
     const TimePoint now = Clock::now();
     peer.add_accepted_connection(id, identify, get_attempt_start(established, loop_));
     peer.handle_frames(id, frames, now);
-    learn_dialer_address();
+    exchange_listen_ports(*added);
   });
 }
 
-// Only the handshake shows that the dialer is not a superseded process of that name.
-void PeerLink::learn_dialer_address() {
+// After a record on `connection`.
+void PeerLink::exchange_listen_ports(const LinkConnection& connection) {
+  if (&connection != active_) return;
+  if (rebound_after_ && connection.id > *rebound_after_) {
+    rebound_after_.reset();
+    // The peer may have dialed the old port, and only a dial of this side announces the new one.
+    if (connection.is_accepted) peer_.replace_connection();
+  }
+  // Only the handshake shows that the dialer is not a superseded process of that name.
   if (active_ == nullptr || !active_->dialer_address) return;
   const std::unique_ptr<Address> address = std::move(active_->dialer_address);
   if (!is_address_configured_) update_address(*address);
@@ -93,6 +101,13 @@ void PeerLink::set_address(const Address& address) {
 
 void PeerLink::update_address(const Address& address) {
   if (std::exchange(address_, address) != address) peer_.set_dial_enabled(may_connect_, Clock::now());
+}
+
+void PeerLink::handle_rebind() {
+  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    rebound_after_ = last_connection_id_;
+    peer.replace_connection();
+  });
 }
 
 void PeerLink::set_may_connect(bool may_connect) {

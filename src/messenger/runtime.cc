@@ -276,7 +276,7 @@ Result<Address> Runtime::rebind(std::uint16_t port) {
   auto address = connector_->replace_listener({config_.listen_address.ip, port});
   SEQLINK_RETURN_IF_ERROR(address);
   listen_port_ = address->port;
-  for (const auto& [name, link] : links_) link->update_peer(std::mem_fn(&session::Peer::replace_connection));
+  for (const auto& [name, link] : links_) link->handle_rebind();
   return address;
 }
 

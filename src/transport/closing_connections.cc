@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "transport/send_rate.h"
+
 namespace seqlink::transport {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr int kCheckIntervalDivisor = 4;  // Of the newest connection's age.
 constexpr Duration kStallTimeout = std::chrono::seconds(40);
 // At shutdown: without progress, and after the peer's kernel has every byte.
 constexpr Duration kFinalStallTimeout = std::chrono::seconds(1);
+constexpr Duration kFinalLossTimeout = std::chrono::milliseconds(400);  // If TCP is retransmitting.
 constexpr Duration kFinalCloseTimeout = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -37,7 +40,9 @@ bool ClosingConnections::update_entry(Entry& entry, bool is_final, TimePoint now
   // Bytes that the peer's kernel has acknowledged stay readable after a reset, so a paused peer need not be
   // waited for. The FIN counts as one byte.
   if (undelivered_bytes <= 1) return now - entry.progress_at >= (is_final ? kFinalCloseTimeout : timeout_);
-  return now - entry.progress_at >= (is_final ? kFinalStallTimeout : kStallTimeout);
+  if (!is_final) return now - entry.progress_at >= kStallTimeout;
+  const bool is_losing_packets = get_send_rate(entry.connection.get_socket()).is_losing_packets;
+  return now - entry.progress_at >= (is_losing_packets ? kFinalLossTimeout : kFinalStallTimeout);
 }
 
 void ClosingConnections::update_entries(bool is_final, TimePoint now) {

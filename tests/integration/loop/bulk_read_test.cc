@@ -33,6 +33,35 @@ TEST_F(BulkReadTest, BusyLoopReadsManyRecordsOfLargeMessagesInEachPoll) {
   EXPECT_LT(task_count, 112U);
 }
 
+TEST_F(BulkReadTest, HeavierChannelWithLargeMessagesGetsMoreDispatches) {
+  constexpr std::uint64_t kLargeCount = 30;
+  MessengerConfig config = make_config(0);
+  config.channel_weights[1] = 10;
+  std::atomic<bool> is_slow = false;
+  const TestNode receiver(config, {.on_message = [&](Delivery&) {
+                            if (is_slow) std::this_thread::sleep_for(20ms);
+                          }});
+  const TestNode sender(make_config(1));
+  const Session session = sender.connect_to(receiver);
+  send_messages(session, 0, kLargeCount, kMiB, 1);  // TCP enlarges the receive buffer.
+  ASSERT_TRUE(session.flush(kTestTimeout));
+  const Session receiving = receiver.open_session("daemon.1");
+  receiving.pause_delivery(0);
+  send_messages(session, 0, 4 * kLargeCount);
+  const Message message = make_message(0, 512 * kKiB, 1);
+  is_slow = true;
+  receiving.resume_delivery(0);
+  for (std::uint64_t count = 0; count < kLargeCount; ++count)
+    ASSERT_TRUE(session.send_wait(message, kTestTimeout));
+  ASSERT_TRUE(wait_until([&] { return session.get_confirmed_sequence(1).value == 2 * kLargeCount; }));
+  is_slow = false;
+  // With one read in each poll, three small messages pass while each large one arrives.
+  const std::vector<DeliveryRecord> deliveries = receiver.get_deliveries();
+  const auto last_large =
+      std::ranges::find(deliveries.rbegin(), deliveries.rend(), 1, &DeliveryRecord::channel);
+  EXPECT_LT(std::ranges::count(last_large, deliveries.rend(), 0, &DeliveryRecord::channel), 2 * kLargeCount);
+}
+
 TEST_F(BulkReadTest, RecordThatTakesLongerThanConnectionTimeoutIsDelivered) {
   RelayedPair pair(make_short_timeout_config(1), make_short_timeout_config(2));
   const Session session = establish_session(pair.open_first_session());

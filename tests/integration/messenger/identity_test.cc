@@ -1,4 +1,6 @@
 // What a server concludes from the processes that connect to it: its own incarnation, and their addresses.
+#include <gtest/gtest-spi.h>
+
 #include "integration/messenger/fixture.h"
 
 namespace seqlink::test {
@@ -17,6 +19,22 @@ TEST_F(IdentityTest, NewClientDoesNotKeepAServerFromLearningItsEarlierIncarnatio
   earlier_client->update_peer(server->get_name(), {.incarnation = earlier_incarnation});
   establish_session(earlier_client, server);
   EXPECT_GT(server->get_incarnation(), earlier_incarnation);
+}
+
+using IdentityKnownIssueTest = MessengerTest;
+
+TEST_F(IdentityKnownIssueTest, ServerThatHasJoinedThroughANewDaemonLocksOutItsEarlierClients) {
+  const TestNode server(make_config(1));
+  const TestNode new_daemon(make_config(2));
+  establish_session(new_daemon, server);
+  const Incarnation incarnation = server->get_incarnation();
+  const TestNode earlier_client(environment.make_client_config("client.earlier"));
+  earlier_client->update_peer(server->get_name(), {.incarnation = {incarnation.value + 3'600'000'000}});
+  const Session session = earlier_client.connect_to(server);
+  ASSERT_TRUE(wait_until(
+      [&] { return earlier_client->get_metrics().failed_handshakes >= 5 || is_connected(session); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_connected(session)) << "the earlier client is locked out",
+                          "the earlier client is locked out");
 }
 
 // The parameter is the server's index. Its peer is daemon.1.
@@ -40,6 +58,22 @@ TEST_P(LearnedAddressTest, RefusedProcessDoesNotReplaceTheAddressOfItsSuccessor)
   send_messages(refused_session, 0, 1);
   ASSERT_TRUE(wait_until([&] { return refused_session.is_reset(); }));
   EXPECT_EQ(session.get_status().peer_address, successor->get_listen_address());
+}
+
+TEST_P(LearnedAddressTest, NewPortIsLearnedAfterADialOfTheOldOneHasReplacedTheConnection) {
+  const TestNode server(make_config(GetParam()));
+  const TestNode worker(make_config(1));
+  establish_session(worker, server);
+  const Session session = server.open_session("daemon.1");
+  const TcpSocket unused_socket = TcpSocket::bind_free_port();
+  worker->update_peer(server->get_name(), {.address = unused_socket.get_local_address()});
+  worker->set_published_port(worker->get_listen_address().port);
+  const Address new_address = unwrap_result(worker->rebind());
+  session.abort_connection();
+  establish_session(session);
+
+  worker->update_peer(server->get_name(), {.address = server->get_listen_address()});
+  EXPECT_TRUE(wait_until([&] { return session.get_status().peer_address == new_address; }));
 }
 
 INSTANTIATE_TEST_SUITE_P(Server, LearnedAddressTest, testing::Values(0, 2),
