@@ -10,6 +10,6 @@
 
 **Test.** `IdentityTest.NewClientDoesNotKeepAServerFromLearningItsEarlierIncarnation`.
 
-**Cost.** Any client can make a server that has had only clients take a higher incarnation, which resets its sessions.
+**Cost.** Any client can make a server that has had only clients take a higher incarnation, which resets its sessions. If two such processes of one name run at once, the older one can thus displace its replacement.
 
-**What remains.** If the server first joins through another server that does not know it, the earlier clients stay locked out. Believing them would let any client stop a server.
+**What remains.** If the server first joins through another server that does not know it, the earlier clients stay locked out. Believing them would let any client stop a server. `IdentityKnownIssueTest` shows it.

@@ -12,6 +12,6 @@
 
 **Tests.** `CloseBehindBacklogTest` and `CompletionTest.CloseBehindABacklogOutlastsAStallOfMoreThanHandshakeTimeout`.
 
-**Cost.** `shutdown` takes a round trip longer, 100 ms beside a paused peer, and 1 s beside one that takes no bytes.
+**Cost.** `shutdown` takes a round trip longer, 100 ms beside a paused peer, 400 ms behind a partition, and 1 s beside one that takes no bytes. With 1 s for a partition too, a member's exit took 2.7 s; it now takes 1.6 s, against 0.8 s in 0.3.0.
 
 **What remains.** That last peer misses the `CLOSE` of a `shutdown`. No bounded wait covers every pause.

@@ -15,4 +15,4 @@
 
 **Test.** `ReplaySchedulerTest.SecondRetransmissionOfABatchHalvesTheWindow`. `ReplayLossTest` still runs three seeds.
 
-**What remains.** Seed 90 of `queue_is_overfull` replaced a connection just after its backlog had drained. The cause was not found. In seed 47, 3,072 of 3,260 drops were in the first 2 s, during the handshakes.
+**What remains.** Seed 90 of `queue_is_overfull` replaced a connection just after its backlog had drained. The cause was not found. After later changes of the protocol's timing, none of the 96 seeds of that rule did so, which may be luck again. In seed 47, 3,072 of 3,260 drops were in the first 2 s, during the handshakes.

@@ -8,4 +8,4 @@
 
 **Fix.** The [timed bulk reads](bug-070-starvation.md) give 1,832 against 224.
 
-**Test.** `BulkReadTest.BusyLoopReadsManyRecordsOfLargeMessagesInEachPoll` covers the reads. No test measures that ratio.
+**Test.** `BulkReadTest.HeavierChannelWithLargeMessagesGetsMoreDispatches`.

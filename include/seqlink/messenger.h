@@ -373,7 +373,8 @@ class Messenger {
 
   // Closes every session, runs the outstanding on_reset handlers and stops the threads. Waits for running
   // handlers, except when called from one; the destructor then does the waiting. Also waits, for at most
-  // handshake_timeout, while the peers receive what is already written, which ends with their notices.
+  // handshake_timeout, while the peers receive what is already written, which ends with their notices. A peer
+  // that takes none of it for 1 s learns of the end only from a successor, or at its session_timeout.
   void shutdown();
 
   [[nodiscard]] const std::string& get_name() const;

@@ -17,7 +17,7 @@ enum class ResetReason {
   peer_retired,         // The peer's incarnation was retired.
   peer_closed,          // The peer closed the session, or its session_timeout expired.
   local_close,          // Session::close.
-  session_timeout,      // No connection for session_timeout.
+  session_timeout,      // No connection for session_timeout, or only ones that pass no message data.
   incarnation_changed,  // This process took a new incarnation.
   superseded,           // A peer knows a higher incarnation of this process's name.
   message_too_large,    // A message exceeds the receiver's maximum.
@@ -98,7 +98,8 @@ struct SessionStatus {
   Duration unanswered_probe_age{};
   Duration peer_dispatch_stall{};  // How long the peer's running handler had run, at its last report.
   // How long written message bytes have waited while the peer received none of them, across reconnects.
-  // It excludes pauses of this process and time spent waiting for credit.
+  // It excludes pauses of this process and time spent waiting for credit, for a slow link or for unread
+  // input.
   Duration transmit_stall{};
   // How long ago the oldest unconfirmed message was accepted, and the oldest unconfirmed delivery was
   // received. Progress of other messages restarts neither. They exclude pauses of this process, and are up

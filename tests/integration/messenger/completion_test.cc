@@ -116,6 +116,7 @@ TEST_P(CloseBehindBacklogTest, PeerGetsItsNotice) {
   TcpRelay relay(server->get_listen_address());
   const TestNode client(environment.make_client_config("client.0"));
   const Session session = establish_session(client.connect_to("daemon.1", relay.get_address()));
+  relay.hold_closes();
   relay.set_rate_limit(4 * kMiB);
   send_messages(session, 1, 24, 512 * kKiB);
   ASSERT_TRUE(server.wait_for_deliveries(3));
@@ -133,6 +134,7 @@ TEST_F(CompletionTest, CloseBehindABacklogOutlastsAStallOfMoreThanHandshakeTimeo
   config.handshake_timeout = 2s;
   const TestNode client(config);
   const Session session = establish_session(client.connect_to("daemon.1", relay.get_address()));
+  relay.hold_closes();
   relay.set_rate_limit(4 * kMiB);
   send_messages(session, 1, 24, 512 * kKiB);
   ASSERT_TRUE(server.wait_for_deliveries(3));

@@ -97,6 +97,9 @@ void Network::transmit_record(Socket& target, std::uint64_t end_offset, Duration
       (*idle_at + get_transmit_time(source_index, fitted_bytes) - now > options_.max_link_delay ||
        (loss_percent_ > 0 && scheduler_.draw_percent(loss_percent_)))) {
     ++drop_count_;
+    // An empty queue has no later packet that would reveal the loss, so it takes Linux's whole timeout.
+    if (loss_percent_ > 0 && *idle_at <= now)
+      retransmission_timeout = std::max(retransmission_timeout, 200ms + 4 * options_.latency);
     return scheduler_.schedule_step(retransmission_timeout, [=, this, &target] {
       ++target.remote->retransmission_count;
       transmit_record(target, end_offset, 2 * retransmission_timeout);

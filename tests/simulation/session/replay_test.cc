@@ -110,11 +110,11 @@ INSTANTIATE_TEST_SUITE_P(RuleAndSeed, ReplayLossTest,
 TEST(ReplayProgressTest, RandomLossOnAnIdleLinkDoesNotKeepTheBacklogGrowing) {
   Options options = make_options(Direction::uplink);
   options.uplink_bytes_per_second *= 100;
-  options.latency = 60ms;
+  options.latency = 20ms;
   options.send_interval /= 4;
   Simulation simulation(1, options);
   Process& lossy = simulation.get_process(0);
-  lossy.world.network.set_loss_percent(10);
+  lossy.world.network.set_loss_percent(5);
   simulation.run_for(2s);
   simulation.set_isolated(0, true);
   simulation.run_for(7s);

@@ -142,7 +142,7 @@ bool TcpRelay::forward_bytes(Connection& connection, std::size_t direction) {
     if (size < 0 && errno == EAGAIN) return true;
     if (size <= 0) {
       stream.has_ended = true;
-      return connection.is_blackholed && !connection.streams[1 - direction].has_ended;
+      return (connection.is_blackholed || holds_closes_) && !connection.streams[1 - direction].has_ended;
     }
     stream.pending.assign(buffer.data(), size);
   }

@@ -61,6 +61,8 @@ class TcpRelay {
   void set_stalled(Direction direction, bool is_stalled);
   // While set, each new connection is closed at once.
   void set_refusing(bool is_refusing);
+  // Later closes are not forwarded. Forwarding one discards the bytes that a slow reader has not taken yet.
+  void hold_closes() { holds_closes_ = true; }
   // Limits each direction of each connection. 0 is unlimited.
   void set_rate_limit(std::size_t bytes_per_second) {
     max_round_bytes_ = bytes_per_second / kRoundsPerSecond;
@@ -91,6 +93,7 @@ class TcpRelay {
   const TcpSocket listener_;
   const int wake_descriptor_;
   std::atomic<std::size_t> max_round_bytes_ = 0;
+  std::atomic<bool> holds_closes_ = false;
   mutable std::mutex mutex_;  // Guards the members below.
   Address target_;
   std::list<Connection> connections_;
