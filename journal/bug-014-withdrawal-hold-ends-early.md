@@ -35,3 +35,8 @@ Two bugs of the first version:
   another task and has not been read: `test_flush_keeps_the_hold_of_a_result_that_is_not_awaited_yet`.
 - A finished task that was still referenced kept its ticket, and the channel stopped. The messenger now asks the receiving task, or executor
   job, whether it is done: `test_finished_task_or_job_that_is_still_referenced_keeps_no_hold`.
+
+The tester of that repair found that only the start of a `receive` asked, so a `flush`, the exit, and a receiver that was already waiting did not
+continue. The job's end now has a callback. A job that returns nothing has handled the result, and ends the hold. After any other, a wait ends it
+once the result has been read: `test_task_that_handles_the_result_and_ends_continues_the_channel` and
+`test_flush_ends_the_hold_of_a_result_that_a_job_has_returned`.

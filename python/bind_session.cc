@@ -95,7 +95,7 @@ void bind_events(py::module_& module) {
   const auto add_result_property = [&](const char* name, auto get_value) {
     result_class.def_property_readonly(name, [get_value](const QueuedCallResult& self) {
       if (const auto queue = self.is_withdrawn ? self.session.queue.lock() : nullptr)
-        queue->get_withdrawal_holds().set_unread(self.call_id, false);
+        queue->get_withdrawal_holds().mark_read(self.call_id);
       return std::invoke(get_value, self);
     });
   };

@@ -172,8 +172,20 @@ void QueueMessenger::record_hold_owner(const CallSite& call_site, const Caller& 
                                        std::uint64_t call_id) {
   const py::object running_job = call_site.find_calling_job();
   const py::object& job = caller.job ? caller.job : running_job;
-  queue_->get_withdrawal_holds().set_unread(call_id, !job.is(running_job));
-  if (!job.is_none()) hold_owners_.push_back({caller.ticket, py::weakref(job)});
+  if (!job.is(running_job)) queue_->get_withdrawal_holds().mark_detached(call_id);
+  if (job.is_none()) return;
+  // The callbacks of a job can run after its waiter has continued, so renew_ticket also asks it.
+  hold_owners_.push_back({caller.ticket, py::weakref(job)});
+  job.attr("add_done_callback")(
+      py::cpp_function([weak_queue = std::weak_ptr(queue_), ticket = std::weak_ptr(caller.ticket),
+                        call_id](py::handle ended_job) {
+        // The methods `result` and `exception` would mark an exception as retrieved.
+        const bool has_returned_nothing = !ended_job.attr("cancelled")().cast<bool>() &&
+                                          ended_job.attr("_exception").is_none() &&
+                                          ended_job.attr("_result").is_none();
+        if (const auto queue = weak_queue.lock())
+          queue->get_withdrawal_holds().end_owner(call_id, ticket.lock(), has_returned_nothing);
+      }));
 }
 
 py::capsule QueueMessenger::start_receive() {

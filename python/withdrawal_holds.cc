@@ -55,14 +55,32 @@ void WithdrawalHolds::release_holds(const ReceiveTicket& ticket) {
 
 void WithdrawalHolds::release_read_holds(const ReceiveTicket& ticket, const Session* session) {
   release_holds_if(ticket, [&](const Entry& entry) {
-    return !entry.is_unread && (session == nullptr || entry.session == *session);
+    return (entry.is_read || !entry.is_detached) && (session == nullptr || entry.session == *session);
   });
 }
 
-void WithdrawalHolds::set_unread(std::uint64_t call_id, bool is_unread) {
+void WithdrawalHolds::update_assigned_entry(std::uint64_t call_id, const auto& update) {
   const std::lock_guard lock(mutex_);
   if (const auto entry = assigned_entries_.find(call_id); entry != assigned_entries_.end())
-    entry->second.is_unread = is_unread;
+    update(entry->second);
+}
+
+void WithdrawalHolds::mark_detached(std::uint64_t call_id) {
+  update_assigned_entry(call_id, [](Entry& entry) { entry.is_detached = true; });
+}
+
+void WithdrawalHolds::mark_read(std::uint64_t call_id) {
+  update_assigned_entry(call_id, [](Entry& entry) { entry.is_read = true; });
+}
+
+void WithdrawalHolds::end_owner(std::uint64_t call_id, const ReceiveTicket& ticket, bool has_handled_result) {
+  Entries::node_type released_entry;  // Destroyed after the lock.
+  update_assigned_entry(call_id, [&](Entry& entry) {
+    if (entry.ticket.lock() != ticket) return;  // The result was restored, and went to another caller.
+    entry.ticket.reset();
+    entry.is_detached = true;
+    if (has_handled_result) released_entry = assigned_entries_.extract(call_id);
+  });
 }
 
 std::vector<Session> WithdrawalHolds::list_blocked_sessions(const ReceiveTicket& ticket,

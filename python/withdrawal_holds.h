@@ -29,10 +29,13 @@ class WithdrawalHolds {
   // Ends the holds that are assigned to `ticket`, or to one that nobody keeps.
   void release_holds(const ReceiveTicket& ticket);
   // The same for a caller that is about to wait on `session` (by default, on any), and is not receiving. It
-  // keeps the holds of results that are unread, because the caller may not have them yet.
+  // keeps the holds of detached results that are unread, because the caller may not have them yet.
   void release_read_holds(const ReceiveTicket& ticket, const Session* session);
   // The result of `call_id` goes to another task than the caller's, which gets it from there.
-  void set_unread(std::uint64_t call_id, bool is_unread);
+  void mark_detached(std::uint64_t call_id);
+  void mark_read(std::uint64_t call_id);
+  // The task or job that received the result has ended. If it returned nothing, it has handled the result.
+  void end_owner(std::uint64_t call_id, const ReceiveTicket& ticket, bool has_handled_result);
 
   // The sessions that a hold stops on `channel` (by default, any), and that would not continue while the
   // owner of `ticket` waits: it is itself the receiver, or the program has left the hold for 5 s.
@@ -46,10 +49,12 @@ class WithdrawalHolds {
     std::shared_ptr<const void> hold;
     TimePoint change_time;  // When it was added or assigned.
     std::weak_ptr<const void> ticket;
-    bool is_unread = false;
+    bool is_detached = false;
+    bool is_read = false;
   };
   using Entries = std::map<std::uint64_t, Entry>;  // By call_id.
 
+  void update_assigned_entry(std::uint64_t call_id, const auto& update);
   void release_holds_if(const ReceiveTicket& ticket, const auto& predicate);
 
   std::mutex mutex_;  // Guards every member below.

@@ -60,13 +60,14 @@ async def enter_messenger(messenger: Any) -> Any:
 async def exit_messenger(messenger: Any, exception: BaseException | None) -> None:
     # The default executor may be full of sends that only the close ends.
     executor = ThreadPoolExecutor(1)
+    context = contextvars.copy_context()
 
     def flush_and_close() -> None:
-        messenger._flush_before_exit(exception)
+        context.run(messenger._flush_before_exit, exception)
         messenger.close()
 
     try:
-        await asyncio.wrap_future(executor.submit(contextvars.copy_context().run, flush_and_close))
+        await asyncio.wrap_future(executor.submit(flush_and_close))
     except BaseException as interruption:
         messenger._finish_exit(interruption, True)  # Closing ends the thread's flush.
         raise

@@ -6,8 +6,10 @@ import signal
 import sys
 import time
 import zlib
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 import seqlink
@@ -143,7 +145,8 @@ def test_event_on_which_a_c_function_fails_is_not_repeated(network: Network) -> 
     session = network.create_messenger("client").open_session("server")
     for payload in (b"invalid", zlib.compress(b"valid")):
         session.send(payload)
-    records = map(zlib.decompress, iter(server.receive, None))
+    deliveries: Iterator[Any] = iter(server.receive, None)
+    records = map(zlib.decompress, deliveries)
     with pytest.raises(zlib.error):
         next(records)
     assert next(records) == b"valid"
@@ -275,7 +278,8 @@ def test_receive_async_yields_while_events_are_queued(network: Network) -> None:
     wait_until(lambda: server.get_metrics().messages_delivered == 2)
 
     async def receive_events() -> None:
-        for receive in (server.receive_async, server.receive_batch_async):
+        methods: list[Any] = [server.receive_async, server.receive_batch_async]
+        for receive in methods:
             other_task = asyncio.create_task(asyncio.Event().wait())
             other_task.cancel()
             await receive()

@@ -125,7 +125,8 @@ def test_flush_keeps_the_hold_of_a_result_that_is_not_awaited_yet(
         with pytest.raises(seqlink.WouldBlockError):
             await (asyncio.to_thread(gap.target.flush, 20) if is_finished_before_flush else flushing)
         gap.assert_is_held()
-        assert task.result().is_never_sent
+        result = task.result()
+        assert isinstance(result, seqlink.CallResult) and result.is_never_sent
         with contextlib.suppress(TimeoutError):
             gap.target.flush(0.01)
         gap.assert_is_released()
@@ -150,6 +151,34 @@ def test_finished_task_or_job_that_is_still_referenced_keeps_no_hold(gap: Gap) -
             assert gap.primary.receive(0) is None
             gap.assert_is_released()
             assert finished_work
+
+
+def test_task_that_handles_the_result_and_ends_continues_the_channel(gap: Gap) -> None:
+    gap.withdraw_call()
+
+    async def handle_event() -> None:
+        assert isinstance(await gap.primary.receive_async(), seqlink.CallResult)
+
+    async def run_task() -> None:
+        task = asyncio.create_task(handle_event())
+        await task
+        await asyncio.sleep(0)  # For its callbacks.
+        assert gap.replica.receive(20) is not None
+
+    asyncio.run(run_task())
+
+
+def test_flush_ends_the_hold_of_a_result_that_a_job_has_returned(gap: Gap) -> None:
+    gap.withdraw_call()
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(gap.primary.receive, TIMEOUT_SECONDS).result()
+        with pytest.raises(TimeoutError):
+            gap.target.flush(0.3)
+        gap.assert_is_held()
+        assert isinstance(result, seqlink.CallResult) and result.is_never_sent
+        with pytest.raises(TimeoutError):
+            gap.target.flush(0.3)
+        assert gap.replica.receive(20) is not None
 
 
 def test_withdrawal_precedes_the_backlog_of_requests(gap: Gap) -> None:
