@@ -217,6 +217,7 @@ std::vector<metrics::Metric> MemberRuntime::collect_metrics() const {
 
 void MemberRuntime::start_protocol(const std::vector<std::string>& monitor_names,
                                    const std::string& cluster_id) {
+  delay_reader_.emplace();
   std::random_device random_device;
   agent_.emplace(AgentConfig{.name = config_.messenger.name,
                              .host = config_.host,
@@ -313,6 +314,11 @@ Result<Incarnation> MemberRuntime::advance_incarnation(Incarnation floor, bool i
   if (incarnation && is_result_ended)
     return make_error(ErrorCode::unavailable, "it has ended during its write");
   return incarnation;
+}
+
+std::optional<Duration> MemberRuntime::read_run_queue_wait() const {
+  const RunQueueDelay delay = delay_reader_->read_delay();
+  return delay.wait_count > 0 ? std::optional(delay.wait_time) : std::nullopt;
 }
 
 Result<std::uint16_t> MemberRuntime::rebind_listener() {

@@ -80,12 +80,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   }
   void mark_joined() override { messenger_->mark_joined(); }
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor, bool is_for_boot) override;
-  [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override {
-    // A reader measures the thread that constructs it.
-    thread_local const RunQueueDelayReader reader;
-    const RunQueueDelay delay = reader.read_delay();
-    return delay.wait_count > 0 ? std::optional(delay.wait_time) : std::nullopt;
-  }
+  [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override;
   void report_map_changes(const MapChanges& changes) override { queue_map_changes(changes); }
   void report_state(MemberState state) override;
   void report_join(Incarnation incarnation) override;
@@ -109,6 +104,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   // Owned by the protocol's thread.
   std::optional<Agent> agent_;
   std::optional<IncarnationWrite> incarnation_write_;
+  std::optional<RunQueueDelayReader> delay_reader_;  // It measures the thread that constructs it.
   AddressProber prober_;
   TimePoint next_address_check_time_;
   std::optional<TimePoint> boot_warning_time_;

@@ -49,6 +49,10 @@ std::optional<MapEntry> make_boot_entry(const DaemonMap& map, const DaemonStatus
       has_superseded_boot(*previous, entry.boot_nonce, entry.incarnation))
     return std::nullopt;
   if (status.is_older_boot() && !has_process_ended(*previous)) {
+    // The later process may be dead. Its recovery or its retirement decides, and the daemon repeats its
+    // request.
+    if (previous->cause == StateCause::silence || previous->cause == StateCause::peer_reports)
+      return std::nullopt;
     MapEntry kept_entry = *previous;
     add_superseded_boot(kept_entry, entry.boot_nonce, entry.incarnation);
     kept_entry.changed_epoch = epoch;

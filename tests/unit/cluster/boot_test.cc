@@ -237,6 +237,19 @@ TEST_F(BootTest, AutomaticBootDoesNotOutrankAReplacementThatHasStartedBeforeIt) 
   expect_owner(3);
 }
 
+TEST_F(BootTest, ProcessThatWasCutOffSinceItsStartWaitsForTheRetirementOfASilentLaterOne) {
+  now += std::chrono::seconds(4);
+  Process replacement(2000, 3, now);
+  exchange_statuses(replacement);
+  commit_entry(map::change_state(get_entry(), DaemonState::down, StateCause::silence,
+                                 leader_map.get_epoch().get_next()));
+  exchange_statuses(old_process);
+  EXPECT_EQ(get_entry().boot_nonce, 3);
+  retire_daemon(StateCause::down_timeout);
+  exchange_statuses(old_process);
+  expect_owner(1);
+}
+
 TEST_F(BootTest, ProcessThatWasCutOffSinceItsStartSucceedsALaterOneThatHasCrashed) {
   now += std::chrono::seconds(4);
   Process replacement(2000, 3, now);
