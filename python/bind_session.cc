@@ -92,12 +92,15 @@ void bind_events(py::module_& module) {
 
   EventClass<QueuedCallResult> result_class(module, "CallResult", py::dynamic_attr(),
                                             detect_discarded_results());
-  const auto add_result_property = [&](const char* name, auto get_value) {
-    result_class.def_property_readonly(name, [get_value](const QueuedCallResult& self) {
+  const auto mark_as_read = [](auto get_value) {
+    return [get_value](const QueuedCallResult& self) {
       if (const auto queue = self.is_withdrawn ? self.session.queue.lock() : nullptr)
         queue->get_withdrawal_holds().mark_read(self.call_id);
       return std::invoke(get_value, self);
-    });
+    };
+  };
+  const auto add_result_property = [&](const char* name, auto get_value) {
+    result_class.def_property_readonly(name, mark_as_read(get_value));
   };
   add_result_property("call_id", &QueuedCallResult::call_id);
   add_result_property("is_never_sent", &QueuedCallResult::is_never_sent);
@@ -106,7 +109,7 @@ void bind_events(py::module_& module) {
   add_result_property("error", [](const QueuedCallResult& self) {
     return self.reply ? std::nullopt : std::optional(to_string(self.error));
   });
-  add_cached_property(result_class, "reply", &QueuedCallResult::reply);
+  add_cached_property(result_class, "reply", mark_as_read(&QueuedCallResult::reply));
 
   EventClass<Timer>(module, "Timer", detect_discarded_results()).def("cancel", [](const Timer& self) {
     return self.task.cancel();
