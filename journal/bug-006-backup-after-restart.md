@@ -19,3 +19,9 @@ The offline commands also apply the log up to its settled index, which helps on 
 and the backup had 99 of 100 keys. Each batch now also stores its index in the write marker's file on tmpfs, and a lower `LAST_BATCH` is not exact. That costs one more `pwrite` for each
 batch, not measured. A missing seal as the sign was rejected on paper, because most kills under load leave none.
 The test is `test_backup_distrusts_a_last_batch_that_a_lost_page_cache_has_outdated`.
+
+**A third trigger,** from the tester of the repairs, a model: the marker was found by the directory's path, and a missing marker counted as proof. So the same volume, mounted at another
+path, again gave 99 of 100 keys. The record now holds a random writer ID, and is exact only if a marker with that ID confirms it, under any path. A clean stop removes the ID, and each
+process syncs its first record, so that a lost cache cannot restore a record without one. Requiring a marker for every record was rejected on paper, because disks of 0.3.0 and 0.2.0 have none.
+The tests are `MarkedDiskTest.*`. It costs one `fdatasync` for each start. After a kill, a backup without the monitor's `/dev/shm` needs `--uncommitted` if later entries exist.
+A disk whose last process was an earlier release, or had no marker, is still trusted within its boot.

@@ -8,13 +8,26 @@ namespace {
 
 constexpr const char* kFileName = "LAST_BATCH";
 
+bool is_exact(const ProgressFile::Record& record) {
+  const std::string boot_id(read_boot_id());
+  if (boot_id.empty() || !record.key.starts_with(boot_id)) return false;
+  std::string_view suffix = std::string_view(record.key).substr(boot_id.size());
+  if (suffix.empty()) return true;
+  const auto writer_id = consume_integer<std::uint64_t>(suffix);
+  const auto marker_index = writer_id ? AppliedIndexMarker::find_index(*writer_id) : std::nullopt;
+  return marker_index && *marker_index <= decode_applied_position(record.value).index.value;
+}
+
 }  // namespace
+
+LastBatchFile::~LastBatchFile() {
+  // No batch follows, so the record needs no marker. After an error it still does.
+  if (last_metadata_) std::ignore = file_.write_record(boot_id_, *last_metadata_);
+}
 
 Result<LastBatch> LastBatchFile::read_batch(const std::filesystem::path& directory) {
   return ProgressFile::read_record(directory / kFileName).map([&](const ProgressFile::Record& record) {
-    const bool is_outdated =
-        decode_applied_position(record.value).index.value < AppliedIndexMarker::load_index(directory);
-    return LastBatch{record.value, !record.key.empty() && record.key == read_boot_id() && !is_outdated};
+    return LastBatch{record.value, is_exact(record)};
   });
 }
 
@@ -24,6 +37,7 @@ Result<void> LastBatchFile::open_file(const std::filesystem::path& directory) {
   initial_batch_ = *batch;
   boot_id_ = read_boot_id();
   marker_.open_file(directory);
+  if (marker_.get_writer_id() != 0) open_key_ = boot_id_ + encode_integer(marker_.get_writer_id());
   return file_.open_file(directory / kFileName);
 }
 
@@ -39,7 +53,13 @@ Result<void> LastBatchFile::record_batch(std::string_view metadata) {
     if (applied < replay_end_) return file_.write_record("", metadata);
     replay_end_ = {};
   }
-  return file_.write_record(boot_id_, metadata).map([&] { marker_.store_index(applied.index.value); });
+  if (open_key_.empty()) return file_.write_record(boot_id_, metadata);
+  const bool is_first_record = !last_metadata_;
+  last_metadata_ = metadata;
+  SEQLINK_RETURN_IF_ERROR(file_.write_record(open_key_, metadata));
+  marker_.store_index(applied.index.value);
+  // Otherwise a loss of the cache could restore an earlier process's record, which needs no marker.
+  return is_first_record ? file_.sync_record() : Result<void>{};
 }
 
 }  // namespace seqlink::monitor

@@ -2,6 +2,9 @@
 // process has written to the store. It tells which log entries the monitor had applied, and possibly
 // confirmed, after the last flush. A reboot makes it a lower bound, until the store has passed the log of
 // that time.
+//
+// The record's key is the boot ID if the record is exact for that boot. While the store is open, the ID of
+// its AppliedIndexMarker follows, and the record is exact only if that marker confirms it.
 #pragma once
 
 #include <filesystem>
@@ -14,6 +17,8 @@ namespace seqlink::monitor {
 
 class LastBatchFile {
  public:
+  ~LastBatchFile();
+
   // A missing or torn file reads as an empty record that is not exact.
   [[nodiscard]] static Result<LastBatch> read_batch(const std::filesystem::path& directory);
 
@@ -26,6 +31,8 @@ class LastBatchFile {
   ProgressFile file_;
   AppliedIndexMarker marker_;
   std::string boot_id_;
+  std::string open_key_;                      // Empty without a marker.
+  std::optional<std::string> last_metadata_;  // Of the last record with a writer ID.
   LastBatch initial_batch_;
   consensus::Position replay_end_;  // The highest position that an earlier process may have applied.
 };

@@ -57,6 +57,11 @@ class ProgressFile {
     return make_system_error("write " + path_.string());
   }
 
+  [[nodiscard]] Result<void> sync_record() {
+    if (::fdatasync(file_.get()) == 0) return {};
+    return make_system_error("sync " + path_.string());
+  }
+
  private:
   std::filesystem::path path_;
   FileDescriptor file_;

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <climits>
+#include <random>
 
 #include "common/result.h"
 #include "monitor/storage/digest.h"
@@ -21,7 +22,7 @@ namespace {
 constexpr std::string_view kFilePrefix = "seqlink-write-marker-1-";
 constexpr off_t kPathOffset = sizeof(std::uint64_t);
 
-// Past the longest trailer: the key of a store, and its applied index.
+// Past the longest trailer: the writer ID of a store, and its applied index.
 constexpr off_t kAppliedIndexOffset = off_t{2} * PATH_MAX;
 using AppliedIndexRecord = std::array<std::uint64_t, 2>;
 
@@ -51,10 +52,6 @@ Result<FileDescriptor> open_locked_file(const std::filesystem::path& path, int f
   return file;
 }
 
-std::uint64_t compute_store_key(const std::filesystem::path& store_directory) {
-  return compute_checksum(read_boot_id() + store_directory.filename().string());
-}
-
 bool is_on_tmpfs(const FileDescriptor& file) {
   struct statfs status{};
   return ::fstatfs(file.get(), &status) == 0 && status.f_type == TMPFS_MAGIC;
@@ -65,7 +62,8 @@ bool is_deleted(const FileDescriptor& file) {
   return ::fstat(file.get(), &status) == 0 && status.st_nlink == 0;
 }
 
-void remove_orphaned_markers(const std::filesystem::path& marker_directory) {
+template <typename Visitor>
+void visit_markers(const std::filesystem::path& marker_directory, const Visitor& visit) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(marker_directory, error), end; !error && entry != end;
        entry.increment(error)) {
@@ -73,11 +71,17 @@ void remove_orphaned_markers(const std::filesystem::path& marker_directory) {
     if (!path.filename().string().starts_with(kFilePrefix)) continue;
     // Read without the lock, which would make a concurrent start of that monitor fail.
     const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-    std::array<char, PATH_MAX + 1> directory{};
-    if (!file || ::pread(file.get(), directory.data(), PATH_MAX, kPathOffset) <= 0) continue;
-    if (::access(directory.data(), F_OK) == 0 || errno != ENOENT) continue;
-    if (const auto lock = open_locked_file(path, 0)) ::unlink(path.c_str());
+    if (file) visit(path, file);
   }
+}
+
+void remove_orphaned_markers(const std::filesystem::path& marker_directory) {
+  visit_markers(marker_directory, [](const std::filesystem::path& path, const FileDescriptor& file) {
+    std::array<char, PATH_MAX + 1> directory{};
+    if (::pread(file.get(), directory.data(), PATH_MAX, kPathOffset) <= 0) return;
+    if (::access(directory.data(), F_OK) == 0 || errno != ENOENT) return;
+    if (const auto lock = open_locked_file(path, 0)) ::unlink(path.c_str());
+  });
 }
 
 }  // namespace
@@ -133,22 +137,28 @@ Result<void> WriteMarkerFile::store_marker(std::uint64_t marker) {
   return {};
 }
 
-std::uint64_t AppliedIndexMarker::load_index(const std::filesystem::path& store_directory) {
-  const std::filesystem::path path = WriteMarkerFile::get_path(store_directory.parent_path());
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  AppliedIndexRecord record{};
-  if (!file || ::pread(file.get(), record.data(), sizeof(record), kAppliedIndexOffset) < 0) return 0;
-  return record[0] == compute_store_key(store_directory) ? record[1] : 0;
+std::optional<std::uint64_t> AppliedIndexMarker::find_index(std::uint64_t writer_id) {
+  std::optional<std::uint64_t> index;
+  visit_markers(kWriteMarkerDirectory, [&](const std::filesystem::path&, const FileDescriptor& file) {
+    AppliedIndexRecord record{};
+    if (::pread(file.get(), record.data(), sizeof(record), kAppliedIndexOffset) == sizeof(record) &&
+        record[0] == writer_id) {
+      index = record[1];
+    }
+  });
+  return index;
 }
 
 void AppliedIndexMarker::open_file(const std::filesystem::path& store_directory) {
-  store_key_ = compute_store_key(store_directory);
-  if (auto file = open_private_file(WriteMarkerFile::get_path(store_directory.parent_path()), 0))
-    file_ = std::move(*file);
+  auto file = open_private_file(WriteMarkerFile::get_path(store_directory.parent_path()), 0);
+  if (!file) return;
+  file_ = std::move(*file);
+  std::random_device random_device;
+  writer_id_ = std::uniform_int_distribution<std::uint64_t>(1)(random_device);
 }
 
 void AppliedIndexMarker::store_index(std::uint64_t index) {
-  const AppliedIndexRecord record{store_key_, index};
+  const AppliedIndexRecord record{writer_id_, index};
   if (file_) std::ignore = ::pwrite(file_.get(), record.data(), sizeof(record), kAppliedIndexOffset);
 }
 

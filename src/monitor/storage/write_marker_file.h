@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 #include "common/file.h"
 #include "monitor/storage/boot_id.h"
@@ -41,20 +42,23 @@ class WriteMarkerFile {
   FileDescriptor file_;  // Holds the marker in 8 bytes, and then trailer_.
 };
 
-// A store's applied index, in the marker file of its data directory. It shows that LAST_BATCH is outdated if
-// the file system has lost its cache without a reboot. It can only add doubt, so errors are ignored.
+// A store's applied index, in the marker file of its data directory. It confirms that LAST_BATCH is current,
+// which it is not if the file system has lost its cache without a reboot. An error only withholds that
+// confirmation, so errors are ignored.
 class AppliedIndexMarker {
  public:
-  // Returns 0 if this boot has stored none.
-  [[nodiscard]] static std::uint64_t load_index(const std::filesystem::path& store_directory);
+  // Searches all marker files, because the data directory may have been copied or mounted at another path.
+  [[nodiscard]] static std::optional<std::uint64_t> find_index(std::uint64_t writer_id);
 
   // Does nothing unless a WriteMarkerFile has created the file.
   void open_file(const std::filesystem::path& store_directory);
+  // Random for each successful open_file, and otherwise 0.
+  [[nodiscard]] std::uint64_t get_writer_id() const { return writer_id_; }
   void store_index(std::uint64_t index);
 
  private:
   FileDescriptor file_;
-  std::uint64_t store_key_ = 0;  // A hash of the boot ID and the store's name.
+  std::uint64_t writer_id_ = 0;
 };
 
 }  // namespace seqlink::monitor

@@ -14,6 +14,7 @@
 #include "monitor/offline/offline.h"
 #include "monitor/storage/log_record.h"
 #include "monitor/storage/rocksdb_disk.h"
+#include "monitor/storage/write_marker_file.h"
 #include "unit/monitor/node_cluster.h"
 #include "unit/monitor/test_helpers.h"
 
@@ -176,6 +177,50 @@ TEST_F(DiskRecoveryTest, AppliedIndexStaysUncertainAfterARebootUntilTheReplayEnd
   write_log_through(7);
   apply_through(6);
   EXPECT_EQ(require_value(take_backup()), 6);
+}
+
+// A monitor with a write marker has applied 5 of 6 entries, and has stopped cleanly.
+class MarkedDiskTest : public DiskRecoveryTest {
+ protected:
+  void SetUp() override {
+    DiskRecoveryTest::SetUp();
+    require_value(WriteMarkerFile::open(directory));
+    restart_volume();
+    write_log_through(6);
+    apply_through(4);
+    outdated_record = require_value(read_file(directory / "db-2/LAST_BATCH"));
+    apply_through(5);
+    record_after_kill = require_value(read_file(directory / "db-2/LAST_BATCH"));
+    volume.reset();
+  }
+  void TearDown() override {
+    fs::remove(WriteMarkerFile::get_path(directory));
+    DiskRecoveryTest::TearDown();
+  }
+
+  Result<std::uint64_t> back_up_copy(const std::optional<std::string>& last_batch_record) {
+    const fs::path copy = directory.string() + "-copy";
+    fs::copy(directory, copy, fs::copy_options::recursive);
+    if (last_batch_record) std::ofstream(copy / "db-2/LAST_BATCH") << *last_batch_record;
+    const auto summary =
+        write_backup(*require_value(open_rocksdb_disk(copy, OpenMode::read_only)), copy / "backup");
+    fs::remove_all(copy);
+    return summary.map([](const BackupSummary& each) { return each.state.applied.index.value; });
+  }
+
+  std::string outdated_record;
+  std::string record_after_kill;
+};
+
+TEST_F(MarkedDiskTest, MarkerDecidesWhetherTheLastBatchIsCurrentAtAnotherPath) {
+  EXPECT_EQ(require_value(back_up_copy(record_after_kill)), 5);
+  EXPECT_EQ(get_error_code(back_up_copy(outdated_record)), ErrorCode::outcome_unknown);
+}
+
+TEST_F(MarkedDiskTest, OnlyACleanStopNeedsNoMarker) {
+  ASSERT_TRUE(fs::remove(WriteMarkerFile::get_path(directory)));
+  EXPECT_EQ(require_value(back_up_copy(std::nullopt)), 5);
+  EXPECT_EQ(get_error_code(back_up_copy(outdated_record)), ErrorCode::outcome_unknown);
 }
 
 TEST_F(DiskRecoveryTest, BackupFailsIfTheLogLacksAppliedEntries) {
