@@ -23,3 +23,7 @@ Comparing only the follower's count of revocations was rejected: a session still
 
 **Limits.** A monitor that has not learned the revocation still answers `GetStatus` and obeys `monitor recover`, because no leader
 takes part in them. A follower of an earlier release sends no keys.
+
+**Still open,** from the tester of access, a model: such a follower also accepts a process with a monitor's revoked key as that monitor, and reports its incarnation to the renewed one,
+which resets its sessions. The tester saw no quorum for 0.8 to 0.9 s, 3 times in 30 s, and no failed write. A fix needs the leader to send the revoked keys outside the log, and was not tried.
+`AccessOrderKnownIssueTest.FollowerWithAHungDiskAcceptsARevokedMonitorKey` shows the cause.

@@ -2,8 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "client/membership.pb.h"
 #include "client/protocol.h"
 #include "common/result.h"
+#include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -29,6 +33,15 @@ Request copy_identity(const Request& request) {
   identity.set_request_number(request.request_number());
   identity.set_attempt(request.attempt());
   return identity;
+}
+
+bool is_grant_change(const Request& request) {
+  return request.has_change_access() && !request.change_access().has_revoke_certificate();
+}
+
+bool is_member_list_query(const Request& request) {
+  const auto parsed = parse_proto<client::proto::MembershipRequest>(request.membership());
+  return parsed && parsed->operation() == client::proto::MembershipRequest::LIST;
 }
 
 }  // namespace
@@ -102,7 +115,7 @@ void ClientService::handle_message(const std::string& client_name, const ClientK
   }
   request.clear_unreachable_leader();
   if (!host_.is_leader()) {
-    if (request.has_membership()) return serve_membership_request(client_name, request);
+    if (request.has_membership()) return serve_membership_request(client_name, client_keys, request);
     return send_error(client_name, request, {ErrorCode::unavailable, ""});
   }
   if (const std::string_view name = get_certificate_name(client_name);
@@ -159,7 +172,10 @@ void ClientService::handle_tick() {
 }
 
 void ClientService::submit_change(Change change) {
-  if (queued_changes_.empty() && can_start_change(change.request)) return start_change(std::move(change));
+  // A write may overtake a revocation that waits for service calls, because it does not delay that
+  // revocation.
+  if ((queued_changes_.empty() || change.request.has_write()) && can_start_change(change))
+    return start_change(std::move(change));
   if (!queue_quota_.try_admit_request(change.client_name, change.size_bytes)) {
     return send_error(change.client_name, change.request,
                       {ErrorCode::would_block, fmt::format("{} writes wait for the access policy",
@@ -168,14 +184,20 @@ void ClientService::submit_change(Change change) {
   queued_changes_.push_back(std::move(change));
 }
 
-bool ClientService::can_start_change(const Request& request) const {
-  if (!has_applied_current_term() || (!writes_.empty() && writes_.back().identity.has_change_access()))
-    return false;
-  return !request.change_access().has_revoke_certificate() || service_call_count_ == 0;
+bool ClientService::has_applied_policy() const {
+  return has_applied_current_term() && (writes_.empty() || !writes_.back().identity.has_change_access());
+}
+
+bool ClientService::can_start_change(const Change& change) const {
+  if (has_applied_policy())
+    return !change.request.change_access().has_revoke_certificate() || service_call_count_ == 0;
+  // check_policy_limits sees only the applied policy, so the grants must fit whatever the pending writes add.
+  return is_grant_change(change.request) && !writes_.empty() && is_grant_change(writes_.back().identity) &&
+         policy_->ByteSizeLong() + write_quota_.get_byte_count() + change.size_bytes <= kMaxGrantListBytes;
 }
 
 void ClientService::start_queued_changes() {
-  while (!queued_changes_.empty() && can_start_change(queued_changes_.front().request)) {
+  while (!queued_changes_.empty() && can_start_change(queued_changes_.front())) {
     Change change = std::move(queued_changes_.front());
     queued_changes_.pop_front();
     queue_quota_.release_request(change.client_name, change.size_bytes);
@@ -185,7 +207,8 @@ void ClientService::start_queued_changes() {
 }
 
 void ClientService::start_change(Change change) {
-  if (change.request.has_membership()) return serve_membership_request(change.client_name, change.request);
+  if (change.request.has_membership())
+    return serve_membership_request(change.client_name, change.client_keys, change.request);
   if (change.request.has_admin()) return serve_admin_request(change.client_name, change.request);
   propose_write(std::move(change));
 }
@@ -224,6 +247,7 @@ void ClientService::propose_write(Change write) {
 }
 
 void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entries) {
+  const bool had_applied_policy = has_applied_policy();
   for (const AppliedEntry& entry : entries) {
     store_state_ = entry.state;
     if (entry.leadership_id) last_write_position_ = {*entry.leadership_id, {store_state_.get_version()}};
@@ -232,6 +256,11 @@ void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entr
     if (writes_.empty() || writes_.front().position != store_state_.applied) continue;
     confirm_write(writes_.front(), entry.result);
     writes_.pop_front();
+  }
+  if (!had_applied_policy && has_applied_policy()) {
+    // The queued requests are concurrent, so each order of them is linearizable.
+    std::stable_partition(queued_changes_.begin(), queued_changes_.end(),
+                          [](const Change& change) { return !change.request.has_change_access(); });
   }
   start_queued_changes();
 }
@@ -276,15 +305,20 @@ bool ClientService::answer_from_memory(const PendingRead& read) {
   return true;
 }
 
-void ClientService::serve_membership_request(const std::string& client_name, const Request& request) {
-  const auto send_reply = [this, client_name, identity = copy_identity(request)](Result<std::string> reply) {
-    --service_call_count_;
+void ClientService::serve_membership_request(const std::string& client_name, const ClientKeys& client_keys,
+                                             const Request& request) {
+  // A revocation does not wait for a query, which can take seconds, so its keys are checked again at its end.
+  const bool is_query = is_member_list_query(request);
+  const auto send_reply = [this, client_name, client_keys, is_query,
+                           identity = copy_identity(request)](Result<std::string> reply) {
+    if (!is_query) --service_call_count_;
+    if (is_query && refuse_revoked_client(client_name, client_keys, identity)) return;
     if (!reply) return send_error(client_name, identity, reply.error());
     Response response = client::make_response(identity);
     response.set_membership(std::move(*reply));
     send_response(client_name, response);
   };
-  ++service_call_count_;
+  if (!is_query) ++service_call_count_;
   host_.handle_membership_request(client_name, request.membership(), send_reply);
 }
 

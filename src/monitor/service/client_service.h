@@ -7,6 +7,8 @@
 // Access is decided in log order. A request that can append to the log starts only when every change of the
 // access policy in the log is applied, so the applied policy is the one that precedes its entry. The map and
 // membership services propose later than they start, so a revocation waits until they have answered.
+// Grants do not affect an administrator's access, so changes of grants need not wait for each other.
+// Once the policy is applied, all other queued requests start before its next change.
 #pragma once
 
 #include <deque>
@@ -105,14 +107,16 @@ class ClientService final : ReadQueueHost {
   bool refuse_revoked_client(const std::string& client_name, const ClientKeys& client_keys,
                              const client::proto::Request& request);
   void submit_change(Change change);
-  [[nodiscard]] bool can_start_change(const client::proto::Request& request) const;
+  [[nodiscard]] bool has_applied_policy() const;
+  [[nodiscard]] bool can_start_change(const Change& change) const;
   void start_queued_changes();
   void start_change(Change change);
   // Errors: invalid_argument (the request would add to a full list of the applied policy).
   [[nodiscard]] Result<void> check_policy_limits(const client::proto::Request& request) const;
   void propose_write(Change write);
   void confirm_write(const PendingWrite& write, const Result<WriteResult>& result);
-  void serve_membership_request(const std::string& client_name, const client::proto::Request& request);
+  void serve_membership_request(const std::string& client_name, const ClientKeys& client_keys,
+                                const client::proto::Request& request);
   void serve_admin_request(const std::string& client_name, const client::proto::Request& request);
   void send_read_response(const std::string& client_name, const client::proto::Request& request,
                           const client::proto::Response& response);
@@ -144,11 +148,11 @@ class ClientService final : ReadQueueHost {
 
   std::optional<std::uint64_t> leadership_id_;  // Drawn at the first write of each term.
   RequestQuota write_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
-  std::deque<PendingWrite> writes_;  // Only the last can change the policy.
+  std::deque<PendingWrite> writes_;  // The changes of the policy are a suffix. Only the last can revoke.
   RequestQuota queue_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
   std::deque<Change> queued_changes_;
-  std::size_t service_call_count_ =
-      0;  // The requests that the map and membership services have not answered.
+  // The requests that the map and membership services have not answered, except for member list queries.
+  std::size_t service_call_count_ = 0;
   ReadQueue reads_;
   ClientCounters counters_;
 };

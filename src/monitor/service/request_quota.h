@@ -43,6 +43,7 @@ class RequestQuota {
   }
 
   [[nodiscard]] std::size_t get_request_count() const { return request_count_; }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
   std::size_t max_count_;
