@@ -26,4 +26,5 @@ release 0.3.0 probe no neighbors, and those of 0.2.0 are not probed either.
 certificate, answered its neighbors, and so kept its entry from a mark-down or a retirement without end. A process that has not joined now
 answers differently, and a peer's report of silence or a revoked key outweighs an answer (`NeighborAnswerTest`,
 `SuccessorThatCannotBootDoesNotKeepADeadDaemonUp`). A daemon without peers still stays up, and unheard, if its certificate has
-expired, or if the leader has had no status from it before the revocation.
+expired. If a new leader has had no status from it, a revoked one stays up for 300 s (`DetectorKnownIssueTest`). To believe no answer in that
+case would mark down a healthy daemon that is cut from the monitors during a change of leader.

@@ -112,7 +112,10 @@ bool FailureDetector::has_exited_without_peers(const Observation& observation) {
 // An answer needs no certificate, so it does not show that a session can work. A peer's report of silence
 // outweighs it.
 Duration FailureDetector::get_answer_time(const Observation& observation, const DaemonNode& daemon) const {
-  const bool is_refuted = (daemon.incoming_flags & kSilent) != 0 ||
+  // A leader without any status from the daemon does not know its keys, which may be revoked.
+  const bool is_unverified = !observation.status && clock_ - observation.timers.status_time >=
+                                                        map_.get_settings().isolated_leader_timeout;
+  const bool is_refuted = is_unverified || (daemon.incoming_flags & kSilent) != 0 ||
                           std::ranges::any_of(observation.key_fingerprints, is_key_revoked_);
   return is_refuted ? kNever : observation.timers.answer_time;
 }

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "map/timing.h"
 
@@ -94,6 +95,21 @@ TEST_F(NeighborAnswerTest, RevokedCertificateOutweighsIt) {
 TEST_F(NeighborAnswerTest, ReportOfSilenceOutweighsIt) {
   add_path_report(statuses[1], make_name(3), kSilent);
   expect_mark_down();
+}
+
+using DetectorKnownIssueTest = FailureDetectorTest;
+
+// The revoked daemon's last status went to the previous leader.
+TEST_F(DetectorKnownIssueTest, NewLeaderMarksARevokedDaemonThatAnswersItsNeighborsDownInTime) {
+  add_daemons(4);
+  statuses.pop_back();
+  revoked_key = "key";
+  proto::NeighborReport& report = *statuses[0].add_neighbor_reports();
+  report.set_name(make_name(3));
+  report.set_result(proto::NeighborReport::REACHED);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_for(10s).size(), 1) << "a revoked daemon is up",
+                          "a revoked daemon is up");
+  EXPECT_EQ(run_for(daemon_map.get_settings().isolated_leader_timeout).size(), 1);
 }
 
 // A second fault silences the peer, which makes its failed probe meaningless.
