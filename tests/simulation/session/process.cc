@@ -481,6 +481,7 @@ void Process::record_stall(Link& link) {
     if (state != nullptr && inbox_budget.get_pressure()->blocked_count > 0) {
       // A peer that answers and takes messages is stuck only after 10 s, less the rounding of its ticks.
       const bool has_stopped = session->connection.state == ConnectionState::disconnected ||
+                               link.is_resuming() ||
                                link.peer.get_status(*session, now).silence >= kMinStuckDuration ||
                                (link.ready_channels >> channel & 1U) == 0;
       if (now - std::max(link.first_session_at, session->streams[channel].confirmed_at) >=
@@ -646,7 +647,10 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
   }
   const auto entry = socket_links.find(socket.id);
   if (entry == socket_links.end()) return accept_connection(socket, frames);
-  for (wire::Bytes rest = frames; world.options.has_calls && !rest.empty();) {
+  // The Peer ignores a Pong on a connection that it has replaced.
+  const bool reads_pongs =
+      world.options.has_calls && socket.id == entry->second->peer.get_active_connection();
+  for (wire::Bytes rest = frames; reads_pongs && !rest.empty();) {
     const wire::Frame frame = wire::decode_frame(rest).value();
     if (const auto* pong = std::get_if<wire::Pong>(&frame))
       entry->second->ready_channels = pong->ready_channels;

@@ -43,6 +43,10 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   }
   void write_output();
   void update_dial_enabled();
+  // The active connection has not carried the peer's Resume yet. Precondition: the link has a session.
+  [[nodiscard]] bool is_resuming() const {
+    return activated_at_ > current_session->connection.established_at;
+  }
   // Credit above the guaranteed share must be used or returned. Called before and after each tick, so that a
   // return cannot cancel out a grant of the same size.
   void check_unused_credit(Duration elapsed);
