@@ -15,3 +15,8 @@ remaining copies came through followers (bug 114). With that fix too, it took 16
 **Test.** `RequestRouterTest.WatchAcceptsAResponseThatTakesLongerThanTheTimeout`.
 
 **Limit.** A `get_value`, a `list_keys` or the first request of a watch still ends at its timeout, and its response is still sent.
+
+**A second trigger,** from the tester of access, a model: a forwarding follower expired each watch after 10 s, and then discarded its response. Of 120 watchers behind 100 Mbit/s, 65 lacked
+the change after 100 s and 1,130 MiB. While responses arrive that are at least 7 s old, the follower now keeps its watches pending, for at most 2 more minutes, because a response can also be lost.
+All 120 then had the change after 43 s and 488 MiB. A backlog of more than 130 s still causes retries. Passing late responses on was rejected on paper, because the retries' copies would still follow.
+The test is `ClientServiceTest.ForwardedWatchesStayPendingWhileABacklogOfResponsesArrives`.

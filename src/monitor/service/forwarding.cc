@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "client/protocol.h"
@@ -118,6 +119,10 @@ void RequestForwarder::handle_leader_message(const std::string& leader_name, For
   if (!client::decode_message(message, client::MessageType::response, response)) return;
   const auto pending = requests_.find({client_name, response.request_number(), response.attempt()});
   if (pending == requests_.end() || pending->second.leader_name != leader_name) return;
+  const TimePoint now = environment_.get_time();
+  const TimePoint forward_time = pending->second.deadline - kResponseTimeout;
+  if (pending->second.is_watch && now - forward_time >= kBacklogResponseAge)
+    backlog_deadline_ = now + kResponseTimeout;
   if (message.channel != client::kReadChannel) {
     environment_.send_to_client(client_name, std::move(message));
   } else if (!environment_.try_send_to_client(client_name, std::move(message))) {
@@ -131,6 +136,8 @@ void RequestForwarder::expire_requests(TimePoint time) {
   std::erase_if(requests_, [&](const auto& item) {
     const auto& [key, pending] = item;
     if (pending.deadline > time) return false;
+    if (pending.is_watch && std::min(backlog_deadline_, pending.deadline + kMaxBacklogExtension) > time)
+      return false;
     send_error(key,
                {pending.has_side_effect ? ErrorCode::outcome_unknown : ErrorCode::unavailable,
                 fmt::format("it forwarded the request to {}, which has not answered", pending.leader_name)});

@@ -49,6 +49,11 @@ class RequestForwarder {
   static constexpr std::size_t kMaxWatchCount = 65536;
   static constexpr std::size_t kMaxPendingBytes = std::size_t{8} << 20;  // Of requests, and again of watches.
   static constexpr Duration kResponseTimeout = std::chrono::seconds(10);
+  // The leader holds a watch for at most 5 s, so a response of this age has waited behind others. While such
+  // responses arrive, a retry would only add a copy behind them, so watches get up to kMaxBacklogExtension
+  // more.
+  static constexpr Duration kBacklogResponseAge = std::chrono::seconds(7);
+  static constexpr Duration kMaxBacklogExtension = std::chrono::minutes(2);
 
   RequestForwarder(std::string cluster_id, Environment& environment)
       : cluster_id_(std::move(cluster_id)), environment_(environment) {}
@@ -80,6 +85,7 @@ class RequestForwarder {
   // A watch is pending nearly always, so watches would leave no quota for other requests.
   RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, /*max_count_per_client=*/kMaxWatchCount / 2};
   std::map<RequestKey, PendingRequest> requests_;
+  TimePoint backlog_deadline_;  // kResponseTimeout after the last response of kBacklogResponseAge.
 };
 
 }  // namespace seqlink::monitor

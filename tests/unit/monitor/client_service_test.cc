@@ -205,6 +205,35 @@ TEST(ClientServiceTest, FollowerForwardsOnlyToItsLeaderAndUnderTheClientsName) {
             client::proto::OUTCOME_UNKNOWN);
 }
 
+TEST(ClientServiceTest, ForwardedWatchesStayPendingWhileABacklogOfResponsesArrives) {
+  NodeCluster cluster;
+  cluster.run_for(std::chrono::seconds(1));
+  const std::size_t leader = cluster.wait_for_leader();
+  std::deque<NodeCluster::Packet> backlog;
+  cluster.filter_packet = [&](NodeCluster::Packet& packet) {
+    if (!packet.has_kind(PeerMessageKind::forwarded_response)) return true;
+    backlog.push_back(packet);
+    return false;
+  };
+  for (std::uint64_t number = 1; number <= 3; ++number) {
+    client::proto::Request watch;
+    watch.set_request_number(number);
+    watch.set_unreachable_leader(NodeCluster::get_name(leader));
+    watch.mutable_watch()->set_max_wait_ms(100);
+    cluster.submit_request((leader + 1) % 3, watch);
+  }
+  for (std::size_t index = 0; index < 2; ++index) {
+    cluster.run_for(std::chrono::seconds(8));
+    cluster.filter_packet = nullptr;
+    cluster.packets.push_back(backlog.at(index));
+    EXPECT_EQ(cluster.wait_for_response().code(), client::proto::OK);
+  }
+  // The third response is lost.
+  const TimePoint last_response_time = cluster.get_time();
+  EXPECT_EQ(cluster.wait_for_response().code(), client::proto::NOT_LEADER);
+  EXPECT_LT(cluster.get_time() - last_response_time, std::chrono::seconds(12));
+}
+
 TEST(ClientServiceTest, ThousandsOfForwardedWatchesDoNotRefuseAForwardedWrite) {
   NodeCluster cluster;
   cluster.run_for(1s);
