@@ -26,7 +26,8 @@ An expired request would make exit status 0 wrong in turn, so the command now wa
 ## Test
 
 `ForcedRecoveryScenarioTest.CommandThatWaitsForAPausedMonitorExpires` and `CommandOutlastsItsDeadlineOnceASyncHasStarted`, and
-`RecoverCommandTest.ExitStatus3MeansThatNoMonitorRecoversLater` on real processes.
+`RecoverCommandTest.ExitStatus3MeansThatNoMonitorRecoversLater` on real processes. With the programs of release 0.3.0, that test failed in its one run:
+after exit status 3 the monitors recovered, and the key had its old value. It checks no data if the command exits with 0 or 4.
 
 ## Cost
 

@@ -12,4 +12,8 @@ That alone left 13 new terms. So a follower now counts 24 KiB of TCP progress wi
 `confirm` reply of round 0, which counts toward no quorum. A paused leader's kernel transfers data too, so this ends 3.6 s after the last round. With both changes, the value
 committed in 29 s with no new term (one run, at a load average above 100). Below 80 KiB/s for each follower, the rule does not apply.
 
-Tests: `ElectionTest.BulkTransferCountsAsContactForAFewSecondsAfterTheLastRound`, and `SlowLeaderScenarioTest.LeaderStaysWhileItsLinkSendsALargeValue`. A leader whose link needs over a second for each entry is no longer replaced during such a load.
+Tests: `ElectionTest.BulkTransferCountsAsContactForAFewSecondsAfterTheLastRound`, and `SlowLeaderScenarioTest.LeaderStaysWhileItsLinkSendsALargeValue`. With the line removed that makes a transfer
+count as contact, the first failed: the follower had no leader after 3 s, and had sent 7 of 31 replies. It calls the replica directly, so it does not cover
+the server's polling of the connection's byte count.
+
+A leader whose link needs over a second for each entry is no longer replaced during such a load.

@@ -6,4 +6,4 @@ The command counted every monitor that it had asked, while the monitors count th
 `voter_names`, and the command and the first line of `seqlink status` use those of the most recent log. If that monitor runs an earlier release,
 every monitor counts, as before.
 
-Test: `RecoverCommandTest.CountsOnlyVoters`. No cost.
+Test: `RecoverCommandTest.CountsOnlyVoters`. With the programs of release 0.3.0, it timed out, because each command answered "only 2 of 4 monitors answer". No cost.

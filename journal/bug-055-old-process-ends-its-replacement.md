@@ -18,4 +18,7 @@ The tester of the quorum, a model, broke earlier versions three times:
 
 Joining earlier alone would fix only this order of events, and not [bug 121](bug-121-returning-monitor-ends-its-replacement.md).
 
-Test: `RecoverCommandTest.ReturningProcessWithLostWritesExitsAndItsReplacementStays`. A duplicate that cannot serve disconnects the voter at each of its attempts: for about 1 s if the quorum needs that voter, and otherwise for 30 s.
+Test: `RecoverCommandTest.ReturningProcessWithLostWritesExitsAndItsReplacementStays`. With the programs of release 0.3.0, it failed: the replacement exited as
+superseded, the old process still ran after 60 s, and the next write found no quorum. The test starts the old process from its disk, as in bug 121. It does not pause one during a sync.
+
+A duplicate that cannot serve disconnects the voter at each of its attempts: for about 1 s if the quorum needs that voter, and otherwise for 30 s.

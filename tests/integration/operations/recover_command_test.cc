@@ -1,8 +1,11 @@
 // The exit status of `seqlink monitor recover`, and the monitors that it counts.
+#include <algorithm>
 #include <future>
 #include <regex>
 #include <thread>
 
+#include "client/monitor_admin.h"
+#include "common/address.h"
 #include "common/file.h"
 #include "support/cluster/command_test.h"
 
@@ -31,6 +34,33 @@ TEST_F(RecoverCommandTest, CountsOnlyVoters) {
   wait_for_recovery_plan();
   run_json({"monitor", "recover", "--yes"});
   EXPECT_EQ(run_json({"kv", "get", "key"}).at("value"), "value");
+}
+
+TEST_F(RecoverCommandTest, ClientThatSavedAGivenUpMemberListLearnsLaterLists) {
+  const auto add_learner = [&](MonitorClient& client, const std::string& name, const char* address) {
+    unwrap_result(MonitorAdmin(client).add_member(name, unwrap_result(parse_host_port(address))));
+  };
+  const auto wait_for_member = [&](MonitorClient& client, const std::string& name) {
+    wait_until("the client knows " + name, [&] {
+      const auto statuses = unwrap_result(client.get_monitor_statuses(std::chrono::seconds(1)));
+      return std::ranges::count(statuses, name, &MonitorStatus::name) == 1;
+    });
+  };
+  start_cluster();
+  wait_for_convergence();
+  kill_process("monitor.0");
+  std::unique_ptr<MonitorClient> client = create_client("admin.1");
+  // These put the given-up list at a higher log index than the list after the recovery.
+  for (int count = 0; count < 30; ++count) unwrap_result(client->put_value("key", "value"));
+  add_learner(*client, "monitor.3", "127.0.0.1:1");
+  wait_for_member(*client, "monitor.3");
+  client.reset();
+  for (const char* name : {"monitor.1", "monitor.2"}) wipe_disk(name);
+  for (const char* name : {"monitor.0", "monitor.1", "monitor.2"}) start_process(name);
+  wait_for_recovery_plan();
+  run_json({"monitor", "recover", "--yes", "--timeout", "60"});
+  add_learner(*create_client("admin.2"), "monitor.4", "127.0.0.1:2");
+  wait_for_member(*create_client("admin.1"), "monitor.4");
 }
 
 // The pause begins while the command waits for the status of monitor.2, or earlier.

@@ -273,10 +273,10 @@ void Checker::check_reset_cause(const SessionRecord& session) {
                   get_highest_incarnation(session.link->peer_name) > session.peer_incarnation;
       break;
     case ResetReason::peer_retired:
-      // A session that has not opened ends only by a retirement that its process learns of during its life.
+      // A session that has not opened ends only in the step in which its process learns of a retirement.
       has_cause = session.peer_incarnation.value != 0
                       ? session.link->retired_incarnation >= session.peer_incarnation
-                      : session.link->retirement_learned_at >= session.created_at;
+                      : session.link->retirement_learned_at == scheduler_.get_time();
       break;
     case ResetReason::peer_closed:
       // A client cannot tell a dropped record from another process that has no record of it.
@@ -297,7 +297,7 @@ void Checker::check_reset_cause(const SessionRecord& session) {
         const TimePoint start = scheduler_.get_time() - session_timeout_;
         const bool has_lost_frames = received_count < stream.written_count ||
                                      (received_count < stream.messages.size() && session.pong_at <= start);
-        has_cause |= session.connection.connection_count >= 2 && has_lost_frames &&
+        has_cause |= session.connection.connection_count >= 3 && has_lost_frames &&
                      std::max(session.created_at, stream.confirmed_at) <= start;
       }
       break;
