@@ -12,6 +12,10 @@
 
 **Tests.** `CloseBehindBacklogTest` and `CompletionTest.CloseBehindABacklogOutlastsAStallOfMoreThanHandshakeTimeout`.
 
+**Intermittent failures of the tests.** The two tests of `close` each failed in 24 of 50 runs, with 100 copies on two cores. `strace` of a failure showed that the test's `TcpRelay` had received
+every byte and the FIN. It then closed its socket to the server with unread input, so the kernel sent a reset and discarded the unsent bytes: the same bug, in the relay.
+With `TcpRelay::hold_closes` and the same assertions, each of the three tests passed 320 of 320 runs, 200 of them under that load.
+
 **Cost.** `shutdown` takes a round trip longer, 100 ms beside a paused peer, 400 ms behind a partition, and 1 s beside one that takes no bytes. With 1 s for a partition too, a member's exit took 2.7 s; it now takes 1.6 s, against 0.8 s in 0.3.0.
 
 **What remains.** That last peer misses the `CLOSE` of a `shutdown`. No bounded wait covers every pause.
