@@ -12,3 +12,6 @@
 **Test.** `DiskRecoveryTest.StoreOpensAlthoughTheTestsForIncrementalWritebackFail` uses a seccomp filter. Under `strace`, `init` exited with 134 for each call, and now with 0.
 
 **Cost.** None.
+
+**Open.** The failed allocations in OpenSSL and glibc, and the wait of a large one, were not attempted. `test_first_call_of_a_thread_fails_with_an_error`
+is the expected failure for glibc's.

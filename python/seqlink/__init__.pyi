@@ -218,8 +218,8 @@ class CallResult:
     call_id: int
     session: Session
     reply: Delivery | None
-    # "timed_out", "cancelled", "session_reset", "unavailable", or the peer's error if is_rejected. Without
-    # either flag, the peer may still execute the request.
+    # "timed_out", "cancelled", "session_reset", "unavailable", "outcome_unknown", or the peer's error if
+    # is_rejected. Without either flag, the peer may still execute the request.
     error: str | None
     is_rejected: bool
     # The peer has a gap in that channel. Later messages wait until the thread or task that has received this

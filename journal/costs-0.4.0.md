@@ -1,0 +1,21 @@
+# What the fixes of 0.4.0 cost
+
+85e7132 (0.3.0) and 5b135ca alternated on an otherwise idle guest with 32 AMD EPYC vCPUs. Each run was `seqlink bench` with `storm.toml` and
+`storm-overlap.toml`, both with seed 9400, then `monitor_benchmark --system seqlink --scenario throughput --runs 1`. Later commits are not measured.
+
+| Measure | 0.3.0 | 0.4.0 | 0.3.0 | 0.4.0 | 0.3.0 | 0.4.0 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Time that the vCPUs waited for the host, s | 744 | 44 | 46 | 40 | 40 | 7 |
+| `storm`, worst second's p99, ms | 2,819 | 115 | 23.6 | 14.4 | 24.6 | 6.7 |
+| `storm`, `replication` in quiet seconds, p99, ms | 856 | 3.6 | 2.5 | 2.9 | 1.9 | 1.6 |
+| `storm`, `peak` in quiet seconds, p99, ms | 2,684 | 24 | 3.5 | 4.5 | 2.9 | 2.9 |
+| `storm-overlap`, longest healthy wait, s | refusals | 4.0 | 31.5 | 12.7 | refusals | 1.4 |
+| `storm-overlap`, violations | 274 `stalled` | 0 | 2 `stalled` | 31,193 `slow_operation` | 4 `stalled` | 0 |
+| Writes/s, 1 in flight | 705 | 665 | 570 | 600 | 659 | 745 |
+| Writes/s, 256 in flight | 43,850 | 41,867 | 45,425 | 40,931 | 45,624 | 46,134 |
+| Reads/s, 1 in flight | 2,576 | 2,694 | 2,873 | 2,593 | 2,604 | 2,616 |
+| Reads/s, 256 in flight | 129,559 | 114,604 | 141,184 | 90,534 | 145,741 | 121,776 |
+
+- 0.3.0 has no check `slow_operation`. In its runs with refusals, the other stream's healthy writes waited 37 s and 30 s.
+- Pipelined reads are slower in every pair, by 19% in the median. Which fix costs that was not isolated.
+- The host's load decides single cells of the storms. `peak` with sender threads, `recovery` and `mesh` were not measured.
