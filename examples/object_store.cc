@@ -199,6 +199,7 @@ class Daemon {
     std::set<std::string> unchecked_names{};  // The objects that it may have missed.
     std::string last_checked_name{};
     bool is_repair_running = false;
+    bool needs_full_repair = false;
   };
 
   struct Write {
@@ -290,10 +291,10 @@ class Daemon {
   // A daemon that restarted may have lost its disk, or the writes that it had not yet sent to any other.
   void start_full_repair() {
     write_thread_.post_task([this] {
-      const std::vector<std::string> names = files_.list_names();
       for (Replica& replica : replicas_) {
         std::ignore = member_->get_messenger().open_session(replica.name);  // For its on_reset.
-        start_repair(replica, names);
+        replica.needs_full_repair = true;
+        start_repair(replica, {});
       }
     });
   }
@@ -303,13 +304,18 @@ class Daemon {
     if (!replica.is_repair_running) repair_next_object(replica);
   }
 
-  // It continues after the last name, so that a repair that is restarted often still reaches every object.
+  // A pass runs to the last name before the next one lists the objects, so frequent resets do not stop it.
   void repair_next_object(Replica& replica) {
     std::set<std::string>& names = replica.unchecked_names;
+    if (!names.empty() && *names.rbegin() <= replica.last_checked_name) replica.last_checked_name.clear();
+    if ((names.empty() || replica.last_checked_name.empty()) &&
+        std::exchange(replica.needs_full_repair, false)) {
+      for (std::string& name : files_.list_names()) names.insert(std::move(name));
+      replica.last_checked_name.clear();
+    }
     replica.is_repair_running = !names.empty();
     if (!replica.is_repair_running) return;
-    const auto next = names.upper_bound(replica.last_checked_name);
-    replica.last_checked_name = names.extract(next != names.end() ? next : names.begin()).value();
+    replica.last_checked_name = names.extract(names.upper_bound(replica.last_checked_name)).value();
     repair_object(replica, replica.last_checked_name, Kind::get_version);
   }
 

@@ -20,3 +20,6 @@ confirmations, and made a healthy cluster `stalled`. A sample now counts only if
 
 **Open, from the same tester.** Sessions of under 1 s can miss the samples. With a timeout of 200 ms and a retry every 3 s, a cut between two hosts
 stays hidden. The fix needs the totals of peers without a current session, which `list_sessions` omits.
+
+**Also open.** The tester of the detector found that sessions of 1.2 s without a `flush` hide a cut for 17 to 46 s, since a sample in a session's first 500 ms
+does not count. Sessions of 2 s show it in time.

@@ -16,4 +16,5 @@ None of its own. The fixes of bugs 70, 102 and 110 are on its path.
 
 ## Test
 
-None of its own. @45@
+None of its own. That audit passed once on each of the two seeds, on two cores of a busy machine. An earlier run of seed 1 failed for
+other reasons: a regression of bug 38, and four `late_on_writable`, which did not recur and were not diagnosed.

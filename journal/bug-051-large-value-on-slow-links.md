@@ -17,3 +17,5 @@ count as contact, the first failed: the follower had no leader after 3 s, and ha
 the server's polling of the connection's byte count.
 
 A leader whose link needs over a second for each entry is no longer replaced during such a load.
+
+Of two later runs, one beside sanitizer tests had one new term, and the other none. Small writes still wait for the value, up to 28 s.

@@ -19,3 +19,6 @@ With `TcpRelay::hold_closes` and the same assertions, each of the three tests pa
 **Cost.** `shutdown` takes a round trip longer, 100 ms beside a paused peer, 400 ms behind a partition, and 1 s beside one that takes no bytes. With 1 s for a partition too, a member's exit took 2.7 s; it now takes 1.6 s, against 0.8 s in 0.3.0.
 
 **What remains.** That last peer misses the `CLOSE` of a `shutdown`. No bounded wait covers every pause.
+
+The wait at shutdown also applied to a path that had failed long before, and made two `seqlink` commands behind a cut take 2.6 s instead of 2.3 s. A connection with two
+retransmission timeouts in a row is no longer waited for. Only that measurement shows it.

@@ -7,6 +7,7 @@ Found by the tester of cluster members, a model, after a reviewer of the history
 **Fix.** The excess needs an account without progress for 750 ms.
 
 **Tests.** `ThreeQuartersTest.PeersThatReconnectBeforeTheyAreStuckNeverExceedTheLimit`. The simulator now lets an excess begin only within 500 ms of a peer that has confirmed nothing
-for 700 ms. Before, the first send turned its wider limit on permanently. The script peaks at 60.94 MiB.
+for 700 ms. Before, the first send turned its wider limit on permanently. The tester's script refuses every dial until its last send, which now waits for a stuck peer, so it usually has no
+round to judge. A copy that admits dials after 0.3 s peaks at 61.00 MiB, and at 64.94 MiB with 0.3.0. Nobody else has checked that copy.
 
 **Cost.** A message that needs the excess waits up to 250 ms longer.

@@ -12,7 +12,9 @@ Each reset put every name back, and the repair always took the first.
 
 ## Fix
 
-Each replica's repair continues after the last name that it checked, and wraps around.
+Each replica's repair continues after the last name that it checked, and wraps around. A reset only asks for another pass.
+
+The first version still listed all objects at each reset. Under AddressSanitizer that took longer than the interval of the resets, and the test failed.
 
 ## Test
 

@@ -30,6 +30,7 @@ SendRate get_send_rate(int socket) {
           .sent_segment_count = info.tcpi_data_segs_out,
           .retransmitted_segment_count = info.tcpi_total_retrans,
           .is_losing_packets = info.tcpi_ca_state != TCP_CA_Open,
+          .timeout_count = info.tcpi_retransmits,
           .acked_bytes = info.tcpi_bytes_acked,
           .received_bytes = info.tcpi_bytes_received};
 }

@@ -18,6 +18,7 @@ struct SendRate {
   std::uint64_t sent_segment_count = 0;
   std::uint64_t retransmitted_segment_count = 0;
   bool is_losing_packets = false;
+  std::uint32_t timeout_count = 0;   // Retransmission timeouts since the last progress.
   std::uint64_t acked_bytes = 0;     // Since the connection was made.
   std::uint64_t received_bytes = 0;  // Likewise.
 
