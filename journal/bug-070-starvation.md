@@ -35,6 +35,18 @@ from none to 18% between runs, and decides many single cells.
 
 So the first two fixes were not enough for `storm-overlap`, and the final code is level with 0.2.0, not below it in every run. The gain of the longer turns by themselves is not shown.
 
+The whole `storm-overlap` at c0547ef, on three new seeds, alternating, on an otherwise idle machine (CPUs 84 to 86% busy, steal 0.4 to 1.1%). The longest healthy wait in seconds:
+
+| Build | Traffic | Seed 70001 | 70002 | 70003 |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | `replication` | 27.6 | 27.7 | 27.5 |
+| | `peak` | 60 | 60 | 28.2 |
+| c0547ef | `replication` | 20.2 | 20.3 | 20.6 |
+| | `peak` | 23.8 | 21.6 | 25.1 |
+
+All six runs failed: 0.2.0 with `stalled`, c0547ef with `slow_operation`. None had a false mark-down. c0547ef is below 0.2.0 in each pair and far above P3's 1 s, so this part of the bug is open.
+Both builds waited much longer than in the blocks above, and the cause of that difference is not isolated.
+
 For the 30 daemons on two cores, with a limit of 5 s, the longest wait was 14 s in one run of 0.3.0. With the first two fixes it was 3.9, 3.2 and 1.5 s. The final code had 2.8, 5.6, 3.1, 4.3, 4.9 and 3.9 s, on a
 machine with heavy steal time. While compilers also ran on those cores, both builds had 18 to 46 s. No run had a false mark-down. A loop with tasks of 60 ms now delivers 4 MiB in 0.6 s, against 13 to 17 s.
 
