@@ -21,9 +21,16 @@ Comparing only the follower's count of revocations was rejected: a session still
 
 **Cost.** 132 bytes for each forwarded request and status, and a copy of the fingerprints for each request.
 
-**Limits.** A monitor that has not learned the revocation still answers `GetStatus` and obeys `monitor recover`, because no leader
-takes part in them. A follower of an earlier release sends no keys.
+**A second trigger,** from the tester of access, a model: such a follower also accepted a process with a monitor's revoked key as that monitor, and reported its incarnation to the
+renewed one, which reset its sessions. The tester saw no quorum for 0.8 to 0.9 s, 3 times in 30 s. It also answered `GetStatus` and obeyed `monitor recover` for a revoked key, because
+no leader takes part in those.
 
-**Still open,** from the tester of access, a model: such a follower also accepts a process with a monitor's revoked key as that monitor, and reports its incarnation to the renewed one,
-which resets its sessions. The tester saw no quorum for 0.8 to 0.9 s, 3 times in 30 s, and no failed write. A fix needs the leader to send the revoked keys outside the log, and was not tried.
-`AccessOrderKnownIssueTest.FollowerWithAHungDiskAcceptsARevokedMonitorKey` shows the cause.
+Monitors now exchange the revoked keys outside the log. Each announcement has a digest of the sender's set, a member with another digest requests the set, and the transport refuses
+the union. That works with a hung disk, during a sync, on an empty disk without a quorum, and in the state `failed`. Two designs were rejected on paper. Keys from the leader alone
+miss the cases without one. Pushing the set at each change sends up to 1 MiB to each peer for each revocation.
+
+The tests are `AccessOrderTest.FollowerWithAHungDiskRefusesARevokedMonitorKey`, which was the expected failure, `EmptyMonitorWithoutAQuorumLearnsARevocationAfterALostReply`,
+`FailedMonitorLearnsARevocation` and `NonmemberCannotRevokeAKey`. It costs 10 bytes in each announcement.
+
+**What no fix can cover.** A monitor that has received no message from an informed member since the revocation has the same inputs as if there had been none. Waiting for such a
+message before it accepts any monitor would prevent every start without a quorum. A follower of an earlier release sends no keys.

@@ -14,6 +14,7 @@ seqlink_add_library(monitor_core
     node_status.cc
     node_sync.cc
     peer_protocol.cc
+    revocation_exchange.cc
     membership/address_verifier.cc
     membership/member_directory.cc
     membership/membership_service.cc

@@ -152,7 +152,11 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
   }
   const Result<PeerMessageKind> kind = decode_peer_header(config_.cluster_id, message);
   SEQLINK_RETURN_IF_ERROR(kind);
-  if (is_stopped() && *kind != PeerMessageKind::sync_request) return {};
+  // A stopped node still refuses syncs, and its transport still needs the revoked keys.
+  if (is_stopped() && *kind != PeerMessageKind::sync_request && *kind != PeerMessageKind::announcement &&
+      *kind != PeerMessageKind::revoked_keys) {
+    return {};
+  }
   switch (*kind) {
     case PeerMessageKind::consensus:
       return consensus::decode_message(message.payload).map([&](const consensus::PeerMessage& decoded) {
@@ -181,6 +185,12 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
       return decode_forwarded_message(message).map([&](ForwardedMessage forwarded) {
         client_service_->handle_forwarded_response(name, std::move(forwarded));
       });
+    case PeerMessageKind::revoked_keys_request:
+      revocations_.handle_request(name);
+      return {};
+    case PeerMessageKind::revoked_keys:
+      return dispatch_proto<proto::RevokedKeys>(
+          message, [&](const auto& body) { revocations_.handle_reply(name, body); });
     case PeerMessageKind::sync_request:
       if (!directory_->is_member(name)) return make_error(ErrorCode::permission_denied, "it is not a member");
       return dispatch_proto<proto::SyncRequest>(
@@ -256,6 +266,7 @@ void Node::handle_tick() {
 }
 
 void Node::flush() {
+  revocations_.add_policy(client_service_->get_access_policy());
   do {
     if (is_stopped()) return;
     has_new_proposal_ = false;

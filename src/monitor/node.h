@@ -12,6 +12,7 @@
 #include "monitor/cross_check.h"
 #include "monitor/latency_tracker.h"
 #include "monitor/membership/membership_service.h"
+#include "monitor/revocation_exchange.h"
 #include "monitor/service/client_service.h"
 #include "monitor/sync/log_retention.h"
 #include "monitor/sync/sync_provider.h"
@@ -94,6 +95,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] const NodeCounters& get_counters() const { return counters_; }
   [[nodiscard]] map::MapSummary get_map_summary() const { return map_service_.get_summary(); }
   [[nodiscard]] const ClientService& get_client_service() const { return *client_service_; }
+  // The keys that the host's transport must refuse. The set only grows, and is current after each flush.
+  [[nodiscard]] const std::set<std::string>& get_revoked_keys() const { return revocations_.get_keys(); }
   [[nodiscard]] const CrossCheck& get_cross_check() const { return cross_check_; }
   [[nodiscard]] const SyncProvider& get_sync_provider() const { return provider_; }
 
@@ -143,6 +146,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void adopt_synced_store(const StoreState& state);
   void update_log_retention();
   void send_announcements();
+  [[nodiscard]] bool is_from_other_cluster(const proto::Announcement& announcement) const;
   void handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement);
   void review_cross_check();
 
@@ -186,6 +190,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   LatencyTracker latency_;
   map::MapService map_service_;
   std::optional<ClientService> client_service_;
+  RevocationExchange revocations_{config_.cluster_id, environment_};
   SyncProvider provider_;
   SyncRequester requester_;
   LogRetention log_retention_;

@@ -113,26 +113,35 @@ void Node::send_announcements() {
   announcement.set_is_leader(is_leader());
   announcement.set_serves_forwarded_requests(true);
   announcement.set_rollback_report_time_us(rollback_report_time_us_);
+  announcement.set_revoked_keys_digest(revocations_.get_digest());
   const Message message = make_peer_message(config_.cluster_id, PeerMessageKind::announcement, announcement);
   for (const std::string& name : directory_->list_contacts()) environment_.send_to_monitor(name, message);
 }
 
-void Node::handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement) {
-  // A separately formed cluster must not provide a store.
+bool Node::is_from_other_cluster(const proto::Announcement& announcement) const {
   if (announcement.origin() != 0 &&
       announcement.origin() != replica_->get_metadata().initial_membership.compute_fingerprint()) {
-    return;
+    return true;
   }
-  if (announcement.state().applied_index() > 0 &&
-      handled_status_.log_identity.conflicts_with(consensus::make_committed_identity(
-          {announcement.state().log_id()}, {announcement.state().applied_index()}))) {
-    return;
-  }
+  return announcement.state().applied_index() > 0 &&
+         handled_status_.log_identity.conflicts_with(consensus::make_committed_identity(
+             {announcement.state().log_id()}, {announcement.state().applied_index()}));
+}
+
+void Node::handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement) {
+  const std::string& name = directory_->get_name(sender);
+  const bool is_foreign = is_from_other_cluster(announcement);
+  // An empty disk has no origin yet, and a stopped monitor may be the one with the wrong log.
+  const bool has_history = !replica_->get_metadata().initial_membership.members.empty() && !is_stopped();
+  if (directory_->is_member(name) && !(is_foreign && has_history))
+    revocations_.handle_digest(name, announcement.revoked_keys_digest());
+  // A separately formed cluster must not provide a store.
+  if (is_foreign || is_stopped()) return;
   adopt_rollback_report(announcement.rollback_report_time_us());
-  peers_[directory_->get_name(sender)] = {announcement, environment_.get_time()};
-  log_retention_.handle_announcement(directory_->get_name(sender), announcement,
+  peers_[name] = {announcement, environment_.get_time()};
+  log_retention_.handle_announcement(name, announcement,
                                      environment_.get_time() + config_.sync.retention_timeout);
-  if (announcement.can_provide()) requester_.handle_provider_announcement(directory_->get_name(sender));
+  if (announcement.can_provide()) requester_.handle_provider_announcement(name);
   if (sender != handled_status_.leader) return;
   disconnected_leader_.reset();
   if (!sync_start_time_ && replica_->get_status().commit_index.value >= announcement.state().applied_index())

@@ -24,6 +24,8 @@ enum class PeerMessageKind : std::uint8_t {
   peer_echo = 9,
   forwarded_request = 10,  // See service/forwarding.h.
   forwarded_response = 11,
+  revoked_keys_request = 12,  // Only to a monitor that has announced a digest. See revocation_exchange.h.
+  revoked_keys = 13,
 };
 
 // Sync messages have their own channel, so that a consensus message waits for one fragment at most.

@@ -250,7 +250,7 @@ class MessengerServer final : public Server, Environment {
 
   void flush_node() {
     node_->flush();
-    if (node_->get_client_service().get_access_policy() != enforced_policy_) enforce_revocations();
+    if (node_->get_revoked_keys().size() != enforced_revocation_count_) enforce_revocations();
     // Until then, a higher incarnation is that of an earlier process, which the messenger overtakes at once.
     if (!has_joined_ && (has_heard_monitor_ || node_->is_stopped() ||
                          node_->get_replica().get_status().role != consensus::Role::recovering)) {
@@ -331,11 +331,11 @@ class MessengerServer final : public Server, Environment {
   }
 
   void enforce_revocations() {
-    enforced_policy_ = node_->get_client_service().get_access_policy();
+    const std::set<std::string>& keys = node_->get_revoked_keys();
+    enforced_revocation_count_ = keys.size();
     client::proto::Directory update;
     update.set_cluster_id(config_.node.cluster_id);
-    for (const auto& revocation : enforced_policy_->revocations())
-      update.add_revoked_keys(revocation.key_fingerprint());
+    update.mutable_revoked_keys()->Add(keys.begin(), keys.end());
     if (!saved_directory_.apply_update(update).value()) return;
     messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
     publish_directory();
@@ -523,7 +523,7 @@ class MessengerServer final : public Server, Environment {
   ClientSessions clients_;
   // Its revocations apply from the start, although a crash can leave the store behind the log.
   client::ClusterDirectory saved_directory_{config_.process};
-  std::shared_ptr<const client::proto::AccessPolicy> enforced_policy_;
+  std::size_t enforced_revocation_count_ = 0;
   MemberAddresses members_;
   Duration reconnect_delay_ = kMinReconnectDelay;
   bool has_heard_monitor_ = false;

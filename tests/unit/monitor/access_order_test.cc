@@ -1,7 +1,6 @@
 // Access is decided in log order and for the client's key, whichever monitor the client reaches.
-#include <gtest/gtest-spi.h>
-
 #include "client/membership.pb.h"
+#include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
 namespace seqlink::monitor {
@@ -252,16 +251,55 @@ TEST_F(AccessOrderTest, FollowerServesNoSubscriberWhileItLacksARevocation) {
   EXPECT_TRUE(answers_subscriber(follower));
 }
 
-using AccessOrderKnownIssueTest = AccessOrderTest;
-
-// The transport enforces this policy, and nothing else checks the key of another monitor.
-TEST_F(AccessOrderKnownIssueTest, FollowerWithAHungDiskAcceptsARevokedMonitorKey) {
-  cluster.stalled_lanes.emplace(follower, Lane::apply);
+// The transport refuses these keys, and nothing else checks the key of another monitor.
+TEST_F(AccessOrderTest, FollowerWithAHungDiskRefusesARevokedMonitorKey) {
+  for (const Lane lane : {Lane::log, Lane::apply}) cluster.stalled_lanes.emplace(follower, lane);
   ASSERT_TRUE(call_leader(make_revocation()).is_applied());
+  cluster.run_for(250ms);
+  EXPECT_EQ(cluster.get_node(follower).get_client_service().get_access_policy()->revocations_size(), 0);
+  EXPECT_TRUE(cluster.get_node(follower).get_revoked_keys().contains(leaked_keys.back()));
+}
+
+TEST_F(AccessOrderTest, EmptyMonitorWithoutAQuorumLearnsARevocationAfterALostReply) {
+  ASSERT_TRUE(call_leader(make_revocation()).is_applied());
+  cluster.wait_for_convergence();
+  int reply_count = 0;
+  cluster.filter_packet = [&](const NodeCluster::Packet& packet) {
+    return !packet.has_kind(PeerMessageKind::revoked_keys) || ++reply_count > 1;
+  };
+  cluster.stop_monitor(leader);
+  cluster.start_monitor(follower, MemoryDiskImage{});
   cluster.run_for(5s);
-  const auto policy = cluster.get_node(follower).get_client_service().get_access_policy();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(policy->revocations_size(), 1) << "the follower lacks the revocation",
-                          "the follower lacks the revocation");
+  EXPECT_EQ(cluster.get_node(follower).get_status().state(), "recovering");
+  EXPECT_TRUE(cluster.get_node(follower).get_revoked_keys().contains(leaked_keys.back()));
+  EXPECT_EQ(reply_count, 2);
+}
+
+TEST_F(AccessOrderTest, FailedMonitorLearnsARevocation) {
+  cluster.filter_packet = [&](NodeCluster::Packet& packet) {
+    if (packet.recipient != follower || !packet.has_kind(PeerMessageKind::announcement)) return true;
+    auto announcement = parse_proto<proto::Announcement>(packet.message.payload.get_text()).value();
+    announcement.mutable_state()->set_digest_low(announcement.state().digest_low() + 1);
+    packet.message = make_peer_message(kClusterId, PeerMessageKind::announcement, announcement);
+    return true;
+  };
+  cluster.run_until([&] { return cluster.get_node(follower).is_stopped(); });
+  ASSERT_TRUE(call_leader(make_revocation()).is_applied());
+  cluster.run_for(250ms);
+  EXPECT_TRUE(cluster.get_node(follower).get_revoked_keys().contains(leaked_keys.back()));
+}
+
+TEST_F(AccessOrderTest, NonmemberCannotRevokeAKey) {
+  proto::Announcement announcement;
+  announcement.set_revoked_keys_digest(1);
+  proto::RevokedKeys keys;
+  keys.add_key_fingerprints(leaked_keys.back());
+  Node& node = cluster.get_node(follower);
+  node.handle_monitor_message("monitor.7",
+                              make_peer_message(kClusterId, PeerMessageKind::announcement, announcement));
+  node.handle_monitor_message("monitor.7",
+                              make_peer_message(kClusterId, PeerMessageKind::revoked_keys, keys));
+  EXPECT_TRUE(node.get_revoked_keys().empty());
 }
 
 }  // namespace
