@@ -30,7 +30,7 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
   std::vector<std::string> names;
   for (const CLI::App* subcommand : command->get_subcommands({})) names.push_back(subcommand->get_name());
   std::string cause = error.what();
-  if (!names.empty()) {
+  if (!names.empty() && dynamic_cast<const CLI::ValidationError*>(&error) == nullptr) {
     const std::vector<std::string> remaining = command->remaining();
     cause = fmt::format("expected one of {}{}", fmt::join(names, ", "),
                         remaining.empty() ? "" : fmt::format(", found \"{}\"", remaining.front()));

@@ -27,3 +27,13 @@ def test_false_flags_and_plus_signs_mean_what_they_say(process_group: ProcessGro
     assert run_kv("get", "--", "++")[1].strip() == "++"
     assert run_kv("cas", "key", "--if-value=new", "--delete=true")[0] == 0
     assert run_kv("get", "key")[0] == 1
+
+
+def test_refused_argument_is_named() -> None:
+    for arguments, expected_cause in [
+        (["kv", "list", "++"], "put -- before the argument ++"),
+        (["status", "--json=maybe"], "--json: expected no value, true or false"),
+    ]:
+        result = subprocess.run([SEQLINK, *arguments], capture_output=True, text=True)
+        assert result.returncode == 2
+        assert expected_cause in result.stderr
