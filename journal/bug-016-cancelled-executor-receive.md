@@ -29,7 +29,13 @@ now raises, and the client's flush reports its messages as unconfirmed.
 
 ## What the tester of this fix found
 
-- A wrapper that does more than return the result, such as `lambda: messenger.receive().payload`, is not refused, and its cancellation drops
-  what it returns.
+- A wrapper that does more than return the result, such as `lambda: messenger.receive().payload`, was not refused, and its cancellation dropped
+  what it returned.
 - With a thread pool of the program's own, 1 of 200 calls escaped the refusal, because the event was ready before asyncio had attached
   itself to the job.
+
+So each attempt to take an event now also looks for the future that awaits the job, through any number of frames, and raises `CancelledError` if that is
+cancelled. `test_cancelled_job_receives_nothing` lost the first message before. A loop in such a job now ends with the cancellation of its await, unless it is shielded.
+
+An event that a function took before the cancellation is the program's, like one that a cancelled task holds. Refusing every `receive` in an awaited job would
+cover that too, and was rejected: it breaks each program that runs its whole loop in `to_thread`.

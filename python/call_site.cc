@@ -52,14 +52,13 @@ bool is_returning_result(const py::object& frame) {
   return get_opcode(get_next_offset(offset)) == RETURN_VALUE;
 }
 
-// The future of the executor's job that runs `frame`. Null if there is none, or if a frame between them fails
-// `predicate`.
-py::object find_executor_future(py::object frame, bool (*predicate)(const py::object&)) {
-  for (; frame; frame = get_calling_frame(frame)) {
-    PyObject* name = reinterpret_cast<PyCodeObject*>(get_code(frame).ptr())->co_qualname;
-    if (PyUnicode_CompareWithASCIIString(name, "_WorkItem.run") == 0)
-      return py::getattr(frame.attr("f_locals")["self"], "future", py::handle());
-    if (!predicate(frame)) break;
+// The future by which asyncio awaits an executor's job, or null. asyncio adds its callback only after the job
+// is submitted.
+py::object find_awaiting_future(const py::object& executor_future) {
+  for (const py::handle callback : executor_future.attr("_done_callbacks")) {
+    if (!py::getattr(callback, "__module__", py::none()).equal(py::str("asyncio.futures"))) continue;
+    const py::object index = callback.attr("__code__").attr("co_freevars").attr("index")("destination");
+    return callback.attr("__closure__")[index].attr("cell_contents");
   }
   return {};
 }
@@ -91,17 +90,29 @@ void destroy_result(PyObject* object) {
 CallSite::CallSite(Callee callee) : frame_(get_current_frame()) {
   protected_results = {};
   if (frame_ && callee == Callee::wrapped) frame_ = get_calling_frame(frame_);
-  executor_future_ = find_executor_future(frame_, is_returning_result);
+  for (py::object frame = frame_; frame; frame = get_calling_frame(frame)) {
+    PyObject* name = reinterpret_cast<PyCodeObject*>(get_code(frame).ptr())->co_qualname;
+    if (PyUnicode_CompareWithASCIIString(name, "_WorkItem.run") == 0) {
+      executor_future_ = py::getattr(frame.attr("f_locals")["self"], "future", py::handle());
+      break;
+    }
+    is_result_of_job_ = is_result_of_job_ && is_returning_result(frame);
+  }
 }
 
 void CallSite::check_not_awaited(std::string_view operation) const {
   if (!executor_future_) return;
-  // asyncio adds its callback only after the job is submitted. The name marks its default executor at once.
+  const py::object awaiting_future = find_awaiting_future(executor_future_);
+  if (awaiting_future && awaiting_future.attr("cancelled")().cast<bool>()) {
+    const std::string message =
+        fmt::format("{} runs in an executor's job that asyncio has cancelled", operation);
+    PyErr_SetString(py::module_::import("asyncio").attr("CancelledError").ptr(), message.c_str());
+    throw py::error_already_set();
+  }
+  if (!is_result_of_job_) return;
+  // The name marks asyncio's default executor before the callback is added.
   const py::object thread_name = py::module_::import("threading").attr("current_thread")().attr("name");
-  bool is_awaited = thread_name.cast<std::string>().starts_with("asyncio_");
-  for (const py::handle callback : executor_future_.attr("_done_callbacks"))
-    is_awaited |= py::getattr(callback, "__module__", py::none()).equal(py::str("asyncio.futures"));
-  if (is_awaited) {
+  if (awaiting_future || thread_name.cast<std::string>().starts_with("asyncio_")) {
     raise_error({ErrorCode::invalid_argument,
                  fmt::format("{0} is refused as a job of asyncio.to_thread or run_in_executor, whose "
                              "cancellation would discard its result: await {0}_async instead",
@@ -113,8 +124,7 @@ py::object CallSite::find_calling_job() const {
   const py::dict modules = py::module_::import("sys").attr("modules");
   if (modules.contains("asyncio") && !modules["asyncio"].attr("_get_running_loop")().is_none())
     return modules["asyncio"].attr("current_task")();
-  const py::object future = find_executor_future(frame_, [](const py::object&) { return true; });
-  return future ? future : py::none();
+  return executor_future_ ? executor_future_ : py::none();
 }
 
 void CallSite::protect_results(std::vector<const PyObject*> objects,

@@ -1,8 +1,7 @@
 // Where the result of a receiving function goes. An event that is taken from a queue exists nowhere else, and
 // the interpreter discards a result in two cases:
 // - It runs signal handlers between the return of a C callable, such as `next` or a functools.partial, and
-// the
-//   store of the result. If one raises, the result is destroyed.
+//   the store of the result. If one raises, the result is destroyed.
 // - asyncio drops the result of an executor's job whose await was cancelled.
 // Every function needs the GIL.
 #pragma once
@@ -22,7 +21,8 @@ class CallSite {
   explicit CallSite(Callee callee);
 
   // Raises InvalidArgumentError if the result passes through `return` statements alone to an executor's job
-  // that asyncio awaits. The message names `operation`_async.
+  // that asyncio awaits. The message names `operation`_async. Raises CancelledError anywhere in a job whose
+  // await is cancelled.
   void check_not_awaited(std::string_view operation) const;
   // The asyncio task that is calling, or else the future of the executor's job that is, or else None.
   [[nodiscard]] py::object find_calling_job() const;
@@ -33,8 +33,9 @@ class CallSite {
                        std::function<void(py::handle)> restore_result) const;
 
  private:
-  py::object frame_;  // Null if no Python code is calling.
-  py::object executor_future_;
+  py::object frame_;            // Null if no Python code is calling.
+  py::object executor_future_;  // Null outside an executor's job.
+  bool is_result_of_job_ = true;
 };
 
 // An option of py::class_.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import signal
 import sys
+import threading
 import time
 import zlib
 from collections.abc import Iterator
@@ -268,6 +269,30 @@ def test_receive_is_refused_as_a_job_that_asyncio_awaits(network: Network) -> No
 
     with ThreadPoolExecutor() as executor:
         asyncio.run(await_jobs(executor))
+
+
+@pytest.mark.parametrize("uses_default_executor", [True, False])
+def test_cancelled_job_receives_nothing(network: Network, uses_default_executor: bool) -> None:
+    server = network.create_messenger("server")
+    session = network.create_messenger("client").open_session("server")
+    has_started = threading.Event()
+
+    def receive_payload() -> bytes:
+        has_started.set()
+        event = server.receive(TIMEOUT_SECONDS)
+        assert isinstance(event, seqlink.Delivery)
+        return event.payload
+
+    async def cancel_job(executor: ThreadPoolExecutor | None) -> None:
+        job = asyncio.get_running_loop().run_in_executor(executor, receive_payload)
+        assert has_started.wait(TIMEOUT_SECONDS)
+        job.cancel()
+        session.send(b"first")
+        session.send(b"second")
+
+    with ThreadPoolExecutor() as executor:
+        asyncio.run(cancel_job(None if uses_default_executor else executor))
+    assert [receive_payload(), receive_payload()] == [b"first", b"second"]
 
 
 def test_receive_async_yields_while_events_are_queued(network: Network) -> None:
