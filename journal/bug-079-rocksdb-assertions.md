@@ -13,5 +13,22 @@
 
 **Cost.** None.
 
-**Open.** The failed allocations in OpenSSL and glibc, and the wait of a large one, were not attempted. `test_first_call_of_a_thread_fails_with_an_error`
-is the expected failure for glibc's.
+## glibc's thread-local storage
+
+**Symptom.** Out of memory, the first call of a Python thread ended the process with "cannot allocate memory for thread-local data".
+
+**Fix.** Each function of the module first allocates that storage, from the reserve if necessary, and raises `MemoryError` if it cannot. pybind11 can throw
+before any of its hooks runs, and the first exception needs libstdc++'s storage, so the linker's `--wrap` replaces the entry point.
+
+**Rejected.** The initial-exec model needs static storage for libstdc++ too, and the import then fails if another extension has used it first.
+
+**Test.** `test_first_call_of_a_thread_does_not_end_the_process` was an expected failure.
+
+**Cost.** One `pthread_getspecific` in each call, not measured.
+
+## What cannot be fixed in the library
+
+- A C++ host that loads the library with `dlopen` has glibc's problem in its own code too, at its first exception.
+- OpenSSL's initializers run once whatever their result, and `OSSL_ENCODER_to_bio` does not check an allocation. Only `CRYPTO_set_mem_functions` can make those
+  allocations succeed. It is process-wide, and fails after the first allocation of any user of OpenSSL: it returned 0 after `import asyncio`, `ssl` or `hashlib`.
+- A reset notice must list every unconfirmed message, and has no caller to return an error to. If its list exceeds the reserve, waiting is the only outcome that loses nothing.

@@ -73,7 +73,8 @@ enum class MemberState {
 
 struct RetirementNotice {
   Incarnation incarnation;  // The one that ended.
-  // down_timeout, administrator, history_lost, or boot if another process has booted under this name.
+  // down_timeout, administrator, restore, history_lost, or boot if another process has booted under this
+  // name.
   StateCause cause = StateCause::down_timeout;
   bool is_booting_again = false;  // See ClusterConfig::boot_after_down_timeout.
 };

@@ -13,7 +13,7 @@ enum class ErrorCode {
   session_reset,      // The handle's session has ended. Open a new handle.
   message_too_large,  // The payload exceeds Messenger::get_max_message_bytes().
   shutting_down,      // The messenger has shut down.
-  timed_out,          // The timeout expired. Only a call may still take effect.
+  timed_out,          // The timeout expired. A call, or what flush waited for, may still take effect.
   called_in_handler,  // A call that would wait was made on a dispatch thread.
   invalid_argument,
   not_found,

@@ -30,8 +30,8 @@ using MetricsCollector = std::function<std::vector<Metric>()>;
 class MetricsServer {
  public:
   // Listens on `listen_address` (port 0 picks a free port). `messenger`, and whatever `collector` uses, must
-  // outlive the server. Errors: io_error (the address cannot be bound), unavailable (no thread can be
-  // created).
+  // outlive the server. Errors: io_error (the address cannot be bound), resource_exhausted (no thread can
+  // be created).
   [[nodiscard]] static Result<std::unique_ptr<MetricsServer>> create(const Address& listen_address,
                                                                      const Messenger& messenger,
                                                                      MetricsCollector collector = {});

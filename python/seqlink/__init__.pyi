@@ -236,7 +236,8 @@ class UnconfirmedMessage(_Message):
 class ResetNotice:
     session: Session
     reason: str  # The name of the C++ ResetReason, such as "peer_restarted".
-    unconfirmed: list[UnconfirmedMessage]  # By channel, then in send order. Every other one was delivered.
+    # By channel, then in send order. Every other message was delivered. A rejection is not a message.
+    unconfirmed: list[UnconfirmedMessage]
 
 class Messenger:
     name: str
@@ -346,7 +347,7 @@ class Watch:
 class MonitorStatus:
     name: str
     address: str
-    state: str  # unreachable, recovering, syncing, follower, candidate, leader or failed.
+    state: str  # unreachable, recovering, syncing, follower, candidate, leader, learner, nonmember or failed.
     wait_reason: str
     leader_name: str
     term: int

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "client/monitor_client_state.h"
+#include "common/allocation.h"
 #include "common/result.h"
 #include "map/map_message.h"
 
@@ -112,7 +113,7 @@ MonitorClient::~MonitorClient() {
 }
 
 Result<std::unique_ptr<MonitorClient>> MonitorClient::create(const ProcessConfig& config,
-                                                             MonitorClientOptions options) {
+                                                             MonitorClientOptions options) try {
   if (config.messenger.peer_addresses.empty()) {
     return make_error(ErrorCode::invalid_argument, "messenger.peer_addresses lists no monitor");
   }
@@ -127,6 +128,8 @@ Result<std::unique_ptr<MonitorClient>> MonitorClient::create(const ProcessConfig
   auto router = RequestRouter::create(config, options);
   SEQLINK_RETURN_IF_ERROR(router);
   return std::unique_ptr<MonitorClient>(new MonitorClient(std::make_unique<State>(std::move(*router))));
+} catch (const std::bad_alloc&) {
+  return make_allocation_error();
 }
 
 void MonitorClient::get_value_async(std::string key, Callback<GetResult> callback) {

@@ -1,6 +1,7 @@
 #include "seqlink/cluster_client.h"
 
 #include "cluster/map_runtime.h"
+#include "common/allocation.h"
 #include "common/deadline.h"
 #include "common/log.h"
 #include "common/result.h"
@@ -87,7 +88,7 @@ class ClientRuntime final : public MapRuntime {
 }  // namespace cluster
 
 Result<std::unique_ptr<ClusterClient>> ClusterClient::create(const ProcessConfig& config, Handlers handlers,
-                                                             MapChangeHandler on_map_change) {
+                                                             MapChangeHandler on_map_change) try {
   if (!config.messenger.is_client) {
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("messenger.is_client is not set for {}; a daemon uses ClusterMember",
@@ -98,6 +99,8 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::create(const ProcessConfig
   auto runtime = std::make_unique<cluster::ClientRuntime>(config, std::move(on_map_change));
   SEQLINK_RETURN_IF_ERROR(runtime->start(config.messenger, std::move(handlers)));
   return std::unique_ptr<ClusterClient>(new ClusterClient(std::move(runtime)));
+} catch (const std::bad_alloc&) {
+  return make_allocation_error();
 }
 
 ClusterClient::ClusterClient(std::unique_ptr<cluster::ClientRuntime> runtime)

@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_config.h"
 #include "cluster/member_runtime.h"
+#include "common/allocation.h"
 #include "common/result.h"
 
 namespace seqlink {
@@ -12,12 +13,14 @@ std::string_view to_string(MemberState state) {
 }
 
 Result<std::unique_ptr<ClusterMember>> ClusterMember::create(ClusterConfig config, Handlers handlers,
-                                                             ClusterHandlers cluster_handlers) {
+                                                             ClusterHandlers cluster_handlers) try {
   auto completed = cluster::complete_config(std::move(config));
   SEQLINK_RETURN_IF_ERROR(completed);
   auto runtime = std::make_unique<cluster::MemberRuntime>(std::move(*completed), std::move(cluster_handlers));
   SEQLINK_RETURN_IF_ERROR(runtime->start(std::move(handlers)));
   return std::unique_ptr<ClusterMember>(new ClusterMember(std::move(runtime)));
+} catch (const std::bad_alloc&) {
+  return make_allocation_error();
 }
 
 ClusterMember::ClusterMember(std::unique_ptr<cluster::MemberRuntime> runtime)

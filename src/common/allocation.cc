@@ -111,18 +111,24 @@ void report_allocation_failures() {
 }
 
 void allocate_thread_locals() {
+  while (!try_allocate_thread_locals()) std::this_thread::sleep_for(kRetryDelay);
+}
+
+bool try_allocate_thread_locals() {
   // Not operator new, whose failure is an exception.
   constexpr std::size_t kSufficientBytes = 16 << 10;
-  while (true) {
+  // Another thread may restore each part.
+  for (int count = 0;; ++count) {
     void* volatile block = std::malloc(kSufficientBytes);  // volatile, so that the compiler keeps the call.
     const bool has_memory = block != nullptr;
     std::free(block);
     if (has_memory) break;
-    handle_allocation_failure();
+    if (count == kReservePartCount || !try_free_reserve_part()) return false;
   }
   // One variable of this library, and one of libstdc++.
   [[maybe_unused]] thread_local volatile int exception_count = 0;
   exception_count = std::uncaught_exceptions();
+  return true;
 }
 
 std::uint64_t get_allocation_failure_count() { return failure_count; }

@@ -13,6 +13,8 @@
 #include <cstdint>
 #include <new>
 
+#include "seqlink/error.h"
+
 namespace seqlink {
 
 inline constexpr int kReservePartCount = 64;
@@ -32,6 +34,11 @@ decltype(auto) retry_allocation(const Function& function) {
       errno = error_number;
     }
   }
+}
+
+// Also for a std::bad_alloc from the application's code, such as the copy of its function in a PeerGroup.
+[[nodiscard]] inline tl::unexpected<Error> make_allocation_error() {
+  return make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
 }
 
 // For payloads. Throws std::bad_alloc.
@@ -63,6 +70,8 @@ void report_allocation_failures();
 // In a library that dlopen has loaded, such as the Python module, glibc allocates a thread's thread_local
 // variables at their first use, and aborts if that fails. The first exception is such a use.
 void allocate_thread_locals();
+// The same, but returns false instead of waiting for memory.
+[[nodiscard]] bool try_allocate_thread_locals();
 
 [[nodiscard]] std::uint64_t get_allocation_failure_count();
 

@@ -37,7 +37,7 @@ class ScopedSignalBlock {
 };
 
 // Starts a thread named `name` (a literal of at most 15 characters) that runs function().
-// Errors: unavailable (the process has reached a limit on threads or memory).
+// Errors: resource_exhausted (the process has reached a limit on threads or memory).
 template <typename Function>
 [[nodiscard]] Result<std::thread> create_library_thread(const char* name, Function function) {
   const ScopedSignalBlock signal_block;
@@ -48,7 +48,8 @@ template <typename Function>
       function();
     });
   } catch (const std::exception& exception) {
-    return make_error(ErrorCode::unavailable, fmt::format("create thread {}: {}", name, exception.what()));
+    return make_error(ErrorCode::resource_exhausted,
+                      fmt::format("create thread {}: {}", name, exception.what()));
   }
 }
 

@@ -76,15 +76,11 @@ Result<void> validate_config(const MessengerConfig& config) {
   return check_timeout("session_timeout", config.session_timeout);
 }
 
-tl::unexpected<Error> make_allocation_error() {
-  return make_error(ErrorCode::resource_exhausted, "out of memory");  // The string needs no allocation.
-}
-
 bool is_in_child(const detail::Runtime& runtime) { return runtime.get_fork_detector().is_in_child(); }
 
 }  // namespace
 
-Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) {
+Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) try {
   if (!restore_memory_reserve() || !can_allocate_memory()) return make_allocation_error();
   std::ignore = is_log_level_enabled(LogLevel::debug);  // Creates the logger, which a FallbackScope must not.
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
@@ -95,6 +91,8 @@ Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Han
       new Messenger(std::make_shared<detail::Runtime>(std::move(config), std::move(handlers))));
   SEQLINK_RETURN_IF_ERROR(messenger->runtime_->start_threads(*messenger));
   return messenger;
+} catch (const std::bad_alloc&) {
+  return make_allocation_error();
 }
 
 Messenger::Messenger(std::shared_ptr<detail::Runtime> runtime) : runtime_(std::move(runtime)) {}

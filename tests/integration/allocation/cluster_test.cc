@@ -145,5 +145,26 @@ TEST_F(ClusterAllocationTest, SurvivesAnIntervalWithoutMemory) {
   fail_at_each_index(Allocator::operator_new, 30ms, 8, scenario);
 }
 
+// The copy of such a function runs the application's allocation, which throws.
+TEST_F(ClusterAllocationTest, FailedCopyOfAPeerGroupIsAnError) {
+  struct ThrowingFilter {
+    ThrowingFilter() = default;
+    ThrowingFilter(const ThrowingFilter& /*other*/) { throw std::bad_alloc(); }
+    ThrowingFilter(ThrowingFilter&&) = default;
+    bool operator()(std::string_view /*peer_name*/) const { return false; }
+  };
+  const auto add_group = [](auto config) {
+    config.messenger.peer_groups.push_back({.contains_peer = ThrowingFilter()});
+    return config;
+  };
+  const auto make_client_config = [&] { return add_group(load_client_config("client.0")); };
+  constexpr ErrorCode kExpectedError = ErrorCode::resource_exhausted;
+  EXPECT_EQ(get_error_code(Messenger::create(make_client_config().messenger, {})), kExpectedError);
+  EXPECT_EQ(get_error_code(MonitorClient::create(make_client_config())), kExpectedError);
+  EXPECT_EQ(get_error_code(ClusterClient::create(make_client_config())), kExpectedError);
+  const auto member_config = load_cluster_config(get_layout().get_config_path(make_name(0)));
+  EXPECT_EQ(get_error_code(ClusterMember::create(add_group(member_config.value()), {})), kExpectedError);
+}
+
 }  // namespace
 }  // namespace seqlink::test

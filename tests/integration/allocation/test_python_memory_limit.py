@@ -1,4 +1,4 @@
-"""A Python process has no memory left when its first connection and its first messages arrive."""
+"""A Python process has no memory left at a thread's first call, or when its first messages arrive."""
 
 import subprocess
 import sys
@@ -35,6 +35,37 @@ for index in range({MESSAGE_COUNT}):
     assert server.receive(timeout={TIMEOUT_SECONDS}).payload == b"%d" % index
 server.close()
 """
+FIRST_CALL_SOURCE = """
+import ctypes, os, resource, threading, time, seqlink
+libc = ctypes.CDLL(None)
+libc.malloc.restype = ctypes.c_void_p
+libc.mallopt(-8, 1)  # M_ARENA_MAX, so that no thread keeps memory of its own.
+messenger = seqlink.Messenger("client", seqlink.CertificateAuthority("test").issue_credentials("client"))
+session = messenger.open_session("absent")
+
+def exhaust_memory_and_send():
+    sizes = [1 << shift for shift in range(20, 10, -1)] + list(range(1024, 0, -8))
+    data_bytes = int(open("/proc/self/statm").read().split()[5]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_DATA, (data_bytes + (32 << 20), resource.RLIM_INFINITY))
+    for size in sizes:
+        while libc.malloc(size):
+            pass
+    try:
+        session.send(b"")
+    except (seqlink.Error, MemoryError):
+        pass
+    os._exit(0)
+
+time.sleep(0.2)  # For the start of the threads.
+threading.Thread(target=exhaust_memory_and_send).start()
+time.sleep(120)
+os._exit(1)
+"""
+
+
+def test_first_call_of_a_thread_does_not_end_the_process() -> None:
+    result = subprocess.run([sys.executable, "-c", FIRST_CALL_SOURCE], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
 
 
 def test_receiver_survives_and_gets_each_message(tmp_path: Path) -> None:

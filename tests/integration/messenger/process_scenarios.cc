@@ -120,7 +120,8 @@ void create_at_thread_limit() {
     const auto messenger = Messenger::create(config, {});
     limit_address_space(RLIM_INFINITY);
     if (messenger) break;
-    SEQLINK_ASSERT(failure_count < 1000, "{}", messenger.error().message);
+    SEQLINK_ASSERT(failure_count < 1000 && messenger.error().code == ErrorCode::resource_exhausted, "{}",
+                   messenger.error().message);
   }
   SEQLINK_ASSERT(failure_count > 0);
 }
