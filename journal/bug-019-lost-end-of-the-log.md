@@ -25,7 +25,17 @@ reverse, and costs an `fsync`.
 **Cost.** One `pwrite` for each log write with entries, not measured. A truncated log counts as an empty disk instead of a stale one. Two copies of a disk
 reach the same write ID with a probability near 2^-32 instead of 2^-63.
 
-**What remains.** No evidence survives if the whole directory is rolled back and the machine reboots, or if a power loss also takes the last update of `LAST_WRITE`.
-
 **A hole in the first fix,** from the tester of the disks, a model: a copy from before the first start had no write ID, so the marker seemed to be another disk's. `init` and `restore` now
-draw the first ID. The test is `test_copy_of_the_only_monitor_from_before_its_first_start_is_quarantined`. A copy from the `init` of 0.3.0 still has none.
+draw the first ID. The test is `test_copy_of_the_only_monitor_from_before_its_first_start_is_quarantined`.
+
+**Two more holes,** which the first fix admitted.
+
+- A power loss could take the last update of `LAST_WRITE` too. The only voter now syncs that file before it confirms a write, which
+  `test_only_monitor_confirms_no_write_before_the_end_record_is_durable` checks. In three alternating runs of 500 puts at a load average of 130 on 32 cores, the medians went from
+  2.05, 1.69 and 0.66 ms to 7.25, 2.22 and 1.16 ms. With more voters, a shorter log is a stale disk within the fault budget, so they do not pay that `fdatasync`.
+- A copy from the `init` of an earlier release has no write ID. It now takes one from its cluster ID and name, so each copy has the same. Such a copy was accepted in 3 of 3 runs
+  before, and quarantined in 3 of 3 after. The test is `DiskRecoveryTest.MarkerShowsThatACopyOfADiskWithoutAWriteIdHasRun`. Counting every marker as later was rejected on
+  paper, because it would quarantine a new cluster's disk at a reused path.
+
+**What no fix can cover.** If the only monitor's whole directory is rolled back and the machine reboots, each byte that it can read is as after an ordinary reboot at the time of the
+copy, from which it must start. A client that has seen a lost write still gets `corrupt_data`. Likewise, the marker of a process of 0.3.0 is a random number, which proves no order.

@@ -19,4 +19,11 @@ Numbering the databases from the clock, as `restore` does, would not have covere
 
 **A hole in the first fix,** from the tester of the disks, a model: an upgraded log kept the ID 0, so two disks of 0.3.0 still mixed after the upgrade. Such a log now draws an even ID for its next segment.
 The only change of ID that loads is from 0 to an even one, and only under a superblock of format 5. The tests are `SegmentOfAnEarlierFormatCannotFollowAnUpgradedOne` and
-`test_released_disk_copied_over_an_upgraded_one_is_refused`. Two used disks that are mixed before either has run format 5 carry no evidence.
+`test_released_disk_copied_over_an_upgraded_one_is_refused`.
+
+**Two used disks of earlier releases** were first thought to carry no evidence. They do: each write of formats 3 and 4 names the ID of the one before it, and the IDs within a process are
+consecutive. So the first write of a segment must continue the previous segment, also across writes that a failed `fdatasync` lost. A disk that is not yet upgraded is refused if it does not.
+The tests are `EarlierSegmentsTest` and `test_used_released_disk_copied_over_another_is_refused`. The cost: a disk of 0.3.0 that has lost a whole untrimmed segment from its middle can be refused too.
+
+**What no fix can cover.** Format 2 has no write IDs, so only a write number that does not ascend shows a mix. A disk from the `init` of 0.2.0 does not record that it is unused, and
+its only segment is the one that the older disk began with, so their mix has the log of one disk that has run.

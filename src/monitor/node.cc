@@ -67,7 +67,7 @@ Result<std::unique_ptr<Node>> Node::start_node(const NodeConfig& config,
 }
 
 Result<void> Node::load_state() {
-  const Result<consensus::LogMetadata> metadata = volume_->get_log().read_metadata();
+  const Result<consensus::LogMetadata> metadata = volume_->read_log_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
   const Result<StoreState> state = read_store_state(*get_store()->create_snapshot());
   SEQLINK_RETURN_IF_ERROR(state);
@@ -294,8 +294,14 @@ void Node::flush() {
 void Node::write_log(consensus::LogWrite write) {
   const DurableLog metadata{write.metadata.is_initialized, write.metadata.base};
   latency_.start_operation(Lane::log);
+  // With other voters, a lost end of the log is a stale disk, which they repair.
+  const bool is_only_copy = !write.entries.empty() && replica_->get_membership().count_voters() == 1;
   environment_.run_task(
-      Lane::log, [&log = volume_->get_log(), write = std::move(write)] { return log.write_log(write); },
+      Lane::log,
+      [&log = volume_->get_log(), write = std::move(write), is_only_copy] {
+        return log.write_log(write).and_then(
+            [&] { return is_only_copy ? log.sync_end_record() : Result<void>{}; });
+      },
       [this, metadata, start_time = environment_.get_time()](const Result<void>& result) {
         if (!result) return handle_storage_error(result.error());
         if (is_stopped()) return;

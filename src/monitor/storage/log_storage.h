@@ -16,10 +16,15 @@ class LogStorage : public consensus::LogReader {
   [[nodiscard]] virtual Result<consensus::LogMetadata> read_metadata() const = 0;
   // Atomic and durable. Trimmed entries keep their space until discard_trimmed_entries.
   [[nodiscard]] virtual Result<void> write_log(const consensus::LogWrite& write) = 0;
+  // Makes the record of the log's end durable, so that a loss of the last write shows after a power loss too.
+  // Precondition: that write had entries.
+  [[nodiscard]] virtual Result<void> sync_end_record() { return {}; }
   // Precondition: a durable write has a base at or above `base_index`.
   [[nodiscard]] virtual Result<void> discard_trimmed_entries(consensus::LogIndex base_index) = 0;
   // Whether a process of disk format 5 or later has written to the log. Call before the first write.
   [[nodiscard]] virtual bool has_directory_id() const { return false; }
+  // Whether a write does not continue the one before it, as in a mix of two logs without directory IDs.
+  [[nodiscard]] virtual bool has_unrelated_writes() const { return false; }
   // Call once after opening, with the store's durable position. Trims the log past any lost write whose
   // entries the store holds. Errors: corrupt_data if the log has lost its end, and the store lacks those
   // entries.

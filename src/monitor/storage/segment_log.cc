@@ -97,6 +97,10 @@ class SegmentLog final : public LogStorage {
 
   bool has_directory_id() const override { return directory_id_ != 0; }
 
+  bool has_unrelated_writes() const override {
+    return has_unrelated_segment_ || unrelated_last_index_ > metadata_.base.index;
+  }
+
   Result<void> reconcile_with_store(consensus::Position applied) override {
     return verify_last_write(applied.index).and_then([&] { return trim_missing_entries(applied); });
   }
@@ -121,6 +125,10 @@ class SegmentLog final : public LogStorage {
     // After a failed write or fdatasync, the contents of the file are unknown.
     if (write_result_) write_result_ = append_write(write);
     return write_result_;
+  }
+
+  Result<void> sync_end_record() override {
+    return last_write_result_.and_then([this] { return last_write_file_.sync_record(); });
   }
 
   Result<void> discard_trimmed_entries(LogIndex base_index) override {
@@ -213,7 +221,10 @@ class SegmentLog final : public LogStorage {
       if (record->metadata.empty()) continue;
       const Result<consensus::LogMetadata> metadata = decode_log_metadata(record->metadata);
       SEQLINK_RETURN_IF_ERROR(metadata);
-      if (write_end.offset == 0) SEQLINK_RETURN_IF_ERROR(adopt_directory_id(*record));
+      if (write_end.offset == 0) {
+        SEQLINK_RETURN_IF_ERROR(adopt_directory_id(*record));
+        check_segment_continues_log(*record, *metadata);
+      }
       // A lost write may have replaced any entry that was not committed.
       if (record->write_number != write_number_ + 1)
         truncate_extents_after(metadata_.settled_index.value_or(LogIndex{}));
@@ -242,6 +253,23 @@ class SegmentLog final : public LogStorage {
                     "another; move this one away",
                     get_path(segments_.back().number).string(),
                     get_path(record.start.segment_number).string()));
+  }
+
+  // In formats 3 and 4, the writes of one process have consecutive IDs, and each names the one before it. So
+  // the ID of a lost write is known too, unless it was a segment's first.
+  void check_segment_continues_log(const LogRecord& record, const consensus::LogMetadata& metadata) {
+    if (segments_.empty()) return;
+    const std::uint64_t lost_count = record.write_number - write_number_ - 1;
+    const bool follows_empty_file =
+        !spare_numbers_.empty() && spare_numbers_.back() > segments_.back().number;
+    const bool is_id_unknown = lost_count > 0 && (metadata_.write_id == 0 || follows_empty_file);
+    if (record.write_number > write_number_ &&
+        (is_id_unknown || metadata.previous_write_id == metadata_.write_id + lost_count)) {
+      return;
+    }
+    // A crash can keep a trimmed segment whose successor was deleted.
+    has_unrelated_segment_ |= record.start.segment_number == segments_.back().number + 1;
+    unrelated_last_index_ = std::max(unrelated_last_index_, segments_.back().highest_index);
   }
 
   void add_write(const std::vector<LogRecord>& records, const consensus::LogMetadata& metadata) {
@@ -334,7 +362,7 @@ class SegmentLog final : public LogStorage {
     std::ignore = write_at_end(encode_log_seal(end_));
     if (write.entries.empty()) return {};
     // After a failure, the file holds an earlier record or none, which only proves less.
-    std::ignore = last_write_file_.write_record(
+    last_write_result_ = last_write_file_.write_record(
         "", encode_integer(write_number_) + encode_integer(write.metadata.last_index.value));
     return {};
   }
@@ -420,7 +448,10 @@ class SegmentLog final : public LogStorage {
   // Owned by the writer.
   Result<void> write_result_;
   std::uint64_t directory_id_ = 0;
+  bool has_unrelated_segment_ = false;
+  LogIndex unrelated_last_index_;  // Of the segments that their successors do not continue.
   ProgressFile last_write_file_;
+  Result<void> last_write_result_;
   std::uint64_t write_number_ = 0;
   SegmentOffset end_;
   fs::path file_path_;

@@ -59,7 +59,8 @@ Result<void> check_no_other_database(Disk& disk, const proto::Superblock& superb
 // A disk of an earlier format has no segment that names its log, and only its first write if it has not run.
 Result<void> check_no_other_log(const proto::Superblock& superblock, const LogStorage& log,
                                 const consensus::LogMetadata& metadata) {
-  const bool is_foreign = log.has_directory_id() || (superblock.is_unused() && metadata.write_id != 0);
+  const bool is_foreign = log.has_directory_id() || log.has_unrelated_writes() ||
+                          (superblock.is_unused() && metadata.write_id != 0);
   if (superblock.version() >= kFirstVersionWithDirectoryId || !is_foreign) return {};
   return make_error(
       ErrorCode::already_exists,
@@ -157,9 +158,19 @@ Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, const proto::
   return std::unique_ptr<Volume>(new Volume(disk, superblock, std::move(*log), std::move(*store)));
 }
 
+Result<consensus::LogMetadata> Volume::read_log_metadata() const {
+  return log_->read_metadata().map([this](consensus::LogMetadata metadata) {
+    if (metadata.is_initialized && get_last_write_id(metadata) == 0) {
+      const proto::Superblock superblock = get_superblock();
+      metadata.previous_write_id = compute_checksum(superblock.cluster_id() + superblock.monitor_name()) / 2;
+    }
+    return metadata;
+  });
+}
+
 Result<void> Volume::verify_log_of_only_voter(consensus::LogIndex store_index,
                                               std::uint64_t write_marker) const {
-  const Result<consensus::LogMetadata> metadata = log_->read_metadata();
+  const Result<consensus::LogMetadata> metadata = read_log_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
   const Result<LastBatch> last_batch = get_store()->read_last_batch();
   SEQLINK_RETURN_IF_ERROR(last_batch);

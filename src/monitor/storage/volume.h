@@ -43,6 +43,9 @@ class Volume {
   using Verifier = std::function<Result<void>(std::unique_ptr<Volume>)>;
   [[nodiscard]] static Result<void> reinstate(Disk& disk, const Verifier& verify);
 
+  // A disk of an earlier release can lack a write ID. Each copy of it gets the same one, so that the write
+  // marker shows whether another copy has run.
+  [[nodiscard]] Result<consensus::LogMetadata> read_log_metadata() const;
   // No peer can repair the log of a cluster's only voter, so it must not start on one that is known to be
   // stale. Errors: corrupt_data.
   [[nodiscard]] Result<void> verify_log_of_only_voter(consensus::LogIndex store_index,

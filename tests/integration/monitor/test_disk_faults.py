@@ -341,6 +341,25 @@ def test_copy_of_the_only_monitor_from_before_its_first_start_is_quarantined(clu
     cluster.assert_quarantines("write marker")
 
 
+def test_only_monitor_confirms_no_write_before_the_end_record_is_durable(cluster):
+    # This file accepts each write, and fails each fdatasync.
+    last_write_path = cluster.data_directory / "db-1/LAST_WRITE"
+    last_write_path.unlink(missing_ok=True)
+    last_write_path.symlink_to("/dev/null")
+    cluster.start_monitor()
+    cluster.monitor.assert_exit_status(1)
+    assert f"sync {last_write_path}" in cluster.monitor.read_errors()
+
+
+def test_used_released_disk_copied_over_another_is_refused(cluster, tmp_path):
+    fixtures = extract_released_disks(tmp_path / "fixtures")
+    shutil.rmtree(cluster.data_directory)
+    shutil.copytree(fixtures / "killed/monitor.0", cluster.data_directory)
+    assert cluster.run_offline("dump").returncode == 0
+    shutil.copytree(fixtures / "clean/monitor.1", cluster.data_directory, dirs_exist_ok=True)
+    assert "copied over another" in cluster.run_offline("dump").stderr
+
+
 def test_released_disk_copied_over_an_upgraded_one_is_refused(cluster, tmp_path):
     fixtures = extract_released_disks(tmp_path / "fixtures")
     cluster_id = (fixtures / "cluster_id").read_text().strip()

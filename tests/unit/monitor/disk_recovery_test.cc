@@ -14,6 +14,7 @@
 #include "monitor/offline/offline.h"
 #include "monitor/storage/log_record.h"
 #include "monitor/storage/rocksdb_disk.h"
+#include "monitor/storage/segment_log.h"
 #include "monitor/storage/write_marker_file.h"
 #include "unit/monitor/node_cluster.h"
 #include "unit/monitor/test_helpers.h"
@@ -273,6 +274,66 @@ TEST_F(DiskRecoveryTest, SegmentOfAnEarlierFormatCannotFollowAnUpgradedOne) {
   restart_volume();
   write_earlier_segment(3);
   EXPECT_EQ(get_error_code(take_backup()), ErrorCode::already_exists);
+}
+
+TEST_F(DiskRecoveryTest, MarkerShowsThatACopyOfADiskWithoutAWriteIdHasRun) {
+  metadata.previous_write_id = 0;  // As after `init` of release 0.3.0.
+  write_log_through(0);
+  const std::uint64_t marker = get_first_write_id(require_value(volume->read_log_metadata()), UINT64_MAX);
+  EXPECT_EQ(get_error_code(volume->verify_log_of_only_voter({}, marker)), ErrorCode::corrupt_data);
+  EXPECT_TRUE(volume->verify_log_of_only_voter({}, 0));
+  EXPECT_TRUE(volume->verify_log_of_only_voter({}, marker / 2));  // Of another cluster's disk.
+}
+
+class EarlierSegmentsTest : public TemporaryDirectoryTest {
+ protected:
+  struct Write {
+    std::uint64_t segment_number = 0;
+    std::uint64_t write_number = 0;
+    std::uint64_t previous_write_id = 0;
+    std::uint64_t base_index = 0;
+  };
+
+  // Segment 2 ends with write 5, which has the ID 100 and the entry 1.
+  bool is_unrelated(const Write& next) {
+    write_segment({.segment_number = 2, .write_number = 5});
+    write_segment(next);
+    const bool result =
+        require_value(open_segment_log(directory, OpenMode::read_only))->has_unrelated_writes();
+    fs::remove(get_path(next.segment_number));
+    return result;
+  }
+
+  void write_segment(const Write& write) {
+    std::string contents;
+    encode_log_write({.entries = {{{1}, {1}, {}}},
+                      .metadata = {.base = {.index = {write.base_index}},
+                                   .last_index = {1},
+                                   .write_id = 100,
+                                   .previous_write_id = write.previous_write_id}},
+                     write.write_number, {write.segment_number, 0}, contents);
+    std::ofstream(get_path(write.segment_number)) << contents;
+  }
+
+  [[nodiscard]] fs::path get_path(std::uint64_t number) const {
+    return directory / ("00000000000" + std::to_string(number) + ".log");
+  }
+};
+
+TEST_F(EarlierSegmentsTest, SegmentOfAnotherDiskIsUnrelated) {
+  EXPECT_TRUE(is_unrelated({.segment_number = 3, .write_number = 6, .previous_write_id = 777}));
+  EXPECT_TRUE(is_unrelated({.segment_number = 3, .write_number = 9, .previous_write_id = 777}));
+  EXPECT_TRUE(is_unrelated({.segment_number = 3, .write_number = 5, .previous_write_id = 99}));
+  EXPECT_TRUE(is_unrelated({.segment_number = 7, .write_number = 9, .previous_write_id = 777}));
+}
+
+TEST_F(EarlierSegmentsTest, SegmentAfterLostOrTrimmedWritesIsRelated) {
+  EXPECT_FALSE(is_unrelated({.segment_number = 3, .write_number = 6, .previous_write_id = 100}));
+  EXPECT_FALSE(is_unrelated({.segment_number = 3, .write_number = 9, .previous_write_id = 103}));
+  EXPECT_FALSE(
+      is_unrelated({.segment_number = 4, .write_number = 9, .previous_write_id = 777, .base_index = 1}));
+  std::ofstream(get_path(3)) << "a process's first write, which was lost";
+  EXPECT_FALSE(is_unrelated({.segment_number = 4, .write_number = 7, .previous_write_id = 777}));
 }
 
 TEST_F(DiskRecoveryTest, RepeatedWriteTakesNoSpace) {
