@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "seqlink/messenger.h"
@@ -17,7 +18,8 @@ struct MonitorLink {
   // While the probe is outstanding: when the connection last carried data, and its byte count then.
   TimePoint progress_time;
   std::optional<std::uint64_t> transferred_bytes;
-  std::uint64_t probed_index = 0;  // Of the write position in the last probe.
+  std::uint64_t probed_index = 0;                // Of the write position in the last probe.
+  std::set<std::uint64_t> expired_read_numbers;  // The reads whose responses are still to come.
   bool is_of_another_cluster = false;
   std::string wait_reason;  // From its latest refusal.
   std::string leader_name;  // Likewise.

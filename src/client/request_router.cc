@@ -307,6 +307,7 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   selector_.select_target(name);
   if (std::exchange(is_target_leader_, true)) return;
   unsent_numbers_.clear();
+  held_numbers_.clear();
   for (auto& [number, pending] : leader_requests_) {
     if (pending.is_outstanding_on(link.session)) continue;
     release_window_slot(pending);
@@ -348,6 +349,7 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
   const TimePoint now = Clock::now();
   const auto entry = leader_requests_.find(number);
   const bool is_leader_request = entry != leader_requests_.end();
+  monitors_.at(name).expired_read_numbers.erase(number);
   if (!direct_requests_.contains(number)) {
     selector_.handle_reply(name, monitors_.at(name).is_probe_outstanding, now);
     if (!is_leader_request) return;
@@ -457,9 +459,14 @@ void RequestRouter::advance_requests() {
 void RequestRouter::send_unsent_requests(TimePoint now) {
   const MonitorLink& link = monitors_.at(selector_.get_target());
   const std::string_view unreachable_leader = get_unreachable_leader(monitors_, link, now);
+  if (link.expired_read_numbers.empty()) unsent_numbers_.merge(held_numbers_);
   while (is_target_leader_ && !unsent_numbers_.empty() && window_.can_send_request(now)) {
     const std::uint64_t number = *unsent_numbers_.begin();
     PendingRequest& pending = leader_requests_.at(number);
+    if (pending.is_timed_read() && !link.expired_read_numbers.empty()) {
+      held_numbers_.insert(unsent_numbers_.extract(unsent_numbers_.begin()));
+      continue;
+    }
     if (window_.is_deadline_too_near(pending.deadline, now)) {
       unsent_numbers_.erase(unsent_numbers_.begin());
       shed_numbers_.push_back(number);
@@ -468,6 +475,10 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
     if (is_store_write(pending.request)) {
       pending.request.set_first_pending_number(*write_numbers_.begin());
       if (pending.unrefused_attempt_count == 0) pending.request.set_first_seen_index(seen_index_);
+    }
+    if (pending.is_timed_read()) {
+      pending.request.set_timeout_ms(
+          std::chrono::ceil<milliseconds>(std::max(pending.deadline, now) - now).count());
     }
     if (pending.progress) {
       proto::Watch& watch = *pending.request.mutable_watch();
@@ -481,6 +492,7 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
       pending.request.set_unreachable_leader(std::string(unreachable_leader));
     if (!send_attempt(pending, link.session)) break;
     unsent_numbers_.erase(unsent_numbers_.begin());
+    held_numbers_.erase(number);
     if (!pending.request.has_watch() && !std::exchange(pending.is_in_window, true))
       window_.add_request(pending.size_bytes);
   }
@@ -521,6 +533,7 @@ void RequestRouter::complete_request(std::uint64_t number, Result<proto::Respons
   auto node = (direct_requests_.contains(number) ? direct_requests_ : leader_requests_).extract(number);
   PendingRequest& pending = node.mapped();
   unsent_numbers_.erase(number);
+  held_numbers_.erase(number);
   write_numbers_.erase(number);
   deadlines_.erase({pending.deadline, number});
   if (pending.request.has_watch()) --watch_count_;
@@ -548,6 +561,13 @@ bool RequestRouter::is_refused_by_cluster(bool is_final) const {
          });
 }
 
+void RequestRouter::record_expired_read(const PendingRequest& pending) {
+  for (auto& [name, link] : monitors_) {
+    if (pending.is_outstanding_on(link.session))
+      link.expired_read_numbers.insert(pending.request.request_number());
+  }
+}
+
 void RequestRouter::expire_requests(TimePoint now) {
   for (auto entry = direct_requests_.begin(); entry != direct_requests_.end();) {
     const auto& [number, pending] = *entry++;
@@ -564,13 +584,24 @@ void RequestRouter::expire_requests(TimePoint now) {
   std::string cause;
   while (!deadlines_.empty() && (fails_all || now >= deadlines_.begin()->first)) {
     const std::uint64_t number = deadlines_.begin()->second;
-    if (PendingRequest& pending = leader_requests_.at(number);
-        !fails_all && pending.progress && pending.is_accepted &&
+    PendingRequest& pending = leader_requests_.at(number);
+    if (!fails_all && pending.progress && pending.is_accepted &&
         now < quorum_time_ + options_.request_timeout) {
       deadlines_.erase(deadlines_.begin());
       pending.deadline = quorum_time_ + options_.request_timeout;
       deadlines_.emplace(pending.deadline, number);
       continue;
+    }
+    if (pending.is_timed_read()) {
+      record_expired_read(pending);
+      const bool is_in_transfer = pending.is_accepted || held_numbers_.contains(number);
+      if (is_target_leader_ && is_in_transfer && now - quorum_time_ < options_.request_timeout / 2) {
+        fail_request(number, ErrorCode::unavailable,
+                     fmt::format("the leader answers, but the response has not arrived within {} s; a large "
+                                 "one on a slow link needs a higher request_timeout",
+                                 std::chrono::duration<double>(options_.request_timeout).count()));
+        continue;
+      }
     }
     if (cause.empty()) {
       is_refused = fails_all || is_refused_by_cluster(/*is_final=*/true);

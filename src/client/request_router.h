@@ -4,7 +4,8 @@
 // a quorum a write has no effect. A write's outcome is unknown exactly when some attempt was sent and not
 // refused. Sessions are lossless, so a request is not sent again on the session where it is outstanding.
 // A watch's request stays pending while a quorum answers, because a new one would only queue another copy of
-// the response behind the one that is arriving.
+// the response behind the one that is arriving. Any other read ends at its deadline, and further ones wait
+// until its response has arrived, so that retries cannot build a backlog.
 //
 // Safe from any thread. Completions run with no lock held.
 #pragma once
@@ -73,6 +74,10 @@ class RequestRouter {
         false;  // Its last attempt was sent, and was refused at most for a change of the leader.
 
     [[nodiscard]] bool is_outstanding_on(const Session& session) const;
+    // Whether its response can be large, and is useless after the deadline.
+    [[nodiscard]] bool is_timed_read() const {
+      return request.has_get() || request.has_list() || (request.has_watch() && !progress);
+    }
   };
   using RequestMap = std::map<std::uint64_t, PendingRequest>;
 
@@ -108,6 +113,7 @@ class RequestRouter {
   // Whether most monitors refuse this client, and no other can still name their successors.
   [[nodiscard]] bool is_refused_by_cluster(bool is_final) const;
   void expire_requests(TimePoint now);
+  void record_expired_read(const PendingRequest& pending);
 
   const MonitorClientOptions options_;
   const std::string client_id_;
@@ -131,6 +137,7 @@ class RequestRouter {
   std::set<std::pair<TimePoint, std::uint64_t>> deadlines_;  // Of leader_requests_, with their numbers.
   RequestMap direct_requests_;
   std::set<std::uint64_t> unsent_numbers_;  // The leader requests that are not outstanding on the target.
+  std::set<std::uint64_t> held_numbers_;    // Unsent reads that wait for the target's expired_read_numbers.
   std::set<std::uint64_t> write_numbers_;   // The leader requests that have retry records.
   // Too near their deadlines to be sent. The next tick fails them, so that no call runs another's completion.
   std::vector<std::uint64_t> shed_numbers_;

@@ -77,6 +77,14 @@ class Watch::State : public std::enable_shared_from_this<State> {
     return change;
   }
 
+  // Returns the error that has ended the watch before its first change, if any.
+  Result<void> wait_for_first_result(TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    has_result_.wait_until(lock, deadline, [this] { return !changes_.empty() || error_ || outage_; });
+    if (changes_.empty() && error_) return tl::make_unexpected(*error_);
+    return {};
+  }
+
   [[nodiscard]] std::uint64_t get_version() {
     const std::lock_guard lock(mutex_);
     return changes_.empty() ? received_version_->load() : changes_.front().version - 1;
@@ -132,10 +140,15 @@ Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std:
   Request request;
   request.mutable_watch()->set_prefix(prefix);
   if (after_version) request.mutable_watch()->set_after_version(*after_version);
+  // The changes follow in a request of the watch, which can outlast the timeout of this call.
+  request.mutable_watch()->set_stops_before_change(true);
+  const TimePoint deadline = Clock::now() + state_->router->get_options().request_timeout;
   Result<Response> response = client::call_leader(*state_->router, std::move(request));
   SEQLINK_RETURN_IF_ERROR(response);
+  const bool has_change = response->has_more();
   auto state = std::make_shared<Watch::State>(state_->router, std::move(prefix));
   state->handle_response(std::move(response));
+  if (has_change) SEQLINK_RETURN_IF_ERROR(state->wait_for_first_result(deadline));
   return Watch(std::move(state));
 }
 

@@ -228,6 +228,7 @@ void Node::handle_monitor_disconnect(const std::string& monitor_name) {
 }
 
 void Node::handle_monitor_reset(const std::string& monitor_name) {
+  if (monitor_name == get_followed_leader()) client_service_->handle_leader_reset();
   handle_monitor_disconnect(monitor_name);
   peers_.erase(monitor_name);
   requester_.handle_session_reset(monitor_name);

@@ -61,7 +61,10 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void handle_client_message(const std::string& client_name, const Message& message,
                              const ClientKeys& client_keys = {});
   // See Replica::handle_leader_transfer.
-  void handle_leader_transfer() { replica_->handle_leader_transfer(environment_.get_time()); }
+  void handle_leader_transfer() {
+    replica_->handle_leader_transfer(environment_.get_time());
+    client_service_->handle_leader_transfer();
+  }
   // "" unless this node follows a leader.
   [[nodiscard]] std::string get_followed_leader() const {
     return handled_status_.leader && !is_leader() && !is_stopped()

@@ -66,6 +66,9 @@ class ClientService final : ReadQueueHost {
   void handle_forwarded_response(const std::string& leader_name, ForwardedMessage forwarded) {
     forwarder_.handle_leader_message(leader_name, std::move(forwarded));
   }
+  void handle_leader_transfer() { forwarder_.handle_backlog(); }
+  // The responses to forwarded requests may be lost.
+  void handle_leader_reset() { forwarder_.expire_requests(TimePoint::max()); }
   void handle_tick();
   void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed) {
     reads_.handle_confirmed_reads(confirmed);

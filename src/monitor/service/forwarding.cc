@@ -99,8 +99,12 @@ Result<void> RequestForwarder::forward_request(const std::string& leader_name, c
     for (const std::string& fingerprint : client_keys) sender.append(kKeySeparator).append(fingerprint);
     if (environment_.try_send_to_monitor(
             leader_name, make_envelope(cluster_id_, PeerMessageKind::forwarded_request, sender, routed))) {
-      requests_[std::move(key)] = {leader_name, size_bytes, client::has_side_effect(request),
-                                   request.has_watch(), environment_.get_time() + kResponseTimeout};
+      requests_[std::move(key)] = {leader_name,
+                                   size_bytes,
+                                   client::has_side_effect(request),
+                                   request.has_find_leader(),
+                                   request.has_watch(),
+                                   environment_.get_time() + kResponseTimeout};
       return {};
     }
     quota.release_request(client_name, size_bytes);
@@ -119,10 +123,8 @@ void RequestForwarder::handle_leader_message(const std::string& leader_name, For
   if (!client::decode_message(message, client::MessageType::response, response)) return;
   const auto pending = requests_.find({client_name, response.request_number(), response.attempt()});
   if (pending == requests_.end() || pending->second.leader_name != leader_name) return;
-  const TimePoint now = environment_.get_time();
   const TimePoint forward_time = pending->second.deadline - kResponseTimeout;
-  if (pending->second.is_watch && now - forward_time >= kBacklogResponseAge)
-    backlog_deadline_ = now + kResponseTimeout;
+  if (environment_.get_time() - forward_time >= kBacklogResponseAge) handle_backlog();
   if (message.channel != client::kReadChannel) {
     environment_.send_to_client(client_name, std::move(message));
   } else if (!environment_.try_send_to_client(client_name, std::move(message))) {
@@ -136,8 +138,7 @@ void RequestForwarder::expire_requests(TimePoint time) {
   std::erase_if(requests_, [&](const auto& item) {
     const auto& [key, pending] = item;
     if (pending.deadline > time) return false;
-    if (pending.is_watch && std::min(backlog_deadline_, pending.deadline + kMaxBacklogExtension) > time)
-      return false;
+    if (!pending.has_side_effect && !pending.is_probe && backlog_deadline_ > time) return false;
     send_error(key,
                {pending.has_side_effect ? ErrorCode::outcome_unknown : ErrorCode::unavailable,
                 fmt::format("it forwarded the request to {}, which has not answered", pending.leader_name)});

@@ -50,10 +50,8 @@ class RequestForwarder {
   static constexpr std::size_t kMaxPendingBytes = std::size_t{8} << 20;  // Of requests, and again of watches.
   static constexpr Duration kResponseTimeout = std::chrono::seconds(10);
   // The leader holds a watch for at most 5 s, so a response of this age has waited behind others. While such
-  // responses arrive, a retry would only add a copy behind them, so watches get up to kMaxBacklogExtension
-  // more.
+  // responses or other bulk data arrive, a retry would only add a copy behind them, so reads stay pending.
   static constexpr Duration kBacklogResponseAge = std::chrono::seconds(7);
-  static constexpr Duration kMaxBacklogExtension = std::chrono::minutes(2);
 
   RequestForwarder(std::string cluster_id, Environment& environment)
       : cluster_id_(std::move(cluster_id)), environment_(environment) {}
@@ -63,6 +61,7 @@ class RequestForwarder {
                                              const ClientKeys& client_keys,
                                              const client::proto::Request& request, const Message& message);
   void handle_leader_message(const std::string& leader_name, ForwardedMessage forwarded);
+  void handle_backlog() { backlog_deadline_ = environment_.get_time() + kResponseTimeout; }
   // Answers the requests that are due by `time`, so that their clients retry.
   void expire_requests(TimePoint time);
 
@@ -71,6 +70,7 @@ class RequestForwarder {
     std::string leader_name;
     std::size_t size_bytes = 0;
     bool has_side_effect = false;
+    bool is_probe = false;
     bool is_watch = false;
     TimePoint deadline;
   };
@@ -85,7 +85,7 @@ class RequestForwarder {
   // A watch is pending nearly always, so watches would leave no quota for other requests.
   RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, /*max_count_per_client=*/kMaxWatchCount / 2};
   std::map<RequestKey, PendingRequest> requests_;
-  TimePoint backlog_deadline_;  // kResponseTimeout after the last response of kBacklogResponseAge.
+  TimePoint backlog_deadline_;  // kResponseTimeout after the last sign of a backlog.
 };
 
 }  // namespace seqlink::monitor

@@ -25,6 +25,7 @@ constexpr std::size_t kMaxBatchStepCount = 65536;
 constexpr std::size_t kStepsPerRead = 128;
 
 constexpr Duration kWatchExpiryInterval = std::chrono::milliseconds(100);
+constexpr std::uint64_t kMaxTimeoutMs = UINT32_MAX;  // Prevents an overflow.
 
 Result<void> verify_seen_position(const Snapshot& snapshot, const client::proto::WritePosition& seen,
                                   Response& response) {
@@ -97,6 +98,10 @@ void ReadQueue::add_read(const std::string& client_name, ClientKeys client_keys,
                    .size_bytes = size_bytes,
                    .client_keys = std::move(client_keys)};
   if (max_wait.count() > 0) read.wait_deadline = environment_.get_time() + max_wait;
+  if (read.request.has_timeout_ms()) {
+    read.client_deadline = environment_.get_time() +
+                           std::chrono::milliseconds(std::min(read.request.timeout_ms(), kMaxTimeoutMs));
+  }
   request_read_index(std::move(read));
 }
 
@@ -195,6 +200,8 @@ bool ReadQueue::is_ready(const std::deque<PendingRead>& queue) const {
 
 void ReadQueue::start_read(PendingRead read, Batch& batch) {
   batch.step_count += kStepsPerRead;
+  if (read.client_deadline != TimePoint::max() && environment_.get_time() > read.client_deadline)
+    return fail_read(read, {ErrorCode::would_block, "the read has waited longer than its timeout"});
   const ChannelState state = output_.get_read_channel_state(read.client_name);
   if (state == ChannelState::full && !read.request.has_find_leader()) return block_read(std::move(read));
   if (state == ChannelState::closed) return release_read(read);

@@ -22,6 +22,7 @@ struct PendingRead {
   std::size_t size_bytes = 0;
   TimePoint wait_deadline;  // Of a Watch.
   ChangePlan plan;          // Of a Watch, while it is in a batch.
+  TimePoint client_deadline = TimePoint::max();
   consensus::ReadId id;
   consensus::LogIndex index;  // Known once the read is confirmed.
   ClientKeys client_keys;

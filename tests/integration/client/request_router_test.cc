@@ -74,6 +74,44 @@ TEST_F(RequestRouterTest, WatchAcceptsAResponseThatTakesLongerThanTheTimeout) {
   EXPECT_EQ(change.value_or(KeyChange{}).version, 1);
 }
 
+TEST_F(RequestRouterTest, WatchStartsAlthoughItsFirstChangeTakesLongerThanTheTimeout) {
+  create_cluster({.monitor_count = 1});
+  const auto mock = start_mock("monitor.0", [](const Session& session, const Request& request) {
+    Response response = client::make_response(request);
+    response.set_index(request.watch().after_version());
+    response.set_has_more(request.watch().stops_before_change());
+    if (response.has_more()) return send_response(session, response);
+    response.set_index(response.index() + 1);
+    response.add_entries()->set_version(response.index());
+    session.get_messenger().schedule_task(Clock::now() + 6s, [=] { send_response(session, response); });
+  });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, 5s);
+  const Watch watch = unwrap_result(client->watch_prefix("", 7));
+  EXPECT_EQ(unwrap_result(watch.wait_for_change(kTimeout)).value_or(KeyChange{}).version, 8);
+}
+
+TEST_F(RequestRouterTest, RetriedReadWaitsForTheResponseOfTheExpiredOne) {
+  create_cluster({.monitor_count = 1});
+  std::promise<std::pair<Session, Request>> first_read;
+  std::atomic<int> read_count = 0;
+  const auto mock = start_mock("monitor.0", [&](const Session& session, const Request& request) {
+    if (request.has_get() && ++read_count == 1) return first_read.set_value({session, request});
+    send_response(session, client::make_response(request));
+  });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, 1s);
+  wait_until("the first read has expired", [&] { return !client->get_value("key") && read_count > 0; });
+  wait_until("a retry has expired beside a leader", [&] {
+    const Result<GetResult> result = client->get_value("key");
+    return result || result.error().message.starts_with("the leader answers, but");
+  });
+  wait_until("a write passes", [&] { return client->put_value("key", "value").has_value(); });
+  EXPECT_EQ(read_count, 1);
+  const auto [session, request] = first_read.get_future().get();
+  EXPECT_THAT(request.timeout_ms(), testing::AllOf(testing::Gt(0), testing::Le(1000)));
+  send_response(session, client::make_response(request));
+  wait_until("a read passes", [&] { return client->get_value("key").has_value(); });
+}
+
 TEST_F(RequestRouterTest, CallRunsNoCallbackOfAnotherRequest) {
   create_cluster({.monitor_count = 1});
   const auto mock = start_mock("monitor.0", [](const Session& session, const Request& request) {

@@ -234,6 +234,53 @@ TEST(ClientServiceTest, ForwardedWatchesStayPendingWhileABacklogOfResponsesArriv
   EXPECT_LT(cluster.get_time() - last_response_time, std::chrono::seconds(12));
 }
 
+TEST(ClientServiceTest, ForwardedReadsStayPendingDuringATransferUntilTheSessionIsReset) {
+  NodeCluster cluster;
+  cluster.run_for(1s);
+  const std::size_t leader = cluster.wait_for_leader();
+  Node& follower = cluster.get_node((leader + 1) % 3);
+  std::vector<NodeCluster::Packet> backlog;
+  cluster.filter_packet = [&](NodeCluster::Packet& packet) {
+    if (!packet.has_kind(PeerMessageKind::forwarded_response)) return true;
+    backlog.push_back(packet);
+    return false;
+  };
+  for (Request read : {make_get(1, "key"), make_get(2, "key")}) {
+    read.set_unreachable_leader(NodeCluster::get_name(leader));
+    cluster.submit_request((leader + 1) % 3, read);
+  }
+  for (int count = 0; count < 40; ++count) {
+    cluster.run_for(5s);
+    follower.handle_leader_transfer();
+  }
+  cluster.filter_packet = nullptr;
+  cluster.packets.push_back(backlog.at(0));
+  EXPECT_EQ(cluster.wait_for_response().code(), client::proto::OK);
+  const TimePoint reset_time = cluster.get_time();
+  follower.handle_monitor_reset(NodeCluster::get_name(leader));
+  EXPECT_EQ(cluster.wait_for_response().code(), client::proto::NOT_LEADER);
+  EXPECT_EQ(cluster.get_time(), reset_time);
+}
+
+TEST(ClientServiceTest, ReadThatHasWaitedPastItsTimeoutGetsNoValue) {
+  NodeCluster cluster;
+  const std::size_t leader = cluster.wait_for_leader();
+  ASSERT_TRUE(call_leader(cluster, make_write(1, "key", "value")).is_applied());
+  cluster.stalled_lanes.emplace(leader, Lane::apply);
+  cluster.submit_request(leader, make_write(2, "key", "other"));
+  cluster.run_for(20ms);
+  for (const std::uint64_t timeout_ms : {50, 500}) {
+    Request read = make_get(timeout_ms, "key");
+    read.set_timeout_ms(timeout_ms);
+    cluster.submit_request(leader, read);
+  }
+  cluster.run_for(100ms);
+  cluster.stalled_lanes.clear();
+  EXPECT_TRUE(cluster.wait_for_response().is_applied());
+  EXPECT_EQ(cluster.wait_for_response().code(), client::proto::OVERLOADED);
+  EXPECT_EQ(cluster.wait_for_response().entries_size(), 1);
+}
+
 TEST(ClientServiceTest, ThousandsOfForwardedWatchesDoNotRefuseAForwardedWrite) {
   NodeCluster cluster;
   cluster.run_for(1s);
