@@ -1,37 +1,47 @@
 # A forced recovery renumbers confirmed writes
 
 Found by a model that read the journal's admitted limits. A write that was confirmed up to 2 s before a power loss got a new version, so a correct
-compare-and-set failed. **The window is smaller now, and the bug is open.**
+compare-and-set failed. A daemon that had booted then was retired.
 
 ## Cause
 
-A fork renumbers every kept entry above the survivors' stored settled index, because a lost leader may have given its version to another write.
+A fork renumbered every kept entry above the survivors' stored settled index, because a lost leader may have given its version to another write.
 
-## What changed
+No stored index can close that. A survivor can hold an entry and be cut off before the commit. Its disk is then the same whether the others confirmed that entry, or
+elected a leader that confirmed another at its index. Only versions that two terms never share are a complete fix.
 
-- A monitor writes the settled index 10 ms after its last write, instead of with the disk probe 2 s later. That costs one more `fsync` for an isolated write.
-- A start takes it from `LAST_BATCH` too ([bug 106](bug-106-recovery-renumbers-writes-of-0-2-0.md)), so a killed process loses nothing that it had applied.
+## Fix
 
-Under load, the writes of the last commit before a power loss still get new versions.
+A leader appends commands at most 1,024 entries above its commit index, and a new leader first appends 1,024 empty entries. Two commands then never have the same
+index, and a fork keeps every version. [The consensus page](../docs/internals/consensus.md#unique-indexes) has the rules. No entry applies differently, so earlier releases
+follow such a log. They do not pad as leaders, so a fork still renumbers until a leader has stored that every member runs this release.
 
-## Why no stored index can close it
+A fork retires no boot. It did because a lost process might have had the same incarnation, which was likely only after an earlier recovery, when every boot takes the floor plus 1.
+A daemon now adds a random number below 65,535 to such a floor. If two still meet, the monitors refuse the lost one, which has seen a lost epoch. The changes of a last epoch that is not
+known to be committed still move to the history's first epoch, because epoch numbers are not padded.
 
-A survivor can hold an entry and be cut off before the commit. Its disk is then the same whether the others confirmed that entry, or elected a leader that
-confirmed another at its index. So only versions that two terms never share are a complete fix. These options were argued, and none was built:
-
-| Option | Obstacle |
+| Option | Outcome |
 | --- | --- |
-| Confirm only after a majority has stored the commit index | Doubles each write's latency, and the survivor can be outside that majority |
-| An entry that a majority of the survivors holds in its own term is settled | A stale disk can hold an entry that its monitor forgot before the others got it, so a version could be used twice |
-| A version offset for each term | Changes what an entry does, so it needs a gate. Watches need every term's offset, and a version stops being the log index after any election |
-| A new leader appends K empty entries, and no leader sends or writes beyond its settled index plus K. A fork keeps versions up to that bound | Looks complete, and earlier releases can apply it. It needs stored proof that every member pads, and a second index for map epochs. K bounds the writes in flight, and is added to the log at each election |
+| Store the settled index 10 ms after the last write, and take it from `LAST_BATCH` | The first attempt. Six power cuts under load still renumbered 4 of 6,527 confirmed writes. Kept for mixed releases, and because a backup needs that index |
+| Confirm only after a majority has stored the commit index (argued) | Doubles each write's latency, and the survivor can be outside that majority |
+| An entry that a majority of the survivors holds in its own term is settled (argued) | A stale disk can hold an entry that its monitor forgot before the others got it, so a version could be used twice |
+| A version offset for each term (argued) | Changes what an entry does, and watches need every term's offset |
+| The proof that every member pads, as a member list in the log (argued) | Needs no metadata, but changes the list's version and the first write's version in every new cluster |
+| Refuse proposals beyond the window (argued) | Clients may have 8,192 writes pending, and would get `would_block` after each election |
 
-The last one is the most promising.
+## Tests
 
-## Test
+`PaddingTest`, and in `HistoryScenarioTest`: `RecoveryKeepsTheVersionOfAWriteThatWasConfirmedAtThePowerLoss`, `KeptWritesOfADeposedLeaderHaveOtherVersionsThanGivenUpOnes`,
+`RepeatedRecoveriesWithoutOneMemberKeepEveryVersion` and `DaemonThatBootedAtThePowerLossKeepsItsIncarnation`. Random runs now have machines of an earlier release and
+repeated power cuts under load. They report `changed_version` for any renumbering after an upgrade, and `reused_version` for two applied commands at one index.
 
-`HistoryScenarioTest.RecoveryKeepsTheVersionOfAWriteThatWasConfirmedShortlyBeforeThePowerLoss` waits 30 ms. `HistoryKnownIssueTest` waits for no time, and is expected to fail.
+On real processes, six power cuts and recoveries under load gave new versions to 1 of 5,576 confirmed writes with release 0.3.0, which also retired 1 of 6 daemons that had just booted.
+With the fix, it was 0 of 5,241 and 0 of 6. One run each.
 
-The extra writes changed the order of events in two existing tests, which then failed. One showed that a deposed leader lost its exemption from
-[bug 10](bug-010-returning-monitor-discards-lost-write.md)'s rule at the new leader's first rejected append. In the other, a leader resigned among equally paused monitors, because a different
-follower had the lowest estimate in each interval. One follower must now be faster in all four.
+## Cost and limits
+
+Each election adds 1,024 empty entries, which count as 256 KiB of the retained log, and versions skip by as much. The first write after it waits for one more commit.
+At most 1,024 writes share a commit.
+
+A monitor that is down or cut off while another goes back to release 0.3.0 keeps its proof. If that other one then leads, and a recovery keeps only this disk, an unconfirmed write at the end of
+its log can have the version of a lost one.

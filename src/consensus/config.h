@@ -33,6 +33,11 @@ struct Config {
   // A recovering monitor probes again after this long without a sign that the requested entries are arriving.
   Duration copy_timeout = std::chrono::seconds(5);
 
+  // A leader appends a command at most this far above its commit index, and starts its term with as many
+  // empty entries, so two commands never have the same index. Every monitor and every release must use the
+  // same value. 0, for tests, turns both rules off, and the monitor then presents itself as release 0.3.0.
+  std::uint64_t window_entries = 1024;
+
   // A message or a batch holds at least one entry, so each limit can be exceeded by one entry.
   std::size_t max_message_bytes = std::size_t{1} << 20;
   std::size_t max_inflight_bytes = std::size_t{8} << 20;  // Sent to one follower and not acknowledged.

@@ -30,6 +30,7 @@ struct Reply {
   LogIndex settled_index;
   bool is_from_release_0_2 = false;
   Registrations registrations;
+  std::optional<Term> padded_term;
 };
 using Replies = std::map<MonitorId, Reply>;
 

@@ -28,4 +28,14 @@ const Fork* find_excluding_fork(const Forks& forks, Position position) {
   return position.term > fork->parent.term || position.index > fork->parent.index ? &*fork : nullptr;
 }
 
+bool has_unique_indexes(const Forks& forks, Position last, Term padded_term) {
+  // A later fork must have kept the first entry of padded_term. If it renumbered entries and has not
+  // committed, a competing fork may have issued the same versions.
+  return padded_term != Term{} && last.term >= padded_term &&
+         std::ranges::all_of(forks, [padded_term](const Fork& fork) {
+           return fork.term <= padded_term ||
+                  (fork.parent.term >= padded_term && fork.settled_index == fork.parent.index);
+         });
+}
+
 }  // namespace seqlink::consensus

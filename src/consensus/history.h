@@ -31,9 +31,11 @@ inline constexpr std::size_t kMaxForkCount = 256;
 struct Fork {
   Position parent;  // The last entry that was kept.
   Term term;        // Of the entry after it.
-  // The entries through it were committed before the fork. At a later kept index, the lost majority may have
-  // committed another entry.
+  // The entries through it keep their versions. At a later kept index, the lost majority may have committed
+  // another command.
   LogIndex settled_index;
+  // How many entries through settled_index were not known to be committed. Only member lists hold it.
+  std::uint64_t undecided_count = 0;
 
   friend bool operator==(const Fork&, const Fork&) = default;
 };
@@ -41,5 +43,9 @@ using Forks = std::vector<Fork>;  // Oldest first.
 
 // Returns the fork that gave up the entry at `position`, or nullptr if `forks` do not show that one did.
 [[nodiscard]] const Fork* find_excluding_fork(const Forks& forks, Position position);
+
+// Whether no other log can have a command at the index of one in the log that ends at `last`, so that a fork
+// may keep every version. See LogMetadata::padded_term.
+[[nodiscard]] bool has_unique_indexes(const Forks& forks, Position last, Term padded_term);
 
 }  // namespace seqlink::consensus

@@ -27,14 +27,23 @@ Leader::Leader(State& state)
   update_followers();
   const Position parent = state_.log.get_last_position();
   if (get_history_id(parent.term) == get_history_id(state_.get_term())) {
-    append_entry(parent == Position{} ? state_.draw_first_entry() : Payload());
+    put_entry(
+        {state_.get_term(), first_index_, parent == Position{} ? state_.draw_first_entry() : Payload()});
+    // No command precedes the commit of the log's ID.
+    while (parent != Position{} &&
+           get_next_index().value <= parent.index.value + state_.config.window_entries)
+      put_entry({state_.get_term(), get_next_index(), {}});
     return;
   }
-  // The members stay the same, so this list need not wait for the previous one.
+  // The members stay the same, so this list need not wait for the previous one. No padding is needed, because
+  // a new history has new versions.
+  const LogIndex settled_index = state_.has_unique_indexes() ? parent.index : state_.get_settled_index();
   Membership membership = state_.get_membership();
   if (membership.forks.size() == kMaxForkCount) membership.forks.erase(membership.forks.begin());
-  membership.forks.push_back({parent, state_.get_term(), state_.get_settled_index()});
-  append_membership(std::move(membership));
+  membership.forks.push_back(
+      {parent, state_.get_term(), settled_index, settled_index.value - state_.get_settled_index().value});
+  membership.index = first_index_;
+  put_entry({state_.get_term(), first_index_, Payload::adopt_string(encode_membership(membership))});
 }
 
 void Leader::update_followers() {
@@ -53,16 +62,12 @@ void Leader::update_followers() {
 }
 
 bool Leader::can_change_membership() const {
-  return state_.get_commit_index() >= std::max(first_index_, state_.get_membership().index);
+  return state_.get_commit_index() >= std::max(first_index_, membership_index_);
 }
 
 Position Leader::append_membership(Membership membership) {
-  membership.index = state_.log.get_last_index().get_next();
-  const Position position = append_entry(Payload::adopt_string(encode_membership(membership)));
-  update_followers();
-  // The new list may commit what the old one could not.
-  round_index_ = {};
-  return position;
+  membership.index = membership_index_ = get_next_index();
+  return append_entry(Payload::adopt_string(encode_membership(membership)));
 }
 
 void Leader::promote_learner() {
@@ -79,9 +84,45 @@ void Leader::promote_learner() {
 }
 
 Position Leader::append_entry(Payload data) {
-  const Entry entry{state_.get_term(), state_.log.get_last_index().get_next(), std::move(data)};
+  const Position position{state_.get_term(), get_next_index()};
+  queued_entries_.push_back({position.term, position.index, std::move(data)});
+  queued_bytes_ += get_charged_bytes(queued_entries_.back());
+  put_queued_entries();
+  return position;
+}
+
+bool Leader::is_within_window(LogIndex index) const {
+  const std::uint64_t window = state_.config.window_entries;
+  return window == 0 || (has_committed_entry() && index.value <= state_.get_commit_index().value + window);
+}
+
+void Leader::put_entry(const Entry& entry) {
   state_.log.put_entry(entry);
-  return entry.get_position();
+  if (!is_membership_entry(entry)) return;
+  update_followers();
+  // The new list may commit what the old one could not.
+  round_index_ = {};
+}
+
+void Leader::put_queued_entries() {
+  while (!queued_entries_.empty() && is_within_window(queued_entries_.front().index)) {
+    const Entry entry = std::move(queued_entries_.front());
+    queued_entries_.pop_front();
+    queued_bytes_ -= get_charged_bytes(entry);
+    put_entry(entry);
+  }
+}
+
+// A member that answers in this term has led no later one, and only a member can lead the next.
+void Leader::record_padded_term() {
+  if (can_change_membership() && !state_.has_unique_indexes() &&
+      std::ranges::all_of(followers_, [](const auto& item) { return item.second.is_padding; })) {
+    state_.set_padded_term(state_.get_term());
+  }
+}
+
+void Leader::handle_earlier_release(MonitorId peer) {
+  if (followers_.contains(peer)) followers_.at(peer).is_padding = false;
 }
 
 bool Leader::is_active(MonitorId peer) const {
@@ -137,6 +178,7 @@ LogIndex Leader::get_quorum_index(const Replies& replies) const {
 void Leader::handle_append_reply(MonitorId sender, const PeerMessage& reply) {
   if (!followers_.contains(sender) || reply.index > state_.log.get_last_index()) return;
   followers_.at(sender).contact_time = state_.now;
+  followers_.at(sender).is_padding = reply.padded_term.has_value();
   Reply& acknowledgement = acknowledgements_[sender];
   // The follower may have lost what it acknowledged in an earlier run.
   if (acknowledgement.run_id != reply.run_id) acknowledgement.position = {};
@@ -264,6 +306,8 @@ void Leader::advance_replication() {
   if (is_heartbeat) heartbeat_time_ = state_.now + state_.config.heartbeat_interval;
   if (is_heartbeat) promote_learner();
   start_round(is_heartbeat);
+  record_padded_term();
+  put_queued_entries();
   if (is_isolated()) return;
   state_.for_each_peer([&](MonitorId peer) { replicate_to(peer, is_heartbeat); });
 }

@@ -3,6 +3,11 @@
 //
 // Appends leave before the leader's own write completes; the leader counts only its durable entries toward a
 // quorum. Owned by the replica's thread.
+//
+// Two commands of one history never have the same index, so a forced recovery need not know which entries
+// were committed. With W = Config::window_entries, a leader appends a command only after its first commit,
+// and at most W above its commit index. Every later leader holds that commit, and first appends W empty
+// entries.
 #pragma once
 
 #include <deque>
@@ -15,11 +20,13 @@ namespace seqlink::consensus {
 
 class Leader {
  public:
-  // Appends the term's first entry: a Fork if the log ends in an earlier history, or else the ID of an empty
-  // log.
+  // Appends the term's first entries: a Fork if the log ends in an earlier history, the ID of an empty log,
+  // or else the padding.
   explicit Leader(State& state);
 
+  // The entry waits in a queue until its index is within the window.
   Position append_entry(Payload data);
+  [[nodiscard]] std::uint64_t get_queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] bool has_committed_entry() const { return state_.get_commit_index() >= first_index_; }
   // Whether the member list and an entry of this term are committed. Only then do the majorities of every two
   // lists that can be in use intersect.
@@ -29,6 +36,8 @@ class Leader {
   void add_read(ReadId id) { last_read_id_ = id; }
   void handle_append_reply(MonitorId sender, const PeerMessage& reply);
   void handle_confirm_reply(MonitorId sender, const PeerMessage& answer);
+  // Call for each message of `peer` that shows a release without padding.
+  void handle_earlier_release(MonitorId peer);
   // Sends appends and heartbeats, and starts at most one round. Call once after each batch of inputs.
   void advance_replication();
 
@@ -64,12 +73,20 @@ class Leader {
     std::optional<TimePoint> caught_up_time;
     LogIndex sampled_commit_index;
     TimePoint sample_time;
+    bool is_padding = false;  // It has answered in this term with a release that pads.
 
     void restart_at(LogIndex index, bool should_probe);
   };
 
   [[nodiscard]] bool is_active(MonitorId peer) const;
   [[nodiscard]] bool has_lag_below(MonitorId peer, Duration max_lag) const;
+  [[nodiscard]] LogIndex get_next_index() const {
+    return {state_.log.get_last_index().value + queued_entries_.size() + 1};
+  }
+  [[nodiscard]] bool is_within_window(LogIndex index) const;
+  void put_entry(const Entry& entry);
+  void put_queued_entries();
+  void record_padded_term();
   // Makes followers_ and acknowledgements_ agree with the member list.
   void update_followers();
   void promote_learner();
@@ -86,6 +103,9 @@ class Leader {
   State& state_;
   LogIndex first_index_;                     // Of this term.
   std::map<MonitorId, Follower> followers_;  // Every other member.
+  std::deque<Entry> queued_entries_;         // They follow the log, and end with this role.
+  std::uint64_t queued_bytes_ = 0;
+  LogIndex membership_index_;  // Of the last list that this leader has appended, queued or not.
   Replies acknowledgements_;
   Confirmation confirmation_;
   TimePoint heartbeat_time_;

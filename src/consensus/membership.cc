@@ -73,6 +73,7 @@ std::string encode_membership(const Membership& membership) {
     item.set_parent_index(fork.parent.index.value);
     item.set_term(fork.term.value);
     item.set_settled_index(fork.settled_index.value);
+    item.set_undecided_count(fork.undecided_count);
   }
   return kMembershipTag + record.SerializeAsString();
 }
@@ -91,9 +92,12 @@ std::optional<Membership> decode_membership(std::string_view encoded) {
     if (!membership.members.emplace(get_monitor_id(member.name), member).second) return std::nullopt;
   }
   for (const proto::Fork& item : record.forks()) {
-    if (item.settled_index() > item.parent_index()) return std::nullopt;
-    membership.forks.push_back(
-        {{{item.parent_term()}, {item.parent_index()}}, {item.term()}, {item.settled_index()}});
+    if (item.settled_index() > item.parent_index() || item.undecided_count() > item.settled_index())
+      return std::nullopt;
+    membership.forks.push_back({{{item.parent_term()}, {item.parent_index()}},
+                                {item.term()},
+                                {item.settled_index()},
+                                item.undecided_count()});
   }
   if (!std::ranges::is_sorted(membership.forks, {}, &Fork::term)) return std::nullopt;
   return membership;

@@ -6,6 +6,8 @@
 #include <bit>
 #include <cstring>
 
+#include "consensus/consensus.pb.h"
+
 namespace seqlink::consensus {
 namespace {
 
@@ -15,7 +17,6 @@ constexpr std::uint8_t kWireVersion = 2;
 // A WireHistory and its Forks follow the header. Release 0.2.0 refuses it, as it must: it would compute other
 // versions, and take the log for its own.
 constexpr std::uint8_t kHistoryWireVersion = 3;
-static_assert(sizeof(Fork) == 32);
 // The initial list, which is empty in all but probe replies, ends with this byte and the sender's LogState.
 // Release 0.2.0 skips them as field 15 of the list.
 constexpr char kLogStateTag = 15 << 3;
@@ -45,6 +46,13 @@ struct WireHistory {
   LogId log_id;
   std::uint64_t fork_count;
 };
+
+struct WireFork {
+  Position parent;
+  Term term;
+  LogIndex settled_index;
+};
+static_assert(sizeof(WireFork) == 32);
 
 struct WireRegistration {
   MonitorId id;
@@ -88,14 +96,17 @@ Result<std::size_t> decode_history(const Payload& payload, const WireHeader& hea
   const std::size_t offset = sizeof(header) + sizeof(history);
   if (payload.size() >= offset) std::memcpy(&history, payload.data() + sizeof(header), sizeof(history));
   const std::uint64_t count = history.fork_count;
-  if (count > kMaxForkCount || payload.size() < offset + count * sizeof(Fork))
+  if (count > kMaxForkCount || payload.size() < offset + count * sizeof(WireFork))
     return make_decode_error(fmt::format("fork count {} is invalid for size {}", count, payload.size()));
   message.log_identity.id = history.log_id;
   Forks& forks = message.forks;
-  forks.resize(count);
-  if (count > 0) std::memcpy(forks.data(), payload.data() + offset, count * sizeof(Fork));
+  for (std::size_t number = 0; number < count; ++number) {
+    WireFork fork{};
+    std::memcpy(&fork, payload.data() + offset + number * sizeof(fork), sizeof(fork));
+    forks.push_back({fork.parent, fork.term, fork.settled_index});
+  }
   if (!std::ranges::is_sorted(forks, {}, &Fork::term)) return make_decode_error("the forks are out of order");
-  return offset + count * sizeof(Fork);
+  return offset + count * sizeof(WireFork);
 }
 
 // Decodes the registrations and the member lists, and returns the offset of the first entry.
@@ -121,6 +132,13 @@ Result<std::size_t> decode_member_state(const Payload& payload, std::size_t star
   message.log_identity.state =
       message.is_from_release_0_2 ? LogState::committed : static_cast<LogState>(lists[size - 1]);
   if (message.log_identity.state > LogState::restored) return make_decode_error("unknown log state");
+  if (!message.is_from_release_0_2) {
+    const std::size_t tag_bytes = lists.starts_with(kMembershipTag) ? 1 : 0;
+    proto::MessageExtension extension;
+    if (!extension.ParseFromArray(lists.data() + tag_bytes, static_cast<int>(size - tag_bytes)))
+      return make_decode_error("the initial member list is malformed");
+    if (extension.has_padded_term()) message.padded_term = Term{extension.padded_term()};
+  }
   if (message.type != MessageType::probe_reply) return end_offset;
   auto initial = decode_membership(lists.substr(0, header.initial_list_bytes));
   auto latest = decode_membership(lists.substr(header.initial_list_bytes, header.latest_list_bytes));
@@ -165,14 +183,18 @@ Result<void> decode_entries(const Payload& payload, std::size_t offset, std::uin
 
 Payload encode_message(const PeerMessage& message) {
   std::string initial_list = message.lists ? encode_membership(message.lists->initial) : "";
-  if (!message.is_from_release_0_2)
+  if (!message.is_from_release_0_2) {
+    proto::MessageExtension extension;
+    if (message.padded_term) extension.set_padded_term(message.padded_term->value);
+    initial_list += extension.SerializeAsString();
     initial_list += {kLogStateTag, static_cast<char>(message.log_identity.state)};
+  }
   const std::string latest_list = message.lists ? encode_membership(message.lists->latest) : "";
   std::size_t size = sizeof(WireHeader) + message.registrations.size() * sizeof(WireRegistration) +
                      initial_list.size() + latest_list.size();
   const WireHistory history{message.log_identity.id, message.forks.size()};
   const bool has_history = history.log_id != LogId{} || history.fork_count > 0;
-  if (has_history) size += sizeof(history) + history.fork_count * sizeof(Fork);
+  if (has_history) size += sizeof(history) + history.fork_count * sizeof(WireFork);
   for (const Entry& entry : message.entries) size += sizeof(WireEntryHeader) + entry.data.size();
   PayloadBuffer buffer(size);
   std::byte* output = buffer.get_bytes().data();
@@ -197,7 +219,10 @@ Payload encode_message(const PeerMessage& message) {
                           static_cast<std::uint16_t>(latest_list.size())};
   append_bytes(&header, sizeof(header));
   if (has_history) append_bytes(&history, sizeof(history));
-  for (const Fork& fork : message.forks) append_bytes(&fork, sizeof(fork));
+  for (const Fork& fork : message.forks) {
+    const WireFork item{fork.parent, fork.term, fork.settled_index};
+    append_bytes(&item, sizeof(item));
+  }
   for (const auto& [id, registration] : message.registrations) {
     const WireRegistration item{id, registration.is_confirmed, registration.generation};
     append_bytes(&item, sizeof(item));

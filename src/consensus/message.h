@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -61,6 +62,7 @@ struct PeerMessage {
   std::vector<Entry> entries;                // They follow `position`.
   LogIdentity log_identity;                  // The sender's.
   bool is_from_release_0_2 = false;  // Set by decode_message. Such a monitor knows no fork and no log ID.
+  std::optional<Term> padded_term;   // The sender's. Absent if it runs release 0.3.0 or earlier.
 };
 
 [[nodiscard]] Payload encode_message(const PeerMessage& message);

@@ -30,7 +30,8 @@ Reply describe_monitor(const State& state) {
               MemberLists{state.get_initial_membership(), state.get_membership()}),
           .log_identity = state.get_log_identity(),
           .settled_index = state.get_settled_index(),
-          .registrations = metadata.registrations};
+          .registrations = metadata.registrations,
+          .padded_term = metadata.padded_term};
 }
 
 // A learner can be the only holder of an entry that removes this monitor. It cannot win an election to commit
@@ -166,7 +167,8 @@ void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
                      .log_identity = reply.log_identity,
                      .settled_index = reply.index,
                      .is_from_release_0_2 = reply.is_from_release_0_2,
-                     .registrations = reply.registrations});
+                     .registrations = reply.registrations,
+                     .padded_term = reply.padded_term});
   has_new_reply_ |=
       previous.run_id != reply.run_id || previous.recorded_generation != replies_[sender].recorded_generation;
   reply_times_[sender] = state_.now;
@@ -218,6 +220,10 @@ void Recovery::evaluate_round(const Round& round) {
   }
   state_.set_initial_membership(select_member_lists(round.counted, state_.config.id)->initial);
   state_.confirm_generation();
+  // This monitor may lead before it hears a leader. The most recent log has the most recent value.
+  if (std::ranges::all_of(round.counted,
+                          [](const auto& item) { return item.second.padded_term.has_value(); }))
+    state_.set_padded_term(*round.counted.at(copy.provider).padded_term);
   confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
   if (copy.provider == state_.config.id) return install_copy(copy.term);
   copy_ = std::move(copy);

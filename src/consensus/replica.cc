@@ -90,6 +90,10 @@ class RaftReplica final : public Replica {
       if (message.echoed_run_id == RunId{}) answer_confirm(sender, {.run_id = message.run_id});
       return;
     }
+    if (!message.padded_term && state_.get_membership().members.contains(sender)) {
+      state_.set_padded_term({});
+      if (auto* leader = std::get_if<Leader>(&role_)) leader->handle_earlier_release(sender);
+    }
     if (message.type < MessageType::pre_vote) return handle_restart_message(sender, message);
     if (get_role() == Role::recovering) return;
     if (message.term > state_.get_term()) {
@@ -211,7 +215,8 @@ class RaftReplica final : public Replica {
     if (!state_.get_log_identity().is_committed())
       return make_error(ErrorCode::would_block, "the log's ID is not committed yet");
     const std::uint64_t pending_bytes =
-        state_.log.get_bytes_after(std::min(applied_index_, state_.log.get_durable_index()));
+        state_.log.get_bytes_after(std::min(applied_index_, state_.log.get_durable_index())) +
+        leader->get_queued_bytes();
     if (pending_bytes >= state_.config.max_pending_bytes) {
       return make_error(ErrorCode::would_block, fmt::format("{} pending bytes reach max_pending_bytes {}",
                                                             pending_bytes, state_.config.max_pending_bytes));
@@ -526,6 +531,7 @@ class RaftReplica final : public Replica {
     leader_contact_time_ = state_.now;
     election_timeout_ = state_.config.election_timeout;
     reset_election_timer();
+    state_.set_padded_term(request.padded_term.value_or(Term{}));
     if (state_.is_syncing()) return;
 
     const Position previous = request.position;

@@ -160,11 +160,12 @@ class Replica {
 
   // Returns the new entry's position. The entry is committed if and only if that position appears in
   // committed_entries. Returns unavailable if this is not the leader, and would_block at max_pending_bytes
-  // or until the log's ID is committed.
+  // or until the log's ID is committed. The entry enters the log once it is within Config::window_entries.
   [[nodiscard]] virtual Result<Position> propose_entry(Payload data) = 0;
-  // Like propose_entry. `membership` takes effect at once. It may add and remove learners, which the leader
-  // promotes when they have caught up, and remove one voter other than the leader. Returns invalid_argument
-  // for any other change, and would_block until the previous list and an entry of this term are committed.
+  // Like propose_entry. `membership` takes effect when it enters the log. It may add and remove learners,
+  // which the leader promotes when they have caught up, and remove one voter other than the leader. Returns
+  // invalid_argument for any other change, and would_block until the previous list and an entry of this term
+  // are committed.
   [[nodiscard]] virtual Result<Position> propose_membership(const Membership& membership) = 0;
   // Returns unavailable if this is not the leader. A read that is unconfirmed when the role or the term
   // changes is void: the host must fail it before it looks at a later ConfirmedReads.

@@ -44,6 +44,10 @@ void State::raise_term(Term term) {
                 [](const HeldMessage& held) { return held.outgoing.message.type >= MessageType::pre_vote; });
 }
 
+void State::set_padded_term(Term term) {
+  if (config.window_entries > 0) update_metadata(metadata_.padded_term, term);
+}
+
 const Membership& State::get_membership_at(LogIndex index) const {
   const Membership* logged = log.find_membership(index);
   if (logged != nullptr) return *logged;
@@ -203,6 +207,7 @@ void State::describe_sender(PeerMessage& message) const {
   message.generation = metadata_.generation;
   message.origin = origin_;
   message.log_identity = get_log_identity();
+  if (config.window_entries > 0) message.padded_term = metadata_.padded_term;
   message.forks =
       get_membership_at(message.type == MessageType::append ? log.get_last_index() : commit_index_).forks;
   if (message.type < MessageType::pre_vote) message.registrations = metadata_.registrations;

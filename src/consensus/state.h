@@ -33,6 +33,12 @@ class State {
   void raise_term(Term term);
   void set_vote(MonitorId candidate) { update_metadata(metadata_.voted_for, candidate); }
   void set_initialized() { update_metadata(metadata_.is_initialized, true); }
+  void set_padded_term(Term term);
+  // Whether a fork of this log would keep every version.
+  [[nodiscard]] bool has_unique_indexes() const {
+    return consensus::has_unique_indexes(get_membership().forks, log.get_last_position(),
+                                         metadata_.padded_term);
+  }
 
   // The last list in the log, committed or not. While the disk stores none, the configured list.
   [[nodiscard]] const Membership& get_membership() const { return get_membership_at(log.get_last_index()); }

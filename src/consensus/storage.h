@@ -28,6 +28,10 @@ struct LogMetadata {
   std::uint64_t previous_write_id = 0;
   // See State::get_settled_index. If absent, the store has seen no fork, and its index is settled.
   std::optional<LogIndex> settled_index;
+  // The leader of this term committed an entry, and every member answered it with a release that obeys
+  // Config::window_entries. So every later leader does. 0 if no such term is known, or a member has since
+  // gone back to an earlier release.
+  Term padded_term;
 
   friend bool operator==(const LogMetadata&, const LogMetadata&) = default;
 };

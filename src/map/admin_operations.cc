@@ -36,7 +36,6 @@ MapEntry apply_daemon_operation(MapEntry entry, AdminRequest::Operation operatio
   entry.is_held = is_held;
   entry.changed_epoch = epoch;
   if (entry.state != DaemonState::up) return entry;
-  entry.has_booted_before_hold = entry.state_epoch < epoch;
   return change_state(entry, DaemonState::down, StateCause::hold, epoch);
 }
 

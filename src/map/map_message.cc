@@ -163,7 +163,6 @@ std::string encode_record(const MapEntry& entry) {
   record.set_changed_epoch(entry.changed_epoch.value);
   record.set_stall_cause(static_cast<proto::StallCause>(entry.stall_cause));
   record.set_is_held(entry.is_held);
-  record.set_has_booted_before_hold(entry.has_booted_before_hold);
   record.mutable_stalled_peers()->Assign(entry.stalled_peers.begin(), entry.stalled_peers.end());
   *record.mutable_metadata() = encode_metadata(entry);
   return record.SerializeAsString();
@@ -190,8 +189,7 @@ Result<MapEntry> decode_record(std::string_view encoded) {
                   .is_held = record.is_held(),
                   .stalled_peers = {record.stalled_peers().begin(), record.stalled_peers().end()}},
                  record.boot_nonce(),
-                 MapEpoch{record.changed_epoch()},
-                 record.has_booted_before_hold()};
+                 MapEpoch{record.changed_epoch()}};
   entry.superseded_boots.assign(record.superseded_boots().begin(), record.superseded_boots().end());
   apply_metadata(record.metadata(), entry);
   return entry;

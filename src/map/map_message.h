@@ -57,7 +57,6 @@ void apply_metadata(const proto::DaemonMetadata& metadata, DaemonInfo& daemon);
 struct MapEntry : DaemonInfo {
   std::uint64_t boot_nonce = 0;
   MapEpoch changed_epoch;
-  bool has_booted_before_hold = false;          // The boot of a held daemon has the cause `hold` too.
   std::vector<std::uint64_t> superseded_boots;  // See has_superseded_boot.
 
   friend bool operator==(const MapEntry&, const MapEntry&) = default;

@@ -59,7 +59,7 @@ class MapService {
   // The command that continues the map at `first_epoch` after a forced recovery. Later boots exceed every
   // incarnation of the old history, and a subscriber that has seen one of the skipped epochs is refused.
   // A leader proposes an epoch only after it has applied the previous one, so only the last can be a deposed
-  // leader's. Unless it is known to be settled, its changes move to `first_epoch`, and its boots are retired.
+  // leader's. Unless it is known to be settled, its changes move to `first_epoch`.
   [[nodiscard]] std::string make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const;
 
   [[nodiscard]] MapEpoch get_epoch() const;

@@ -177,15 +177,7 @@ std::string MapStore::make_history_command(MapEpoch first_epoch, bool is_epoch_s
   update.set_cluster_record(encode_cluster_record(cluster));
   for (auto [name, entry] : map_.get_entries()) {
     if (is_epoch_settled || entry.changed_epoch != map_.get_epoch()) continue;
-    if (entry.state_epoch == map_.get_epoch()) {
-      entry.state_epoch = first_epoch;
-      const bool is_held_boot = entry.cause == StateCause::hold && !entry.has_booted_before_hold;
-      // Another process may have booted with this incarnation in the history that was given up.
-      if (entry.cause == StateCause::boot || is_held_boot) {
-        entry = change_state(entry, DaemonState::retired, StateCause::history_lost, first_epoch);
-        entry.incarnation = cluster.incarnation_floor;
-      }
-    }
+    if (entry.state_epoch == map_.get_epoch()) entry.state_epoch = first_epoch;
     entry.changed_epoch = first_epoch;
     update.add_records(encode_record(entry));
   }

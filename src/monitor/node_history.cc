@@ -36,9 +36,10 @@ void Node::start_map_history_if_due() {
   if (!is_leader() || store_state_.applied.term != term || has_current_map() || map_history_term_ == term)
     return;
   const bool is_epoch_settled =
-      std::ranges::none_of(store_state_.version_ranges, [this](const VersionRange& range) {
-        const bool is_pending = range.settled_index + range.offset >= map_service_.get_epoch().value;
-        return is_pending && range.settled_index < store_state_.get_map_change_bound();
+      std::ranges::none_of(replica_->get_committed_membership().forks, [this](const consensus::Fork& fork) {
+        const std::uint64_t change_index = store_state_.get_map_change_bound();
+        return change_index > fork.settled_index.value - fork.undecided_count &&
+               change_index <= fork.parent.index.value;
       });
   const std::string command =
       map_service_.make_history_command({store_state_.first_version}, is_epoch_settled);

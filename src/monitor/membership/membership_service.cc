@@ -210,15 +210,18 @@ Result<bool> MembershipService::advance_request(PendingRequest& pending, consens
   const bool is_addition = pending.request.operation() == MembershipRequest::ADD;
   const Result<Membership> membership = is_addition ? plan_addition(pending) : plan_removal(pending);
   SEQLINK_RETURN_IF_ERROR(membership);
+  consensus::LogIndex change_index = replica_.get_membership().index;
   // After a retry, the list may have the change already.
   if (*membership != replica_.get_membership()) {
     SEQLINK_RETURN_IF_ERROR(check_expected_version(pending));
-    SEQLINK_RETURN_IF_ERROR(replica_.propose_membership(*membership));
+    const Result<consensus::Position> position = replica_.propose_membership(*membership);
+    SEQLINK_RETURN_IF_ERROR(position);
+    change_index = position->index;
     environment_.write_log(LogLevel::info,
                            fmt::format("{} {} {}", pending.client_name, is_addition ? "adds" : "removes",
                                        pending.request.name()));
   }
-  pending.change_index = replica_.get_membership().index;
+  pending.change_index = change_index;
   return false;
 }
 

@@ -42,6 +42,7 @@ std::string encode_log_metadata(const consensus::LogMetadata& metadata) {
   record.set_write_id(metadata.write_id);
   record.set_previous_write_id(metadata.previous_write_id);
   if (metadata.settled_index) record.set_settled_index(metadata.settled_index->value);
+  record.set_padded_term(metadata.padded_term.value);
   return record.SerializeAsString();
 }
 
@@ -71,7 +72,8 @@ Result<consensus::LogMetadata> decode_log_metadata(std::string_view encoded) {
       .previous_write_id = record->previous_write_id(),
       .settled_index = record->has_settled_index()
                            ? std::optional(consensus::LogIndex{record->settled_index()})
-                           : std::nullopt};
+                           : std::nullopt,
+      .padded_term = {record->padded_term()}};
 }
 
 }  // namespace seqlink::monitor

@@ -20,14 +20,6 @@ class HistoryTest : public CommandTest {
     run_json({"status", "--wait", "60", "--allow-down", "monitor.0"});
   }
 
-  // Every disk stores the commit index with its next entry, and `status` waits for that of each follower.
-  // Without it, a recovery could not tell the last write from a deposed leader's, and would give it a new
-  // version.
-  void store_commit_index() {
-    run_json({"status", "--wait", "60"});
-    wait_for_convergence();
-  }
-
   // The arguments of `init` for a new cluster of `names`, with the ID and the addresses of the running one.
   Arguments make_init_arguments(const std::vector<std::string>& names) {
     Arguments arguments{deploy::get_sibling_program_path("seqlink-monitor"), "init",
@@ -62,7 +54,7 @@ class HistoryTest : public CommandTest {
 TEST_F(HistoryTest, ForcedRecoveryReusesNoNumberAndStopsTheMonitorWithGivenUpWrites) {
   start_cluster({.daemon_count = 1});
   const std::uint64_t kept_version = run_json({"kv", "put", "key", "kept"}).at("index");
-  store_commit_index();
+  wait_for_convergence();
   kill_process("monitor.2");
   start_process("daemon.0");
   wait_until("the boot", [&] {
@@ -113,7 +105,7 @@ TEST_F(HistoryTest, DaemonThatSawNoGivenUpEpochStaysUp) {
   start_cluster({.daemon_count = 1});
   start_process("daemon.0");
   run_json({"status", "--wait", "60", "--daemons", "1"});
-  store_commit_index();
+  wait_for_convergence();
   const nlohmann::json old_map = run_json({"daemon", "list"});
   for (const char* name : {"monitor.0", "monitor.2"}) stop_process(name);
   wipe_disk("monitor.1");
@@ -130,7 +122,6 @@ TEST_F(HistoryTest, UnsettledWriteBeforeARebootRetiresNoDaemon) {
   start_cluster({.daemon_count = 1});
   start_process("daemon.0");
   run_json({"status", "--wait", "60", "--daemons", "1"});
-  store_commit_index();
   const nlohmann::json old_daemon = run_json({"daemon", "list"}).at("daemons").at(0);
   run_json({"kv", "put", "key", "value"});
   wait_for_convergence();

@@ -14,6 +14,16 @@ using consensus::Term;
 
 namespace {
 
+// Above the interval of the ticks, and below the election timeout of every run.
+constexpr Duration kMinPause = std::chrono::milliseconds(200);
+// Twice the silence timeout of the default settings, which no run exceeds.
+const Duration kPauseExpiry = 2 * consensus::Config().get_silence_timeout();
+
+std::uint64_t get_uncommitted_data_bytes(const ReplicaStatus& status) {
+  return status.uncommitted_bytes -
+         (status.last_position.index.value - status.commit_index.value) * consensus::kEntryOverheadBytes;
+}
+
 std::string format_position(Position position) {
   return fmt::format("({},{})", position.term.value, position.index.value);
 }
@@ -49,6 +59,20 @@ void Checker::forget_history() {
   committed_ = {};
   forks_.clear();
   digests_.clear();
+  command_terms_.clear();
+}
+
+// A kept entry is applied only after its fork has committed.
+void Checker::observe_applied_command(Position position) {
+  const Term first_term =
+      command_terms_.try_emplace({get_history_id(position.term), position.index}, position.term)
+          .first->second;
+  const auto renumbers_index = [&](const consensus::Fork& fork) {
+    return position.index > fork.settled_index && position.index <= fork.parent.index;
+  };
+  if (first_term == position.term || std::ranges::any_of(forks_, renumbers_index)) return;
+  scheduler_.report_violation(fmt::format("reused_version: the commands of terms {} and {} have index {}",
+                                          first_term.value, position.term.value, position.index.value));
 }
 
 Damage Checker::get_budget_damage(MonitorId monitor_id) const {
@@ -67,6 +91,8 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
   claims_[id % name_count_] = std::max(claims_[id % name_count_], generation);
   const MemberSets previous_members = std::exchange(monitor.members, members);
   const std::optional<ReplicaStatus> previous = std::exchange(monitor.status, status);
+  if (const TimePoint now = scheduler_.get_time(); now - std::exchange(monitor.step_time, now) >= kMinPause)
+    monitor.resume_time = now;
   if (is_proven(id) && !status.is_disk_current) {
     scheduler_.report_violation(fmt::format("lost_proof: monitor {} does not count its disk as current", id));
   }
@@ -82,8 +108,9 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
   if (has_new_role && status.role == Role::leader) check_election(id, status.term, previous->last_position);
   if (status.commit_index != previous->commit_index) check_commit(id, status, previous_members.voters);
   if (status.role == Role::leader) check_promotion(id, previous_members);
+  if (status.role == Role::leader) record_appended_data(*previous, status);
   if (status.is_fenced && !previous->is_fenced) ++coverage.fenced_count;
-  if (status.excluding_fork && !previous->excluding_fork) check_conflict(id, status);
+  if (status.excluding_fork && !previous->excluding_fork) check_conflict(id, *previous, status);
   check_store(id, store);
   if (previous->role == Role::recovering && status.role != Role::recovering) check_recovery(id, generation);
   if (previous->is_syncing && !status.is_syncing && status.base > previous->base) ++coverage.sync_count;
@@ -173,14 +200,20 @@ void Checker::record_forks(Position committed, const consensus::Forks& leader_fo
   record_forks(parent, leader_forks);
   if (get_history_id(parent.term) == get_history_id(committed.term)) return;
   const auto recorded = std::ranges::find(leader_forks, committed.term, &consensus::Fork::term);
-  const LogIndex settled_index = recorded != leader_forks.end() ? recorded->settled_index : LogIndex{};
+  const consensus::Fork fork = recorded != leader_forks.end() ? *recorded : consensus::Fork{};
   // committed_ is the last entry that both histories have committed.
-  if (settled_index > committed_.index) {
-    scheduler_.report_violation(
-        fmt::format("reused_version: the fork keeps the version of index {}, above {}", settled_index.value,
-                    format_position(committed_)));
+  if (const std::uint64_t index = fork.settled_index.value - fork.undecided_count;
+      index > committed_.index.value) {
+    scheduler_.report_violation(fmt::format("reused_version: the fork counts index {} as committed, above {}",
+                                            index, format_position(committed_)));
   }
-  forks_.push_back({parent, committed.term, settled_index});
+  if (are_versions_stable_ && fork.settled_index != parent.index) {
+    scheduler_.report_violation(
+        fmt::format("changed_version: the fork after {} renumbers the entries above {}",
+                    format_position(parent), fork.settled_index.value));
+  }
+  forks_.push_back({parent, committed.term, fork.settled_index});
+  if (fork.undecided_count > 0) ++coverage.undecided_fork_count;
   ++coverage.fork_count;
 }
 
@@ -189,21 +222,44 @@ bool Checker::is_permitted_given_up_position(MonitorId id, Position position) co
          !contains_position(committed_, position);
 }
 
-void Checker::check_conflict(MonitorId id, const ReplicaStatus& status) {
+void Checker::record_appended_data(const ReplicaStatus& previous, const ReplicaStatus& status) {
+  if (status.last_position.index <= previous.last_position.index) return;
+  // A commit in the same step hides which entries have the data.
+  const std::uint64_t earlier_bytes =
+      status.commit_index == previous.commit_index ? get_uncommitted_data_bytes(previous) : 0;
+  if (get_uncommitted_data_bytes(status) > earlier_bytes)
+    terms_.at(status.term)
+        .data_ranges.push_back({previous.last_position.index.get_next(), status.last_position.index});
+}
+
+bool Checker::has_data_after(Position last, LogIndex index) const {
+  for (; last.index > index && terms_.contains(last.term); last = terms_.at(last.term).parent) {
+    const auto is_overlapping = [&](consensus::IndexRange range) {
+      return range.last > index && range.first <= last.index;
+    };
+    if (std::ranges::any_of(terms_.at(last.term).data_ranges, is_overlapping)) return true;
+  }
+  return false;
+}
+
+void Checker::check_conflict(MonitorId id, const ReplicaStatus& previous, const ReplicaStatus& status) {
   ++coverage.conflict_count;
-  const Position committed = find_ancestor(status.last_position, status.commit_index);
-  const bool has_uncommitted_data =
-      status.uncommitted_bytes >
-      (status.last_position.index.value - status.commit_index.value) * consensus::kEntryOverheadBytes;
-  const auto is_lacking = [&](const auto& item) {
-    // Beyond its commit index, a monitor cannot know which of its entries were confirmed.
-    const bool has_discarded_suffix =
-        has_uncommitted_data && get_history_id(item.first) > get_history_id(status.last_position.term) &&
-        status.last_position > item.second.parent;
-    return has_discarded_suffix ||
-           (item.first > committed.term && !contains_position(item.second.parent, committed));
+  const Position last = status.last_position;
+  const Position committed = find_ancestor(last, status.commit_index);
+  const auto lacks_committed_entry = [&](const auto& item) {
+    return item.first > committed.term && !contains_position(item.second.parent, committed);
   };
-  if (std::ranges::any_of(terms_, is_lacking)) return;
+  if (std::ranges::any_of(terms_, lacks_committed_entry)) return;
+  // Beyond its commit index, a monitor cannot know which of its entries were confirmed, unless it leads them.
+  const auto fork = terms_.find(status.excluding_fork->term);
+  const bool knows_commits = previous.role == Role::leader && committed.term == previous.term &&
+                             scheduler_.get_time() - monitors_[id].resume_time > kPauseExpiry;
+  const bool is_abandoned = get_history_id(terms_.rbegin()->first) < get_history_id(previous.term);
+  if (fork != terms_.end() && !knows_commits && !is_abandoned &&
+      get_history_id(fork->first) > get_history_id(last.term) && last > fork->second.parent) {
+    const Position parent = fork->second.parent;
+    if (has_data_after(last, contains_position(last, parent) ? parent.index : committed.index)) return;
+  }
   scheduler_.report_violation(fmt::format("false_conflict: monitor {} stops, but every leader has {}", id,
                                           format_position(committed)));
 }

@@ -24,6 +24,7 @@ struct Coverage {
   std::uint64_t membership_change_count = 0;
   std::uint64_t fenced_count = 0;
   std::uint64_t fork_count = 0;
+  std::uint64_t undecided_fork_count = 0;  // These kept the versions of entries not known to be committed.
   std::uint64_t conflict_count = 0;
   std::uint64_t second_init_count = 0;
 
@@ -37,6 +38,7 @@ struct Coverage {
     membership_change_count += other.membership_change_count;
     fenced_count += other.fenced_count;
     fork_count += other.fork_count;
+    undecided_fork_count += other.undecided_fork_count;
     conflict_count += other.conflict_count;
     second_init_count += other.second_init_count;
     return *this;
@@ -63,6 +65,7 @@ class Checker {
   void observe_start(MonitorId id, Damage damage);
   void observe_step(MonitorId id, const consensus::ReplicaStatus& status, StoreSummary store,
                     const MemberSets& members, consensus::Generation generation = {});
+  void observe_applied_command(consensus::Position position);
   void observe_reboot(MonitorId id) { monitors_[id].proven_generation.reset(); }
   void observe_retirement(MonitorId id) { monitors_[id].is_in_use = false; }
 
@@ -72,6 +75,9 @@ class Checker {
   // The operator accepts that the next history lacks committed entries. Until it commits, the properties that
   // protect them are suspended.
   void allow_loss() { is_loss_allowed_ = true; }
+
+  // Every member has run this release since a commit that all of them hold. No later fork may renumber.
+  void require_stable_versions() { are_versions_stable_ = true; }
 
   [[nodiscard]] std::uint64_t get_committed_history_id() const { return get_history_id(committed_.term); }
   [[nodiscard]] bool is_loss_allowed() const { return is_loss_allowed_; }
@@ -102,15 +108,18 @@ class Checker {
     std::optional<consensus::Position> applied;
     MemberSets members;
     std::optional<consensus::Generation> proven_generation;
+    TimePoint step_time;
+    TimePoint resume_time;  // The end of the last long gap between two steps.
     bool is_in_use = false;
     bool may_hold_given_up_entries = false;  // Its disk precedes the fork that gave them up.
   };
 
   struct TermRecord {
     MonitorId leader = 0;
-    consensus::Position parent;     // The leader's last position when it was elected.
-    consensus::Position committed;  // The last entry that this leader committed.
-    MonitorSet voters;              // Of its election.
+    consensus::Position parent;                      // The leader's last position when it was elected.
+    consensus::Position committed;                   // The last entry that this leader committed.
+    MonitorSet voters;                               // Of its election.
+    std::vector<consensus::IndexRange> data_ranges;  // Each is one step's entries, and one of them has data.
   };
 
   // The position at `index` in the log that ends at `last`. Precondition: index <= last.index.
@@ -120,7 +129,11 @@ class Checker {
   void check_commit(MonitorId id, const consensus::ReplicaStatus& status, MonitorSet previous_voters);
   void record_forks(consensus::Position committed, const consensus::Forks& leader_forks);
   [[nodiscard]] bool is_permitted_given_up_position(MonitorId id, consensus::Position position) const;
-  void check_conflict(MonitorId id, const consensus::ReplicaStatus& status);
+  void record_appended_data(const consensus::ReplicaStatus& previous, const consensus::ReplicaStatus& status);
+  // Whether the log that ends at `last` may have an entry with data above `index`.
+  [[nodiscard]] bool has_data_after(consensus::Position last, consensus::LogIndex index) const;
+  void check_conflict(MonitorId id, const consensus::ReplicaStatus& previous,
+                      const consensus::ReplicaStatus& status);
   void check_promotion(MonitorId id, const MemberSets& previous);
   void check_store(MonitorId id, StoreSummary store);
   void check_recovery(MonitorId id, consensus::Generation generation);
@@ -142,6 +155,9 @@ class Checker {
   bool is_loss_allowed_ = false;
   std::optional<consensus::Position> given_up_;  // The last committed entry of the history that was given up.
   std::map<consensus::LogIndex, std::uint64_t> digests_;
+  bool are_versions_stable_ = false;
+  // The term of the first applied command, by history ID and index.
+  std::map<std::pair<std::uint64_t, consensus::LogIndex>, consensus::Term> command_terms_;
 };
 
 }  // namespace seqlink::monitor_simulation

@@ -54,6 +54,12 @@ consensus::ReplicaStatus Cluster::get_status(MonitorId id) const {
   return machines_[id].process->get_replica().get_status();
 }
 
+consensus::Config Cluster::get_consensus_config(MonitorId id) const {
+  consensus::Config config = settings.consensus;
+  if (settings.earlier_release_machines[id]) config.window_entries = 0;
+  return config;
+}
+
 consensus::Member Cluster::make_member(MonitorId id, bool is_voter) {
   return {fmt::format("monitor.{}", id), fmt::format("192.0.2.{}:7100", id + 1), is_voter};
 }
@@ -268,6 +274,7 @@ void Cluster::start_monitor(MonitorId id, Damage damage) {
   }
   if (!machine.is_foreign) checker.observe_start(id, damage);
   machine.is_in_use = machine.is_running = true;
+  machine.runs_earlier_release = settings.earlier_release_machines[id];
   machine.was_disk_full = machine.is_disk_full;
   machine.process->set_disk_full(machine.is_disk_full);
   // A new disk refuses a configured list of which it omits a majority.

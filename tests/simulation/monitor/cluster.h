@@ -24,8 +24,9 @@ struct ClusterSettings {
   int disk_stall_per_mille = 0;  // A stalled task takes up to 50 times longer.
   std::size_t sync_chunk_bytes = 256;
   std::uint64_t sync_window_chunks = 4;
-  int sync_latency_divisor = 1;    // Shortens the disk tasks of a transfer.
-  bool extends_log_limit = false;  // See SyncConfig.
+  int sync_latency_divisor = 1;         // Shortens the disk tasks of a transfer.
+  MonitorSet earlier_release_machines;  // A machine that starts while it is in this set does not pad.
+  bool extends_log_limit = false;       // See SyncConfig.
   consensus::WallTime wall_start_time = consensus::kEarliestWallTime;
 };
 
@@ -57,8 +58,10 @@ class Cluster {
     return settings.wall_start_time +
            std::chrono::floor<std::chrono::microseconds>(scheduler.get_time().time_since_epoch());
   }
+  [[nodiscard]] consensus::Config get_consensus_config(MonitorId id) const;
   [[nodiscard]] bool is_in_use(MonitorId id) const { return machines_[id].is_in_use; }
   [[nodiscard]] bool has_started(MonitorId id) const { return machines_[id].run_number > 0; }
+  [[nodiscard]] bool runs_earlier_release(MonitorId id) const { return machines_[id].runs_earlier_release; }
   [[nodiscard]] bool is_foreign(MonitorId id) const { return machines_[id].is_foreign; }
   // Such a machine is also foreign.
   [[nodiscard]] bool has_old_disk(MonitorId id) const { return machines_[id].has_old_disk; }
@@ -131,6 +134,7 @@ class Cluster {
     bool is_in_use = false;
     bool is_foreign = false;
     bool has_old_disk = false;
+    bool runs_earlier_release = false;
     MonitorSet edited_list;
     bool is_running = false;
     bool is_paused = false;

@@ -34,7 +34,7 @@ class CoreProcess final : public Process {
   CoreProcess(Cluster& cluster, MonitorId id) : cluster_(cluster), id_(id) {}
 
   void start_process(const consensus::Membership& configured) override {
-    consensus::Config config = cluster_.settings.consensus;
+    consensus::Config config = cluster_.get_consensus_config(id_);
     config.id = cluster_.get_monitor_id(id_);
     config.configured_membership = configured;
     store_ = disk_.store;
@@ -169,6 +169,9 @@ class CoreProcess final : public Process {
         [this, should_flush, entries = std::move(entries)] {
           for (const consensus::Entry& entry : entries) {
             if (is_membership_entry(entry)) store_.membership = entry.data.get_text();
+            if (!entry.data.empty() && !is_membership_entry(entry) && !is_log_id_entry(entry) &&
+                !cluster_.is_foreign(id_))
+              cluster_.checker.observe_applied_command(entry.get_position());
             store_.summary = {
                 entry.get_position(),
                 std::rotl(store_.summary.digest, 1) + std::hash<std::string_view>()(entry.data.get_text()),

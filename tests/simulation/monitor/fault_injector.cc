@@ -40,6 +40,9 @@ void FaultInjector::run_phase() {
   const MonitorId id = random_.draw_below(machine_count_);
   if (random_.draw_chance(400)) cluster_.save_disk_image(id);
   cluster_.resume_monitor(id);
+  // The next start of that machine is its upgrade.
+  MonitorSet& earlier_machines = cluster_.settings.earlier_release_machines;
+  if (earlier_machines[id] && random_.draw_chance(150)) earlier_machines.reset(id);
 }
 
 bool FaultInjector::end_faults() {
@@ -60,7 +63,11 @@ bool FaultInjector::end_faults() {
   if ((gives_up_history_ || initializes_again_) && stabilize_cluster()) {
     // The clients' history is linearizable only until writes are given up.
     workload_.verify_history(cluster_);
-    if (stabilize_cluster()) return gives_up_history_ ? give_up_history() : initialize_again();
+    if (stabilize_cluster()) {
+      if (!gives_up_history_) return initialize_again();
+      require_stable_versions_if_upgraded();
+      return random_.draw_chance(300) ? cut_power_repeatedly() : give_up_history();
+    }
   }
   if (loses_majority_) {
     const MonitorSet wiped = extend_group({}, tolerated_count_ + 1);

@@ -58,6 +58,8 @@ class FaultInjector {
   // Destroys or cuts off a majority that alone holds the last writes, forces a recovery, and brings the
   // cut-off monitors back. Returns whether progress is then expected.
   bool give_up_history();
+  bool cut_power_repeatedly();
+  void require_stable_versions_if_upgraded();
   void submit_operations(int count, Duration interval);
   // The command reaches each machine at a different time.
   void force_recovery_of(MonitorSet reachable);

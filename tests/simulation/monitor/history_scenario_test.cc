@@ -1,7 +1,7 @@
 // Scripted forced recoveries and separately formed clusters, with the default timeouts.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "map/map_message.h"
 #include "simulation/monitor/scenario.h"
 
 namespace seqlink::monitor_simulation {
@@ -13,13 +13,14 @@ class HistoryScenarioTest : public ScenarioTest {
  protected:
   // Erases the disks of `erased`, and recovers those and `kept`, which excludes every other monitor.
   void force_recovery(std::vector<MonitorId> kept, const std::vector<MonitorId>& erased) {
+    const std::size_t fork_count = cluster->checker.get_committed_forks().size();
     cluster->checker.allow_loss();
     for (const MonitorId id : kept) cluster->restart_monitor(id);
     for (const MonitorId id : erased) cluster->restart_monitor(id, Damage::empty);
     kept.insert(kept.end(), erased.begin(), erased.end());
     cluster->network.drop_held_packets();
     for (const MonitorId id : kept) workload->get_process(id).force_recovery(kept);
-    wait_until([&] { return !cluster->checker.get_committed_forks().empty(); });
+    wait_until([&] { return cluster->checker.get_committed_forks().size() > fork_count; });
   }
 
   // The request has a client of its own.
@@ -77,13 +78,12 @@ class HistoryScenarioTest : public ScenarioTest {
   std::optional<client::proto::Response> response;
 };
 
-using HistoryKnownIssueTest = HistoryScenarioTest;
-
-TEST_F(HistoryKnownIssueTest, RecoveryKeepsTheVersionOfAWriteThatWasConfirmedAtThePowerLoss) {
-  EXPECT_NONFATAL_FAILURE(expect_same_version_after_power_loss(0ms), "a confirmed write has a new version");
+TEST_F(HistoryScenarioTest, RecoveryKeepsTheVersionOfAWriteThatWasConfirmedAtThePowerLoss) {
+  expect_same_version_after_power_loss(0ms);
 }
 
 TEST_F(HistoryScenarioTest, RecoveryKeepsTheVersionOfAWriteThatWasConfirmedShortlyBeforeThePowerLoss) {
+  settings.earlier_release_machines.set(0);
   expect_same_version_after_power_loss(30ms);
 }
 
@@ -149,7 +149,9 @@ TEST_F(HistoryScenarioTest, KeptEntriesOfADeposedLeaderConflictWithCommittedOnes
   wait_for_conflict(ids[1], "gave up");
 }
 
+// The monitors of an earlier release do not pad, so the fork must renumber.
 TEST_F(HistoryScenarioTest, CompareAndSetWithAGivenUpVersionFails) {
+  settings.earlier_release_machines.set();
   start_cluster();
   const std::uint64_t settled_version = call_leader('s', make_write("settled", "value")).index();
   cluster->network.partition_monitors(make_group({ids[0]}));
@@ -162,6 +164,7 @@ TEST_F(HistoryScenarioTest, CompareAndSetWithAGivenUpVersionFails) {
   for (const MonitorId id : ids) cluster->kill_monitor(id);
   cluster->network.drop_held_packets();
   cluster->network.heal_partitions();
+  cluster->settings.earlier_release_machines.reset();
   force_recovery({ids[0]}, {ids[1], ids[2], ids[3], ids[4]});
 
   const client::proto::Entry kept = read_entry("key");
@@ -173,6 +176,61 @@ TEST_F(HistoryScenarioTest, CompareAndSetWithAGivenUpVersionFails) {
   EXPECT_EQ(retried.previous_version(), kept.version() - 1);
   EXPECT_FALSE(call_leader('d', make_write("key", "stale", given_up_version)).is_applied());
   EXPECT_TRUE(call_leader('e', make_write("key", "current", kept.version())).is_applied());
+}
+
+TEST_F(HistoryScenarioTest, KeptWritesOfADeposedLeaderHaveOtherVersionsThanGivenUpOnes) {
+  settings.consensus.window_entries = 4;
+  start_cluster();
+  call_leader('s', make_write("settled", "value"));
+  cluster->scheduler.run_for(300ms);
+  cluster->checker.require_stable_versions();
+  cluster->network.partition_monitors(make_group({ids[0]}));
+  for (const char letter : std::string("abcdefgh")) send_request(ids[0], letter, make_write("key", "kept"));
+  wait_until([&] { return cluster->checker.coverage.election_count == 2; });
+  cluster->kill_monitor(ids[0]);
+  const std::uint64_t given_up_version = call_leader('x', make_write("key", "given up")).index();
+  for (const MonitorId id : ids) cluster->kill_monitor(id);
+  cluster->network.drop_held_packets();
+  cluster->network.heal_partitions();
+  force_recovery({ids[0]}, {ids[1], ids[2], ids[3], ids[4]});
+
+  const client::proto::Entry kept = read_entry("key");
+  EXPECT_EQ(kept.value(), "kept");
+  EXPECT_EQ(kept.version(), given_up_version - 1);
+  EXPECT_FALSE(call_leader('y', make_write("key", "stale", given_up_version)).is_applied());
+}
+
+// One monitor never returns, and the only disk that survives each power loss was empty before the last.
+TEST_F(HistoryScenarioTest, RepeatedRecoveriesWithoutOneMemberKeepEveryVersion) {
+  start_cluster();
+  cluster->scheduler.run_for(300ms);
+  cluster->checker.require_stable_versions();
+  cluster->retire_machine(ids[4]);
+  std::map<std::string, std::uint64_t> versions;
+  for (std::size_t survivor = 0; survivor < 4; ++survivor) {
+    const std::string key = fmt::format("key{}", survivor);
+    versions[key] = call_leader(key.back(), make_write(key, "value")).index();
+    wait_until([&] { return cluster->has_converged(cluster->checker.get_commit_index()); });
+    std::vector<MonitorId> erased(ids.begin(), ids.end() - 1);
+    for (const MonitorId id : erased) cluster->reboot_machine(id);
+    std::erase(erased, ids[survivor]);
+    force_recovery({ids[survivor]}, erased);
+  }
+  for (const auto& [key, version] : versions) EXPECT_EQ(read_entry(key).version(), version) << key;
+}
+
+TEST_F(HistoryScenarioTest, DaemonThatBootedAtThePowerLossKeepsItsIncarnation) {
+  start_cluster();
+  cluster->scheduler.run_for(300ms);
+  workload->submit_boot(*cluster);
+  wait_until([&] { return get_node(ids[0]).get_map_summary().up_count == 1; });
+  for (const MonitorId id : ids) cluster->reboot_machine(id);
+  force_recovery({ids[0], ids[1], ids[2]}, {ids[3]});
+  verify_cluster();
+  ASSERT_GT(cluster->checker.coverage.undecided_fork_count, 0);
+  const map::MapEntry entry = map::decode_record(dump_records(ids[0]).at("mdaemon/daemon.1")).value();
+  EXPECT_EQ(entry.incarnation, Incarnation{1});
+  EXPECT_NE(entry.state, DaemonState::retired);
 }
 
 TEST_F(HistoryScenarioTest, RecoveryAfterAPowerLossKeepsTheVersionsOfAnIdleCluster) {

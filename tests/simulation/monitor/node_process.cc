@@ -88,7 +88,7 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
   const monitor::NodeConfig config{.cluster_id = kClusterId,
                                    .name = names_[id_],
                                    .monitor_addresses = addresses,
-                                   .consensus = settings.consensus,
+                                   .consensus = cluster_.get_consensus_config(id_),
                                    .sync = {.chunk_bytes = settings.sync_chunk_bytes,
                                             .window_chunks = settings.sync_window_chunks,
                                             .progress_timeout = settings.consensus.copy_timeout,

@@ -181,27 +181,14 @@ void NodeWorkload::check_sampled_versions(Cluster& cluster) {
   }
 }
 
-// The map must show no epoch that a given-up command had too, and no live incarnation that booted in one.
+// The map must show no epoch that a given-up command had too.
 void NodeWorkload::check_map_epochs(Cluster& cluster, MonitorId id) {
-  std::set<std::pair<std::string, std::uint64_t>> doubtful_incarnations;
-  for (const auto& [epoch, commands] : history_.epoch_commands) {
-    if (commands.size() < 2) continue;
-    for (const std::string& command : commands) {
-      const map::proto::MapMessage body = map::decode_map_message(command).value();
-      for (const std::string& record : body.update().records()) {
-        const map::MapEntry entry = map::decode_record(record).value();
-        if (entry.cause == StateCause::boot && entry.state_epoch.value == epoch)
-          doubtful_incarnations.emplace(entry.name, entry.incarnation.value);
-      }
-    }
-  }
   const auto check_record = [&](std::string_view, std::string_view record) {
     const map::MapEntry entry = map::decode_record(record).value();
     if (history_.epoch_commands[entry.changed_epoch.value].size() > 1 ||
-        history_.epoch_commands[entry.state_epoch.value].size() > 1 ||
-        doubtful_incarnations.contains({entry.name, entry.incarnation.value}))
+        history_.epoch_commands[entry.state_epoch.value].size() > 1)
       cluster.scheduler.report_violation(
-          fmt::format("reused_epoch: {} has an epoch or incarnation that was given up", entry.name));
+          fmt::format("reused_epoch: {} has an epoch that was given up", entry.name));
     return true;
   };
   SEQLINK_ASSERT(monitor::scan_prefix(*processes_[id]->get_node().get_store()->create_snapshot(),

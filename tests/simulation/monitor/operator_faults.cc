@@ -92,6 +92,46 @@ void FaultInjector::repair_conflicts() {
   }
 }
 
+void FaultInjector::require_stable_versions_if_upgraded() {
+  for (MonitorId id = 0; id < machine_count_; ++id) {
+    if (cluster_.is_in_use(id) && cluster_.runs_earlier_release(id)) return;
+  }
+  // One heartbeat collects the answers, and the next one reports them.
+  random_.run_for(3 * cluster_.settings.consensus.heartbeat_interval);
+  cluster_.checker.require_stable_versions();
+}
+
+// Every machine loses power under load, also while the last recovery is still settling. Only some disks
+// survive.
+bool FaultInjector::cut_power_repeatedly() {
+  const MonitorSet voters = get_voting_machines();
+  for (int count = 1 + static_cast<int>(random_.draw_below(3)); count > 0; --count) {
+    const MonitorSet survivors = extend_group(
+        MonitorSet().set(cluster_.find_leader().value_or(find_next_voter(0)), random_.draw_chance(600)),
+        1 + random_.draw_below(tolerated_count_));
+    if (random_.draw_chance(500)) {
+      cluster_.network.partition_monitors(survivors);
+      report_disconnects(~survivors);
+    }
+    submit_operations(random_.draw_choice({3, 20}), random_.draw_choice({1ms, 10ms, 60ms}));
+    cluster_.checker.allow_loss();
+    for (MonitorId id = 0; id < machine_count_; ++id) cluster_.reboot_machine(id);
+    cluster_.network.drop_held_packets();
+    random_.run_for(50ms);
+    cluster_.network.heal_partitions();
+    for (MonitorId id = 0; id < machine_count_; ++id) {
+      if (voters[id]) cluster_.restart_monitor(id, survivors[id] ? Damage::none : Damage::empty);
+    }
+    random_.run_for(50ms);
+    force_recovery_of(voters);
+    for (const Duration delay : {1s, 2s, 4s}) random_.schedule_after(delay, [this] { repair_conflicts(); });
+    if (!random_.run_until([&] { return !cluster_.checker.is_loss_allowed() && have_recovered(voters); },
+                           10s))
+      break;
+  }
+  return true;
+}
+
 bool FaultInjector::give_up_history() {
   Network& network = cluster_.network;
   const MonitorSet voters = get_voting_machines();

@@ -215,7 +215,8 @@ class ReplicaFixture : public testing::Test {
   [[nodiscard]] ReplicaStatus get_status() const { return replica->get_status(); }
   [[nodiscard]] std::uint64_t get_commit_index() const { return get_status().commit_index.value; }
 
-  Config config{.configured_membership = make_membership(5)};
+  // Without padding, a term starts with one entry. PaddingTest sets a window.
+  Config config{.configured_membership = make_membership(5), .window_entries = 0};
   std::uint64_t write_marker = 0;
   std::map<MonitorId, PeerMessage> probe_replies;
   bool is_generation_recorded = true;

@@ -293,7 +293,7 @@ TEST_F(MapServiceTest, RestoredMapExceedsTheOldEpochsAndIncarnations) {
   EXPECT_EQ(service.get_summary().up_count, 1);
 }
 
-TEST_F(MapServiceTest, HistoryRetiresOnlyTheBootsOfAnUnsettledEpoch) {
+TEST_F(MapServiceTest, HistoryMovesOnlyTheChangesOfAnUnsettledEpochAndKeepsItsBoots) {
   for (const std::string name : {"daemon.0", "daemon.1"}) {
     send_status(make_boot(name));
     commit_proposals();
@@ -305,15 +305,15 @@ TEST_F(MapServiceTest, HistoryRetiresOnlyTheBootsOfAnUnsettledEpoch) {
     for (const auto& [key, value] : store) visit(key, value);
     return {};
   }));
-  EXPECT_EQ(loaded.get_map().find_entry("daemon.0")->state, DaemonState::up);
+  EXPECT_EQ(loaded.get_map().find_entry("daemon.0")->state_epoch, MapEpoch{1});
   const MapEntry& unsettled = *loaded.get_map().find_entry("daemon.1");
-  EXPECT_EQ(unsettled.state, DaemonState::retired);
+  EXPECT_EQ(unsettled.state, DaemonState::up);
   EXPECT_EQ(unsettled.state_epoch, MapEpoch{1000});
-  EXPECT_GT(unsettled.incarnation.value, std::uint64_t{1} << 48);
+  EXPECT_EQ(unsettled.incarnation.value, make_boot("daemon.1").incarnation());
   EXPECT_FALSE(loaded.is_skipped_epoch({2}));
 }
 
-TEST_F(MapServiceTest, HistoryRetiresTheUnsettledBootOfAHeldDaemonButNotItsHold) {
+TEST_F(MapServiceTest, HistoryRetiresNoHeldDaemon) {
   const auto count_retired_after_history = [this](std::uint64_t first_epoch) {
     EXPECT_TRUE(load_store(service));
     proposals.push_back(service.make_history_command({first_epoch}, /*is_epoch_settled=*/false));
@@ -327,7 +327,7 @@ TEST_F(MapServiceTest, HistoryRetiresTheUnsettledBootOfAHeldDaemonButNotItsHold)
   EXPECT_EQ(count_retired_after_history(1000), 0);
   boot_daemon("daemon.0", std::uint64_t{1} << 50);
   ASSERT_EQ(service.get_epoch(), MapEpoch{1001});
-  EXPECT_EQ(count_retired_after_history(2000), 1);
+  EXPECT_EQ(count_retired_after_history(2000), 0);
 }
 
 TEST_F(MapServiceTest, EpochsThatAHistorySkippedStayRefusedAfterARestart) {

@@ -52,6 +52,8 @@ NodeCluster::NodeCluster(std::size_t monitor_count, const std::function<void(Nod
   config_.cluster_id = kClusterId;
   config_.consensus.retained_log_bytes = 4096;
   config_.consensus.max_retained_log_bytes = 256 << 10;
+  config_.consensus.window_entries =
+      4;  // As with the defaults, the padding is a fraction of the retained log.
   config_.sync.chunk_bytes = 512;
   config_.sync.window_chunks = 2;
   if (configure) configure(config_);
