@@ -32,3 +32,9 @@ before any of its hooks runs, and the first exception needs libstdc++'s storage,
 - OpenSSL's initializers run once whatever their result, and `OSSL_ENCODER_to_bio` does not check an allocation. Only `CRYPTO_set_mem_functions` can make those
   allocations succeed. It is process-wide, and fails after the first allocation of any user of OpenSSL: it returned 0 after `import asyncio`, `ssl` or `hashlib`.
 - A reset notice must list every unconfirmed message, and has no caller to return an error to. If its list exceeds the reserve, waiting is the only outcome that loses nothing.
+
+## A test that filled its own limit
+
+`MemoryLimitTest.DeliveryContinuesAfterTheHostHasTakenTheReserveToo` once ran into its 90 s under load, and then passed 639 runs. It opened a session with a new peer
+every millisecond, and the messenger keeps one record for each name: 2.5 MiB a second, of a limit of 64 MiB. With a delay of 24 s before its first round, it failed in the same
+way. It now opens those sessions only while the host holds the memory, which is when it needs them. That this caused the first failure is an inference.

@@ -188,11 +188,13 @@ TEST_P(MemoryLimitTest, DeliveryContinuesAfterTheHostHasTakenTheReserveToo) {
   run_in_forked_child([&] {
     start_messengers();
     sender->update_peer("daemon.2", {.address = receiver->get_listen_address()});
+    std::atomic<bool> is_memory_taken = false;
     std::jthread sending_thread([&](const std::stop_token& stop_token) {
       for (int count = 0; !stop_token.stop_requested(); ++count) {
         send_message();
         if (count % 20 == 0) session.abort_connection();
-        std::ignore = sender->open_session("idle." + std::to_string(count));  // Always needs more memory.
+        // This always needs more memory. Between the rounds, it would fill the limit permanently.
+        if (is_memory_taken) std::ignore = sender->open_session("idle." + std::to_string(count));
         std::this_thread::sleep_for(1ms);
       }
     });
@@ -202,10 +204,12 @@ TEST_P(MemoryLimitTest, DeliveryContinuesAfterTheHostHasTakenTheReserveToo) {
       ASSERT_TRUE(wait_until([&] { return delivered_count > previous_count + 20; }));
       MemoryConsumer consumer;
       const std::uint64_t failure_count = get_allocation_failure_count() + 300;  // The reserve has 64 parts.
+      is_memory_taken = true;
       const bool has_failed = wait_until([&] {
         consumer.take_free_memory();
         return get_allocation_failure_count() >= failure_count;
       });
+      is_memory_taken = false;
       consumer.free_memory();
       ASSERT_TRUE(has_failed);
     }
