@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "messenger/pending_flush.h"
 #include "receive_tickets.h"
 
 namespace seqlink::python {
@@ -194,8 +195,10 @@ void flush_session(const QueueSession& session, std::optional<double> timeout) {
   if (!session.is_reset()) prepare_wait(session);
   const auto queue = session.queue.lock();
   const std::uint64_t send_count = queue ? queue->get_unreported_sends().get_send_count(session) : 0;
-  const auto result = wait_for_result("flush", session, std::nullopt, timeout,
-                                      [&](Duration wait_timeout) { return session.flush(wait_timeout); });
+  const detail::PendingFlush flush(session);
+  const auto result = wait_for_result("flush", session, std::nullopt, timeout, [&](Duration wait_timeout) {
+    return flush.wait_for_confirmation(wait_timeout);
+  });
   if (queue) queue->get_unreported_sends().record_outcome(session, send_count);
   raise_if_error("flush", session, result);
 }

@@ -33,6 +33,7 @@ namespace seqlink {
 
 namespace detail {
 class PendingDelivery;
+class PendingFlush;
 class EventLoop;
 class Runtime;
 class SessionHandle;
@@ -132,6 +133,7 @@ class Session {
  private:
   friend class DeliveryContext;
   friend class Messenger;
+  friend class detail::PendingFlush;
 
   std::shared_ptr<detail::SessionHandle> handle_;
 };

@@ -11,6 +11,7 @@ seqlink_add_library(messenger
     peer_link_connection.cc
     peer_link_transmit.cc
     peer_resolver.cc
+    pending_flush.cc
     runtime.cc
     runtime_identity.cc
     session.cc

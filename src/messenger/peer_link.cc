@@ -29,7 +29,9 @@ Expected<void, ErrorCode> PeerLink::retry_until_writable(
   return tl::unexpected(ErrorCode::shutting_down);
 }
 
-tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, TimePoint deadline) {
+tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session,
+                                                      const session::FlushTarget* target,
+                                                      TimePoint deadline) {
   const MutexLock lock(mutex_);
   const auto wait_for = [&](const auto& is_done) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (!session.reset_reason) session::Peer::request_confirmation(session);
@@ -40,23 +42,14 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session, Ti
     }
     return is_done();
   };
-  session::FlushTarget target{.last_ticket = session.last_deferral_ticket};
-  for (Channel channel = 0; channel < kChannelCount; ++channel)
-    target.sequences[channel] = session.get_last_accepted(channel);
-  const auto is_accepted = [&] { return !session.has_deferred_message(target.last_ticket); };
+  const auto is_accepted = [&] { return !session.has_deferred_message(target->last_ticket); };
   const auto is_confirmed = [&] {
     for (Channel channel = 0; channel < kChannelCount; ++channel) {
-      if (session.get_confirmed(channel) < target.sequences[channel]) return false;
+      if (session.get_confirmed(channel) < target->sequences[channel]) return false;
     }
     return true;
   };
-  // The notice of an earlier reset may have taken the unconfirmed messages already.
-  if (!session.has_lost_messages) {
-    session.flush_targets.push_back(&target);
-    const bool is_flushed = (is_accepted() || wait_for(is_accepted)) && wait_for(is_confirmed);
-    std::erase(session.flush_targets, &target);
-    if (is_flushed) return {};
-  }
+  if (target != nullptr && (is_accepted() || wait_for(is_accepted)) && wait_for(is_confirmed)) return {};
   if (is_shutting_down_) return tl::unexpected(ErrorCode::shutting_down);
   return tl::unexpected(session.reset_reason ? ErrorCode::session_reset : ErrorCode::timed_out);
 }

@@ -69,7 +69,11 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   [[nodiscard]] Expected<void, ErrorCode> retry_until_writable(
       SessionHandle& session, TimePoint deadline,
       const std::function<Expected<void, ErrorCode>(session::Peer&)>& attempt);
-  [[nodiscard]] tl::expected<void, ErrorCode> flush_session(SessionHandle& session, TimePoint deadline);
+  // `target` is one of session.flush_targets. If it is null, the result is the reason why the session has
+  // ended.
+  [[nodiscard]] tl::expected<void, ErrorCode> flush_session(SessionHandle& session,
+                                                            const session::FlushTarget* target,
+                                                            TimePoint deadline);
   void close_session(SessionHandle& session);
   // Aborts the active connection, if `session` is null or has not ended.
   void abort_connection(const SessionHandle* session);

@@ -4,6 +4,7 @@
 #include "common/fallback_memory.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/pending_delivery.h"
+#include "messenger/pending_flush.h"
 #include "messenger/runtime.h"
 
 namespace seqlink {
@@ -51,10 +52,7 @@ bool CallHandle::cancel() const {
 }
 
 Expected<void, ErrorCode> Session::flush(Duration timeout) const {
-  if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
-  if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
-  const FallbackScope fallback_scope;
-  return handle_->link->flush_session(*handle_, make_deadline(timeout));
+  return detail::PendingFlush(*this).wait_for_confirmation(timeout);
 }
 
 void Session::request_confirmation() const {

@@ -295,6 +295,21 @@ def test_cancelled_job_receives_nothing(network: Network, uses_default_executor:
     assert [receive_payload(), receive_payload()] == [b"first", b"second"]
 
 
+def test_flush_ignores_the_later_messages_of_another_thread(network: Network) -> None:
+    server = network.create_messenger("server")
+    session = network.create_messenger("client").open_session("server")
+    session.send(b"earlier")
+    with ThreadPoolExecutor() as executor:
+        has_started = threading.Event()
+        flush = executor.submit(lambda: (has_started.set(), session.flush(TIMEOUT_SECONDS / 4)))
+        assert has_started.wait(TIMEOUT_SECONDS)
+        time.sleep(1)
+        session.send(b"later")
+        time.sleep(0.3)  # The wait continues in intervals of 0.1 s, to run signal handlers.
+        assert isinstance(server.receive(TIMEOUT_SECONDS), seqlink.Delivery)
+        flush.result()
+
+
 def test_receive_async_yields_while_events_are_queued(network: Network) -> None:
     server = network.create_messenger("server")
     session = network.create_messenger("client").open_session("server")
