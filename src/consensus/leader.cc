@@ -308,6 +308,7 @@ void Leader::advance_replication() {
   start_round(is_heartbeat);
   record_padded_term();
   put_queued_entries();
+  state_.may_apply_ahead = state_.get_membership().count_voters() > 1;
   if (is_isolated()) return;
   state_.for_each_peer([&](MonitorId peer) { replicate_to(peer, is_heartbeat); });
 }

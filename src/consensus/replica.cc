@@ -238,6 +238,7 @@ class RaftReplica final : public Replica {
     if (const auto& error = state_.get_read_error()) return tl::make_unexpected(*error);
     SEQLINK_RETURN_IF_ERROR(collect_committed_entries());
     trim_log();
+    state_.ready.apply_limit = state_.get_apply_limit();
     state_.start_write();
     return std::exchange(state_.ready, {});
   }
@@ -348,6 +349,7 @@ class RaftReplica final : public Replica {
       reset_election_timer();
     }
     role_.emplace<Follower>();
+    state_.may_apply_ahead = false;
     leader_.reset();
   }
 

@@ -70,6 +70,9 @@ struct Ready {
   std::vector<OutgoingMessage> messages;
   // Apply in order, after those of earlier batches, then call handle_applied. They need not be durable.
   std::vector<Entry> committed_entries;
+  // The store must apply no entry above it yet. After a power loss, the disk then shows every applied entry,
+  // or LogMetadata::may_apply_ahead.
+  LogIndex apply_limit;
   std::optional<ConfirmedReads> confirmed_reads;
   // Copy a store, then call finish_sync. No entry is returned as committed before that call.
   std::optional<SyncRequest> sync_request;

@@ -25,6 +25,7 @@ State::State(const Config& initial_config, const LogMetadata& metadata, Log init
              std::function<std::uint64_t()> draw_random)
     : config(initial_config),
       log(std::move(initial_log)),
+      may_apply_ahead(metadata.may_apply_ahead),
       draw_random_(std::move(draw_random)),
       metadata_(metadata),
       origin_(metadata.initial_membership.compute_fingerprint()),
@@ -46,6 +47,16 @@ void State::raise_term(Term term) {
 
 void State::set_padded_term(Term term) {
   if (config.window_entries > 0) update_metadata(metadata_.padded_term, term);
+}
+
+// The write that clears the flag also holds every entry that was applied before.
+LogIndex State::get_apply_limit() const {
+  const bool is_stored = metadata_.may_apply_ahead && is_apply_ahead_durable_;
+  return may_apply_ahead && is_stored ? log.get_last_index() : log.get_durable_index();
+}
+
+bool State::has_deferred_metadata() const {
+  return metadata_.settled_index != settled_index_ || metadata_.may_apply_ahead != may_apply_ahead;
 }
 
 const Membership& State::get_membership_at(LogIndex index) const {
@@ -251,18 +262,18 @@ std::optional<Duration> State::get_write_age() const {
 
 void State::probe_disk_if_idle() {
   if (get_write_age()) return;
-  const bool is_settling_due =
-      metadata_.settled_index != settled_index_ && now - write_end_time_ >= kSettlingDelay;
+  const bool is_settling_due = has_deferred_metadata() && now - write_end_time_ >= kSettlingDelay;
   if (is_settling_due || now - write_start_time_ >= config.disk_probe_interval) is_disk_probe_due_ = true;
 }
 
 void State::start_write() {
   if (!is_write_completed(started_write_count_) || !has_unwritten_changes()) return;
   // A disk probe repeats the last write, so the log need not grow for it.
-  if (log.has_unwritten_changes() || has_unwritten_metadata_ || metadata_.settled_index != settled_index_)
+  if (log.has_unwritten_changes() || has_unwritten_metadata_ || has_deferred_metadata())
     metadata_.previous_write_id = std::exchange(metadata_.write_id, next_write_id_++);
   is_disk_probe_due_ = has_unwritten_metadata_ = false;
   metadata_.settled_index = settled_index_;
+  metadata_.may_apply_ahead = may_apply_ahead;
   LogWrite& write = ready.write.emplace(LogWrite{.metadata = metadata_});
   log.start_write(write);
   metadata_.base = write.metadata.base;
@@ -277,6 +288,7 @@ void State::complete_write() {
   log.complete_write();
   write_end_time_ = now;
   durable_write_id_ = metadata_.write_id;
+  is_apply_ahead_durable_ = metadata_.may_apply_ahead;
   if (is_disk_current_) ready.write_marker = metadata_.write_id;
   while (!held_messages_.empty() && is_write_completed(held_messages_.front().write_number)) {
     ready.messages.push_back(std::move(held_messages_.front().outgoing));

@@ -26,6 +26,8 @@ class State {
   // Advances with the host's clock, less any pause of this process.
   TimePoint now;
   Ready ready;
+  // See LogMetadata. The next write stores it, and no message waits for that.
+  bool may_apply_ahead;
 
   [[nodiscard]] const LogMetadata& get_metadata() const { return metadata_; }
   [[nodiscard]] Term get_term() const { return metadata_.term; }
@@ -34,6 +36,8 @@ class State {
   void set_vote(MonitorId candidate) { update_metadata(metadata_.voted_for, candidate); }
   void set_initialized() { update_metadata(metadata_.is_initialized, true); }
   void set_padded_term(Term term);
+  // See Ready::apply_limit.
+  [[nodiscard]] LogIndex get_apply_limit() const;
   // Whether a fork of this log would keep every version.
   [[nodiscard]] bool has_unique_indexes() const {
     return consensus::has_unique_indexes(get_membership().forks, log.get_last_position(),
@@ -127,7 +131,8 @@ class State {
   }
   // How long the outstanding write has taken so far, if there is one.
   [[nodiscard]] std::optional<Duration> get_write_age() const;
-  // Causes a write if none has started for disk_probe_interval, or soon after the settled index has changed.
+  // Causes a write if none has started for disk_probe_interval, or soon after the settled index or
+  // may_apply_ahead has changed.
   void probe_disk_if_idle();
   // Sets ready.write, if something has changed and no write is outstanding.
   void start_write();
@@ -148,6 +153,7 @@ class State {
   }
 
   [[nodiscard]] bool has_unwritten_changes() const;
+  [[nodiscard]] bool has_deferred_metadata() const;
   void describe_sender(PeerMessage& message) const;
   void merge_registration(MonitorId id, Registration registration);
 
@@ -170,6 +176,7 @@ class State {
   std::optional<Error> read_error_;
   std::uint64_t started_write_count_ = 0;
   std::uint64_t completed_write_count_ = 0;
+  bool is_apply_ahead_durable_ = false;
   TimePoint write_start_time_;
   TimePoint write_end_time_;
   std::deque<HeldMessage> held_messages_;

@@ -32,6 +32,8 @@ struct LogMetadata {
   // Config::window_entries. So every later leader does. 0 if no such term is known, or a member has since
   // gone back to an earlier release.
   Term padded_term;
+  // The store may hold entries that this log lacks. A leader sets it, so that its disk delays no client.
+  bool may_apply_ahead = false;
 
   friend bool operator==(const LogMetadata&, const LogMetadata&) = default;
 };

@@ -285,6 +285,9 @@ void Node::flush() {
                                    make_consensus_message(config_.cluster_id, outgoing.message));
     }
     if (!ready->committed_entries.empty()) apply_committed_entries(std::move(ready->committed_entries));
+    for (; !waiting_batches_.empty() && waiting_batches_.front().back().entry.index <= ready->apply_limit;
+         waiting_batches_.pop_front())
+      submit_batch(std::move(waiting_batches_.front()));
     if (ready->confirmed_reads) client_service_->handle_confirmed_reads(*ready->confirmed_reads);
     client_service_->start_reads();
     if (ready->sync_request) start_sync(*ready->sync_request);
@@ -328,16 +331,19 @@ void Node::write_log(consensus::LogWrite write) {
 
 void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
   submitted_index_ = entries.back().index;
-  std::vector<CommittedEntry> batch;
+  std::vector<CommittedEntry>& batch = waiting_batches_.emplace_back();
   batch.reserve(entries.size());
-  std::uint64_t batch_bytes = 0;
   for (consensus::Entry& entry : entries) {
-    batch_bytes += get_charged_bytes(entry);
     CommittedEntry& committed = batch.emplace_back(CommittedEntry{.entry = std::move(entry)});
     if (const auto command = match_command(committed.entry, CommandKind::map)) {
       committed.map_writes = map_service_.apply_command(*command, environment_.get_time());
     }
   }
+}
+
+void Node::submit_batch(std::vector<CommittedEntry> batch) {
+  std::uint64_t batch_bytes = 0;
+  for (const CommittedEntry& committed : batch) batch_bytes += get_charged_bytes(committed.entry);
   const CompletionCost cost = batch.size() == 1 ? CompletionCost::low : CompletionCost::high;
   environment_.run_task(
       Lane::apply,

@@ -79,6 +79,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
 
   // Starts the writes and sends the messages that the inputs have caused.
   void flush();
+  // Makes the store durable at a clean stop. Blocks. Precondition: no task runs, and no input follows.
+  [[nodiscard]] Result<void> finish_writes();
 
   // The storage error that stopped the node. The host should then exit.
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
@@ -131,6 +133,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   // The work of a Ready (node.cc).
   void write_log(consensus::LogWrite write);
   void apply_committed_entries(std::vector<consensus::Entry> entries);
+  void submit_batch(std::vector<CommittedEntry> batch);
   void stop_serving();
   void handle_storage_error(const Error& error) override;
   bool send_map_message(const std::string& peer_name, const Message& message) override;
@@ -203,7 +206,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::optional<Error> failure_;
   std::string divergence_;  // Empty unless this disk's history conflicts with another.
   StoreState store_state_;
-  consensus::LogIndex submitted_index_;  // The last entry given to Lane::apply.
+  // The map in memory has applied them, and the store waits for Ready::apply_limit.
+  std::deque<std::vector<CommittedEntry>> waiting_batches_;
+  consensus::LogIndex submitted_index_;  // The last entry in waiting_batches_ or given to Lane::apply.
   DurableLog durable_metadata_;
   consensus::ReplicaStatus handled_status_;  // At the last handle_role_change.
   std::map<std::string, PeerState> peers_;

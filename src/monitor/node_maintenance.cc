@@ -1,5 +1,6 @@
 // The node's periodic work: flushing the store so that the log can be trimmed, and expiring retry records.
 #include "client/protocol.h"
+#include "common/result.h"
 #include "monitor/node.h"
 #include "monitor/storage/encoding.h"
 
@@ -35,6 +36,16 @@ void Node::flush_store_if_due() {
         flushed_index_ = index;
         replica_->handle_store_durable(index);
       });
+}
+
+Result<void> Node::finish_writes() {
+  SEQLINK_RETURN_IF_ERROR(get_store()->sync_writes());
+  Result<consensus::LogMetadata> metadata = volume_->get_log().read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  // Until it has recovered, a monitor may lack what an earlier process applied.
+  if (!metadata->may_apply_ahead || replica_->get_status().role == consensus::Role::recovering) return {};
+  metadata->may_apply_ahead = false;
+  return volume_->get_log().write_log({.metadata = *metadata});
 }
 
 void Node::expire_retry_records_if_due() {

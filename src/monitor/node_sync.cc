@@ -48,7 +48,8 @@ void Node::start_sync(const consensus::SyncRequest& request) {
 }
 
 void Node::start_transfer_if_ready() {
-  if (!waiting_sync_request_) return;
+  // No batch of the old store may follow the switch.
+  if (!waiting_sync_request_ || !waiting_batches_.empty()) return;
   std::deque<std::string> providers = choose_providers(*waiting_sync_request_);
   // After a start or a partition, the leader is often heard before any follower.
   const bool has_follower =

@@ -57,8 +57,8 @@ Result<LogSuffix> find_log_suffix(const CompleteVolume& source) {
   SEQLINK_RETURN_IF_ERROR(visit_log(source.volume->get_log(), source.metadata.base.index,
                                     source.metadata.last_index, classify_entries));
   // After a crash at the end of a sync, the log is that of the replaced store.
-  if (!continues_store)
-    return LogSuffix{flushed.index, flushed.index, applied.index, 0, last_batch->is_exact};
+  if (!continues_store) suffix = {flushed.index, flushed.index, applied.index, 0, last_batch->is_exact};
+  suffix.may_lack_applied_entries = source.metadata.may_apply_ahead && !last_batch->is_exact;
   return suffix;
 }
 
@@ -149,6 +149,12 @@ std::string describe_log_suffix(const LogSuffix& suffix, std::string_view treatm
     text += fmt::format(
         "The monitor had applied the entries {} to {}, but this disk does not hold all of them.\n",
         suffix.commit_index.value + 1, suffix.applied_index.value);
+  } else if (suffix.may_lack_applied_entries) {
+    text += fmt::format(
+        "The monitor was the leader and did not stop cleanly, so it may have applied entries after {} that "
+        "had not "
+        "reached this disk. A follower's disk holds all that it applied.\n",
+        suffix.last_index.value);
   }
   return text;
 }

@@ -26,11 +26,12 @@ struct CompleteVolume {
 struct LogSuffix {
   consensus::LogIndex commit_index;
   consensus::LogIndex last_index;
-  consensus::LogIndex applied_index;    // The last entry that the monitor is known to have applied.
-  std::uint64_t command_count = 0;      // The entries of the suffix that are not empty.
-  bool is_applied_index_exact = false;  // If false, the monitor may have applied and confirmed the suffix.
+  consensus::LogIndex applied_index;      // The last entry that the monitor is known to have applied.
+  std::uint64_t command_count = 0;        // The entries of the suffix that are not empty.
+  bool is_applied_index_exact = false;    // If false, the monitor may have applied and confirmed the suffix.
+  bool may_lack_applied_entries = false;  // The index is not exact, and the monitor led when it last ran.
 
-  // A monitor applies an entry once a majority holds it, which can be before its own log does.
+  // A leader applies an entry once a majority holds it, which can be before its own log does.
   [[nodiscard]] bool lacks_applied_entries() const { return applied_index > commit_index; }
 };
 

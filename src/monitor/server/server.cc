@@ -101,7 +101,7 @@ class MessengerServer final : public Server, Environment {
   Result<void> stop_server() override {
     stop_threads();
     if (failure_) return tl::make_unexpected(*failure_);
-    return node_->get_store()->sync_writes();
+    return node_->finish_writes();
   }
 
  private:

@@ -43,6 +43,7 @@ std::string encode_log_metadata(const consensus::LogMetadata& metadata) {
   record.set_previous_write_id(metadata.previous_write_id);
   if (metadata.settled_index) record.set_settled_index(metadata.settled_index->value);
   record.set_padded_term(metadata.padded_term.value);
+  record.set_may_apply_ahead(metadata.may_apply_ahead);
   return record.SerializeAsString();
 }
 
@@ -73,7 +74,8 @@ Result<consensus::LogMetadata> decode_log_metadata(std::string_view encoded) {
       .settled_index = record->has_settled_index()
                            ? std::optional(consensus::LogIndex{record->settled_index()})
                            : std::nullopt,
-      .padded_term = {record->padded_term()}};
+      .padded_term = {record->padded_term()},
+      .may_apply_ahead = record->may_apply_ahead()};
 }
 
 }  // namespace seqlink::monitor

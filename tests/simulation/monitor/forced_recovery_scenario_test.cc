@@ -109,6 +109,8 @@ TEST_F(ForcedRecoveryScenarioTest, MonitorWithAGivenUpWriteCopiesNoUncommittedFo
   send_command(cluster->plan_recovery(start_remaining_majority()));
   wait_until([&] { return cluster->find_leader().has_value(); });
   cluster->scheduler.run_for(100ms);
+  // Without the leader's reply, the monitor would keep its own log, and meet the fork in an append.
+  cluster->network.set_link(cluster->find_leader() == ids[2] ? ids[3] : ids[2], ids[1], false);
   expect_stop_with_unchanged_log(ids[1]);
 }
 

@@ -1,5 +1,4 @@
 // What a start and a backup make of lost writes and interrupted replays, on real files.
-#include <gtest/gtest-spi.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -362,16 +361,73 @@ TEST_F(DiskRecoveryTest, StoreOpensAlthoughTheTestsForIncrementalWritebackFail) 
   }
 }
 
-using BackupKnownIssueTest = DiskRecoveryTest;
-
-TEST_F(BackupKnownIssueTest, PowerLossHidesAppliedEntriesThatTheLogLacks) {
+TEST_F(DiskRecoveryTest, BackupOfALeaderFailsIfAPowerLossMayHideAppliedEntries) {
+  metadata.may_apply_ahead = true;
   write_log_through(3, 3);
-  apply_through(5);
+  apply_through(3);
+  EXPECT_EQ(require_value(take_backup()), 3);
   std::ofstream(directory / "db-2/LAST_BATCH") << "torn";
-  const Result<std::uint64_t> backup_index = take_backup();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!backup_index || *backup_index == 5)
-                              << "the backup lacks applied entries",
-                          "the backup lacks applied entries");
+  EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
+  EXPECT_EQ(require_value(take_backup(ReplayLimit::committed)), 3);
+}
+
+class PowerLossBackupTest : public TemporaryDirectoryTest {
+ protected:
+  Result<std::uint64_t> back_up_after_power_loss(std::size_t id) {
+    MemoryDisk disk(cluster.get_disk(id).get_durable_image());
+    return write_backup(disk, directory / "backup").map([](const BackupSummary& summary) {
+      return summary.state.applied.index.value;
+    });
+  }
+
+  std::uint64_t get_applied_index(std::size_t id) {
+    return cluster.get_node(id).get_store_state().applied.index.value;
+  }
+
+  void write_while_log_hangs(std::size_t id) {
+    cluster.write_keys(1);
+    cluster.run_for(std::chrono::seconds(1));
+    cluster.stalled_lanes.emplace(id, Lane::log);
+    cluster.write_keys(3);
+    cluster.run_for(std::chrono::milliseconds(200));
+  }
+
+  NodeCluster cluster;
+  const std::size_t leader = cluster.wait_for_leader();
+};
+
+TEST_F(PowerLossBackupTest, FollowerWithAHungLogAppliesOnlyWhatItsBackupHolds) {
+  const std::size_t follower = (leader + 1) % 3;
+  write_while_log_hangs(follower);
+  EXPECT_EQ(require_value(back_up_after_power_loss(follower)), get_applied_index(follower));
+  cluster.stalled_lanes.clear();
+  cluster.wait_for_convergence();
+}
+
+TEST_F(PowerLossBackupTest, LeaderWithAHungLogConfirmsWritesAndItsBackupFails) {
+  write_while_log_hangs(leader);
+  EXPECT_TRUE(cluster.get_node(leader).is_leader());
+  EXPECT_EQ(get_error_code(back_up_after_power_loss(leader)), ErrorCode::outcome_unknown);
+}
+
+TEST_F(PowerLossBackupTest, LeaderHasACompleteBackupAfterACleanStop) {
+  write_while_log_hangs(leader);
+  require_value(cluster.get_node(leader).finish_writes());
+  EXPECT_EQ(require_value(back_up_after_power_loss(leader)), get_applied_index(leader));
+}
+
+TEST_F(PowerLossBackupTest, FormerLeaderHasACompleteBackupOnlyAfterItHasRejoined) {
+  write_while_log_hangs(leader);
+  cluster.stalled_lanes.clear();
+  cluster.filter_packet = [this](NodeCluster::Packet& packet) { return packet.recipient != leader; };
+  cluster.start_monitor(leader);
+  cluster.run_for(std::chrono::seconds(3));
+  require_value(cluster.get_node(leader).finish_writes());
+  EXPECT_EQ(get_error_code(back_up_after_power_loss(leader)), ErrorCode::outcome_unknown);
+  cluster.filter_packet = nullptr;
+  cluster.wait_for_convergence();
+  cluster.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(require_value(back_up_after_power_loss(leader)), get_applied_index(leader));
 }
 
 TEST(IdleLogTest, DiskProbeRepeatsTheLastWrite) {
