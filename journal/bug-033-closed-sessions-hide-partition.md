@@ -13,13 +13,12 @@ slow, which only stalls: a session that closes early cannot tell lost data from 
 
 **Tests.** `FaultsShowAlthoughTheApplicationClosesSessionsAfterATimeout`. A quarter of the simulator's random runs now close their sessions.
 
-**Not covered.** Attempts more than 10 s apart. The neighbors' probes (bug 34) still show a host that nobody reaches.
-
 **A regression, found by the tester of the detector, a model.** Sessions that were closed after 0.5 s without a flush never saw their delayed
 confirmations, and made a healthy cluster `stalled`. A sample now counts only if a confirmation is due (`PathHistoryTest`).
 
-**Open, from the same tester.** Sessions of under 1 s can miss the samples. With a timeout of 200 ms and a retry every 3 s, a cut between two hosts
-stays hidden. The fix needs the totals of peers without a current session, which `list_sessions` omits.
-
-**Also open.** The tester of the detector found that sessions of 1.2 s without a `flush` hide a cut for 17 to 46 s, since a sample in a session's first 500 ms
-does not count. Sessions of 2 s show it in time.
+**Short sessions, from the same tester.** Sessions of under about 1.5 s missed the samples: with a timeout of 200 ms and a retry every 3 s, a cut between two hosts
+stayed hidden. Counting such sessions was rejected on paper, because a healthy one also ends without a confirmation, which was the regression above.
+Each close with unconfirmed messages now starts a probe of that peer, padded to the size of those messages. One success ends the check, and failures for
+`report_timeout_s` make the path slow. That also covers attempts more than 10 s apart, and a path that drops only large packets.
+Tests: `CutShowsHoweverSoonTheApplicationClosesEachSession` and `ClosedSessionTest`.
+Cost: one connection for each such close, and at most one a second for each peer.

@@ -24,7 +24,11 @@ release 0.3.0 probe no neighbors, and those of 0.2.0 are not probed either.
 
 **A regression, found by the tester of the detector, a model.** A restarted process that could not reach the monitors, or one with a revoked
 certificate, answered its neighbors, and so kept its entry from a mark-down or a retirement without end. A process that has not joined now
-answers differently, and a peer's report of silence or a revoked key outweighs an answer (`NeighborAnswerTest`,
-`SuccessorThatCannotBootDoesNotKeepADeadDaemonUp`). A daemon without peers still stays up, and unheard, if its certificate has
-expired. If a new leader has had no status from it, a revoked one stays up for 300 s (`DetectorKnownIssueTest`). To believe no answer in that
-case would mark down a healthy daemon that is cut from the monitors during a change of leader.
+answers differently, and a peer's report of silence outweighs an answer (`NeighborAnswerTest`,
+`SuccessorThatCannotBootDoesNotKeepADeadDaemonUp`).
+
+**The rest of that regression.** A daemon without peers still stayed up if its certificate had expired, and for 300 s if it was revoked and the leader changed:
+only the old leader knew its keys. The answer to a neighbor now names the certificates, and the neighbor compares them with its revocations, its
+authorities and its clock. The leader keeps no keys. The tester suggested another answer while the monitors refuse the daemon, which misses a daemon that
+is cut from them and then revoked. An answer of release 0.3.0 has no certificates and is no contact, as in that release.
+Tests: `KeyQueryTest`, `DaemonWithoutPeersWhoseCertificateIsRefusedIsRetiredByANewLeader` and `check_revoked_daemon_that_is_cut_from_the_monitor`.

@@ -20,13 +20,18 @@ constexpr Duration kMinSuccessAge = map::kStatusInterval * 3 / 2;
 map::proto::NeighborReport::Result to_neighbor_result(ProbeResult result) {
   using map::proto::NeighborReport;
   if (result == ProbeResult::reached) return NeighborReport::REACHED;
+  if (result == ProbeResult::untrusted) return NeighborReport::UNKNOWN;
   return result == ProbeResult::no_answer ? NeighborReport::NO_ANSWER : NeighborReport::FAILED;
 }
 
 }  // namespace
 
 void AddressChecker::set_neighbors(const std::vector<const map::MapEntry*>& neighbors, TimePoint now) {
-  std::ranges::move(neighbor_checker_.schedule_probes(neighbors, now), std::back_inserter(probes_));
+  add_probes(neighbor_checker_.schedule_probes(neighbors, now));
+}
+
+void AddressChecker::add_probes(std::vector<AddressProbe> probes) {
+  std::ranges::move(probes, std::back_inserter(probes_));
 }
 
 void AddressChecker::set_peers(const std::vector<ObservedPeer>& peers, TimePoint now) {
@@ -90,7 +95,13 @@ void AddressChecker::handle_probe_result(const AddressProbe& probe, ProbeResult 
   if (result == ProbeResult::reached || result == ProbeResult::other_name)
     reached_networks_.emplace(probe.kind, probe.network, probe.host);
   const bool has_route = reached_networks_.contains({probe.kind, probe.network, probe.host});
-  if (probe.is_for_neighbor) {
+  if (probe.purpose == ProbePurpose::crash) return crash_checker_.record_result(probe, result, has_route);
+  if (probe.purpose == ProbePurpose::closed_session) {
+    // Other rules cover a process that does not answer in time.
+    return closed_session_checker_.record_result(
+        probe, result == ProbeResult::reached || result == ProbeResult::no_answer);
+  }
+  if (probe.purpose == ProbePurpose::neighbor) {
     return neighbor_checker_.record_result(
         probe, has_route ? to_neighbor_result(result) : map::proto::NeighborReport::UNKNOWN);
   }

@@ -14,6 +14,8 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/closed_session_checker.h"
+#include "cluster/crash_checker.h"
 #include "cluster/neighbor_checker.h"
 #include "map/path_report.h"
 
@@ -36,6 +38,15 @@ class AddressChecker {
   // Call it once a status interval.
   void set_neighbors(const std::vector<const map::MapEntry*>& neighbors, TimePoint now);
   [[nodiscard]] const NeighborChecker& get_neighbor_checker() const { return neighbor_checker_; }
+  [[nodiscard]] ClosedSessionChecker& get_closed_session_checker() { return closed_session_checker_; }
+  [[nodiscard]] const ClosedSessionChecker& get_closed_session_checker() const {
+    return closed_session_checker_;
+  }
+  [[nodiscard]] CrashChecker& get_crash_checker() { return crash_checker_; }
+  [[nodiscard]] const CrashChecker& get_crash_checker() const { return crash_checker_; }
+  // Takes the probes that one of these checkers has scheduled.
+  void add_probes(std::vector<AddressProbe> probes);
+  [[nodiscard]] bool has_probes() const { return !probes_.empty(); }
 
   // The owner runs each probe, and passes its result to handle_probe_result.
   [[nodiscard]] std::vector<AddressProbe> take_probes() { return std::exchange(probes_, {}); }
@@ -43,6 +54,7 @@ class AddressChecker {
   void clear_results() {
     targets_.clear();
     neighbor_checker_.clear_results();
+    closed_session_checker_.clear_results();
   }
 
  private:
@@ -70,6 +82,8 @@ class AddressChecker {
   std::map<TargetKey, Target> targets_;
   std::vector<AddressProbe> probes_;
   NeighborChecker neighbor_checker_;
+  ClosedSessionChecker closed_session_checker_;
+  CrashChecker crash_checker_;
   // Where an address of that kind has answered. This host may have no route to another network, which is no
   // fault unless a session needs it.
   std::set<std::tuple<AddressKind, std::string, std::string>> reached_networks_;  // With AddressProbe::host.

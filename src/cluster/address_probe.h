@@ -19,24 +19,48 @@ enum class AddressKind : std::uint8_t {
   source,
 };
 
+// Who takes the result.
+enum class ProbePurpose : std::uint8_t {
+  observed_peer,   // AddressChecker
+  neighbor,        // NeighborChecker
+  closed_session,  // ClosedSessionChecker
+  crash,           // CrashChecker
+};
+
 struct AddressProbe {
   std::string peer_name;
   Address address;  // The advertised one. The owner replaces its IP for AddressKind::source.
   AddressKind kind = AddressKind::peer;
   bool can_query_name = true;
-  bool is_for_neighbor = false;  // See NeighborChecker.
-  std::string network;           // The owner sets it, by LocalNetworks::find_network.
+  ProbePurpose purpose = ProbePurpose::observed_peer;
+  bool should_query_keys = false;
+  std::size_t query_bytes = 0;  // With should_query_keys, the query is padded to this size.
+  std::uint64_t crash_query_id = 0;
+  std::string network;  // The owner sets it, by LocalNetworks::find_network.
   // Of a neighbor's client address. A firewall may admit only some hosts there, so an answer from another
   // host does not show that this probe can succeed.
   std::string host;
 };
 
-// no_answer: the listener's kernel has received the query. Only the probe of a neighbor ends this way.
-enum class ProbeResult : std::uint8_t { reached, failed, other_name, no_answer };
+enum class ProbeResult : std::uint8_t {
+  reached,
+  failed,
+  other_name,
+  no_answer,  // The listener's kernel has received the query. The probe of an observed peer fails instead.
+  refused,
+  closed,     // After the connect, without an answer.
+  untrusted,  // Its name has answered, with a certificate that is revoked, has expired, or has no known
+              // authority.
+};
 
 // Release 0.2.0 has no name query.
 [[nodiscard]] inline bool supports_name_query(const DaemonInfo& daemon) {
   return !daemon.version.starts_with("0.2.");
+}
+
+// Release 0.3.0 has no key query.
+[[nodiscard]] inline bool supports_key_query(const DaemonInfo& daemon) {
+  return supports_name_query(daemon) && !daemon.version.starts_with("0.3.");
 }
 
 }  // namespace seqlink::cluster

@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "transport/authenticator.h"
 #include "transport/name_query.h"
 #include "transport/socket.h"
 
@@ -20,36 +21,60 @@ constexpr Duration kMaxPolledAge = std::chrono::milliseconds(100);
 // then probably waiting for a CPU, and each failure would send them more probes.
 constexpr Duration kOverloadAnswerTimeout = std::chrono::seconds(8);
 
+ProbeResult classify_socket_error(int error_number) {
+  if (error_number == ECONNREFUSED) return ProbeResult::refused;
+  return error_number == ECONNRESET || error_number == EPIPE ? ProbeResult::closed : ProbeResult::failed;
+}
+
+ProbeResult classify_connect_error(const Error& error) {
+  return error.code == ErrorCode::connection_refused ? ProbeResult::refused : ProbeResult::failed;
+}
+
+}  // namespace
+
 // Returns nothing while no byte has arrived. An answer fits in one packet.
-std::optional<ProbeResult> receive_answer(int socket, std::string_view peer_name) {
-  std::array<char, 512> buffer{};
-  const ssize_t size = ::recv(socket, buffer.data(), buffer.size(), 0);
-  if (size < 0 && errno == EAGAIN) return std::nullopt;
-  const std::string_view answer(buffer.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0)));
-  if (answer == transport::make_name_answer(peer_name)) return ProbeResult::reached;
+std::optional<ProbeResult> AddressProber::receive_answer(const RunningProbe& running,
+                                                         const Messenger& messenger) const {
+  std::array<char, 2048> buffer{};
+  const ssize_t size = ::recv(running.socket.get(), buffer.data(), buffer.size(), 0);
+  if (size < 0) return errno == EAGAIN ? std::nullopt : std::optional(classify_socket_error(errno));
+  if (size == 0) return ProbeResult::closed;
+  const std::string_view answer(buffer.data(), static_cast<std::size_t>(size));
+  const std::string name_line = transport::make_name_answer(running.probe.peer_name);
+  if (answer.starts_with(name_line)) {
+    const bool is_trusted =
+        !running.probe.should_query_keys ||
+        transport::are_keys_trusted(answer.substr(name_line.size()), messenger.list_certificates(),
+                                    revoked_keys_, transport::get_wall_time());
+    return is_trusted ? ProbeResult::reached : ProbeResult::untrusted;
+  }
   // Any other answer can also come from a proxy on this host's route, so it proves nothing about the peer.
   return answer.starts_with(transport::kNameAnswerPrefix) && answer.ends_with('\n') ? ProbeResult::other_name
                                                                                     : ProbeResult::failed;
 }
 
-}  // namespace
-
-std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, TimePoint now) {
+std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, const Messenger& messenger,
+                                                        TimePoint now) {
   const int socket = running.socket.get();
+  const AddressProbe& probe = running.probe;
   const Duration age = now - running.start_time;
+  if (probe.purpose == ProbePurpose::crash) poll_time_ = std::min(poll_time_, now + kMinPollDelay);
   if (running.has_sent_query) {
-    if (const auto result = receive_answer(socket, running.probe.peer_name)) return result;
+    if (const auto result = receive_answer(running, messenger)) return result;
     running.is_answer_overdue = age >= kProbeTimeout && transport::count_unacked_bytes(socket) == 0;
-    if (running.is_answer_overdue && running.probe.is_for_neighbor) return ProbeResult::no_answer;
+    if (running.is_answer_overdue && probe.purpose != ProbePurpose::observed_peer)
+      return ProbeResult::no_answer;
     if (running.is_answer_overdue && age < kOverloadAnswerTimeout) return std::nullopt;
   } else if (transport::has_connect_ended(socket)) {
-    if (!running.probe.can_query_name) {
-      return transport::get_connect_result(socket) && transport::is_connected(socket) ? ProbeResult::reached
-                                                                                      : ProbeResult::failed;
+    if (!probe.can_query_name) {
+      if (const auto result = transport::get_connect_result(socket); !result)
+        return classify_connect_error(result.error());
+      return transport::is_connected(socket) ? ProbeResult::reached : ProbeResult::closed;
     }
-    constexpr std::string_view kQuery = transport::kNameQuery;
-    if (::send(socket, kQuery.data(), kQuery.size(), MSG_NOSIGNAL) != std::ssize(kQuery))
-      return ProbeResult::failed;
+    const std::string query = probe.should_query_keys ? transport::make_key_query(probe.query_bytes)
+                                                      : std::string(transport::kNameQuery);
+    const ssize_t size = ::send(socket, query.data(), query.size(), MSG_NOSIGNAL);
+    if (size != std::ssize(query)) return size < 0 ? classify_socket_error(errno) : ProbeResult::failed;
     running.has_sent_query = true;
     running.start_time = now;
     return std::nullopt;
@@ -76,7 +101,7 @@ void AddressProber::start_probes(AddressChecker& checker, const Messenger& messe
                                 probe.kind == AddressKind::client ? "0.0.0.0" : source_ip_, *address)
                           : make_error(ErrorCode::not_found, "the session has no other IP address");
     if (!socket) {
-      checker.handle_probe_result(probe, ProbeResult::failed);
+      checker.handle_probe_result(probe, classify_connect_error(socket.error()));
       continue;
     }
     transport::set_abortive_close(socket->get());  // Leaves no socket in TIME_WAIT.
@@ -93,7 +118,7 @@ void AddressProber::run_probes(AddressChecker& checker, const Messenger& messeng
   };
   std::set<std::string_view> overdue_peers;
   for (RunningProbe& running : probes_) {
-    if (const std::optional<ProbeResult> result = advance_probe(running, now)) {
+    if (const std::optional<ProbeResult> result = advance_probe(running, messenger, now)) {
       finish_probe(running, *result);
     } else if (running.is_answer_overdue) {
       overdue_peers.insert(running.probe.peer_name);

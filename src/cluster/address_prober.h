@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,12 +18,16 @@ class AddressProber {
  public:
   // `source_ip` is that of the messenger's dials, so that the same routes and firewall rules apply. The
   // probes of client addresses take the source address of their route.
-  explicit AddressProber(std::string source_ip) : source_ip_(std::move(source_ip)) {}
+  // `revoked_keys` must outlive the prober.
+  AddressProber(std::string source_ip, const std::set<std::string>& revoked_keys)
+      : source_ip_(std::move(source_ip)), revoked_keys_(revoked_keys) {}
 
   // Reports the probes that have ended, and starts those that `checker` has scheduled.
   void run_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now);
-  // When a connect should be polled, so that its query leaves. An answer waits for the next status interval.
+  // When a connect should be polled, so that its query leaves. An answer waits for the next status
+  // interval, unless it is for a crash query.
   [[nodiscard]] TimePoint get_next_deadline() const { return poll_time_; }
+  [[nodiscard]] bool has_running_probes() const { return !probes_.empty(); }
 
  private:
   struct RunningProbe {
@@ -33,10 +38,14 @@ class AddressProber {
     bool is_answer_overdue = false;  // Although TCP has delivered the query.
   };
 
-  [[nodiscard]] std::optional<ProbeResult> advance_probe(RunningProbe& running, TimePoint now);
+  [[nodiscard]] std::optional<ProbeResult> advance_probe(RunningProbe& running, const Messenger& messenger,
+                                                         TimePoint now);
+  [[nodiscard]] std::optional<ProbeResult> receive_answer(const RunningProbe& running,
+                                                          const Messenger& messenger) const;
   void start_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now);
 
   std::string source_ip_;
+  const std::set<std::string>& revoked_keys_;
   LocalNetworks networks_;
   std::vector<RunningProbe> probes_;
   TimePoint poll_time_ = TimePoint::max();

@@ -51,6 +51,11 @@ void Agent::handle_message(const std::string& monitor_name, const Message& messa
   // A monitor ignores the close of a connection whose latest echo is old, and so would miss a crash.
   if (event.is_echo_outdated) next_status_time_ = now;
   if (event.heartbeat) observer_.set_queried_daemons(*event.heartbeat);
+  if (event.crash_queries && state_ == MemberState::up) {
+    AddressChecker& checker = get_address_checker();
+    checker.add_probes(checker.get_crash_checker().schedule_probes(*event.crash_queries, map_, config_.host,
+                                                                   host_.list_sessions(), now));
+  }
   if (event.history_error && state_ != MemberState::retired)
     end_incarnation(StateCause::history_lost, *event.history_error + ", so it can join only after a restart",
                     now);
@@ -164,7 +169,11 @@ void Agent::end_incarnation(StateCause cause, std::string_view explanation, Time
 
 // After a failure, the next status interval causes another attempt.
 void Agent::advance_incarnation(TimePoint now, bool is_for_boot) {
-  const auto incarnation = host_.advance_incarnation(map_.get_boot_floor(config_.name), is_for_boot);
+  Incarnation floor = map_.get_boot_floor(config_.name);
+  // After a forced recovery the floor is ahead of the clock, and a kept boot must not share its incarnation
+  // with a boot of a history that was given up.
+  if (map_.get_cluster_record().incarnation_floor != Incarnation{}) floor.value += config_.boot_nonce % 65535;
+  const auto incarnation = host_.advance_incarnation(floor, is_for_boot);
   is_incarnation_ended_ = !incarnation;
   if (!incarnation) {
     SEQLINK_LOG(error, "{} cannot take a new incarnation: {}", config_.name, incarnation.error().message);
@@ -257,6 +266,16 @@ void Agent::handle_peer_connection(std::string_view peer_name, TimePoint now) {
   if (observer_.handle_connection(peer_name)) schedule_urgent_status(map::kRecoveryStatusInterval, now);
 }
 
+void Agent::handle_closed_session(std::string_view peer_name, std::size_t message_bytes, TimePoint now) {
+  if (const map::MapEntry* entry = map_.find_entry(peer_name))
+    get_address_checker().get_closed_session_checker().record_close(*entry, message_bytes, now);
+}
+
+TimePoint Agent::get_urgent_status_time() const {
+  if (!observer_.get_address_checker().get_crash_checker().has_new_result()) return urgent_status_time_;
+  return std::min(urgent_status_time_, last_urgent_status_time_ + map::kRefusalStatusInterval);
+}
+
 void Agent::schedule_urgent_status(Duration min_interval, TimePoint now) {
   urgent_status_time_ = std::min(urgent_status_time_, std::max(now, last_urgent_status_time_ + min_interval));
 }
@@ -266,7 +285,7 @@ void Agent::handle_timeout(TimePoint now) {
   if (subscriber_.poll_monitor_change(now)) next_status_time_ = now;
   if (recovery_ && !recovery_->has_reached_peers && now >= recovery_->next_step_time) continue_recovery(now);
   const bool is_repeat_due = poll_refusal_repeats(now);
-  const bool is_urgent = now >= urgent_status_time_;
+  const bool is_urgent = now >= get_urgent_status_time();
   if (now >= next_status_time_) {
     follow_own_entry(now);
     next_status_time_ = get_next_periodic_time(config_.boot_nonce, now);
@@ -281,7 +300,7 @@ void Agent::handle_timeout(TimePoint now) {
 
 TimePoint Agent::get_next_deadline() const {
   const TimePoint deadline =
-      std::min({next_status_time_, urgent_status_time_, subscriber_.get_next_deadline(),
+      std::min({next_status_time_, get_urgent_status_time(), subscriber_.get_next_deadline(),
                 refusal_repeats_.empty() ? TimePoint::max() : refusal_repeats_.front().time});
   return recovery_ && !recovery_->has_reached_peers ? std::min(deadline, recovery_->next_step_time)
                                                     : deadline;
@@ -325,6 +344,7 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
     status.set_is_stalled(stall_cause_.has_value());
     status.set_stall_cause(stall_cause_.value_or(map::proto::HANDLER));
   }
+  get_address_checker().get_crash_checker().add_reports(status, now);
   status.set_is_urgent(is_urgent);
   status.set_name(config_.name);
   status.set_incarnation(config_.incarnation.value);

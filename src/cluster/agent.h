@@ -69,6 +69,8 @@ class Agent {
   void handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation, TimePoint now);
   // Needed only for the peers that get_awaited_peers names.
   void handle_peer_connection(std::string_view peer_name, TimePoint now);
+  // Either side has closed a session with unconfirmed messages, of which the largest has `message_bytes`.
+  void handle_closed_session(std::string_view peer_name, std::size_t message_bytes, TimePoint now);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
@@ -111,6 +113,7 @@ class Agent {
   [[nodiscard]] map::proto::DaemonStatus::Request get_request() const;
   [[nodiscard]] bool poll_refusal_repeats(TimePoint now);
   void schedule_urgent_status(Duration min_interval, TimePoint now);
+  [[nodiscard]] TimePoint get_urgent_status_time() const;
   void measure_health(TimePoint now);
   void send_status(bool is_urgent, TimePoint now);
 

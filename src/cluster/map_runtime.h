@@ -53,6 +53,9 @@ class MapRuntime : public virtual SubscriberHost {
   [[nodiscard]] virtual TimePoint run_timers(TimePoint now) = 0;
   // The IP addresses of the monitors, as far as they are known.
   [[nodiscard]] std::vector<Address> list_monitor_addresses() const;
+  [[nodiscard]] const std::set<std::string>& get_revoked_keys() const {
+    return directory_.get_revoked_keys();
+  }
   // Passes the entries to on_map_change.
   void queue_map_changes(const MapChanges& changes);
   // From any thread: passes the entry to on_map_change again if a state after `epoch` has been queued.

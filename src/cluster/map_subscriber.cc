@@ -42,6 +42,7 @@ Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monit
         fmt::format(R"(its cluster_id is "{:.80}", expected "{}")", body.cluster_id(), cluster_id_));
   }
   if (body.has_refusal()) return Event{.history_error = body.refusal().reason()};
+  if (body.has_crash_queries()) return Event{.crash_queries = std::move(*body.mutable_crash_queries())};
   // Another monitor may have been faster.
   if (body.has_update() && body.update().epoch() > host_.get_map().get_epoch().value) {
     auto changes = host_.apply_map_update(body.update());

@@ -38,6 +38,7 @@ class MapSubscriber {
   struct Event {
     std::optional<MapChanges> changes;
     std::optional<map::proto::Heartbeat> heartbeat;
+    std::optional<map::proto::CrashQueries> crash_queries;
     std::optional<std::string> history_error;  // The monitors have lost an epoch of this map.
     bool is_echo_outdated =
         false;  // With `heartbeat`: the echo that the monitor has expires before the next status.

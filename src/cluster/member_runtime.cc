@@ -47,7 +47,7 @@ MemberRuntime::MemberRuntime(ClusterConfig config, ClusterHandlers cluster_handl
     : MapRuntime(make_process_config(config), std::move(cluster_handlers.on_map_change)),
       config_(std::move(config)),
       cluster_handlers_(std::move(cluster_handlers)),
-      prober_(config_.messenger.listen_address.ip) {}
+      prober_(config_.messenger.listen_address.ip, get_revoked_keys()) {}
 
 MemberRuntime::~MemberRuntime() { shutdown(); }
 
@@ -136,6 +136,11 @@ Handlers MemberRuntime::wrap_application_handlers(Handlers handlers) {
           delivery.defer_confirmation();  // Resets the session, as a messenger without on_message does.
     }
   };
+  handlers.on_reset = [this, inner = std::move(handlers.on_reset)](const Session& session,
+                                                                   ResetNotice& notice) {
+    record_closed_session(session, notice);
+    if (inner) inner(session, notice);
+  };
   hide_admin_sessions(handlers.on_reset);
   hide_admin_sessions(handlers.on_writable);
   handlers.on_connection_change = [this, inner = std::move(handlers.on_connection_change)](
@@ -165,6 +170,33 @@ void MemberRuntime::handle_peer_connection(const Session& session, const Connect
     if (peer_events_.size() > 1) return;
   }
   post_protocol_task([this] { pass_peer_events(); });
+}
+
+// The agent's next status takes these, so a close does not wake it.
+void MemberRuntime::record_closed_session(const Session& session, const ResetNotice& notice) {
+  if (notice.reason != ResetReason::local_close && notice.reason != ResetReason::peer_closed &&
+      notice.reason != ResetReason::session_timeout)
+    return;
+  std::optional<std::size_t> message_bytes;
+  for (const ResetNotice::ChannelNotice& channel : notice.channels) {
+    for (const UnconfirmedMessage& unconfirmed : channel.unconfirmed) {
+      message_bytes = std::max(message_bytes.value_or(0),
+                               unconfirmed.message.payload.size() + unconfirmed.message.metadata.size());
+    }
+  }
+  if (!message_bytes) return;
+  const std::lock_guard lock(mutex_);
+  if (get_map().find_entry(session.get_peer_name()) == nullptr) return;
+  std::size_t& max_bytes = closed_sessions_[session.get_peer_name()];
+  max_bytes = std::max(max_bytes, *message_bytes);
+}
+
+void MemberRuntime::pass_closed_sessions(TimePoint now) {
+  std::unique_lock lock(mutex_);
+  const auto closed_sessions = std::exchange(closed_sessions_, {});
+  lock.unlock();
+  for (const auto& [peer_name, message_bytes] : closed_sessions)
+    agent_->handle_closed_session(peer_name, message_bytes, now);
 }
 
 void MemberRuntime::pass_peer_events() {
@@ -237,10 +269,12 @@ TimePoint MemberRuntime::run_timers(TimePoint now) {
     return std::min(agent_->get_next_deadline(), prober_.get_next_deadline());
   };
   // A map update reaches every daemon at the same moment, so it must cause none of this work.
-  if (now < get_deadline() && !advertised_ip_.empty()) return get_deadline();
+  if (now < get_deadline() && !advertised_ip_.empty() && !agent_->get_address_checker().has_probes())
+    return get_deadline();
   if (now >= next_address_check_time_ || advertised_ip_.empty()) update_address(now);
   prober_.run_probes(agent_->get_address_checker(), *messenger_, now);
   if (now >= agent_->get_next_deadline()) {
+    pass_closed_sessions(now);
     agent_->handle_timeout(now);
     awaited_peers_ = agent_->get_awaited_peers();
     prober_.run_probes(agent_->get_address_checker(), *messenger_, now);

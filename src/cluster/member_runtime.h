@@ -46,6 +46,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
 
   [[nodiscard]] Handlers wrap_application_handlers(Handlers handlers);
   void handle_peer_connection(const Session& session, const ConnectionChange& change);
+  void record_closed_session(const Session& session, const ResetNotice& notice);
   void answer_session_query(const Delivery& delivery) const;
   [[nodiscard]] std::vector<metrics::Metric> collect_metrics() const;
   [[nodiscard]] std::string describe_boot_wait() const;
@@ -55,6 +56,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   // On the protocol's thread.
   void update_address(TimePoint now);
   void pass_peer_events();
+  void pass_closed_sessions(TimePoint now);
   void warn_about_slow_boot(TimePoint now);
   template <typename Handler, typename Argument>
   void post_notice(const Handler& handler, const Argument& argument);
@@ -99,7 +101,8 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   MemberState state_ = MemberState::booting;
   bool is_shutting_down_ = false;
   std::vector<PeerEvent> peer_events_;  // While there is one, a call of pass_peer_events is posted.
-  std::string advertised_ip_;           // Empty until it is known. The protocol's thread alone writes it.
+  std::map<std::string, std::size_t> closed_sessions_;  // See Agent::handle_closed_session.
+  std::string advertised_ip_;  // Empty until it is known. The protocol's thread alone writes it.
 
   // Owned by the protocol's thread.
   std::optional<Agent> agent_;

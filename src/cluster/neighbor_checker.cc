@@ -37,7 +37,8 @@ std::vector<AddressProbe> NeighborChecker::schedule_probes(const std::vector<con
       probes.push_back({.peer_name = entry->name,
                         .address = *address,
                         .kind = kind,
-                        .is_for_neighbor = true,
+                        .purpose = ProbePurpose::neighbor,
+                        .should_query_keys = supports_key_query(*entry),
                         .host = kind == AddressKind::client ? entry->host : ""});
     }
   }
@@ -64,6 +65,8 @@ void NeighborChecker::add_reports(map::proto::DaemonStatus& status, TimePoint no
     report.set_name(key.first);
     report.set_is_client_address(key.second == AddressKind::client);
     report.set_result(target.result);
+    report.set_has_trusted_keys(target.result == NeighborReport::REACHED &&
+                                supports_key_query(*target.entry));
   }
 }
 

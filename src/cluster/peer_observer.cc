@@ -148,6 +148,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     const std::vector<SessionStatus>& sessions, TimePoint last_pause_end, TimePoint now) {
   if (selection_epoch_ != map_.get_epoch()) neighbors_ = select_neighbors(self_, map_);
   address_checker_.set_neighbors(neighbors_, now);
+  address_checker_.add_probes(address_checker_.get_closed_session_checker().schedule_probes(now));
   if (match_sessions(sessions) || selection_epoch_ != map_.get_epoch() ||
       selection_session_count_ != sessions.size())
     select_peers(sessions);
@@ -257,6 +258,7 @@ void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) 
   status.set_peer_filter(peer_filter_);
   status.set_is_discounted(now < discount_end_time_);
   address_checker_.get_neighbor_checker().add_reports(status, now);
+  address_checker_.get_closed_session_checker().add_reports(status, map_.get_settings().report_timeout);
   for (const auto& [name, peer] : peers_) {
     // The status carries the current epoch, and the flags are about the state that was measured.
     if (peer.flags == 0 ||

@@ -54,6 +54,7 @@ class PeerObserver {
                                        TimePoint now) const;
 
   [[nodiscard]] AddressChecker& get_address_checker() { return address_checker_; }
+  [[nodiscard]] const AddressChecker& get_address_checker() const { return address_checker_; }
 
  private:
   struct PeerState {

@@ -32,6 +32,7 @@ std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
   const Evaluation evaluation = collect_evidence();
   update_queries(evaluation);
   is_awaiting_refusal_ = false;
+  crash_step_time_ = Duration::max();
   std::vector<Verdict> verdicts;
   for (DaemonIndex index = 0; index < observations_.size(); ++index) {
     Observation& observation = observations_[index];
@@ -53,6 +54,7 @@ std::optional<Verdict> FailureDetector::check_up_daemon(DaemonIndex index, const
   const Duration blame_duration =
       track_condition(observation.timers.blame_time, finding.blame.has_value(), clock_);
   if (auto verdict = check_crash(index, evaluation)) return verdict;
+  if (auto verdict = check_crash_reports(index, evaluation)) return verdict;
   if (auto verdict = check_silence(index, evaluation)) return verdict;
   if (finding.blame && blame_duration >= kAttributionTime) return make_mark_down(observation, *finding.blame);
   return check_stall(observation, evaluation.graph.daemons[index], finding);
@@ -94,7 +96,8 @@ Verdict FailureDetector::make_mark_down(const Observation& observation, const Bl
 std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Evaluation& evaluation) {
   Observation& observation = observations_[index];
   const DaemonNode& daemon = evaluation.graph.daemons[index];
-  if (!observation.disconnect_time) {
+  // A process that has answered after the close did not end at it.
+  if (!observation.disconnect_time || observation.crash_evidence.has_result(proto::CrashReport::ALIVE)) {
     observation.timers.crash_time.reset();
     return std::nullopt;
   }

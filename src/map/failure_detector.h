@@ -9,7 +9,7 @@
 #include <array>
 #include <cstddef>
 #include <deque>
-#include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -40,13 +40,8 @@ struct Queries {
 
 class FailureDetector {
  public:
-  using KeyPredicate = std::function<bool(const std::string& fingerprint)>;
-
   // `map` must outlive the detector.
-  FailureDetector(
-      const DaemonMap& map, TimePoint now,
-      KeyPredicate is_key_revoked = [](const std::string&) { return false; })
-      : map_(map), is_key_revoked_(std::move(is_key_revoked)), last_call_time_(now) {}
+  FailureDetector(const DaemonMap& map, TimePoint now) : map_(map), last_call_time_(now) {}
 
   // Ignores the status of any process but the one in the map.
   void record_status(const proto::DaemonStatus& status, TimePoint now);
@@ -58,6 +53,12 @@ class FailureDetector {
   [[nodiscard]] const Queries& get_queries() const { return queries_; }
   // Likewise: whether a crash verdict lacks only a repeated report of a refusal.
   [[nodiscard]] bool is_awaiting_refusal() const { return is_awaiting_refusal_; }
+  // Whether a step toward a crash verdict is due, which must not wait for the next periodic evaluation.
+  [[nodiscard]] bool is_crash_step_due(TimePoint now) const {
+    return clock_ + (now - last_call_time_) >= crash_step_time_;
+  }
+  // Those of the evaluations since the last call. The owner passes each to its witnesses, once.
+  [[nodiscard]] proto::CrashQueries take_crash_queries() { return std::exchange(crash_queries_, {}); }
 
  private:
   static constexpr Duration kNever = -std::chrono::days(365);
@@ -77,9 +78,11 @@ class FailureDetector {
     bool is_discounted = false;
     bool is_overloaded = false;
     bool is_starved = false;
+    bool answers_crash_queries = false;
     std::optional<StallCause> stall_cause;  // Never StallCause::network.
     std::vector<Report> impaired_reports;
     std::vector<Report> good_reports;
+    std::vector<DaemonIndex> neighbors;  // Those that it has a route to.
     TimePoint expiry;  // Not a value of clock_: a report also ages during a pause of this monitor.
   };
 
@@ -107,9 +110,20 @@ class FailureDetector {
     Duration last_stall_time{};  // When it last had an impaired path.
     Duration peer_heard_time = kNever;
     Duration remote_peer_heard_time = kNever;  // By a peer on another host.
-    Duration answer_time = kNever;             // Of its name, to a neighbor.
+    Duration answer_time = kNever;             // Of its name and trusted keys, to a neighbor.
     std::array<ProbeTimes, 2> probe_times;     // Of its address, and of its client address.
     Duration unobserved_time = kNever;         // When such a peer's report could not have reached the leader.
+  };
+
+  // What witnesses have found since the close of a daemon's monitor connection.
+  struct CrashEvidence {
+    std::uint64_t query_id = 0;
+    std::optional<Duration> query_time;                         // A value of clock_.
+    std::map<DaemonIndex, proto::CrashReport::Result> results;  // By witness.
+
+    [[nodiscard]] bool has_result(proto::CrashReport::Result result) const {
+      return std::ranges::any_of(results, [&](const auto& item) { return item.second == result; });
+    }
   };
 
   struct Observation {
@@ -125,8 +139,8 @@ class FailureDetector {
     Duration report_start_time{};             // Of the first such status after the daemon was unheard.
     std::optional<Duration> disconnect_time;  // See DaemonStatus.is_disconnected.
     Duration other_process_time =
-        kNever;  // Of the last status of another process with this name and address.
-    std::vector<std::string> key_fingerprints;  // Of the last status.
+        kNever;                    // Of the last status of another process with this name and address.
+    CrashEvidence crash_evidence;  // With disconnect_time.
     StateTimers timers;
   };
 
@@ -145,19 +159,26 @@ class FailureDetector {
   void follow_map();
   void update_observation(const MapEntry& entry);
   void read_reports(const proto::DaemonStatus& message, DaemonIndex sender_index);
-  void read_neighbor_reports(const proto::DaemonStatus& message);
+  void read_neighbor_reports(const proto::DaemonStatus& message, Status& status);
   [[nodiscard]] bool is_unheard(const Observation& observation) const;
   // Also true if only late statuses arrive, as when the monitors' packets do not reach the daemon.
   [[nodiscard]] bool lacks_reports(const Observation& observation) const;
   // A daemon without peers has no witness but its closed connection.
   [[nodiscard]] static bool has_exited_without_peers(const Observation& observation);
   // When a neighbor last had an answer that counts as contact.
-  [[nodiscard]] Duration get_answer_time(const Observation& observation, const DaemonNode& daemon) const;
+  [[nodiscard]] static Duration get_answer_time(const Observation& observation, const DaemonNode& daemon);
   [[nodiscard]] bool has_current_status(const Observation& observation) const;
   [[nodiscard]] Evaluation collect_evidence();
   void add_daemons(Evaluation& evaluation);
   void mark_overloaded_daemons(PathGraph& graph, bool Status::* reported_flag, bool DaemonNode::* flag) const;
   void add_reports(PathGraph& graph) const;
+
+  // crash_queries.cc
+  void read_crash_reports(const proto::DaemonStatus& message, DaemonIndex sender_index);
+  [[nodiscard]] std::optional<Verdict> check_crash_reports(DaemonIndex index, const Evaluation& evaluation);
+  void start_crash_query(DaemonIndex index, const PathGraph& graph);
+  // Returns whether clock_ has reached `time`. Otherwise an evaluation is due then.
+  [[nodiscard]] bool await_crash_step(Duration time);
 
   // failure_detector.cc
   [[nodiscard]] std::optional<Verdict> check_up_daemon(DaemonIndex index, const Evaluation& evaluation);
@@ -172,7 +193,6 @@ class FailureDetector {
   [[nodiscard]] Verdict make_mark_down(const Observation& observation, const Blame& blame) const;
 
   const DaemonMap& map_;
-  KeyPredicate is_key_revoked_;
   TimePoint last_call_time_;
   Duration clock_{};
   Duration isolation_time_ = kNever;      // When the leader last heard fewer than half of the daemons.
@@ -185,6 +205,8 @@ class FailureDetector {
   FaultLocator locator_;
   Queries queries_;
   bool is_awaiting_refusal_ = false;
+  Duration crash_step_time_ = Duration::max();
+  proto::CrashQueries crash_queries_;
 };
 
 }  // namespace seqlink::map

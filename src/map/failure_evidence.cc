@@ -109,15 +109,9 @@ bool FailureDetector::has_exited_without_peers(const Observation& observation) {
   return observation.disconnect_time && observation.status && !observation.status->has_peers;
 }
 
-// An answer needs no certificate, so it does not show that a session can work. A peer's report of silence
-// outweighs it.
-Duration FailureDetector::get_answer_time(const Observation& observation, const DaemonNode& daemon) const {
-  // A leader without any status from the daemon does not know its keys, which may be revoked.
-  const bool is_unverified = !observation.status && clock_ - observation.timers.status_time >=
-                                                        map_.get_settings().isolated_leader_timeout;
-  const bool is_refuted = is_unverified || (daemon.incoming_flags & kSilent) != 0 ||
-                          std::ranges::any_of(observation.key_fingerprints, is_key_revoked_);
-  return is_refuted ? kNever : observation.timers.answer_time;
+// An answer does not prove that a session can work, so a peer's report of silence outweighs it.
+Duration FailureDetector::get_answer_time(const Observation& observation, const DaemonNode& daemon) {
+  return (daemon.incoming_flags & kSilent) != 0 ? kNever : observation.timers.answer_time;
 }
 
 bool FailureDetector::has_current_status(const Observation& observation) const {
@@ -140,7 +134,12 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
   // The daemon has changed its monitor, and the previous one passed this on late.
   if (observation.status && status.sequence() < observation.status->sequence) return;
   if (status.is_disconnected()) {
-    observation.disconnect_time = observation.disconnect_time.value_or(clock_);
+    // An answer has refuted only the earlier close.
+    if (observation.disconnect_time && !observation.crash_evidence.has_result(proto::CrashReport::ALIVE))
+      return;
+    observation.disconnect_time = clock_;
+    observation.crash_evidence = {.query_id = status.boot_nonce() +
+                                              static_cast<std::uint64_t>(now.time_since_epoch().count())};
     return;
   }
   const MapEpoch map_epoch{status.map_epoch()};
@@ -158,13 +157,14 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
       .is_discounted = status.is_discounted(),
       .is_overloaded = status.is_overloaded(),
       .is_starved = status.is_overloaded() && !status.is_on_time(),
+      .answers_crash_queries = status.has_peer_host_count(),
       .impaired_reports = std::move(previous.impaired_reports),
       .good_reports = std::move(previous.good_reports),
+      .neighbors = std::move(previous.neighbors),
       .expiry = now + kReportLifetime};
   read_reports(status, index);
-  read_neighbor_reports(status);
-  if (!std::ranges::equal(observation.key_fingerprints, status.key_fingerprints()))
-    observation.key_fingerprints.assign(status.key_fingerprints().begin(), status.key_fingerprints().end());
+  read_neighbor_reports(status, *observation.status);
+  read_crash_reports(status, index);
   if (status.is_stalled() && status.stall_cause() != proto::NETWORK)
     observation.status->stall_cause = static_cast<StallCause>(status.stall_cause());
   observation.disconnect_time.reset();
@@ -197,17 +197,20 @@ void FailureDetector::read_reports(const proto::DaemonStatus& message, DaemonInd
   }
 }
 
-void FailureDetector::read_neighbor_reports(const proto::DaemonStatus& message) {
+void FailureDetector::read_neighbor_reports(const proto::DaemonStatus& message, Status& status) {
+  status.neighbors.clear();
   for (const proto::NeighborReport& report : message.neighbor_reports()) {
     const auto index = peer_keys_.find_index(get_peer_key(report.name()));
     if (!index) continue;
+    if (!report.is_client_address()) status.neighbors.push_back(*index);
     Observation& neighbor = observations_[*index];
     StateTimers& timers = neighbor.timers;
     ProbeTimes& times = timers.probe_times.at(report.is_client_address() ? 1 : 0);
     if (report.result() == proto::NeighborReport::REACHED) {
       times.success_time = clock_;
-      // An answer has only a name, so it may be that of a process that is retired, or cannot boot.
-      if (clock_ - neighbor.other_process_time >= map_.get_settings().status_timeout)
+      // An answer has no incarnation, so it may be that of a process that is retired, or cannot boot.
+      if (report.has_trusted_keys() &&
+          clock_ - neighbor.other_process_time >= map_.get_settings().status_timeout)
         timers.answer_time = clock_;
     }
     if (message.is_late() || MapEpoch{message.map_epoch()} < std::max(timers.epoch, neighbor.address_epoch))

@@ -47,7 +47,7 @@ MapLeader::MapLeader(const MapStore& store, MapHost& host, TimePoint now)
     : store_(store),
       map_(store.get_map()),
       host_(host),
-      detector_(map_, now, [&host](const std::string& key) { return host.is_key_revoked(key); }),
+      detector_(map_, now),
       last_evaluation_time_(now - kEvaluationInterval),
       next_proposal_time_(now),
       epoch_budget_time_(now) {}
@@ -76,7 +76,8 @@ bool MapLeader::handle_tick(TimePoint now) {
   const Duration urgent_interval = kUrgentEvaluationIntervalPerDaemon * std::ssize(map_.get_entries());
   const Duration elapsed = now - last_evaluation_time_;
   const bool is_evaluation_due =
-      elapsed >= kEvaluationInterval || (has_urgent_status_ && elapsed >= urgent_interval);
+      elapsed >= kEvaluationInterval ||
+      ((has_urgent_status_ || detector_.is_crash_step_due(now)) && elapsed >= urgent_interval);
   if (is_evaluation_due) {
     last_evaluation_time_ = now;
     has_urgent_status_ = false;

@@ -45,6 +45,7 @@ class MapLeader {
   void fail_admin_requests();
 
   [[nodiscard]] const Queries& get_queries() const { return detector_.get_queries(); }
+  [[nodiscard]] proto::CrashQueries take_crash_queries() { return detector_.take_crash_queries(); }
 
  private:
   struct AdminCall {

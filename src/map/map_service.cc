@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <unordered_map>
 #include <utility>
@@ -82,6 +83,7 @@ class MapService::State {
     if (leader_) leader_->fail_admin_requests();
     leader_.reset();
     if (leader_name_ == monitor_name_) leader_.emplace(store_, host_, now);
+    follower_names_.clear();
     unforwarded_statuses_.clear();
     next_forward_time_ = now;
     leader_contact_time_ = now;
@@ -225,7 +227,10 @@ class MapService::State {
         drop_late_reports(status, body->batch().echoed_time_ms(), now);
         leader_->handle_status(status, now);
       }
+      follower_names_.insert(peer_name);
       host_.send_map_message(peer_name, get_heartbeat({}, now));
+    } else if (body->has_crash_queries() && peer_name == leader_name_) {
+      send_to_witnesses(body->crash_queries());
     } else if (body->has_heartbeat() && peer_name == leader_name_) {
       // The comparison is with the previous heartbeat, because the leader applies each epoch first.
       // The map is applied before the store's write, and the revocations after it, so they can lag alone.
@@ -241,6 +246,33 @@ class MapService::State {
            std::min<std::size_t>(body->heartbeat().unheard_count(), static_cast<std::size_t>(names.size()))});
     }
     return {};
+  }
+
+  [[nodiscard]] Message encode_crash_queries(proto::CrashQueries queries) const {
+    proto::MapMessage body;
+    body.set_cluster_id(cluster_id_);
+    *body.mutable_crash_queries() = std::move(queries);
+    return encode_map_message(std::move(body));
+  }
+
+  // A lost query is not repeated: the slower rules for silence then decide.
+  void send_crash_queries(const proto::CrashQueries& queries) {
+    if (queries.queries().empty()) return;
+    const Message message = encode_crash_queries(queries);
+    for (const std::string& name : follower_names_) host_.send_map_message(name, message);
+    send_to_witnesses(queries);
+  }
+
+  void send_to_witnesses(const proto::CrashQueries& queries) {
+    std::map<std::string_view, proto::CrashQueries> queries_by_witness;
+    for (const proto::CrashQuery& query : queries.queries()) {
+      for (const std::string& witness : query.witnesses()) *queries_by_witness[witness].add_queries() = query;
+    }
+    for (const auto& [peer_name, session] : daemon_sessions_) {
+      const auto found = queries_by_witness.find(get_certificate_name(peer_name));
+      if (found != queries_by_witness.end())
+        host_.send_map_message(peer_name, encode_crash_queries(found->second));
+    }
   }
 
   void forward_statuses(TimePoint now) {
@@ -263,6 +295,7 @@ class MapService::State {
   std::string leader_name_;
   std::uint64_t term_ = 0;
   std::optional<MapLeader> leader_;
+  std::set<std::string> follower_names_;  // Those that have forwarded statuses in this term.
 
   std::map<std::string, proto::DaemonStatus> unforwarded_statuses_;
   TimePoint next_forward_time_;
@@ -359,7 +392,10 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
 void MapService::handle_tick(TimePoint now) {
   State& state = *state_;
   if (state.leader_) {
-    if (state.leader_->handle_tick(now)) state.set_queries(state.leader_->get_queries());
+    if (state.leader_->handle_tick(now)) {
+      state.set_queries(state.leader_->get_queries());
+      state.send_crash_queries(state.leader_->take_crash_queries());
+    }
   } else if (!state.leader_name_.empty() && now >= state.next_forward_time_) {
     state.forward_statuses(now);
   }

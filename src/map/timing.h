@@ -57,6 +57,10 @@ inline constexpr Duration kCrashConfirmationTime = std::chrono::milliseconds(750
 // That time proves nothing if the leader was cut off during it. So each witness must also report its refusal
 // in a status that arrives at least this long after the close.
 inline constexpr Duration kMinRepeatedRefusalDelay = std::chrono::milliseconds(500);
+// Without a verdict or a status this long after the close, the leader asks witnesses to probe the daemon. It
+// decides no earlier than kCrashReportTime after that, so that one answer can refute every refusal.
+inline constexpr Duration kCrashQueryDelay = std::chrono::milliseconds(400);
+inline constexpr Duration kCrashReportTime = kCrashConfirmationTime - kCrashQueryDelay;
 // A daemon becomes stalled, and ceases to be, once its paths have been bad or good for this long.
 inline constexpr Duration kStallHysteresis = std::chrono::milliseconds(2500);
 // A daemon that shares its CPUs with overloaded ones is not down for silence until its last status is this

@@ -46,7 +46,13 @@ Result<ConnectionSetup::State> ConnectionSetup::receive_input(bool is_joined) {
   has_received_input_ = true;
   input_.insert(input_.end(), buffer.begin(), buffer.begin() + size);
   if (tls_) return State::needs_tls_step;
-  if (std::ranges::equal(input_, std::as_bytes(std::span(kNameQuery)))) return answer_name_query(is_joined);
+  const std::string_view text(reinterpret_cast<const char*>(input_.data()), input_.size());
+  if (text == kNameQuery) return answer_name_query(is_joined, {});
+  if (text.starts_with(kKeyQueryPrefix) && text.size() <= kMaxKeyQueryBytes) {
+    if (!text.ends_with('\n')) return State::needs_input;
+    return answer_name_query(is_joined,
+                             encode_key_lines(authenticator_->get_tls_context()->get_verified_chain()));
+  }
   // No TLS record starts with the first byte of a request.
   if (input_.front() != static_cast<std::byte>(ResumeRequest::kMagic.front()))
     return is_partial_tls_record(input_) ? State::needs_input : State::needs_tls_step;
@@ -62,8 +68,9 @@ std::string ConnectionSetup::find_claimed_name() const {
   return std::string(entry.substr(std::min(entry.size(), kServerMarker.size())));
 }
 
-Result<ConnectionSetup::State> ConnectionSetup::answer_name_query(bool is_joined) {
-  const std::string answer = make_name_answer(authenticator_->get_name(), is_joined);
+Result<ConnectionSetup::State> ConnectionSetup::answer_name_query(bool is_joined,
+                                                                  std::string_view key_lines) {
+  const std::string answer = make_name_answer(authenticator_->get_name(), is_joined).append(key_lines);
   // The answer shares a packet with the close.
   return send_flight(std::as_bytes(std::span(answer)), MSG_MORE).map([] { return State::answered; });
 }

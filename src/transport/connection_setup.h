@@ -24,7 +24,7 @@ class ConnectionSetup {
     needs_tls_step,  // Call run_tls_step.
     needs_refusal,   // The dialer's secret is unknown. Call refuse_secret.
     established,     // Call take_connection.
-    answered,        // The input was kNameQuery. Close the socket.
+    answered,        // The input was a name or key query. Close the socket.
   };
 
   // A dialer passes the name that it expects; an acceptor passes an empty name.
@@ -53,7 +53,7 @@ class ConnectionSetup {
   [[nodiscard]] bool is_resumed() const { return is_resumed_; }
 
  private:
-  [[nodiscard]] Result<State> answer_name_query(bool is_joined);
+  [[nodiscard]] Result<State> answer_name_query(bool is_joined, std::string_view key_lines);
   [[nodiscard]] Result<State> accept_request();
   [[nodiscard]] Result<State> accept_connection(Authenticator::Authentication authentication,
                                                 wire::Bytes input);

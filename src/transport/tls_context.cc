@@ -58,7 +58,7 @@ Result<void> check_key_type(const EVP_PKEY* key) {
       curve.empty() ? type : curve, EVP_PKEY_get_bits(key)));
 }
 
-Result<void> verify_own_chain(SSL_CTX* context, int purpose) {
+Result<std::vector<CertificateInfo>> verify_own_chain(SSL_CTX* context, int purpose) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
   const OpenSslPointer<X509_STORE_CTX> verifier(X509_STORE_CTX_new_ex(get_tls_library_context(), nullptr));
@@ -69,7 +69,13 @@ Result<void> verify_own_chain(SSL_CTX* context, int purpose) {
   X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_NO_CHECK_TIME);
   X509_STORE_CTX_set_purpose(verifier.get(), purpose);
   X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(verifier.get()), kSecurityLevel);
-  if (X509_verify_cert(verifier.get()) == 1) return {};
+  if (X509_verify_cert(verifier.get()) == 1) {
+    const STACK_OF(X509)* certificates = X509_STORE_CTX_get0_chain(verifier.get());
+    std::vector<CertificateInfo> chain(static_cast<std::size_t>(sk_X509_num(certificates)));
+    for (int index = 0; CertificateInfo & certificate : chain)
+      certificate = describe_certificate(sk_X509_value(certificates, index++));
+    return chain;
+  }
 
   const int error = X509_STORE_CTX_get_error(verifier.get());
   const std::string name = describe_certificate(X509_STORE_CTX_get_current_cert(verifier.get())).name;
@@ -143,9 +149,11 @@ Result<void> TlsContext::load_certificates(std::string_view name, const Credenti
           fmt::format("certificate \"{}\": {}", own_chain_[index].name, take_openssl_error()));
     }
   }
-  SEQLINK_RETURN_IF_ERROR(verify_own_chain(context_.get(), X509_PURPOSE_SSL_CLIENT));
-  if (is_client) return {};
-  return verify_own_chain(context_.get(), X509_PURPOSE_SSL_SERVER);
+  auto verified_chain = verify_own_chain(context_.get(), X509_PURPOSE_SSL_CLIENT);
+  SEQLINK_RETURN_IF_ERROR(verified_chain);
+  verified_chain_ = std::move(*verified_chain);
+  if (!is_client) SEQLINK_RETURN_IF_ERROR(verify_own_chain(context_.get(), X509_PURPOSE_SSL_SERVER));
+  return {};
 }
 
 bool TlsContext::is_offered_protocol(std::string_view name) const {

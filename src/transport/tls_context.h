@@ -33,6 +33,8 @@ class TlsContext {
   // The process's certificate, then its intermediates.
   [[nodiscard]] const std::vector<CertificateInfo>& get_own_chain() const { return own_chain_; }
   [[nodiscard]] const std::vector<CertificateInfo>& get_authorities() const { return authorities_; }
+  // From the process's certificate to the authority that it rests on.
+  [[nodiscard]] const std::vector<CertificateInfo>& get_verified_chain() const { return verified_chain_; }
 
  private:
   static int select_protocol(SSL* ssl, const unsigned char** selected, unsigned char* selected_size,
@@ -44,6 +46,7 @@ class TlsContext {
   std::string protocols_;  // The ALPN list, most preferred first.
   std::vector<CertificateInfo> own_chain_;
   std::vector<CertificateInfo> authorities_;
+  std::vector<CertificateInfo> verified_chain_;
 };
 
 }  // namespace seqlink::transport

@@ -123,7 +123,7 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
     session.is_connected = false;
     agent_.handle_connection_change(monitor.name, false, get_local_time());
   }
-  const bool can_exchange = is_reachable && monitor.is_running();
+  const bool can_exchange = is_reachable && monitor.is_running() && !slot_.is_certificate_refused;
   if (!session.is_connected && now >= session.next_dial_time) {
     session.next_dial_time = now + environment_.draw_duration(kStep, kMaxDialBackoff);
     if (!can_exchange) return;

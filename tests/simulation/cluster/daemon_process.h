@@ -36,6 +36,7 @@ struct DaemonSlot {
   Duration status_delay{};               // Of its messages to the monitors.
   bool is_wrong_address_in_use = false;  // Another name answers there, and dials do not time out.
   bool has_port_proxy = false;           // It accepts and closes each dial while no process listens.
+  bool is_certificate_refused = false;   // By the monitors and by the probes of its keys.
   // Each counts overlapping faults.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
   int mute_listener_count = 0;  // Its listeners accept, and never answer.
@@ -145,6 +146,7 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] bool can_reach_address(std::size_t peer_index) const;
   [[nodiscard]] bool can_reach_host(std::size_t peer_index) const;
   [[nodiscard]] bool has_listener(std::size_t peer_index, std::uint16_t port) const;
+  [[nodiscard]] bool has_power(std::size_t peer_index) const;
   void dial_peer(std::size_t peer_index);
   void accept_connection(DaemonProcess& remote);
   void reset_session(std::size_t peer_index);

@@ -86,10 +86,26 @@ ProbeResult DaemonProcess::run_probe(const AddressProbe& probe) const {
   const bool can_connect = probe.kind == AddressKind::source
                                ? can_reach_host(peer_index)
                                : can_open_connection(peer_index, is_client_address);
+  if (probe.query_bytes > 0 && environment_.has_fault(PathFault::large_packets, slot_.machine, slot.machine))
+    return ProbeResult::failed;
   if (can_connect && slot.mute_listener_count > 0) return ProbeResult::no_answer;
-  if (can_connect && std::ranges::any_of(slot.processes, is_answering)) return ProbeResult::reached;
-  return probe.kind == AddressKind::peer && has_other_name_at_address(peer_index) ? ProbeResult::other_name
-                                                                                  : ProbeResult::failed;
+  if (can_connect && std::ranges::any_of(slot.processes, is_answering))
+    return probe.should_query_keys && slot.is_certificate_refused ? ProbeResult::untrusted
+                                                                  : ProbeResult::reached;
+  if (probe.kind != AddressKind::peer) return ProbeResult::failed;
+  if (has_other_name_at_address(peer_index)) return ProbeResult::other_name;
+  // The failures of the other probes take a timeout here, which is their worst case.
+  if (probe.purpose != ProbePurpose::crash) return ProbeResult::failed;
+  if (environment_.has_fault(PathFault::rejected_dials, slot_.machine, slot.machine))
+    return ProbeResult::refused;
+  if (!can_connect || !has_power(peer_index) || has_listener(peer_index, probe.address.port))
+    return ProbeResult::failed;
+  return slot.has_port_proxy ? ProbeResult::closed : ProbeResult::refused;
+}
+
+bool DaemonProcess::has_power(std::size_t peer_index) const {
+  const auto& processes = slots_[peer_index].processes;
+  return !processes.empty() && (processes.back()->is_alive_ || processes.back()->has_closed_sockets_);
 }
 
 bool DaemonProcess::has_other_name_at_address(std::size_t peer_index) const {
@@ -102,7 +118,7 @@ void DaemonProcess::run_probes() {
   AddressChecker& checker = agent_.get_address_checker();
   for (const AddressProbe& probe : checker.take_probes()) {
     const ProbeResult result = run_probe(probe);
-    if (probe.is_for_neighbor && probe.kind == AddressKind::client) {
+    if (probe.purpose == ProbePurpose::neighbor && probe.kind == AddressKind::client) {
       neighbor_client_hosts_[slots_[parse_name_index(probe.peer_name)].host] |=
           result == ProbeResult::reached;
     } else if (result == ProbeResult::reached) {
@@ -110,7 +126,8 @@ void DaemonProcess::run_probes() {
     }
     Duration delay =
         result == ProbeResult::failed || result == ProbeResult::no_answer ? kProbeTimeout : kStep;
-    if (result == ProbeResult::no_answer && !probe.is_for_neighbor) delay = kAnswerTimeout;
+    if (result == ProbeResult::no_answer && probe.purpose == ProbePurpose::observed_peer)
+      delay = kAnswerTimeout;
     probe_results_.emplace(running_time_ + delay, std::pair(probe, result));
   }
   std::erase_if(probe_results_, [&](const auto& item) {
@@ -118,7 +135,8 @@ void DaemonProcess::run_probes() {
     // A listener that recovers answers the queries that have waited.
     const bool has_recovered = result == ProbeResult::no_answer && run_probe(probe) == ProbeResult::reached;
     if (!has_recovered && item.first > running_time_) return false;
-    if (result == ProbeResult::no_answer && !probe.is_for_neighbor) result = ProbeResult::failed;
+    if (result == ProbeResult::no_answer && probe.purpose == ProbePurpose::observed_peer)
+      result = ProbeResult::failed;
     checker.handle_probe_result(probe, has_recovered ? ProbeResult::reached : result);
     return true;
   });
@@ -176,13 +194,11 @@ void DaemonProcess::dial_peer(std::size_t peer_index) {
   if (!is_joined_) return;
   Peer& peer = peers_[peer_index];
   const DaemonSlot& slot = slots_[peer_index];
-  const bool has_power = !slot.processes.empty() &&
-                         (slot.processes.back()->is_alive_ || slot.processes.back()->has_closed_sockets_);
   peer.has_met_other_name = has_other_name_at_address(peer_index);
   const bool is_refused = peer.remote == nullptr &&
                           (peer.has_met_other_name ||
                            environment_.has_fault(PathFault::rejected_dials, slot_.machine, slot.machine) ||
-                           (can_reach_address(peer_index) && has_power && !slot.has_port_proxy &&
+                           (can_reach_address(peer_index) && has_power(peer_index) && !slot.has_port_proxy &&
                             !has_listener(peer_index, peer.port)));
   if (!std::exchange(peer.is_dial_refused, is_refused) && is_refused)
     agent_.handle_refused_dial(slot.name, peer.incarnation, get_local_time());
@@ -250,6 +266,7 @@ void DaemonProcess::close_or_reopen_session(std::size_t peer_index) {
     peer.closed_wait = wait + slot_.reopen_delay;
     peer.last_reset_reason = ResetReason::local_close;
     peer.reopen_time = environment_.get_time() + slot_.reopen_delay;
+    agent_.handle_closed_session(slots_[peer_index].name, kMessageBytes, get_local_time());
   }
   if (environment_.get_time() >= peer.reopen_time) open_session(peer_index);
 }

@@ -1,6 +1,4 @@
 // Faults under which reports or sessions are missing, which is no evidence for or against a daemon.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster/scenario_fixture.h"
 
 namespace seqlink::cluster::simulation {
@@ -199,39 +197,66 @@ TEST_P(ClusterScenarioTest, PauseLongAfterTheCloseOfItsMonitorConnectionRetiresN
   EXPECT_FALSE(wait_until_state(0, DaemonState::retired, 1min));
 }
 
-class ClusterKnownIssueTest : public ClusterScenarioTest {
- protected:
-  void expect_prompt_mark_down_after_crash() {
-    world->kill_daemon(0);
-    EXPECT_TRUE(wait_until_state(0, DaemonState::down, 100ms + 1s)) << "a crashed daemon is up after 1 s";
+TEST_P(ClusterScenarioTest, CrashBehindAPortProxyOrWithoutPeersIsDetectedWithinASecond) {
+  for (const std::size_t host_count : {1, 2, 8}) {
+    for (const std::size_t peer_percent : {0, 100}) {
+      for (const bool has_port_proxy : {false, true}) {
+        start_cluster({.host_count = host_count, .peer_percent = peer_percent});
+        world->get_slot(0).has_port_proxy = has_port_proxy;
+        world->kill_daemon(0);
+        EXPECT_TRUE(wait_until_state(0, DaemonState::down, 1s))
+            << host_count << " hosts, " << peer_percent << "% peers, has_port_proxy " << has_port_proxy;
+        ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+      }
+    }
   }
-};
-
-TEST_P(ClusterKnownIssueTest, CrashBehindAPortProxyIsDetectedWithinASecond) {
-  start_cluster();
-  world->get_slot(0).has_port_proxy = true;
-  EXPECT_NONFATAL_FAILURE(expect_prompt_mark_down_after_crash(), "a crashed daemon is up after 1 s");
 }
 
-TEST_P(ClusterKnownIssueTest, CrashOfADaemonWithoutPeersIsDetectedWithinASecond) {
-  start_cluster({.peer_percent = 0});
-  EXPECT_NONFATAL_FAILURE(expect_prompt_mark_down_after_crash(), "a crashed daemon is up after 1 s");
+TEST_P(ClusterScenarioTest, CrashOfMostDaemonsWithoutPeersIsDetectedWithinASecond) {
+  start_cluster({.host_count = 8, .peer_percent = 0});
+  for (const std::size_t index : make_indexes(18)) world->kill_daemon(index);
+  EXPECT_TRUE(world->run_until([&] { return list_down_daemons() == make_indexes(18); }, 1s));
 }
 
-TEST_P(ClusterKnownIssueTest, CutShowsAlthoughEachSessionEndsWithinATenthOfASecond) {
-  start_cluster({.daemons_per_host = 1});
-  for (const std::size_t index : {0, 1}) {
-    world->get_slot(index).close_timeout = 100ms;
-    world->get_slot(index).reopen_delay = 2900ms;
+TEST_P(ClusterScenarioTest, OneAnswerRefutesTheRefusalsAfterAClosedMonitorConnection) {
+  for (const std::size_t peer_percent : {0, 100}) {
+    start_cluster({.daemons_per_host = 1, .peer_percent = peer_percent});
+    for (const std::size_t host : {1, 2}) world->reject_host_dials(host, 20s);
+    world->add_host_fault({0, PathFault::dropped_dials, Direction::outgoing, {1, 2}}, 20s);
+    world->get_process(0).abort_monitor_connections();
+    world->cut_host(0, Scope::monitors, 20s);
+    world->run_for(20s);
+    EXPECT_EQ(world->count_changes(StateCause::crash), 0) << peer_percent << "% peers";
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
   }
-  world->cut_hosts_apart(0, 1, 1min);
-  world->run_for(30s);
-  const std::optional<std::string> violation = world->get_environment().get_violation();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "has waited for 15 s, and both are healthy");
-  create_world();  // TearDown requires a World without a violation.
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ClusterKnownIssueTest, testing::Values(1));
+TEST_P(ClusterScenarioTest, CutShowsHoweverSoonTheApplicationClosesEachSession) {
+  for (const PathFault kind : {PathFault::all_packets, PathFault::large_packets}) {
+    for (const Duration reopen_delay : {900ms, 2900ms, 20'000ms}) {
+      start_cluster({.daemons_per_host = 1});
+      world->add_host_fault({.kind = kind, .other_hosts = {1}}, 1min);
+      for (const std::size_t index : {0, 1}) {
+        world->get_slot(index).close_timeout = 100ms;
+        world->get_slot(index).reopen_delay = reopen_delay;
+      }
+      world->run_for(13s);
+      EXPECT_FALSE(world->run_until([&] { return world->is_healthy(); }, 47s)) << reopen_delay / 1ms << " ms";
+      EXPECT_EQ(count_mark_downs(), 0);
+      for (const std::size_t index : {0, 1}) world->get_slot(index).close_timeout = Duration::max();
+      EXPECT_TRUE(world->run_until([&] { return world->is_healthy(); }, kLivenessBound));
+      ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+    }
+  }
+}
+
+TEST_P(ClusterScenarioTest, DaemonWithoutPeersWhoseCertificateIsRefusedIsRetiredByANewLeader) {
+  start_cluster({.monitor_count = 1, .daemons_per_host = 1, .peer_percent = 0});
+  world->refuse_certificate(0);
+  world->restart_monitor(0, 1s);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down, 2s + kLivenessBound));
+  EXPECT_TRUE(wait_until_state(0, DaemonState::retired, 61s));
+}
 
 }  // namespace
 }  // namespace seqlink::cluster::simulation

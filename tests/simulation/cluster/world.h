@@ -73,6 +73,8 @@ class World {
   void make_address_wrong(std::size_t index, Duration duration);
   // Closes its connections with peers and monitors. By itself, this justifies no mark-down.
   void abort_connections(std::size_t index);
+  // Permanently, as after a revocation or an expiry. Precondition: the daemon has no peers.
+  void refuse_certificate(std::size_t index);
   void fill_disk(std::size_t index, Duration duration);
   void restart_monitor(Machine index, Duration downtime, bool is_wiped = false);
   void pause_monitor(Machine index, Duration duration);

@@ -156,6 +156,12 @@ void World::abort_connections(std::size_t index) {
       std::max({records_[index].hidden_time, environment_.get_time(), monitor_fault_end_time_});
 }
 
+void World::refuse_certificate(std::size_t index) {
+  record_daemon_fault(index, 24h);
+  slots_[index].is_certificate_refused = true;
+  get_process(index).abort_monitor_connections();
+}
+
 void World::fill_disk(std::size_t index, Duration duration) {
   increment_for(slots_[index].full_disk_count, duration);
 }

@@ -58,7 +58,8 @@ class AddressProberTest : public testing::Test {
   std::deque<map::MapEntry> entries_;
   std::vector<FileDescriptor> sockets_;
   AddressChecker checker_;
-  AddressProber prober_{"0.0.0.0"};
+  const std::set<std::string> revoked_keys_;
+  AddressProber prober_{"0.0.0.0", revoked_keys_};
 };
 
 TEST_F(AddressProberTest, OneUnansweredQueryFailsAtTheProbeTimeout) {

@@ -3,7 +3,6 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "map/timing.h"
 
@@ -50,8 +49,7 @@ class FailureDetectorTest : public testing::Test {
   TimePoint now{1h};
   DaemonMap daemon_map;
   std::vector<proto::DaemonStatus> statuses;
-  std::string revoked_key;
-  FailureDetector detector{daemon_map, now, [this](const std::string& key) { return key == revoked_key; }};
+  FailureDetector detector{daemon_map, now};
 };
 
 TEST_F(FailureDetectorTest, LastingAddressReportsDoNotDisplaceTheQueryOfAnUnheardDaemon) {
@@ -72,12 +70,12 @@ class NeighborAnswerTest : public FailureDetectorTest {
   // The last daemon sends no more statuses, and answers a neighbor.
   void SetUp() override {
     add_daemons(4);
-    statuses.back().add_key_fingerprints("key");
     run_for(1s);
     statuses.pop_back();
     proto::NeighborReport& report = *statuses[0].add_neighbor_reports();
     report.set_name(make_name(3));
     report.set_result(proto::NeighborReport::REACHED);
+    report.set_has_trusted_keys(true);
     ASSERT_THAT(run_for(20s), testing::IsEmpty());
   }
 
@@ -87,29 +85,15 @@ class NeighborAnswerTest : public FailureDetectorTest {
   }
 };
 
-TEST_F(NeighborAnswerTest, RevokedCertificateOutweighsIt) {
-  revoked_key = "key";
+TEST_F(NeighborAnswerTest, AnswerWithoutTrustedKeysIsNoContact) {
+  statuses[0].mutable_neighbor_reports(0)->set_has_trusted_keys(false);
+  run_for(kHeardLifetime - kEvaluationInterval);
   expect_mark_down();
 }
 
 TEST_F(NeighborAnswerTest, ReportOfSilenceOutweighsIt) {
   add_path_report(statuses[1], make_name(3), kSilent);
   expect_mark_down();
-}
-
-using DetectorKnownIssueTest = FailureDetectorTest;
-
-// The revoked daemon's last status went to the previous leader.
-TEST_F(DetectorKnownIssueTest, NewLeaderMarksARevokedDaemonThatAnswersItsNeighborsDownInTime) {
-  add_daemons(4);
-  statuses.pop_back();
-  revoked_key = "key";
-  proto::NeighborReport& report = *statuses[0].add_neighbor_reports();
-  report.set_name(make_name(3));
-  report.set_result(proto::NeighborReport::REACHED);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_for(10s).size(), 1) << "a revoked daemon is up",
-                          "a revoked daemon is up");
-  EXPECT_EQ(run_for(daemon_map.get_settings().isolated_leader_timeout).size(), 1);
 }
 
 // A second fault silences the peer, which makes its failed probe meaningless.

@@ -1,0 +1,30 @@
+// Sessions that the application closes before any of their timeouts.
+#include "integration/cluster/member_fixture.h"
+
+namespace seqlink::test {
+namespace {
+
+using ClosedSessionTest = ClusterMemberTest;
+
+// The daemons share a host, so no neighbor probes their addresses.
+TEST_F(ClosedSessionTest, OneUnconfirmedMessageShowsABadPathAndNoGoodOne) {
+  start_cluster({.monitor_count = 1, .daemon_count = 3, .daemons_per_host = 3});
+  for (std::size_t index = 0; index < 3; ++index) {
+    ClusterConfig config = load_config(index);
+    config.messenger.listen_address = {"127.0.0.1", 0};
+    if (index == 2) config.advertised_ip = "127.0.0.2";
+    start_member(std::move(config));
+  }
+  for (std::size_t index = 1; index < 3; ++index) {
+    wait_until("the map", [&] { return observers[0]->member->find_daemon(make_name(index)).has_value(); });
+    const Session session = unwrap_result(get_messenger(0).open_session(make_name(index)));
+    ASSERT_TRUE(session.send({.payload = Payload::adopt_string(std::string(50'000, 'x'))}));
+    session.close();
+  }
+  wait_until_state(0, "stalled");
+  EXPECT_EQ(get_daemon(0).stalled_peers, std::vector<std::string>{"daemon.2"});
+  EXPECT_EQ(get_display_state(get_daemon(1)), "up");
+}
+
+}  // namespace
+}  // namespace seqlink::test

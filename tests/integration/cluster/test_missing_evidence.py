@@ -1,0 +1,67 @@
+"""Faults that no session between daemons shows, on real sockets."""
+
+import sys
+import time
+
+import pytest
+from host_network import (
+    Network,
+    assert_no_state_change,
+    list_causes,
+    list_states,
+    poll_until,
+)
+from namespaces import run_isolated
+from processes import SEQLINK, run_program
+
+# It listens on port 7201, and closes each connection, as a container's port proxy does without its backend.
+PROXY_PROGRAM = """
+import socket
+listener = socket.create_server(("", 7201))
+while True:
+    listener.accept()[0].close()
+"""
+
+
+def start_daemons_without_peers(network: Network, count: int) -> None:
+    for host in range(count):
+        network.start_daemon(host, listen_address=f"{network.format_ip(host)}:7200")
+    run_program(SEQLINK, "status", "--wait=100", f"--daemons={count}")
+    time.sleep(5)  # Each daemon has then had an answer from the network.
+
+
+def check_crashes_without_peers():
+    network = Network(4, load_options=["--peers=0"])
+    start_daemons_without_peers(network, 4)
+    enter_host = ["nsenter", "--net=/run/netns/host1"]
+    network.process_group.start_program(*enter_host, sys.executable, "-c", PROXY_PROGRAM)
+    poll_until(lambda: ":7201" in run_program(*enter_host, "ss", "-ltn"))
+    network.daemons[0].kill_process()
+    poll_until(lambda: list_states()[0] == "down")
+    chain = "type nat hook prerouting priority 0; tcp dport 7200 redirect to 7201;"
+    run_program(*enter_host, "nft", f"table ip proxy {{ chain prerouting {{ {chain} }}; }}")
+    network.daemons[1].kill_process()
+    poll_until(lambda: list_states()[1] == "down")
+    assert list_causes() == ["crash", "crash", "boot", "boot"]
+
+
+def check_revoked_daemon_that_is_cut_from_the_monitor():
+    network = Network(3, load_options=["--peers=0"])
+    start_daemons_without_peers(network, 3)
+    chain = "type filter hook input priority 0; iifname port0 drop;"
+    run_program("nft", f"table bridge cut {{ chain input {{ {chain} }}; }}")
+    assert_no_state_change(12)
+    run_program(SEQLINK, "auth", "revoke-certificate", "cluster/daemon.0/credentials/daemon.0.crt")
+    poll_until(lambda: list_causes() == ["silence", "boot", "boot"])
+
+
+SCENARIOS = {name: function for name, function in globals().items() if name.startswith("check_")}
+
+
+@pytest.mark.parametrize("scenario_name", SCENARIOS)
+def test_map_follows_fault(scenario_name, tmp_path):
+    run_isolated(__file__, tmp_path, scenario_name)
+
+
+if __name__ == "__main__":
+    SCENARIOS[sys.argv[1]]()
