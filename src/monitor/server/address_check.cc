@@ -18,8 +18,7 @@ Result<void> check_monitor_address(const ServerConfig& config, const std::string
                                    const std::string& address) {
   const Result<Address> parsed = parse_host_port(address);
   SEQLINK_RETURN_IF_ERROR(parsed);
-  // The credentials may have been renewed since the start.
-  MessengerConfig client_config = load_server_config(config.process.path).value_or(config).process.messenger;
+  MessengerConfig client_config = config.process.messenger;
   client_config.is_client = true;
   client_config.data_directory.clear();
   client_config.dispatch_threads = 1;

@@ -134,12 +134,17 @@ class MessengerServer final : public Server, Environment {
     announce_configured_members(config_.process.messenger.peer_addresses);
     const auto announce_addresses = [this](const std::map<std::string, Address>& addresses) {
       run_node_input([&] {
+        reloaded_config_.process.messenger.peer_addresses = addresses;
         announce_configured_members(addresses);
         node_->set_configured_addresses(format_addresses(addresses));
       });
     };
-    config::start_config_reload(*messenger_, config_.process,
-                                {.on_monitor_address_change = announce_addresses});
+    const auto store_credentials = [this](const Credentials& credentials) {
+      run_node_input([&] { reloaded_config_.process.messenger.credentials = credentials; });
+    };
+    config::start_config_reload(
+        *messenger_, config_.process,
+        {.on_credentials_change = store_credentials, .on_monitor_address_change = announce_addresses});
     schedule_tick();
     SEQLINK_LOG(info, "{} of cluster {} listens on {}", config_.node.name, config_.node.cluster_id,
                 to_string(messenger_->get_listen_address()));
@@ -282,9 +287,10 @@ class MessengerServer final : public Server, Environment {
 
   void schedule_reconnect(const Supersession& supersession) {
     // Returns whether the messenger has reconnected.
-    const auto reconnect = [=, this, membership = node_->get_replica().get_membership()]() -> Result<bool> {
+    const auto reconnect = [=, this, membership = node_->get_replica().get_membership()](
+                               const ServerConfig& config) -> Result<bool> {
       const SuccessorState state = supersession.generation
-                                       ? check_successor(config_, *supersession.generation, membership)
+                                       ? check_successor(config, *supersession.generation, membership)
                                        : SuccessorState::impossible;
       if (state == SuccessorState::confirmed) return make_error(ErrorCode::session_reset, supersession.cause);
       if (state == SuccessorState::possible && Clock::now() < supersession.deadline) return false;
@@ -296,7 +302,11 @@ class MessengerServer final : public Server, Environment {
       has_joined_ = false;
     };
     messenger_->schedule_task(Clock::now() + reconnect_delay_, [=, this] {
-      run_node_input([&] { run_task(Lane::address_check, reconnect, handle_result); });
+      run_node_input([&] {
+        run_task(
+            Lane::address_check, [reconnect, config = reloaded_config_] { return reconnect(config); },
+            handle_result);
+      });
     });
   }
 
@@ -366,7 +376,9 @@ class MessengerServer final : public Server, Environment {
                              std::function<void(Result<void>)> done) override {
     run_task(
         Lane::address_check,
-        [=, this] { return monitor::check_monitor_address(config_, monitor_name, address); },
+        [=, config = reloaded_config_] {
+          return monitor::check_monitor_address(config, monitor_name, address);
+        },
         std::move(done));
   }
 
@@ -515,7 +527,8 @@ class MessengerServer final : public Server, Environment {
   const std::function<void()> on_failure_;
   std::unique_ptr<Disk> disk_;
 
-  PriorityMutex mutex_;  // Guards the members from here to messenger_.
+  PriorityMutex mutex_;                     // Guards the members from here to messenger_.
+  ServerConfig reloaded_config_ = config_;  // With the credentials and monitor addresses in use.
   std::random_device random_device_{"getentropy"};
   std::optional<WriteMarkerFile> write_marker_file_;
   std::unique_ptr<Node> node_;

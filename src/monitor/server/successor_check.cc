@@ -8,8 +8,8 @@ SuccessorState check_successor(const ServerConfig& config, consensus::Generation
                                const consensus::Membership& membership) {
   using client::proto::Response;
   constexpr Duration kTimeout = std::chrono::milliseconds(500);
-  // The credentials may have been renewed since the start. Without a path, the client saves no directory.
-  ProcessConfig process = load_server_config(config.process.path).value_or(config).process;
+  // Without a path, the client saves no directory.
+  ProcessConfig process = config.process;
   process.path.clear();
   process.messenger.data_directory.clear();
   const auto router = client::RequestRouter::create(process, {});

@@ -128,3 +128,18 @@ def test_interrupted_finish_can_be_repeated(tmp_path, interruption):
     assert list(authority_directory.rglob("*.key")) == [authority_directory / "ca.key"]
     run_json(cluster, "auth", "replace-authority", "prepare")
     assert (authority_directory / "next/ca.key").read_text() != key
+
+
+def test_invalid_edit_does_not_block_a_learner_after_a_renewal(process_group, tmp_path):
+    cluster = init_cluster(tmp_path / "cluster")
+    [monitor] = start_monitors(process_group, cluster)
+    append_text(cluster / "monitor.0/seqlink.toml", "\n[messenger]\nmisspelled = 1\n")
+    old_certificate = shutil.copy(cluster / "monitor.0/credentials/monitor.0.crt", tmp_path)
+    run_json(cluster, "cluster", "renew")
+    wait_until(lambda: "reloaded the credentials" in monitor.read_errors())
+    run_json(cluster, "auth", "revoke-certificate", old_certificate, "--timeout=100")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    run_json(cluster, "cluster", "issue", "monitor.1", "--address", address)
+    process_group.start_program(SEQLINK_MONITOR, "run", "--config", cluster / "monitor.1/seqlink.toml")
+    run_json(cluster, "monitor", "add", "monitor.1", address, "--wait=60", "--timeout=60")
