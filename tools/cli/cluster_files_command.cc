@@ -8,6 +8,7 @@
 
 #include "cli/client_command.h"
 #include "cli/cluster_command.h"
+#include "cli/options.h"
 #include "common/address.h"
 #include "common/result.h"
 #include "config/config_loader.h"
@@ -221,6 +222,8 @@ void add_cluster_file_commands(CLI::App& parent, int& exit_status) {
       ->check(CLI::ExistingFile);
   init.add_option("--min-version", arguments->min_version,
                   "The lowest version at which the restored store continues")
+      ->transform(make_decimal_validator())
+      ->check(make_range_validator(0, kMaxRestoreTimeUs))
       ->needs("--restore");
 
   CLI::App& issue =

@@ -10,6 +10,9 @@
 
 namespace seqlink::cli {
 
+// Keeps versions below 2^53, which JSON readers hold exactly, and refuses a time in nanoseconds.
+inline constexpr double kMaxRestoreTimeUs = 8e15;
+
 // Both ends are inclusive. Unlike CLI::Range, it refuses NaN.
 [[nodiscard]] inline CLI::Validator make_range_validator(double minimum, double maximum) {
   return {[=](const std::string& text) {

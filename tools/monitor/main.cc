@@ -30,9 +30,6 @@ constexpr std::uint64_t kFullSizeDaemonCount = 2400;
 // A service manager must not restart a replaced monitor, which would displace its successor in turn.
 constexpr int kExitReplaced = 3;
 
-// Keeps versions below 2^53, which JSON readers hold exactly, and refuses a time in nanoseconds.
-constexpr double kMaxRestoreTimeUs = 8e15;
-
 struct Arguments {
   std::string config_path;
   std::string data_directory;
@@ -239,10 +236,10 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
                    "The time of the restore, from `date +%s%6N` (default: now). Monitors with different "
                    "times sync at their first start")
       ->transform(cli::make_decimal_validator())
-      ->check(cli::make_range_validator(0, kMaxRestoreTimeUs));
+      ->check(cli::make_range_validator(0, cli::kMaxRestoreTimeUs));
   restore->add_option("--min-version", arguments.min_version, "The lowest version at which to continue")
       ->transform(cli::make_decimal_validator())
-      ->check(cli::make_range_validator(0, kMaxRestoreTimeUs));
+      ->check(cli::make_range_validator(0, cli::kMaxRestoreTimeUs));
   restore->add_option("--input", arguments.backup_path, "The backup file to read")->required();
 }
 

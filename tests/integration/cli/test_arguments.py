@@ -37,3 +37,11 @@ def test_refused_argument_is_named() -> None:
         result = subprocess.run([SEQLINK, *arguments], capture_output=True, text=True)
         assert result.returncode == 2
         assert expected_cause in result.stderr
+
+
+def test_min_version_out_of_range_is_a_usage_error(tmp_path: Path) -> None:
+    for value in ("-1", "1800000000000000000"):
+        options = ["-d", str(tmp_path / "cluster"), "--restore", __file__, f"--min-version={value}"]
+        result = subprocess.run([SEQLINK, "cluster", "init", *options], capture_output=True, text=True)
+        assert result.returncode == 2
+        assert "--min-version" in result.stderr
