@@ -36,23 +36,19 @@ const Session* get_client_session(const Event& event) {
   return get_certificate_name(peer_name).size() < peer_name.size() ? &delivery->session : nullptr;
 }
 
-bool has_peer_name(const Event& event, const std::string& peer_name) {
-  return std::visit(
-      [&](const auto& pointer) {
-        if constexpr (requires { pointer->session; }) return pointer->session.get_peer_name() == peer_name;
-        return false;
-      },
-      event);
-}
-
-// Keeps the order of the peer's events, and that of the others.
-void move_events_to_front(std::deque<Event>& events, const std::string& peer_name) {
-  std::deque<Event> reordered;
-  for (const bool is_of_peer : {true, false}) {
-    std::ranges::copy_if(events, std::back_inserter(reordered),
-                         [&](const Event& event) { return has_peer_name(event, peer_name) == is_of_peer; });
+void insert_event(FairQueue<Event>& events, const Event& event) {
+  if (const auto* reset = get_event_if<SessionReset>(event)) {
+    const std::string& peer_name = reset->session.get_peer_name();
+    events.push_barrier(peer_name, event);
+    if (reset->notice.reason != ResetReason::shutdown && reset->count_messages() > 0)
+      events.move_peer_to_front(peer_name);
+  } else if (const QueuedDelivery* delivery = get_delivery(event)) {
+    events.push_value(delivery->session.get_peer_name(), delivery->message.channel, event);
+  } else if (const auto* failure = get_event_if<QueuedCallResult>(event)) {
+    events.push_value(failure->session.get_peer_name(), std::nullopt, event);
+  } else {
+    events.push_value("", std::nullopt, event);  // The timers take turns as one more peer.
   }
-  events.swap(reordered);
 }
 
 }  // namespace
@@ -133,10 +129,8 @@ void EventQueue::push_event(Event event) {
     }
     if (is_withdrawal(event)) {
       withdrawals_.push_back(std::get<std::shared_ptr<QueuedCallResult>>(std::move(event)));
-    } else if (const auto* reset = get_event_if<SessionReset>(events_.emplace_back(std::move(event)));
-               reset != nullptr && reset->notice.reason != ResetReason::shutdown &&
-               reset->count_messages() > 0) {
-      move_events_to_front(events_, reset->session.get_peer_name());
+    } else {
+      insert_event(events_, event);
     }
     signal_wakeup_descriptors();
   }
@@ -189,15 +183,14 @@ bool EventQueue::pop_events(std::vector<Event>& events, std::size_t max_count, c
     withdrawals_.pop_front();
     return true;
   }
-  events.reserve(std::min(max_count, events_.size()));
+  events_.advance_turn();  // A turn lasts for at least one batch.
   const Session* client_session = nullptr;
-  while (events.size() < max_count && !events_.empty()) {
-    if (const Session* session = get_client_session(events_.front())) {
+  while (events.size() < max_count && !events_.is_empty()) {
+    if (const Session* session = get_client_session(events_.get_front())) {
       if (client_session != nullptr && *session != *client_session) break;
       client_session = session;
     }
-    const Event& event = events.emplace_back(std::move(events_.front()));
-    events_.pop_front();
+    const Event& event = events.emplace_back(events_.pop_front());
     record_popped_event(event);
     if (returns_messages(event)) break;
   }
@@ -258,10 +251,10 @@ std::unordered_set<std::uint64_t> EventQueue::list_sessions_with_calls() {
   std::unordered_set<std::uint64_t> session_ids;
   for (const auto& [call_id, call] : unfinished_calls_) session_ids.insert(call.session_id);
   for (const auto& result : withdrawals_) session_ids.insert(result->session.get_id());
-  for (const Event& event : events_) {
+  events_.visit_values([&](const Event& event) {
     const auto* result = get_event_if<QueuedCallResult>(event);
     if (result != nullptr && !result->reply) session_ids.insert(result->session.get_id());
-  }
+  });
   return session_ids;
 }
 
@@ -291,18 +284,20 @@ std::vector<std::shared_ptr<SessionReset>> EventQueue::list_unreported_resets() 
 std::vector<std::shared_ptr<SessionReset>> EventQueue::list_resets_with_messages() {
   const std::lock_guard lock(mutex_);
   std::vector<std::shared_ptr<SessionReset>> resets;
-  for (const Event& event : events_) {
+  events_.visit_values([&](const Event& event) {
     if (returns_messages(event)) resets.push_back(std::get<std::shared_ptr<SessionReset>>(event));
-  }
+  });
   return resets;
 }
 
 std::size_t EventQueue::count_confirmed_messages() {
   const std::lock_guard lock(mutex_);
-  return static_cast<std::size_t>(std::ranges::count_if(events_, [](const Event& event) {
+  std::size_t message_count = 0;
+  events_.visit_values([&](const Event& event) {
     const QueuedDelivery* delivery = get_delivery(event);
-    return delivery != nullptr && delivery->is_confirmed_by_receive;
-  }));
+    if (delivery != nullptr && delivery->is_confirmed_by_receive) ++message_count;
+  });
+  return message_count;
 }
 
 Result<Session> EventQueue::open_session(Messenger& messenger, const std::string& peer_name) {

@@ -1,4 +1,4 @@
-// Carries events, in order, from a messenger's dispatch threads to Python threads.
+// Carries events from a messenger's dispatch threads to Python threads, in the order of a FairQueue.
 //
 // A queued delivery is unconfirmed, so the inbox limit bounds the queue and the sender gets no confirmation
 // before Python has the message. The messages that a reset returns count against no limit, so that notice and
@@ -14,6 +14,7 @@
 #include <variant>
 #include <vector>
 
+#include "fair_queue.h"
 #include "seqlink/messenger.h"
 #include "unreported_sends.h"
 #include "withdrawal_holds.h"
@@ -72,6 +73,8 @@ using Event = std::variant<std::shared_ptr<QueuedDelivery>, std::shared_ptr<Sess
 
 class EventQueue {
  public:
+  explicit EventQueue(const ChannelWeights& weights) : events_(weights) {}
+
   void push_event(Event event);
   // Ends all waiting. The queued events remain available.
   void close();
@@ -118,7 +121,9 @@ class EventQueue {
   [[nodiscard]] Result<Session> open_session(Messenger& messenger, const std::string& peer_name);
 
  private:
-  [[nodiscard]] bool is_receivable() const { return is_closed_ || !events_.empty() || !withdrawals_.empty(); }
+  [[nodiscard]] bool is_receivable() const {
+    return is_closed_ || !events_.is_empty() || !withdrawals_.empty();
+  }
   void signal_wakeup_descriptors();
   void record_popped_event(const Event& event);
   // The IDs of the sessions with a call that is unfinished, or whose failure is queued.
@@ -134,7 +139,7 @@ class EventQueue {
   std::mutex mutex_;  // Guards every member below.
   std::condition_variable event_available_;
   std::condition_variable session_writable_;
-  std::deque<Event> events_;
+  FairQueue<Event> events_;
   std::deque<std::shared_ptr<QueuedCallResult>> withdrawals_;
   std::vector<int> wakeup_descriptors_;
   std::unordered_map<std::uint64_t, UnfinishedCall> unfinished_calls_;  // By call_id.

@@ -57,7 +57,9 @@ bool is_cancellation(const py::object& exception) {
 
 QueueMessenger::QueueMessenger(MessengerConfig config, bool confirm_on_receive,
                                std::optional<double> flush_timeout_seconds)
-    : confirm_on_receive_(confirm_on_receive), flush_timeout_seconds_(flush_timeout_seconds) {
+    : confirm_on_receive_(confirm_on_receive),
+      flush_timeout_seconds_(flush_timeout_seconds),
+      queue_(std::make_shared<EventQueue>(config.channel_weights)) {
   if (flush_timeout_seconds) std::ignore = convert_seconds("flush_timeout", *flush_timeout_seconds);
   Handlers handlers = make_handlers(queue_);
   messenger_ = get_value_or_raise(
@@ -155,17 +157,16 @@ py::list QueueMessenger::wait_for_events(const char* operation, std::size_t max_
 }
 
 ReceiveTicket QueueMessenger::renew_ticket() {
+  WithdrawalHolds& holds = queue_->get_withdrawal_holds();
   // `done` may let another thread run, which changes hold_owners_.
   for (const HoldOwner& owner : std::vector(hold_owners_)) {
+    std::erase_if(*owner.tickets, [&](const auto& entry) { return !holds.is_hold_assigned(entry.first); });
     const py::object job = owner.job();
-    if (job.is_none() || job.attr("done")().cast<bool>()) {
-      queue_->get_withdrawal_holds().release_holds(owner.ticket.lock());
-      std::erase_if(hold_owners_, [&](const HoldOwner& other) { return other.job.is(owner.job); });
-    }
+    if (!job.is_none() && !job.attr("done")().cast<bool>()) continue;
+    for (const auto& [call_id, ticket] : *owner.tickets) holds.release_holds(ticket.lock());
+    std::erase_if(hold_owners_, [&](const HoldOwner& other) { return other.tickets == owner.tickets; });
   }
-  ReceiveTicket ticket = renew_receive_ticket(queue_);
-  std::erase_if(hold_owners_, [](const HoldOwner& owner) { return owner.ticket.expired(); });
-  return ticket;
+  return renew_receive_ticket(queue_);
 }
 
 void QueueMessenger::record_hold_owner(const CallSite& call_site, const Caller& caller,
@@ -174,17 +175,25 @@ void QueueMessenger::record_hold_owner(const CallSite& call_site, const Caller& 
   const py::object& job = caller.job ? caller.job : running_job;
   if (!job.is(running_job)) queue_->get_withdrawal_holds().mark_detached(call_id);
   if (job.is_none()) return;
+  const auto owner =
+      std::ranges::find_if(hold_owners_, [&](const HoldOwner& other) { return other.job().is(job); });
+  if (owner != hold_owners_.end()) {
+    owner->tickets->insert_or_assign(call_id, caller.ticket);
+    return;
+  }
+  const auto tickets = std::make_shared<HoldOwner::Tickets>(HoldOwner::Tickets{{call_id, caller.ticket}});
   // The callbacks of a job can run after its waiter has continued, so renew_ticket also asks it.
-  hold_owners_.push_back({caller.ticket, py::weakref(job)});
+  hold_owners_.push_back({py::weakref(job), tickets});
   job.attr("add_done_callback")(
-      py::cpp_function([weak_queue = std::weak_ptr(queue_), ticket = std::weak_ptr(caller.ticket),
-                        call_id](py::handle ended_job) {
+      py::cpp_function([weak_queue = std::weak_ptr(queue_), tickets](py::handle ended_job) {
         // The methods `result` and `exception` would mark an exception as retrieved.
         const bool has_returned_nothing = !ended_job.attr("cancelled")().cast<bool>() &&
                                           ended_job.attr("_exception").is_none() &&
                                           ended_job.attr("_result").is_none();
-        if (const auto queue = weak_queue.lock())
-          queue->get_withdrawal_holds().end_owner(call_id, ticket.lock(), has_returned_nothing);
+        const auto queue = weak_queue.lock();
+        if (!queue) return;
+        for (const auto& [held_call_id, ticket] : *tickets)
+          queue->get_withdrawal_holds().end_owner(held_call_id, ticket.lock(), has_returned_nothing);
       }));
 }
 

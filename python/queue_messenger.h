@@ -58,8 +58,10 @@ class QueueMessenger {
   };
   // The job of a caller that has got a withdrawal. A job that is done can stay referenced, with its ticket.
   struct HoldOwner {
-    std::weak_ptr<const void> ticket;
+    using Tickets = std::map<std::uint64_t, std::weak_ptr<const void>>;  // By call_id.
+
     py::weakref job;
+    std::shared_ptr<Tickets> tickets;  // Shared with the job's one callback.
   };
 
   ReceiveTicket renew_ticket();
@@ -74,7 +76,7 @@ class QueueMessenger {
   bool has_exited_context_ = false;
   std::vector<HoldOwner> hold_owners_;
   ForkDetector fork_detector_;
-  std::shared_ptr<EventQueue> queue_ = std::make_shared<EventQueue>();
+  std::shared_ptr<EventQueue> queue_;
   std::unique_ptr<Messenger> messenger_;  // Destroyed first, because its handlers use queue_.
 };
 

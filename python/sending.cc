@@ -212,7 +212,7 @@ std::uint64_t start_call(const QueueSession& session, const Message& request, do
 std::shared_ptr<QueuedDelivery> run_call(const QueueSession& session, const Message& request,
                                          double timeout) {
   // The reply is confirmed on arrival, so that a call that KeyboardInterrupt ends does not reset the session.
-  const auto result_queue = std::make_shared<EventQueue>();
+  const auto result_queue = std::make_shared<EventQueue>(MessengerConfig().channel_weights);
   const auto result = std::make_shared<QueuedCallResult>(session, request.channel);
   send_request(session, request, timeout, make_call_callback(result, result_queue, /*confirms_reply=*/true));
   std::vector<Event> events;

@@ -33,6 +33,11 @@ void WithdrawalHolds::unassign_hold(std::uint64_t call_id) {
   queued_entries_.insert(assigned_entries_.extract(call_id));
 }
 
+bool WithdrawalHolds::is_hold_assigned(std::uint64_t call_id) {
+  const std::lock_guard lock(mutex_);
+  return assigned_entries_.contains(call_id);
+}
+
 void WithdrawalHolds::record_receive(const ReceiveTicket& ticket) {
   const std::lock_guard lock(mutex_);
   latest_ticket_ = ticket;

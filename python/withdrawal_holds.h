@@ -23,6 +23,7 @@ class WithdrawalHolds {
   void assign_hold(std::uint64_t call_id, const ReceiveTicket& ticket);
   // Undoes assign_hold.
   void unassign_hold(std::uint64_t call_id);
+  [[nodiscard]] bool is_hold_assigned(std::uint64_t call_id);
 
   // Makes `ticket` that of the latest call of receive.
   void record_receive(const ReceiveTicket& ticket);

@@ -5,6 +5,7 @@ import contextlib
 import contextvars
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 import seqlink
@@ -213,3 +214,23 @@ def test_send_in_an_executor_behind_a_withdrawal_raises(gap: Gap, copies_context
         gap.assert_is_released()
 
     asyncio.run(send_around_the_result())
+
+
+def test_handled_withdrawals_leave_nothing_in_their_task(gap: Gap) -> None:
+    with contextlib.suppress(seqlink.WouldBlockError):
+        while True:
+            gap.target.send(bytes(100_000), channel=1, timeout=0)
+
+    async def count_callbacks_after_withdrawals(count: int) -> int:
+        for _ in range(count):
+            call_id = gap.request.call_or_defer(gap.target, bytes(100_000), timeout=TIMEOUT_SECONDS)
+            gap.primary.cancel_call(call_id)
+            result = await gap.primary.receive_async()
+            assert isinstance(result, seqlink.CallResult) and result.is_never_sent
+        task: Any = asyncio.current_task()
+        return len(task._callbacks)
+
+    async def compare_callback_counts() -> None:
+        assert await count_callbacks_after_withdrawals(1) == await count_callbacks_after_withdrawals(50)
+
+    asyncio.run(compare_callback_counts())

@@ -102,7 +102,9 @@ def test_cluster_starts_on_released_disks(process_group, tmp_path, release, fixt
     for needs_confirmation in (release == "0.1.0", False):
         monitors = start_monitors(process_group, cluster_directory, needs_confirmation)
         assert_store_equals(cluster_directory, fixture_directory / fixture_name, release)
-        assert run_json(cluster_directory, "kv", "put", "new", "value")["index"] < 1_000_000  # No new history.
+        assert (
+            run_json(cluster_directory, "kv", "put", "new", "value")["index"] < 1_000_000
+        )  # No new history.
         run_json(cluster_directory, "kv", "delete", "new")
         for monitor in monitors:
             monitor.child.terminate()

@@ -1,0 +1,115 @@
+// A queue in which peers take turns, and each peer's channels share its turns by their weights, as they share
+// a dispatch thread. The values of one channel keep their order. Not thread-safe.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "seqlink/config.h"
+
+namespace seqlink::python {
+
+using ChannelWeights = decltype(MessengerConfig::channel_weights);
+
+template <typename Value>
+class FairQueue {
+ public:
+  explicit FairQueue(const ChannelWeights& weights) : weights_(weights) {}
+
+  [[nodiscard]] bool is_empty() const { return front_values_.empty() && turns_.empty(); }
+
+  // Without `channel`, the value waits only for the peer's earlier barriers.
+  void push_value(const std::string& peer_name, std::optional<Channel> channel, Value value) {
+    PeerQueue& peer = find_or_add_peer(peer_name);
+    double time = peer.min_time;
+    if (channel) {
+      time = std::max(time, peer.next_times[*channel]);
+      peer.next_times[*channel] = time + 1.0 / weights_[*channel];
+    }
+    peer.values.emplace(time, std::move(value));
+  }
+
+  // `value` follows all earlier values of the peer, and precedes all later ones.
+  void push_barrier(const std::string& peer_name, Value value) {
+    PeerQueue& peer = find_or_add_peer(peer_name);
+    if (!peer.values.empty()) peer.min_time = std::max(peer.min_time, peer.values.rbegin()->first);
+    peer.values.emplace(peer.min_time, std::move(value));
+  }
+
+  // Precondition: the peer has a queued value.
+  void move_peer_to_front(const std::string& peer_name) {
+    const auto peer = peers_.find(peer_name);
+    for (auto& [time, value] : peer->second.values) front_values_.push_back(std::move(value));
+    std::erase(turns_, &*peer);
+    peers_.erase(peer);
+  }
+
+  // Undoes pop_front.
+  void push_front(Value value) { front_values_.push_front(std::move(value)); }
+
+  // The precondition of these two: the queue is not empty.
+  [[nodiscard]] const Value& get_front() const {
+    return front_values_.empty() ? turns_.front()->second.values.begin()->second : front_values_.front();
+  }
+  Value pop_front() {
+    if (!front_values_.empty()) {
+      Value value = std::move(front_values_.front());
+      front_values_.pop_front();
+      return value;
+    }
+    auto& [peer_name, peer] = *turns_.front();
+    auto node = peer.values.extract(peer.values.begin());
+    peer.min_time = std::max(peer.min_time, node.key());
+    ++peer.popped_count;
+    if (peer.values.empty()) {
+      peers_.erase(peers_.find(peer_name));
+      turns_.pop_front();
+    }
+    return std::move(node.mapped());
+  }
+
+  // Passes the turn on if its peer has had enough values. Until then, pop_front continues with that peer.
+  void advance_turn() {
+    constexpr std::size_t kMinTurnValueCount = 8;
+    if (turns_.empty() || turns_.front()->second.popped_count < kMinTurnValueCount) return;
+    turns_.front()->second.popped_count = 0;
+    turns_.push_back(turns_.front());
+    turns_.pop_front();
+  }
+
+  // Each peer's values come in the order of pop_front.
+  void visit_values(const auto& visitor) const {
+    for (const Value& value : front_values_) visitor(value);
+    for (const auto* peer : turns_) {
+      for (const auto& [time, value] : peer->second.values) visitor(value);
+    }
+  }
+
+ private:
+  // Start-time fair queueing, in virtual time. Equal times keep the order of their insertion.
+  struct PeerQueue {
+    std::multimap<double, Value> values;
+    std::array<double, kChannelCount> next_times{};
+    double min_time = 0;           // Of the last barrier or popped value.
+    std::size_t popped_count = 0;  // In this turn.
+  };
+  using Peers = std::unordered_map<std::string, PeerQueue>;
+
+  PeerQueue& find_or_add_peer(const std::string& peer_name) {
+    const auto [peer, is_new] = peers_.try_emplace(peer_name);
+    if (is_new) turns_.push_back(&*peer);
+    return peer->second;
+  }
+
+  ChannelWeights weights_;
+  std::deque<Value> front_values_;
+  Peers peers_;  // Only those with a value.
+  std::deque<typename Peers::value_type*> turns_;
+};
+
+}  // namespace seqlink::python

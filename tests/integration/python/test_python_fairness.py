@@ -1,0 +1,61 @@
+"""The order in which `receive` returns the backlogs of several peers and channels."""
+
+import time
+
+import seqlink
+from processes import wait_until
+from test_python_calls import Network, network, receive_event  # noqa: F401
+
+# ruff: noqa: F811
+
+BACKLOG_COUNT = 400
+
+
+def queue_messages(server: seqlink.Messenger, session: seqlink.Session, count: int, channel: int = 0) -> None:
+    expected_count = server.get_metrics().messages_delivered + count
+    for _ in range(count):
+        session.send(b"", channel=channel)
+    wait_until(lambda: server.get_metrics().messages_delivered == expected_count)
+
+
+def test_backlog_delays_no_other_peer_channel_or_timer(network: Network) -> None:
+    server = network.create_messenger("server")
+    busy_session = network.create_messenger("busy").open_session("server")
+    queue_messages(server, busy_session, BACKLOG_COUNT)
+    queue_messages(server, busy_session, 1, channel=1)
+    queue_messages(server, network.create_messenger("other").open_session("server"), 1)
+    timer = server.start_timer(0)
+    time.sleep(1)  # For the timer's event.
+    events = [server.receive(0) for _ in range(BACKLOG_COUNT // 2)]
+    assert timer in events
+    deliveries = [event for event in events if isinstance(event, seqlink.Delivery)]
+    sources = {(delivery.session.peer_name, delivery.channel) for delivery in deliveries}
+    assert sources == {("busy", 0), ("busy", 1), ("other", 0)}
+    sequences = [
+        item.sequence for item in deliveries if (item.session.peer_name, item.channel) == ("busy", 0)
+    ]
+    assert sequences == list(range(1, len(sequences) + 1))
+
+
+def test_backlogs_of_channels_follow_their_weights(network: Network) -> None:
+    server = network.create_messenger("server", channel_weights={1: 9})
+    session = network.create_messenger("client").open_session("server")
+    for channel in (0, 1):
+        queue_messages(server, session, BACKLOG_COUNT, channel)
+    channels = [receive_event(server, seqlink.Delivery).channel for _ in range(200)]
+    assert 19 <= channels.count(0) <= 21
+
+
+def test_reset_separates_the_channels_of_two_sessions(network: Network) -> None:
+    server = network.create_messenger("server")
+    sender = network.create_messenger("sender")
+    session = sender.open_session("server")
+    queue_messages(server, session, BACKLOG_COUNT)
+    session.close()
+    receive_event(sender, seqlink.ResetNotice)
+    queue_messages(server, sender.open_session("server"), 1, channel=1)
+    assert [receive_event(server, seqlink.Delivery).channel for _ in range(BACKLOG_COUNT)] == [
+        0
+    ] * BACKLOG_COUNT
+    receive_event(server, seqlink.ResetNotice)
+    assert receive_event(server, seqlink.Delivery).channel == 1
