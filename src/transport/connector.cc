@@ -29,6 +29,9 @@ constexpr std::size_t kBatchSize = 8;
 
 constexpr std::size_t kMaxWorkerCount = 3;
 
+// Tasks without a deadline would otherwise accumulate for as long as the thread sleeps.
+constexpr std::size_t kMaxDelayedTaskCount = 1024;
+
 // The wall clock can jump past the expiry of a certificate.
 constexpr Duration kMaxWait = std::chrono::seconds(60);
 
@@ -89,6 +92,7 @@ void Connector::post_task(std::function<void()> task, TimePoint deadline) {
     const MutexLock lock(mutex_);
     if (is_stopping_) return;
     tasks_.push_back(std::move(task));
+    if (tasks_.size() >= kMaxDelayedTaskCount) deadline = TimePoint::min();
     task_deadline_ = std::min(task_deadline_, deadline);
     if (deadline >= sleep_deadline_) return;
     sleep_deadline_ = TimePoint::min();
@@ -321,9 +325,12 @@ TimePoint Connector::run_tls_steps() {
 
 TimePoint Connector::expire_attempts(Attempts& attempts, TimePoint now) {
   while (!attempts.empty()) {
-    const TimePoint deadline = attempts.front()->started_at + handshake_timeout_;
+    Attempt& attempt = *attempts.front();
+    const TimePoint deadline = attempt.started_at + handshake_timeout_;
     if (deadline > now) return deadline;
-    fail_attempt(*attempts.front(), {ErrorCode::timed_out, "handshake_timeout expired"});
+    if (&attempts == &dials_ && attempt.setup.has_sent_flight() && !attempt.is_answered)
+      dial_throttle_.record_answer(handshake_timeout_);
+    fail_attempt(attempt, {ErrorCode::timed_out, "handshake_timeout expired"});
   }
   return TimePoint::max();
 }
@@ -423,6 +430,8 @@ void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state)
       if (!attempt.claimed_name.empty()) accepts_by_claimed_name_.emplace(attempt.claimed_name, &attempt);
       step = attempt.claimed_name.empty() ? TlsStep::client_hello : TlsStep::server_hello;
     } else if (attempt.setup.has_received_input()) {
+      if (!attempt.dialed_name.empty() && !std::exchange(attempt.is_answered, true))
+        dial_throttle_.record_answer(get_answer_delay(attempt.socket));
       attempt.yield_class.reset();  // The peer has already paid for its answer.
     }
     attempt.stage = Stage::awaiting_tls_step;

@@ -92,6 +92,7 @@ class Connector {
     Address address;        // Empty for an accepted resumption.
     Stage stage = Stage::awaiting_input;
     bool is_polled = false;
+    bool is_answered = false;  // A dial has received bytes after its ClientHello.
     std::string claimed_name;  // By its ClientHello. Empty for a client.
     Attempts* list = nullptr;  // Null once it is removed.
     Attempts::iterator position;

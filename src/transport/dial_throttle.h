@@ -1,12 +1,14 @@
-// Spaces the dials that need certificates while the process waits for a CPU. Sans-I/O.
+// Spaces the dials that need certificates while both the process and its peers wait for a CPU. Sans-I/O.
 //
 // When many daemons share a CPU, their handshakes can queue for longer than handshake_timeout, and each one
 // then fails after its CPU time is spent. The interval is the square of the wait, so it is negligible on a
-// busy machine, and long when hundreds of daemons share a core. See
+// busy machine, and long when hundreds of daemons share a core. If the peers answer promptly, no
+// handshake queues there, and the connector starts no dial while its own steps wait. See
 // journal/dial-congestion.md.
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "common/run_queue_delay.h"
 
@@ -26,16 +28,24 @@ class DialThrottle {
       mean_wait_ = std::max(wait, (mean_wait_ + wait) / 2);
       last_delay_ = delay;
     }
-    const double ratio = std::chrono::duration<double>(mean_wait_) / kUnitWait;
-    next_start_ = now + std::min(std::chrono::duration_cast<Duration>(mean_wait_ * ratio), kMaxInterval);
+    last_start_ = now;
+  }
+  // A peer has taken `delay` to answer a ClientHello, without the time for which the answer was unread.
+  void record_answer(Duration delay) {
+    answer_delay_ = std::max(delay, (answer_delay_.value_or(delay) + delay) / 2);
   }
 
-  [[nodiscard]] TimePoint get_next_start() const { return next_start_; }
+  [[nodiscard]] TimePoint get_next_start() const {
+    const Duration wait = std::min(mean_wait_, answer_delay_.value_or(mean_wait_));
+    const double ratio = std::chrono::duration<double>(wait) / kUnitWait;
+    return last_start_ + std::min(std::chrono::duration_cast<Duration>(wait * ratio), kMaxInterval);
+  }
 
  private:
   RunQueueDelay last_delay_;
   Duration mean_wait_{};
-  TimePoint next_start_;
+  std::optional<Duration> answer_delay_;
+  TimePoint last_start_;
 };
 
 }  // namespace seqlink::transport

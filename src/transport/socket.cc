@@ -163,6 +163,12 @@ Duration get_send_idle_time(int socket) {
   return std::chrono::milliseconds(get_tcp_info(socket).tcpi_last_data_sent);
 }
 
+Duration get_answer_delay(int socket) {
+  const auto info = get_tcp_info(socket);
+  return std::chrono::milliseconds(info.tcpi_last_data_sent -
+                                   std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv));
+}
+
 bool is_connected(int socket) { return get_tcp_info(socket).tcpi_state == TCP_ESTABLISHED; }
 
 void set_deferred_accept(const FileDescriptor& listener) {

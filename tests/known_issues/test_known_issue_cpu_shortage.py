@@ -74,8 +74,8 @@ def check_time_to_connect_after_a_restart():
         command = [*PINNED, sys.executable, "-c", DIALER_SOURCE, name, addresses]
         dialers.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
         assert dialers[-1].stdout.readline() == b"ready\n"
-    # They make the core as slow as that of a small virtual machine.
-    busy_loops = [subprocess.Popen([*PINNED, "sh", "-c", "while :; do :; done"]) for _ in range(48)]
+    # They leave the daemons less CPU time than 2,000 certificate handshakes take.
+    busy_loops = [subprocess.Popen([*PINNED, "sh", "-c", "while :; do :; done"]) for _ in range(128)]
     for dialer in dialers:
         dialer.stdin.write(b"\n")
     time.sleep(10)

@@ -28,6 +28,10 @@ class DialThrottleTest : public testing::Test {
     throttle_.record_dial(delay_, now_);
     return throttle_.get_next_start() - now_;
   }
+  Duration record_answer(Duration delay) {
+    throttle_.record_answer(delay);
+    return throttle_.get_next_start() - now_;
+  }
 
  private:
   const TimePoint now_ = Clock::now();
@@ -48,6 +52,15 @@ TEST_F(DialThrottleTest, KeepsItsIntervalWithinATimeSliceAndRecoversInAFewDials)
   EXPECT_EQ(record_dial(0ms, 0), 1600ms);
   EXPECT_EQ(record_dial(0ms), 400ms);
   EXPECT_EQ(record_dial(0ms), 100ms);
+}
+
+TEST_F(DialThrottleTest, IntervalNeedsBothAnOwnWaitAndLateAnswers) {
+  EXPECT_EQ(record_dial(400ms), 1600ms);
+  EXPECT_EQ(record_answer(0ms), 0ms);
+  EXPECT_EQ(record_dial(400ms), 0ms);
+  EXPECT_EQ(record_answer(200ms), 400ms);
+  EXPECT_EQ(record_answer(0ms), 100ms);
+  EXPECT_EQ(record_answer(5s), 1600ms);
 }
 
 TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
@@ -159,6 +172,39 @@ class ConnectorTest : public SetupTest {
 };
 
 // The thread is not started, so no time passes for the previous listener.
+TEST_F(ConnectorTest, AnswerDelayExcludesTheTimeForWhichTheAnswerIsUnread) {
+  create_connector(1h);
+  const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
+  const FileDescriptor dialer =
+      unwrap_result(start_connect("0.0.0.0", unwrap_result(get_local_address(listener.get()))));
+  wait_for_event(dialer.get(), POLLOUT);
+  const TimePoint sent_at = Clock::now();
+  ASSERT_EQ(::send(dialer.get(), "?", 1, 0), 1);
+  wait_for_event(listener.get(), POLLIN);
+  const int acceptor = ::accept(listener.get(), nullptr, nullptr);
+  std::this_thread::sleep_for(100ms);
+  ASSERT_EQ(::send(acceptor, "!", 1, 0), 1);
+  wait_for_event(dialer.get(), POLLIN);
+  const Duration elapsed = Clock::now() - sent_at;
+  std::this_thread::sleep_for(200ms);
+  EXPECT_GE(get_answer_delay(dialer.get()), 80ms);
+  EXPECT_LE(get_answer_delay(dialer.get()), elapsed + 20ms);
+  ::close(acceptor);
+}
+
+TEST_F(ConnectorTest, TasksWithoutADeadlineDoNotAccumulate) {
+  create_connector(1h);
+  unwrap_result(connector->start_thread());
+  const auto token = std::make_shared<int>();
+  for (int round = 0; round < 5; ++round) {
+    std::this_thread::sleep_for(20ms);
+    for (int count = 0; count < 2000; ++count) connector->post_task([token] {}, TimePoint::max());
+  }
+  const TimePoint deadline = Clock::now() + 20s;
+  while (token.use_count() > 2000 && Clock::now() < deadline) std::this_thread::sleep_for(1ms);
+  EXPECT_LE(token.use_count(), 2000);
+}
+
 TEST_F(ConnectorTest, KeepsThePreviousPortAndCanReturnToIt) {
   create_connector(1h);
   const Address next_address = unwrap_result(connector->replace_listener({"127.0.0.1", 0}));
