@@ -15,6 +15,10 @@ than the kept one, and holds data beyond the shared part. A recovering monitor a
 A process is exempt only if it still leads those entries or hears their leader when the fork arrives, and was not paused in the last 3 s. That leader
 knows what it has confirmed.
 
+A less recent log can hold such a write too, if a lost leader of a still later term committed its suffix. So a monitor also stops when an append or a copy is about to replace
+its data at an index that the kept log had not committed at the fork, or when a sync is about to replace a log with data above that index. Messages carry that index for each fork.
+Stopping every less recent log with uncommitted data was rejected on paper, because it would stop a mere prefix of the kept log.
+
 The monitors of one command used to start a history each. A late one could cause a second fork, which would now stop the leader that it deposes. So
 the command carries one term and time for all of them.
 
@@ -29,11 +33,12 @@ the command carries one term and time for all of them.
 ## Test
 
 `ForcedRecoveryScenarioTest.MonitorWithAGivenUpWrite*`, `MonitorWithOnlyAnUncommittedEmptyEntryRejoins` and `MonitorsOfOneCommandStartOneHistory`.
-The simulator's `false_conflict` check now accepts the stop of a log that is more recent than the parent of a later history.
+`HistoryScenarioTest.LessRecentLog*` and `DeposedLeaderWhoseWritesWereReplacedBeforeTheRecoveryRejoins` cover the less recent log.
+The simulator's `false_conflict` check accepts a stop only for data that the fork did not keep, and not for a leader in office or an abandoned history.
 
 ## Cost and limits
 
 A monitor that returns with unconfirmed writes beyond the fork now needs its directory deleted too.
 
-By reading, one case still discards a confirmed write that the operator gave up: the returning log is less recent than the kept one, and
-only a lost leader of a still later term committed its suffix.
+The monitors that take part in the recovery still adopt the most recent log, as the command says, because they are needed for the majority. So does a less recent one that
+returns before the fork has committed.

@@ -34,8 +34,10 @@ struct Fork {
   // The entries through it keep their versions. At a later kept index, the lost majority may have committed
   // another command.
   LogIndex settled_index;
-  // How many entries through settled_index were not known to be committed. Only member lists hold it.
+  // How many entries through settled_index were not known to be committed.
   std::uint64_t undecided_count = 0;
+
+  [[nodiscard]] LogIndex get_commit_index() const { return {settled_index.value - undecided_count}; }
 
   friend bool operator==(const Fork&, const Fork&) = default;
 };

@@ -138,6 +138,12 @@ Result<std::size_t> decode_member_state(const Payload& payload, std::size_t star
     if (!extension.ParseFromArray(lists.data() + tag_bytes, static_cast<int>(size - tag_bytes)))
       return make_decode_error("the initial member list is malformed");
     if (extension.has_padded_term()) message.padded_term = Term{extension.padded_term()};
+    for (int number = 0; number < extension.undecided_counts_size(); ++number) {
+      if (number >= std::ssize(message.forks) ||
+          extension.undecided_counts(number) > message.forks[number].settled_index.value)
+        return make_decode_error(fmt::format("undecided count {} fits no fork", number));
+      message.forks[number].undecided_count = extension.undecided_counts(number);
+    }
   }
   if (message.type != MessageType::probe_reply) return end_offset;
   auto initial = decode_membership(lists.substr(0, header.initial_list_bytes));
@@ -186,6 +192,7 @@ Payload encode_message(const PeerMessage& message) {
   if (!message.is_from_release_0_2) {
     proto::MessageExtension extension;
     if (message.padded_term) extension.set_padded_term(message.padded_term->value);
+    for (const Fork& fork : message.forks) extension.add_undecided_counts(fork.undecided_count);
     initial_list += extension.SerializeAsString();
     initial_list += {kLogStateTag, static_cast<char>(message.log_identity.state)};
   }

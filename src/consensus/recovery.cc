@@ -15,6 +15,16 @@ bool is_used_without_list(const Reply& reply) {
          std::cmp_less(reply.position.index.value, kEarliestWallTime.time_since_epoch().count());
 }
 
+bool has_data_after(const Log& log, LogIndex index) {
+  return index < log.get_last_index() &&
+         log.get_bytes_after(index) > (log.get_last_index().value - index.value) * kEntryOverheadBytes;
+}
+
+// An abandoned history is no evidence.
+bool is_history_current(const State& state, const Forks& forks) {
+  return !forks.empty() && get_history_id(forks.back().term) >= get_history_id(state.get_term());
+}
+
 Reply describe_monitor(const State& state) {
   const LogMetadata& metadata = state.get_metadata();
   // An uninitialized disk may hold part of a copy, but it provides none, so it must not become a target.
@@ -76,19 +86,40 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
 }
 
 const Fork* find_discarding_fork(const State& state, const Forks& forks) {
-  // An abandoned history is no evidence.
-  if (forks.empty() || get_history_id(forks.back().term) < get_history_id(state.get_term())) return nullptr;
+  if (!is_history_current(state, forks)) return nullptr;
   const Log& log = state.log;
   const Position last = log.get_last_position();
   const Fork* fork = find_excluding_fork(forks, last);
-  // A less recent log would have lost its suffix in that recovery too, as in any election. So does the fork
-  // of a deposed leader of the same history.
+  // See find_replacing_fork for a less recent log. The fork of a deposed leader of the same history is
+  // replaced as in any election.
   if (fork == nullptr || last < fork->parent || get_history_id(last.term) == get_history_id(fork->term))
     return nullptr;
   const LogIndex shared_index =
       log.contains_position(fork->parent) ? fork->parent.index : state.get_commit_index();
-  const std::uint64_t empty_bytes = (last.index.value - shared_index.value) * kEntryOverheadBytes;
-  return log.get_bytes_after(shared_index) > empty_bytes ? fork : nullptr;
+  return has_data_after(log, shared_index) ? fork : nullptr;
+}
+
+const Fork* find_replacing_fork(const State& state, const PeerMessage& message) {
+  const bool has_log_part = message.type == MessageType::append || message.type == MessageType::copy_reply;
+  if (!has_log_part || !is_history_current(state, message.forks)) return nullptr;
+  const Log& log = state.log;
+  const Term last_term = log.get_last_position().term;
+  const auto fork = std::ranges::upper_bound(message.forks, last_term, {}, &Fork::term);
+  if (fork == message.forks.end() || last_term >= fork->parent.term ||
+      get_history_id(last_term) != get_history_id(fork->parent.term))
+    return nullptr;
+  const LogIndex decided_index = std::max(fork->get_commit_index(), state.get_commit_index());
+  if (!log.contains_position(message.position)) {
+    // A sync would replace the whole log, and show no more of the kept one.
+    const bool needs_sync = message.is_trimmed && message.position.index > decided_index;
+    return needs_sync && has_data_after(log, decided_index) ? &*fork : nullptr;
+  }
+  const auto replacement = std::ranges::find_if(
+      message.entries, [&log](const Entry& entry) { return !log.contains_position(entry.get_position()); });
+  return replacement != message.entries.end() && replacement->index > decided_index &&
+                 has_data_after(log, {replacement->index.value - 1})
+             ? &*fork
+             : nullptr;
 }
 
 Recovery::Recovery(State& state, Duration delay)

@@ -26,6 +26,10 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
 // monitor stores its commit index late or never, so those entries can be the last copy of a confirmed write.
 [[nodiscard]] const Fork* find_discarding_fork(const State& state, const Forks& forks);
 
+// The same for a log that is less recent than the kept one. A lost leader of a still later term may have
+// committed the entries that `message` would replace, unless the kept log had committed their replacements.
+[[nodiscard]] const Fork* find_replacing_fork(const State& state, const PeerMessage& message);
+
 class Recovery {
  public:
   // Sends the first probe after `delay`.

@@ -38,8 +38,7 @@ void Node::start_map_history_if_due() {
   const bool is_epoch_settled =
       std::ranges::none_of(replica_->get_committed_membership().forks, [this](const consensus::Fork& fork) {
         const std::uint64_t change_index = store_state_.get_map_change_bound();
-        return change_index > fork.settled_index.value - fork.undecided_count &&
-               change_index <= fork.parent.index.value;
+        return change_index > fork.get_commit_index().value && change_index <= fork.parent.index.value;
       });
   const std::string command =
       map_service_.make_history_command({store_state_.first_version}, is_epoch_settled);

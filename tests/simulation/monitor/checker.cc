@@ -256,9 +256,14 @@ void Checker::check_conflict(MonitorId id, const ReplicaStatus& previous, const 
                              scheduler_.get_time() - monitors_[id].resume_time > kPauseExpiry;
   const bool is_abandoned = get_history_id(terms_.rbegin()->first) < get_history_id(previous.term);
   if (fork != terms_.end() && !knows_commits && !is_abandoned &&
-      get_history_id(fork->first) > get_history_id(last.term) && last > fork->second.parent) {
+      get_history_id(fork->first) > get_history_id(last.term)) {
     const Position parent = fork->second.parent;
-    if (has_data_after(last, contains_position(last, parent) ? parent.index : committed.index)) return;
+    const LogIndex shared_index = contains_position(last, parent) ? parent.index : committed.index;
+    if (last > parent && has_data_after(last, shared_index)) return;
+    // Only what the kept log had not committed can have been committed differently.
+    if (last.term < parent.term &&
+        has_data_after(last, std::max(committed.index, status.excluding_fork->get_commit_index())))
+      return;
   }
   scheduler_.report_violation(fmt::format("false_conflict: monitor {} stops, but every leader has {}", id,
                                           format_position(committed)));

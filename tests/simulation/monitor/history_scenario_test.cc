@@ -75,6 +75,34 @@ class HistoryScenarioTest : public ScenarioTest {
     EXPECT_EQ(read_entry("key").version(), version) << "a confirmed write has a new version";
   }
 
+  // ids[1] has a write of term 1 that ids[0] confirms in term 3. The kept log is that of ids[2], of term 2.
+  void give_up_write_of_less_recent_log() {
+    start_cluster();
+    cluster->scheduler.run_for(300ms);
+    cluster->network.partition_monitors(make_group({ids[0], ids[1]}));
+    send_request(ids[0], 'a', make_write("key", "value"));
+    cluster->scheduler.run_for(50ms);
+    for (const MonitorId id : {ids[0], ids[1]}) cluster->kill_monitor(id);
+    cluster->network.held_kinds.set(get_kind(consensus::MessageType::append));
+    wait_until([&] { return cluster->find_leader().has_value(); });
+    std::swap(ids[2], *std::ranges::find(ids, *cluster->find_leader()));
+    cluster->scheduler.run_for(10ms);
+    cluster->kill_monitor(ids[2]);
+    cluster->network.drop_held_packets();
+    cluster->network.held_kinds.reset();
+    cluster->network.heal_partitions();
+    cluster->restart_monitor(ids[0]);
+    ASSERT_EQ(call_leader('a', make_write("key", "value")).index(), 2);
+    cluster->kill_monitor(ids[0]);
+    force_recovery({ids[2]}, {ids[3], ids[4]});
+  }
+
+  void expect_stop_with_write() {
+    cluster->restart_monitor(ids[1]);
+    wait_for_conflict(ids[1], "gave up");
+    EXPECT_EQ(cluster->get_status(ids[1]).last_position, (consensus::Position{{1}, {2}}));
+  }
+
   std::optional<client::proto::Response> response;
 };
 
@@ -134,6 +162,38 @@ TEST_F(HistoryScenarioTest, FollowerThatIsCutOffDuringASlowCommitKeepsTheGivenUp
   force_recovery({ids[4]}, {ids[0], ids[2], ids[3]});
   cluster->network.heal_partitions();
   wait_for_conflict(ids[1], "gave up");
+}
+
+TEST_F(HistoryScenarioTest, LessRecentLogKeepsAWriteThatALostLeaderConfirmed) {
+  give_up_write_of_less_recent_log();
+  expect_stop_with_write();
+}
+
+TEST_F(HistoryScenarioTest, LessRecentLogKeepsSuchAWriteInsteadOfSyncing) {
+  settings.consensus.retained_log_bytes = settings.consensus.max_retained_log_bytes = 1024;
+  give_up_write_of_less_recent_log();
+  wait_until([&] {
+    return cluster->get_status(ids[2]).base.index.value > 2 &&
+           cluster->get_status(ids[3]).base.index.value > 2 &&
+           cluster->get_status(ids[4]).base.index.value > 2;
+  });
+  expect_stop_with_write();
+}
+
+TEST_F(HistoryScenarioTest, DeposedLeaderWhoseWritesWereReplacedBeforeTheRecoveryRejoins) {
+  start_cluster();
+  cluster->network.partition_monitors(make_group({ids[0]}));
+  send_request(ids[0], 'a', make_write("key", "replaced"));
+  cluster->scheduler.run_for(50ms);
+  cluster->kill_monitor(ids[0]);
+  call_leader('b', make_write("key", "kept"));
+  cluster->scheduler.run_for(100ms);
+  cluster->network.drop_held_packets();
+  cluster->network.heal_partitions();
+  force_recovery({ids[1]}, {ids[2], ids[3], ids[4]});
+  cluster->restart_monitor(ids[0]);
+  EXPECT_EQ(read_entry("key").value(), "kept");
+  EXPECT_FALSE(get_node(ids[0]).is_stopped());
 }
 
 // The kept log is longer than the committed one of the monitor that returns, so only the entries differ.
