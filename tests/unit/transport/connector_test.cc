@@ -182,6 +182,7 @@ TEST_F(ConnectorTest, AnswerDelayExcludesTheTimeForWhichTheAnswerIsUnread) {
   ASSERT_EQ(::send(dialer.get(), "?", 1, 0), 1);
   wait_for_event(listener.get(), POLLIN);
   const int acceptor = ::accept(listener.get(), nullptr, nullptr);
+  ASSERT_GE(acceptor, 0);
   std::this_thread::sleep_for(100ms);
   ASSERT_EQ(::send(acceptor, "!", 1, 0), 1);
   wait_for_event(dialer.get(), POLLIN);
