@@ -181,16 +181,15 @@ TEST_F(ConnectorTest, AnswerDelayExcludesTheTimeForWhichTheAnswerIsUnread) {
   const TimePoint sent_at = Clock::now();
   ASSERT_EQ(::send(dialer.get(), "?", 1, 0), 1);
   wait_for_event(listener.get(), POLLIN);
-  const int acceptor = ::accept(listener.get(), nullptr, nullptr);
-  ASSERT_GE(acceptor, 0);
+  const FileDescriptor acceptor =
+      FileDescriptor::create_close_on_fork([&] { return ::accept(listener.get(), nullptr, nullptr); });
   std::this_thread::sleep_for(100ms);
-  ASSERT_EQ(::send(acceptor, "!", 1, 0), 1);
+  ASSERT_EQ(::send(acceptor.get(), "!", 1, 0), 1);
   wait_for_event(dialer.get(), POLLIN);
   const Duration elapsed = Clock::now() - sent_at;
   std::this_thread::sleep_for(200ms);
   EXPECT_GE(get_answer_delay(dialer.get()), 80ms);
   EXPECT_LE(get_answer_delay(dialer.get()), elapsed + 20ms);
-  ::close(acceptor);
 }
 
 TEST_F(ConnectorTest, TasksWithoutADeadlineDoNotAccumulate) {
