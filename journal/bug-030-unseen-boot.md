@@ -36,8 +36,8 @@ Making the first map fresh was rejected by reasoning: a follower serves for a se
 
 ## What remains
 
-A boot that has never committed displaces a later one if they began within 3 s, if the leader is new and has had no status from the later
-process, or if one of the three runs an earlier release. That is what a restart at that moment would do.
+A boot that has never committed displaces a later one if they began within 3 s, if a new leader gets no status from the later
+process in 2.5 s ([bug 132](bug-132-older-boot-follows-the-commit.md)), or if one of the three runs an earlier release. That is what a restart at that moment would do.
 
 ## Test
 

@@ -10,4 +10,5 @@ call it in `on_reset` and `on_retired`.
 
 **Test.** `RetirementTakesEffectWhileTheDiskHangsAndTheNextBootFollowsItsRecovery`.
 
-**Not covered.** `shutdown` still waits for a write that hangs, because it must keep the data directory locked until that ends.
+**Shutdown.** It waited for a write that hangs, because a successor must not start before that write ends. The write's thread now shares the directory's lock,
+and `shutdown` leaves it behind after 2 s (`ShutdownEndsWhileTheDiskHangsAndTheDirectoryStaysLocked`). See also [bug 130](bug-130-no-session-between-incarnations.md).

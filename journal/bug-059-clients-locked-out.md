@@ -10,6 +10,11 @@
 
 **Test.** `IdentityTest.NewClientDoesNotKeepAServerFromLearningItsEarlierIncarnation`.
 
-**Cost.** Any client can make a server that has had only clients take a higher incarnation, which resets its sessions. If two such processes of one name run at once, the older one can thus displace its replacement.
+**Two remainders.** A server that first joined through another server still locked its earlier clients out. And an old process that had only clients continued above
+its replacement when a client reported that one. The numbers cannot tell a predecessor from a successor, but the start times can.
+A server now tells its age in each handshake, and a client reports the age of the process that it knows. A server continues above an earlier process,
+also after its join, and ignores a later one once it has had a session. Test: `ReplacedServerTest`.
 
-**What remains.** If the server first joins through another server that does not know it, the earlier clients stay locked out. Believing them would let any client stop a server. `IdentityKnownIssueTest` shows it.
+**Cost.** A client that lies can reset the sessions of a joined server with a static address 3 times, and those of a server that has only clients at any time.
+It cannot stop either. Without the ages, as with a client or a predecessor of release 0.3.0, only the first fix applies. If a replacement ends, and its clients return to
+the old process, they refuse it, as in that release.

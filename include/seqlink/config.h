@@ -31,7 +31,8 @@ enum class JoinPolicy {
 
 // Which peers can supersede a process, by reporting a higher incarnation of its name.
 enum class SupersedePolicy {
-  // Daemons and monitors that listen. Before the process has joined, also clients.
+  // Daemons and monitors that listen. A client can only make the process continue with a higher
+  // incarnation. See docs/concepts/guarantees.md.
   servers,
   // Monitors only. It always applies to a monitor and to a ClusterMember, which the map can also supersede.
   monitors,

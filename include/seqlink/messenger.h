@@ -272,7 +272,8 @@ struct Handlers {
   // the messenger neither dials nor answers until advance_incarnation.
   std::function<void(Incarnation)> on_superseded;
   // The process has taken this incarnation, by advance_incarnation or because it was superseded before it
-  // joined. Every session has been reset, except as advance_incarnation says.
+  // joined, or by a predecessor that a client knows. Every session has been reset, except as
+  // advance_incarnation says.
   std::function<void(Incarnation)> on_incarnation_change;
   // Runs in Messenger::create, on the calling thread, before any other handler can run. It must not wait for
   // the messenger. If create fails afterward, the messenger is destroyed.
@@ -360,7 +361,8 @@ class Messenger {
   // wait for mark_joined stay, with their messages.
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor = {},
                                                         bool keeps_unopened_sessions = false);
-  // Resets every session, and neither dials nor answers until advance_incarnation succeeds. Needs no disk.
+  // Resets every session, and neither dials nor answers until advance_incarnation succeeds. New sessions wait
+  // for that, and a repeated call has no effect. Needs no disk.
   void end_incarnation();
 
   // Runs `task` on the first dispatch thread, under the rules for a handler, at or after `time`. Tasks
@@ -377,6 +379,8 @@ class Messenger {
   // handlers, except when called from one; the destructor then does the waiting. Also waits, for at most
   // handshake_timeout, while the peers receive what is already written, which ends with their notices. A peer
   // that takes none of it for 1 s learns of the end only from a successor, or at its session_timeout.
+  // A write to data_directory that hangs for 2 s is left behind, and keeps that directory locked until it
+  // ends.
   void shutdown();
 
   [[nodiscard]] const std::string& get_name() const;

@@ -2,8 +2,10 @@
 // was cut off during its start does not displace a later one. Owned by the leader's thread.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "map/daemon_map.h"
 #include "map/timing.h"
@@ -12,29 +14,72 @@ namespace seqlink::map {
 
 class BootOrder {
  public:
-  // Returns whether the sender began its boot clearly before the process of the map's entry. False if that
-  // process has sent no status to this leader, or either one is of an earlier release.
-  [[nodiscard]] bool record_status(const DaemonMap& map, const proto::DaemonStatus& status, TimePoint now) {
+  // How the sender's boot compares with that of the process in the map's entry.
+  enum class Rank {
+    not_older,  // Also if either is of an earlier release, or if the entry's process sends no timely status.
+    older,
+    undecided,  // The next status of the entry's process may show that it is older.
+  };
+
+  // `now` is the start of the leader's term.
+  explicit BootOrder(TimePoint now) : term_start_time_(now) {}
+
+  [[nodiscard]] Rank record_status(const DaemonMap& map, const proto::DaemonStatus& status, TimePoint now) {
     const MapEntry* entry = map.find_entry(status.name());
-    if (entry == nullptr || !status.has_boot_age_ms()) return false;
-    constexpr std::uint64_t kMaxAgeMs = std::uint64_t{1} << 40;
-    // The status's time in transit makes this too late, by at most kMaxEchoAge unless the status is late.
-    const TimePoint start_time = now - std::chrono::milliseconds(std::min(status.boot_age_ms(), kMaxAgeMs));
-    Boot& boot = boots_[status.name()];
-    if (boot.incarnation != entry->incarnation) boot = {entry->incarnation};
-    if (is_status_of_entry(status, *entry) && !status.is_late())
-      boot.start_time = std::min(start_time, boot.start_time.value_or(start_time));
-    return status.boot_nonce() != entry->boot_nonce && boot.start_time &&
-           start_time + kMaxEchoAge < *boot.start_time;
+    const bool is_of_entry = entry != nullptr && is_status_of_entry(status, *entry);
+    if (!status.has_boot_age_ms() || (!is_of_entry && status.request() != proto::DaemonStatus::BOOT))
+      return Rank::not_older;
+    std::vector<Boot>& boots = boots_[status.name()];
+    const TimePoint start_time = record_boot(boots, status, entry, now);
+    if (entry == nullptr || status.boot_nonce() == entry->boot_nonce) return Rank::not_older;
+
+    const auto current = std::ranges::find(boots, entry->boot_nonce + entry->incarnation.value, &Boot::id);
+    if (current == boots.end()) {
+      // The entry is from an earlier term. A process that has its address has ended it.
+      const bool may_run = entry->state == DaemonState::up &&
+                           (status.ip() != entry->address.ip || status.port() != entry->address.port);
+      const bool may_be_older = start_time + kMaxEchoAge < term_start_time_;
+      return may_run && may_be_older && now - term_start_time_ < kReportCollectionTime ? Rank::undecided
+                                                                                       : Rank::not_older;
+    }
+    if (start_time + kMaxEchoAge >= current->start_time) return Rank::not_older;
+    if (current->has_timely_status) return Rank::older;
+    return now - current->first_status_time < kReportCollectionTime ? Rank::undecided : Rank::not_older;
   }
 
  private:
   struct Boot {
-    Incarnation incarnation;
-    std::optional<TimePoint> start_time;
+    std::uint64_t id = 0;  // As in DaemonRecord.superseded_boots.
+    TimePoint first_status_time;
+    // A status's time in transit makes this too late, by at most kMaxEchoAge if one was timely.
+    TimePoint start_time = TimePoint::max();
+    bool has_timely_status = false;
   };
 
-  std::unordered_map<std::string, Boot> boots_;  // Of each entry's process.
+  // Returns its start time. The boots that have not committed count too: another BOOT can follow a commit at
+  // once.
+  static TimePoint record_boot(std::vector<Boot>& boots, const proto::DaemonStatus& status,
+                               const MapEntry* entry, TimePoint now) {
+    constexpr std::size_t kMaxBootCount = 8;
+    constexpr std::uint64_t kMaxAgeMs = std::uint64_t{1} << 40;
+    const std::uint64_t id = status.boot_nonce() + status.incarnation();
+    auto boot = std::ranges::find(boots, id, &Boot::id);
+    if (boot == boots.end()) {
+      if (boots.size() == kMaxBootCount) {
+        const bool is_first_current =
+            entry != nullptr && boots.front().id == entry->boot_nonce + entry->incarnation.value;
+        boots.erase(boots.begin() + (is_first_current ? 1 : 0));
+      }
+      boot = boots.insert(boots.end(), {id, now});
+    }
+    boot->start_time = std::min<TimePoint>(
+        boot->start_time, now - std::chrono::milliseconds(std::min(status.boot_age_ms(), kMaxAgeMs)));
+    boot->has_timely_status |= !status.is_late();
+    return boot->start_time;
+  }
+
+  TimePoint term_start_time_;
+  std::unordered_map<std::string, std::vector<Boot>> boots_;  // The latest ones of each name, oldest first.
 };
 
 }  // namespace seqlink::map

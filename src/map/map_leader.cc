@@ -48,6 +48,7 @@ MapLeader::MapLeader(const MapStore& store, MapHost& host, TimePoint now)
       map_(store.get_map()),
       host_(host),
       detector_(map_, now),
+      boot_order_(now),
       last_evaluation_time_(now - kEvaluationInterval),
       next_proposal_time_(now),
       epoch_budget_time_(now) {}
@@ -62,9 +63,9 @@ void MapLeader::handle_status(const proto::DaemonStatus& status, TimePoint now) 
   detector_.record_status(status, now);
   has_urgent_status_ |=
       is_urgent_status(status) || (detector_.is_awaiting_refusal() && !status.refusing_peers().empty());
-  const bool is_older_boot = boot_order_.record_status(map_, status, now);
-  if (make_requested_entry(map_, status))
-    (requests_[status.name()] = status).set_is_older_boot(is_older_boot);
+  const BootOrder::Rank rank = boot_order_.record_status(map_, status, now);
+  if (rank != BootOrder::Rank::undecided && make_requested_entry(map_, status))
+    (requests_[status.name()] = status).set_is_older_boot(rank == BootOrder::Rank::older);
 }
 
 void MapLeader::enqueue_admin_request(std::string_view peer_name, proto::AdminRequest request,

@@ -6,16 +6,19 @@
 
 #include <algorithm>
 #include <charconv>
+#include <future>
 
 #include "common/incarnation.h"
 #include "common/log.h"
 #include "common/result.h"
+#include "common/thread.h"
 
 namespace seqlink::detail {
 namespace {
 
 constexpr std::string_view kMagic = "seqlink-incarnation";
 constexpr int kFormatVersion = 1;
+constexpr Duration kDeadlinePollInterval = std::chrono::milliseconds(100);
 
 Result<Incarnation> read_incarnation(const std::filesystem::path& path) {
   const auto contents = read_file(path);
@@ -49,10 +52,10 @@ Result<IncarnationFile> IncarnationFile::open(const std::filesystem::path& direc
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error) return make_system_error("create data_directory " + directory.string(), error.value());
-  file.lock_ = FileDescriptor::create_close_on_fork(
-      [&] { return ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
-  if (!file.lock_) return make_system_error("open data_directory " + directory.string());
-  if (::flock(file.lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+  file.lock_ = std::make_shared<FileDescriptor>(FileDescriptor::create_close_on_fork(
+      [&] { return ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); }));
+  if (!*file.lock_) return make_system_error("open data_directory " + directory.string());
+  if (::flock(file.lock_->get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return make_system_error("lock data_directory " + directory.string());
     return make_error(ErrorCode::already_exists,
                       fmt::format("data_directory {} is locked by another process", directory.string()));
@@ -71,12 +74,35 @@ Result<Incarnation> IncarnationFile::take_incarnation(Incarnation floor) {
   return incarnation;
 }
 
+Result<void> IncarnationFile::write_contents(std::string contents) const {
+  if (write_deadline_ == nullptr) return write_file_atomically(path_, contents);
+  const auto make_timeout_error = [&] {
+    return make_error(ErrorCode::timed_out,
+                      fmt::format("the write of {} has not ended in time", path_.string()));
+  };
+  if (Clock::now() >= write_deadline_->load()) return make_timeout_error();
+  // The lock keeps a successor from starting before this write, which would replace its higher number, has
+  // ended.
+  std::packaged_task<Result<void>()> task(
+      [lock = lock_, path = path_, text = std::move(contents)] { return write_file_atomically(path, text); });
+  std::future<Result<void>> result = task.get_future();
+  auto thread = create_library_thread("seqlink-store", std::move(task));
+  SEQLINK_RETURN_IF_ERROR(thread);
+  while (result.wait_for(kDeadlinePollInterval) == std::future_status::timeout) {
+    if (Clock::now() < write_deadline_->load()) continue;
+    thread->detach();
+    return make_timeout_error();
+  }
+  thread->join();
+  return result.get();
+}
+
 Result<void> IncarnationFile::store_incarnation(Incarnation incarnation) {
   if (incarnation <= stored_) return {};
   SEQLINK_RETURN_IF_ERROR(check_incarnation(incarnation));
   if (!path_.empty()) {
     SEQLINK_RETURN_IF_ERROR(
-        write_file_atomically(path_, fmt::format("{} {} {}\n", kMagic, kFormatVersion, incarnation.value)));
+        write_contents(fmt::format("{} {} {}\n", kMagic, kFormatVersion, incarnation.value)));
   }
   stored_ = incarnation;
   return {};

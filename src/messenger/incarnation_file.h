@@ -1,7 +1,9 @@
 // The data directory's lock and its stored incarnation. Not thread-safe.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
+#include <memory>
 
 #include "common/file.h"
 #include "seqlink/types.h"
@@ -17,10 +19,17 @@ class IncarnationFile {
   [[nodiscard]] Result<Incarnation> take_incarnation(Incarnation floor);
   // Makes the next take_incarnation, also that of a later process, exceed `incarnation`.
   [[nodiscard]] Result<void> store_incarnation(Incarnation incarnation);
-  void unlock_directory() { lock_.close(); }
+  // Later writes run on a thread of their own, and fail with timed_out if they have not ended at `deadline`,
+  // which any thread may change. Such a write continues, and keeps the directory locked. `deadline` must
+  // outlive the file.
+  void set_write_deadline(const std::atomic<TimePoint>& deadline) { write_deadline_ = &deadline; }
+  void unlock_directory() { lock_.reset(); }
 
  private:
-  FileDescriptor lock_;
+  [[nodiscard]] Result<void> write_contents(std::string contents) const;
+
+  std::shared_ptr<FileDescriptor> lock_;
+  const std::atomic<TimePoint>* write_deadline_ = nullptr;
   std::filesystem::path path_;
   Incarnation stored_;
 };

@@ -155,6 +155,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   Incarnation get_max_incarnation() const override;
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported) override;
+  void handle_superseded_by_process(Incarnation own, Incarnation reported, TimePoint start_time) override;
+  std::optional<TimePoint> get_start_time() const override;
 
   void update_throttle() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void end_dispatch_turn() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

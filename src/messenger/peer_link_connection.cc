@@ -188,8 +188,17 @@ Incarnation PeerLink::get_max_incarnation() const { return seqlink::get_max_inca
 
 void PeerLink::handle_superseded(Incarnation own, Incarnation reported) {
   runtime_->get_connector().post_task([runtime = runtime_.get(), name = get_name(), own, reported] {
-    runtime->handle_superseded(name, own, reported);
+    runtime->handle_superseded(name, own, reported, std::nullopt);
   });
 }
+
+void PeerLink::handle_superseded_by_process(Incarnation own, Incarnation reported, TimePoint start_time) {
+  runtime_->get_connector().post_task(
+      [runtime = runtime_.get(), name = get_name(), own, reported, start_time] {
+        runtime->handle_superseded(name, own, reported, start_time);
+      });
+}
+
+std::optional<TimePoint> PeerLink::get_start_time() const { return runtime_->get_start_time(); }
 
 }  // namespace seqlink::detail

@@ -13,6 +13,9 @@
 namespace seqlink::detail {
 namespace {
 
+// For a write of the incarnation file that is in progress.
+constexpr Duration kShutdownWriteTimeout = std::chrono::seconds(2);
+
 void apply_peer_info(PeerLink& link, const PeerInfo& info) {
   if (info.incarnation.value != 0) {
     // A process that continues has ended its session first. A new one would refuse a resumption.
@@ -63,6 +66,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
   const auto incarnation = incarnation_file_.take_incarnation({});
   SEQLINK_RETURN_IF_ERROR(incarnation);
   identity_ = {*incarnation, draw_random_number()};
+  incarnation_file_.set_write_deadline(write_deadline_);
 
   while (loops_.size() < groups_.size() * config_.dispatch_threads) {
     const session::PeerSettings& settings = groups_[loops_.size() / config_.dispatch_threads]->peer_settings;
@@ -125,6 +129,7 @@ void Runtime::shutdown() {
   {
     const MutexLock lock(table_mutex_);
     if (!std::exchange(is_shutting_down_, true)) {
+      write_deadline_ = Clock::now() + kShutdownWriteTimeout;
       for (const auto& [name, link] : links_) link->begin_shutdown();
     }
   }

@@ -51,7 +51,11 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void mark_joined();
   void handle_session_opened(std::string_view peer_name);  // Takes no lock.
   // For the connector's thread.
-  void handle_superseded(std::string_view reporter_name, Incarnation own, Incarnation reported);
+  // `reported_start_time` is that of the process which had `reported`, if the reporter is a client that knows
+  // it.
+  void handle_superseded(std::string_view reporter_name, Incarnation own, Incarnation reported,
+                         std::optional<TimePoint> reported_start_time);
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
 
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
@@ -77,7 +81,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   }
 
   [[nodiscard]] PeerGroupState& get_group(std::string_view peer_name) const;
-  [[nodiscard]] bool may_supersede(std::string_view reporter_name) const;
+  [[nodiscard]] bool may_supersede(std::string_view reporter_name,
+                                   std::optional<TimePoint> reported_start_time) const;
   [[nodiscard]] Incarnation get_known_incarnation(std::string_view peer_name) const;
   // Reschedules itself until shutdown.
   void run_maintenance();
@@ -88,12 +93,13 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Result<void> handle_accepted(transport::EstablishedConnection established);
   [[nodiscard]] Result<Incarnation> take_incarnation(Incarnation floor, bool keeps_unopened_sessions = false)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(identity_mutex_);
-  void replace_superseded_identity(Incarnation own, Incarnation reported);
+  void replace_superseded_identity(Incarnation own, Incarnation reported, bool is_reported_by_client);
   void apply_identity(std::optional<session::Identity> identity, ResetReason reason,
                       bool keeps_unopened_sessions = false);
 
   const MessengerConfig config_;
   const ForkDetector fork_detector_;
+  const TimePoint start_time_ = Clock::now();
   Messenger* messenger_ = nullptr;
   Handlers handlers_;                                    // Cleared by shutdown, after the threads have ended.
   std::vector<std::unique_ptr<PeerGroupState>> groups_;  // The default group, then config_.peer_groups.
@@ -101,6 +107,9 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::unique_ptr<transport::Connector> connector_;
   transport::HandshakeWorkers disk_worker_{"seqlink-disk", 1};  // So that the connector waits for no fsync.
   std::atomic<bool> has_joined_ = false;
+  std::atomic<bool> has_had_session_ = false;
+  std::atomic<int> client_advance_count_ = 0;  // New incarnations that clients have caused after a join.
+  std::atomic<TimePoint> write_deadline_ = TimePoint::max();  // Of incarnation_file_.
   std::atomic<std::uint16_t> listen_port_ = 0;
   std::atomic<std::uint64_t> protocol_error_count_ = 0;
 
@@ -112,6 +121,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   mutable Mutex table_mutex_;  // Before a PeerLink's mutex.
   session::Identity identity_ ABSL_GUARDED_BY(table_mutex_);
   bool is_superseded_ ABSL_GUARDED_BY(table_mutex_) = false;
+  bool is_incarnation_ended_ ABSL_GUARDED_BY(table_mutex_) = false;  // By end_incarnation.
   bool is_shutting_down_ ABSL_GUARDED_BY(table_mutex_) = false;
   std::map<std::string, std::shared_ptr<PeerLink>, std::less<>> links_ ABSL_GUARDED_BY(table_mutex_);
   mutable std::shared_ptr<const EventLoop::Links> links_snapshot_

@@ -1,5 +1,7 @@
 #include "session/handshake.h"
 
+#include <utility>
+
 namespace seqlink::session {
 namespace {
 
@@ -39,6 +41,7 @@ Handshake::Decision Handshake::handle_accept(const wire::Accept& accept, bool is
     if (!is_open_session(accept.sender, accept.receiver, accept.epoch)) return {Action::answer_with_hello};
     return {continues_session(accept) ? Action::resume : Action::close};
   }
+  if (is_superseded_by(identity_, accept.receiver)) return {Action::report_superseded};
   if (accept.receiver != identity_) return {Action::close};
   if (is_outdated(accept.sender)) return {Action::reject};
   if (record_peer_identity(accept.sender)) return {Action::activate, ResetReason::peer_restarted};
@@ -54,7 +57,7 @@ bool Handshake::is_outdated(Identity peer_identity) const {
 bool Handshake::record_peer_identity(Identity peer_identity) {
   const bool has_restarted = peer_identity.incarnation > peer_identity_.incarnation;
   if (has_restarted && !is_controller_) clear_counters();
-  peer_identity_ = peer_identity;
+  if (std::exchange(peer_identity_, peer_identity) != peer_identity) peer_start_time_.reset();
   return has_restarted && is_epoch_open_;
 }
 

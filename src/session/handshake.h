@@ -58,7 +58,13 @@ class Handshake {
   void close_epoch() { is_epoch_open_ = false; }
   // For a client, whose next instance has a new record at the peer.
   void clear_counters() { epoch_ = generation_ = 0; }
-  void clear_peer_identity() { peer_identity_ = {}; }
+  void clear_peer_identity() {
+    peer_identity_ = {};
+    peer_start_time_.reset();
+  }
+  // Of the process with the highest identity. record_peer_identity clears it for another identity.
+  void set_peer_start_time(TimePoint time) { peer_start_time_ = time; }
+  [[nodiscard]] std::optional<TimePoint> get_peer_start_time() const { return peer_start_time_; }
   void set_identity(Identity identity) { identity_ = identity; }
 
   [[nodiscard]] bool is_controller() const { return is_controller_; }
@@ -76,6 +82,7 @@ class Handshake {
   Identity identity_;
   Incarnation session_incarnation_;  // This side's, in the last session that was open.
   Identity peer_identity_;           // The highest one seen.
+  std::optional<TimePoint> peer_start_time_;
   std::uint64_t epoch_ = 0;
   std::uint64_t generation_ = 0;
 };

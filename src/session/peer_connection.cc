@@ -22,9 +22,13 @@ void send_frame(PeerHost& host, ConnectionId connection, FrameType frame) {
   host.send_frames(connection, writer.get_written_bytes());
 }
 
-std::vector<std::byte> encode_parameters(const PeerSettings& settings) {
-  return wire::encode_parameters(
-      {std::string(kVersion), settings.connection_timeout, settings.limits, settings.frame_types});
+std::vector<std::byte> encode_parameters(const PeerSettings& settings, const PeerHost& host,
+                                         const Handshake& handshake, TimePoint now) {
+  wire::Parameters parameters{std::string(kVersion), settings.connection_timeout, settings.limits,
+                              settings.frame_types};
+  if (const auto start_time = settings.is_client ? handshake.get_peer_start_time() : host.get_start_time())
+    (settings.is_client ? parameters.receiver_age : parameters.sender_age) = now - *start_time;
+  return wire::encode_parameters(parameters);
 }
 
 Result<void> check_incarnation(Identity identity, const PeerHost& host) {
@@ -83,7 +87,7 @@ void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_p
     handshake_.open_connection(nullptr);
     activate_connection(connection, ActiveConnection::State::awaiting_resume);
   } else {
-    writer.write_frame(handshake_.make_hello(true, encode_parameters(settings_)));
+    writer.write_frame(handshake_.make_hello(true, encode_parameters(settings_, host_, handshake_, now)));
     activate_connection(connection, ActiveConnection::State::awaiting_accept);
   }
   if (has_waiting_message()) dialer_.limit_delay({});  // If this flight fails, it still waits.
@@ -117,7 +121,7 @@ void Peer::write_request(wire::FrameWriter& writer, Candidate& candidate, TimePo
   if (handshake_.is_controller()) {
     writer.write_frame(wire::HelloRequest{});
   } else {
-    writer.write_frame(handshake_.make_hello(false, encode_parameters(settings_)));
+    writer.write_frame(handshake_.make_hello(false, encode_parameters(settings_, host_, handshake_, now)));
   }
 }
 
@@ -130,7 +134,8 @@ void Peer::send_request(Candidate& candidate, TimePoint now) {
 
 // The controller's Resume always follows an Accept.
 void Peer::write_resume(wire::FrameWriter& writer, bool is_early, TimePoint now) {
-  if (handshake_.is_controller()) writer.write_frame(handshake_.make_accept(encode_parameters(settings_)));
+  if (handshake_.is_controller())
+    writer.write_frame(handshake_.make_accept(encode_parameters(settings_, host_, handshake_, now)));
   wire::Resume resume{static_cast<std::uint8_t>(is_early), record_token_,
                       settings_.inbox_budget->get_standing_bytes(0), current_->received_fragment_count,
                       wire::to_clock_ns(now)};
@@ -220,10 +225,22 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
     send_request(candidate, now);
     candidate.state = Candidate::State::answered;
   } else if (action == Action::reject) {
-    send_frame(host_, connection, wire::Reject{handshake_.get_peer_incarnation()});
+    // A Reject has no room for the age of the process that this client knows.
+    if (hello != nullptr && parameters->sender_age && handshake_.get_peer_start_time()) {
+      send_frame(host_, connection,
+                 handshake_.make_accept(encode_parameters(settings_, host_, handshake_, now)));
+    } else {
+      send_frame(host_, connection, wire::Reject{handshake_.get_peer_incarnation()});
+    }
     close_connection(connection, make_refusal("the peer's incarnation is superseded"), now);
-  } else if (action == Action::report_superseded && hello != nullptr) {
-    host_.handle_superseded(handshake_.get_identity().incarnation, hello->receiver.incarnation);
+  } else if (action == Action::report_superseded) {
+    const Incarnation reported = (hello != nullptr ? hello->receiver : accept->receiver).incarnation;
+    if (parameters->receiver_age) {
+      host_.handle_superseded_by_process(handshake_.get_identity().incarnation, reported,
+                                         now - *parameters->receiver_age);
+    } else {
+      host_.handle_superseded(handshake_.get_identity().incarnation, reported);
+    }
     close_connection(connection, make_refusal("the peer knows a higher incarnation of this process"), now);
   } else if (action == Action::close) {
     close_connection(connection, make_refusal("a newer connection or session has replaced this one"), now);
@@ -231,6 +248,8 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
     if (reset_reason) reset_session(*reset_reason, Disposal::close, now);
     if (find_candidate(connection) == nullptr)
       return {};  // A reset ends a client instance and its connections.
+    if (settings_.is_client && parameters->sender_age)
+      handshake_.set_peer_start_time(now - *parameters->sender_age);
     peer_parameters_ = std::move(*parameters);
     open_connection(connection, accept, now);
     active_.accepts_early_resume = action == Action::resume;

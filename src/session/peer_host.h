@@ -73,6 +73,12 @@ class PeerHost : public WakeupHandler {
   // The peer claims to know `reported`, which supersedes `own`. If the host trusts that peer, it calls
   // change_identity on every Peer later.
   virtual void handle_superseded(Incarnation own, Incarnation reported) = 0;
+  // The same from a client that also knows when the process of `reported` started.
+  virtual void handle_superseded_by_process(Incarnation own, Incarnation reported, TimePoint /*start_time*/) {
+    handle_superseded(own, reported);
+  }
+  // Of this process. Without it, no client can tell this process from its predecessors by their ages.
+  [[nodiscard]] virtual std::optional<TimePoint> get_start_time() const { return std::nullopt; }
   // A peer that presents a higher incarnation is refused, and that number is not recorded.
   [[nodiscard]] virtual Incarnation get_max_incarnation() const {
     return {std::numeric_limits<std::uint64_t>::max() - 1};

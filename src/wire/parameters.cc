@@ -12,7 +12,11 @@ constexpr std::uint16_t kSoftwareVersion = 0;
 constexpr std::uint16_t kConnectionTimeout = 1;
 constexpr std::uint16_t kLimits = 2;
 constexpr std::uint16_t kFrameTypes = 3;
-constexpr std::uint16_t kKnownTypeCount = 4;
+constexpr std::uint16_t kSenderAge = 4;
+constexpr std::uint16_t kReceiverAge = 5;
+constexpr std::uint16_t kKnownTypeCount = 6;
+// The difference from a TimePoint must not overflow.
+constexpr Duration kMaxAge = std::chrono::years(100);
 
 struct ParameterHeader {
   std::uint16_t type = 0;
@@ -30,6 +34,13 @@ Result<void> read_value(std::string_view name, Bytes bytes, Value& value) {
     return make_protocol_error("parameter {} has {} bytes, expected {}", name, bytes.size(), sizeof(value));
   }
   std::memcpy(&value, bytes.data(), sizeof(value));
+  return {};
+}
+
+Result<void> read_age(std::string_view name, Bytes bytes, std::optional<Duration>& age) {
+  if (bytes.empty()) return {};
+  SEQLINK_RETURN_IF_ERROR(read_value(name, bytes, age.emplace()));
+  age = std::clamp(*age, Duration::zero(), kMaxAge);
   return {};
 }
 
@@ -54,6 +65,8 @@ std::vector<std::byte> encode_parameters(const Parameters& parameters) {
   write_parameter(kConnectionTimeout, get_bytes(parameters.connection_timeout));
   write_parameter(kLimits, get_bytes(parameters.limits));
   write_parameter(kFrameTypes, get_bytes(parameters.frame_types));
+  if (parameters.sender_age) write_parameter(kSenderAge, get_bytes(*parameters.sender_age));
+  if (parameters.receiver_age) write_parameter(kReceiverAge, get_bytes(*parameters.receiver_age));
   return {writer.get_written_bytes().begin(), writer.get_written_bytes().end()};
 }
 
@@ -79,6 +92,8 @@ Result<Parameters> decode_parameters(Bytes input) {
       read_value("connection_timeout", values[kConnectionTimeout], parameters.connection_timeout));
   SEQLINK_RETURN_IF_ERROR(read_value("limits", values[kLimits], parameters.limits));
   SEQLINK_RETURN_IF_ERROR(read_value("frame_types", values[kFrameTypes], parameters.frame_types));
+  SEQLINK_RETURN_IF_ERROR(read_age("sender_age", values[kSenderAge], parameters.sender_age));
+  SEQLINK_RETURN_IF_ERROR(read_age("receiver_age", values[kReceiverAge], parameters.receiver_age));
   if (parameters.connection_timeout <= Duration::zero()) {
     return make_protocol_error("parameter connection_timeout {} ns is not positive",
                                parameters.connection_timeout.count());

@@ -2,6 +2,7 @@
 // release can add parameters, and can send a new frame to the peers that list it in `frame_types`.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,10 @@ struct Parameters {
   Duration connection_timeout{};
   MessageLimits limits;
   std::uint64_t frame_types = (std::uint64_t{1} << std::variant_size_v<Frame>)-1;  // That the sender decodes.
+  std::optional<Duration> sender_age;  // Since a server's messenger was created.
+  // From a client: the same for the process whose identity it names as the receiver, if that has told its
+  // age.
+  std::optional<Duration> receiver_age;
 };
 
 [[nodiscard]] std::vector<std::byte> encode_parameters(const Parameters& parameters);

@@ -40,15 +40,37 @@ TEST_F(MemberIncarnationTest, RetirementTakesEffectWhileTheDiskHangsAndTheNextBo
   unwrap_result(get_client().retire_daemons({"daemon.0"}));
   wait_until("the notices", [&] { return observer.retirement_count == 1 && observer.reset_count == 1; });
   EXPECT_EQ(observer.member->get_state(), MemberState::retired);
-  EXPECT_FALSE(get_messenger(0).open_session("daemon.1"));
+  const Session session = unwrap_result(get_messenger(0).open_session("daemon.1"));
+  ASSERT_TRUE(session.send({.payload = Payload::copy_from("hello")}));
   const MapEpoch epoch = unwrap_result(get_client().mark_daemons_down({"daemon.1"}));
   wait_until("the next map", [&] { return observer.member->get_map_epoch() >= epoch; });
+
+  EXPECT_EQ(session.get_status().connection.connection_count, 0);
 
   observer.member->boot_again();
   set_disk_hung(false);
   unwrap_result(observer.member->wait_until_joined(kTimeout));
   EXPECT_GT(get_daemon(0).incarnation, incarnation);
-  send_and_confirm(0, 1);
+  EXPECT_TRUE(session.flush(kTimeout));
+  EXPECT_EQ(observers[1]->message_count, 1);
+}
+
+TEST_F(MemberIncarnationTest, ShutdownEndsWhileTheDiskHangsAndTheDirectoryStaysLocked) {
+  start_cluster({.monitor_count = 1, .daemon_count = 1});
+  const Observer& observer = start_member(load_config(0));
+  unwrap_result(observer.member->wait_until_joined(kTimeout));
+  set_disk_hung(true);
+  unwrap_result(get_client().retire_daemons({"daemon.0"}));
+  wait_until("the notice", [&] { return observer.retirement_count == 1; });
+  const auto destruction = std::async(std::launch::async, [&] { observers.clear(); });
+  const bool has_ended = destruction.wait_for(kTimeout) == std::future_status::ready;
+  EXPECT_TRUE(has_ended);
+  if (has_ended) {
+    EXPECT_EQ(Messenger::create(load_config(0).messenger, {}).error().code, ErrorCode::already_exists);
+  }
+  set_disk_hung(false);
+  wait_until("the directory's lock",
+             [&] { return Messenger::create(load_config(0).messenger, {}).has_value(); });
 }
 
 TEST_F(MemberIncarnationTest, MessageThatWaitsForTheBootIsDeliveredAlthoughTheMapHasAHigherIncarnation) {

@@ -1,5 +1,5 @@
 // What a server concludes from the processes that connect to it: its own incarnation, and their addresses.
-#include <gtest/gtest-spi.h>
+#include <thread>
 
 #include "integration/messenger/fixture.h"
 
@@ -21,21 +21,54 @@ TEST_F(IdentityTest, NewClientDoesNotKeepAServerFromLearningItsEarlierIncarnatio
   EXPECT_GT(server->get_incarnation(), earlier_incarnation);
 }
 
-using IdentityKnownIssueTest = MessengerTest;
+// The parameter is the client's name, which decides the side that controls the handshake.
+class ReplacedServerTest : public MessengerTest, public testing::WithParamInterface<std::string> {
+ protected:
+  [[nodiscard]] MessengerConfig make_replacement_config() const {
+    MessengerConfig config = make_config(1);
+    config.data_directory = environment.directory / "replacement";
+    return config;
+  }
+  // The age of a process is uncertain by the time that a handshake frame takes.
+  static void wait_for_distinct_age() { std::this_thread::sleep_for(std::chrono::seconds(2)); }
+};
 
-TEST_F(IdentityKnownIssueTest, ServerThatHasJoinedThroughANewDaemonLocksOutItsEarlierClients) {
-  const TestNode server(make_config(1));
+TEST_P(ReplacedServerTest, ServerThatHasJoinedContinuesAboveThePredecessorThatAClientKnows) {
+  const TestNode client(environment.make_client_config(GetParam()));
+  Incarnation earlier_incarnation;
+  {
+    const TestNode predecessor(make_config(1));
+    earlier_incarnation = unwrap_result(
+        predecessor->advance_incarnation({predecessor->get_incarnation().value + 3'600'000'000}));
+    establish_session(client, predecessor).close();
+  }
+  wait_for_distinct_age();
+  const TestNode server(make_replacement_config());
   const TestNode new_daemon(make_config(2));
   establish_session(new_daemon, server);
-  const Incarnation incarnation = server->get_incarnation();
-  const TestNode earlier_client(environment.make_client_config("client.earlier"));
-  earlier_client->update_peer(server->get_name(), {.incarnation = {incarnation.value + 3'600'000'000}});
-  const Session session = earlier_client.connect_to(server);
-  ASSERT_TRUE(wait_until(
-      [&] { return earlier_client->get_metrics().failed_handshakes >= 5 || is_connected(session); }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_connected(session)) << "the earlier client is locked out",
-                          "the earlier client is locked out");
+  ASSERT_LT(server->get_incarnation(), earlier_incarnation);
+  establish_session(client, server);
+  EXPECT_GT(server->get_incarnation(), earlier_incarnation);
 }
+
+TEST_P(ReplacedServerTest, ServerWithOnlyClientsDoesNotContinueAboveItsReplacement) {
+  const TestNode old_server(make_config(1));
+  const TestNode other_client(environment.make_client_config("client.other"));
+  const Session other_session = establish_session(other_client, old_server);
+  const Incarnation incarnation = old_server->get_incarnation();
+  const TestNode replacement(make_replacement_config());
+  const TestNode client(environment.make_client_config(GetParam()));
+  establish_session(client, replacement).close();
+
+  const std::uint64_t failure_count = client->get_metrics().failed_handshakes;
+  const Session session = client.connect_to(old_server);
+  ASSERT_TRUE(wait_until(
+      [&] { return client->get_metrics().failed_handshakes >= failure_count + 5 || is_connected(session); }));
+  EXPECT_EQ(old_server->get_incarnation(), incarnation);
+  EXPECT_FALSE(other_session.is_reset());
+}
+
+INSTANTIATE_TEST_SUITE_P(Client, ReplacedServerTest, testing::Values("client.0", "worker.0"));
 
 // The parameter is the server's index. Its peer is daemon.1.
 class LearnedAddressTest : public MessengerTest, public testing::WithParamInterface<std::size_t> {};

@@ -17,11 +17,11 @@ constexpr const char* kName = "daemon.0";
 class Process : public AgentHost {
  public:
   // All processes of a test share the clock `now`.
-  Process(std::uint64_t incarnation, std::uint64_t boot_nonce, TimePoint& now)
+  Process(std::uint64_t incarnation, std::uint64_t boot_nonce, TimePoint& now, std::uint16_t port = 7000)
       : incarnation_{incarnation}, now_(now) {
     agent.emplace(AgentConfig{.name = kName,
                               .host = "host",
-                              .address = {"10.0.0.1", 7000},
+                              .address = {"10.0.0.1", port},
                               .incarnation = incarnation_,
                               .boot_nonce = boot_nonce,
                               .monitor_names = {"monitor.0"}},
@@ -94,7 +94,9 @@ class BootTest : public testing::Test {
   }
 
   void handle_status(map::proto::DaemonStatus status) {
-    status.set_is_older_boot(boot_order.record_status(leader_map, status, now));
+    const map::BootOrder::Rank rank = boot_order.record_status(leader_map, status, now);
+    if (rank == map::BootOrder::Rank::undecided) return;
+    status.set_is_older_boot(rank == map::BootOrder::Rank::older);
     if (const auto entry = map::make_requested_entry(leader_map, status)) commit_entry(*entry);
   }
 
@@ -130,7 +132,7 @@ class BootTest : public testing::Test {
 
   TimePoint now;
   map::DaemonMap leader_map;
-  map::BootOrder boot_order;
+  map::BootOrder boot_order{now};
   Process old_process{1000, 1, now};
   Process new_process{10, 2, now};  // Its clock is behind, and its disk is empty.
 };
@@ -222,6 +224,40 @@ TEST_F(BootTest, ProcessThatWasCutOffSinceItsStartDoesNotRetireALaterOne) {
   EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::boot));
 
   old_process.agent.value().boot_again(now);
+  exchange_statuses(old_process);
+  expect_owner(1);
+}
+
+TEST_F(BootTest, OlderBootThatFollowsTheCommitOfALaterOneAtOnceDoesNotRetireIt) {
+  now += std::chrono::seconds(7);
+  Process replacement(2000, 3, now);
+  handle_status(take_boot_request(replacement));
+  exchange_statuses(old_process);
+  expect_owner(3);
+}
+
+TEST_F(BootTest, OlderBootWaitsForATimelyStatusOfALaterOneWhoseRequestWasLate) {
+  now += std::chrono::seconds(7);
+  Process replacement(2000, 3, now);
+  map::proto::DaemonStatus request = take_boot_request(replacement);
+  request.set_is_late(true);
+  handle_status(request);
+  old_process.receive_map(leader_map);
+  handle_status(take_boot_request(old_process));
+  expect_owner(3);
+  exchange_statuses(replacement);
+  exchange_statuses(old_process);
+  expect_owner(3);
+}
+
+TEST_F(BootTest, NewLeaderWaitsForTheStatusOfTheLaterProcessAndNoLonger) {
+  now += std::chrono::seconds(7);
+  Process replacement(2000, 3, now, 7001);
+  exchange_statuses(replacement);
+  boot_order = map::BootOrder(now);
+  old_process.receive_map(leader_map);
+  handle_status(take_boot_request(old_process));
+  expect_owner(3);
   exchange_statuses(old_process);
   expect_owner(1);
 }
