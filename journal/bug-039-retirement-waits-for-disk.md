@@ -11,4 +11,5 @@ call it in `on_reset` and `on_retired`.
 **Test.** `RetirementTakesEffectWhileTheDiskHangsAndTheNextBootFollowsItsRecovery`.
 
 **Shutdown.** It waited for a write that hangs, because a successor must not start before that write ends. The write's thread now shares the directory's lock,
-and `shutdown` leaves it behind after 2 s (`ShutdownEndsWhileTheDiskHangsAndTheDirectoryStaysLocked`). See also [bug 130](bug-130-no-session-between-incarnations.md).
+and `shutdown` leaves it behind after 2 s (`ShutdownEndsWhileTheDiskHangsAndTheDirectoryStaysLocked`). That test failed in its first run, because the destructor also waited for the save of the
+member list. That now ends after 5 s (`DestructorEndsWhileTheSaveOfTheMemberListHangs`). See also [bug 130](bug-130-no-session-between-incarnations.md).

@@ -17,6 +17,7 @@ namespace {
 using EncodedAddresses = google::protobuf::Map<std::string, std::string>;
 
 constexpr std::uint32_t kFileFormatVersion = 1;
+constexpr Duration kLastWriteTimeout = std::chrono::seconds(5);
 
 void encode_addresses(const std::map<std::string, Address>& addresses, EncodedAddresses& encoded) {
   for (const auto& [name, address] : addresses) encoded[name] = to_string(address);
@@ -38,21 +39,28 @@ Result<std::map<std::string, Address>> decode_addresses(const EncodedAddresses& 
 // Writes the latest contents on a thread that exists only while there is something to write.
 class ClusterDirectory::FileWriter {
  public:
-  explicit FileWriter(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit FileWriter(std::filesystem::path path) { state_->path = std::move(path); }
   ~FileWriter() {
-    if (thread_.joinable()) thread_.join();
+    if (!thread_.joinable()) return;
+    if (wait_for_last_write()) {
+      thread_.join();
+      return;
+    }
+    log_failure(
+        {ErrorCode::timed_out, fmt::format("the write of {} has not ended in time", state_->path.string())});
+    thread_.detach();
   }
 
   void start_write(std::string contents) {
     {
-      const MutexLock lock(mutex_);
-      unwritten_contents_ = std::move(contents);
-      if (std::exchange(is_thread_running_, true)) return;
+      const MutexLock lock(state_->mutex);
+      state_->unwritten_contents = std::move(contents);
+      if (std::exchange(state_->is_thread_running, true)) return;
     }
     if (thread_.joinable()) thread_.join();
-    Result<std::thread> thread = create_library_thread("seqlink-save", [this] {
-      while (const std::optional<std::string> latest = take_unwritten_contents()) {
-        if (const Result<void> written = write_file_atomically(path_, *latest); !written)
+    Result<std::thread> thread = create_library_thread("seqlink-save", [state = state_] {
+      while (const std::optional<std::string> latest = take_unwritten_contents(*state)) {
+        if (const Result<void> written = write_file_atomically(state->path, *latest); !written)
           log_failure(written.error());
       }
     });
@@ -61,15 +69,35 @@ class ClusterDirectory::FileWriter {
       return;
     }
     log_failure(thread.error());
-    const MutexLock lock(mutex_);
-    is_thread_running_ = false;
+    const MutexLock lock(state_->mutex);
+    state_->is_thread_running = false;
   }
 
  private:
-  std::optional<std::string> take_unwritten_contents() {
-    const MutexLock lock(mutex_);
-    is_thread_running_ = unwritten_contents_.has_value();
-    return std::exchange(unwritten_contents_, std::nullopt);
+  // A thread whose write hangs outlives the FileWriter.
+  struct State {
+    std::filesystem::path path;
+    Mutex mutex;
+    std::condition_variable_any thread_ended;
+    std::optional<std::string> unwritten_contents ABSL_GUARDED_BY(mutex);
+    bool is_thread_running ABSL_GUARDED_BY(mutex) = false;
+  };
+
+  static std::optional<std::string> take_unwritten_contents(State& state) {
+    const MutexLock lock(state.mutex);
+    state.is_thread_running = state.unwritten_contents.has_value();
+    if (!state.is_thread_running) state.thread_ended.notify_all();
+    return std::exchange(state.unwritten_contents, std::nullopt);
+  }
+
+  // After a timeout, no further write starts.
+  [[nodiscard]] bool wait_for_last_write() const {
+    const TimePoint deadline = Clock::now() + kLastWriteTimeout;
+    const MutexLock lock(state_->mutex);
+    while (state_->is_thread_running && Clock::now() < deadline)
+      state_->mutex.wait_until(state_->thread_ended, deadline);
+    state_->unwritten_contents.reset();
+    return !state_->is_thread_running;
   }
 
   static void log_failure(const Error& error) {
@@ -79,11 +107,8 @@ class ClusterDirectory::FileWriter {
                 error.message);
   }
 
-  const std::filesystem::path path_;
+  const std::shared_ptr<State> state_ = std::make_shared<State>();
   std::thread thread_;
-  Mutex mutex_;
-  std::optional<std::string> unwritten_contents_ ABSL_GUARDED_BY(mutex_);
-  bool is_thread_running_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 ClusterDirectory::ClusterDirectory(const ProcessConfig& config)

@@ -10,7 +10,8 @@
 // So is a monitor with another log ID, until the file is deleted: its versions and epochs repeat earlier
 // ones.
 //
-// The owner serializes all calls. Only the constructor and the destructor wait for the disk.
+// The owner serializes all calls. Only the constructor and the destructor wait for the disk, the latter for
+// at most 5 s.
 #pragma once
 
 #include <filesystem>

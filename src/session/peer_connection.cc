@@ -234,12 +234,12 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
     }
     close_connection(connection, make_refusal("the peer's incarnation is superseded"), now);
   } else if (action == Action::report_superseded) {
-    const Incarnation reported = (hello != nullptr ? hello->receiver : accept->receiver).incarnation;
     if (parameters->receiver_age) {
-      host_.handle_superseded_by_process(handshake_.get_identity().incarnation, reported,
+      host_.handle_superseded_by_process(handshake_.get_identity().incarnation,
+                                         (hello != nullptr ? hello->receiver : accept->receiver).incarnation,
                                          now - *parameters->receiver_age);
-    } else {
-      host_.handle_superseded(handshake_.get_identity().incarnation, reported);
+    } else if (hello != nullptr) {  // An Accept reports an identity only with its age.
+      host_.handle_superseded(handshake_.get_identity().incarnation, hello->receiver.incarnation);
     }
     close_connection(connection, make_refusal("the peer knows a higher incarnation of this process"), now);
   } else if (action == Action::close) {

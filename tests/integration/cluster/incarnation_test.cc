@@ -73,6 +73,17 @@ TEST_F(MemberIncarnationTest, ShutdownEndsWhileTheDiskHangsAndTheDirectoryStaysL
              [&] { return Messenger::create(load_config(0).messenger, {}).has_value(); });
 }
 
+TEST_F(MemberIncarnationTest, DestructorEndsWhileTheSaveOfTheMemberListHangs) {
+  create_cluster({.monitor_count = 1, .daemon_count = 1});
+  const Observer& observer = start_member(load_config(0));
+  set_disk_hung(true);
+  start_process("monitor.0");
+  unwrap_result(observer.member->wait_until_joined(kTimeout));
+  const auto destruction = std::async(std::launch::async, [&] { observers.clear(); });
+  EXPECT_EQ(destruction.wait_for(kTimeout), std::future_status::ready);
+  set_disk_hung(false);
+}
+
 TEST_F(MemberIncarnationTest, MessageThatWaitsForTheBootIsDeliveredAlthoughTheMapHasAHigherIncarnation) {
   start_cluster({.monitor_count = 1, .daemon_count = 2});
   ClusterConfig config = load_config(0);

@@ -41,6 +41,7 @@ TEST_P(ReplacedServerTest, ServerThatHasJoinedContinuesAboveThePredecessorThatAC
     earlier_incarnation = unwrap_result(
         predecessor->advance_incarnation({predecessor->get_incarnation().value + 3'600'000'000}));
     establish_session(client, predecessor).close();
+    std::ignore = client.wait_for_reset();
   }
   wait_for_distinct_age();
   const TestNode server(make_replacement_config());
@@ -59,6 +60,7 @@ TEST_P(ReplacedServerTest, ServerWithOnlyClientsDoesNotContinueAboveItsReplaceme
   const TestNode replacement(make_replacement_config());
   const TestNode client(environment.make_client_config(GetParam()));
   establish_session(client, replacement).close();
+  std::ignore = client.wait_for_reset();
 
   const std::uint64_t failure_count = client->get_metrics().failed_handshakes;
   const Session session = client.connect_to(old_server);
