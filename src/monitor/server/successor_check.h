@@ -6,12 +6,15 @@
 namespace seqlink::monitor {
 
 enum class SuccessorState {
-  confirmed,  // A monitor reports a confirmed generation of this name above the own one.
+  // A monitor reports a confirmed generation of this name above the own one, or another process of this name
+  // follows the leader.
+  confirmed,
   possible,  // The others are a working majority, so another process can recover, and this one is not needed.
   impossible,
 };
 
-// Unlike a session under the monitor's own name, this supersedes no process. Blocks for about half a second.
+// Unlike a session under the monitor's own name, this supersedes no process. Blocks for up to 4 s.
+// Precondition: this process has no session under that name.
 [[nodiscard]] SuccessorState check_successor(const ServerConfig& config, consensus::Generation generation,
                                              const consensus::Membership& membership);
 
