@@ -12,4 +12,5 @@ leader ignores that result for a daemon that shares CPUs with overloaded ones, s
 Its listener answers the waiting queries when it recovers. In a first model they stayed unanswered, and 17 of 4,000 seeds then took over 10 s
 to become healthy after the fault, because an observer's probe can run for 8 more seconds.
 
-**Not covered.** While a shortage of CPU is reported, the 8 s timeout still decides.
+**Under a shortage of CPU,** the leader ignored the neighbors' result, so a daemon without peers never showed. It now does so only if the shortage also delays
+the statuses (`ListenersThatNeverAnswerShowInTimeUnderACpuShortage`). For that case, see [the limits of the detector](limits-of-the-detector.md).

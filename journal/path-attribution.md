@@ -104,8 +104,8 @@ messages, and requires the mark-down. A detector sees only those messages, so no
 | Its host is cut from the monitors, and no peer that they answer has a connection to it | It has lost power |
 | Its connections are closed, it reaches no monitor, and its peers' dials are rejected | It has crashed |
 
-The last two are injected at that host, so the design would allow them without any condition. The first is checked loosely: it does not
-require that the other paths of A and B are idle.
+The last two are injected at that host, so the design would allow them without any condition. [The limits of the detector](limits-of-the-detector.md) has
+the checks as they are now.
 
 ## Wrong addresses
 

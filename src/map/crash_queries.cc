@@ -87,6 +87,9 @@ std::optional<Verdict> FailureDetector::check_crash_reports(DaemonIndex index, c
   if (!await_crash_step(*evidence.query_time + kCrashReportTime) || evidence.has_result(CrashReport::ALIVE) ||
       evidence.has_result(CrashReport::CONNECTED))
     return std::nullopt;
+  // The daemon may have returned during a pause of this monitor.
+  if (resume_time_ > *observation.disconnect_time && clock_ < resume_time_ + kReportCollectionTime)
+    return std::nullopt;
   // A port that refused before the close proves nothing.
   if (observation.timers.unreachable_time) return std::nullopt;
 

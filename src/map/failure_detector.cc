@@ -166,7 +166,9 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
     return is_reported(path) &&
            clock_ - observations_[path.peer].report_start_time >= settings.peer_query_timeout;
   };
-  const bool is_corroborated = evaluation.is_hearing_most ||
+  // Its kernel has received a neighbor's query, so no partition explains the silence.
+  const bool is_hung = clock_ - timers.probe_times[0].no_answer_time < kReportLifetime;
+  const bool is_corroborated = evaluation.is_hearing_most || is_hung ||
                                std::ranges::any_of(daemon.paths, is_reported_after_return) ||
                                has_exited_without_peers(observation);
   const Duration timeout = is_corroborated
@@ -181,9 +183,9 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
 bool FailureDetector::has_unreachable_address(const Observation& observation,
                                               const DaemonNode& daemon) const {
   return std::ranges::any_of(observation.timers.probe_times, [&](const ProbeTimes& times) {
-    // A shortage of CPU delays an answer, and does not fail a connect.
+    // A shortage of CPU that delays the statuses also delays an answer, and does not fail a connect.
     const Duration failure_time =
-        std::max(times.failure_time, daemon.is_overloaded ? kNever : times.no_answer_time);
+        std::max(times.failure_time, daemon.is_starved ? kNever : times.no_answer_time);
     return clock_ - failure_time < kReportLifetime && clock_ - times.success_time >= kHeardLifetime;
   });
 }

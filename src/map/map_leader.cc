@@ -88,12 +88,25 @@ bool MapLeader::handle_tick(TimePoint now) {
   return is_evaluation_due;
 }
 
+// A lost proposal must not mark a daemon down after the evidence against it has ended.
+bool MapLeader::are_proposed_verdicts_current() const {
+  std::set<std::pair<std::string_view, DaemonState>> current;
+  for (const Verdict& verdict : verdicts_) current.emplace(verdict.name, verdict.state);
+  return std::ranges::all_of(proposal_->adverse_verdicts, [&](const auto& verdict) {
+    return current.contains({verdict.first, verdict.second});
+  });
+}
+
 void MapLeader::advance_proposal(TimePoint now) {
   if (proposal_) {
     if (now < proposal_->retry_time) return;
-    proposal_->retry_time = now + kProposalRetryInterval;
-    host_.propose_map_command(proposal_->command);
-    return;
+    if (are_proposed_verdicts_current()) {
+      proposal_->retry_time = now + kProposalRetryInterval;
+      host_.propose_map_command(proposal_->command);
+      return;
+    }
+    fail_proposed_calls("the map change was withdrawn before it committed");
+    withdrawn_proposal_ = std::exchange(proposal_, std::nullopt);
   }
   const bool has_work = !requests_.empty() || !verdicts_.empty() || !admin_calls_.empty();
   // Writes wait for these. The interval of the evaluations paces them, and each needs an earlier boot.
@@ -126,6 +139,7 @@ void MapLeader::start_proposal(TimePoint now) {
     if (changed_epoch > verdict.map_epoch || proposal.changes.cluster_record) continue;
     if (changes.contains(verdict.name) || admin_names.contains(verdict.name)) continue;
     MapEntry entry = change_state(current, verdict.state, verdict.cause, epoch);
+    if (verdict.state != DaemonState::up) proposal.adverse_verdicts.emplace(verdict.name, verdict.state);
     entry.is_stalled = verdict.stall_cause.has_value();
     entry.stall_cause = verdict.stall_cause.value_or(StallCause{});
     entry.stalled_peers = std::move(verdict.stalled_peers);
@@ -191,6 +205,10 @@ void MapLeader::schedule_next_proposal(std::size_t daemon_count, TimePoint now) 
 }
 
 void MapLeader::handle_applied_command(std::string_view command) {
+  if (withdrawn_proposal_ && map_.get_epoch() != withdrawn_proposal_->base_epoch) {
+    if (command == withdrawn_proposal_->command) log_changes(withdrawn_proposal_->changes);
+    withdrawn_proposal_.reset();
+  }
   if (!proposal_) return;
   const bool is_own_command = command == proposal_->command;
   if (!is_own_command && map_.get_epoch() == proposal_->base_epoch) return;
@@ -201,21 +219,25 @@ void MapLeader::handle_applied_command(std::string_view command) {
                         std::make_move_iterator(proposal.admin_calls.end()));
     return;
   }
-  for (const auto& [name, change] : proposal.changes.daemons) log_change(change.entry, change.evidence);
-  if (proposal.changes.cluster_record) {
-    SEQLINK_LOG(warning, "map epoch {}: the cluster settings are {}", map_.get_epoch().value,
-                describe_settings(map_.get_settings()));
-  }
+  log_changes(proposal.changes);
   for (const AdminCall& call : proposal.admin_calls) call.callback(make_admin_reply(call));
 }
 
-void MapLeader::fail_admin_requests() {
-  if (proposal_) {
-    for (const AdminCall& call : std::exchange(proposal_->admin_calls, {})) {
-      call.callback(
-          make_error(ErrorCode::outcome_unknown, "the leader changed before the map change committed"));
-    }
+void MapLeader::log_changes(const EpochChanges& changes) const {
+  for (const auto& [name, change] : changes.daemons) log_change(change.entry, change.evidence);
+  if (changes.cluster_record) {
+    SEQLINK_LOG(warning, "map epoch {}: the cluster settings are {}", map_.get_epoch().value,
+                describe_settings(map_.get_settings()));
   }
+}
+
+void MapLeader::fail_proposed_calls(const std::string& cause) {
+  for (const AdminCall& call : std::exchange(proposal_->admin_calls, {}))
+    call.callback(make_error(ErrorCode::outcome_unknown, cause));
+}
+
+void MapLeader::fail_admin_requests() {
+  if (proposal_) fail_proposed_calls("the leader changed before the map change committed");
   for (const AdminCall& call : std::exchange(admin_calls_, {})) {
     call.callback(
         make_error(ErrorCode::unavailable, "the leader changed before the map change was proposed"));

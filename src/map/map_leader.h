@@ -61,10 +61,14 @@ class MapLeader {
     TimePoint retry_time;
     EpochChanges changes;
     std::vector<AdminCall> admin_calls;
+    std::map<std::string, DaemonState> adverse_verdicts;  // Its mark-downs and retirements by the detector.
   };
 
   [[nodiscard]] bool has_revoked_key(const proto::DaemonStatus& status) const;
   void schedule_next_proposal(std::size_t daemon_count, TimePoint now);
+  [[nodiscard]] bool are_proposed_verdicts_current() const;
+  void fail_proposed_calls(const std::string& cause);
+  void log_changes(const EpochChanges& changes) const;
   void advance_proposal(TimePoint now);
   void start_proposal(TimePoint now);
   [[nodiscard]] Result<AdminOutcome> add_admin_call(const AdminCall& call, EpochChanges& changes) const;
@@ -83,6 +87,7 @@ class MapLeader {
   std::vector<Verdict> verdicts_;
   std::vector<AdminCall> admin_calls_;
   std::optional<Proposal> proposal_;
+  std::optional<Proposal> withdrawn_proposal_;  // It is not repeated, and an earlier copy can still commit.
 };
 
 }  // namespace seqlink::map

@@ -84,6 +84,10 @@ class DaemonProcess final : public AgentHost {
     const auto found = neighbor_client_hosts_.find(host);
     return found != neighbor_client_hosts_.end() && !found->second;
   }
+  [[nodiscard]] bool has_reached_client_address(const std::string& host) const {
+    const auto found = neighbor_client_hosts_.find(host);
+    return found != neighbor_client_hosts_.end() && found->second;
+  }
   // Whether a monitor has answered its latest statuses.
   [[nodiscard]] bool has_monitor_contact() const {
     return environment_.get_time() - heartbeat_time_ < 1500ms;

@@ -83,6 +83,10 @@ ProbeResult DaemonProcess::run_probe(const AddressProbe& probe) const {
     return remote->is_running() && remote->is_joined_ &&
            (is_client_address || remote->port_ == probe.address.port);
   };
+  const auto is_paused = [&](const auto& remote) {
+    return remote->is_alive_ && !remote->is_running() &&
+           (is_client_address || remote->port_ == probe.address.port);
+  };
   const bool can_connect = probe.kind == AddressKind::source
                                ? can_reach_host(peer_index)
                                : can_open_connection(peer_index, is_client_address);
@@ -92,6 +96,9 @@ ProbeResult DaemonProcess::run_probe(const AddressProbe& probe) const {
   if (can_connect && std::ranges::any_of(slot.processes, is_answering))
     return probe.should_query_keys && slot.is_certificate_refused ? ProbeResult::untrusted
                                                                   : ProbeResult::reached;
+  if (can_connect && probe.purpose == ProbePurpose::neighbor &&
+      std::ranges::any_of(slot.processes, is_paused))
+    return ProbeResult::no_answer;
   if (probe.kind != AddressKind::peer) return ProbeResult::failed;
   if (has_other_name_at_address(peer_index)) return ProbeResult::other_name;
   // The failures of the other probes take a timeout here, which is their worst case.

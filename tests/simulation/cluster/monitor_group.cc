@@ -34,9 +34,8 @@ bool SimulatedMonitor::send_map_message(const std::string& peer_name, const Mess
 
 void SimulatedMonitor::propose_map_command(std::string command) {
   if (group.leader_ != machine) return;
-  // A repeated command is the same decision. Its first copy could also have committed this late.
-  if (std::exchange(last_command, command) != command) decision_time = group.environment_.get_time();
-  group.proposals_.push_back({decision_time,
+  if (is_dropping_proposals) return;
+  group.proposals_.push_back({group.environment_.get_time(),
                               group.environment_.get_time() + group.environment_.draw_duration(1ms, 60ms),
                               std::move(command)});
 }

@@ -46,8 +46,7 @@ struct SimulatedMonitor final : map::MapHost {
   Store store;
   std::size_t applied_count = 0;
   TimePoint leader_contact_time;
-  std::string last_command;
-  TimePoint decision_time;  // When it first proposed last_command.
+  bool is_dropping_proposals = false;
   std::map<std::string, std::shared_ptr<MonitorSession>> sessions;
   std::map<Machine, std::deque<Message>> messages_by_sender;
 };

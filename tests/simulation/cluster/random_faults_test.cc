@@ -35,6 +35,9 @@ class RandomRun {
         world_.get_slot(index).reopen_delay = reopen_delay;
       }
     }
+    for (std::size_t index = 0; index < world_.get_daemon_count(); ++index)
+      world_.get_slot(index).has_port_proxy =
+          (index + topology_.monitor_count + topology_.host_count) % 4 == 0;
     world_.start_all_daemons();
     if (environment_.draw_index(4) != 0) world_.require_convergence();
     // A run has only some kinds of fault, so that the stricter checks stay in force.

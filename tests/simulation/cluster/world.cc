@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/observer_selection.h"
 #include "map/timing.h"
 #include "seqlink/log.h"
 
@@ -154,11 +155,14 @@ void World::check_mark_down(const MapEntry& entry) {
   const TimePoint fault_start = monitors_.get_proposal_time(entry.state_epoch) - kLivenessBound;
   const DaemonRecord& record = records_[parse_name_index(entry.name)];
   if (record.fault_end_time >= fault_start) return;
+  const auto ambiguous_fault = record.ambiguous_fault_end_times.find(entry.cause);
+  if (ambiguous_fault != record.ambiguous_fault_end_times.end() && ambiguous_fault->second >= fault_start)
+    return;
   const TimePoint unobserved_time =
       entry.cause == StateCause::crash ? record.isolated_time : record.unreported_time;
   const bool is_lost = entry.cause == StateCause::crash || entry.cause == StateCause::silence ||
                        entry.cause == StateCause::peer_reports;
-  environment_.require_invariant(is_lost && std::min(record.hidden_time, unobserved_time) >= fault_start,
+  environment_.require_invariant(is_lost && unobserved_time >= fault_start,
                                  "healthy {} was marked down, cause {}", entry.name, to_string(entry.cause));
 }
 
@@ -192,21 +196,39 @@ void World::record_monitor_health() {
     unheard_time_ = records_[parse_name_index(name)].unheard_time = environment_.get_time();
 }
 
-// Whether this daemon, or two others, have been short of CPU. A daemon reports that for 15 s, and the leader
-// believes its last status for kOverloadTimeout.
-bool World::may_be_overloaded(std::size_t index) const {
-  const TimePoint start_time = std::max(records_[index].last_running_time, monitor_fault_end_time_);
-  const auto was_starved = [&](const DaemonRecord& record) {
-    return record.starvation_end_time != TimePoint() &&
-           std::max(record.starvation_end_time + 15s, monitor_fault_end_time_) + map::kOverloadTimeout >=
-               start_time;
+// A fault of the monitors can delay a status, and a paused leader's clock stands still.
+void World::extend_starvation_times() {
+  const TimePoint now = environment_.get_time();
+  const bool is_leader_paused =
+      monitors_.get_leader() && !monitors_.get_monitor(*monitors_.get_leader()).is_running();
+  for (DaemonRecord& record : records_) {
+    if (now <= record.starvation_report_time) {
+      record.starvation_report_time = std::max(record.starvation_report_time, monitor_fault_end_time_);
+      record.starvation_belief_time =
+          std::max(record.starvation_belief_time, record.starvation_report_time + map::kOverloadTimeout);
+    }
+    if (is_leader_paused && now <= record.starvation_belief_time) record.starvation_belief_time += 100ms;
+  }
+}
+
+// Whether the leader can still believe that this daemon is short of CPU, or two others that are on its host
+// or are a quarter of the cluster.
+bool World::may_be_overloaded(std::size_t index, std::size_t running_count) const {
+  const auto is_starved = [&](const DaemonSlot& slot) {
+    return environment_.get_time() <= records_[slot.index].starvation_belief_time + kLivenessBound;
   };
-  return was_starved(records_[index]) || std::ranges::count_if(records_, was_starved) >= 2;
+  const auto count = static_cast<std::size_t>(std::ranges::count_if(slots_, is_starved));
+  const auto is_starved_on_host = [&](const DaemonSlot& slot) {
+    return slot.host == slots_[index].host && is_starved(slot);
+  };
+  return is_starved(slots_[index]) || std::ranges::count_if(slots_, is_starved_on_host) >= 2 ||
+         (count >= 2 && 4 * count >= running_count);
 }
 
 void World::check_detection() {
   const TimePoint now = environment_.get_time();
   record_monitor_health();
+  extend_starvation_times();
   if (!is_healthy()) unhealthy_time_ = now;
   std::size_t running_count = 0;
   for (const auto& [name, entry] : get_map().get_entries()) {
@@ -229,7 +251,8 @@ void World::check_detection() {
     const TimePoint start = std::max(record.last_running_time, monitor_fault_end_time_);
     const bool is_late = entry.state == DaemonState::up && now - start > kLivenessBound;
     const Duration bound =
-        kLivenessBound + (is_late && may_be_overloaded(parse_name_index(name)) ? map::kOverloadTimeout : 0s);
+        kLivenessBound +
+        (is_late && may_be_overloaded(parse_name_index(name), running_count) ? map::kOverloadTimeout : 0s);
     environment_.require_invariant(entry.state != DaemonState::up || now - start <= bound,
                                    "{} is up {} s after it stopped running", name, bound / 1s);
     environment_.require_invariant(
@@ -266,8 +289,26 @@ void World::record_isolation(const DaemonSlot& slot, const DaemonProcess& proces
     if (peer->host != slot.host) record.connected_time = now;
     has_reporter |= find_process(*peer)->has_monitor_contact();
   }
-  if (now - record.connected_time >= 500ms) record.isolated_time = now;
-  if (!has_reporter && !process.has_monitor_contact()) record.unreported_time = now;
+  const bool is_hidden = now <= record.hidden_time + map::kStatusInterval;
+  if (is_hidden && is_answering_every_host(slot)) {
+    record.connected_time = now;
+    has_reporter = true;
+  }
+  if (has_reporter || process.has_monitor_contact()) record.reported_time = now;
+  if (is_hidden && now - record.connected_time >= 500ms) record.isolated_time = now;
+  // With the 1.5 s of has_monitor_contact, this is about status_timeout.
+  if (is_hidden && now - record.reported_time >= 1s) record.unreported_time = now;
+}
+
+// Whichever daemons of other hosts the leader relies on, they can then report an answer.
+bool World::is_answering_every_host(const DaemonSlot& slot) const {
+  return topology_.host_count > 1 && std::ranges::all_of(slots_, [&](const DaemonSlot& other) {
+           if (other.host == slot.host) return true;
+           const MapEntry* entry = get_map().find_entry(other.name);
+           const DaemonProcess* process = entry == nullptr ? nullptr : find_process(*entry);
+           return process != nullptr && entry->state == DaemonState::up && process->is_running() &&
+                  process->has_monitor_contact() && process->can_open_connection(slot.index, false);
+         });
 }
 
 // One of the two ends must show it.
@@ -287,20 +328,34 @@ void World::check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& 
   }
 }
 
-// It takes another host, whose daemons have each shown that they have a route to that network.
+bool World::has_neighbor_with_route(const DaemonSlot& slot, bool is_client_address) const {
+  return std::ranges::any_of(get_map().get_entries(), [&](const auto& item) {
+    const DaemonProcess* process = find_process(item.second);
+    return process != nullptr &&
+           (is_client_address ? process->has_reached_client_address(slot.host)
+                              : process->has_reached_network(false)) &&
+           std::ranges::count(select_neighbors(item.second, get_map()), slot.name, &MapEntry::name) > 0;
+  });
+}
+
+// It takes one neighbor that has shown its route to that address, or other hosts whose daemons all have.
 void World::check_address_without_sessions(const DaemonSlot& slot, bool is_client_address) {
   const TimePoint now = environment_.get_time();
   TimePoint& answer_time = records_[slot.index].answer_times.at(is_client_address ? 1 : 0);
-  const auto may_get_answer = [&](const DaemonSlot& other) {
-    if (other.host == slot.host) return false;
+  bool may_get_answer = topology_.host_count == 1;
+  bool may_lack_route = false;
+  for (const DaemonSlot& other : slots_) {
+    if (other.host == slot.host || may_get_answer) continue;
     const MapEntry* entry = get_map().find_entry(other.name);
     const DaemonProcess* process = entry == nullptr ? nullptr : find_process(*entry);
-    return process == nullptr ||
-           (is_client_address ? process->has_always_missed_client_addresses(slot.host)
-                              : !process->has_reached_network(false)) ||
-           (slot.mute_listener_count == 0 && process->can_open_connection(slot.index, is_client_address));
-  };
-  if (topology_.host_count == 1 || std::ranges::any_of(slots_, may_get_answer)) answer_time = now;
+    may_get_answer = process == nullptr || (slot.mute_listener_count == 0 &&
+                                            process->can_open_connection(slot.index, is_client_address));
+    may_lack_route |=
+        process != nullptr && (is_client_address ? process->has_always_missed_client_addresses(slot.host)
+                                                 : !process->has_reached_network(false));
+  }
+  if (may_get_answer || (may_lack_route && !has_neighbor_with_route(slot, is_client_address)))
+    answer_time = now;
   environment_.require_invariant(
       now - std::max({answer_time, unhealthy_time_, records_[slot.index].up_time}) <= kUnhealthyBound,
       "no host has had an answer at the {} of {} for 15 s, and the cluster is healthy",

@@ -103,14 +103,21 @@ class World {
  private:
   struct DaemonRecord {
     TimePoint fault_end_time;  // Of the latest fault that justifies a mark-down.
-    // Of the latest fault of its own that hides it from the monitors. That justifies a mark-down only
-    // together with one of the next two.
+    // Likewise for one cause, by faults of several other hosts that a fault of its own host would explain.
+    std::map<StateCause, TimePoint> ambiguous_fault_end_times;
+    // Of the latest fault of its own that hides it from the monitors. That justifies a mark-down only through
+    // the next two, each of which is the latest time at which it was hidden, and had also been so for long
+    // enough.
     TimePoint hidden_time;
-    TimePoint isolated_time;    // When it last had had no working connection to another host for 500 ms.
-    TimePoint unreported_time;  // When no monitor last answered it, or any peer that it had one to.
-    TimePoint connected_time;   // When it last had a working connection to another host.
-    TimePoint unheard_time;     // When the leader last listed it as unheard, which is unhealthy.
-    TimePoint starvation_end_time;
+    TimePoint isolated_time;  // Without contact with another host for 500 ms.
+    TimePoint
+        unreported_time;       // Without an answer from a monitor, to it or to any daemon in contact with it.
+    TimePoint connected_time;  // When it last had contact with another host.
+    TimePoint reported_time;   // When a monitor had last answered it, or a daemon in contact with it.
+    TimePoint unheard_time;    // When the leader last listed it as unheard, which is unhealthy.
+    // Until when a status that reports its starvation can reach the leader, and the leader can believe that.
+    TimePoint starvation_report_time;
+    TimePoint starvation_belief_time;
     TimePoint down_time;
     TimePoint up_time;
     std::array<TimePoint, 2> reachable_times;  // Of its address and its client address.
@@ -122,7 +129,7 @@ class World {
   void add_path_fault(PathFault kind, Machine from, Machine to, Duration duration);
   void cut_machines(Machine machine, Machine first, Machine end, Duration duration, bool is_one_way);
   void record_host_fault(std::size_t host_index, Duration duration);
-  void record_partial_fault(std::size_t host_index, std::size_t other_host, Duration duration);
+  void record_partial_fault(const HostFault& fault, std::size_t other_host, Duration duration);
   void increment_for(int& fault_count, Duration duration);
   void record_daemon_fault(std::size_t index, Duration duration);
   void record_monitor_fault(Duration duration);
@@ -130,7 +137,10 @@ class World {
   void check_mark_down(const map::MapEntry& entry);
   void check_retirement(const map::MapEntry& previous);
   void record_monitor_health();
-  [[nodiscard]] bool may_be_overloaded(std::size_t index) const;
+  [[nodiscard]] bool may_be_overloaded(std::size_t index, std::size_t running_count) const;
+  void extend_starvation_times();
+  [[nodiscard]] bool is_answering_every_host(const DaemonSlot& slot) const;
+  [[nodiscard]] bool has_neighbor_with_route(const DaemonSlot& slot, bool is_client_address) const;
   void check_detection();
   void record_isolation(const DaemonSlot& slot, const DaemonProcess& process);
   void check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& process);
@@ -150,8 +160,9 @@ class World {
   TimePoint no_quorum_time_;          // When the monitors last could not commit, which is unhealthy.
   TimePoint unhealthy_time_;
   TimePoint unheard_time_;  // The latest of any DaemonRecord.
-  // For each host, and each other host with a fault toward only some hosts, including that one.
-  std::map<std::size_t, std::map<std::size_t, TimePoint>> partial_fault_end_times_;
+  // For each host and cause, and each other host with a fault of that appearance toward it and not toward
+  // all.
+  std::map<std::pair<std::size_t, StateCause>, std::map<std::size_t, TimePoint>> partial_fault_end_times_;
   MonitorGroup monitors_;
 };
 

@@ -1,10 +1,39 @@
 #include <algorithm>
 
+#include "map/timing.h"
 #include "simulation/cluster/world.h"
 
 namespace seqlink::cluster::simulation {
 
 using map::proto::AdminRequest;
+
+namespace {
+
+// The causes for which the host at the other end of the fault could be down, if the fault were its own.
+std::vector<StateCause> list_apparent_causes(const HostFault& fault) {
+  const bool is_outgoing = fault.direction != Direction::incoming;
+  switch (fault.kind) {
+    case PathFault::all_packets:
+      return {StateCause::peer_reports, StateCause::no_progress, StateCause::unreachable_address};
+    case PathFault::large_packets:  // Data that cannot pass also blocks the keepalives behind it.
+      return {StateCause::no_progress, StateCause::peer_reports};
+    case PathFault::client_packets:
+      return {StateCause::unreachable_address};
+    case PathFault::dropped_dials:
+    case PathFault::rejected_dials:
+    case PathFault::client_dials:
+      if (!is_outgoing) return {};
+      // A session that has lost its connection is silent, unless the other end can dial.
+      if (fault.kind == PathFault::client_dials || fault.direction != Direction::both)
+        return {StateCause::unreachable_address};
+      return {StateCause::unreachable_address, StateCause::peer_reports};
+    case PathFault::bandwidth:
+      break;
+  }
+  return {};
+}
+
+}  // namespace
 
 void World::schedule_action(Duration delay, std::function<void()> action) {
   actions_.emplace(environment_.get_time() + delay, std::move(action));
@@ -17,6 +46,11 @@ void World::record_daemon_fault(std::size_t index, Duration duration) {
 
 void World::record_monitor_fault(Duration duration) {
   monitor_fault_end_time_ = std::max(monitor_fault_end_time_, environment_.get_time() + duration);
+  // A daemon whose connection has just closed cannot tell the leader of its return.
+  for (DaemonRecord& record : records_) {
+    if (record.hidden_time + map::kStatusInterval >= environment_.get_time())
+      record.hidden_time = std::max(record.hidden_time, monitor_fault_end_time_);
+  }
 }
 
 void World::start_all_daemons() {
@@ -47,8 +81,8 @@ void World::pause_daemon(std::size_t index, Duration duration) {
 void World::starve_daemon(std::size_t index, Duration duration) {
   pause_daemon(index, duration);
   get_process(index).add_run_queue_wait(duration);
-  TimePoint& end_time = records_[index].starvation_end_time;
-  end_time = std::max(end_time, environment_.get_time() + duration);
+  TimePoint& report_time = records_[index].starvation_report_time;
+  report_time = std::max(report_time, environment_.get_time() + duration + 15s);
 }
 
 void World::record_host_fault(std::size_t host_index, Duration duration) {
@@ -57,15 +91,24 @@ void World::record_host_fault(std::size_t host_index, Duration duration) {
   }
 }
 
-// If hosts A and B fail toward C and not toward all hosts, the same matrix describes a fault of C toward A
-// and B. So C is in the injected set, too.
-void World::record_partial_fault(std::size_t host_index, std::size_t other_host, Duration duration) {
+// If hosts A and B fail in the same way toward C, and not toward all hosts, the same matrix describes a fault
+// of C toward A and B. OnlyHostsOfASmallestExplanationAreDown checks the choice between such explanations.
+void World::record_partial_fault(const HostFault& fault, std::size_t other_host, Duration duration) {
+  const auto other_count =
+      std::ssize(fault.other_hosts) - std::ranges::count(fault.other_hosts, fault.host_index);
+  if (other_host == fault.host_index || std::cmp_equal(other_count + 1, topology_.host_count)) return;
   const TimePoint now = environment_.get_time();
-  std::map<std::size_t, TimePoint>& end_times = partial_fault_end_times_[other_host];
-  end_times[host_index] = std::max(end_times[host_index], now + duration);
-  for (const auto& [third_host, end_time] : end_times) {
-    if (third_host != host_index && end_time >= now)
-      record_host_fault(other_host, std::min(duration, end_time - now));
+  for (const StateCause cause : list_apparent_causes(fault)) {
+    std::map<std::size_t, TimePoint>& end_times = partial_fault_end_times_[{other_host, cause}];
+    end_times[fault.host_index] = std::max(end_times[fault.host_index], now + duration);
+    for (const auto& [third_host, end_time] : end_times) {
+      if (third_host == fault.host_index || end_time < now) continue;
+      for (const DaemonSlot& slot : slots_) {
+        if (slot.machine != topology_.monitor_count + other_host) continue;
+        TimePoint& time = records_[slot.index].ambiguous_fault_end_times[cause];
+        time = std::max(time, std::min(now + duration, end_time));
+      }
+    }
   }
 }
 
@@ -82,7 +125,7 @@ void World::add_host_fault(const HostFault& fault, Duration duration) {
     const Machine other = topology_.monitor_count + other_host;
     if (fault.direction != Direction::incoming) add_path_fault(fault.kind, machine, other, duration);
     if (fault.direction != Direction::outgoing) add_path_fault(fault.kind, other, machine, duration);
-    if (!fault.other_hosts.empty()) record_partial_fault(fault.host_index, other_host, duration);
+    if (!fault.other_hosts.empty()) record_partial_fault(fault, other_host, duration);
   }
   record_host_fault(fault.host_index, duration);
 }
