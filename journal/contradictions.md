@@ -27,4 +27,4 @@ The other pairs are decided with the limits of their area.
 ## The object store's repair
 
 Release 0.3.0 deleted the assertion that a restarted daemon with old objects is repaired, because a queue could bring it the same writes.
-`test_object_store_continues_a_repair_after_the_reset_of_another_daemon` starts a daemon that lacks one object and has no client, so only a repair can pass it.
+`test_object_store_repairs_an_outdated_object_after_a_restart` restarts a daemon with an old version of one object and has no client, so only a repair can pass it.

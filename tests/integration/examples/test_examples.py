@@ -184,3 +184,28 @@ def test_object_store_keeps_acknowledged_writes_under_faults(
     assert not re.search(r"daemon\.[01] has lost ", client.read_errors())
     assert "on daemon.2" in daemons[0].read_errors() + daemons[1].read_errors()
     assert all(daemon.child.poll() is None for daemon in daemons)
+
+
+def test_object_store_repairs_an_outdated_object_after_a_restart(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    cluster_directory = tmp_path / "cluster"
+    process_group.start_monitors(cluster_directory, daemon_count=3)
+    names = [f"daemon.{index}" for index in range(3)]
+    paths = [cluster_directory / name / "data/objects/object" for name in names]
+    new_object = (2).to_bytes(8, "little") + b"new"
+    for path in paths:
+        path.parent.mkdir(parents=True)
+        path.write_bytes(new_object)
+
+    def start_daemon(name: str) -> Process:
+        config_path = cluster_directory / name / "seqlink.toml"
+        return process_group.start_program(BINARY_DIRECTORY / "object_store", "serve", config_path, *names)
+
+    daemons = [start_daemon(name) for name in names]
+    wait_until(lambda: run_program(SEQLINK, "daemon", "list", "-d", cluster_directory).count(" up ") == 3)
+    daemons[1].kill_process()
+    paths[1].write_bytes((1).to_bytes(8, "little") + b"old")
+    start_daemon(names[1])
+    wait_until(lambda: paths[1].read_bytes() == new_object)
+    wait_until(lambda: "on daemon.1" in daemons[0].read_errors() + daemons[2].read_errors())
