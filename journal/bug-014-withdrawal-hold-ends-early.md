@@ -40,3 +40,7 @@ The tester of that repair found that only the start of a `receive` asked, so a `
 continue. The job's end now has a callback. A job that returns nothing has handled the result, and ends the hold. After any other, a wait ends it
 once the result has been read: `test_task_that_handles_the_result_and_ends_continues_the_channel` and
 `test_flush_ends_the_hold_of_a_result_that_a_job_has_returned`.
+
+A later tester found that this last rule ended the hold too early. With `wait_for` around the program's own coroutine, the owner is a hidden task, and another thread's `flush`
+ended the hold as soon as the program had looked at the result: 19 of 19 writes behind the gap. The hold now remembers its last reader, and only that reader's wait ends it:
+`test_flush_of_another_thread_keeps_the_hold_for_the_reader_of_a_returned_result`. Any `receive` still does, because a program that runs each `receive` as an executor's job has no other way to continue.

@@ -1,5 +1,6 @@
 // Session, and the events that Messenger.receive returns.
 #include "call_site.h"
+#include "receive_tickets.h"
 #include "sending.h"
 
 namespace seqlink::python {
@@ -95,7 +96,7 @@ void bind_events(py::module_& module) {
   const auto mark_as_read = [](auto get_value) {
     return [get_value](const QueuedCallResult& self) {
       if (const auto queue = self.is_withdrawn ? self.session.queue.lock() : nullptr)
-        queue->get_withdrawal_holds().mark_read(self.call_id);
+        queue->get_withdrawal_holds().mark_read(self.call_id, get_or_create_receive_ticket(queue));
       return std::invoke(get_value, self);
     };
   };

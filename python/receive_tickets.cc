@@ -18,19 +18,31 @@ TicketTable read_tickets() {
   return get_capsule_value<TicketTable>(py::reinterpret_steal<py::capsule>(value));
 }
 
+void write_tickets(TicketTable tickets) {
+  std::erase_if(tickets, [](const auto& entry) { return entry.first.expired(); });
+  const auto token = py::reinterpret_steal<py::object>(
+      PyContextVar_Set(get_context_variable(), make_capsule(std::move(tickets)).ptr()));
+  if (!token) throw py::error_already_set();
+}
+
 }  // namespace
 
 ReceiveTicket get_receive_ticket(const std::shared_ptr<EventQueue>& queue) { return read_tickets()[queue]; }
 
+ReceiveTicket get_or_create_receive_ticket(const std::shared_ptr<EventQueue>& queue) {
+  TicketTable tickets = read_tickets();
+  const auto [entry, is_new] = tickets.try_emplace(queue, std::make_shared<char>());
+  ReceiveTicket ticket = entry->second;
+  if (is_new) write_tickets(std::move(tickets));
+  return ticket;
+}
+
 ReceiveTicket renew_receive_ticket(const std::shared_ptr<EventQueue>& queue) {
   TicketTable tickets = read_tickets();
-  std::erase_if(tickets, [](const auto& entry) { return entry.first.expired(); });
   ReceiveTicket ticket = std::make_shared<char>();
   queue->get_withdrawal_holds().release_holds(std::exchange(tickets[queue], ticket));
   queue->get_withdrawal_holds().record_receive(ticket);
-  const auto token = py::reinterpret_steal<py::object>(
-      PyContextVar_Set(get_context_variable(), make_capsule(std::move(tickets)).ptr()));
-  if (!token) throw py::error_already_set();
+  write_tickets(std::move(tickets));
   return ticket;
 }
 

@@ -9,6 +9,7 @@ namespace seqlink::python {
 
 // Returns null if the caller has not received from `queue`.
 [[nodiscard]] ReceiveTicket get_receive_ticket(const std::shared_ptr<EventQueue>& queue);
+[[nodiscard]] ReceiveTicket get_or_create_receive_ticket(const std::shared_ptr<EventQueue>& queue);
 
 // Ends the holds of the caller's previous receive from `queue`, and gives it a new ticket.
 [[nodiscard]] ReceiveTicket renew_receive_ticket(const std::shared_ptr<EventQueue>& queue);

@@ -60,6 +60,9 @@ void WithdrawalHolds::release_holds(const ReceiveTicket& ticket) {
 
 void WithdrawalHolds::release_read_holds(const ReceiveTicket& ticket, const Session* session) {
   release_holds_if(ticket, [&](const Entry& entry) {
+    if (const ReceiveTicket reader = entry.reader.lock();
+        reader && reader != ticket && entry.ticket.expired())
+      return false;
     return (entry.is_read || !entry.is_detached) && (session == nullptr || entry.session == *session);
   });
 }
@@ -74,8 +77,11 @@ void WithdrawalHolds::mark_detached(std::uint64_t call_id) {
   update_assigned_entry(call_id, [](Entry& entry) { entry.is_detached = true; });
 }
 
-void WithdrawalHolds::mark_read(std::uint64_t call_id) {
-  update_assigned_entry(call_id, [](Entry& entry) { entry.is_read = true; });
+void WithdrawalHolds::mark_read(std::uint64_t call_id, const ReceiveTicket& reader) {
+  update_assigned_entry(call_id, [&](Entry& entry) {
+    entry.is_read = true;
+    entry.reader = reader;
+  });
 }
 
 void WithdrawalHolds::end_owner(std::uint64_t call_id, const ReceiveTicket& ticket, bool has_handled_result) {
@@ -83,6 +89,7 @@ void WithdrawalHolds::end_owner(std::uint64_t call_id, const ReceiveTicket& tick
   update_assigned_entry(call_id, [&](Entry& entry) {
     if (entry.ticket.lock() != ticket) return;  // The result was restored, and went to another caller.
     entry.ticket.reset();
+    if (entry.reader.lock() == ticket) entry.reader.reset();
     entry.is_detached = true;
     if (has_handled_result) released_entry = assigned_entries_.extract(call_id);
   });

@@ -30,11 +30,12 @@ class WithdrawalHolds {
   // Ends the holds that are assigned to `ticket`, or to one that nobody keeps.
   void release_holds(const ReceiveTicket& ticket);
   // The same for a caller that is about to wait on `session` (by default, on any), and is not receiving. It
-  // keeps the holds of detached results that are unread, because the caller may not have them yet.
+  // keeps the holds of detached results that are unread, because the caller may not have them yet, and
+  // those that an ended job has returned to another reader.
   void release_read_holds(const ReceiveTicket& ticket, const Session* session);
   // The result of `call_id` goes to another task than the caller's, which gets it from there.
   void mark_detached(std::uint64_t call_id);
-  void mark_read(std::uint64_t call_id);
+  void mark_read(std::uint64_t call_id, const ReceiveTicket& reader);
   // The task or job that received the result has ended. If it returned nothing, it has handled the result.
   void end_owner(std::uint64_t call_id, const ReceiveTicket& ticket, bool has_handled_result);
 
@@ -50,6 +51,7 @@ class WithdrawalHolds {
     std::shared_ptr<const void> hold;
     TimePoint change_time;  // When it was added or assigned.
     std::weak_ptr<const void> ticket;
+    std::weak_ptr<const void> reader;  // The ticket of the thread or task that read the result last.
     bool is_detached = false;
     bool is_read = false;
   };

@@ -234,3 +234,26 @@ def test_handled_withdrawals_leave_nothing_in_their_task(gap: Gap) -> None:
         assert await count_callbacks_after_withdrawals(1) == await count_callbacks_after_withdrawals(50)
 
     asyncio.run(compare_callback_counts())
+
+
+def test_flush_of_another_thread_keeps_the_hold_for_the_reader_of_a_returned_result(gap: Gap) -> None:
+    gap.withdraw_call()
+
+    async def receive_through_wrapper() -> object:
+        return await gap.primary.receive_async()
+
+    def flush_target() -> None:
+        with contextlib.suppress(seqlink.TimedOutError):
+            gap.target.flush(0.3)
+
+    async def handle_result() -> None:
+        result = await asyncio.create_task(receive_through_wrapper())
+        assert isinstance(result, seqlink.CallResult) and result.is_never_sent
+        await asyncio.sleep(0)  # For the callbacks of the ended task.
+        with ThreadPoolExecutor() as executor:
+            executor.submit(flush_target).result()
+        gap.assert_is_held()
+        await asyncio.to_thread(flush_target)
+        gap.assert_is_released()
+
+    asyncio.run(handle_result())
