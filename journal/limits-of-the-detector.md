@@ -43,3 +43,10 @@ Among starved daemons, listeners that never answer show after about 20 s, and on
 | 70 s in place of 10 s | Any two starved daemons, and starvation of any age after a fault of the monitors | Two on its host, or a quarter of the running ones. It ends 75 s after the starvation, plus the time that a fault has delayed the report or paused the leader |
 | A repeated proposal | Judged at its first time | Judged at its own time |
 | Addresses | One daemon without a route to that network ended the check | It applies if any neighbor has had an answer from there |
+
+The first 24,000 further seeds with these checks had two failures:
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 116035 | A silent daemon was down as `no_progress`: two witnesses still reported the data that their own MTU fault had blocked, 15 s earlier | That report ends after 10 s of silence (`EarlierMtuFaultOfTheWitnessesIsNotTheCauseOfASilentDaemon`) |
+| 100587 | The simulator stepped a clock back to before a boot, whose age then wrapped around. Since [bug 132](bug-132-older-boot-follows-the-commit.md), the leader remembers it | The age is at least 0 (`StepOfTheClockBeforeTheStartMakesNoBootOld`) |

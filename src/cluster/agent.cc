@@ -349,7 +349,8 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
   status.set_name(config_.name);
   status.set_incarnation(config_.incarnation.value);
   status.set_boot_nonce(config_.boot_nonce);
-  status.set_boot_age_ms(static_cast<std::uint64_t>((now - boot_start_time_) / std::chrono::milliseconds(1)));
+  status.set_boot_age_ms(static_cast<std::uint64_t>(std::max(now - boot_start_time_, Duration()) /
+                                                    std::chrono::milliseconds(1)));
   status.set_sequence(++status_sequence_);
   status.set_map_epoch(map_.get_epoch().value);
   status.set_request(get_request());

@@ -96,8 +96,10 @@ PathFlags PeerObserver::find_faults(const PeerState& peer, const PathHistory& hi
   const Duration probe_age =
       std::max(session.unanswered_probe_age + map::kKeepaliveInterval, history.get_silence());
   const Duration evidence_age = now - peer.evidence_start_time;
-  // Data also stalls toward a dead or paused peer, so this counts only up to the peer's last frame.
-  const Duration data_age = session.transmit_stall - session.silence;
+  // Data also stalls toward a dead or paused peer, so this counts only up to the peer's last frame. After a
+  // long silence it is about an earlier fault, which may have been this host's.
+  const Duration data_age =
+      session.silence < map::kWitnessHoldTime ? session.transmit_stall - session.silence : Duration();
   // Without a session there is no probe, and the dial shows the same.
   const bool has_met_other_name = session.connection.connection_count == 0 &&
                                   session.connection.is_dial_refused &&

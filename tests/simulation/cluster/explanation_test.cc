@@ -106,6 +106,18 @@ TEST_P(ClusterScenarioTest, ChangeOfLeaderDelaysAMarkDownOnlyByTheStatusTimeout)
   }
 }
 
+// Seed 116035.
+TEST_P(ClusterScenarioTest, EarlierMtuFaultOfTheWitnessesIsNotTheCauseOfASilentDaemon) {
+  start_cluster({.host_count = 6, .daemons_per_host = 1});
+  world->run_for(map::kWitnessHoldTime);
+  for (const std::size_t host : {1, 2})
+    world->add_host_fault({host, PathFault::large_packets, Direction::outgoing}, 12s);
+  world->run_for(8s);
+  world->add_host_fault({.other_hosts = {1, 2}}, 1min);
+  ASSERT_TRUE(wait_until_state(0, DaemonState::down, 40s));
+  EXPECT_EQ(world->get_entry(0).cause, StateCause::peer_reports);
+}
+
 TEST_P(ClusterScenarioTest, LostMarkDownIsRepeatedOnlyWhileItsEvidenceLasts) {
   start_cluster({.monitor_count = 1, .daemons_per_host = 1});
   SimulatedMonitor& leader = world->get_monitors().get_monitor(0);

@@ -262,6 +262,13 @@ TEST_F(BootTest, NewLeaderWaitsForTheStatusOfTheLaterProcessAndNoLonger) {
   expect_owner(1);
 }
 
+TEST_F(BootTest, StepOfTheClockBeforeTheStartMakesNoBootOld) {
+  Agent& agent = new_process.agent.value();
+  agent.set_address({"10.0.0.1", 7001}, now - std::chrono::seconds(1));
+  now -= std::chrono::seconds(1);
+  EXPECT_EQ(new_process.take_next_status().boot_age_ms(), 0);
+}
+
 TEST_F(BootTest, AutomaticBootDoesNotOutrankAReplacementThatHasStartedBeforeIt) {
   exchange_statuses(old_process);
   retire_daemon(StateCause::down_timeout);

@@ -17,7 +17,9 @@ class KeyQueryTest : public testing::Test {
     const auto listener = Messenger::create({.name = "daemon.1",
                                              .credentials = credentials,
                                              .data_directory = directory_.get_path(),
-                                             .listen_address = {"127.0.0.1", 0}},
+                                             .listen_address = {"127.0.0.1", 0},
+                                             .join_policy = join_policy,
+                                             .peer_prefix_before_join = peer_prefix_before_join},
                                             {})
                               .value();
     const map::MapEntry entry{
@@ -38,6 +40,8 @@ class KeyQueryTest : public testing::Test {
   const CertificateAuthority authority = create_certificate_authority("test").value();
   const Credentials valid_credentials = issue_credentials(authority, "daemon.1").value();
   std::set<std::string> revoked_keys;
+  JoinPolicy join_policy = JoinPolicy::first_session;
+  std::string peer_prefix_before_join;
 
  private:
   const test::TemporaryDirectory directory_;
@@ -64,6 +68,12 @@ TEST_F(KeyQueryTest, ExpiredCertificateIsNotTrusted) {
 TEST_F(KeyQueryTest, CertificateOfAnotherAuthorityIsNotTrusted) {
   EXPECT_FALSE(
       is_trusted(issue_credentials(create_certificate_authority("test").value(), "daemon.1").value()));
+}
+
+TEST_F(KeyQueryTest, ProcessThatHasNotJoinedIsNotTrusted) {
+  join_policy = JoinPolicy::manual;
+  peer_prefix_before_join = "monitor.";
+  EXPECT_FALSE(is_trusted(valid_credentials));
 }
 
 TEST_F(KeyQueryTest, DaemonOfAReleaseWithoutTheQueryIsNotTrusted) {
