@@ -6,8 +6,11 @@
 
 **Cause.** Only a dial announces the port, and any new connection ended the worker's wish to dial.
 
-**Fix.** If the first connection after a rebind is an accepted one, the process replaces it once more.
+**Fix.** After a rebind, the process replaces each connection that becomes active, until one of its later dials does.
 
-**Test.** `LearnedAddressTest.NewPortIsLearnedAfterADialOfTheOldOneHasReplacedTheConnection`.
+**Failed attempt.** The first fix replaced only the first accepted connection. The tester of the messenger, a model, showed that a connection in its session handshake
+at the time of the rebind still ended the wish to dial: 8 of 30 workers.
+
+**Test.** `LearnedAddressTest.NewPortIsLearnedAfterADialOfTheOldOneHasReplacedTheConnection` and `NewPortIsLearnedAfterARebindDuringAHandshake`.
 
 **Cost.** One more handshake in that case.

@@ -210,8 +210,10 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   LinkConnections connections_ ABSL_GUARDED_BY(mutex_);
   session::ConnectionId last_connection_id_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::string> peer_key_fingerprints_ ABSL_GUARDED_BY(mutex_);  // Of the last active connection.
-  // The last connection before a rebind, until a later one is active.
+  // The last connection before a rebind, until a later dialed one is active.
   std::optional<session::ConnectionId> rebound_after_ ABSL_GUARDED_BY(mutex_);
+  session::ConnectionId replaced_connection_
+      ABSL_GUARDED_BY(mutex_);  // The last for which a rebind has dialed.
   std::optional<Address> address_ ABSL_GUARDED_BY(mutex_);
   bool is_address_configured_ ABSL_GUARDED_BY(mutex_) = false;
   bool may_connect_ ABSL_GUARDED_BY(mutex_) = false;

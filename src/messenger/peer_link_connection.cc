@@ -81,11 +81,10 @@ void PeerLink::add_accepted_connection(transport::EstablishedConnection establis
 // After a record on `connection`.
 void PeerLink::exchange_listen_ports(const LinkConnection& connection) {
   if (&connection != active_) return;
-  if (rebound_after_ && connection.id > *rebound_after_) {
-    rebound_after_.reset();
-    // The peer may have dialed the old port, and only a dial of this side announces the new one.
-    if (connection.is_accepted) peer_.replace_connection();
-  }
+  // Only a dial that this side makes after its rebind announces the new port.
+  if (rebound_after_ && connection.id > *rebound_after_ && !connection.is_accepted) rebound_after_.reset();
+  if (rebound_after_ && std::exchange(replaced_connection_, connection.id) != connection.id)
+    peer_.replace_connection();
   // Only the handshake shows that the dialer is not a superseded process of that name.
   if (active_ == nullptr || !active_->dialer_address) return;
   const std::unique_ptr<Address> address = std::move(active_->dialer_address);
@@ -106,6 +105,11 @@ void PeerLink::update_address(const Address& address) {
 void PeerLink::handle_rebind() {
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     rebound_after_ = last_connection_id_;
+    // A connection in its handshake can be activated again, which ends the wish to dial.
+    const session::SessionState* session = peer.get_current_session();
+    const bool is_connected =
+        session != nullptr && session->connection.state != ConnectionState::disconnected;
+    replaced_connection_ = is_connected ? peer.get_active_connection() : session::ConnectionId{};
     peer.replace_connection();
   });
 }

@@ -111,6 +111,22 @@ TEST_P(LearnedAddressTest, NewPortIsLearnedAfterADialOfTheOldOneHasReplacedTheCo
   EXPECT_TRUE(wait_until([&] { return session.get_status().peer_address == new_address; }));
 }
 
+TEST_P(LearnedAddressTest, NewPortIsLearnedAfterARebindDuringAHandshake) {
+  const TestNode server(make_config(GetParam()));
+  const TestNode worker(make_config(1));
+  TcpRelay relay(server->get_listen_address());
+  establish_session(worker.connect_to(server->get_name(), relay.get_address()));
+  const Session session = server.open_session("daemon.1");
+  relay.set_stalled(Direction::to_dialer, true);
+  const std::size_t connection_count = relay.get_counters().accepted_connections;
+  unwrap_result(worker->rebind());
+  ASSERT_TRUE(wait_until([&] { return relay.get_counters().accepted_connections > connection_count; }));
+  std::this_thread::sleep_for(100ms);  // The dialer sends its first record just after the connect.
+  const std::uint16_t port = unwrap_result(worker->rebind()).port;
+  relay.set_stalled(Direction::to_dialer, false);
+  EXPECT_TRUE(wait_until([&] { return session.get_status().peer_address.value_or(Address{}).port == port; }));
+}
+
 INSTANTIATE_TEST_SUITE_P(Server, LearnedAddressTest, testing::Values(0, 2),
                          testing::PrintToStringParamName());
 
