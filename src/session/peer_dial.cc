@@ -49,7 +49,13 @@ void Peer::plan_redial(const Error& error, TimePoint now) {
 void Peer::update_dial() {
   const bool is_connected = active_.id.value != 0;
   // A connection in TCP's retransmission backoff can stay nearly silent long after the path has recovered.
-  const bool is_failing = is_streaming() && get_connection_stall() >= connection_timeout_ / 12 * 7;
+  // If only this direction fails, the peer's keepalives still arrive, and TCP acknowledges nothing.
+  const Duration send_stall =
+      is_streaming() && active_.send_position.has_backlog() && current_->has_data_in_flight()
+          ? current_->get_transmit_stall(last_tick_at_) - active_.inherited_stall
+          : Duration::zero();
+  const bool is_failing =
+      is_streaming() && std::max(get_connection_stall(), send_stall) >= connection_timeout_ / 12 * 7;
   const bool is_in_handshake = std::ranges::any_of(
       candidates_, [](const Candidate& candidate) { return candidate.state != Candidate::State::spare; });
   if (!current_ || is_in_handshake || (is_connected && !needs_replacement_ && !is_failing))

@@ -12,9 +12,10 @@ namespace {
 
 constexpr int kMinTicksPerConnectionTimeout = 12;
 constexpr int kKeepalivesPerConnectionTimeout = 3;
-constexpr int kKeepaliveIntervalsPerIdleInterval = 10;
+// An idle connection that dies silently is dialed again after 7.5 s, so P3's 10 s hold for it too.
+constexpr int kKeepaliveIntervalsPerIdleInterval = 3;
 // With a shorter session_timeout, an idle interval would be a large part of the time until a reset.
-constexpr int kMinIdleIntervalsPerSessionTimeout = 5;
+constexpr int kMinIdleIntervalsPerSessionTimeout = 16;
 
 // The silence that a side tolerates. The other side sends keepalives at its ticks, which follow its own
 // timeout.

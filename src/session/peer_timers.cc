@@ -50,6 +50,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   if (!current_) return;
   const Duration elapsed = std::max(Duration::zero(), now - std::exchange(last_tick_at_, now));
   const bool was_silent = liveness_.is_silent();
+  const bool had_backlog = active_.send_position.has_backlog();
   update_silence(now);
   update_send_progress(now);
   // If a paced connection fails, the next one is paced too.
@@ -70,7 +71,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
     reset_session(ResetReason::session_timeout, Disposal::close, now);
     return update_dial();
   }
-  if (was_silent || liveness_.is_silent()) update_dial();
+  if (was_silent || liveness_.is_silent() || had_backlog) update_dial();
   record_message_ages(now);
   // A late tick shows that this process waited for a CPU, and may not have read the peer's progress.
   handle_memory_tick(std::min(elapsed, kMaxTickInterval), now);

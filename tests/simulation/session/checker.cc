@@ -91,6 +91,19 @@ bool has_oversized_message(const SessionRecord& sender, const SessionRecord& rec
   return sender.max_payload_bytes > receiver.link->process->max_message_bytes;
 }
 
+void record_resume(SessionRecord& session, const wire::Resume& resume) {
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    const std::pair<std::uint64_t, std::uint64_t> position{resume.channels[channel].received.value,
+                                                           resume.channels[channel].partial_bytes};
+    SessionRecord::ResumeHistory& history = session.resumes[channel];
+    if (position > history.max_position) {
+      history = {.max_position = position};
+    } else {
+      ++history.stagnant_count;
+    }
+  }
+}
+
 }  // namespace
 
 void Statistics::add_statistics(const Statistics& other) {
@@ -132,8 +145,9 @@ void Checker::check_committed(const std::string& name, Incarnation incarnation) 
              incarnation.value, name);
 }
 
-void Checker::record_retirement(LinkRecord& link, Incarnation incarnation) {
-  if (incarnation > link.retired_incarnation) link.retirement_learned_at = scheduler_.get_time();
+void Checker::record_retirement(LinkRecord& link, Incarnation incarnation, Incarnation known_incarnation) {
+  if (known_incarnation.value != 0 && known_incarnation <= incarnation)
+    link.retirement_learned_at = scheduler_.get_time();
   link.retired_incarnation = std::max(link.retired_incarnation, incarnation);
   retired_incarnations_[link.peer_name] = std::max(retired_incarnations_[link.peer_name], incarnation);
 }
@@ -207,7 +221,11 @@ bool Checker::record_written_frames(SessionRecord& session, wire::Bytes frames) 
     if (const auto* data = wire::get_data(frame)) {
       std::size_t& written_count = session.streams[data->channel].written_count;
       written_count = std::max(written_count, data->sequence.value);
-      has_message = true;
+      has_message = session.streams[data->channel].has_new_write = true;
+    } else if (const auto* continuation = std::get_if<wire::Continuation>(&frame)) {
+      session.streams[continuation->channel].has_new_write = true;
+    } else if (const auto* resume = std::get_if<wire::Resume>(&frame)) {
+      record_resume(session, *resume);
     }
   }
   return has_message;
@@ -217,6 +235,13 @@ void Checker::check_link(LinkRecord& link) {
   SessionRecord* session = link.current_session;
   if (session == nullptr) return;
   settle_confirmed_messages(*session);
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    SessionRecord::Stream& stream = session->streams[channel];
+    if (std::exchange(stream.has_new_write, false)) stream.written_at = scheduler_.get_time();
+    SessionRecord::ResumeHistory& history = session->resumes[channel];
+    if (history.stagnant_count >= 2 && !history.stagnant_since)
+      history.stagnant_since = scheduler_.get_time();
+  }
   if (session->reset_reason) {
     check_reset_cause(*std::exchange(link.current_session, nullptr));
   } else if (session->connection.state != ConnectionState::disconnected) {
@@ -288,17 +313,15 @@ void Checker::check_reset_cause(const SessionRecord& session) {
       break;
     case ResetReason::session_timeout:
       has_cause = scheduler_.get_time() - session.connected_at >= session_timeout_;
-      // With connections, a channel was without progress for that long, and the path has lost its data or
-      // every Ping.
+      // With connections, the peer lacks a message, and its handshakes of that time and the two before have
+      // shown no new byte. Meanwhile the path has lost data of that channel, or every Ping.
       for (Channel channel = 0; channel < kChannelCount && counterpart != nullptr; ++channel) {
         const SessionRecord::Stream& stream = session.streams[channel];
-        const ChannelState* remote = counterpart->channels.find_channel(channel);
-        const std::uint64_t received_count = remote != nullptr ? remote->receiver.get_received().value : 0;
+        const SessionRecord::ResumeHistory& history = counterpart->resumes[channel];
         const TimePoint start = scheduler_.get_time() - session_timeout_;
-        const bool has_lost_frames = received_count < stream.written_count ||
-                                     (received_count < stream.messages.size() && session.pong_at <= start);
-        has_cause |= session.connection.connection_count >= 3 && has_lost_frames &&
-                     std::max(session.created_at, stream.confirmed_at) <= start;
+        if (!history.stagnant_since || *history.stagnant_since > start) continue;
+        has_cause |= history.max_position->first < stream.messages.size() &&
+                     (stream.written_at >= *history.stagnant_since || session.pong_at <= start);
       }
       break;
     case ResetReason::message_too_large:

@@ -35,7 +35,7 @@ struct LinkRecord {
   TimePoint first_session_at = TimePoint::max();
   Identity delivered_identity;
   Incarnation retired_incarnation;
-  TimePoint retirement_learned_at = TimePoint::min();
+  TimePoint retirement_learned_at = TimePoint::min();  // Only if it includes the incarnation that was known.
   std::array<std::size_t, kChannelCount> queued_bytes{};
 };
 
@@ -60,12 +60,21 @@ struct SessionRecord : SessionState {
     std::size_t queued_count = 0;
     std::size_t settled_count = 0;  // Every earlier message is settled.
     TimePoint confirmed_at;         // The last step at which the sender learned of a confirmation.
+    bool has_new_write = false;     // In this step.
+    TimePoint written_at;           // Of the last fragment.
+  };
+  // What this side's Resume frames have reported of one channel.
+  struct ResumeHistory {
+    std::optional<std::pair<std::uint64_t, std::uint64_t>> max_position;
+    std::size_t stagnant_count = 0;           // Consecutive ones that did not exceed max_position.
+    std::optional<TimePoint> stagnant_since;  // The second of those.
   };
 
   std::uint32_t id = 0;
   LinkRecord* link = nullptr;
   Identity own_identity;
-  std::array<Stream, kChannelCount> streams;        // Of the messages that this side sends.
+  std::array<Stream, kChannelCount> streams;  // Of the messages that this side sends.
+  std::array<ResumeHistory, kChannelCount> resumes;
   SessionRecord* message_counterpart = nullptr;     // The other side, as shown by a delivery.
   SessionRecord* connection_counterpart = nullptr;  // The other side, as shown by the latest handshake.
   TimePoint created_at;
@@ -118,7 +127,7 @@ class Checker {
   void record_commit(const ProcessRecord& process);
   // Whether a peer may record `incarnation` as the lowest valid one of `name`.
   void check_committed(const std::string& name, Incarnation incarnation) const;
-  void record_retirement(LinkRecord& link, Incarnation incarnation);
+  void record_retirement(LinkRecord& link, Incarnation incarnation, Incarnation known_incarnation);
   [[nodiscard]] Incarnation get_highest_incarnation(const std::string& name) const;
   void check_superseded(const ProcessRecord& process, Incarnation reported) const;
 

@@ -43,7 +43,7 @@ class KeepaliveTest : public testing::Test {
   Link* link = nullptr;
 };
 
-TEST_F(KeepaliveTest, IdleSessionsSendOnceIn20SecondsAtDifferentTimes) {
+TEST_F(KeepaliveTest, IdleSessionsSendOnceIn6SecondsAtDifferentTimes) {
   constexpr std::size_t kDaemonCount = 15;
   constexpr std::size_t kLinkCount = kDaemonCount * (kDaemonCount - 1);
   connect_daemons({.daemon_count = kDaemonCount});
@@ -52,11 +52,11 @@ TEST_F(KeepaliveTest, IdleSessionsSendOnceIn20SecondsAtDifferentTimes) {
   for (int second = 0; second < 100; ++second) {
     const std::size_t record_count = get_record_count();
     simulation->run_for(1s);
-    EXPECT_LT(get_record_count() - record_count, kLinkCount / 5) << "second " << second;
+    EXPECT_LT(get_record_count() - record_count, kLinkCount / 3) << "second " << second;
   }
-  EXPECT_LT(get_record_count() - first_record_count, kLinkCount * 11 / 2);
+  EXPECT_LT(get_record_count() - first_record_count, kLinkCount * 18);
   // Of 400 ticks.
-  EXPECT_LT(simulation->get_statistics().link_ticks - first_statistics.link_ticks, kLinkCount * 20);
+  EXPECT_LT(simulation->get_statistics().link_ticks - first_statistics.link_ticks, kLinkCount * 66);
   EXPECT_EQ(simulation->get_statistics().activations, first_statistics.activations);
 }
 
@@ -69,7 +69,7 @@ TEST_F(KeepaliveTest, ObservationSetsTheIntervalAndOutlastsAReconnect) {
   simulation->run_for(3s);
   EXPECT_LT(measure_max_silence(), 2s);
   set_observed(false);
-  EXPECT_THAT(measure_max_silence(), testing::AllOf(testing::Gt(19s), testing::Lt(20s)));
+  EXPECT_THAT(measure_max_silence(), testing::AllOf(testing::Gt(5s), testing::Lt(6s)));
 }
 
 TEST_F(KeepaliveTest, OldPeerKeepsTheShortInterval) {
@@ -110,6 +110,18 @@ TEST_F(KeepaliveTest, MessageIntoADeadIdleConnectionIsDeliveredAfterTheParallelD
     link->owner.application.send_message(*link, 0, 100);
     simulation->run_for(5s);
     EXPECT_EQ(simulation->get_statistics().deliveries, delivery_count + 1) << idle_time / 1s << " s";
+  }
+}
+
+TEST_F(KeepaliveTest, DeadIdleConnectionIsReplacedWithin10SecondsWithoutAMessage) {
+  connect_daemons();
+  for (Duration idle_time = 100ms; idle_time < 10s; idle_time += 700ms) {
+    simulation->run_for(idle_time);
+    const std::uint64_t connection_count = get_status().connection.connection_count;
+    sever_connection();
+    simulation->run_for(10s);
+    EXPECT_EQ(get_status().connection.connection_count, connection_count + 1) << idle_time / 1ms << " ms";
+    EXPECT_EQ(get_status().connection.state, ConnectionState::connected);
   }
 }
 

@@ -7,7 +7,7 @@ namespace seqlink::session::simulation {
 namespace {
 
 constexpr Duration kReconnectBound = 10s;
-constexpr Duration kIdleInterval = 20s;
+constexpr Duration kIdleInterval = 6s;
 
 }  // namespace
 
@@ -149,7 +149,8 @@ void Simulation::publish_incarnation(const Process& subject, bool is_retired) {
           world_.scheduler.write_trace("{} learns incarnation {} of {}, is_retired {}", process->label,
                                        incarnation.value, subject.name, is_retired);
           Link& link = process->get_link(subject.name);
-          if (is_retired) world_.checker.record_retirement(link, incarnation);
+          if (is_retired)
+            world_.checker.record_retirement(link, incarnation, link.peer.get_known_incarnation());
           link.update_peer([&](Peer& peer) {
             peer.observe_incarnation(incarnation, is_retired, world_.scheduler.get_time());
             link.update_dial_enabled();
@@ -274,28 +275,26 @@ bool Simulation::is_idle(const Link& link) {
          !status.is_closely_observed && status.silence < kIdleInterval;
 }
 
-// Returns when every session that can connect has done so. The bound starts when a session is no longer idle.
+// Returns when every session that can connect has done so.
 void Simulation::wait_for_connections(bool includes_idle_sessions) {
   const TimePoint start = world_.scheduler.get_time();
-  std::map<const Link*, TimePoint> last_idle_times;
+  // Only a working connection restarts the bound, and no new session or incarnation.
+  std::map<const Link*, TimePoint> due_times;
   for (bool is_waiting = true; is_waiting; run_for(250ms)) {
     is_waiting = false;
+    const TimePoint now = world_.scheduler.get_time();
+    const std::map<const Link*, TimePoint> previous_times = std::exchange(due_times, {});
     for (const Link* link : list_links_with_sessions()) {
-      const SessionRecord& session = *link->current_session;
       if (!has_live_peer(*link) || is_connected(*link)) continue;
-      const TimePoint now = world_.scheduler.get_time();
-      TimePoint& last_idle_time = last_idle_times.try_emplace(link, start).first->second;
-      if (is_idle(*link)) last_idle_time = now;
+      const auto previous = previous_times.find(link);
+      // It may have become due just after the last check.
+      const TimePoint due_since =
+          previous != previous_times.end() ? previous->second : std::max(start, now - 250ms);
+      due_times.emplace(link, due_since);
       is_waiting |= includes_idle_sessions || !is_idle(*link);
-      // An idle session can supersede the peer late, which closes a working connection.
-      TimePoint due_since = std::max(last_idle_time, session.created_at);
-      for (const Process* process : nodes_) {
-        if (process->name == link->peer_name) due_since = std::max(due_since, process->identity_changed_at);
-      }
-      check_that(now - due_since < kReconnectBound && now - last_idle_time < 3 * kReconnectBound &&
-                     last_idle_time - start <= kIdleInterval,
-                 "P3: session {} of {} with {} has no working connection after 10 s", session.id,
-                 link->owner.label, link->peer_name);
+      check_that(now - due_since < kReconnectBound && now - start < 3 * kReconnectBound,
+                 "P3: session {} of {} with {} has no working connection after 10 s",
+                 link->current_session->id, link->owner.label, link->peer_name);
     }
   }
 }
