@@ -21,4 +21,6 @@ stayed hidden. Counting such sessions was rejected on paper, because a healthy o
 Each close with unconfirmed messages now starts a probe of that peer, padded to the size of those messages. One success ends the check, and failures for
 `report_timeout_s` make the path slow. That also covers attempts more than 10 s apart, and a path that drops only large packets.
 Tests: `CutShowsHoweverSoonTheApplicationClosesEachSession` and `ClosedSessionTest`.
+A probe cannot show a worker that hangs, so a close after an unanswered `flush` also counts as a sample, if the session was connected for 100 ms
+(`WorkerThatNeverConfirmsShowsAlthoughEachFlushTimesOutEarly`).
 Cost: one connection for each such close, and at most one a second for each peer.

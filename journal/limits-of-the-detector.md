@@ -27,6 +27,7 @@ runs give it the same messages and require different verdicts.
 | A crash whose close no monitor sees takes up to 10 s, not 1 s | The daemon runs, its monitor has failed, and the witnesses' dials are rejected. It needs 2 s to change its monitor. The rule of release 0.2.0 [marked such daemons down](path-attribution.md#the-oracle) |
 | A new leader needs 4 s | The daemon runs, and its status to that leader is still due |
 | A daemon among starved ones is down after 60 s | It waits for a CPU, and must stay up. Without the rule, a cold start of release 0.2.0 had up to 675 false mark-downs |
+| A port that has never worked is not noticed, unless its probers reach another one in that network | The daemons have no route to that network, which only clients use, and must stay healthy |
 | With only witnesses of release 0.2.0, a cut is `stalled`, and a crash can take 2 s | Those programs send no good paths, and repeat a refusal only each second |
 
 ## An attempt has failed

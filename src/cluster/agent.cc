@@ -266,9 +266,9 @@ void Agent::handle_peer_connection(std::string_view peer_name, TimePoint now) {
   if (observer_.handle_connection(peer_name)) schedule_urgent_status(map::kRecoveryStatusInterval, now);
 }
 
-void Agent::handle_closed_session(std::string_view peer_name, std::size_t message_bytes, TimePoint now) {
-  if (const map::MapEntry* entry = map_.find_entry(peer_name))
-    get_address_checker().get_closed_session_checker().record_close(*entry, message_bytes, now);
+void Agent::handle_closed_session(ClosedSession session, TimePoint now) {
+  if (state_ == MemberState::up || state_ == MemberState::down)
+    observer_.handle_closed_session(std::move(session), now);
 }
 
 TimePoint Agent::get_urgent_status_time() const {

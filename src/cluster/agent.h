@@ -69,8 +69,7 @@ class Agent {
   void handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation, TimePoint now);
   // Needed only for the peers that get_awaited_peers names.
   void handle_peer_connection(std::string_view peer_name, TimePoint now);
-  // Either side has closed a session with unconfirmed messages, of which the largest has `message_bytes`.
-  void handle_closed_session(std::string_view peer_name, std::size_t message_bytes, TimePoint now);
+  void handle_closed_session(ClosedSession session, TimePoint now);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 

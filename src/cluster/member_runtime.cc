@@ -184,19 +184,19 @@ void MemberRuntime::record_closed_session(const Session& session, const ResetNot
                                unconfirmed.message.payload.size() + unconfirmed.message.metadata.size());
     }
   }
-  if (!message_bytes) return;
+  if (!message_bytes || get_peer_role(session.get_peer_name()) != PeerRole::daemon) return;
+  SessionStatus status = session.get_status();
   const std::lock_guard lock(mutex_);
   if (get_map().find_entry(session.get_peer_name()) == nullptr) return;
-  std::size_t& max_bytes = closed_sessions_[session.get_peer_name()];
-  max_bytes = std::max(max_bytes, *message_bytes);
+  ClosedSession& closed = closed_sessions_[session.get_peer_name()];
+  closed = {std::move(status), std::max(closed.message_bytes, *message_bytes)};
 }
 
 void MemberRuntime::pass_closed_sessions(TimePoint now) {
   std::unique_lock lock(mutex_);
-  const auto closed_sessions = std::exchange(closed_sessions_, {});
+  auto closed_sessions = std::exchange(closed_sessions_, {});
   lock.unlock();
-  for (const auto& [peer_name, message_bytes] : closed_sessions)
-    agent_->handle_closed_session(peer_name, message_bytes, now);
+  for (auto& [peer_name, session] : closed_sessions) agent_->handle_closed_session(std::move(session), now);
 }
 
 void MemberRuntime::pass_peer_events() {

@@ -101,7 +101,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   MemberState state_ = MemberState::booting;
   bool is_shutting_down_ = false;
   std::vector<PeerEvent> peer_events_;  // While there is one, a call of pass_peer_events is posted.
-  std::map<std::string, std::size_t> closed_sessions_;  // See Agent::handle_closed_session.
+  std::map<std::string, ClosedSession> closed_sessions_;  // Merged by peer.
   std::string advertised_ip_;  // Empty until it is known. The protocol's thread alone writes it.
 
   // Owned by the protocol's thread.

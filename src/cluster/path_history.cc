@@ -16,6 +16,9 @@ constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
 constexpr Duration kUnconfirmedReportLifetime = std::chrono::seconds(4);
 // A session that has been unconnected for less may just have been opened.
 constexpr Duration kMinDialWait = std::chrono::milliseconds(500);
+// A session that is closed sooner after its handshake may not have waited for the confirmation that it
+// requested.
+constexpr Duration kMinConfirmationWait = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -28,7 +31,7 @@ void PathHistory::advance_time(Duration elapsed) {
   if (unconfirmed_age_) *unconfirmed_age_ += step;
 }
 
-void PathHistory::record_session(const SessionStatus& session, const map::MapEntry& entry, TimePoint now) {
+void PathHistory::follow_entry(const SessionStatus& session, const map::MapEntry& entry, TimePoint now) {
   if (entry.incarnation != incarnation_) {
     *this = {};
     incarnation_ = entry.incarnation;
@@ -39,6 +42,36 @@ void PathHistory::record_session(const SessionStatus& session, const map::MapEnt
     unconfirmed_age_.reset();
   }
   time_without_session_ = {};
+}
+
+void PathHistory::record_confirmations(const SessionStatus& session) {
+  const bool has_confirmation =
+      std::exchange(messages_confirmed_, session.messages_confirmed) != session.messages_confirmed;
+  const bool has_delivery =
+      std::exchange(messages_delivered_, session.messages_delivered) != session.messages_delivered;
+  // An application may close a session when it has the reply, which can precede the confirmation.
+  if (has_confirmation || (has_delivery && !has_transmit_stall_)) unconfirmed_age_.reset();
+  if (!unconfirmed_age_) has_transmit_stall_ = false;
+}
+
+void PathHistory::record_overdue_confirmation() {
+  time_without_message_ = {};
+  unconfirmed_age_ = unconfirmed_age_.value_or(Duration::zero());
+}
+
+void PathHistory::record_closed_session(const SessionStatus& session, const map::MapEntry& entry,
+                                        TimePoint now) {
+  follow_entry(session, entry, now);
+  is_continued_ = true;
+  record_confirmations(session);
+  const ConnectionChange& connection = session.connection;
+  if (connection.connection_count > 0 &&
+      connection.changed_at - connection.established_at >= kMinConfirmationWait)
+    record_overdue_confirmation();
+}
+
+void PathHistory::record_session(const SessionStatus& session, const map::MapEntry& entry, TimePoint now) {
+  follow_entry(session, entry, now);
   is_continued_ = session.last_reset_reason == ResetReason::local_close ||
                   session.last_reset_reason == ResetReason::peer_closed ||
                   session.last_reset_reason == ResetReason::session_timeout;
@@ -55,21 +88,14 @@ void PathHistory::record_session(const SessionStatus& session, const map::MapEnt
     silence_ = session.silence;
   }
 
-  const bool has_confirmation =
-      std::exchange(messages_confirmed_, session.messages_confirmed) != session.messages_confirmed;
-  const bool has_delivery =
-      std::exchange(messages_delivered_, session.messages_delivered) != session.messages_delivered;
-  // An application may close a session when it has the reply, which can precede the confirmation.
-  if (has_confirmation || (has_delivery && !has_transmit_stall_)) unconfirmed_age_.reset();
-  if (!unconfirmed_age_) has_transmit_stall_ = false;
+  record_confirmations(session);
   // An idle peer delays a confirmation that nobody has requested, so a short session may rightly end without
   // one.
   const bool is_confirmation_due = session.is_confirmation_requested ||
                                    session.transmit_stall >= map::kHeardThreshold ||
                                    (is_unconnected_ && !has_handshake && session.silence >= kMinDialWait);
   if (session.queued_messages == 0 || !is_confirmation_due) return;
-  time_without_message_ = {};
-  unconfirmed_age_ = unconfirmed_age_.value_or(Duration::zero());
+  record_overdue_confirmation();
   has_transmit_stall_ |= session.transmit_stall >= map::kKeepaliveInterval;
 }
 

@@ -17,6 +17,9 @@ class PathHistory {
   void advance_time(Duration elapsed);
   // Call it after advance_time. `entry` is the peer's.
   void record_session(const SessionStatus& session, const map::MapEntry& entry, TimePoint now);
+  // The same for a session that was closed while a requested confirmation was missing, which no sample may
+  // have seen.
+  void record_closed_session(const SessionStatus& session, const map::MapEntry& entry, TimePoint now);
 
   // Each is zero unless a session has been closed or has timed out.
   // For how long no frame has arrived, if the current session has not connected.
@@ -33,6 +36,10 @@ class PathHistory {
   [[nodiscard]] bool is_expired() const;
 
  private:
+  void follow_entry(const SessionStatus& session, const map::MapEntry& entry, TimePoint now);
+  void record_confirmations(const SessionStatus& session);
+  void record_overdue_confirmation();
+
   Incarnation incarnation_;
   MapEpoch state_epoch_;
   TimePoint start_time_;

@@ -40,6 +40,7 @@ bool may_recover(const map::MapEntry& peer) {
 void PeerObserver::discard_evidence() {
   peers_.clear();
   histories_.clear();
+  unconfirmed_sessions_.clear();
   address_checker_.clear_results();
 }
 
@@ -156,6 +157,8 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     select_peers(sessions);
   const Duration elapsed = now - std::exchange(measurement_time_, now);
   for (auto& [name, history] : histories_) history.advance_time(elapsed);
+  for (const SessionStatus& session : std::exchange(unconfirmed_sessions_, {}))
+    histories_[session.peer_name].record_closed_session(session, *map_.find_entry(session.peer_name), now);
   std::vector<ObservationChange> changes;
   std::vector<AddressChecker::ObservedPeer> probed_peers;
   std::size_t added_count = 0;
@@ -247,6 +250,13 @@ bool PeerObserver::handle_connection(std::string_view peer_name) {
       peer.flags & (peer.entry->state == DaemonState::up ? map::kRefusing : map::kSilent);
   peer.flags ^= withdrawn;
   return withdrawn != 0;
+}
+
+void PeerObserver::handle_closed_session(ClosedSession session, TimePoint now) {
+  const map::MapEntry* entry = map_.find_entry(session.status.peer_name);
+  if (entry == nullptr) return;
+  address_checker_.get_closed_session_checker().record_close(*entry, session.message_bytes, now);
+  if (session.status.is_confirmation_requested) unconfirmed_sessions_.push_back(std::move(session.status));
 }
 
 void PeerObserver::handle_contact_change(std::string_view peer_name) {

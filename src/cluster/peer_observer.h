@@ -20,6 +20,12 @@ struct alignas(2) AwaitedPeers {
   bool has_down_peer = false;
 };
 
+// Either side has closed a session with unconfirmed messages.
+struct ClosedSession {
+  SessionStatus status;
+  std::size_t message_bytes = 0;  // Of the largest one.
+};
+
 class PeerObserver {
  public:
   struct ObservationChange {
@@ -42,6 +48,8 @@ class PeerObserver {
   // Each amends the last measurement, and returns whether the leader should know at once.
   [[nodiscard]] bool handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation);
   [[nodiscard]] bool handle_connection(std::string_view peer_name);
+  // The next measurement takes it into account.
+  void handle_closed_session(ClosedSession session, TimePoint now);
   // Withdraws the reports about the peer's previous address.
   void handle_contact_change(std::string_view peer_name);
   // Fills in peer_count, peer_host_count, peer_filter, the reports of paths and neighbors, and is_discounted.
@@ -89,6 +97,8 @@ class PeerObserver {
   std::map<std::string, PeerState, std::less<>> peers_;  // Those in the map.
   std::map<std::string, PathHistory, std::less<>>
       histories_;  // Also of the peers whose session has just ended.
+  std::vector<SessionStatus>
+      unconfirmed_sessions_;  // Closed since the last measurement, with a request outstanding.
   TimePoint measurement_time_;
   std::vector<const map::MapEntry*> neighbors_;
   MapEpoch selection_epoch_;

@@ -1,4 +1,6 @@
 // Sessions that the application closes before any of their timeouts.
+#include <thread>
+
 #include "integration/cluster/member_fixture.h"
 
 namespace seqlink::test {
@@ -24,6 +26,34 @@ TEST_F(ClosedSessionTest, OneUnconfirmedMessageShowsABadPathAndNoGoodOne) {
   wait_until_state(0, "stalled");
   EXPECT_EQ(get_daemon(0).stalled_peers, std::vector<std::string>{"daemon.2"});
   EXPECT_EQ(get_display_state(get_daemon(1)), "up");
+}
+
+TEST_F(ClosedSessionTest, WorkerThatNeverConfirmsShowsAlthoughEachFlushTimesOutEarly) {
+  start_cluster({.monitor_count = 1, .daemon_count = 2});
+  start_member(load_config(0));
+  std::vector<DeferredConfirmation> confirmations;
+  std::atomic<int> delivery_count = 0;
+  const auto hold_message = [&](Delivery& delivery) {
+    confirmations.push_back(delivery.defer_confirmation());
+    ++delivery_count;
+  };
+  ClusterConfig config = load_config(1);
+  config.messenger.dispatch_threads = 1;
+  config.stall_threshold = std::chrono::hours(1);
+  const auto receiver = unwrap_result(ClusterMember::create(config, {.on_message = hold_message}, {}));
+  wait_until("the map", [&] { return observers[0]->member->find_daemon("daemon.1").has_value(); });
+  wait_until("a stall", [&] {
+    const int reset_count = observers[0]->reset_count;
+    const int previous_count = delivery_count;
+    const Session session = unwrap_result(get_messenger(0).open_session("daemon.1"));
+    EXPECT_TRUE(session.send({.payload = Payload::copy_from("hello")}));
+    wait_until("the delivery", [&] { return delivery_count > previous_count || session.is_reset(); });
+    EXPECT_FALSE(session.flush(std::chrono::milliseconds(150)));
+    session.close();
+    wait_until("the notice", [&] { return observers[0]->reset_count > reset_count; });
+    std::this_thread::sleep_for(std::chrono::milliseconds(2500));
+    return get_daemon(1).is_stalled;
+  });
 }
 
 }  // namespace

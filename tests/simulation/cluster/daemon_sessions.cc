@@ -273,7 +273,8 @@ void DaemonProcess::close_or_reopen_session(std::size_t peer_index) {
     peer.closed_wait = wait + slot_.reopen_delay;
     peer.last_reset_reason = ResetReason::local_close;
     peer.reopen_time = environment_.get_time() + slot_.reopen_delay;
-    agent_.handle_closed_session(slots_[peer_index].name, kMessageBytes, get_local_time());
+    // A model of an application that requests no confirmation, which is the harder case.
+    agent_.handle_closed_session({{.peer_name = slots_[peer_index].name}, kMessageBytes}, get_local_time());
   }
   if (environment_.get_time() >= peer.reopen_time) open_session(peer_index);
 }

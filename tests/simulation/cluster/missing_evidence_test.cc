@@ -86,8 +86,10 @@ TEST_P(ClusterScenarioTest, DaemonsThatNeverHadARouteToEachOtherAreHealthy) {
 
 // The World requires the cluster to be unhealthy within 15 s, whatever the phase of the observers' probes.
 TEST_P(ClusterScenarioTest, ListenersThatNeverAnswerMakeTheClusterUnhealthy) {
-  for (Duration offset{}; offset < 8s; offset += 1s) {
-    start_cluster({.host_count = 3});
+  constexpr std::array<std::size_t, 3> kPeerPercents{100, 20, 0};
+  for (Duration offset{}; offset < 24s; offset += 1s) {
+    // With few sessions, or none, no observer's probe starts soon after the fault.
+    start_cluster({.host_count = 3, .peer_percent = kPeerPercents.at(static_cast<std::size_t>(offset / 8s))});
     world->run_for(offset);
     for (const std::size_t index : {0, 3}) world->mute_listeners(index, 30s);
     world->run_for(14s);

@@ -30,5 +30,23 @@ TEST(PathHistoryTest, ShortSessionsAddUpOnlyIfTheirConfirmationsAreDue) {
   EXPECT_EQ(measure_short_sessions(true), 20s);
 }
 
+Duration measure_closed_sessions(Duration connected_duration) {
+  const map::MapEntry entry{{.name = "daemon.1", .incarnation = {1}}};
+  PathHistory history;
+  for (TimePoint now; now <= TimePoint(20s); now += 1s) {
+    history.advance_time(1s);
+    history.record_closed_session({.connection = {.changed_at = now,
+                                                  .established_at = now - connected_duration,
+                                                  .connection_count = 1}},
+                                  entry, now);
+  }
+  return history.get_unconfirmed_age();
+}
+
+TEST(PathHistoryTest, ClosedSessionsAddUpOnlyIfTheyHaveWaitedForTheirConfirmations) {
+  EXPECT_EQ(measure_closed_sessions(10ms), 0s);
+  EXPECT_EQ(measure_closed_sessions(200ms), 20s);
+}
+
 }  // namespace
 }  // namespace seqlink::cluster
