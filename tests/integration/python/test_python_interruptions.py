@@ -299,9 +299,14 @@ def test_flush_ignores_the_later_messages_of_another_thread(network: Network) ->
     server = network.create_messenger("server")
     session = network.create_messenger("client").open_session("server")
     session.send(b"earlier")
+    has_started = threading.Event()
+
+    def flush_session() -> None:
+        has_started.set()
+        session.flush(TIMEOUT_SECONDS / 4)
+
     with ThreadPoolExecutor() as executor:
-        has_started = threading.Event()
-        flush = executor.submit(lambda: (has_started.set(), session.flush(TIMEOUT_SECONDS / 4)))
+        flush = executor.submit(flush_session)
         assert has_started.wait(TIMEOUT_SECONDS)
         time.sleep(1)
         session.send(b"later")
