@@ -68,6 +68,7 @@ void Connection::close_socket() {
   // With unread bytes, close would send a reset and discard the unsent ones.
   std::array<std::byte, 64> idle_record{};
   if (is_idle_record_ignored_) ::recv(socket_.get(), idle_record.data(), idle_record.size(), 0);
+  limit_orphan_lifetime(socket_.get());
   registration_.reset();
   early_close_socket_.close();
   socket_.close();

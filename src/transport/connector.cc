@@ -49,6 +49,15 @@ Connector::Attempt::Attempt(std::shared_ptr<Authenticator> authenticator, FileDe
       socket(descriptor.get()),
       setup(std::move(authenticator), std::move(descriptor), dialed_name, started_at) {}
 
+Connector::Attempt::~Attempt() {
+  if (!is_taken) limit_orphan_lifetime(socket);
+}
+
+EstablishedConnection Connector::Attempt::take_connection() {
+  is_taken = true;
+  return setup.take_connection();
+}
+
 Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator,
                      const MessengerConfig& config, Callbacks callbacks)
     : authenticator_(std::move(authenticator)),
@@ -465,9 +474,9 @@ void Connector::finish_attempt(Attempt& attempt) {
   }
   const std::shared_ptr<Attempt> owner = remove_attempt(attempt);
   if (attempt.dialed_name.empty()) {
-    callbacks_.on_accepted(attempt.setup.take_connection());
+    callbacks_.on_accepted(attempt.take_connection());
   } else if (!attempt.cancelled_at) {
-    callbacks_.on_dialed(attempt.setup.take_connection());
+    callbacks_.on_dialed(attempt.take_connection());
   }
 }
 

@@ -84,6 +84,8 @@ class Connector {
 
   struct Attempt {
     Attempt(std::shared_ptr<Authenticator> authenticator, FileDescriptor descriptor, std::string name);
+    ~Attempt();
+    [[nodiscard]] EstablishedConnection take_connection();
 
     const std::string dialed_name;  // Empty for an accepted connection.
     const TimePoint started_at = Clock::now();
@@ -92,6 +94,7 @@ class Connector {
     Address address;        // Empty for an accepted resumption.
     Stage stage = Stage::awaiting_input;
     bool is_polled = false;
+    bool is_taken = false;     // `setup` no longer owns the socket.
     bool is_answered = false;  // A dial has received bytes after its ClientHello.
     std::string claimed_name;  // By its ClientHello. Empty for a client.
     Attempts* list = nullptr;  // Null once it is removed.

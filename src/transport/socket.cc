@@ -180,6 +180,13 @@ void set_readable_threshold(int socket, std::size_t byte_count) {
   ::setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &value, sizeof(value));
 }
 
+void limit_orphan_lifetime(int socket) {
+  constexpr int kLifetimeSeconds = 10;
+  constexpr unsigned kLifetimeMilliseconds = kLifetimeSeconds * 1000;
+  ::setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &kLifetimeMilliseconds, sizeof(kLifetimeMilliseconds));
+  ::setsockopt(socket, IPPROTO_TCP, TCP_LINGER2, &kLifetimeSeconds, sizeof(kLifetimeSeconds));
+}
+
 void set_abortive_close(int socket) {
   const linger value{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &value, sizeof(value));

@@ -34,6 +34,9 @@ namespace seqlink::transport {
 void set_deferred_accept(const FileDescriptor& listener);
 // The socket counts as readable only with at least `byte_count` bytes, or at its end. Reads ignore this.
 void set_readable_threshold(int socket, std::size_t byte_count);
+// Call before the close of a socket whose remaining bytes are not needed. After packet loss, the kernel would
+// keep it for minutes: in its retransmission backoff, or waiting for the peer's close.
+void limit_orphan_lifetime(int socket);
 // Makes the socket's close send a reset and discard unsent bytes.
 void set_abortive_close(int socket);
 

@@ -3,6 +3,8 @@
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -190,6 +192,35 @@ TEST_F(ConnectorTest, AnswerDelayExcludesTheTimeForWhichTheAnswerIsUnread) {
   std::this_thread::sleep_for(200ms);
   EXPECT_GE(get_answer_delay(dialer.get()), 80ms);
   EXPECT_LE(get_answer_delay(dialer.get()), elapsed + 20ms);
+}
+
+TEST_F(ConnectorTest, KernelKeepsTheSocketOfAFailedDialOnlyBriefly) {
+  std::latch failure(1);
+  create_connector(1h, {.on_dial_failed = [&](const std::string&, const Error&) { failure.count_down(); }});
+  unwrap_result(connector->start_thread());
+  const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
+  connector->start_dial(second.name, unwrap_result(get_local_address(listener.get())), {}, true);
+  wait_for_event(listener.get(), POLLIN);
+  const FileDescriptor acceptor =
+      FileDescriptor::create_close_on_fork([&] { return ::accept(listener.get(), nullptr, nullptr); });
+  wait_for_event(acceptor.get(), POLLIN);
+  // A duplicate of the dialer's descriptor shows its options after the close.
+  const Address dialer_address = unwrap_result(get_remote_address(acceptor.get()));
+  int descriptor = 0;
+  while (descriptor < 1024 && get_local_address(descriptor).value_or(Address{}) != dialer_address)
+    ++descriptor;
+  const FileDescriptor dialer = FileDescriptor::create_close_on_fork([&] { return ::dup(descriptor); });
+  ::shutdown(acceptor.get(), SHUT_WR);
+  failure.wait();
+  connector->stop_thread();
+  const auto get_option = [&](int name) {
+    int value = 0;
+    socklen_t size = sizeof(value);
+    EXPECT_EQ(::getsockopt(dialer.get(), IPPROTO_TCP, name, &value, &size), 0);
+    return value;
+  };
+  EXPECT_EQ(get_option(TCP_USER_TIMEOUT), 10'000);
+  EXPECT_EQ(get_option(TCP_LINGER2), 10);
 }
 
 TEST_F(ConnectorTest, TasksWithoutADeadlineDoNotAccumulate) {
