@@ -46,5 +46,16 @@ TEST_F(LateDispatchTest, SendIsRefusedAndContinuesAtTheRateOfTheDispatch) {
   EXPECT_TRUE(wait_until([&] { return answer_count == *count + 100; }));
 }
 
+TEST_F(LateDispatchTest, CallIsRefused) {
+  const auto count = send_until_refusal([&]() -> std::optional<ErrorCode> {
+    const CallHandle call =
+        session.call(make_message(0), kTestTimeout, [this](CallResult&) { handle_answer(); });
+    return call ? std::nullopt : std::optional(call.error());
+  });
+  ASSERT_TRUE(count);
+  is_slow = false;
+  EXPECT_TRUE(wait_until([&] { return writable_count > 0 && answer_count == *count; }));
+}
+
 }  // namespace
 }  // namespace seqlink::test
