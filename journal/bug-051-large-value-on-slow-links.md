@@ -18,4 +18,24 @@ the server's polling of the connection's byte count.
 
 A leader whose link needs over a second for each entry is no longer replaced during such a load.
 
-Of two later runs, one beside sanitizer tests had one new term, and the other none. Small writes still wait for the value, up to 28 s.
+## The remaining elections
+
+Some runs still had a new term, 2 to 4 s after the write began. No packet was dropped. While the four connections competed for the link's queue, one or more delivered nothing for 1 to 2 s.
+A follower that had suspected the leader once also never returned to it, because only an append did that, and the next one came after the value.
+
+| Change, with 8 to 16 runs at once on four cores | Runs with a new term |
+| --- | --- |
+| None | 4 of 16 |
+| A round restores a suspected leader, and the timeout is four round trips of the connection | 5 of 24 |
+| That round, and 3 s of tolerance after a transfer with a round trip above 150 ms | 1 of 31. The follower's estimate rises too slowly |
+| That round, and 3 s of tolerance after a transfer while the last round is 300 ms old (kept) | 0 of 36 |
+
+Only received bytes count now. Acknowledged ones had counted too, so by reading, a follower that forwarded 80 KiB/s to a paused leader kept it for 3.6 s.
+A paused leader whose kernel still has seconds of data to send is replaced up to 6.6 s after its last round.
+
+Tests: `ElectionTest.TransferOnACongestedLinkExtendsTheTimeoutOfOneLeader`, `RoundOfASilentLeaderRestoresItUnlessItIsIsolatedOrLeadsNoMore` and `TransferWithPunctualRoundsDelaysNoFailover`.
+
+## Open: other writes wait for the value
+
+They wait for up to 30 s in that script, because the log is ordered and the value is one entry. No fix was built. One would split a value into entries that others can pass, with a
+last one that assembles it. That changes what entries do and what a store holds, so it needs a gate, and watches and backups would have to follow. `SlowLinkKnownIssueTest` shows the wait.

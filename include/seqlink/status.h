@@ -89,6 +89,7 @@ struct SessionStatus {
   Duration round_trip_time{};           // The kernel's estimate for the active connection.
   // What the active connection's kernel has received, plus what the peer's has acknowledged.
   std::uint64_t transferred_bytes = 0;
+  std::uint64_t received_bytes = 0;  // The first part of transferred_bytes.
   std::string remote_ip;  // Of the active connection. If the peer dialed, it can differ from peer_address.
   // Time without a frame from the peer, or since the opening of the session if that is later, less any time
   // that this process was paused.

@@ -11,15 +11,17 @@ constexpr std::size_t kMaxRounds = 64;
 }  // namespace
 
 Round& Confirmation::start_round(const Replies& replies, const std::vector<MonitorId>& recipients,
-                                 bool is_isolated) {
+                                 bool is_isolated, Term leader_term) {
   if (rounds_.size() == kMaxRounds) rounds_.pop_front();
   Round& round = rounds_.emplace_back(Round{.number = state_.allocate_round(), .saved = replies});
   const MonitorId id = state_.config.id;
   round.counted[id] = replies.at(id);
   round.voters[id] = state_.get_metadata().generation;
   for (const MonitorId peer : recipients)
-    state_.send_now(peer,
-                    {.type = MessageType::confirm, .is_reply_requested = is_isolated, .round = round.number});
+    state_.send_now(peer, {.type = MessageType::confirm,
+                           .is_reply_requested = is_isolated,
+                           .term = leader_term,
+                           .round = round.number});
   return round;
 }
 

@@ -49,7 +49,7 @@ class Confirmation {
 
   // Sends Confirm to the peers in `recipients` and counts this monitor.
   Round& start_round(const Replies& replies, const std::vector<MonitorId>& recipients,
-                     bool is_isolated = false);
+                     bool is_isolated = false, Term leader_term = {});
   // Returns the round that `answer` belongs to, or nullptr if it has been discarded.
   [[nodiscard]] Round* record_answer(MonitorId sender, const PeerMessage& answer);
   void discard_rounds_through(std::uint64_t number);

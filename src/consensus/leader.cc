@@ -273,7 +273,7 @@ void Leader::start_round(bool is_heartbeat) {
   state_.for_each_peer([&](MonitorId peer) {
     if (is_heartbeat || is_active(peer)) recipients.push_back(peer);
   });
-  Round& round = confirmation_.start_round(acknowledgements_, recipients, is_isolated());
+  Round& round = confirmation_.start_round(acknowledgements_, recipients, is_isolated(), state_.get_term());
   round_index_ = quorum_index;
   if (can_serve_reads) {
     round.reads = {last_read_id_, state_.get_commit_index()};

@@ -112,8 +112,10 @@ class RaftReplica final : public Replica {
       const bool has_quorum = leader->has_quorum_contact(2 * state_.config.get_silence_timeout());
       if (is_disk_stalled || !has_quorum) resign_leadership(state_.config.id);
     } else if (leader_) {
-      if (state_.now - leader_contact_time_ >= state_.config.election_timeout)
+      if (is_leader_silent()) {
         suspect_leader(*leader_, *leader_);
+        silent_term_ = state_.get_term();
+      }
     } else if (get_role() != Role::recovering && state_.now >= election_deadline_) {
       // The write may hold this monitor's vote, so the election has not had its chance yet.
       if (state_.get_write_age()) return;
@@ -139,6 +141,8 @@ class RaftReplica final : public Replica {
       return;
     }
     leader_contact_time_ = state_.now;
+    if (state_.now >= leader_round_expiry_time_ - state_.config.election_timeout / 2)
+      congestion_expiry_time_ = state_.now + 2 * state_.config.get_silence_timeout();
     answer_confirm(*leader_, {.run_id = leader_run_id_});
   }
 
@@ -303,6 +307,11 @@ class RaftReplica final : public Replica {
 
   [[nodiscard]] bool is_halted() const { return is_fenced_ || excluding_fork_; }
 
+  [[nodiscard]] bool is_leader_silent() const {
+    return state_.now - leader_contact_time_ >= state_.config.election_timeout &&
+           state_.now >= congestion_expiry_time_;
+  }
+
   [[nodiscard]] bool is_writing_vote() const { return !state_.is_write_completed(vote_write_); }
 
   [[nodiscard]] Affinity classify_sender(const LogIdentity& sender) const {
@@ -351,6 +360,15 @@ class RaftReplica final : public Replica {
     role_.emplace<Follower>();
     state_.may_apply_ahead = false;
     leader_.reset();
+  }
+
+  void follow_leader(MonitorId leader) {
+    become_follower();
+    leader_ = leader;
+    leader_contact_time_ = state_.now;
+    silent_term_.reset();
+    election_timeout_ = state_.config.election_timeout;
+    reset_election_timer();
   }
 
   // The voters learn of a dead leader together, so they start in the cyclic order of their IDs, from
@@ -453,6 +471,11 @@ class RaftReplica final : public Replica {
       case MessageType::confirm:
         if (recovery != nullptr) recovery->add_contact(sender);
         // The leader's appends may be waiting behind a large entry.
+        if (!leader_ && recovery == nullptr && message.run_id == leader_run_id_ &&
+            !message.is_reply_requested && message.term == silent_term_ &&
+            message.term == state_.get_term()) {
+          follow_leader(sender);
+        }
         if (sender == leader_ && message.run_id == leader_run_id_) {
           const TimePoint isolation_time = state_.now - state_.config.get_isolation_timeout();
           leader_contact_time_ =
@@ -504,8 +527,7 @@ class RaftReplica final : public Replica {
   }
 
   void handle_pre_vote(MonitorId sender, const PeerMessage& request) {
-    const bool has_leader = get_role() == Role::leader ||
-                            (leader_ && state_.now - leader_contact_time_ < state_.config.election_timeout);
+    const bool has_leader = get_role() == Role::leader || (leader_ && !is_leader_silent());
     // The reply would leave together with the vote, and end the term that this vote may decide.
     const bool is_granted = !has_leader && !is_writing_vote() && is_eligible_candidate(request);
     // In a failover, leave time for the sender's vote request instead of competing with it.
@@ -528,12 +550,9 @@ class RaftReplica final : public Replica {
     if (request.term < state_.get_term())
       return send_reply(sender, request, {.type = MessageType::append_reply});
     if (get_role() == Role::leader) return;
-    become_follower();
-    leader_ = sender;
+    if (request.run_id != leader_run_id_) congestion_expiry_time_ = {};
     leader_run_id_ = request.run_id;
-    leader_contact_time_ = state_.now;
-    election_timeout_ = state_.config.election_timeout;
-    reset_election_timer();
+    follow_leader(sender);
     state_.set_padded_term(request.padded_term.value_or(Term{}));
     if (state_.is_syncing()) return;
 
@@ -593,6 +612,9 @@ class RaftReplica final : public Replica {
   std::optional<MonitorId> leader_;
   RunId leader_run_id_{};
   TimePoint leader_contact_time_;
+  TimePoint congestion_expiry_time_;
+  std::optional<Term>
+      silent_term_;  // Its leader is suspected only for silence, so its next round restores it.
   TimePoint leader_round_expiry_time_;
   TimePoint pause_expiry_time_;  // On the host's clock. A leader without a quorum has stepped down by then.
   bool is_suffix_unconfirmed_ = false;  // The entries above the commit index may be discarded for a fork.

@@ -145,7 +145,8 @@ class Replica {
   // A false report is harmless: the pre-vote fails while a majority still hears the leader.
   virtual void handle_disconnect(MonitorId peer, TimePoint now) = 0;
   // The connection to the leader is carrying bulk data, behind which its messages may wait. That counts as
-  // contact on both sides, for a few seconds after the leader's last round.
+  // contact on both sides, for a few seconds after the leader's last round. If that round is overdue, the
+  // link is congested, and one connection can stall for seconds. The follower then tolerates as much silence.
   virtual void handle_leader_transfer(TimePoint now) = 0;
   virtual void handle_write_completed(TimePoint now) = 0;
   virtual void handle_applied(LogIndex index) = 0;

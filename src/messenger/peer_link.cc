@@ -73,6 +73,7 @@ std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
     const transport::SendRate rate = transport::get_send_rate(socket);
     status.round_trip_time = rate.round_trip_time;
     status.transferred_bytes = rate.acked_bytes + rate.received_bytes;
+    status.received_bytes = rate.received_bytes;
     status.remote_ip = transport::get_remote_address(socket).value_or(Address{}).ip;
   }
   return status;

@@ -332,7 +332,8 @@ class MessengerServer final : public Server, Environment {
     next_transfer_poll_time_ = now + kTransferPollInterval;
     const auto outbox = monitors_.find(node_->get_followed_leader());
     if (outbox == monitors_.end()) return;
-    const std::uint64_t byte_count = outbox->second.get_session().get_status().transferred_bytes;
+    // The kernel of a paused leader acknowledges this monitor's data for as long as its buffer lasts.
+    const std::uint64_t byte_count = outbox->second.get_session().get_status().received_bytes;
     const bool is_expired = now - transfer_mark_time_ > kBulkWindow;
     if (!is_expired && byte_count < transfer_mark_bytes_ + kBulkBytes) return;
     if (!is_expired) node_->handle_leader_transfer();

@@ -1,4 +1,6 @@
 // Leaders that are alive and slow, in a cluster without client writes and with the default settings.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/monitor/scenario.h"
 
 namespace seqlink::monitor_simulation {
@@ -121,6 +123,19 @@ TEST_F(SlowLeaderScenarioTest, LeaderStaysWhileItsLinkSendsALargeValue) {
   cluster->network.held_kinds.reset();
   cluster->network.release_packets();
   expect_no_further_election(1);
+}
+
+using SlowLinkKnownIssueTest = SlowLeaderScenarioTest;
+
+// The link takes longer than this test for a message above 512 KiB.
+TEST_F(SlowLinkKnownIssueTest, SmallWriteWaitsForALargeValue) {
+  start_cluster();
+  cluster->network.ports[ids[0]].max_packet_bytes = 512 << 10;
+  workload->submit_put(*cluster, "large", std::string(1 << 20, 'v'));
+  workload->submit_put(*cluster, "small", "value");
+  cluster->scheduler.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(dump_records(ids[0]).contains("ksmall")) << "the small write waits",
+                          "the small write waits");
 }
 
 TEST_F(SlowLeaderScenarioTest, FollowerWithAHungStoreCountsOnlyTowardACommit) {

@@ -166,7 +166,53 @@ TEST_F(ElectionTest, BulkTransferCountsAsContactForAFewSecondsAfterTheLastRound)
   transfer_for(3s);
   EXPECT_EQ(get_status().leader, 1);
   EXPECT_EQ(list_sent(1, MessageType::confirm_reply).size(), 31);
-  transfer_for(2s);
+  transfer_for(4s);
+  EXPECT_EQ(list_sent(1, MessageType::confirm_reply).size(), 37);
+  EXPECT_EQ(get_status().leader, std::nullopt);
+}
+
+TEST_F(ElectionTest, TransferOnACongestedLinkExtendsTheTimeoutOfOneLeader) {
+  start_follower();
+  receive_append(1, 1, {});
+  receive_message(1, {.type = MessageType::confirm});
+  advance_time(400ms);
+  replica->handle_leader_transfer(now);
+  advance_time(2900ms);
+  EXPECT_FALSE(request_vote(2, 1, {}, MessageType::pre_vote));
+  advance_time(200ms);
+  EXPECT_EQ(get_status().leader, std::nullopt);
+  receive_message(1, {.type = MessageType::confirm, .term = {1}});
+  advance_time(400ms);
+  replica->handle_leader_transfer(now);
+  receive_append(2, 2, {});
+  advance_time(config.election_timeout);
+  EXPECT_EQ(get_status().leader, std::nullopt);
+}
+
+TEST_F(ElectionTest, TransferWithPunctualRoundsDelaysNoFailover) {
+  start_follower();
+  receive_append(1, 1, {});
+  receive_message(1, {.type = MessageType::confirm});
+  advance_time(150ms);
+  replica->handle_leader_transfer(now);
+  advance_time(config.election_timeout);
+  EXPECT_EQ(get_status().leader, std::nullopt);
+}
+
+// Its next append may wait behind a large entry for much longer.
+TEST_F(ElectionTest, RoundOfASilentLeaderRestoresItUnlessItIsIsolatedOrLeadsNoMore) {
+  start_follower();
+  receive_append(1, 1, {});
+  advance_time(1s);
+  ASSERT_EQ(get_status().role, Role::pre_candidate);
+  receive_message(1, {.type = MessageType::confirm, .is_reply_requested = true, .term = {1}});
+  receive_message(1, {.type = MessageType::confirm});
+  EXPECT_EQ(get_status().leader, std::nullopt);
+  receive_message(1, {.type = MessageType::confirm, .term = {1}});
+  EXPECT_EQ(get_status().leader, 1);
+  EXPECT_FALSE(request_vote(2, 1, {}, MessageType::pre_vote));
+  receive_message(1, {.type = MessageType::resign, .term = {1}, .round = 2});
+  receive_message(1, {.type = MessageType::confirm, .term = {1}});
   EXPECT_EQ(get_status().leader, std::nullopt);
 }
 
