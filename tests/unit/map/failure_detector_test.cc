@@ -96,6 +96,44 @@ TEST_F(NeighborAnswerTest, ReportOfSilenceOutweighsIt) {
   expect_mark_down();
 }
 
+class RefusedDialTest : public FailureDetectorTest {
+ protected:
+  // The monitor connection of the last of 6 daemons closes, and the first `witness_count` have their dials
+  // refused.
+  void close_connection(std::size_t witness_count) {
+    add_daemons(6);
+    statuses.back().set_peer_count(witness_count);
+    statuses.back().set_peer_host_count(witness_count);
+    // A further peer, which has not dialed yet, prevents an immediate verdict.
+    if (witness_count > 1) add_path_report(statuses[witness_count], make_name(5), kHeard);
+    run_for(kWitnessHoldTime);
+    statuses.back().set_is_disconnected(true);
+    detector.record_status(statuses.back(), now);
+    statuses.pop_back();
+    for (std::size_t index = 0; index < witness_count; ++index)
+      add_path_report(statuses[index], make_name(5), kRefusing);
+  }
+
+  static auto has_crash() { return testing::Contains(testing::Field(&Verdict::cause, StateCause::crash)); }
+};
+
+// No witness answers the crash query, as with those of an earlier release.
+TEST_F(RefusedDialTest, OnlyPeerConfirmsACrash) {
+  close_connection(1);
+  EXPECT_THAT(run_for(1s), has_crash());
+}
+
+TEST_F(RefusedDialTest, AnswerToTheCrashQueryRefutesTheRefusals) {
+  close_connection(2);
+  ASSERT_THAT(run_for(kCrashConfirmationTime), testing::IsEmpty());
+  ASSERT_THAT(run_for(kEvaluationInterval), has_crash());
+  proto::CrashReport& report = *statuses[3].add_crash_reports();
+  report.set_name(make_name(5));
+  report.set_query_id(detector.take_crash_queries().queries(0).id());
+  report.set_result(proto::CrashReport::ALIVE);
+  EXPECT_THAT(run_for(kEvaluationInterval), testing::IsEmpty());
+}
+
 // A second fault silences the peer, which makes its failed probe meaningless.
 TEST_F(FailureDetectorTest, OverduePathDoesNotRestartTheStallHysteresis) {
   add_daemons(2);
