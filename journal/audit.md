@@ -37,7 +37,7 @@ third seed shrinks the socket buffers. It does not reproduce the timing, so a fa
 | Handlers for one peer never overlap; a paused channel delivers nothing | messenger.h | `handler_overlap`, `delivery_while_paused` |
 | P2, across a receiver's restart too in a cluster; no traffic before the boot is committed | Requirements, guarantees | `old_incarnation_after_new` (by number and by true start order), `wrong_incarnation` |
 | P3: unaffected links keep delivering (no gap over 5 s), and the others within 10 s of the heal | Requirements, guarantees | `delivery_stopped`, `late_delivery`, `slow_handshake` |
-| P3: sends wait at most 1 s between two deliveries on a link that had no fault for 10 s. Not checked on a ring's channels, on a limited link, or in `storm`, which withholds CPU time | guarantees | `isolation_gap` |
+| P3: sends wait at most 1 s between two deliveries on a link that had no fault for 10 s. Not checked on a ring's channels, or on a limited link | guarantees | `isolation_gap` |
 | P3 on a saturated link: a session lacks a connection only during its own fault and the 10 s after it | guarantees | `slow_reconnect`, `connection_lost` |
 | A replay to slow peers does not hold back a peer on another link: no message is over 5 s late from 10 s after its own fault | guarantees (P3) | `late_delivery`, `late_confirmation` |
 | A backlog drains in the time that the link's capacity explains | The audit's own limit, [below](#replay-over-a-limited-link) | `slow_drain` |
@@ -95,7 +95,7 @@ majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused
 | `budget` | The limits of the availability table, then a wiped majority and `monitor recover`, then a wiped monitor with a clock set back |
 | `membership` | 5 monitors. Lists edited to 1 and to 3 members, a replacement beside its old process across a partition, and additions and removals during faults |
 | `revocation` | 8 busy clients and 2 daemons lose grants or certificates, while monitors fail and lose disks |
-| `short` | 3 monitors and 4 daemons, with one fault of each main kind. CTest runs it beside other tests, so it omits the time limits |
+| `short` | 3 monitors and 4 daemons, with one fault of each main kind. CTest runs it, with every check, while no other test runs |
 
 ## Replay over a limited link
 

@@ -17,6 +17,7 @@ of a paused channel then ended a healthy session. The simulator's check of the c
 
 **Cost.** A receiver that cannot allocate a message for `session_timeout` now also causes a notice.
 
-**One seed of 1,000,000 fails the check of this reset's cause:** 828287, on 3ea7a84. With a `session_timeout` of 2 s, a connection passed nothing for 3.7 s
-after two that had brought no data either, and the next handshake reset the session. That handshake also confirmed earlier messages, which the check counts as progress
-and the watchdog does not. Neither was changed.
+**Seed 828287 failed the check of this reset's cause,** on 3ea7a84. With a `session_timeout` of 2 s, a connection passed nothing for 3.7 s
+after two that had brought no data either, and the next handshake reset the session. That handshake also confirmed earlier messages, which the check counted as progress.
+The check was wrong: the peer had received those before the failure, and a confirmation brings the missing message no nearer. It now follows the positions in the peer's own
+`RESUME` frames, which is [stricter elsewhere](changed-checks-0.4.0.md). Later changes have altered what that seed draws, so its passing shows nothing.

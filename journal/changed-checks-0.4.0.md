@@ -7,8 +7,8 @@ they name a run. The tests of storage, boot and Python are not covered here.
 
 | Check | What it now accepts | Verdict |
 | --- | --- | --- |
-| Session simulator, `check_reset_cause`, `session_timeout` | A timeout despite connections, if a channel had no confirmation for that long, and the peer lacks written data, or lacks a message while no `PONG` came | [Bug 58](bug-058-only-handshakes-pass.md) justifies it. Still wider than the product: data in flight and a partial message that waits for credit count as lost, and the connections may be of any age. Tightened from 2 connections to 3, the fewest that `ReplayWatchdog` needs |
-| The same, `peer_retired` | The reset of a session that has not opened | [Bug 83](bug-083-retirement-keeps-unconnected-session.md) justifies it. It accepted any retirement during the session's life. Tightened to the step that learns of it. It still accepts the reset if no incarnation, or a later one, was known, where the product keeps the session |
+| Session simulator, `check_reset_cause`, `session_timeout` | A timeout despite connections, if a channel had no confirmation for that long, and the peer lacks written data, or lacks a message while no `PONG` came | [Bug 58](bug-058-only-handshakes-pass.md) justifies it. It was wider than the product. The fixer of connections, a model, has since replaced it: the peer lacks a message, its `RESUME` frames have shown no new byte for that time and two handshakes before, and data was written since or no `PONG` came. A confirmation no longer counts as progress |
+| The same, `peer_retired` | The reset of a session that has not opened | [Bug 83](bug-083-retirement-keeps-unconnected-session.md) justifies it. It accepted any retirement during the session's life. Tightened to the step that learns of it. Since then it also requires that the retired incarnation, or an earlier one, was known |
 | `check_idle_state` | Inbox bytes of a dead or reset client's partial message, also borrowed ones | [Bug 57](bug-057-flapping-link.md) justifies it. The total must match exactly. The expected bytes come from the product's account, so an overcharge of that one channel passes |
 | `CallWorkload::handle_failure` | `outcome_unknown` for a forwarded call that was sent, if a sender waited for the inbox while the target was stuck | [Bug 65](bug-065-paused-replica-fills-inbox.md) justifies it. Wider than the product: the condition may have held at any earlier time of the call. The wait and the silence are read from the product, so an error in either passes |
 | Monitor simulator, `false_conflict` | The stop of a log with uncommitted data that is more recent than the parent of a later history | [Bug 10](bug-010-returning-monitor-discards-lost-write.md) justifies it. Wider than the product: data counts from the commit index, even if the fork keeps it, and the exemptions for a connected leader and an abandoned history are not checked. A needless stop then passes; the checks for lost entries are unchanged |

@@ -202,8 +202,7 @@ def list_isolation_gaps(index: TrafficIndex) -> Iterator[tuple[int, str]]:
 
 
 def check_isolation(index: TrafficIndex) -> Iterator[Violation]:
-    """P3's 1 s assumes that processes get CPU time. Without it, only GAP_LIMIT_NS applies."""
-    for length_ns, description in [] if index.history.has_cpu_shortage else list_isolation_gaps(index):
+    for length_ns, description in list_isolation_gaps(index):
         if length_ns > ISOLATION_GAP_LIMIT_NS:
             yield Violation("isolation_gap", description)
 

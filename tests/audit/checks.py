@@ -59,21 +59,13 @@ HISTORY_CHECKS = (
     check_replication,
     check_execution,
 )
-# These assume that each process gets CPU time, so a scenario that runs beside other tests omits them.
-TIME_LIMIT_CHECKS = {
-    *("delivery_stopped", "late_delivery", "late_confirmation", "late_on_writable", "slow_handshake"),
-    *("send_blocked", "send_starved", "late_call_result", "late_reply", "session_opened_before_notice"),
-    *("request_exceeds_timeout", "store_unavailable", "watch_stalled", "abandoned_without_reset"),
-    *("late_detection", "state_without_cause", "isolation_gap"),
-}
 PRINTED_VIOLATIONS_PER_CHECK = 4
 
 
 def find_violations(history: History) -> list[Violation]:
     index = TrafficIndex(history)
     violations = [violation for check in TRAFFIC_CHECKS for violation in check(index)]
-    violations += [violation for check in HISTORY_CHECKS for violation in check(history)]
-    return [each for each in violations if history.has_time_limits or each.check not in TIME_LIMIT_CHECKS]
+    return violations + [violation for check in HISTORY_CHECKS for violation in check(history)]
 
 
 def format_counts(counts: Counter[str]) -> str:

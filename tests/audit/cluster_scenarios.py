@@ -55,7 +55,6 @@ def plan_storm(deployment: Deployment) -> list[FaultThread]:
     36 daemons on 2 cores, so that MessengerConfig::limit_wakeups applies.
     """
     os.sched_setaffinity(0, deployment.random.sample(sorted(os.sched_getaffinity(0)), 2))
-    deployment.history.has_cpu_shortage = True
     add_monitors(deployment, 3, {}, 100)
     limits = {"send_queue_limit_mib": 8, "inbox_limit_mib": 8}
     options = {"ordinary_rate": 400, "ordinary_channels": [0, 0, 1], "ordinary_max_bytes": [2000, 200_000]}
@@ -247,13 +246,12 @@ def plan_revocation(deployment: Deployment) -> list[FaultThread]:
 
 
 def plan_short(deployment: Deployment) -> list[FaultThread]:
-    """A light load and one fault of each main kind, for CTest. It needs no root, and checks no time limit."""
+    """A light load and one fault of each main kind, for CTest. It needs no root."""
     add_monitors(deployment, 3, {"retained_log_mib": 1}, 40)
     tenant = add_store_client(deployment, "client.tenant", 1, 2000, 50)
     limits = {"send_queue_limit_mib": 8, "inbox_limit_mib": 8}
     rates = {"ordinary_rate": 300, "call_rate": 100, "ring_rate": 100, "large_rate": 4}
     add_daemons(deployment, 4, limits, 0, **rates, ring_max_bytes=32_000)
-    deployment.history.has_time_limits = False
     deployment.history.required_observations += [
         "call_reply",
         "send_or_defer",

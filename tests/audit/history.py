@@ -166,8 +166,6 @@ class History:
     pipe_transfers: list[PipeTransfer] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)  # Timeouts and failed commands of the orchestrator.
     required_observations: list[str] = field(default_factory=list)
-    has_time_limits: bool = True
-    has_cpu_shortage: bool = False  # The scenario's load exceeds its cores on purpose.
     load_start_ns: int = 0
     load_end_ns: int = 0
     shutdown_ns: int = NEVER

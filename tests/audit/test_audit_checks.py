@@ -703,15 +703,9 @@ def test_refused_send_waits_until_on_writable(writable_s: float, is_violation: b
     assert ("isolation_gap" in {violation.check for violation in find_violations(history)}) == is_violation
 
 
-@pytest.mark.parametrize(
-    ("has_cpu_shortage", "value_mib", "event_s"),
-    [(True, 16, 35), (False, 16, 35), (True, 15, 35), (True, 16, 41.5)],
-)
-def test_watch_may_not_time_out_without_a_fault(
-    has_cpu_shortage: bool, value_mib: int, event_s: float
-) -> None:
+@pytest.mark.parametrize(("value_mib", "event_s"), [(16, 35), (15, 35), (16, 41.5)])
+def test_watch_may_not_time_out_without_a_fault(value_mib: int, event_s: float) -> None:
     history = make_history()
-    history.has_cpu_shortage = has_cpu_shortage
     client = history.processes[CLIENT]
     client.watched_changes[-1] = client.watched_changes[-1]._replace(value_bytes=value_mib * MEBIBYTE)
     client.events.append(make_event("watch_unavailable", event_s))
