@@ -28,7 +28,7 @@ runs give it the same messages and require different verdicts.
 | A new leader needs 4 s | The daemon runs, and its status to that leader is still due |
 | A daemon among starved ones is down after 60 s | It waits for a CPU, and must stay up. Without the rule, a cold start of release 0.2.0 had up to 675 false mark-downs |
 | A port that has never worked is not noticed, unless its probers reach another one in that network | The daemons have no route to that network, which only clients use, and must stay healthy |
-| With only witnesses of release 0.2.0, a cut is `stalled`, and a crash can take 2 s | Those programs send no good paths, and repeat a refusal only each second |
+| With only witnesses of release 0.2.0, a cut is `stalled`, and a crash can take 2 s. A daemon of that release behind a proxy took 6.9 s | Those programs send no good paths, repeat a refusal only each second, and answer no name query |
 
 ## An attempt has failed
 
@@ -51,3 +51,18 @@ The first 24,000 further seeds with these checks had two failures:
 | --- | --- | --- |
 | 116035 | A silent daemon was down as `no_progress`: two witnesses still reported the data that their own MTU fault had blocked, 15 s earlier | That report ends after 10 s of silence (`EarlierMtuFaultOfTheWitnessesIsNotTheCauseOfASilentDaemon`) |
 | 100587 | The simulator stepped a clock back to before a boot, whose age then wrapped around. Since [bug 132](bug-132-older-boot-follows-the-commit.md), the leader remembers it | The age is at least 0 (`StepOfTheClockBeforeTheStartMakesNoBootOld`) |
+
+The next 40,000 seeds had none.
+
+## Do the tests detect the loss of each fix?
+
+Each of 47 rules of bugs 32 to 39, 59, 80, 83 to 86, 130, 132 and 138 was removed in turn, and its tests were run. All but the three in `src/session` are entries of
+`tests/simulation/cluster/mutations.toml`. 12 older entries were run again. These tests passed without their rule:
+
+| Test | Why | Now |
+| --- | --- | --- |
+| `ListenersThatNeverAnswerMakeTheClusterUnhealthy` | In a full mesh, some observer's probe starts just after the fault | It also runs with few sessions, and with none |
+| `CrashWithOnePeerIsDetectedWithinASecond` | The crash query gives the same verdict | `RefusedDialTest.OnlyPeerConfirmsACrash` |
+| `OneWitnessConfirmsACrashWithinASecondOfItsRefusedDial` | The same | Its witness ignores crash queries |
+| `OneAnswerRefutesTheRefusalsAfterAClosedMonitorConnection`, for the peers' refusals | Those peers reach nobody, so they are no witnesses anyway | `RefusedDialTest.AnswerToTheCrashQueryRefutesTheRefusals` |
+| `WorkerThatNeverConfirmsShowsAlthoughEachFlushTimesOutEarly` | In 60 s, samples see enough of the sessions by chance | `SessionsThatNoSampleSeesMakeAPathSlowOnlyIfTheirConfirmationsWereRequested` |

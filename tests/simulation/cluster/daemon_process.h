@@ -37,6 +37,7 @@ struct DaemonSlot {
   bool is_wrong_address_in_use = false;  // Another name answers there, and dials do not time out.
   bool has_port_proxy = false;           // It accepts and closes each dial while no process listens.
   bool is_certificate_refused = false;   // By the monitors and by the probes of its keys.
+  bool ignores_crash_queries = false;    // As release 0.3.0 does.
   // Each counts overlapping faults.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
   int mute_listener_count = 0;  // Its listeners accept, and never answer.

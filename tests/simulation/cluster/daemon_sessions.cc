@@ -124,6 +124,7 @@ bool DaemonProcess::has_other_name_at_address(std::size_t peer_index) const {
 void DaemonProcess::run_probes() {
   AddressChecker& checker = agent_.get_address_checker();
   for (const AddressProbe& probe : checker.take_probes()) {
+    if (probe.purpose == ProbePurpose::crash && slot_.ignores_crash_queries) continue;
     const ProbeResult result = run_probe(probe);
     if (probe.purpose == ProbePurpose::neighbor && probe.kind == AddressKind::client) {
       neighbor_client_hosts_[slots_[parse_name_index(probe.peer_name)].host] |=

@@ -220,6 +220,7 @@ TEST_P(ClusterScenarioTest, RefusalThatPrecedesTheLeadersIsolationIsNoCrash) {
 TEST_P(ClusterScenarioTest, OneWitnessConfirmsACrashWithinASecondOfItsRefusedDial) {
   for (Duration offset{}; offset < 1s; offset += 2 * kStep) {
     start_cluster({.monitor_count = GetParam() % 2 * 4 + 1, .host_count = 2, .daemons_per_host = 1});
+    world->get_slot(0).ignores_crash_queries = true;
     world->run_for(offset);
     world->kill_daemon(1);
     EXPECT_TRUE(wait_until_state(1, DaemonState::down, 100ms + 1s)) << "a simulated dial takes up to 100 ms";

@@ -50,5 +50,24 @@ TEST(PeerObserverTest, EvidenceAboutPeersWithLongNamesOutlastsUpdatesOfTheirEntr
   EXPECT_EQ(status.silent_peers_size(), std::ssize(sessions));
 }
 
+TEST(PeerObserverTest, SessionsThatNoSampleSeesMakeAPathSlowOnlyIfTheirConfirmationsWereRequested) {
+  for (const bool is_requested : {false, true}) {
+    SessionStatus session{.peer_name = "daemon.0",
+                          .connection = {.changed_at = TimePoint(200ms), .connection_count = 1},
+                          .is_confirmation_requested = is_requested};
+    map::DaemonMap daemon_map;
+    apply_next_epoch(daemon_map, {session});
+    PeerObserver observer(daemon_map, {.name = "daemon.9", .host = "host.9"}, 10s);
+    TimePoint now = TimePoint() + 1h;
+    for (int second = 0; second <= 12; ++second, now += 1s) {
+      if (second % 3 == 0) observer.handle_closed_session({session}, now);
+      std::ignore = observer.measure_paths({}, {}, now);
+    }
+    map::proto::DaemonStatus status;
+    observer.add_reports(status, now);
+    EXPECT_EQ(status.slow_peers_size(), is_requested ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace seqlink::cluster
