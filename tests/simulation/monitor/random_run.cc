@@ -86,11 +86,6 @@ void require_failover_after_one_way_cut(Cluster& cluster) {
 
 void inject_disk_delays(Cluster& cluster, Workload& workload) {
   Scheduler& scheduler = cluster.scheduler;
-  // The time bounds allow no backlog, of which a follower may take one entry with each write.
-  if (const std::optional<MonitorId> leader = cluster.find_leader()) {
-    const consensus::LogIndex last_index = cluster.get_status(*leader).last_position.index;
-    scheduler.run_until([&] { return cluster.has_converged(last_index); }, 1s);
-  }
   if (scheduler.draw_chance(300))
     return require_commit_after_disk_stall(cluster, workload, scheduler.draw_choice({3s, 12s}));
   require_election_on_slow_disks(cluster, workload, scheduler.draw_choice({1s, 4s}), consensus::kMaxMonitors);

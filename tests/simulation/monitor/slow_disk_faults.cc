@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "monitor/environment.h"
 
 namespace seqlink::monitor_simulation {
@@ -44,6 +46,19 @@ bool has_majority_without(Cluster& cluster, MonitorId excluded) {
   return true;
 }
 
+// The writes that the slowest running voter needs for its backlog. Each takes half of max_inflight_bytes or
+// more.
+std::int64_t count_backlog_writes(const Cluster& cluster) {
+  std::set<consensus::LogIndex> indexes;
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
+    if (cluster.is_running(id) && cluster.checker.get_members().voters[cluster.get_monitor_id(id)])
+      indexes.insert(cluster.get_status(id).last_position.index);
+  }
+  const std::uint64_t entry_count = indexes.empty() ? 0 : indexes.rbegin()->value - indexes.begin()->value;
+  return static_cast<std::int64_t>(2 * entry_count * consensus::kEntryOverheadBytes /
+                                   cluster.settings.consensus.max_inflight_bytes);
+}
+
 }  // namespace
 
 void require_election_on_slow_disks(Cluster& cluster, Workload& workload, Duration max_write_time,
@@ -67,7 +82,8 @@ void require_election_on_slow_disks(Cluster& cluster, Workload& workload, Durati
     --max_kill_count;
   }
   // Two pending writes, a vote, an entry, and one write for each of a few split votes.
-  require_commit(cluster, workload, 10 * max_write_time + 5s, "on slow disks");
+  require_commit(cluster, workload, (10 + count_backlog_writes(cluster)) * max_write_time + 5s,
+                 "on slow disks");
 }
 
 void require_commit_after_disk_stall(Cluster& cluster, Workload& workload, Duration stall_time) {
