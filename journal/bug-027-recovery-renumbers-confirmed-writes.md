@@ -32,7 +32,7 @@ known to be committed still move to the history's first epoch, because epoch num
 ## Tests
 
 `PaddingTest`, and in `HistoryScenarioTest`: `RecoveryKeepsTheVersionOfAWriteThatWasConfirmedAtThePowerLoss`, `KeptWritesOfADeposedLeaderHaveOtherVersionsThanGivenUpOnes`,
-`RepeatedRecoveriesWithoutOneMemberKeepEveryVersion` and `DaemonThatBootedAtThePowerLossKeepsItsIncarnation`. Random runs now have machines of an earlier release and
+`RepeatedRecoveriesWithoutOneMemberKeepEveryVersion` and `DaemonThatBootedAtThePowerLossKeepsItsIncarnation`. `BootTest.TwoProcessesTakeDifferentIncarnationsAboveTheFloorOfAHistory` covers the random step. Random runs now have machines of an earlier release and
 repeated power cuts under load. They report `changed_version` for any renumbering after an upgrade, and `reused_version` for two applied commands at one index.
 
 On real processes, six power cuts and recoveries under load gave new versions to 1 of 5,576 confirmed writes with release 0.3.0, which also retired 1 of 6 daemons that had just booted.

@@ -137,6 +137,24 @@ class BootTest : public testing::Test {
   Process new_process{10, 2, now};  // Its clock is behind, and its disk is empty.
 };
 
+// One boot may be kept by the next forced recovery, and the other given up.
+TEST_F(BootTest, TwoProcessesTakeDifferentIncarnationsAboveTheFloorOfAHistory) {
+  map::ClusterRecord cluster = leader_map.get_cluster_record();
+  cluster.incarnation_floor = {std::uint64_t{1} << 48};
+  cluster.changed_epoch = {1};
+  map::proto::MapUpdate update;
+  update.set_epoch(1);
+  update.set_cluster_record(map::encode_cluster_record(cluster));
+  ASSERT_TRUE(leader_map.apply_update(update));
+  for (Process* process : {&old_process, &new_process}) {
+    process->take_next_status();
+    process->receive_map(leader_map);
+  }
+  const std::uint64_t incarnation = take_boot_request(old_process).incarnation();
+  EXPECT_GT(incarnation, cluster.incarnation_floor.value);
+  EXPECT_NE(take_boot_request(new_process).incarnation(), incarnation);
+}
+
 TEST_F(BootTest, StaleDownTimeoutDoesNotRetireTheReplacement) {
   exchange_statuses(old_process);
   retire_daemon(StateCause::down_timeout);
