@@ -134,30 +134,6 @@ void OperationTracker::refuse_expired_writes(std::uint32_t peer_index, StreamQue
   }
 }
 
-// A healthy peer that takes less than its part of an open loop would otherwise queue one second of the load
-// for all peers. This follows a send, so the oldest request still shows a session that stops accepting.
-void OperationTracker::refuse_excess_requests(std::uint32_t peer_index, StreamQueues& queues) {
-  constexpr Duration kMaxQueueDelay = std::chrono::seconds(1);
-  for (; !queues.requests.empty(); queues.requests.pop_front()) {
-    Operation& operation = *queues.requests.front();
-    if (context_.workload.traffic[operation.stream_index].concurrency > 0 ||
-        context_.get_run_time() <= operation.scheduled_time + kMaxQueueDelay ||
-        !is_healthy(*queues.requests.back()))
-      return;
-    if (!operation.is_finished) count_refusal(peer_index, operation);
-    refuse_operation(operation);
-  }
-}
-
-bool OperationTracker::is_healthy(const Operation& operation) const {
-  const TimePoint scheduled_at = context_.get_start_time() + operation.scheduled_time;
-  const auto was_healthy = [&](const DaemonSlot& slot) { return slot.unhealthy_until.load() < scheduled_at; };
-  return was_healthy(context_.get_own_slot()) &&
-         std::ranges::all_of(operation.peer_indexes, [&](std::uint32_t peer_index) {
-           return was_healthy(context_.get_peer_slot(peer_index));
-         });
-}
-
 void OperationTracker::count_refusal(std::uint32_t peer_index, const Operation& operation) {
   using std::chrono::floor, std::chrono::seconds;
   Link& link = links_[peer_index];
@@ -261,10 +237,8 @@ void OperationTracker::handle_writable(std::uint32_t peer_index) {
   }
   for (StreamQueues& queues : link.queues) {
     refuse_expired_writes(peer_index, queues);
-    while (!queues.requests.empty() && send_request(peer_index, queues.requests.front())) {
+    while (!queues.requests.empty() && send_request(peer_index, queues.requests.front()))
       queues.requests.pop_front();
-      refuse_excess_requests(peer_index, queues);
-    }
   }
 }
 
@@ -310,10 +284,16 @@ void OperationTracker::finish_one_way_operation(std::uint32_t peer_index, const 
 
 void OperationTracker::finish_operation(Operation& operation, OperationOutcome outcome, Duration end_time) {
   if (operation.is_finished.exchange(true)) return;
+  const TimePoint scheduled_at = context_.get_start_time() + operation.scheduled_time;
+  const auto was_healthy = [&](const DaemonSlot& slot) { return slot.unhealthy_until.load() < scheduled_at; };
+  const bool is_healthy = was_healthy(context_.get_own_slot()) &&
+                          std::ranges::all_of(operation.peer_indexes, [&](std::uint32_t peer_index) {
+                            return was_healthy(context_.get_peer_slot(peer_index));
+                          });
   // Between machines, a one-way latency includes the difference of their clocks, which can make it negative.
   const Duration latency = std::max(Duration::zero(), end_time - operation.scheduled_time);
   context_.recorder->record_operation(operation.stream_index, operation.scheduled_time, latency, outcome,
-                                      is_healthy(operation));
+                                      is_healthy);
   outcome_counts_[static_cast<std::size_t>(outcome)].fetch_add(1, std::memory_order_relaxed);
   if (operation.on_finished != nullptr) (*operation.on_finished)();
 }

@@ -117,7 +117,7 @@ class OperationTracker {
 
   struct PendingWrite;
 
-  // These nine require the link's mutex.
+  // These eight require the link's mutex.
   bool send_stamped(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
                     Channel channel, absl::FunctionRef<bool(const Message&)> send);
   bool send_message(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
@@ -126,7 +126,6 @@ class OperationTracker {
   bool send_reply(std::uint32_t peer_index, const LoadHeader& header);
   StreamQueues& get_queues(Link& link, std::uint16_t stream_index) const;
   void refuse_expired_writes(std::uint32_t peer_index, StreamQueues& queues);
-  void refuse_excess_requests(std::uint32_t peer_index, StreamQueues& queues);
   void count_refusal(std::uint32_t peer_index, const Operation& operation);
   void record_refusals(std::uint32_t peer_index);
 
@@ -149,7 +148,6 @@ class OperationTracker {
   [[nodiscard]] const CheckedPayload& draw_reply_payload(const LoadHeader& header) const;
   void answer_request(std::uint32_t peer_index, LoadHeader header);
   void handle_reply(std::uint32_t peer_index, const LoadHeader& header);
-  [[nodiscard]] bool is_healthy(const Operation& operation) const;
   void finish_operation(Operation& operation, check::OperationOutcome outcome, Duration end_time);
   void finish_one_way_operation(std::uint32_t peer_index, const LoadHeader& header,
                                 check::OperationOutcome outcome);
