@@ -190,6 +190,7 @@ void Checker::record_activation(LinkRecord& link, ConnectionId connection, Conne
   scheduler_.write_trace("{} activates connection {} for session {}", link.process->label, connection.value,
                          session.id);
   ++statistics.activations;
+  session.activation_connection_count = session.connection.connection_count;
   // The controller activates first.
   std::vector<Activation>& remote_activations = activations_[remote_connection];
   if (remote_activations.empty()) {
@@ -319,8 +320,13 @@ void Checker::check_reset_cause(const SessionRecord& session) {
         const SessionRecord::Stream& stream = session.streams[channel];
         const SessionRecord::ResumeHistory& history = counterpart->resumes[channel];
         const TimePoint start = scheduler_.get_time() - session_timeout_;
-        if (!history.stagnant_since || *history.stagnant_since > start) continue;
-        has_cause |= history.max_position->first < stream.messages.size() &&
+        // Only a handshake that has not completed shows that the history is current.
+        if (session.connection.connection_count != session.activation_connection_count ||
+            !history.stagnant_since || *history.stagnant_since > start)
+          continue;
+        const ChannelState* remote = counterpart->channels.find_channel(channel);
+        const std::uint64_t received_count = remote != nullptr ? remote->receiver.get_received().value : 0;
+        has_cause |= received_count < stream.messages.size() &&
                      (stream.written_at >= *history.stagnant_since || session.pong_at <= start);
       }
       break;

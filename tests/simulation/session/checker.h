@@ -75,6 +75,7 @@ struct SessionRecord : SessionState {
   Identity own_identity;
   std::array<Stream, kChannelCount> streams;  // Of the messages that this side sends.
   std::array<ResumeHistory, kChannelCount> resumes;
+  std::uint64_t activation_connection_count = 0;    // connection.connection_count at the last activation.
   SessionRecord* message_counterpart = nullptr;     // The other side, as shown by a delivery.
   SessionRecord* connection_counterpart = nullptr;  // The other side, as shown by the latest handshake.
   TimePoint created_at;
