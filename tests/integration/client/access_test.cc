@@ -39,6 +39,24 @@ TEST_F(AccessTest, GrantAndRevokeChangeWhatAClientMayAccess) {
   expect_error({"auth", "grant", "two words", "read", "a"}, 2, "invalid_argument", "two words");
 }
 
+TEST_F(AccessTest, EmptyMonitorWithoutAQuorumRefusesARevokedCertificate) {
+  start_cluster({});
+  const std::filesystem::path copy = copy_identity("admin.0");
+  run_json({"cluster", "renew", "admin.0"});
+  run_json({"auth", "revoke-certificate", copy / "credentials/admin.0.crt"});
+  wait_for_convergence();
+  for (const char* name : {"monitor.1", "monitor.2"}) kill_process(name);
+  std::filesystem::remove_all(get_layout().get_data_directory("monitor.2"));
+  start_process("monitor.2");
+  // This error needs the refusals of both running monitors.
+  const auto client =
+      unwrap_result(MonitorClient::create(unwrap_result(load_process_config(copy / "seqlink.toml"))));
+  wait_until("a majority refuses the certificate", [&] {
+    const auto result = client->get_value("key");
+    return !result && result.error().code == ErrorCode::permission_denied;
+  });
+}
+
 TEST_F(AccessTest, RevokedCertificateLosesOpenConnectionsAndStaysRefusedAfterRestarts) {
   start_cluster({.daemon_count = 2});
   start_load_daemons();

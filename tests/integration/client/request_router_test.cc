@@ -90,6 +90,21 @@ TEST_F(RequestRouterTest, WatchStartsAlthoughItsFirstChangeTakesLongerThanTheTim
   EXPECT_EQ(unwrap_result(watch.wait_for_change(kTimeout)).value_or(KeyChange{}).version, 8);
 }
 
+TEST_F(RequestRouterTest, WatchFailsToStartIfItsFirstChangeIsRefused) {
+  create_cluster({.monitor_count = 1});
+  const auto mock = start_mock("monitor.0", [](const Session& session, const Request& request) {
+    Response response = client::make_response(request);
+    response.set_index(request.watch().after_version());
+    response.set_has_more(request.watch().stops_before_change());
+    if (!response.has_more()) response.set_code(client::proto::INVALID_ARGUMENT);
+    send_response(session, response);
+  });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, kTimeout);
+  const Result<Watch> watch = client->watch_prefix("", 7);
+  ASSERT_FALSE(watch);
+  EXPECT_EQ(watch.error().code, ErrorCode::invalid_argument);
+}
+
 TEST_F(RequestRouterTest, RetriedReadWaitsForTheResponseOfTheExpiredOne) {
   create_cluster({.monitor_count = 1});
   std::promise<std::pair<Session, Request>> first_read;
