@@ -1,0 +1,83 @@
+"""A corrupt block of a monitor's store that nothing reads."""
+
+import subprocess
+import time
+
+import pytest
+from known_issues import check_promise, known_issue
+from processes import SEQLINK, ProcessGroup, run_program, wait_until
+
+VALUE = "payload-" * 1250  # Large enough for a blob file, which a start does not read.
+DETECTION_TIME_S = 3  # Ample for a scan of a store with one key.
+
+
+class Cluster:
+    """Three monitors, each of which is started again when it exits, as its supervisor would do."""
+
+    def __init__(self, process_group, directory):
+        self.process_group = process_group
+        self.directory = directory
+        self.monitors = process_group.start_monitors(directory)
+
+    def run_command(self, *arguments):
+        for index, monitor in enumerate(self.monitors):
+            if monitor.child.poll() is not None:
+                self.monitors[index] = self.process_group.start_program(*monitor.child.args)
+        command = [SEQLINK, *arguments, "--directory", self.directory]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def wait_until_healthy(self):
+        wait_until(lambda: self.run_command("status", "--wait=2").returncode == 0)
+
+    def corrupt_value(self, index):
+        self.monitors[index].child.terminate()
+        self.monitors[index].assert_exit_status(0)
+        data_directory = self.directory / f"monitor.{index}/data"
+        (blob_path,) = data_directory.glob("db-*/*.blob")
+        contents = blob_path.read_bytes()
+        blob_path.write_bytes(contents.replace(b"payload-", b"pazload-", 1))
+        assert blob_path.read_bytes() != contents
+
+    def has_empty_majority(self):
+        logs = [monitor.read_errors() for monitor in self.monitors]
+        return sum("with an empty store" in log and "recovery is complete" not in log for log in logs) >= 2
+
+
+@pytest.fixture
+def process_group(tmp_path):
+    group = ProcessGroup(tmp_path)
+    yield group
+    group.kill_processes()
+
+
+def read_after_corruptions(process_group, directory, corrupt_count):
+    """Corrupts one disk at a time, each in a healthy cluster. Returns the value, or None without a quorum."""
+    cluster = Cluster(process_group, directory)
+    run_program(SEQLINK, "kv", "put", "key", VALUE, "--timeout=100", "--directory", directory)
+    cluster.wait_until_healthy()
+    for index in range(corrupt_count):
+        cluster.corrupt_value(index)
+        cluster.wait_until_healthy()
+        time.sleep(DETECTION_TIME_S)
+        cluster.wait_until_healthy()
+    values = []
+
+    def read_value():
+        result = cluster.run_command("kv", "get", "key", "--timeout=2")
+        if result.returncode == 0:
+            values.append(result.stdout.strip())
+        return values or cluster.has_empty_majority()
+
+    wait_until(read_value)
+    return values[0] if values else None
+
+
+def test_value_survives_the_corruption_of_one_disk(process_group, tmp_path):
+    assert read_after_corruptions(process_group, tmp_path / "cluster", 1) == VALUE
+
+
+@known_issue
+def test_value_survives_the_corruption_of_each_disk_in_turn(process_group, tmp_path):
+    value = read_after_corruptions(process_group, tmp_path / "cluster", 3)
+    check_promise(value is not None, "most monitors have quarantined their disks at once")
+    assert value == VALUE
