@@ -8,8 +8,11 @@ A reviewer, a model, listed 19 pairs in the manual of release 0.3.0. The stronge
 | X2 | The run with 9,940 daemons "broke P3", and also counted `lost` messages | The README names both |
 | X6 | The notice lists every unconfirmed message, but no rejection | A rejection has no payload and is not an accepted message. The caller learns of the reset itself. The Python stubs say so |
 | X8 | No function throws `std::bad_alloc`, but `create` could | The four `create` functions return `resource_exhausted`. `FailedCopyOfAPeerGroupIsAnError` failed before |
+| X11 | A retried write applies once, but a retry could mark a daemon down twice | Once, since the fix of [bug 3](bug-003-delayed-map-request.md): the leader finds a change's `request_id` among the stored commands. `DelayedRequestTest` and `AdminRetryTest` cover it. A client or leader of an earlier release has no such ID, and the page says so |
 | X12 | `bench` checks every promise, but passed stalls under 7 s | `slow_operation` counts each healthy operation of over 5 s, and the guide names that bound. `bench` measures from an operation's scheduled time, so a bound of 1 s would report the load generator's own lack of CPU. The audit and the simulators check the 1 s |
 | X13 | A crashed process gives exit status 1, or 2 | These are two commands. `bench` has seen the crash, and `check` only finds the history incomplete. Each page names its command |
+| X14 | An empty directory is always safe, but counts as damaged beside stale disks | The stronger statement cannot hold. With three monitors, a write on two disks is gone when one is emptied and the other is rolled back. The deployment page now refers to the budget |
+| X15 | While a majority runs, no write fails, but an unproven start needs more | It holds for restarts of the process. After a reboot, a disk cannot be told from an earlier copy of it, so a bare majority with that disk could lose a confirmed write. The page now says when such a monitor counts |
 | X16 | After `timed_out`, only a call may take effect | The messages of a timed-out `flush` stay accepted, as P1 requires. The header says so |
 | X17, X18 | Two lists lacked monitor states and a cause of retirement | Added |
 | X19 | A thread limit gives `resource_exhausted`, or `unavailable` | `resource_exhausted`. `CreateFailsAtTheThreadLimit` now checks the code, and failed before |
