@@ -1,21 +1,29 @@
 # Checks that changed between 0.3.0 and 0.4.0
 
-A reviewer, a model, who wrote none of these changes, compared the checks below with those of release 0.3.0. The verdicts come from reading, unless
+Two reviewers, both models, compared the checks below with those of release 0.3.0. Neither wrote any of these changes. The verdicts come from reading, unless
 they name a run. The tests of storage, boot and Python are not covered here.
 
 ## Weaker
 
 | Check | What it now accepts | Verdict |
 | --- | --- | --- |
-| Session simulator, `check_reset_cause`, `session_timeout` | A timeout despite connections, if a channel had no confirmation for that long, and the peer lacks written data, or lacks a message while no `PONG` came | [Bug 58](bug-058-only-handshakes-pass.md) justifies it. It was wider than the product. The fixer of connections, a model, has since replaced it: the peer lacks a message, its `RESUME` frames have shown no new byte for that time and two handshakes before, and data was written since or no `PONG` came. A confirmation no longer counts as progress |
+| Session simulator, `check_reset_cause`, `session_timeout` | A timeout during a handshake, if the peer lacks a message, its `RESUME` frames have shown no new byte for that time and two handshakes before, and data was written since or no `PONG` came | [Bug 58](bug-058-only-handshakes-pass.md) justifies it. Two earlier forms were wider than the product. The second kept an old `RESUME` position, so that after two idle reconnects any timeout passed. Its author tightened it after the review |
 | The same, `peer_retired` | The reset of a session that has not opened | [Bug 83](bug-083-retirement-keeps-unconnected-session.md) justifies it. It accepted any retirement during the session's life. Tightened to the step that learns of it. Since then it also requires that the retired incarnation, or an earlier one, was known |
 | `check_idle_state` | Inbox bytes of a dead or reset client's partial message, also borrowed ones | [Bug 57](bug-057-flapping-link.md) justifies it. The total must match exactly. The expected bytes come from the product's account, so an overcharge of that one channel passes |
 | `CallWorkload::handle_failure` | `outcome_unknown` for a forwarded call that was sent, if a sender waited for the inbox while the target was stuck | [Bug 65](bug-065-paused-replica-fills-inbox.md) justifies it. Wider than the product: the condition may have held at any earlier time of the call. The wait and the silence are read from the product, so an error in either passes |
-| Monitor simulator, `false_conflict` | The stop of a log with uncommitted data that is more recent than the parent of a later history | [Bug 10](bug-010-returning-monitor-discards-lost-write.md) justifies it. Wider than the product: data counts from the commit index, even if the fork keeps it, and the exemptions for a connected leader and an abandoned history are not checked. A needless stop then passes; the checks for lost entries are unchanged |
+| Monitor simulator, `false_conflict` | The stop of a log with uncommitted data beyond what it shares with a later history, whether it is more or less recent than that history's parent | [Bug 10](bug-010-returning-monitor-discards-lost-write.md) justifies it. The checker now tracks which entries have data, and the exemptions for a leader and an abandoned history. It lacks a follower's exemption, which a scenario covers, and takes the fork's commit index from the product |
 | Mutation `deposed_leader_answers_watch` | It deleted a guard that now covers every read, so it no longer isolated watches | The wider guard is intended, the wider mutation is not. Tightened: it removes the guard only for watches, and `WatchScenarioTest.LeaderDeposedDuringTheReadRejectsTheWatch` then fails. It now names that test's program, because the `node` seeds detected neither form, in 240 s and 100 s on a loaded machine |
-| Cluster simulator, `check_address` | An answer from a neighbor's client address no longer makes a daemon an observer | [Bug 37](bug-037-client-network-for-each-rack.md) justifies it. The new `check_address_without_sessions` covers the hosts that have a route |
+| Cluster simulator, `check_address` | An answer from a neighbor's client address no longer makes a daemon an observer | [Bug 37](bug-037-client-network-for-each-rack.md) justifies it. The new `check_address_without_sessions` applies once any neighbor has shown its route |
+| Monitor simulator, `reused_epoch`; two `MapServiceTest`s; mutation `unsettled_boot_is_kept` (deleted) | A kept boot of a doubtful epoch stays up | [Bug 27](bug-027-recovery-renumbers-confirmed-writes.md) requires it. The retirement had excluded a shared incarnation. A random step now makes one unlikely (1 in 65,535), and only a `BootTest` checks that |
+| Monitor simulator, `reused_version` of a fork | A settled index above the last commit, by the product's own `undecided_count` | Bug 27 justifies it. The core subject now compares the applied commands of each index, and the node subject the clients' responses. Neither uses that count. `changed_version` is new |
+| Monitor simulator, commit on slow disks | One more write time for each write that a follower's backlog needs | Seed 1249 failed after elections began to pad the log. The first change let followers catch up before the fault, which removed that case from every run. After the review, the old timing is back, and the bound grows instead |
+| `ReplicaFixture` | It sets `window_entries = 0`, so its tests run without the padding that the product uses | The assertions are unchanged. Only `PaddingTest`, the node tests (a window of 4) and the simulator (1 to 16) cover padding, and the tests with real processes the default |
+| `ElectionTest.BulkTransferCountsAsContact*` | The leader is dropped within 7 s, not 5 s | The recorded cost of [bug 51](bug-051-large-value-on-slow-links.md). The test now also counts the replies |
+| `NeighborAnswerTest.AnswerWithoutTrustedKeysIsNoContact` | A revoked daemon is down 4 s after its neighbor's report, where its predecessor required the next evaluation | The leader no longer holds keys, and the last trusted answer must expire. In exchange, the case of a new leader, an expected failure before, passes |
+| `ReplacedServerTest` | It waits 2 s between the two processes, and the client learns the incarnation from a real predecessor | The expected failure that it replaces used `update_peer`. That case is not fixed, and has no test now |
+| `test_restarted_daemons_connect_within_10_s`, an expected failure | 128 busy loops, not 48 | It still shows the open issue. Nothing checks the case of 48 |
 
-The session simulator's 20,000 default seeds, its regression seeds and `BadPathTest` pass with both tightened checks.
+The first reviewer ran the session simulator's 20,000 default seeds, its regression seeds and `BadPathTest`, before the last changes of its checks.
 
 ## As strict, or stricter
 
@@ -27,6 +35,15 @@ The session simulator's 20,000 default seeds, its regression seeds and `BadPathT
 | Session simulator, dial delays | Stricter: at most 2 s, and 1 s with a waiting message, where both could reach 4 s |
 | `check_watermarks` | Stricter: an excess must begin beside a stuck peer, where one stall excused the rest of the run. The bound is the same |
 | `World::check_retirement` | Stricter: a fault of the monitors is no excuse before `isolated_leader_timeout` while they reach no daemon |
-| `World::check_detection` | Stricter overall: the bound of 70 s needs injected starvation of that daemon or of two others, where any report of overload sufficed. It is looser only if a starved process never reported, or was replaced. After a fault of the monitors, starvation of any age counts |
+| `World::check_detection` | Stricter: the bound of 70 s needs injected starvation of that daemon, of two on its host, or of a quarter of all, and that excuse expires. Any report of overload had sufficed. It is looser only if a starved process never reported, or was replaced |
+| `World::check_mark_down` | Stricter: a daemon must be hidden and unobserved at once, ambiguous faults excuse only the causes that they resemble, and a repeated proposal counts at its own time. Looser in one case: a fault of the monitors prolongs a hidden time that has just ended |
+| `ClusterKnownIssueTest`, `HistoryKnownIssueTest`, `BackupKnownIssueTest` | Now normal tests with more cases. The crash's bound is 1 s, not 1.1 s. A backup may fail, as the expected failure allowed |
+| `ListenersThatNeverAnswerMakeTheClusterUnhealthy` | Stricter: it keeps its 8 runs, and adds 16 with few peers or none |
+| `RetirementTakesEffectWhileTheDiskHangs*` | The opposite assertion on `open_session`, as bug 130 requires. It also checks that nothing connects early |
+| `HistoryTest` | Stricter: it no longer makes the disks store the commit index before a recovery |
+| Two `HistoryScenarioTest`s with a machine of an earlier release | As strict: only such a cluster still renumbers, which they test |
+| `test_cluster_starts_on_released_disks` | As strict in effect: the index is below 1,000,000, not 1,000, because an election skips 1,024. A new history starts above 2^40 |
+| `KeepaliveTest` | The limits scale with the interval of 6 s, and have no more slack than before |
+| `Simulation::wait_for_connections` | Stricter: the 10 s also hold for an idle session, and a new session or incarnation does not restart them |
 
 The fault matrix is now 40% of the cluster simulator's network faults, down from 50%, because two kinds were added.

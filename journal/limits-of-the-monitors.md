@@ -31,7 +31,7 @@ before it dispatches, and a client has no disk.
 | --- | --- |
 | A block of the store is verified only when it is read | It loses data on real processes: [bug 139](bug-139-latent-corruption-of-the-store.md). A background scan was not built |
 | A monitor that has just synced cancels older watchers if it becomes the leader | They get `not_found` and must list again, so none misses a change silently. The sync could also copy the provider's retained log, up to 128 MiB more. Not attempted |
-| Large values on saturated CPUs stopped writes for 3 s | The cause was never established, and the audit passed on both seeds after other fixes: [bug 45](bug-045-large-value-on-saturated-cpus.md). On a slow link the wait [remains](bug-051-large-value-on-slow-links.md) |
+| A large value on saturated CPUs stops other writes for seconds | The log is ordered, and the value is one entry: [bug 45](bug-045-large-value-on-saturated-cpus.md). Splitting it into several entries needs a version gate. Not attempted |
 
 ## Narrowed, or harmless
 
