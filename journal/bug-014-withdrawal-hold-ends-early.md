@@ -44,3 +44,6 @@ once the result has been read: `test_task_that_handles_the_result_and_ends_conti
 A later tester found that this last rule ended the hold too early. With `wait_for` around the program's own coroutine, the owner is a hidden task, and another thread's `flush`
 ended the hold as soon as the program had looked at the result: 19 of 19 writes behind the gap. The hold now remembers its last reader, and only that reader's wait ends it:
 `test_flush_of_another_thread_keeps_the_hold_for_the_reader_of_a_returned_result`. Any `receive` still does, because a program that runs each `receive` as an executor's job has no other way to continue.
+
+The tester of that repair found that sibling tasks share their parent's ticket, so another task's `to_thread(flush)` still counted as the reader's: 19 of 19 again. A read now leaves
+a mark of its own in the reader's context, which only the tasks that it starts later inherit. The same test covers a sibling's context.

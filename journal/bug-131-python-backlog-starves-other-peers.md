@@ -16,3 +16,10 @@ That was also a real loss, because a batch holds one client's deliveries, so no 
 **Tests.** Two cases of `test_python_fairness.py` failed before. The third checks the order around a reset, which FIFO had kept too. The tester's call now takes 0.02 s.
 
 **Cost.** Events of different peers or channels no longer come in their order of arrival, which was never promised. One more allocation for each event, not measured.
+
+## What the tester of this fix found
+
+- **A regression.** Failed calls preceded all messages of their peer, so a retry loop received 1 of 16 replies in 10 s. A failure now queues on its request's channel:
+  `test_failed_calls_do_not_starve_the_messages_of_their_peer`.
+- A notice with one small message moved its peer's whole backlog to the front, and a healthy call took 10.5 s. That priority bounds the returned bytes, so it now applies only once the queued
+  notices exceed 1/64 of the send limit: `test_small_reset_notice_gives_its_backlog_no_priority`. Above that, the others still wait for that backlog, because the notice must follow it.

@@ -96,7 +96,7 @@ void bind_events(py::module_& module) {
   const auto mark_as_read = [](auto get_value) {
     return [get_value](const QueuedCallResult& self) {
       if (const auto queue = self.is_withdrawn ? self.session.queue.lock() : nullptr)
-        queue->get_withdrawal_holds().mark_read(self.call_id, get_or_create_receive_ticket(queue));
+        mark_result_read(queue, self.call_id);
       return std::invoke(get_value, self);
     };
   };

@@ -36,21 +36,6 @@ const Session* get_client_session(const Event& event) {
   return get_certificate_name(peer_name).size() < peer_name.size() ? &delivery->session : nullptr;
 }
 
-void insert_event(FairQueue<Event>& events, const Event& event) {
-  if (const auto* reset = get_event_if<SessionReset>(event)) {
-    const std::string& peer_name = reset->session.get_peer_name();
-    events.push_barrier(peer_name, event);
-    if (reset->notice.reason != ResetReason::shutdown && reset->count_messages() > 0)
-      events.move_peer_to_front(peer_name);
-  } else if (const QueuedDelivery* delivery = get_delivery(event)) {
-    events.push_value(delivery->session.get_peer_name(), delivery->message.channel, event);
-  } else if (const auto* failure = get_event_if<QueuedCallResult>(event)) {
-    events.push_value(failure->session.get_peer_name(), std::nullopt, event);
-  } else {
-    events.push_value("", std::nullopt, event);  // The timers take turns as one more peer.
-  }
-}
-
 }  // namespace
 
 QueuedCallResult::QueuedCallResult(QueueSession target, Channel request_channel)
@@ -130,11 +115,28 @@ void EventQueue::push_event(Event event) {
     if (is_withdrawal(event)) {
       withdrawals_.push_back(std::get<std::shared_ptr<QueuedCallResult>>(std::move(event)));
     } else {
-      insert_event(events_, event);
+      insert_event(event);
     }
     signal_wakeup_descriptors();
   }
   event_available_.notify_all();
+}
+
+void EventQueue::insert_event(const Event& event) {
+  if (const auto* reset = get_event_if<SessionReset>(event)) {
+    const std::string& peer_name = reset->session.get_peer_name();
+    events_.push_barrier(peer_name, event);
+    returned_bytes_ += reset->count_bytes();
+    if (reset->notice.reason != ResetReason::shutdown && reset->count_messages() > 0 &&
+        returned_bytes_ > priority_threshold_bytes_)
+      events_.move_peer_to_front(peer_name);
+  } else if (const QueuedDelivery* delivery = get_delivery(event)) {
+    events_.push_value(delivery->session.get_peer_name(), delivery->message.channel, event);
+  } else if (const auto* failure = get_event_if<QueuedCallResult>(event)) {
+    events_.push_value(failure->session.get_peer_name(), failure->channel, event);
+  } else {
+    events_.push_value("", 0, event);  // The timers take turns as one more peer.
+  }
 }
 
 void EventQueue::add_call(const QueuedCallResult& result, CallHandle call) {
@@ -204,6 +206,7 @@ void EventQueue::record_popped_event(const Event& event) {
     const auto entry = known_sessions_.find(reset->session.get_peer_name());
     if (entry != known_sessions_.end() && entry->second == reset->session) known_sessions_.erase(entry);
     unreported_sends_.erase_session(reset->session);
+    returned_bytes_ -= reset->count_bytes();
   }
 }
 
@@ -218,6 +221,7 @@ void EventQueue::restore_events(std::vector<Event> events) {
     if (const auto* reset = get_event_if<SessionReset>(event)) {
       known_sessions_.insert_or_assign(reset->session.get_peer_name(), reset->session);
       unreported_sends_.record_send(reset->session, 0, UnreportedSends::kUnknownSequence);
+      returned_bytes_ += reset->count_bytes();
     }
     events_.push_front(std::move(event));
   }

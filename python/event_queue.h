@@ -1,9 +1,10 @@
 // Carries events from a messenger's dispatch threads to Python threads, in the order of a FairQueue.
 //
 // A queued delivery is unconfirmed, so the inbox limit bounds the queue and the sender gets no confirmation
-// before Python has the message. The messages that a reset returns count against no limit, so that notice and
-// its peer's earlier events go to the front. The result of a withdrawn call stops its channel, so it precedes
-// every other event. Safe from any thread. Touches no Python object.
+// before Python has the message. The messages that a reset returns count against no limit, so once they
+// exceed 1/64 of the send limit, a new notice and its peer's earlier events go to the front. The result of a
+// withdrawn call stops its channel, so it precedes every other event. Safe from any thread. Touches no Python
+// object.
 #pragma once
 
 #include <condition_variable>
@@ -73,7 +74,8 @@ using Event = std::variant<std::shared_ptr<QueuedDelivery>, std::shared_ptr<Sess
 
 class EventQueue {
  public:
-  explicit EventQueue(const ChannelWeights& weights) : events_(weights) {}
+  explicit EventQueue(const MessengerConfig& config)
+      : events_(config.channel_weights), priority_threshold_bytes_(config.send_queue_limit_bytes / 64) {}
 
   void push_event(Event event);
   // Ends all waiting. The queued events remain available.
@@ -124,6 +126,7 @@ class EventQueue {
   [[nodiscard]] bool is_receivable() const {
     return is_closed_ || !events_.is_empty() || !withdrawals_.empty();
   }
+  void insert_event(const Event& event);
   void signal_wakeup_descriptors();
   void record_popped_event(const Event& event);
   // The IDs of the sessions with a call that is unfinished, or whose failure is queued.
@@ -140,6 +143,8 @@ class EventQueue {
   std::condition_variable event_available_;
   std::condition_variable session_writable_;
   FairQueue<Event> events_;
+  const std::size_t priority_threshold_bytes_;
+  std::size_t returned_bytes_ = 0;  // Of the notices in events_.
   std::deque<std::shared_ptr<QueuedCallResult>> withdrawals_;
   std::vector<int> wakeup_descriptors_;
   std::unordered_map<std::uint64_t, UnfinishedCall> unfinished_calls_;  // By call_id.

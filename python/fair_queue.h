@@ -6,7 +6,6 @@
 #include <array>
 #include <deque>
 #include <map>
-#include <optional>
 #include <string>
 #include <unordered_map>
 
@@ -23,14 +22,10 @@ class FairQueue {
 
   [[nodiscard]] bool is_empty() const { return front_values_.empty() && turns_.empty(); }
 
-  // Without `channel`, the value waits only for the peer's earlier barriers.
-  void push_value(const std::string& peer_name, std::optional<Channel> channel, Value value) {
+  void push_value(const std::string& peer_name, Channel channel, Value value) {
     PeerQueue& peer = find_or_add_peer(peer_name);
-    double time = peer.min_time;
-    if (channel) {
-      time = std::max(time, peer.next_times[*channel]);
-      peer.next_times[*channel] = time + 1.0 / weights_[*channel];
-    }
+    const double time = std::max(peer.min_time, peer.next_times[channel]);
+    peer.next_times[channel] = time + 1.0 / weights_[channel];
     peer.values.emplace(time, std::move(value));
   }
 

@@ -59,7 +59,7 @@ QueueMessenger::QueueMessenger(MessengerConfig config, bool confirm_on_receive,
                                std::optional<double> flush_timeout_seconds)
     : confirm_on_receive_(confirm_on_receive),
       flush_timeout_seconds_(flush_timeout_seconds),
-      queue_(std::make_shared<EventQueue>(config.channel_weights)) {
+      queue_(std::make_shared<EventQueue>(config)) {
   if (flush_timeout_seconds) std::ignore = convert_seconds("flush_timeout", *flush_timeout_seconds);
   Handlers handlers = make_handlers(queue_);
   messenger_ = get_value_or_raise(
@@ -273,7 +273,7 @@ void QueueMessenger::flush_before_exit(const py::object& exception) {
     return;
   }
   const bool is_normal = is_normal_exit(exception);  // A cancelled task may not have handled its withdrawal.
-  if (is_normal) queue_->get_withdrawal_holds().release_read_holds(get_receive_ticket(queue_), nullptr);
+  if (is_normal) release_holds_of_caller(queue_, nullptr);
   std::vector<Session> sessions = queue_->list_sessions_to_flush();
   for (const Session& session : sessions) session.request_confirmation();
   retry_until_timeout(timeout, [&](Duration wait_timeout) {

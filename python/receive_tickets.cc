@@ -3,8 +3,13 @@
 namespace seqlink::python {
 namespace {
 
+struct CallerState {
+  ReceiveTicket ticket;
+  ReadMarks read_marks;  // Since that receive.
+};
+
 // Immutable once stored, because a new task shares the values of its parent's context.
-using TicketTable = std::map<std::weak_ptr<EventQueue>, ReceiveTicket, std::owner_less<>>;
+using TicketTable = std::map<std::weak_ptr<EventQueue>, CallerState, std::owner_less<>>;
 
 PyObject* get_context_variable() {
   static PyObject* const variable = PyContextVar_New("seqlink_receive_tickets", nullptr);
@@ -27,20 +32,30 @@ void write_tickets(TicketTable tickets) {
 
 }  // namespace
 
-ReceiveTicket get_receive_ticket(const std::shared_ptr<EventQueue>& queue) { return read_tickets()[queue]; }
+ReceiveTicket get_receive_ticket(const std::shared_ptr<EventQueue>& queue) {
+  return read_tickets()[queue].ticket;
+}
 
-ReceiveTicket get_or_create_receive_ticket(const std::shared_ptr<EventQueue>& queue) {
+void mark_result_read(const std::shared_ptr<EventQueue>& queue, std::uint64_t call_id) {
+  WithdrawalHolds& holds = queue->get_withdrawal_holds();
   TicketTable tickets = read_tickets();
-  const auto [entry, is_new] = tickets.try_emplace(queue, std::make_shared<char>());
-  ReceiveTicket ticket = entry->second;
-  if (is_new) write_tickets(std::move(tickets));
-  return ticket;
+  CallerState& caller = tickets[queue];
+  const auto [mark, is_new] = caller.read_marks.try_emplace(call_id, std::make_shared<char>());
+  holds.mark_read(call_id, caller.ticket, mark->second);
+  if (!is_new) return;
+  std::erase_if(caller.read_marks, [&](const auto& entry) { return !holds.is_hold_assigned(entry.first); });
+  write_tickets(std::move(tickets));
+}
+
+void release_holds_of_caller(const std::shared_ptr<EventQueue>& queue, const Session* session) {
+  const CallerState caller = read_tickets()[queue];
+  queue->get_withdrawal_holds().release_read_holds(caller.ticket, session, caller.read_marks);
 }
 
 ReceiveTicket renew_receive_ticket(const std::shared_ptr<EventQueue>& queue) {
   TicketTable tickets = read_tickets();
   ReceiveTicket ticket = std::make_shared<char>();
-  queue->get_withdrawal_holds().release_holds(std::exchange(tickets[queue], ticket));
+  queue->get_withdrawal_holds().release_holds(std::exchange(tickets[queue], {ticket}).ticket);
   queue->get_withdrawal_holds().record_receive(ticket);
   write_tickets(std::move(tickets));
   return ticket;

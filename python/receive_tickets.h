@@ -9,7 +9,11 @@ namespace seqlink::python {
 
 // Returns null if the caller has not received from `queue`.
 [[nodiscard]] ReceiveTicket get_receive_ticket(const std::shared_ptr<EventQueue>& queue);
-[[nodiscard]] ReceiveTicket get_or_create_receive_ticket(const std::shared_ptr<EventQueue>& queue);
+
+// The caller has read the result of a withdrawn call. The tasks that it starts later share that.
+void mark_result_read(const std::shared_ptr<EventQueue>& queue, std::uint64_t call_id);
+// WithdrawalHolds::release_read_holds for the caller.
+void release_holds_of_caller(const std::shared_ptr<EventQueue>& queue, const Session* session);
 
 // Ends the holds of the caller's previous receive from `queue`, and gives it a new ticket.
 [[nodiscard]] ReceiveTicket renew_receive_ticket(const std::shared_ptr<EventQueue>& queue);

@@ -55,8 +55,7 @@ Payload make_payload(py::handle object) {
 // The messages behind a withdrawn call wait until the application has handled its CallResult. A thread or
 // task that is about to wait on the session has handled the one that it received last.
 void prepare_wait(const QueueSession& session) {
-  if (const auto queue = session.queue.lock())
-    queue->get_withdrawal_holds().release_read_holds(get_receive_ticket(queue), &session);
+  if (const auto queue = session.queue.lock()) release_holds_of_caller(queue, &session);
 }
 
 // The sessions of the same messenger that wait for a CallResult which nobody handles while the caller waits.
@@ -212,7 +211,7 @@ std::uint64_t start_call(const QueueSession& session, const Message& request, do
 std::shared_ptr<QueuedDelivery> run_call(const QueueSession& session, const Message& request,
                                          double timeout) {
   // The reply is confirmed on arrival, so that a call that KeyboardInterrupt ends does not reset the session.
-  const auto result_queue = std::make_shared<EventQueue>(MessengerConfig().channel_weights);
+  const auto result_queue = std::make_shared<EventQueue>(MessengerConfig());
   const auto result = std::make_shared<QueuedCallResult>(session, request.channel);
   send_request(session, request, timeout, make_call_callback(result, result_queue, /*confirms_reply=*/true));
   std::vector<Event> events;

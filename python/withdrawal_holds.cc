@@ -58,10 +58,11 @@ void WithdrawalHolds::release_holds(const ReceiveTicket& ticket) {
   release_holds_if(ticket, [](const Entry&) { return true; });
 }
 
-void WithdrawalHolds::release_read_holds(const ReceiveTicket& ticket, const Session* session) {
+void WithdrawalHolds::release_read_holds(const ReceiveTicket& ticket, const Session* session,
+                                         const ReadMarks& read_marks) {
   release_holds_if(ticket, [&](const Entry& entry) {
-    if (const ReceiveTicket reader = entry.reader.lock();
-        reader && reader != ticket && entry.ticket.expired())
+    const auto mark = entry.read_mark.lock();
+    if (mark && entry.ticket.expired() && std::ranges::count(read_marks | std::views::values, mark) == 0)
       return false;
     return (entry.is_read || !entry.is_detached) && (session == nullptr || entry.session == *session);
   });
@@ -77,10 +78,12 @@ void WithdrawalHolds::mark_detached(std::uint64_t call_id) {
   update_assigned_entry(call_id, [](Entry& entry) { entry.is_detached = true; });
 }
 
-void WithdrawalHolds::mark_read(std::uint64_t call_id, const ReceiveTicket& reader) {
+void WithdrawalHolds::mark_read(std::uint64_t call_id, const ReceiveTicket& reader_ticket,
+                                const std::shared_ptr<const void>& mark) {
   update_assigned_entry(call_id, [&](Entry& entry) {
     entry.is_read = true;
-    entry.reader = reader;
+    entry.reader_ticket = reader_ticket;
+    entry.read_mark = mark;
   });
 }
 
@@ -89,7 +92,7 @@ void WithdrawalHolds::end_owner(std::uint64_t call_id, const ReceiveTicket& tick
   update_assigned_entry(call_id, [&](Entry& entry) {
     if (entry.ticket.lock() != ticket) return;  // The result was restored, and went to another caller.
     entry.ticket.reset();
-    if (entry.reader.lock() == ticket) entry.reader.reset();
+    if (ticket && entry.reader_ticket.lock() == ticket) entry.read_mark.reset();
     entry.is_detached = true;
     if (has_handled_result) released_entry = assigned_entries_.extract(call_id);
   });

@@ -14,6 +14,9 @@ namespace seqlink::python {
 
 // Identifies one call of receive. The caller keeps it until its next call, or until it ends.
 using ReceiveTicket = std::shared_ptr<const void>;
+// By call_id: the results that a thread or task has read. Tasks that never receive share their parent's
+// ticket.
+using ReadMarks = std::map<std::uint64_t, std::shared_ptr<const void>>;
 
 class WithdrawalHolds {
  public:
@@ -32,10 +35,12 @@ class WithdrawalHolds {
   // The same for a caller that is about to wait on `session` (by default, on any), and is not receiving. It
   // keeps the holds of detached results that are unread, because the caller may not have them yet, and
   // those that an ended job has returned to another reader.
-  void release_read_holds(const ReceiveTicket& ticket, const Session* session);
+  void release_read_holds(const ReceiveTicket& ticket, const Session* session,
+                          const ReadMarks& read_marks = {});
   // The result of `call_id` goes to another task than the caller's, which gets it from there.
   void mark_detached(std::uint64_t call_id);
-  void mark_read(std::uint64_t call_id, const ReceiveTicket& reader);
+  void mark_read(std::uint64_t call_id, const ReceiveTicket& reader_ticket,
+                 const std::shared_ptr<const void>& mark);
   // The task or job that received the result has ended. If it returned nothing, it has handled the result.
   void end_owner(std::uint64_t call_id, const ReceiveTicket& ticket, bool has_handled_result);
 
@@ -51,7 +56,8 @@ class WithdrawalHolds {
     std::shared_ptr<const void> hold;
     TimePoint change_time;  // When it was added or assigned.
     std::weak_ptr<const void> ticket;
-    std::weak_ptr<const void> reader;  // The ticket of the thread or task that read the result last.
+    std::weak_ptr<const void> reader_ticket;  // Of the thread or task that read the result last.
+    std::weak_ptr<const void> read_mark;      // Lives as long as that reader.
     bool is_detached = false;
     bool is_read = false;
   };

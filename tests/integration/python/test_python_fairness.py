@@ -59,3 +59,30 @@ def test_reset_separates_the_channels_of_two_sessions(network: Network) -> None:
     ] * BACKLOG_COUNT
     receive_event(server, seqlink.ResetNotice)
     assert receive_event(server, seqlink.Delivery).channel == 1
+
+
+def test_failed_calls_do_not_starve_the_messages_of_their_peer(network: Network) -> None:
+    server = network.create_messenger("server")
+    client = network.create_messenger("client")
+    session = client.open_session("server")
+    session.send(b"")
+    reverse_session = receive_event(server, seqlink.Delivery).session
+    queue_messages(client, reverse_session, 4, channel=1)
+    message_count = 0
+    for _ in range(20):
+        client.cancel_call(session.start_call(b"", timeout=100))
+        time.sleep(0.02)  # For its result.
+        message_count += isinstance(client.receive(0), seqlink.Delivery)
+    assert message_count == 4
+
+
+def test_small_reset_notice_gives_its_backlog_no_priority(network: Network) -> None:
+    server = network.create_messenger("server")
+    busy_peer = network.create_messenger("busy")
+    queue_messages(server, busy_peer.open_session("server"), BACKLOG_COUNT)
+    session = server.open_session("busy")
+    session.send(b"unconfirmed")
+    session.close()
+    wait_until(lambda: server.get_metrics().returned_bytes > 0)
+    queue_messages(server, network.create_messenger("other").open_session("server"), 1)
+    assert "other" in [receive_event(server, seqlink.Delivery).session.peer_name for _ in range(20)]
