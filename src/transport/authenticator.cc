@@ -60,6 +60,7 @@ Result<void> Authenticator::replace_credentials(const Credentials& credentials) 
   const MutexLock lock(mutex_);
   const auto previous_context = std::exchange(tls_context_, std::move(*context));
   if (previous_context && previous_context->get_own_chain() != tls_context_->get_own_chain()) {
+    certificate_change_time_ = Clock::now();
     for (const auto& [id, association] : std::exchange(associations_by_accept_id_, {}))
       erase_secrets(*association);
   }
@@ -108,7 +109,18 @@ Result<void> Authenticator::check_trust(const Association& association,
   }
   if (association.renew_at <= wall_time)
     return make_error(ErrorCode::unavailable, "the connection's secrets have reached their maximum age");
+  if (is_own_certificate_hidden(association))
+    return make_error(ErrorCode::unavailable, "the connection is older than the certificate of this process");
   return {};
+}
+
+bool Authenticator::is_own_certificate_hidden(const Association& association) const {
+  if (association.started_at > certificate_change_time_) return false;
+  if (is_client_ && get_peer_role(association.get_peer_name()) == PeerRole::monitor) return true;
+  const std::set<std::string>& revoked_keys = revoked_keys_;
+  return std::ranges::any_of(tls_context_->get_own_chain(), [&](const CertificateInfo& certificate) {
+    return revoked_keys.contains(certificate.key_fingerprint);
+  });
 }
 
 void Authenticator::schedule_expiry(const Association& association) {
@@ -175,6 +187,7 @@ Result<Authenticator::Authentication> Authenticator::add_tls_result(int socket, 
   association->peer_chain = std::move(result.peer_chain);
   association->authority_indexes = std::move(result.authority_indexes);
   association->security = result.security;
+  association->started_at = started_at;
   association->created_at = Clock::now();
   association->renew_at = get_wall_time() + kMinLifetime + (kMaxLifetime - kMinLifetime) * fraction / 65536;
   association->dial_chain.emplace(result.dial_seed);

@@ -23,6 +23,7 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
     std::vector<CertificateInfo> peer_chain;
     std::vector<std::size_t> authority_indexes;  // See TlsResult.
     Security security = Security::encrypted;
+    TimePoint started_at;  // Of the handshake.
     TimePoint created_at;
     std::chrono::sys_seconds renew_at;
     // Both are empty once the secrets are erased.
@@ -86,7 +87,7 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
                                                                      Security security,
                                                                      bool is_client = false);
   // Ends the connections whose authority is gone. With a new certificate, it also erases every secret, so
-  // that the next connection with each peer presents that certificate.
+  // that the next connection with each peer presents that certificate. See is_own_certificate_hidden.
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
   void set_revoked_keys(std::set<std::string> key_fingerprints);
   // The next connection with that peer uses certificates.
@@ -117,6 +118,10 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
   [[nodiscard]] Result<void> check_trust(const Association& association,
                                          std::chrono::sys_seconds wall_time) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Whether the peer knows only an earlier certificate of this process, and must learn the current one:
+  // because that is revoked, or because the peer is a monitor that decides this client's access by it.
+  [[nodiscard]] bool is_own_certificate_hidden(const Association& association) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void schedule_expiry(const Association& association) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void end_untrusted_associations(std::chrono::sys_seconds wall_time) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The caller must own a reference to `association`.
@@ -134,6 +139,7 @@ class Authenticator : public std::enable_shared_from_this<Authenticator> {
 
   mutable Mutex mutex_;  // Also guards the chains and end_cause of each Association.
   std::shared_ptr<const TlsContext> tls_context_ ABSL_GUARDED_BY(mutex_);
+  TimePoint certificate_change_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
   std::set<std::string> revoked_keys_ ABSL_GUARDED_BY(mutex_);
   // The associations that have secrets. A name has two only after overlapping certificate handshakes.
   std::multimap<std::string, std::shared_ptr<Association>, std::less<>> associations_by_name_

@@ -1,0 +1,39 @@
+"""A revocation names a process's current certificate, while its connections are older than that."""
+
+import pytest
+import seqlink
+from processes import SEQLINK, wait_until
+from test_deployment import init_cluster, run_json, start_monitors
+
+
+def test_revoked_administrator_cannot_write(process_group, tmp_path, capfd):
+    cluster = init_cluster(tmp_path / "cluster")
+    start_monitors(process_group, cluster)
+    run_json(cluster, "cluster", "issue", "admin.1")
+    with seqlink.MonitorClient(cluster / "admin.1/seqlink.toml", request_timeout=30) as client:
+        client.put_value("key", "before")
+        run_json(cluster, "cluster", "renew", "admin.1")
+        wait_until(lambda: "reloaded the credentials" in capfd.readouterr().err)
+        client.put_value("key", "renewed")
+        certificate_path = cluster / "admin.1/credentials/admin.1.crt"
+        run_json(cluster, "auth", "revoke-certificate", certificate_path, "--timeout=100")
+        with pytest.raises(seqlink.Error):
+            client.put_value("key", "revoked")
+    assert run_json(cluster, "kv", "get", "key", "--timeout=100")["value"] == "renewed"
+
+
+def test_revoked_leader_is_replaced(process_group, tmp_path):
+    cluster = init_cluster(tmp_path / "cluster", monitor_count=3)
+    monitors = start_monitors(process_group, cluster)
+    leader_name = run_json(cluster, "status", "--wait=100")["leader"]
+    leader = monitors[int(leader_name.split(".")[1])]
+    run_json(cluster, "cluster", "renew", leader_name)
+    wait_until(lambda: "reloaded the credentials" in leader.read_errors())
+    certificate_path = cluster / leader_name / f"credentials/{leader_name}.crt"
+    # The command may lose its answer together with the leader.
+    process_group.start_program(
+        SEQLINK, "auth", "revoke-certificate", certificate_path, "-d", cluster, "--timeout=100"
+    )
+    others = [monitor for monitor in monitors if monitor is not leader]
+    wait_until(lambda: any(f"{leader_name} is revoked" in monitor.read_errors() for monitor in others))
+    run_json(cluster, "kv", "put", "key", "value", "--timeout=100")
