@@ -145,6 +145,9 @@ class MessengerServer final : public Server, Environment {
     config::start_config_reload(
         *messenger_, config_.process,
         {.on_credentials_change = store_credentials, .on_monitor_address_change = announce_addresses});
+    // Only now, so that the original stays current if this start fails.
+    if (const consensus::LogMetadata& metadata = node_->get_replica().get_metadata(); write_marker_file_)
+      write_marker_file_->outdate_original_markers(metadata.write_id, metadata.previous_write_id);
     schedule_tick();
     SEQLINK_LOG(info, "{} of cluster {} listens on {}", config_.node.name, config_.node.cluster_id,
                 to_string(messenger_->get_listen_address()));

@@ -69,6 +69,23 @@ Result<void> check_no_other_log(const proto::Superblock& superblock, const LogSt
                   superblock.log_database()));
 }
 
+// The files of `init` were copied over the same disk's later state. RocksDB would delete every later file of
+// the store, which costs nothing only if the log can replay them.
+Result<void> check_overwritten_store(Disk& disk, const proto::Superblock& superblock,
+                                     const consensus::LogMetadata& metadata) {
+  if (!superblock.is_unused() || metadata.write_id == 0) return {};
+  const Result<StoreState> state =
+      disk.open_database({superblock.store_database()}, OpenMode::read_only).and_then([](const auto& store) {
+        return read_store_state(*store->create_snapshot());
+      });
+  if (state && state->applied.index >= metadata.base.index) return {};
+  return make_error(
+      ErrorCode::already_exists,
+      fmt::format("the superblock is that of an unused disk, but db-{} holds later writes, so one data "
+                  "directory was copied over another; move this one away",
+                  superblock.log_database()));
+}
+
 // The databases that the superblock names may be the missing ones, which the operator can copy back.
 Result<DatabaseId> choose_log_id(Disk& disk) {
   const auto ids = disk.list_databases();
@@ -149,6 +166,7 @@ Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, const proto::
   const Result<consensus::LogMetadata> metadata = (*log)->read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
   SEQLINK_RETURN_IF_ERROR(check_no_other_log(superblock, **log, *metadata));
+  SEQLINK_RETURN_IF_ERROR(check_overwritten_store(disk, superblock, *metadata));
   auto store = disk.open_database({superblock.store_database()}, mode);
   SEQLINK_RETURN_IF_ERROR(store);
   const Result<StoreState> state = read_store_state(*(*store)->create_snapshot());

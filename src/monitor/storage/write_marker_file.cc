@@ -137,6 +137,20 @@ Result<void> WriteMarkerFile::store_marker(std::uint64_t marker) {
   return {};
 }
 
+void WriteMarkerFile::outdate_original_markers(std::uint64_t write_id,
+                                               std::uint64_t previous_write_id) const {
+  if (write_id == 0) return;
+  visit_markers(path_.parent_path(), [&](const std::filesystem::path& path, const FileDescriptor& file) {
+    std::uint64_t marker = 0;
+    if (::pread(file.get(), &marker, sizeof(marker), 0) != kPathOffset || marker == 0) return;
+    if (marker != write_id && marker != previous_write_id) return;
+    marker = write_id + 1;
+    // The lock fails for this directory's own marker.
+    if (const auto locked_file = open_locked_file(path, 0))
+      std::ignore = ::pwrite(locked_file->get(), &marker, sizeof(marker), 0);
+  });
+}
+
 std::optional<std::uint64_t> AppliedIndexMarker::find_index(std::uint64_t writer_id) {
   std::optional<std::uint64_t> index;
   visit_markers(kWriteMarkerDirectory, [&](const std::filesystem::path&, const FileDescriptor& file) {

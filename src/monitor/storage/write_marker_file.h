@@ -31,6 +31,9 @@ class WriteMarkerFile {
   [[nodiscard]] std::uint64_t load_marker() const;
   // Creates the file again if it was deleted.
   [[nodiscard]] Result<void> store_marker(std::uint64_t marker);
+  // If the marker of a stopped monitor's directory at another path is `write_id` or `previous_write_id`, this
+  // directory is its copy, and continues it. That marker then shows a later write, as it would at one path.
+  void outdate_original_markers(std::uint64_t write_id, std::uint64_t previous_write_id) const;
 
  private:
   WriteMarkerFile(std::filesystem::path path, std::string trailer)

@@ -391,3 +391,42 @@ def test_backup_distrusts_a_last_batch_that_a_lost_page_cache_has_outdated(clust
         assert b"second" in (tmp_path / "backup").read_bytes()
     else:
         assert "--uncommitted" in result.stderr
+
+
+def test_unused_disk_copied_over_its_used_state_deletes_no_store_file(cluster, tmp_path):
+    shutil.copytree(cluster.data_directory, tmp_path / "unused")
+    for key in ("first", "second"):
+        cluster.write_in_one_run(key)
+    shutil.copytree(tmp_path / "unused", cluster.data_directory, dirs_exist_ok=True)
+    cluster.assert_serves_keys(["first", "second"])  # The log still has every write.
+
+    config_path = cluster.directory / "monitor.0/seqlink.toml"
+    config_path.write_text(config_path.read_text() + "\n[monitor]\nretained_log_mib = 1\n")
+    cluster.start_monitor()
+    (tmp_path / "value").write_bytes(bytes(4 << 20))
+
+    def write_large_value():
+        cluster.run_json("kv", "put", "large", "--file", tmp_path / "value", "--timeout=100")
+        return "trimmed the log" in cluster.monitor.read_errors()
+
+    wait_until(write_large_value)
+    cluster.stop_monitor()
+    shutil.copytree(tmp_path / "unused", cluster.data_directory, dirs_exist_ok=True)
+    expected_files = read_files(cluster.data_directory / "db-2")
+    assert "copied over another" in cluster.start_monitor()
+    cluster.monitor.assert_exit_status(1)
+    assert read_files(cluster.data_directory / "db-2") == expected_files
+
+
+def test_original_is_an_earlier_copy_once_its_copy_has_run_at_another_path(cluster):
+    cluster.write_in_one_run("first")
+    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("moved"))
+    config_path = cluster.directory / "monitor.0/seqlink.toml"
+    original_config = config_path.read_text()
+    config_path.write_text(original_config.replace('"data"', '"moved"'))
+    cluster.write_in_one_run("second")
+    cluster.assert_serves_keys(["first", "second"])
+    config_path.write_text(original_config)
+    cluster.assert_quarantines("earlier copy")
+    assert cluster.run_offline("reinstate").returncode == 0
+    cluster.assert_serves_keys(["first"])
