@@ -79,6 +79,6 @@ once as an interval of 30 ms, and 1,000 of OpenSSL's 20,940.
   these calls, so a real shortage reaches them only if another thread takes that memory meanwhile.
 - A block above the reserve's size, such as a request of the monitor client or a reset notice with 100,000 messages, waits until the host
   frees memory. Each is bounded by a queue limit or the maximum message size.
-- In a `dlopen`ed library, an application thread other than the loading one gets its thread-local storage at its first use.
+- In a `dlopen`ed library, an application thread other than the loading one gets its thread-local storage at its first use. The Python module checks that first ([bug 79](bug-079-rocksdb-assertions.md)).
 - `seqlink-monitor`'s own code and RocksDB are not redirected. A failed allocation there ends the monitor, which is a crash that the
   cluster tolerates.
