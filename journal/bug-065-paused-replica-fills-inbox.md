@@ -13,3 +13,8 @@ A peer that runs and takes messages now has 10 s, so one whose workers hang can 
 **Tests.** `PausedReplicasTest`, with the four restored cases, and the restored seeds with unequal limits, of which 6 in 20,000 failed before.
 
 **Cost.** A call can end before its timeout. A call with a source takes one more lock, and its source one allocation.
+
+**Two open cases.** The simulator reproduces both. A fix for each passed its scripted test, but was built with the second attempt at [bug 67](bug-067-deferred-forward-pauses-source.md), and is not merged.
+
+- A replica whose workers hang. The fix gave it 1.5 s, or twice its longest recent stall, whatever its number of calls. For the first second, it looks like the group commit above.
+- Paused daemons whose deferred replies hold their requests in the inbox. The fix released those requests while another sender waited.
