@@ -38,3 +38,9 @@ before it dispatches, and a client has no disk.
 - **A truncated log** is now noticed through `LAST_WRITE`, except when that file is lost or rolled back with it: [bug 19](bug-019-lost-end-of-the-log.md). That is a stale disk.
 - **A monitor on an empty disk** now learns the revocations from any member, before its sync: [bug 21](bug-021-revoked-key-through-a-follower.md). Until it hears one, it has no source for them.
 - **A lagging or unproven provider need not refuse a sync.** Its store is still a committed prefix, a sync never lowers an index, and the requester votes only after its own recovery.
+
+## ThreadSanitizer does not see races through RocksDB
+
+`race:librocksdb.so` also hides a race of seqlink's own if one of its stacks passes through RocksDB. Without it, the first 100 s of the monitors' unit and integration tests gave 75 reports. Their top frames are
+allocations, copies and mutexes in over ten functions of RocksDB, some without a symbol, and seqlink's own hashing and copying. They were not diagnosed one by one. A list of functions would depend on RocksDB's build, and each omission
+would fail CI at random, so the suppression stays. An instrumented build of RocksDB is left to try.
