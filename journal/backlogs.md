@@ -33,4 +33,5 @@ No charge moves between the two limits, so the [reverted transfer's](isolation-b
   `send_or_defer` promises that they stay unconfirmed.
 - The monitor's peer groups, and a daemon's group for administrators, are not added up at the start. A quarter of a small container carries no consensus message.
   They need limits of their own.
+- [Limits of memory](limits-of-memory.md) says which narrowed promises can be restored.
 - The random seeds never defer a plain message and have one budget for each process. Only scripted tests cover those cases.
