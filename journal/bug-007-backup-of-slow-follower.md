@@ -21,7 +21,10 @@ After a power loss it could not even know: a disk that hung just before a write 
 | An idle leader clears the flag (argued) | A disk that hangs then stops the next write |
 | Clearing the flag starts a write, which messages wait for | Delayed the pre-vote replies of a leader that had resigned for its slow disk: 1 of 2,000 `node` seeds had no commit for 45 s. It now goes with the next write |
 
-**Tests.** `PowerLossBackupTest`, `DiskRecoveryTest.BackupFailsIfTheLogLacksAppliedEntries` and `BackupOfALeaderFailsIfAPowerLossMayHideAppliedEntries`.
+**A second trigger,** from the tester of boots, a model: after the power loss, one start of the former leader without a quorum replayed its log and made `LAST_BATCH` exact again, so the backup
+lacked 20 of 40 applied writes. With the flag set, the file now stays uncertain until the store has applied an entry of a later term. By reading, a sync also makes it exact, a moment before the log's copy ends.
+
+**Tests.** `PowerLossBackupTest`, `DiskRecoveryTest.BackupFailsIfTheLogLacksAppliedEntries` and `BackupOfALeader*`.
 
 **Cost.** A follower's store lags by up to two of its own log writes. After a power loss, the leader's disk needs `--uncommitted` until that monitor has rejoined, even if it was idle.
 A leader's clean stop takes one more log write. A disk that an earlier release used last has no flag, so its backup can still lack such entries.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 #include <random>
 
 #include "common/result.h"
@@ -172,7 +173,10 @@ Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, const proto::
   const Result<StoreState> state = read_store_state(*(*store)->create_snapshot());
   SEQLINK_RETURN_IF_ERROR(state);
   SEQLINK_RETURN_IF_ERROR((*log)->reconcile_with_store(state->applied));
-  (*store)->start_replay({metadata->term, metadata->last_index});
+  // A leader may have applied any entry of its term.
+  const consensus::LogIndex replay_end{metadata->may_apply_ahead ? std::numeric_limits<std::uint64_t>::max()
+                                                                 : metadata->last_index.value};
+  (*store)->start_replay({metadata->term, replay_end});
   return std::unique_ptr<Volume>(new Volume(disk, superblock, std::move(*log), std::move(*store)));
 }
 

@@ -371,6 +371,17 @@ TEST_F(DiskRecoveryTest, BackupOfALeaderFailsIfAPowerLossMayHideAppliedEntries) 
   EXPECT_EQ(require_value(take_backup(ReplayLimit::committed)), 3);
 }
 
+TEST_F(DiskRecoveryTest, BackupOfALeaderStillFailsAfterItHasReplayedItsLog) {
+  metadata.may_apply_ahead = true;
+  write_log_through(3, 3);
+  apply_through(5);
+  volume.reset();
+  std::ofstream(directory / "db-2/LAST_BATCH") << "torn";
+  restart_volume();
+  apply_through(3);
+  EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
+}
+
 class PowerLossBackupTest : public TemporaryDirectoryTest {
  protected:
   Result<std::uint64_t> back_up_after_power_loss(std::size_t id) {
