@@ -24,3 +24,13 @@ Tests: `CutShowsHoweverSoonTheApplicationClosesEachSession` and `ClosedSessionTe
 A probe cannot show a worker that hangs, so a close after an unanswered `flush` also counts as a sample, if the session was connected for 100 ms
 (`WorkerThatNeverConfirmsShowsAlthoughEachFlushTimesOutEarly`).
 Cost: one connection for each such close, and at most one a second for each peer.
+
+**Three holes, found by a tester of that fix, a model.** The probe succeeded where the session failed, and the cluster stayed healthy for 40 s:
+
+| Fault | Fix |
+| --- | --- |
+| A proxy on one path accepts, and forwards nothing | Only an answer is a success |
+| The payload fits the path's MTU, and its record does not. Or many small messages share packets | The probe has the size of all unconfirmed messages, plus 256 bytes for each |
+| The peer refuses this daemon's certificate, and not the reverse | Such a session counts as a sample of an overdue confirmation |
+
+`ClosedSessionsAreABadPathIfNoProbeIsAnsweredOrACertificateIsRefused` tests the first and the last. Only the tester's script covers the size.

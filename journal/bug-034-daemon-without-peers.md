@@ -31,4 +31,5 @@ answers differently, and a peer's report of silence outweighs an answer (`Neighb
 only the old leader knew its keys. The answer to a neighbor now names the certificates, and the neighbor compares them with its revocations, its
 authorities and its clock. The leader keeps no keys. The tester suggested another answer while the monitors refuse the daemon, which misses a daemon that
 is cut from them and then revoked. An answer of release 0.3.0 has no certificates and is no contact, as in that release.
+A daemon that is already unheard at its revocation now stays up until the last trusted answer has expired, for up to about 8 s by the timers.
 Tests: `KeyQueryTest`, `DaemonWithoutPeersWhoseCertificateIsRefusedIsRetiredByANewLeader` and `check_revoked_daemon_that_is_cut_from_the_monitor`.

@@ -16,5 +16,6 @@ A server now tells its age in each handshake, and a client reports the age of th
 also after its join, and ignores a later one once it has had a session. Test: `ReplacedServerTest`.
 
 **Cost.** A client that lies can reset the sessions of a joined server with a static address 3 times, and those of a server that has only clients at any time.
-It cannot stop either. Without the ages, as with a client or a predecessor of release 0.3.0, only the first fix applies. If a replacement ends, and its clients return to
+It cannot stop either. Without the ages, only the first fix applies: with a client or a predecessor of release 0.3.0, or with an incarnation that the client has only from
+`update_peer`. A bare number may be a successor's, which a joined server must not displace. If a replacement ends, and its clients return to
 the old process, they refuse it, as in that release.

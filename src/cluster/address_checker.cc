@@ -96,11 +96,8 @@ void AddressChecker::handle_probe_result(const AddressProbe& probe, ProbeResult 
     reached_networks_.emplace(probe.kind, probe.network, probe.host);
   const bool has_route = reached_networks_.contains({probe.kind, probe.network, probe.host});
   if (probe.purpose == ProbePurpose::crash) return crash_checker_.record_result(probe, result, has_route);
-  if (probe.purpose == ProbePurpose::closed_session) {
-    // Other rules cover a process that does not answer in time.
-    return closed_session_checker_.record_result(
-        probe, result == ProbeResult::reached || result == ProbeResult::no_answer);
-  }
+  if (probe.purpose == ProbePurpose::closed_session)
+    return closed_session_checker_.record_result(probe, result == ProbeResult::reached);
   if (probe.purpose == ProbePurpose::neighbor) {
     return neighbor_checker_.record_result(
         probe, has_route ? to_neighbor_result(result) : map::proto::NeighborReport::UNKNOWN);

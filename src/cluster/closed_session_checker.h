@@ -15,7 +15,7 @@ namespace seqlink::cluster {
 
 class ClosedSessionChecker {
  public:
-  // `message_bytes` is the size of the largest unconfirmed message. `entry` must outlive the checker.
+  // `message_bytes` is the size of the unconfirmed messages. `entry` must outlive the checker.
   void record_close(const map::MapEntry& entry, std::size_t message_bytes, TimePoint now);
   // Call it once a status interval, and run the returned probes.
   [[nodiscard]] std::vector<AddressProbe> schedule_probes(TimePoint now);

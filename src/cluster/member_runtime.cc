@@ -18,6 +18,8 @@ constexpr Duration kShutdownAnnouncementTimeout = std::chrono::milliseconds(500)
 constexpr Duration kIncarnationWriteTimeout = std::chrono::milliseconds(500);
 // 200 peers, each with its old and its new connection during a rebind.
 constexpr std::uint64_t kExpectedConnectionCount = 400;
+// Exceeds the header, the frame and the record of a message.
+constexpr std::size_t kMaxFramingBytes = 256;
 // Below the status interval, so that the check runs with each status and needs no timer.
 constexpr Duration kAddressCheckInterval = std::chrono::milliseconds(900);
 constexpr Duration kBootWarningInterval = std::chrono::seconds(15);
@@ -180,8 +182,8 @@ void MemberRuntime::record_closed_session(const Session& session, const ResetNot
   std::optional<std::size_t> message_bytes;
   for (const ResetNotice::ChannelNotice& channel : notice.channels) {
     for (const UnconfirmedMessage& unconfirmed : channel.unconfirmed) {
-      message_bytes = std::max(message_bytes.value_or(0),
-                               unconfirmed.message.payload.size() + unconfirmed.message.metadata.size());
+      message_bytes = message_bytes.value_or(0) + unconfirmed.message.payload.size() +
+                      unconfirmed.message.metadata.size() + kMaxFramingBytes;
     }
   }
   if (!message_bytes || get_peer_role(session.get_peer_name()) != PeerRole::daemon) return;

@@ -65,8 +65,9 @@ void PathHistory::record_closed_session(const SessionStatus& session, const map:
   is_continued_ = true;
   record_confirmations(session);
   const ConnectionChange& connection = session.connection;
-  if (connection.connection_count > 0 &&
-      connection.changed_at - connection.established_at >= kMinConfirmationWait)
+  if (was_certificate_refused(session) ||
+      (connection.connection_count > 0 &&
+       connection.changed_at - connection.established_at >= kMinConfirmationWait))
     record_overdue_confirmation();
 }
 

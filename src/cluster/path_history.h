@@ -11,14 +11,20 @@
 
 namespace seqlink::cluster {
 
+// Either side has refused the other's certificate, which a probe without a handshake cannot show.
+[[nodiscard]] inline bool was_certificate_refused(const SessionStatus& session) {
+  return session.connection.connection_count == 0 &&
+         session.last_connection_error_code == ErrorCode::permission_denied;
+}
+
 class PathHistory {
  public:
   // Call it once a status interval, with or without a session.
   void advance_time(Duration elapsed);
   // Call it after advance_time. `entry` is the peer's.
   void record_session(const SessionStatus& session, const map::MapEntry& entry, TimePoint now);
-  // The same for a session that was closed while a requested confirmation was missing, which no sample may
-  // have seen.
+  // The same for a session that was closed while a requested confirmation was missing, or after a refused
+  // certificate, which no sample may have seen.
   void record_closed_session(const SessionStatus& session, const map::MapEntry& entry, TimePoint now);
 
   // Each is zero unless a session has been closed or has timed out.

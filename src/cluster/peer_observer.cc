@@ -256,7 +256,8 @@ void PeerObserver::handle_closed_session(ClosedSession session, TimePoint now) {
   const map::MapEntry* entry = map_.find_entry(session.status.peer_name);
   if (entry == nullptr) return;
   address_checker_.get_closed_session_checker().record_close(*entry, session.message_bytes, now);
-  if (session.status.is_confirmation_requested) unconfirmed_sessions_.push_back(std::move(session.status));
+  if (session.status.is_confirmation_requested || was_certificate_refused(session.status))
+    unconfirmed_sessions_.push_back(std::move(session.status));
 }
 
 void PeerObserver::handle_contact_change(std::string_view peer_name) {

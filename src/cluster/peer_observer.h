@@ -23,7 +23,7 @@ struct alignas(2) AwaitedPeers {
 // Either side has closed a session with unconfirmed messages.
 struct ClosedSession {
   SessionStatus status;
-  std::size_t message_bytes = 0;  // Of the largest one.
+  std::size_t message_bytes = 0;  // Of all of them, which can share packets, with their framing.
 };
 
 class PeerObserver {
@@ -96,9 +96,9 @@ class PeerObserver {
   std::vector<std::string> queried_daemons_;             // Sorted.
   std::map<std::string, PeerState, std::less<>> peers_;  // Those in the map.
   std::map<std::string, PathHistory, std::less<>>
-      histories_;  // Also of the peers whose session has just ended.
-  std::vector<SessionStatus>
-      unconfirmed_sessions_;  // Closed since the last measurement, with a request outstanding.
+      histories_;                                    // Also of the peers whose session has just ended.
+  std::vector<SessionStatus> unconfirmed_sessions_;  // Closed since the last measurement, with a request
+                                                     // outstanding or a refused certificate.
   TimePoint measurement_time_;
   std::vector<const map::MapEntry*> neighbors_;
   MapEpoch selection_epoch_;

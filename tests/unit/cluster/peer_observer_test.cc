@@ -69,5 +69,31 @@ TEST(PeerObserverTest, SessionsThatNoSampleSeesMakeAPathSlowOnlyIfTheirConfirmat
   }
 }
 
+// Returns whether the path is slow after a session has been closed every 3 s, and each probe has had
+// `result`.
+bool is_slow_after_closes(const SessionStatus& session, ProbeResult result) {
+  map::DaemonMap daemon_map;
+  apply_next_epoch(daemon_map, {session});
+  PeerObserver observer(daemon_map, {.name = "daemon.9", .host = "host.9"}, 10s);
+  AddressChecker& checker = observer.get_address_checker();
+  TimePoint now = TimePoint() + 1h;
+  for (int second = 0; second <= 12; ++second, now += 1s) {
+    if (second % 3 == 0) observer.handle_closed_session({session}, now);
+    std::ignore = observer.measure_paths({}, {}, now);
+    for (const AddressProbe& probe : checker.take_probes()) checker.handle_probe_result(probe, result);
+  }
+  map::proto::DaemonStatus status;
+  observer.add_reports(status, now);
+  return status.slow_peers_size() > 0;
+}
+
+TEST(PeerObserverTest, ClosedSessionsAreABadPathIfNoProbeIsAnsweredOrACertificateIsRefused) {
+  SessionStatus session{.peer_name = "daemon.0"};
+  EXPECT_FALSE(is_slow_after_closes(session, ProbeResult::reached));
+  EXPECT_TRUE(is_slow_after_closes(session, ProbeResult::no_answer));
+  session.last_connection_error_code = ErrorCode::permission_denied;
+  EXPECT_TRUE(is_slow_after_closes(session, ProbeResult::reached));
+}
+
 }  // namespace
 }  // namespace seqlink::cluster
