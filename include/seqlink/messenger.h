@@ -79,8 +79,7 @@ class Session {
   explicit Session(std::shared_ptr<detail::SessionHandle> handle) : handle_(std::move(handle)) {}
 
   // Queues `message` and returns its sequence number on message.channel. Never blocks or calls a handler.
-  // On a dispatch thread, the socket write follows when the handler returns. Outside on_message, it is also
-  // refused while this process is over 0.5 s behind with the peer's answers.
+  // On a dispatch thread, the socket write follows when the handler returns.
   // Errors: would_block, or unavailable if the peer is stuck and memory is short (on_writable follows both);
   // session_reset, message_too_large, shutting_down, invalid_argument (message.channel >= kChannelCount).
   [[nodiscard]] SendResult send(const Message& message) const;

@@ -384,13 +384,9 @@ bool EventLoop::dispatch_time_slices(PeerLink& link, TimePoint now) {
   std::uint32_t slice_count = 0;
   Duration::rep extra_count = 0;
   bool is_slice_over = false;
-  bool had_writable_event = false;
   while (auto event = link.take_event(is_slice_over || is_stopping_)) {
     const Channel channel = event->message.channel;
     run_handler([&] { dispatch_event(handlers_, *event); });
-    // This event precedes the messages, and can recur in every turn, so it must not use up their slice.
-    if (event->kind == session::Event::Kind::writable && !std::exchange(had_writable_event, true))
-      slice_end = Clock::now() + TurnAllocator::kTimeSlice;
     if (Clock::now() < slice_end) continue;
     transmit_queue_.flush_links(iteration_work_);
     slice_end = Clock::now() + TurnAllocator::kTimeSlice;

@@ -82,7 +82,6 @@ std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
 void PeerLink::add_metrics(MessengerMetrics& metrics) const {
   const MutexLock lock(mutex_);
   peer_.add_metrics(metrics);
-  metrics.would_block_count += throttled_send_count_;
   metrics.socket_writes += socket_write_count_;
   metrics.handshakes_during_handler_stall += stalled_handshake_count_;
 }
@@ -124,38 +123,14 @@ void PeerLink::receive_frames(LinkConnection& connection) {
 std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
   const MutexLock lock(mutex_);
   if (is_slice_over || !peer_.has_event()) {
-    end_dispatch_turn();
+    is_dispatch_queued_ = false;
+    queue_events();
     return std::nullopt;
   }
   session::Event event = peer_.take_event();
-  if (event.kind == session::Event::Kind::message) throttle_.record_dispatch();
   // A refusal wakes no waiter, so one may not have seen this event yet.
   if (event.kind == session::Event::Kind::writable) waiter_condition_.notify_all();
   return event;
-}
-
-void PeerLink::update_throttle() {
-  session::SessionState* session = peer_.get_current_session();
-  SendThrottle::Backlog backlog;
-  for (Channel index = 0; session != nullptr && index < kChannelCount; ++index) {
-    const session::ChannelState* channel = session->channels.find_channel(index);
-    if (channel != nullptr && channel->receiver.can_dispatch())
-      backlog = {backlog.message_count + channel->receiver.get_undispatched_count(), index};
-  }
-  const TimePoint now = Clock::now();
-  // A loop that is behind reports a shortage only between its long rounds.
-  const bool is_cpu_short = now < loop_.get_last_cpu_shortage_end() + 3 * CpuShortageDetector::kWindow;
-  throttle_.update_window(backlog, is_cpu_short, now);
-  if (throttle_.take_writable_event() && session != nullptr) session->has_writable_event = true;
-}
-
-void PeerLink::end_dispatch_turn() {
-  const bool has_event = peer_.has_event();
-  if (!has_event) throttle_.record_empty_inbox();
-  if (has_event || throttle_.is_active()) update_throttle();
-  if (throttle_.is_active()) set_deadline(TimePoint::min());
-  is_dispatch_queued_ = false;
-  queue_events();
 }
 
 void PeerLink::set_deadline(TimePoint deadline) {

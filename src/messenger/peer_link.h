@@ -13,10 +13,8 @@
 #include <mutex>
 #include <vector>
 
-#include "messenger/event_dispatch.h"
 #include "messenger/event_loop.h"
 #include "messenger/send_burst_detector.h"
-#include "messenger/send_throttle.h"
 #include "messenger/session_handle.h"
 #include "session/peer.h"
 #include "transport/connector.h"
@@ -67,22 +65,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   [[nodiscard]] SendResult send_message(SessionHandle& session, const Message& message,
                                         std::optional<TimePoint> deadline,
                                         session::Retry retry = session::Retry::when_writable);
-  // Returns the result of `attempt`, which sends on `channel`, or would_block from the throttle.
-  // Precondition: the mutex is held.
-  template <typename Attempt>
-  auto send_throttled(const SessionHandle& session, Channel channel, session::Retry retry, Attempt&& attempt)
-      -> decltype(attempt()) {
-    mutex_.assume_locked();
-    // Work for a received message follows the rate of its dispatch already.
-    if (retry == session::Retry::by_deferral || get_running_delivery() != nullptr) return attempt();
-    if (!session.reset_reason && !throttle_.admit_send(channel)) {
-      ++throttled_send_count_;
-      return tl::unexpected(ErrorCode::would_block);
-    }
-    const auto result = attempt();
-    if (result) throttle_.record_send();
-    return result;
-  }
   // Runs `attempt` like update_peer, and again after each writable event for as long as it gets would_block.
   [[nodiscard]] Expected<void, ErrorCode> retry_until_writable(
       SessionHandle& session, TimePoint deadline,
@@ -158,8 +140,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void handle_superseded_by_process(Incarnation own, Incarnation reported, TimePoint start_time) override;
   std::optional<TimePoint> get_start_time() const override;
 
-  void update_throttle() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void end_dispatch_turn() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Can release mutex_ while it writes.
   void finish_update() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Keeps mutex_, so that a following wait cannot miss the writable event.
@@ -203,8 +183,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   std::size_t table_index_hint_ ABSL_GUARDED_BY(mutex_) = 0;
   SendBurstDetector burst_detector_ ABSL_GUARDED_BY(mutex_);
   std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  SendThrottle throttle_ ABSL_GUARDED_BY(mutex_);
-  std::uint64_t throttled_send_count_ ABSL_GUARDED_BY(mutex_) = 0;
   session::Peer peer_ ABSL_GUARDED_BY(mutex_);
 
   LinkConnections connections_ ABSL_GUARDED_BY(mutex_);

@@ -24,9 +24,7 @@ SendResult PeerLink::send_message(SessionHandle& session, const Message& message
   const MutexLock lock(mutex_);
   prefetch_object(active_, sizeof(LinkConnection) / 2);  // With the key for sending.
   while (!is_shutting_down_) {
-    const SendResult result = send_throttled(
-        session, message.channel, retry,
-        [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return peer_.send_message(session, message, retry); });
+    const SendResult result = peer_.send_message(session, message, retry);
     const bool is_refused = !result && result.error() == ErrorCode::would_block;
     is_refused ? finish_refusal() : finish_update();
     if (!is_refused || !deadline) return result;
@@ -62,11 +60,7 @@ void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
     peer_.handle_tick(now, dispatch_stall);
     replace_collapsed_connection();
     write_records(Writer::loop);
-    if (throttle_.is_active()) {
-      throttle_.handle_tick(dispatch_stall);
-      update_throttle();
-    }
-    set_deadline(throttle_.is_active() ? TimePoint::min() : peer_.get_next_deadline());
+    set_deadline(peer_.get_next_deadline());
     queue_events();
     if (!peer_.is_removable() || is_dispatch_queued_) return;
   }

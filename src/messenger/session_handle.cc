@@ -87,10 +87,8 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
   if (source != nullptr) message_source = source->get_source();
   const auto try_start = [&](session::Peer& peer, const session::DeferralHolds* holds, Overdraft overdraft) {
     advance_call_timer(deadline);
-    const Retry retry = source != nullptr ? Retry::by_deferral : Retry::when_writable;
-    call_id = link->send_throttled(*this, request.channel, retry, [&] {
-      return peer.start_call(*this, request, deadline, callback, holds, overdraft, retry);
-    });
+    call_id = peer.start_call(*this, request, deadline, callback, holds, overdraft,
+                              source != nullptr ? Retry::by_deferral : Retry::when_writable);
     if (!call_id || source == nullptr) return;
     calls.set_source(*call_id, request.channel, message_source);
     stall_time = peer.get_stall_time(*this, request.channel);

@@ -91,7 +91,6 @@ class ReceiveChannel {
   [[nodiscard]] SequenceNumber get_received() const {
     return {held_.get_dispatched().value + entries_.size()};
   }
-  [[nodiscard]] std::size_t get_undispatched_count() const { return entries_.size(); }
   [[nodiscard]] MemoryAccount& get_account() { return account_; }
   [[nodiscard]] const MemoryAccount& get_account() const { return account_; }
 

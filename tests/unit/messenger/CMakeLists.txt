@@ -1,5 +1,4 @@
 seqlink_add_test(messenger_unit_test LABEL unit
                  SOURCES cpu_shortage_detector_test.cc extent_pool_test.cc memory_fit_test.cc mutex_test.cc
-                         payload_test.cc ring_queue_test.cc send_throttle_test.cc slab_pool_test.cc
-                         turn_allocator_test.cc wakeup_limiter_test.cc
+                         payload_test.cc ring_queue_test.cc slab_pool_test.cc turn_allocator_test.cc wakeup_limiter_test.cc
                  LIBRARIES seqlink::messenger)
