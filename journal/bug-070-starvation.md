@@ -47,6 +47,35 @@ The whole `storm-overlap` at c0547ef, on three new seeds, alternating, on an oth
 All six runs failed: 0.2.0 with `stalled`, c0547ef with `slow_operation`. None had a false mark-down. c0547ef is below 0.2.0 in each pair and far above P3's 1 s, so this part of the bug is open.
 Both builds waited much longer than in the blocks above, and the cause of that difference is not isolated.
 
+## Where those writes wait (open)
+
+A copy with 64 daemons and one source on four saturated cores gave the same 16 to 20 s. A trace of each stage showed the wait in the **source's own inbox**. At a wait of 7.1 s, the generator was
+0.6 s late, no send had been refused, and about 23,000 replies of 128 bytes (9 MB) were undispatched. In another run, the dispatch thread ran for 14% of the time, mostly in the application's handlers, and waited for a CPU for 71%.
+The four sender threads each got nearly as much. The peers confirm each request promptly, and small replies fill no limit, so nothing slows the senders. The busiest sessions bear the whole deficit.
+
+The constant figure is probably no timer (inferred, not traced at full size): a source that is the target of the fault at 3 s counts as healthy from 13 s, and its backlog drains only after the load ends at 30 s.
+
+**Failed attempt** (4b371be, reverted). A throttle refused a session's sends once its messages had waited 500 ms for the dispatch thread, if it received about as many as it sent or the thread was short of CPU.
+The copy at 1.2 times its rate, one run each, beside other work that varied (load average 95 to 143). Cells are seeds 70001; 70002.
+
+| Variant | Longest wait from acceptance to reply, s | `peak` refused | `slow_operation` |
+| --- | --- | --- | --- |
+| No throttle | 1.2; 25.5 | 0%; 6% | 0; 202,392 |
+| Throttle | 3.6; 15.8 | 1%; 27% | 52,346; 123,674 |
+| Throttle, and a generator that drops what has waited 1 s | 4.6; 20.3 | 58%; 79% | 2; 4,590 |
+
+The other work decides these cells, so they show no gain. One run of the whole workload with the last variant got only 17.5 cores, and `peak` waited 30 s. That generator also let a starved session pass, and was reverted first.
+The tester of these fixes, a model, then found three regressions in plain use. All come from guessing which messages are answers:
+
+- After one short backlog under a shortage of CPU, a one-way stream stayed at 39 of 2,000 messages a second.
+- After one handler of 3 s, a sender of bursts stayed throttled.
+- Another peer's handlers of 450 ms stopped one-way sends for 1.2 to 1.8 s.
+
+Not tried: the same rule only for calls, whose replies are known. It would not help this workload, which uses plain messages.
+`LateDispatchKnownIssueTest` is the expected failure.
+
+## Other measurements
+
 For the 30 daemons on two cores, with a limit of 5 s, the longest wait was 14 s in one run of 0.3.0. With the first two fixes it was 3.9, 3.2 and 1.5 s. The final code had 2.8, 5.6, 3.1, 4.3, 4.9 and 3.9 s, on a
 machine with heavy steal time. While compilers also ran on those cores, both builds had 18 to 46 s. No run had a false mark-down. A loop with tasks of 60 ms now delivers 4 MiB in 0.6 s, against 13 to 17 s.
 

@@ -9,12 +9,18 @@ connected after 10 s.
 
 ## Cause
 
-Each session needs a certificate handshake after a restart. See [dial congestion](dial-congestion.md).
+The dial throttle slept between dials whenever the process waited for a CPU, although the peers were idle.
+Beyond that, each session needs a certificate handshake after a restart. See [dial congestion](dial-congestion.md).
 
 ## Fix
 
-None was tried for 0.4.0. Tickets that survive a restart are the remaining idea.
+The throttle now takes the lower of the own wait and the peers' delay in answering a ClientHello, which the kernel's timestamps give. Beside 48 busy loops, 724 of 2,000 sessions were
+connected after 10 s before, and 1,123, 1,307 and 1,592 after.
+
+The rest is CPU time. In the run with 1,307, the connectors had 16.4% of the core, of a fair share of 17.2%, or 1.25 ms for each handshake. So 2,000 need 2.5 s, and they got 1.6 s.
+[No variant](handshake-cost.md) has lowered that cost by more than 3%. Tickets that survive a restart were not built: their key would let its reader impersonate every peer.
 
 ## Test
 
-`test_restarted_daemons_connect_within_10_s` is the expected failure, with 48 busy loops. The overloaded link and `storm-full` have none.
+`test_restarted_daemons_connect_within_10_s` is the expected failure, with 128 busy loops. It still fails with the earlier 48, but a faster core could pass that.
+`DialThrottleTest.IntervalNeedsBothAnOwnWaitAndLateAnswers` and `ConnectorTest.AnswerDelayExcludesTheTimeForWhichTheAnswerIsUnread` test the fix. The overloaded link and `storm-full` have none.

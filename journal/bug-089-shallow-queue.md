@@ -16,3 +16,6 @@
 **Test.** `ReplaySchedulerTest.SecondRetransmissionOfABatchHalvesTheWindow`. `ReplayLossTest` still runs three seeds.
 
 **What remains.** Seed 90 of `queue_is_overfull` replaced a connection just after its backlog had drained. The cause was not found. After later changes of the protocol's timing, none of the 96 seeds of that rule did so, which may be luck again. In seed 47, 3,072 of 3,260 drops were in the first 2 s, during the handshakes.
+
+A later sweep ran 400 seeds with each drop rule, and about 290 more runs after the idle keepalives had changed. **None replaced a connection,** so there is no seed to pin and nothing was changed.
+Seven of the 800 exceeded the test's drop count, by 2 to 32%: seed 163 of `record_must_fit`, and 27, 47, 66, 82, 100 and 197 of `queue_is_overfull`. Those drops were not traced.
