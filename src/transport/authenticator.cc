@@ -117,10 +117,10 @@ Result<void> Authenticator::check_trust(const Association& association,
 bool Authenticator::is_own_certificate_hidden(const Association& association) const {
   if (association.started_at > certificate_change_time_) return false;
   if (is_client_ && get_peer_role(association.get_peer_name()) == PeerRole::monitor) return true;
-  const std::set<std::string>& revoked_keys = revoked_keys_;
-  return std::ranges::any_of(tls_context_->get_own_chain(), [&](const CertificateInfo& certificate) {
-    return revoked_keys.contains(certificate.key_fingerprint);
-  });
+  const auto is_revoked = [&](const CertificateInfo& certificate) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return revoked_keys_.contains(certificate.key_fingerprint);
+  };
+  return std::ranges::any_of(tls_context_->get_own_chain(), is_revoked);
 }
 
 void Authenticator::schedule_expiry(const Association& association) {
