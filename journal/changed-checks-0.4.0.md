@@ -20,7 +20,7 @@ they name a run. The tests of storage, boot and Python are not covered here.
 | `ReplicaFixture` | It sets `window_entries = 0`, so its tests run without the padding that the product uses | The assertions are unchanged. Only `PaddingTest`, the node tests (a window of 4) and the simulator (1 to 16) cover padding, and the tests with real processes the default |
 | `ElectionTest.BulkTransferCountsAsContact*` | The leader is dropped within 7 s, not 5 s | The recorded cost of [bug 51](bug-051-large-value-on-slow-links.md). The test now also counts the replies |
 | `NeighborAnswerTest.AnswerWithoutTrustedKeysIsNoContact` | A revoked daemon is down 4 s after its neighbor's report, where its predecessor required the next evaluation | The leader no longer holds keys, and the last trusted answer must expire. In exchange, the case of a new leader, an expected failure before, passes |
-| `ReplacedServerTest` | It waits 2 s between the two processes, and the client learns the incarnation from a real predecessor | The expected failure that it replaces used `update_peer`. That case is not fixed, and has no test now |
+| `ReplacedServerTest` | It waits 2 s between the two processes, and the client learns the incarnation from a real predecessor | The expected failure that it replaces used `update_peer`. That case is not fixed, so the expected failure was restored beside it |
 | `test_restarted_daemons_connect_within_10_s`, an expected failure | 128 busy loops, not 48 | It still shows the open issue. Nothing checks the case of 48 |
 
 The first reviewer ran the session simulator's 20,000 default seeds, its regression seeds and `BadPathTest`, before the last changes of its checks.

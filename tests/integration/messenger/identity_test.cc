@@ -1,4 +1,6 @@
 // What a server concludes from the processes that connect to it: its own incarnation, and their addresses.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "integration/messenger/fixture.h"
@@ -19,6 +21,22 @@ TEST_F(IdentityTest, NewClientDoesNotKeepAServerFromLearningItsEarlierIncarnatio
   earlier_client->update_peer(server->get_name(), {.incarnation = earlier_incarnation});
   establish_session(earlier_client, server);
   EXPECT_GT(server->get_incarnation(), earlier_incarnation);
+}
+
+using IdentityKnownIssueTest = MessengerTest;
+
+TEST_F(IdentityKnownIssueTest, ServerThatHasJoinedThroughANewDaemonLocksOutItsEarlierClients) {
+  const TestNode server(make_config(1));
+  const TestNode new_daemon(make_config(2));
+  establish_session(new_daemon, server);
+  const Incarnation incarnation = server->get_incarnation();
+  const TestNode earlier_client(environment.make_client_config("client.earlier"));
+  earlier_client->update_peer(server->get_name(), {.incarnation = {incarnation.value + 3'600'000'000}});
+  const Session session = earlier_client.connect_to(server);
+  ASSERT_TRUE(wait_until(
+      [&] { return earlier_client->get_metrics().failed_handshakes >= 5 || is_connected(session); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_connected(session)) << "the earlier client is locked out",
+                          "the earlier client is locked out");
 }
 
 // The parameter is the client's name, which decides the side that controls the handshake.
