@@ -12,6 +12,9 @@
 
 **Limit.** A copy of a running monitor, or one from before the original's last write, matches no marker.
 
+**Open.** The tester of this fix renamed the original while the copy ran. A start deletes the markers of missing directories, so the original later starts as after a reboot. Keeping a raised marker
+until its directory returns was not tried. `test_renamed_original_is_an_earlier_copy` is the expected failure.
+
 **Test.** `test_original_is_an_earlier_copy_once_its_copy_has_run_at_another_path` failed before.
 
 **Cost.** Running a copy of the only monitor's directory, such as for an inspection, makes the original need `reinstate`.

@@ -19,3 +19,16 @@
 - 0.3.0 has no check `slow_operation`. In its runs with refusals, the other stream's healthy writes waited 37 s and 30 s.
 - Pipelined reads are slower in every pair, by 19% in the median. Which fix costs that was not isolated.
 - The host's load decides single cells of the storms. `peak` with sender threads, `recovery` and `mesh` were not measured.
+
+## The monitors again, with unique indexes
+
+85e7132 and ac9c10c alternated on the same kind of guest, whose vCPUs waited under 0.1 s in each run. The command had `--duration 3`.
+
+| Measure | 0.3.0 | 0.4.0 | 0.3.0 | 0.4.0 | 0.3.0 | 0.4.0 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Writes/s, 1 in flight | 772 | 734 | 744 | 710 | 727 | 700 |
+| Writes/s, 256 in flight | 48,617 | 49,218 | 49,508 | 49,363 | 51,205 | 47,504 |
+| Reads/s, 1 in flight | 2,878 | 3,119 | 3,034 | 2,929 | 3,065 | 2,698 |
+| Reads/s, 256 in flight | 149,211 | 128,906 | 155,028 | 131,348 | 138,669 | 118,239 |
+
+Single writes are 5% slower in the median, and pipelined reads 14%, both in every pair. The storms and the time of a failover were not measured again.

@@ -103,6 +103,19 @@ void MapRuntime::apply_directory() {
   get_subscriber().set_monitors(shuffle_monitor_names());
 }
 
+// No monitor tells a revoked process of its revocation. So after a refusal, the connections that are older
+// than its certificate end, and each peer decides on that certificate itself.
+void MapRuntime::check_monitor_refusal(const SessionStatus& status) {
+  if (status.connection.state != ConnectionState::disconnected ||
+      status.last_connection_error_code != ErrorCode::permission_denied) {
+    return;
+  }
+  std::set<std::string> keys = get_revoked_keys();
+  keys.insert(messenger_->list_certificates().front().key_fingerprint);
+  messenger_->set_revoked_keys(std::move(keys));
+  messenger_->set_revoked_keys(get_revoked_keys());  // The refusal may have another cause.
+}
+
 void MapRuntime::stop_messengers() {
   if (monitor_messenger_) monitor_messenger_->shutdown();
   if (messenger_) messenger_->shutdown();
@@ -182,11 +195,13 @@ void MapRuntime::send_to_monitor(const std::string& monitor_name, const Message&
     // silence timeout.
     monitor_messenger_->schedule_task(Clock::now() + kFirstDialCheckDelay, [this, session = *session] {
       const SessionStatus status = session.get_status();
+      check_monitor_refusal(status);
       if (status.connection.connection_count == 0 && !status.last_connection_error.empty())
         handle_monitor_connection(session, false);
     });
   }
   const SessionStatus status = session->get_status();
+  check_monitor_refusal(status);
   if (status.connection.state == ConnectionState::disconnected && status.queued_messages > 0) return;
   // The next message replaces a refused one.
   static_cast<void>(session->send(message));

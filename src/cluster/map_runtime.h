@@ -72,6 +72,7 @@ class MapRuntime : public virtual SubscriberHost {
   void handle_monitor_message(const Delivery& delivery);
   void handle_monitor_connection(const Session& session, bool is_connected);
   void apply_directory();
+  void check_monitor_refusal(const SessionStatus& status);
   void run_protocol();
   void dispatch_map_changes();
   [[nodiscard]] std::vector<std::string> shuffle_monitor_names() const;

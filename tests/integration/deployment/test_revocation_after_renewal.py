@@ -2,7 +2,7 @@
 
 import pytest
 import seqlink
-from processes import SEQLINK, wait_until
+from processes import BINARY_DIRECTORY, SEQLINK, wait_until
 from test_deployment import init_cluster, run_json, start_monitors
 
 
@@ -37,3 +37,21 @@ def test_revoked_leader_is_replaced(process_group, tmp_path):
     others = [monitor for monitor in monitors if monitor is not leader]
     wait_until(lambda: any(f"{leader_name} is revoked" in monitor.read_errors() for monitor in others))
     run_json(cluster, "kv", "put", "key", "value", "--timeout=100")
+
+
+def test_revoked_daemon_loses_its_peer(process_group, tmp_path):
+    cluster = init_cluster(tmp_path / "cluster", daemon_count=2)
+    start_monitors(process_group, cluster)
+
+    def start_daemon(index, *replica_names):
+        config_path = cluster / f"daemon.{index}/seqlink.toml"
+        return process_group.start_program(BINARY_DIRECTORY / "replicated_log", config_path, *replica_names)
+
+    replica, primary = start_daemon(1), start_daemon(0, "daemon.1")
+    primary.write_input(b"first\n")
+    replica.wait_for_output_size(6)
+    run_json(cluster, "cluster", "renew", "daemon.0")
+    wait_until(lambda: "reloaded the credentials" in primary.read_errors())
+    certificate_path = cluster / "daemon.0/credentials/daemon.0.crt"
+    run_json(cluster, "auth", "revoke-certificate", certificate_path, "--timeout=100")
+    wait_until(lambda: "daemon.0 is revoked" in replica.read_errors())

@@ -11,6 +11,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
+from known_issues import check_promise, known_issue
 from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, wait_until
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
@@ -430,3 +431,19 @@ def test_original_is_an_earlier_copy_once_its_copy_has_run_at_another_path(clust
     cluster.assert_quarantines("earlier copy")
     assert cluster.run_offline("reinstate").returncode == 0
     cluster.assert_serves_keys(["first"])
+
+
+@known_issue
+def test_renamed_original_is_an_earlier_copy(cluster):
+    cluster.write_in_one_run("first")
+    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("moved"))
+    renamed_directory = cluster.data_directory.rename(cluster.data_directory.with_name("renamed"))
+    config_path = cluster.directory / "monitor.0/seqlink.toml"
+    original_config = config_path.read_text()
+    config_path.write_text(original_config.replace('"data"', '"moved"'))
+    cluster.write_in_one_run("second")
+    renamed_directory.rename(cluster.data_directory)
+    config_path.write_text(original_config)
+    errors = cluster.start_monitor()
+    assert "listens on" in errors
+    check_promise("quarantined" in errors, errors)
