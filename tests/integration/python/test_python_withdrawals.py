@@ -253,7 +253,7 @@ def test_flush_of_another_thread_keeps_the_hold_for_the_reader_of_a_returned_res
         await asyncio.sleep(0)  # For the callbacks of the ended task.
         with ThreadPoolExecutor() as executor:
             executor.submit(flush_target).result()
-            executor.submit(sibling_context.run, flush_target).result()
+            executor.submit(lambda: sibling_context.run(flush_target)).result()
         gap.assert_is_held()
         await asyncio.to_thread(flush_target)
         gap.assert_is_released()
