@@ -2,6 +2,7 @@
 
 #include "common/deadline.h"
 #include "messenger/event_dispatch.h"
+#include "messenger/overdraft_scope.h"
 #include "messenger/pending_delivery.h"
 #include "messenger/runtime.h"
 
@@ -14,7 +15,8 @@ using session::Retry;
 
 // A message that is deferred on `channel` stops only the handlers of lower channels.
 Overdraft get_overdraft_of_thread(Channel channel) {
-  if (EventLoop::get_current() == nullptr) return Overdraft::none;
+  if (EventLoop::get_current() == nullptr)
+    return OverdraftScope::is_active() ? Overdraft::one_message : Overdraft::none;
   const PendingDelivery* delivery = get_running_delivery();
   return delivery != nullptr && delivery->channel < channel ? Overdraft::unlimited : Overdraft::one_message;
 }
