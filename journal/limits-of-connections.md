@@ -31,7 +31,8 @@ These verdicts come from reading.
 | More than 32 host names that hang for the first time delay other lookups | `getaddrinfo` cannot be cancelled, and one thread for each name gave 2,404 threads. Peers keep their last address meanwhile |
 | A paused peer misses the `CLOSE` of a `shutdown` behind a backlog | No bounded wait covers every pause. It gets its notice at `session_timeout` |
 
-## One seed fails the simulator's check
+## One seed failed the simulator's check
 
-Session seed 430813 fails the tightened check of `session_timeout`. In its trace, the `RESUME` frames that the sender read show no byte of channel 2 for 5.7 s, with a `session_timeout` of 2 s, although
-it wrote on that channel. So the reset looks right. The check also counts a `RESUME` that was written and lost, which may have shown a partial message that was then dropped. That is not confirmed, and the check was not changed.
+Session seed 430813 failed the tightened check of `session_timeout`, and the check was wrong. The `RESUME` frames that the sender read show no byte of channel 2 for 5.7 s, with a `session_timeout` of 2 s,
+although it wrote on that channel. One connection did deliver 12 fragments. The only `RESUME` that followed while the receiver held them was never read, and the receiver then dropped the partial message.
+The check counted that frame as progress. It now counts the frames that the sender read, and that finished a handshake or ended the session. So a lost `RESUME` no longer counts as a failed connection either.

@@ -225,16 +225,27 @@ bool Checker::record_written_frames(SessionRecord& session, wire::Bytes frames) 
       has_message = session.streams[data->channel].has_new_write = true;
     } else if (const auto* continuation = std::get_if<wire::Continuation>(&frame)) {
       session.streams[continuation->channel].has_new_write = true;
-    } else if (const auto* resume = std::get_if<wire::Resume>(&frame)) {
-      record_resume(session, *resume);
     }
   }
   return has_message;
 }
 
+void Checker::record_read_frames(LinkRecord& link, wire::Bytes frames) {
+  while (!frames.empty()) {
+    const wire::Frame frame = wire::decode_frame(frames).value();
+    if (const auto* resume = std::get_if<wire::Resume>(&frame)) link.read_resume = *resume;
+  }
+}
+
 void Checker::check_link(LinkRecord& link) {
+  const std::optional<wire::Resume> resume = std::exchange(link.read_resume, std::nullopt);
   SessionRecord* session = link.current_session;
   if (session == nullptr) return;
+  // A Resume that is lost, or arrives on a refused connection, tells the sender nothing.
+  const std::uint64_t connection_count = session->connection.connection_count;
+  const bool has_connected =
+      std::exchange(session->checked_connection_count, connection_count) != connection_count;
+  if (resume && (has_connected || session->reset_reason)) record_resume(*session, *resume);
   settle_confirmed_messages(*session);
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     SessionRecord::Stream& stream = session->streams[channel];
@@ -318,7 +329,7 @@ void Checker::check_reset_cause(const SessionRecord& session) {
       // shown no new byte. Meanwhile the path has lost data of that channel, or every Ping.
       for (Channel channel = 0; channel < kChannelCount && counterpart != nullptr; ++channel) {
         const SessionRecord::Stream& stream = session.streams[channel];
-        const SessionRecord::ResumeHistory& history = counterpart->resumes[channel];
+        const SessionRecord::ResumeHistory& history = session.resumes[channel];
         const TimePoint start = scheduler_.get_time() - session_timeout_;
         // Only a handshake that has not completed shows that the history is current.
         if (session.connection.connection_count != session.activation_connection_count ||

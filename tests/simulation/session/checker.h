@@ -30,6 +30,7 @@ struct LinkRecord {
   std::size_t peer_max_message_bytes = 0;
   bool has_call_frames = true;  // Neither side is of release 0.2.0.
   SessionRecord* current_session = nullptr;
+  std::optional<wire::Resume> read_resume;  // In the current step.
   std::map<std::uint32_t, const SessionRecord*>
       handles;  // By id: those that the application has, until the notice.
   TimePoint first_session_at = TimePoint::max();
@@ -63,7 +64,7 @@ struct SessionRecord : SessionState {
     bool has_new_write = false;     // In this step.
     TimePoint written_at;           // Of the last fragment.
   };
-  // What this side's Resume frames have reported of one channel.
+  // What the peer's Resume frames have reported of one channel, in the handshakes that this side finished.
   struct ResumeHistory {
     std::optional<std::pair<std::uint64_t, std::uint64_t>> max_position;
     std::size_t stagnant_count = 0;           // Consecutive ones that did not exceed max_position.
@@ -76,6 +77,7 @@ struct SessionRecord : SessionState {
   std::array<Stream, kChannelCount> streams;  // Of the messages that this side sends.
   std::array<ResumeHistory, kChannelCount> resumes;
   std::uint64_t activation_connection_count = 0;    // connection.connection_count at the last activation.
+  std::uint64_t checked_connection_count = 0;       // The same after the last step.
   SessionRecord* message_counterpart = nullptr;     // The other side, as shown by a delivery.
   SessionRecord* connection_counterpart = nullptr;  // The other side, as shown by the latest handshake.
   TimePoint created_at;
@@ -136,6 +138,8 @@ class Checker {
   void record_activation(LinkRecord& link, ConnectionId connection, ConnectionId remote_connection);
   // Returns whether a message starts in `frames`.
   static bool record_written_frames(SessionRecord& session, wire::Bytes frames);
+  // Called before the step in which the link's Peer handles `frames`.
+  static void record_read_frames(LinkRecord& link, wire::Bytes frames);
   // Called after each step of the link's Peer.
   void check_link(LinkRecord& link);
 

@@ -660,6 +660,7 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
     if (std::holds_alternative<wire::Pong>(wire::decode_frame(rest).value()))
       entry->second->current_session->pong_at = world.scheduler.get_time();
   }
+  Checker::record_read_frames(*entry->second, frames);
   entry->second->update_peer(
       [&](Peer& peer) { peer.handle_frames(socket.id, frames, world.scheduler.get_time()); });
 }
@@ -678,6 +679,7 @@ void Process::accept_connection(Socket& socket, wire::Bytes frames) {
   Link& link = get_link(std::string(identify.name));
   socket_links[socket.id] = &link;
   link.connections.push_back(socket.id);
+  Checker::record_read_frames(link, frames);
   link.update_peer([&](Peer& peer) {
     peer.add_accepted_connection(socket.id, identify, now);
     peer.handle_frames(socket.id, frames, now);

@@ -49,6 +49,9 @@ TEST(SessionRegressionTest, ReconnectChecksAllowDocumentedDelays) {
   for (const std::uint64_t seed : {2269, 31988, 981779}) EXPECT_NO_THROW(run_seed(seed)) << seed;
 }
 
+// Only a lost Resume reported a partial message, which the receiver then dropped.
+TEST(SessionRegressionTest, LostResumeDoesNotRestartSessionTimeout) { EXPECT_NO_THROW(run_seed(430813)); }
+
 TEST(SessionDeterminismTest, SeedReproducesItsTrace) {
   const auto capture_trace = [](std::uint64_t seed) {
     testing::internal::CaptureStdout();
