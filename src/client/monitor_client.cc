@@ -72,7 +72,9 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .last_log_index = status.last_log_index(),
           .is_rollback_reported = status.is_rollback_reported(),
           .needs_list_confirmation = status.needs_list_confirmation(),
-          .voter_names = {status.voter_names().begin(), status.voter_names().end()}};
+          .voter_names = {status.voter_names().begin(), status.voter_names().end()},
+          .is_disk_unverified = status.is_disk_unverified(),
+          .disk_damage = status.disk_damage()};
 }
 
 template <typename T, typename Converter>

@@ -6,6 +6,7 @@ seqlink_add_proto_library(monitor_proto monitor.proto)
 seqlink_add_library(monitor_core
   SOURCES
     cross_check.cc
+    disk_verifier.cc
     latency_tracker.cc
     node.cc
     node_history.cc
@@ -54,12 +55,15 @@ seqlink_add_library(monitor
     server/server.cc
     server/server_config.cc
     server/successor_check.cc
+    server/verification_thread.cc
     storage/garbage_collector.cc
     storage/last_batch_file.cc
     storage/log_record.cc
     storage/rocksdb_database.cc
     storage/rocksdb_disk.cc
+    storage/rocksdb_file_checks.cc
     storage/segment_log.cc
+    storage/uncached_file.cc
     storage/write_cache.cc
     storage/write_marker_file.cc
   PUBLIC seqlink::monitor_core seqlink::metrics

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "consensus/history.h"
+#include "monitor/storage/read_pacer.h"
 #include "seqlink/error.h"
 #include "seqlink/log.h"
 #include "seqlink/message.h"
@@ -113,6 +114,11 @@ class Environment {
   virtual void run_with_cheap_completion(Lane lane, std::function<void()> work, std::function<void()> done) {
     run_in_background(lane, std::move(work), std::move(done));
   }
+
+  // Runs `work` outside all lanes, with a pacer for `priority`, and may cancel the previous verification.
+  // `done` runs as that of run_in_background does. On a host that omits this, the disk stays unverified.
+  virtual void start_disk_verification(VerificationPriority /*priority*/, const VerificationWork& /*work*/,
+                                       const std::function<void(Result<void>)>& /*done*/) {}
 
   virtual void write_log(LogLevel level, std::string_view text) = 0;
 

@@ -264,6 +264,8 @@ void Node::handle_tick() {
   store_rollback_report_if_due();
   flush_store_if_due();
   expire_retry_records_if_due();
+  disk_verifier_.handle_tick();
+  stop_if_damage_is_repairable();
 }
 
 void Node::flush() {

@@ -10,6 +10,7 @@
 
 #include "client/protocol.h"
 #include "monitor/cross_check.h"
+#include "monitor/disk_verifier.h"
 #include "monitor/latency_tracker.h"
 #include "monitor/membership/membership_service.h"
 #include "monitor/revocation_exchange.h"
@@ -32,6 +33,7 @@ struct NodeConfig {
   // and this often after an eighth of that, so a restart replays little.
   Duration store_flush_interval = std::chrono::seconds(5);
   Duration retry_record_lifetime = client::kRetryRecordLifetime;
+  Duration disk_verification_interval = std::chrono::hours(1);
 };
 
 // Counters since the node started.
@@ -145,6 +147,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
 
   // Sync and the cross-check (node_sync.cc).
   [[nodiscard]] std::optional<std::string> get_refusal_reason() const override;
+  void handle_transfer_read_error(const Error& error) override;
   [[nodiscard]] std::deque<std::string> choose_providers(const consensus::SyncRequest& request) const;
   void start_sync(const consensus::SyncRequest& request);
   void start_transfer_if_ready();
@@ -167,6 +170,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void expire_retry_records_if_due();
   void propose_expiry(consensus::LogIndex idle_index, const std::string& after_client_id);
   void run_maintenance(std::function<Result<void>()> task);
+  void stop_if_damage_is_repairable();
 
   // Probes of the peers and of the disk (node_peers.cc).
   void probe_peers_if_due();
@@ -202,6 +206,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   LogRetention log_retention_;
   bool is_catching_up_ = false;  // From the start of a sync until the log has reached the leader's store.
   CrossCheck cross_check_;
+  DiskVerifier disk_verifier_{config_.disk_verification_interval, *volume_, environment_};
+  bool has_unreadable_record_ = false;  // A transfer has failed at the damage that disk_verifier_ reports.
 
   std::optional<Error> failure_;
   std::string divergence_;  // Empty unless this disk's history conflicts with another.

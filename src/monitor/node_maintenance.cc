@@ -1,4 +1,5 @@
-// The node's periodic work: flushing the store so that the log can be trimmed, and expiring retry records.
+// The node's periodic work: flushing the store so that the log can be trimmed, expiring retry records, and
+// giving up a damaged disk.
 #include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/node.h"
@@ -36,6 +37,23 @@ void Node::flush_store_if_due() {
         flushed_index_ = index;
         replica_->handle_store_durable(index);
       });
+}
+
+// A quarantine also gives up every readable record, so it waits until the other voters can commit without
+// this disk and can replace it.
+void Node::stop_if_damage_is_repairable() {
+  const std::optional<Error>& damage = disk_verifier_.get_damage();
+  if (!damage) has_unreadable_record_ = false;
+  // Without a leader, this disk may hold the only copy of writes that a forced recovery gave up.
+  if (!damage || !handled_status_.leader) return;
+  const auto has_intact_copy = [this](consensus::MonitorId id) {
+    const std::string& name = directory_->get_name(id);
+    return has_recent_announcement(name) && disk_verifier_.has_intact_copy(peers_.at(name).announcement);
+  };
+  if (replica_->get_membership().has_majority(has_intact_copy) &&
+      replica_->get_committed_membership().has_majority(has_intact_copy)) {
+    handle_storage_error(*damage);
+  }
 }
 
 Result<void> Node::finish_writes() {

@@ -196,6 +196,9 @@ client::proto::MonitorStatus Node::get_status() const {
   status.set_is_disk_initialized(replica.is_initialized &&
                                  std::ranges::count(replica.reinitialized_voters, config_.consensus.id) == 0);
   status.set_is_rollback_reported(environment_.get_time() < rollback_expiry_time_);
+  status.set_is_disk_unverified(disk_verifier_.is_unverified());
+  if (const std::optional<Error>& damage = disk_verifier_.get_damage())
+    status.set_disk_damage(damage->message);
   status.set_last_log_term(replica.last_position.term.value);
   status.set_last_log_index(replica.last_position.index.value);
   if (replica.leader && !is_stopped()) status.set_leader_name(directory_->get_name(*replica.leader));

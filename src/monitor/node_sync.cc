@@ -9,9 +9,16 @@ namespace seqlink::monitor {
 
 std::optional<std::string> Node::get_refusal_reason() const {
   if (is_stopped()) return "the monitor has failed";
+  if (has_unreadable_record_) return "the monitor's store is damaged";
   if (replica_->can_provide_copy() && !sync_start_time_) return std::nullopt;
   return replica_->get_status().is_initialized ? "the monitor is itself catching up"
                                                : "the monitor's store is incomplete: its disk was empty";
+}
+
+void Node::handle_transfer_read_error(const Error& error) {
+  if (!disk_verifier_.get_damage()) return handle_storage_error(error);
+  has_unreadable_record_ = true;
+  provider_.review_transfers();
 }
 
 std::deque<std::string> Node::choose_providers(const consensus::SyncRequest& request) const {
@@ -23,10 +30,11 @@ std::deque<std::string> Node::choose_providers(const consensus::SyncRequest& req
       providers.push_back(name);
     }
   }
-  // The most recent follower comes first, to spare the leader.
+  // The most recent follower comes first, to spare the leader. A damaged disk comes last.
   std::ranges::stable_sort(providers, std::greater<>(), [this](const std::string& name) {
     const proto::Announcement& announcement = peers_.at(name).announcement;
-    return std::pair(!announcement.is_leader(), announcement.state().applied_index());
+    return std::tuple(announcement.damage_id() == 0, !announcement.is_leader(),
+                      announcement.state().applied_index());
   });
   if (std::ranges::find(providers, suggested_name) == providers.end()) providers.push_back(suggested_name);
   return providers;
@@ -115,6 +123,8 @@ void Node::send_announcements() {
   announcement.set_serves_forwarded_requests(true);
   announcement.set_rollback_report_time_us(rollback_report_time_us_);
   announcement.set_revoked_keys_digest(revocations_.get_digest());
+  disk_verifier_.fill_announcement(
+      announcement, announcement.can_provide() && handled_status_.leader && !latency_.is_disk_stalled());
   const Message message = make_peer_message(config_.cluster_id, PeerMessageKind::announcement, announcement);
   for (const std::string& name : directory_->list_contacts()) environment_.send_to_monitor(name, message);
 }
@@ -140,6 +150,7 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
   if (is_foreign || is_stopped()) return;
   adopt_rollback_report(announcement.rollback_report_time_us());
   peers_[name] = {announcement, environment_.get_time()};
+  if (directory_->is_member(name)) disk_verifier_.handle_announcement(name, announcement);
   log_retention_.handle_announcement(name, announcement,
                                      environment_.get_time() + config_.sync.retention_timeout);
   if (announcement.can_provide()) requester_.handle_provider_announcement(name);

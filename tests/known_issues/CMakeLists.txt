@@ -1,5 +1,4 @@
 if(SEQLINK_BUILD_PYTHON)
   seqlink_add_pytest(test_known_issue_cpu_shortage.py known_issue)
   set_tests_properties(test_known_issue_cpu_shortage PROPERTIES RUN_SERIAL ON)  # It saturates a core.
-  seqlink_add_pytest(test_known_issue_latent_corruption.py known_issue)
 endif()

@@ -88,7 +88,8 @@ Result<void> check_processes_running(const ClusterLayout& layout, const std::vec
 bool is_process_ready(const ClusterStatus& status, const std::string& name,
                       const std::map<std::string, Incarnation>& old_incarnations) {
   if (!status.daemons) return false;
-  if (status.members->find_member(name) != nullptr) return status.is_following(name);
+  if (status.members->find_member(name) != nullptr)
+    return status.is_following(name) && status.is_disk_verified(name);
   // A monitor outside the member list has nothing to wait for.
   if (name.starts_with("monitor.")) return true;
   const auto daemon = std::ranges::find(status.daemons->daemons, name, &DaemonInfo::name);

@@ -28,6 +28,8 @@ Json to_json(const MonitorStatus& monitor) {
   json.update({{"waiting_for", monitor.waiting_for},
                {"version", monitor.version},
                {"is_rollback_reported", monitor.is_rollback_reported},
+               {"is_disk_unverified", monitor.is_disk_unverified},
+               {"disk_damage", monitor.disk_damage},
                {"member_names", monitor.member_names},
                {"member_list_mismatch", monitor.member_list_mismatch},
                {"cluster_id", monitor.cluster_id},
@@ -72,6 +74,8 @@ std::string describe_monitor(const MonitorStatus& monitor, bool is_following) {
   if (!monitor.sync_requesters.empty()) {
     parts.push_back(fmt::format("providing a sync to {}", fmt::join(monitor.sync_requesters, ", ")));
   }
+  if (monitor.is_disk_unverified && is_serving(monitor)) parts.emplace_back("verifying its disk");
+  if (!monitor.disk_damage.empty()) parts.push_back("its disk is damaged: " + monitor.disk_damage);
   if (monitor.is_rollback_reported) parts.emplace_back("a client has seen writes that the cluster has lost");
   if (!monitor.member_list_mismatch.empty() && monitor.member_list_mismatch != monitor.wait_reason)
     parts.push_back(monitor.member_list_mismatch);
@@ -133,9 +137,16 @@ bool ClusterStatus::is_following(const std::string& monitor_name) const {
          is_serving(*monitor) && monitor->wait_reason.empty();
 }
 
+bool ClusterStatus::is_disk_verified(const std::string& monitor_name) const {
+  const auto monitor = std::ranges::find(monitors, monitor_name, &MonitorStatus::name);
+  return monitor != monitors.end() && !monitor->is_disk_unverified;
+}
+
 bool ClusterStatus::is_healthy(const std::vector<std::string>& allowed_down_names) const {
   const auto is_acceptable = [&](const MonitorMember& member) {
-    return is_following(member.name) || std::ranges::count(allowed_down_names, member.name) > 0;
+    if (std::ranges::count(allowed_down_names, member.name) > 0) return true;
+    return is_following(member.name) && is_disk_verified(member.name) &&
+           std::ranges::find(monitors, member.name, &MonitorStatus::name)->disk_damage.empty();
   };
   return daemons && daemons->unheard_daemons.empty() &&
          std::ranges::none_of(monitors, &MonitorStatus::is_rollback_reported) &&

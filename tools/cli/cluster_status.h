@@ -22,7 +22,10 @@ struct ClusterStatus {
 
   // It votes, it answered, and it stored that write.
   [[nodiscard]] bool is_following(const std::string& monitor_name) const;
-  // A write commits, every member outside `allowed_down_names` is following, and every daemon is healthy.
+  // The first verification of its disk has ended, or its release has none.
+  [[nodiscard]] bool is_disk_verified(const std::string& monitor_name) const;
+  // A write commits, every member outside `allowed_down_names` is following on a verified, intact disk, and
+  // every daemon is healthy.
   [[nodiscard]] bool is_healthy(const std::vector<std::string>& allowed_down_names = {}) const;
 };
 

@@ -16,6 +16,7 @@
 #include "monitor/server/peer_groups.h"
 #include "monitor/server/priority_mutex.h"
 #include "monitor/server/successor_check.h"
+#include "monitor/server/verification_thread.h"
 #include "monitor/storage/rocksdb_disk.h"
 #include "monitor/storage/write_marker_file.h"
 #include "transport/socket_limits.h"
@@ -86,6 +87,7 @@ class MessengerServer final : public Server, Environment {
     SEQLINK_RETURN_IF_ERROR(node);
     node_ = std::move(*node);
     for (std::size_t index = 0; index < kLaneCount; ++index) lanes_[index].emplace(kLaneNames[index]);
+    verification_thread_.emplace();
     SEQLINK_RETURN_IF_ERROR(start_messenger());
     if (!config_.process.metrics_address) return {};
     auto metrics_server =
@@ -160,6 +162,7 @@ class MessengerServer final : public Server, Environment {
     is_stopping_ = true;
     lock.unlock();
     if (messenger_) messenger_->shutdown();
+    verification_thread_.reset();
     for (std::optional<LaneThread>& lane : lanes_) lane.reset();
   }
 
@@ -520,6 +523,13 @@ class MessengerServer final : public Server, Environment {
     });
   }
 
+  void start_disk_verification(VerificationPriority priority, const VerificationWork& work,
+                               const std::function<void(Result<void>)>& done) override {
+    verification_thread_->start_verification(priority, work, [this, done](const Result<void>& result) {
+      messenger_->post_task([=, this] { run_node_input([&] { done(result); }); });
+    });
+  }
+
   void write_log(LogLevel level, std::string_view text) override {
     if (!is_log_level_enabled(level)) return;
     LogRateLimiter& limiter = log_rate_limiters_[std::string(text.substr(0, kLogTopicLength))];
@@ -557,6 +567,7 @@ class MessengerServer final : public Server, Environment {
   std::unique_ptr<Messenger> messenger_;
   std::array<std::atomic<std::size_t>, kLaneCount> posted_completion_counts_{};
   std::array<std::optional<LaneThread>, kLaneCount> lanes_;
+  std::optional<VerificationThread> verification_thread_;
   std::unique_ptr<metrics::MetricsServer> metrics_server_;
 };
 

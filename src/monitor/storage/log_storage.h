@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "consensus/storage.h"
+#include "monitor/storage/read_pacer.h"
 
 namespace seqlink::monitor {
 
@@ -29,6 +30,8 @@ class LogStorage : public consensus::LogReader {
   // entries the store holds. Errors: corrupt_data if the log has lost its end, and the store lacks those
   // entries.
   [[nodiscard]] virtual Result<void> reconcile_with_store(consensus::Position /*applied*/) { return {}; }
+  // Reads every durable record that a start would read, past the page cache. Safe from any thread.
+  [[nodiscard]] virtual Result<void> verify_files(const ReadPacer& /*pacer*/) const { return {}; }
 };
 
 // Gathers the result of LogReader::read_entries.

@@ -1,6 +1,7 @@
 #include "monitor/storage/rocksdb_database.h"
 
 #include <fmt/core.h>
+#include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/perf_level.h>
 #include <rocksdb/sst_file_reader.h>
@@ -16,6 +17,8 @@
 
 #include "common/log.h"
 #include "common/result.h"
+#include "monitor/storage/rocksdb_file_checks.h"
+#include "monitor/storage/uncached_file.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -24,6 +27,8 @@ constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 constexpr std::size_t kTableFileBytes = 64 * kMebibyte;
 // Table files that a bulk load flushes, verifies and ingests in parallel.
 constexpr std::size_t kMaxSealingTableCount = 4;
+constexpr std::size_t kVerificationCacheBytes =
+    8 * kMebibyte;                                // Holds the index and the filter of one table.
 constexpr std::size_t kRecordOverheadBytes = 32;  // An upper bound, in a rocksdb::WriteBatch.
 // A table is compacted if this many of twice as many consecutive records are tombstones. A scan skips fewer
 // in a few milliseconds, and the retry records of one flush stay below it.
@@ -127,6 +132,18 @@ rocksdb::Status scan_iterator(rocksdb::Iterator& iterator, std::string_view star
     iterator.Next();
   }
   return iterator.status();
+}
+
+Result<void> verify_file(const std::filesystem::path& path, std::uint64_t manifest_bytes,
+                         const ReadPacer& pacer) {
+  if (path.extension() == ".sst")
+    return verify_table_file(path, {{}, make_family_options(rocksdb::NewLRUCache(kVerificationCacheBytes))},
+                             pacer);
+  if (path.extension() == ".blob") return verify_blob_file(path, pacer);
+  if (path.filename() == "CURRENT") return verify_current_file(path, pacer);
+  if (path.filename().string().starts_with("MANIFEST"))
+    return verify_manifest_file(path, manifest_bytes, pacer);
+  return {};  // Nothing reads the OPTIONS file.
 }
 
 }  // namespace
@@ -386,6 +403,33 @@ Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability dura
 Result<void> RocksDatabase::sync_writes() { return check_status(database_->Flush({}), "sync"); }
 
 Result<void> RocksDatabase::verify_checksums() { return check_status(database_->VerifyChecksum(), "verify"); }
+
+Result<RocksDatabase::LiveFiles> RocksDatabase::list_live_files() {
+  LiveFiles files;
+  SEQLINK_RETURN_IF_ERROR(
+      check_status(database_->GetLiveFiles(files.names, &files.manifest_bytes, /*flush_memtable=*/false),
+                   "list the files of"));
+  return files;
+}
+
+// File deletions stay enabled, so that a long verification needs no disk space.
+Result<void> RocksDatabase::verify_files(const ReadPacer& pacer) {
+  const Result<LiveFiles> files = list_live_files();
+  SEQLINK_RETURN_IF_ERROR(files);
+  const ReadPacer removal_pacer = [&] {
+    return is_marked_for_removal_ ? make_error(ErrorCode::unavailable, directory_.string() + " was replaced")
+                                  : pacer();
+  };
+  for (const std::string& name : files->names) {
+    Result<void> result = verify_with_retry(
+        [&] { return verify_file(directory_.string() + name, files->manifest_bytes, removal_pacer); });
+    if (result) continue;
+    const Result<LiveFiles> remaining_files = list_live_files();
+    SEQLINK_RETURN_IF_ERROR(remaining_files);
+    if (std::ranges::count(remaining_files->names, name) > 0) return result;
+  }
+  return {};
+}
 
 std::unique_ptr<BulkLoader> RocksDatabase::create_bulk_loader() {
   return std::make_unique<TableLoader>(shared_from_this());

@@ -35,6 +35,7 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   Result<void> sync_writes() override;
   std::unique_ptr<BulkLoader> create_bulk_loader() override;
   Result<void> verify_checksums() override;
+  Result<void> verify_files(const ReadPacer& pacer) override;
   Result<LastBatch> read_last_batch() const override { return LastBatchFile::read_batch(directory_); }
   void start_replay(consensus::Position log_end) override { last_batch_file_.start_replay(log_end); }
 
@@ -42,10 +43,16 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   class RocksSnapshot;
   class TableLoader;
 
+  struct LiveFiles {
+    std::vector<std::string> names;  // Each starts with a slash.
+    std::uint64_t manifest_bytes = 0;
+  };
+
   [[nodiscard]] Result<void> open_instance(OpenMode mode, const std::shared_ptr<rocksdb::Cache>& block_cache);
   [[nodiscard]] Result<void> migrate_metadata(rocksdb::ColumnFamilyHandle& family, OpenMode mode);
   [[nodiscard]] Result<void> verify_blob_files();
   [[nodiscard]] Result<void> verify_metadata_exists();
+  [[nodiscard]] Result<LiveFiles> list_live_files();
   [[nodiscard]] Result<void> check_status(const rocksdb::Status& status, std::string_view operation) const;
 
   std::filesystem::path directory_;

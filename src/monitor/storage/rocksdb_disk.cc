@@ -14,6 +14,7 @@
 #include "monitor/storage/list_directory.h"
 #include "monitor/storage/rocksdb_database.h"
 #include "monitor/storage/segment_log.h"
+#include "monitor/storage/uncached_file.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -31,6 +32,14 @@ class RocksDisk final : public Disk {
     if (!contents && contents.error().code == ErrorCode::not_found) return std::nullopt;
     SEQLINK_RETURN_IF_ERROR(contents);
     return std::move(*contents);
+  }
+
+  Result<std::optional<std::string>> read_uncached_superblock(const ReadPacer& pacer) override {
+    return verify_with_retry([&] {
+      return UncachedFile::open(directory_ / "superblock", pacer).and_then([](UncachedFile file) {
+        return file.read_range(0, file.get_file_bytes());
+      });
+    });
   }
 
   Result<void> write_superblock(std::string_view contents) override {

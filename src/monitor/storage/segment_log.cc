@@ -17,6 +17,7 @@
 #include "monitor/storage/list_directory.h"
 #include "monitor/storage/log_record.h"
 #include "monitor/storage/progress_file.h"
+#include "monitor/storage/uncached_file.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -145,7 +146,40 @@ class SegmentLog final : public LogStorage {
     return {};
   }
 
+  Result<void> verify_files(const ReadPacer& pacer) const override {
+    for (const auto& [number, byte_count] : copy_durable_bytes()) {
+      const SegmentOffset end{number, byte_count};
+      Result<void> result = verify_with_retry([&] { return verify_segment(end, pacer); });
+      // A spare file may have been reused or deleted meanwhile.
+      if (!result && copy_durable_bytes().contains(number)) return result;
+    }
+    return {};
+  }
+
  private:
+  [[nodiscard]] std::map<std::uint64_t, std::uint64_t> copy_durable_bytes() const {
+    const std::lock_guard lock(mutex_);
+    return durable_bytes_;
+  }
+
+  Result<void> verify_segment(SegmentOffset end, const ReadPacer& pacer) const {
+    Result<UncachedFile> file = UncachedFile::open(get_path(end.segment_number), pacer);
+    SEQLINK_RETURN_IF_ERROR(file);
+    std::string unparsed;
+    for (SegmentOffset position{end.segment_number, 0}; position.offset < end.offset;) {
+      const std::uint64_t offset = position.offset + unparsed.size();
+      const Result<std::string> bytes =
+          file->read_range(offset, std::min(UncachedFile::kWindowBytes, end.offset - offset));
+      SEQLINK_RETURN_IF_ERROR(bytes);
+      if (bytes->empty()) return make_checksum_error(position);
+      std::string_view input = unparsed.append(*bytes);
+      while (consume_log_record(input, position)) {
+      }
+      unparsed.erase(0, unparsed.size() - input.size());
+    }
+    return {};
+  }
+
   [[nodiscard]] fs::path get_path(std::uint64_t number) const {
     return directory_ / fmt::format("{:012}.log", number);
   }
@@ -276,6 +310,8 @@ class SegmentLog final : public LogStorage {
     const std::lock_guard lock(mutex_);
     write_number_ = records.front().write_number;
     metadata_ = metadata;
+    durable_bytes_[records.back().start.segment_number] =
+        records.back().start.offset + records.back().byte_count;
     if (records.front().start.offset == 0) segments_.push_back({records.front().start.segment_number, {}});
     for (const LogRecord& record : records) {
       if (record.entry_count == 0) continue;
@@ -415,6 +451,7 @@ class SegmentLog final : public LogStorage {
     if (spare_numbers_.size() <= kept_count) return std::nullopt;
     const std::uint64_t number = spare_numbers_.front();
     spare_numbers_.pop_front();
+    durable_bytes_.erase(number);
     return get_path(number);
   }
 
@@ -468,6 +505,8 @@ class SegmentLog final : public LogStorage {
   std::deque<Extent> extents_;               // Ascending and disjoint.
   std::deque<Segment> segments_;             // Those with a durable write, ascending.
   std::deque<std::uint64_t> spare_numbers_;  // Files to reuse.
+  // By segment number: where the complete writes end. It includes the spare files, which a start reads too.
+  std::map<std::uint64_t, std::uint64_t> durable_bytes_;
 };
 
 }  // namespace

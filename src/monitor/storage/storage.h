@@ -107,6 +107,8 @@ class Database {
   [[nodiscard]] virtual std::unique_ptr<BulkLoader> create_bulk_loader() = 0;
   // Reads every block, also those that hold only overwritten records.
   [[nodiscard]] virtual Result<void> verify_checksums() { return {}; }
+  // Reads every file that a start or a read needs, past all caches, while the database is in use.
+  [[nodiscard]] virtual Result<void> verify_files(const ReadPacer& /*pacer*/) { return {}; }
   [[nodiscard]] virtual Result<LastBatch> read_last_batch() const { return LastBatch{}; }
   // Call before the first batch of an existing store. Batches that repeat the work of an earlier process then
   // neither lower the last batch nor make it exact. No entry of the log is above `log_end`.
@@ -127,6 +129,11 @@ class Disk {
 
   // Returns nothing if no superblock was ever written.
   [[nodiscard]] virtual Result<std::optional<std::string>> read_superblock() = 0;
+  // The same past the page cache. Errors: corrupt_data if it is missing or unreadable.
+  [[nodiscard]] virtual Result<std::optional<std::string>> read_uncached_superblock(
+      const ReadPacer& /*pacer*/) {
+    return read_superblock();
+  }
   // Atomic and durable.
   [[nodiscard]] virtual Result<void> write_superblock(std::string_view contents) = 0;
 

@@ -17,8 +17,7 @@ constexpr std::uint32_t kDiskFormatVersion = 5;
 constexpr std::uint32_t kOldestDiskFormatVersion = 2;
 constexpr std::uint32_t kFirstVersionWithDirectoryId = 5;
 
-Result<proto::Superblock> read_superblock(Disk& disk) {
-  const auto contents = disk.read_superblock();
+Result<proto::Superblock> decode_superblock(const Result<std::optional<std::string>>& contents) {
   SEQLINK_RETURN_IF_ERROR(contents);
   if (!*contents) return make_error(ErrorCode::not_found, "the disk is empty: it has no superblock");
   std::string_view body = **contents;
@@ -34,6 +33,8 @@ Result<proto::Superblock> read_superblock(Disk& disk) {
   }
   return std::move(*superblock);
 }
+
+Result<proto::Superblock> read_superblock(Disk& disk) { return decode_superblock(disk.read_superblock()); }
 
 Result<void> write_superblock(Disk& disk, const proto::Superblock& superblock) {
   const std::string body = superblock.SerializeAsString();
@@ -212,6 +213,16 @@ Result<void> Volume::verify_log_of_only_voter(consensus::LogIndex store_index,
       fmt::format("the end of the log is lost, or the disk is an earlier copy: the log ends at index "
                   "{}, but the write marker shows a later write",
                   metadata->last_index.value));
+}
+
+Result<void> Volume::verify_files(const ReadPacer& pacer) const {
+  SEQLINK_RETURN_IF_ERROR(decode_superblock(disk_.read_uncached_superblock(pacer)));
+  SEQLINK_RETURN_IF_ERROR(log_->verify_files(pacer));
+  while (true) {
+    const std::shared_ptr<Database> store = get_store();
+    Result<void> result = store->verify_files(pacer);
+    if (store == get_store()) return result;  // Otherwise a sync has replaced it.
+  }
 }
 
 Result<void> Volume::reinstate(Disk& disk, const Verifier& verify) {

@@ -50,6 +50,8 @@ class Volume {
   // stale. Errors: corrupt_data.
   [[nodiscard]] Result<void> verify_log_of_only_voter(consensus::LogIndex store_index,
                                                       std::uint64_t write_marker) const;
+  // Reads the superblock, the log and the store from the device. Errors: corrupt_data if one is damaged.
+  [[nodiscard]] Result<void> verify_files(const ReadPacer& pacer) const;
 
   [[nodiscard]] LogStorage& get_log() { return *log_; }
   [[nodiscard]] std::shared_ptr<Database> get_store() const;

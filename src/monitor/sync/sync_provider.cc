@@ -38,7 +38,7 @@ void SyncProvider::start_transfer(const std::string& requester, const proto::Syn
   environment_.run_task(
       Lane::provide, [snapshot = std::move(snapshot)] { return read_store_state(*snapshot); },
       [this, requester, id, minimum_index = request.minimum_index()](const Result<StoreState>& state) {
-        if (!state) return host_.handle_storage_error(state.error());
+        if (!state) return host_.handle_transfer_read_error(state.error());
         if (find_transfer(requester, id) == nullptr) return;
         const std::uint64_t index = state->applied.index.value;
         if (index < minimum_index) {
@@ -69,7 +69,7 @@ void SyncProvider::send_next_chunk(const std::string& requester, Transfer& trans
   };
   environment_.run_task(
       Lane::provide, read_payload, [this, requester, id = transfer.id](Result<Payload> payload) {
-        if (!payload) return host_.handle_storage_error(payload.error());
+        if (!payload) return host_.handle_transfer_read_error(payload.error());
         Transfer* current = find_transfer(requester, id);
         if (payload->empty() || current == nullptr) return;
         sent_bytes_ += payload->size();

@@ -19,7 +19,7 @@ class SyncProviderHost {
 
   // Returns nothing only if the store is complete and this monitor is not copying or syncing.
   [[nodiscard]] virtual std::optional<std::string> get_refusal_reason() const = 0;
-  virtual void handle_storage_error(const Error& error) = 0;
+  virtual void handle_transfer_read_error(const Error& error) = 0;
 };
 
 class SyncProvider {

@@ -174,6 +174,20 @@ def test_write_whose_fdatasync_failed_is_not_taken_from_the_page_cache(cluster, 
     cluster.assert_serves_keys(["before", "later"])
 
 
+@needs_root
+def test_periodic_verification_reads_past_the_page_cache(cluster, pool):
+    config_path = cluster.directory / "monitor.0/seqlink.toml"
+    config_path.write_text(config_path.read_text() + "\n[monitor]\ndisk_verification_interval_s = 1\n")
+    cluster.write_in_one_run("key", "cached-value")
+    cluster.start_monitor()
+    wait_until(lambda: "verified the disk" in cluster.monitor.read_errors())
+    with (pool / "volume").open("r+b") as volume:
+        for match in re.finditer(b"cached-value", volume.read()):
+            os.pwrite(volume.fileno(), b"C", match.start())
+    wait_until(lambda: "the disk is damaged" in cluster.monitor.read_errors())
+    cluster.put_value("later")
+
+
 def test_gap_in_the_log_below_the_store_costs_nothing(cluster, tmp_path):
     for key in ("first", "second", "third"):
         cluster.write_in_one_run(key)

@@ -23,6 +23,10 @@ Result<void> check_space(bool is_full) {
   return {};
 }
 
+tl::unexpected<Error> make_checksum_error() {
+  return make_error(ErrorCode::corrupt_data, "memory disk: checksum mismatch");
+}
+
 void apply_batch(Contents& contents, const WriteBatch& batch) {
   for (const auto& [key, value] : batch.mutations) {
     if (value) {
@@ -50,6 +54,7 @@ class MemorySnapshot final : public Snapshot {
   Result<void> scan_range(std::string_view start_key, std::string_view end_key,
                           const RecordVisitor& visitor) const override {
     SEQLINK_RETURN_IF_ERROR(verify_checksums());
+    if (contents_->has_latent_damage && start_key.empty()) return make_checksum_error();
     auto record = contents_->records.lower_bound(start_key);
     while (record != contents_->records.end() && (end_key.empty() || record->first < end_key) &&
            visitor(record->first, record->second))
@@ -59,7 +64,7 @@ class MemorySnapshot final : public Snapshot {
 
  private:
   Result<void> verify_checksums() const {
-    if (contents_->is_corrupt) return make_error(ErrorCode::corrupt_data, "memory disk: checksum mismatch");
+    if (contents_->is_corrupt) return make_checksum_error();
     return {};
   }
 
@@ -110,6 +115,11 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
     SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
     for (const WriteBatch& batch : state_->unsynced) apply_batch(state_->durable, batch);
     state_->unsynced.clear();
+    return {};
+  }
+
+  Result<void> verify_files(const ReadPacer& /*pacer*/) override {
+    if (state_->durable.is_corrupt || state_->durable.has_latent_damage) return make_checksum_error();
     return {};
   }
 
@@ -190,6 +200,10 @@ MemoryDiskImage MemoryDisk::get_durable_image() const {
 
 void MemoryDisk::corrupt_database(DatabaseId id) {
   databases_.at(id)->durable.is_corrupt = databases_.at(id)->current->is_corrupt = true;
+}
+
+void MemoryDisk::set_latent_damage(DatabaseId id, bool has_damage) {
+  databases_.at(id)->durable.has_latent_damage = databases_.at(id)->current->has_latent_damage = has_damage;
 }
 
 void MemoryDisk::crash() { load_image(get_durable_image()); }

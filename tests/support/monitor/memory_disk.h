@@ -13,7 +13,8 @@ struct MemoryDiskImage {
   struct Contents {
     std::map<std::string, std::string, std::less<>> records;
     std::string metadata;
-    bool is_corrupt = false;  // Reading a record fails its checksum.
+    bool is_corrupt = false;         // Reading a record fails its checksum.
+    bool has_latent_damage = false;  // Only a verification, or a scan from the first record, fails.
   };
 
   std::optional<std::string> superblock;
@@ -33,6 +34,7 @@ class MemoryDisk final : public Disk {
   void set_full(bool is_full) { *is_full_ = is_full; }
   // Every later read of a record of this database fails its checksum.
   void corrupt_database(DatabaseId id);
+  void set_latent_damage(DatabaseId id, bool has_damage);
 
   Result<std::optional<std::string>> read_superblock() override { return superblock_; }
   Result<void> write_superblock(std::string_view contents) override;

@@ -36,6 +36,10 @@ class NodeCluster::Machine final : public Environment {
     tasks.emplace_back(lane, std::move(work));
     tasks.emplace_back(lane, std::move(done));
   }
+  void start_disk_verification(VerificationPriority /*priority*/, const VerificationWork& work,
+                               const std::function<void(Result<void>)>& done) override {
+    run_task(Lane::address_check, [work] { return work([] { return Result<void>{}; }); }, done);
+  }
   void write_log(LogLevel /*level*/, std::string_view text) override { log.append(text).push_back('\n'); }
 
   MemoryDisk disk;

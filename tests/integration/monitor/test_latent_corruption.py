@@ -1,14 +1,12 @@
 """A corrupt block of a monitor's store that nothing reads."""
 
 import subprocess
-import time
 
 import pytest
-from known_issues import check_promise, known_issue
 from processes import SEQLINK, ProcessGroup, run_program, wait_until
 
 VALUE = "payload-" * 1250  # Large enough for a blob file, which a start does not read.
-DETECTION_TIME_S = 3  # Ample for a scan of a store with one key.
+EXIT_DEGRADED = 5
 
 
 class Cluster:
@@ -29,13 +27,13 @@ class Cluster:
     def wait_until_healthy(self):
         wait_until(lambda: self.run_command("status", "--wait=2").returncode == 0)
 
-    def corrupt_value(self, index):
+    def corrupt_value(self, index, text=b"payload-"):
         self.monitors[index].child.terminate()
         self.monitors[index].assert_exit_status(0)
         data_directory = self.directory / f"monitor.{index}/data"
         (blob_path,) = data_directory.glob("db-*/*.blob")
         contents = blob_path.read_bytes()
-        blob_path.write_bytes(contents.replace(b"payload-", b"pazload-", 1))
+        blob_path.write_bytes(contents.replace(text, text.capitalize(), 1))
         assert blob_path.read_bytes() != contents
 
     def has_empty_majority(self):
@@ -58,8 +56,6 @@ def read_after_corruptions(process_group, directory, corrupt_count):
     for index in range(corrupt_count):
         cluster.corrupt_value(index)
         cluster.wait_until_healthy()
-        time.sleep(DETECTION_TIME_S)
-        cluster.wait_until_healthy()
     values = []
 
     def read_value():
@@ -76,8 +72,24 @@ def test_value_survives_the_corruption_of_one_disk(process_group, tmp_path):
     assert read_after_corruptions(process_group, tmp_path / "cluster", 1) == VALUE
 
 
-@known_issue
 def test_value_survives_the_corruption_of_each_disk_in_turn(process_group, tmp_path):
-    value = read_after_corruptions(process_group, tmp_path / "cluster", 3)
-    check_promise(value is not None, "most monitors have quarantined their disks at once")
-    assert value == VALUE
+    assert read_after_corruptions(process_group, tmp_path / "cluster", 3) == VALUE
+
+
+def test_monitors_with_different_damaged_blocks_keep_serving_the_other_keys(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster")
+    for key in ("first", "second", "third", "intact"):
+        assert cluster.run_command("kv", "put", key, f"{key}-" * 1000, "--timeout=100").returncode == 0
+    cluster.wait_until_healthy()
+    for index, text in enumerate((b"first-first-", b"second-second-", b"third-third-")):
+        cluster.corrupt_value(index, text)
+
+    def reports_all_damage():
+        result = cluster.run_command("status")
+        return result.returncode == EXIT_DEGRADED and result.stdout.count("its disk is damaged") == 3
+
+    wait_until(reports_all_damage)
+    monitors = list(cluster.monitors)
+    assert cluster.run_command("status", "--wait=2").returncode != 0
+    assert cluster.run_command("kv", "get", "intact", "--timeout=100").stdout.strip() == "intact-" * 1000
+    assert cluster.monitors == monitors

@@ -1,0 +1,26 @@
+// Verifies single files of an open RocksDB instance, past every cache. Safe from any thread.
+//
+// RocksDB's public interface verifies only table files. It tolerates a damaged end of a MANIFEST, and checks
+// a blob only when its value is read, so these functions parse the framing of those two formats. Errors:
+// corrupt_data, and those of UncachedFile.
+#pragma once
+
+#include <rocksdb/options.h>
+
+#include <filesystem>
+
+#include "monitor/storage/read_pacer.h"
+
+namespace seqlink::monitor {
+
+// `options` must have a block cache of their own.
+[[nodiscard]] Result<void> verify_table_file(const std::filesystem::path& path, rocksdb::Options options,
+                                             const ReadPacer& pacer);
+[[nodiscard]] Result<void> verify_blob_file(const std::filesystem::path& path, const ReadPacer& pacer);
+// RocksDB may be appending beyond `durable_bytes`.
+[[nodiscard]] Result<void> verify_manifest_file(const std::filesystem::path& path,
+                                                std::uint64_t durable_bytes, const ReadPacer& pacer);
+// The file CURRENT must name a MANIFEST that exists.
+[[nodiscard]] Result<void> verify_current_file(const std::filesystem::path& path, const ReadPacer& pacer);
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,55 @@
+#include "monitor/storage/uncached_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/result.h"
+
+namespace seqlink::monitor {
+namespace {
+
+tl::unexpected<Error> make_read_error(std::string_view operation, const std::filesystem::path& path,
+                                      int error_number = errno) {
+  auto error = make_system_error(fmt::format("{} {}", operation, path.string()), error_number);
+  // ext4 and XFS report corrupt metadata as EBADMSG or EUCLEAN, and a medium error of a direct read as
+  // ENODATA.
+  constexpr std::array kDamageErrors = {ENOENT, EIO, EBADMSG, EUCLEAN, ENODATA, EILSEQ};
+  if (std::ranges::count(kDamageErrors, error_number) > 0) error.value().code = ErrorCode::corrupt_data;
+  return error;
+}
+
+}  // namespace
+
+Result<UncachedFile> UncachedFile::open(const std::filesystem::path& path, const ReadPacer& pacer) {
+  UncachedFile result(path, pacer);
+  result.file_ = FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const off_t file_bytes = result.file_ ? ::lseek(result.file_.get(), 0, SEEK_END) : -1;
+  if (file_bytes < 0) return make_read_error("open", path);
+  result.file_bytes_ = static_cast<std::uint64_t>(file_bytes);
+  ::fcntl(result.file_.get(), F_SETFL, O_DIRECT);  // It has no effect on a file system without direct I/O.
+  return result;
+}
+
+Result<std::string> UncachedFile::read_range(std::uint64_t offset, std::uint64_t byte_count) {
+  std::string bytes;
+  while (bytes.size() < byte_count && offset < file_bytes_) {
+    if (offset < window_start_ || offset >= window_end_) {
+      SEQLINK_RETURN_IF_ERROR((*pacer_)());
+      window_start_ = window_end_ = offset / alignof(Window) * alignof(Window);
+      const ssize_t read_bytes = TEMP_FAILURE_RETRY(
+          ::pread(file_.get(), window_->bytes.data(), kWindowBytes, static_cast<off_t>(window_start_)));
+      if (read_bytes < 0) return make_read_error("read", path_);
+      window_end_ += static_cast<std::uint64_t>(read_bytes);
+      if (offset >= window_end_) break;
+    }
+    const std::uint64_t part_bytes = std::min(byte_count - bytes.size(), window_end_ - offset);
+    bytes.append(window_->bytes.data() + (offset - window_start_), part_bytes);
+    offset += part_bytes;
+  }
+  return bytes;
+}
+
+}  // namespace seqlink::monitor
