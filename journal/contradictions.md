@@ -6,7 +6,11 @@ A reviewer, a model, listed 19 pairs in the manual of release 0.3.0. The stronge
 | --- | --- | --- |
 | X1 | The bounds of P3 and of the detector, against the known defects | The bounds stay as promised. Each miss is a known issue with a journal entry of its own |
 | X2 | The run with 9,940 daemons "broke P3", and also counted `lost` messages | The README names both |
+| X3 | The send limit can be exceeded, but `bench` counts that as a violation | `bench` keeps the stricter check, and its page says that it is stricter. [The excess](limits-of-memory.md) cannot be removed without failing handlers' sends or refusing healthy peers earlier |
+| X4 | Only stuck peers cause that excess, but deferrals do too | The sentence was about messages that are not deferred, and now says so. A handler cannot wait, so deferrals have their own bound |
+| X5 | A payload has at most 1/16 of the limit, but 224 MiB give 24 MiB | Both hold: shrunken defaults set `channel_max_message_bytes`, so that 16 MiB still pass in a small container. The page says so |
 | X6 | The notice lists every unconfirmed message, but no rejection | A rejection has no payload and is not an accepted message. The caller learns of the reset itself. The Python stubs say so |
+| X7 | Only `shutdown` waits for a handler, but deferring threads must hold no handler's lock | No library lock takes part in a cycle. But only handlers free memory, so any wait for memory can depend on one. Without that wait, memory has no bound. The page names these waits |
 | X8 | No function throws `std::bad_alloc`, but `create` could | The four `create` functions return `resource_exhausted`. `FailedCopyOfAPeerGroupIsAnError` failed before |
 | X11 | A retried write applies once, but a retry could mark a daemon down twice | Once, since the fix of [bug 3](bug-003-delayed-map-request.md): the leader finds a change's `request_id` among the stored commands. `DelayedRequestTest` and `AdminRetryTest` cover it. A client or leader of an earlier release has no such ID, and the page says so |
 | X12 | `bench` checks every promise, but passed stalls under 7 s | `slow_operation` counts each healthy operation of over 5 s, and the guide names that bound. `bench` measures from an operation's scheduled time, so a bound of 1 s would report the load generator's own lack of CPU. The audit and the simulators check the 1 s |
