@@ -22,4 +22,7 @@ That was also a real loss, because a batch holds one client's deliveries, so no 
 - **A regression.** Failed calls preceded all messages of their peer, so a retry loop received 1 of 16 replies in 10 s. A failure now queues on its request's channel:
   `test_failed_calls_do_not_starve_the_messages_of_their_peer`.
 - A notice with one small message moved its peer's whole backlog to the front, and a healthy call took 10.5 s. That priority bounds the returned bytes, so it now applies only once the queued
-  notices exceed 1/64 of the send limit: `test_small_reset_notice_gives_its_backlog_no_priority`. Above that, the others still wait for that backlog, because the notice must follow it.
+  notices exceed 1/64 of the send limit: `test_small_reset_notice_gives_its_backlog_no_priority`.
+- Above that, the others still waited for that backlog. The priority now also needs the notices and the send queues to fill three quarters of the limit, as stuck peers must before they block others.
+  Until then a batch has one event, so that one batch cannot create another large notice. `test_large_reset_notice_gives_its_backlog_no_priority_while_memory_is_free` failed before.
+  The cost is small batches while such a notice is queued.

@@ -124,12 +124,10 @@ void EventQueue::push_event(Event event) {
 
 void EventQueue::insert_event(const Event& event) {
   if (const auto* reset = get_event_if<SessionReset>(event)) {
-    const std::string& peer_name = reset->session.get_peer_name();
-    events_.push_barrier(peer_name, event);
+    events_.push_barrier(reset->session.get_peer_name(), event);
     returned_bytes_ += reset->count_bytes();
-    if (reset->notice.reason != ResetReason::shutdown && reset->count_messages() > 0 &&
-        returned_bytes_ > priority_threshold_bytes_)
-      events_.move_peer_to_front(peer_name);
+    if (reset->notice.reason != ResetReason::shutdown && reset->count_messages() > 0)
+      waiting_notices_.push_back(reset);
   } else if (const QueuedDelivery* delivery = get_delivery(event)) {
     events_.push_value(delivery->session.get_peer_name(), delivery->message.channel, event);
   } else if (const auto* failure = get_event_if<QueuedCallResult>(event)) {
@@ -175,6 +173,27 @@ void EventQueue::close() {
   event_available_.notify_all();
 }
 
+std::size_t EventQueue::limit_returned_bytes(const Messenger& messenger, std::size_t max_count) {
+  const std::lock_guard lock(mutex_);
+  if (waiting_notices_.empty() || returned_bytes_ <= send_limit_bytes_ / 64) return max_count;
+  if (returned_bytes_ + messenger.get_metrics().send_queue_bytes <= send_limit_bytes_ / 4 * 3) return 1;
+  for (const SessionReset* reset : std::exchange(waiting_notices_, {}))
+    events_.move_peer_to_front(reset->session.get_peer_name());
+  return max_count;
+}
+
+bool EventQueue::try_grant_overdraft(Channel source_channel, const Session& target, Channel channel) {
+  constexpr std::size_t kMaxMovedEventCount = 64;  // More would delay the other channels.
+  const std::lock_guard lock(mutex_);
+  if (target.is_reset()) return false;  // Its entry may have been erased already.
+  std::uint64_t& min_sequence = overdraft_sequences_[target.get_id()][channel];
+  const std::uint64_t sequence = target.get_confirmed_sequence(channel).value;
+  if (sequence < min_sequence || !events_.move_higher_channels_to_front(source_channel, kMaxMovedEventCount))
+    return false;
+  min_sequence = sequence + 1;
+  return true;
+}
+
 bool EventQueue::pop_events(std::vector<Event>& events, std::size_t max_count, const ReceiveTicket& ticket) {
   const std::lock_guard lock(mutex_);
   if (!is_receivable()) return false;
@@ -207,6 +226,8 @@ void EventQueue::record_popped_event(const Event& event) {
     if (entry != known_sessions_.end() && entry->second == reset->session) known_sessions_.erase(entry);
     unreported_sends_.erase_session(reset->session);
     returned_bytes_ -= reset->count_bytes();
+    std::erase(waiting_notices_, reset);
+    overdraft_sequences_.erase(reset->session.get_id());
   }
 }
 

@@ -2,9 +2,9 @@
 //
 // A queued delivery is unconfirmed, so the inbox limit bounds the queue and the sender gets no confirmation
 // before Python has the message. The messages that a reset returns count against no limit, so once they
-// exceed 1/64 of the send limit, a new notice and its peer's earlier events go to the front. The result of a
-// withdrawn call stops its channel, so it precedes every other event. Safe from any thread. Touches no Python
-// object.
+// exceed 1/64 of the send limit, and fill 3/4 of it together with the send queues, the notices and their
+// peers' earlier events go to the front. The result of a withdrawn call stops its channel, so it precedes
+// every other event. Safe from any thread. Touches no Python object.
 #pragma once
 
 #include <condition_variable>
@@ -75,11 +75,15 @@ using Event = std::variant<std::shared_ptr<QueuedDelivery>, std::shared_ptr<Sess
 class EventQueue {
  public:
   explicit EventQueue(const MessengerConfig& config)
-      : events_(config.channel_weights), priority_threshold_bytes_(config.send_queue_limit_bytes / 64) {}
+      : events_(config.channel_weights), send_limit_bytes_(config.send_queue_limit_bytes) {}
 
   void push_event(Event event);
   // Ends all waiting. The queued events remain available.
   void close();
+
+  // Precedes pop_events, and returns its max_count. Beside large notices, the program answers one event at a
+  // time, so that no further notice can form while the order is still fair.
+  [[nodiscard]] std::size_t limit_returned_bytes(const Messenger& messenger, std::size_t max_count);
 
   // Moves up to max_count events to `events`. Returns false if the queue is empty and not closed. The result
   // of a withdrawn call is popped alone, and its hold is assigned to `ticket`.
@@ -93,6 +97,12 @@ class EventQueue {
   // Writes to the eventfd `descriptor` once, as soon as pop_events would return true.
   void add_wakeup_descriptor(int descriptor);
   void remove_wakeup_descriptor(int descriptor);
+
+  // For a thread that waits to defer a message on `channel` of `target`, for one of `source_channel`. A peer
+  // may be waiting likewise for the program to receive a higher channel. If such events are queued, this
+  // moves some to the front and returns true, and the thread defers without waiting. That happens once for
+  // each advance of the target's confirmation, so the backlog does not grow.
+  [[nodiscard]] bool try_grant_overdraft(Channel source_channel, const Session& target, Channel channel);
 
   [[nodiscard]] WithdrawalHolds& get_withdrawal_holds() { return withdrawal_holds_; }
 
@@ -143,8 +153,11 @@ class EventQueue {
   std::condition_variable event_available_;
   std::condition_variable session_writable_;
   FairQueue<Event> events_;
-  const std::size_t priority_threshold_bytes_;
-  std::size_t returned_bytes_ = 0;  // Of the notices in events_.
+  const std::size_t send_limit_bytes_;
+  std::size_t returned_bytes_ = 0;                    // Of the notices in events_.
+  std::vector<const SessionReset*> waiting_notices_;  // Those that return messages, and wait for their turn.
+  // By session ID and channel: the lowest confirmed sequence that allows another overdraft.
+  std::unordered_map<std::uint64_t, std::array<std::uint64_t, kChannelCount>> overdraft_sequences_;
   std::deque<std::shared_ptr<QueuedCallResult>> withdrawals_;
   std::vector<int> wakeup_descriptors_;
   std::unordered_map<std::uint64_t, UnfinishedCall> unfinished_calls_;  // By call_id.

@@ -6,6 +6,7 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <numeric>
 #include <string>
 #include <unordered_map>
 
@@ -26,22 +27,48 @@ class FairQueue {
     PeerQueue& peer = find_or_add_peer(peer_name);
     const double time = std::max(peer.min_time, peer.next_times[channel]);
     peer.next_times[channel] = time + 1.0 / weights_[channel];
-    peer.values.emplace(time, std::move(value));
+    peer.values.emplace(time, Entry{std::move(value), channel});
+    ++peer.value_counts[channel];
   }
 
   // `value` follows all earlier values of the peer, and precedes all later ones.
   void push_barrier(const std::string& peer_name, Value value) {
     PeerQueue& peer = find_or_add_peer(peer_name);
     if (!peer.values.empty()) peer.min_time = std::max(peer.min_time, peer.values.rbegin()->first);
-    peer.values.emplace(peer.min_time, std::move(value));
+    peer.values.emplace(peer.min_time, Entry{std::move(value), kBarrierChannel});
   }
 
-  // Precondition: the peer has a queued value.
   void move_peer_to_front(const std::string& peer_name) {
     const auto peer = peers_.find(peer_name);
-    for (auto& [time, value] : peer->second.values) front_values_.push_back(std::move(value));
+    if (peer == peers_.end()) return;
+    for (auto& [time, entry] : peer->second.values) front_values_.push_back(std::move(entry.value));
     std::erase(turns_, &*peer);
     peers_.erase(peer);
+  }
+
+  // Moves up to `max_count` values of each peer, which precede its first barrier. Returns whether any moved.
+  bool move_higher_channels_to_front(Channel channel, std::size_t max_count) {
+    const std::size_t previous_count = front_values_.size();
+    std::erase_if(turns_, [&](auto* turn) {
+      auto& [peer_name, peer] = *turn;
+      std::size_t remaining_count =
+          std::min(max_count, std::reduce(peer.value_counts.begin() + channel + 1, peer.value_counts.end()));
+      for (auto entry = peer.values.begin();
+           remaining_count > 0 && entry->second.channel != kBarrierChannel;) {
+        if (entry->second.channel <= channel) {
+          ++entry;
+          continue;
+        }
+        --remaining_count;
+        --peer.value_counts[entry->second.channel];
+        front_values_.push_back(std::move(entry->second.value));
+        entry = peer.values.erase(entry);
+      }
+      if (!peer.values.empty()) return false;
+      peers_.erase(peers_.find(peer_name));
+      return true;
+    });
+    return front_values_.size() > previous_count;
   }
 
   // Undoes pop_front.
@@ -49,7 +76,8 @@ class FairQueue {
 
   // The precondition of these two: the queue is not empty.
   [[nodiscard]] const Value& get_front() const {
-    return front_values_.empty() ? turns_.front()->second.values.begin()->second : front_values_.front();
+    return front_values_.empty() ? turns_.front()->second.values.begin()->second.value
+                                 : front_values_.front();
   }
   Value pop_front() {
     if (!front_values_.empty()) {
@@ -61,11 +89,12 @@ class FairQueue {
     auto node = peer.values.extract(peer.values.begin());
     peer.min_time = std::max(peer.min_time, node.key());
     ++peer.popped_count;
+    if (node.mapped().channel != kBarrierChannel) --peer.value_counts[node.mapped().channel];
     if (peer.values.empty()) {
       peers_.erase(peers_.find(peer_name));
       turns_.pop_front();
     }
-    return std::move(node.mapped());
+    return std::move(node.mapped().value);
   }
 
   // Passes the turn on if its peer has had enough values. Until then, pop_front continues with that peer.
@@ -81,14 +110,22 @@ class FairQueue {
   void visit_values(const auto& visitor) const {
     for (const Value& value : front_values_) visitor(value);
     for (const auto* peer : turns_) {
-      for (const auto& [time, value] : peer->second.values) visitor(value);
+      for (const auto& [time, entry] : peer->second.values) visitor(entry.value);
     }
   }
 
  private:
+  static constexpr Channel kBarrierChannel = kChannelCount;
+
+  struct Entry {
+    Value value;
+    Channel channel = 0;
+  };
+
   // Start-time fair queueing, in virtual time. Equal times keep the order of their insertion.
   struct PeerQueue {
-    std::multimap<double, Value> values;
+    std::multimap<double, Entry> values;
+    std::array<std::size_t, kChannelCount> value_counts{};
     std::array<double, kChannelCount> next_times{};
     double min_time = 0;           // Of the last barrier or popped value.
     std::size_t popped_count = 0;  // In this turn.

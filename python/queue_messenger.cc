@@ -145,7 +145,7 @@ py::list QueueMessenger::wait_for_events(const char* operation, std::size_t max_
   // Events are popped with the GIL held, so no other thread takes a later one before these are restored.
   const auto try_pop = [&] {
     call_site.check_not_awaited(operation);
-    return queue_->pop_events(events, max_count, ticket);
+    return queue_->pop_events(events, queue_->limit_returned_bytes(*messenger_, max_count), ticket);
   };
   if (!try_pop() &&
       (timeout == 0.0 ||
@@ -208,7 +208,8 @@ py::list QueueMessenger::try_receive_events(std::size_t max_count, const py::cap
   const CallSite call_site(CallSite::Callee::wrapped);
   std::vector<Event> events;
   const auto& caller = get_capsule_value<Caller>(caller_capsule);
-  if (!queue_->pop_events(events, max_count, caller.ticket)) return py::list();
+  if (!queue_->pop_events(events, queue_->limit_returned_bytes(*messenger_, max_count), caller.ticket))
+    return py::list();
   return take_events(call_site, caller, std::move(events));
 }
 

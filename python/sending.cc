@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "messenger/overdraft_scope.h"
 #include "messenger/pending_flush.h"
 #include "receive_tickets.h"
 
@@ -89,14 +90,25 @@ auto wait_for_result(const char* operation, const QueueSession& session, std::op
 
 // Calls try_operation(0) with the GIL, and waits without it only if the send limit is reached. Returns
 // unavailable if some of that memory waits behind a withdrawn call, and so for the caller itself.
-auto wait_for_memory(const QueueSession& target, std::optional<double> timeout, const auto& try_operation) {
+auto wait_for_memory(const QueuedDelivery& source, const QueueSession& target, Channel channel,
+                     std::optional<double> timeout, const auto& try_operation) {
   auto result = try_operation(Duration::zero());
   if (!has_error(result, ErrorCode::timed_out)) return result;
   prepare_wait(target);
+  const auto try_overdraft = [&] {
+    const auto queue = target.queue.lock();
+    if (!queue || !queue->try_grant_overdraft(source.message.channel, target, channel)) return false;
+    const detail::OverdraftScope overdraft_scope;
+    auto overdraft_result = try_operation(Duration::zero());
+    if (!overdraft_result) return false;  // Waiting can still succeed.
+    result = std::move(overdraft_result);
+    return true;
+  };
+  if (try_overdraft()) return result;
   retry_until_timeout(
       timeout, [&](Duration wait_timeout) { result = try_operation(wait_timeout); },
       [&] {
-        if (!has_error(result, ErrorCode::timed_out)) return true;
+        if (!has_error(result, ErrorCode::timed_out) || try_overdraft()) return true;
         for (const Session& session : list_blocked_sessions(target, std::nullopt)) {
           if (session.get_status().deferred_bytes > 0) result = tl::unexpected(ErrorCode::unavailable);
         }
@@ -226,7 +238,8 @@ std::shared_ptr<QueuedDelivery> run_call(const QueueSession& session, const Mess
 
 void send_or_defer(const QueuedDelivery& delivery, const QueueSession& target, const Message& message,
                    std::optional<double> timeout) {
-  raise_if_error("send_or_defer", target, wait_for_memory(target, timeout, [&](Duration max_wait) {
+  raise_if_error("send_or_defer", target,
+                 wait_for_memory(delivery, target, message.channel, timeout, [&](Duration max_wait) {
                    return delivery.confirmation.send_or_defer(target, message, max_wait);
                  }));
   record_send(target, message.channel);
@@ -236,7 +249,7 @@ std::uint64_t call_or_defer(const QueuedDelivery& delivery, const QueueSession& 
                             const Message& request, double timeout) {
   const TimePoint deadline = Clock::now() + convert_seconds("timeout", timeout);
   return start_queued_call(target, request.channel, [&](const CallCallback& callback) {
-    CallHandle call = wait_for_memory(target, timeout, [&](Duration max_wait) {
+    CallHandle call = wait_for_memory(delivery, target, request.channel, timeout, [&](Duration max_wait) {
       return delivery.confirmation.call_or_defer(target, request, deadline - Clock::now(), callback,
                                                  max_wait);
     });
@@ -252,7 +265,7 @@ bool send_reply(const QueuedDelivery& delivery, py::handle payload, py::handle h
   const bool had_ended =
       delivery.session.is_reset() && delivery.session.get_status().last_reset_reason != ResetReason::evicted;
   const Message message = make_message(payload, header, metadata, get_higher_channel(delivery, channel));
-  const auto result = wait_for_memory(delivery.session, timeout,
+  const auto result = wait_for_memory(delivery, delivery.session, message.channel, timeout,
                                       [&](Duration max_wait) { return request.reply(message, max_wait); });
   if (has_error(result, ErrorCode::unavailable) && request.is_call()) {
     request.reject(ErrorCode::unavailable);

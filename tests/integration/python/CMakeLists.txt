@@ -1,5 +1,6 @@
 if(SEQLINK_BUILD_PYTHON)
   seqlink_add_pytest(test_python_calls.py python)
+  seqlink_add_pytest(test_python_channel_rule.py python)
   seqlink_add_pytest(test_python_fairness.py python)
   seqlink_add_pytest(test_python_interruptions.py python)
   seqlink_add_pytest(test_python_withdrawals.py python)

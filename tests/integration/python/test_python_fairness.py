@@ -4,7 +4,7 @@ import time
 
 import seqlink
 from processes import wait_until
-from test_python_calls import Network, network, receive_event  # noqa: F401
+from test_python_calls import QUEUE_LIMIT_BYTES, Network, network, receive_event  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -84,5 +84,17 @@ def test_small_reset_notice_gives_its_backlog_no_priority(network: Network) -> N
     session.send(b"unconfirmed")
     session.close()
     wait_until(lambda: server.get_metrics().returned_bytes > 0)
+    queue_messages(server, network.create_messenger("other").open_session("server"), 1)
+    assert "other" in [receive_event(server, seqlink.Delivery).session.peer_name for _ in range(20)]
+
+
+def test_large_reset_notice_gives_its_backlog_no_priority_while_memory_is_free(network: Network) -> None:
+    server = network.create_messenger("server")
+    queue_messages(server, network.create_messenger("busy").open_session("server"), BACKLOG_COUNT)
+    request = receive_event(server, seqlink.Delivery)
+    for _ in range(8):
+        request.reply(bytes(QUEUE_LIMIT_BYTES // 32))
+    request.session.close()
+    wait_until(lambda: server.get_metrics().returned_bytes >= QUEUE_LIMIT_BYTES // 4)
     queue_messages(server, network.create_messenger("other").open_session("server"), 1)
     assert "other" in [receive_event(server, seqlink.Delivery).session.peer_name for _ in range(20)]

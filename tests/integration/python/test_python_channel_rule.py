@@ -1,0 +1,90 @@
+"""Single-threaded programs that answer each other's small requests with large replies."""
+
+import contextlib
+import time
+from collections import deque
+
+import pytest
+import seqlink
+from known_issues import check_promise, known_issue
+from processes import TIMEOUT_SECONDS
+from test_python_calls import QUEUE_LIMIT_BYTES, Network, network, receive_event  # noqa: F401
+from test_python_fairness import queue_messages
+
+# ruff: noqa: F811
+
+REQUEST_COUNT = 200
+REPLY = bytes(QUEUE_LIMIT_BYTES // 32)
+
+
+class Server:
+    """A receive loop that runs one step at a time. It receives nothing while a reply would wait."""
+
+    def __init__(self, messenger: seqlink.Messenger, batch_count: int) -> None:
+        self.messenger = messenger
+        self.batch_count = batch_count
+        self.deliveries: deque[seqlink.Delivery] = deque()
+        self.received_reply_count = 0
+        self.failed_reply_count = 0
+
+    def run_step(self) -> bool:
+        """Returns False if the program would wait."""
+        if not self.deliveries:
+            for event in self.messenger.receive_batch(self.batch_count, timeout=0):
+                assert isinstance(event, seqlink.Delivery)
+                self.deliveries.append(event)
+            return bool(self.deliveries)
+        if self.deliveries[0].channel == 1:
+            self.received_reply_count += 1
+        else:
+            try:
+                assert self.deliveries[0].reply(REPLY, timeout=0)
+            except TimeoutError:
+                return False
+            except seqlink.PeerStuckError:
+                self.failed_reply_count += 1
+        self.deliveries.popleft()
+        return True
+
+
+def count_failed_replies(network: Network, server_count: int, batch_count: int) -> int:
+    names = [f"server{index}" for index in range(server_count)]
+    messengers = [network.create_messenger(name, channel_weights={0: 4}) for name in names]
+    messengers[-1].open_session(names[0]).send(b"")  # The first has no address of the last.
+    receive_event(messengers[0], seqlink.Delivery)
+    for index, messenger in enumerate(messengers):
+        queue_messages(messengers[index - 1], messenger.open_session(names[index - 1]), REQUEST_COUNT)
+    servers = [Server(messenger, batch_count) for messenger in messengers]
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while sum(server.received_reply_count for server in servers) < server_count * REQUEST_COUNT:
+        assert time.monotonic() < deadline
+        for server in servers:
+            while server.run_step():
+                pass
+            if server.failed_reply_count > 0:
+                return server.failed_reply_count
+        time.sleep(0.001)
+    for messenger in messengers:
+        assert messenger.get_metrics().peak_send_queue_bytes <= QUEUE_LIMIT_BYTES
+    return 0
+
+
+@pytest.mark.parametrize("server_count", [2, 3])
+def test_servers_in_a_ring_answer_every_request(network: Network, server_count: int) -> None:
+    assert count_failed_replies(network, server_count, batch_count=1) == 0
+
+
+@known_issue
+def test_servers_with_batches_answer_every_request(network: Network) -> None:
+    check_promise(count_failed_replies(network, 2, batch_count=256) == 0, "a reply to a running peer failed")
+
+
+def test_higher_channels_do_not_grow_the_backlog_of_a_peer_that_reads_nothing(network: Network) -> None:
+    server = network.create_messenger("server")
+    queue_messages(server, network.create_messenger("reader").open_session("server"), 1)
+    request = receive_event(server, seqlink.Delivery)
+    queue_messages(server, network.create_messenger("other").open_session("server"), 600, channel=1)
+    with contextlib.suppress(TimeoutError, seqlink.PeerStuckError):
+        for _ in range(REQUEST_COUNT):
+            request.reply(REPLY, timeout=0)
+    assert len(REPLY) < server.get_metrics().deferred_bytes <= QUEUE_LIMIT_BYTES // 2
