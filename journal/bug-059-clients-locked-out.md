@@ -16,6 +16,15 @@ A server now tells its age in each handshake, and a client reports the age of th
 also after its join, and ignores a later one once it has had a session. Test: `ReplacedServerTest`.
 
 **Cost.** A client that lies can reset the sessions of a joined server with a static address 3 times, and those of a server that has only clients at any time.
-It cannot stop either. Without the ages, only the first fix applies: with a client or a predecessor of release 0.3.0, or with an incarnation that the client has only from
-`update_peer`. A bare number may be a successor's, which a joined server must not displace. If a replacement ends, and its clients return to
+It cannot stop either.
+If a replacement ends, and its clients return to
 the old process, they refuse it, as in that release.
+
+**A third remainder.** A client had no age for an incarnation from `update_peer`, or for a predecessor of release 0.3.0. But it knows when it learned the number, and a number that was known before
+a server started is no successor's. It now reports that time as `min_receiver_age`. The client still refuses every lower incarnation, so P2 is unchanged.
+Tests: `ServerThatHasJoinedContinuesAboveAnIncarnationThatAClientLearnedBeforeItsStart`, and `ServerThatHasJoinedDoesNotContinueAboveAReplacementThatAClientHasFromUpdatePeer` for the other order.
+
+**What cannot be fixed.** A client that learns the number only after the server's start, or that runs release 0.3.0, has no evidence of the order. Take two histories. In one, the number is that of a
+predecessor whose clock was an hour ahead. In the other, it is that of a live replacement on such a machine, and the client has the old address. The client and the server see the same calls, frames and clocks in both.
+So any rule that connects them in the first lets the old process end its replacement in the second, which is [bug 55](bug-055-old-process-ends-its-replacement.md). Only the operator knows which it is: the server logs the number,
+and `advance_incarnation` ends the lockout. `IdentityKnownIssueTest` is the expected failure.

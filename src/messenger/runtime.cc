@@ -16,14 +16,14 @@ namespace {
 // For a write of the incarnation file that is in progress.
 constexpr Duration kShutdownWriteTimeout = std::chrono::seconds(2);
 
-void apply_peer_info(PeerLink& link, const PeerInfo& info) {
+void apply_peer_info(PeerLink& link, const PeerInfo& info, TimePoint learned_at) {
   if (info.incarnation.value != 0) {
     // A process that continues has ended its session first. A new one would refuse a resumption.
     const auto status = link.get_status(nullptr, /*include_round_trip_time=*/false);
     if (status && status->connection.connection_count > 0 && info.incarnation > status->peer_incarnation)
       link.get_runtime().get_connector().get_authenticator().erase_peer_secrets(link.get_name());
     link.update_peer([&](session::Peer& peer) {
-      peer.observe_incarnation(info.incarnation, info.is_retired, Clock::now());
+      peer.observe_incarnation(info.incarnation, info.is_retired, learned_at);
     });
   }
   if (info.address) link.set_address(*info.address);
@@ -172,7 +172,8 @@ Result<std::shared_ptr<PeerLink>> Runtime::create_link(std::string_view peer_nam
   if (group.first_loop_index != 0) SEQLINK_RETURN_IF_ERROR(loop.start_threads());
   auto link = std::make_shared<PeerLink>(shared_from_this(), loop, std::string(peer_name), identity_);
   const auto entry = address_book_.find(peer_name);
-  if (entry != address_book_.end()) apply_peer_info(*link, entry->second);
+  if (entry != address_book_.end())
+    apply_peer_info(*link, entry->second, entry->second.incarnation_learned_at);
   link->set_may_connect(may_connect_to(peer_name));
   loop.get_link_table().add_link(link);
   links_.emplace(peer_name, link);
@@ -258,14 +259,15 @@ void Runtime::update_resolved_peer(std::string_view peer_name, const PeerInfo& i
   const MutexLock lock(table_mutex_);
   if (is_shutting_down_) return;
   if (const auto link = find_link(peer_name)) {
-    apply_peer_info(*link, info);
+    apply_peer_info(*link, info, Clock::now());
     return;
   }
-  PeerInfo& entry = address_book_[std::string(peer_name)];
+  AddressBookEntry& entry = address_book_[std::string(peer_name)];
   if (info.address) entry.address = info.address;
   if (std::tie(info.incarnation, info.is_retired) > std::tie(entry.incarnation, entry.is_retired)) {
     entry.incarnation = info.incarnation;
     entry.is_retired = info.is_retired;
+    entry.incarnation_learned_at = Clock::now();
   }
 }
 

@@ -68,6 +68,10 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] EventLoop& get_first_loop() { return *loops_.front(); }
 
  private:
+  struct AddressBookEntry : PeerInfo {
+    TimePoint incarnation_learned_at;
+  };
+
   [[nodiscard]] const std::shared_ptr<const EventLoop::Links>& get_links_snapshot() const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] std::shared_ptr<PeerLink> find_link(std::string_view peer_name) const
@@ -126,7 +130,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::map<std::string, std::shared_ptr<PeerLink>, std::less<>> links_ ABSL_GUARDED_BY(table_mutex_);
   mutable std::shared_ptr<const EventLoop::Links> links_snapshot_
       ABSL_GUARDED_BY(table_mutex_);  // Null after a change.
-  std::map<std::string, PeerInfo, std::less<>> address_book_
+  std::map<std::string, AddressBookEntry, std::less<>> address_book_
       ABSL_GUARDED_BY(table_mutex_);  // Names without a link.
   std::uint64_t refused_peer_count_ ABSL_GUARDED_BY(table_mutex_) = 0;
   MessengerMetrics removed_link_metrics_ ABSL_GUARDED_BY(table_mutex_);

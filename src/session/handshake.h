@@ -30,6 +30,12 @@ class Handshake {
     std::optional<ResetReason> reset_reason;  // If set, the open session ends before the action.
   };
 
+  // When the process with the highest identity started.
+  struct StartTime {
+    TimePoint time;
+    bool is_upper_bound = false;  // That process has not told its age, and `time` is when it became known.
+  };
+
   Handshake(bool is_controller, Identity identity) : is_controller_(is_controller), identity_(identity) {}
 
   [[nodiscard]] wire::Hello make_hello(bool is_early, wire::Bytes parameters) const;
@@ -62,9 +68,9 @@ class Handshake {
     peer_identity_ = {};
     peer_start_time_.reset();
   }
-  // Of the process with the highest identity. record_peer_identity clears it for another identity.
-  void set_peer_start_time(TimePoint time) { peer_start_time_ = time; }
-  [[nodiscard]] std::optional<TimePoint> get_peer_start_time() const { return peer_start_time_; }
+  // record_peer_identity clears it for another identity.
+  void set_peer_start_time(StartTime time) { peer_start_time_ = time; }
+  [[nodiscard]] std::optional<StartTime> get_peer_start_time() const { return peer_start_time_; }
   void set_identity(Identity identity) { identity_ = identity; }
 
   [[nodiscard]] bool is_controller() const { return is_controller_; }
@@ -82,7 +88,7 @@ class Handshake {
   Identity identity_;
   Incarnation session_incarnation_;  // This side's, in the last session that was open.
   Identity peer_identity_;           // The highest one seen.
-  std::optional<TimePoint> peer_start_time_;
+  std::optional<StartTime> peer_start_time_;
   std::uint64_t epoch_ = 0;
   std::uint64_t generation_ = 0;
 };

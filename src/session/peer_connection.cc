@@ -26,9 +26,23 @@ std::vector<std::byte> encode_parameters(const PeerSettings& settings, const Pee
                                          const Handshake& handshake, TimePoint now) {
   wire::Parameters parameters{std::string(kVersion), settings.connection_timeout, settings.limits,
                               settings.frame_types};
-  if (const auto start_time = settings.is_client ? handshake.get_peer_start_time() : host.get_start_time())
-    (settings.is_client ? parameters.receiver_age : parameters.sender_age) = now - *start_time;
+  if (settings.is_client) {
+    if (const auto start = handshake.get_peer_start_time())
+      (start->is_upper_bound ? parameters.min_receiver_age : parameters.receiver_age) = now - start->time;
+  } else if (const auto start_time = host.get_start_time()) {
+    parameters.sender_age = now - *start_time;
+  }
   return wire::encode_parameters(parameters);
+}
+
+// Returns a start time that orders the process that a client reports before or after this one, or nothing.
+std::optional<TimePoint> find_reported_start_time(const wire::Parameters& parameters, const PeerHost& host,
+                                                  TimePoint now) {
+  if (parameters.receiver_age) return now - *parameters.receiver_age;
+  // An incarnation that was known before this process started is no successor's. A later one can be either.
+  if (parameters.min_receiver_age && now - *parameters.min_receiver_age < host.get_start_time())
+    return now - *parameters.min_receiver_age;
+  return std::nullopt;
 }
 
 Result<void> check_incarnation(Identity identity, const PeerHost& host) {
@@ -234,12 +248,11 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
     }
     close_connection(connection, make_refusal("the peer's incarnation is superseded"), now);
   } else if (action == Action::report_superseded) {
-    if (parameters->receiver_age) {
-      host_.handle_superseded_by_process(handshake_.get_identity().incarnation,
-                                         (hello != nullptr ? hello->receiver : accept->receiver).incarnation,
-                                         now - *parameters->receiver_age);
-    } else if (hello != nullptr) {  // An Accept reports an identity only with its age.
-      host_.handle_superseded(handshake_.get_identity().incarnation, hello->receiver.incarnation);
+    const Incarnation reported = (hello != nullptr ? hello->receiver : accept->receiver).incarnation;
+    if (const auto start_time = find_reported_start_time(*parameters, host_, now)) {
+      host_.handle_superseded_by_process(handshake_.get_identity().incarnation, reported, *start_time);
+    } else if (hello != nullptr || parameters->min_receiver_age) {  // An Accept without an age is no report.
+      host_.handle_superseded(handshake_.get_identity().incarnation, reported);
     }
     close_connection(connection, make_refusal("the peer knows a higher incarnation of this process"), now);
   } else if (action == Action::close) {
@@ -248,8 +261,10 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
     if (reset_reason) reset_session(*reset_reason, Disposal::close, now);
     if (find_candidate(connection) == nullptr)
       return {};  // A reset ends a client instance and its connections.
-    if (settings_.is_client && parameters->sender_age)
-      handshake_.set_peer_start_time(now - *parameters->sender_age);
+    if (settings_.is_client && (parameters->sender_age || !handshake_.get_peer_start_time())) {
+      handshake_.set_peer_start_time({.time = now - parameters->sender_age.value_or(Duration::zero()),
+                                      .is_upper_bound = !parameters->sender_age});
+    }
     peer_parameters_ = std::move(*parameters);
     open_connection(connection, accept, now);
     active_.accepts_early_resume = action == Action::resume;
@@ -292,6 +307,7 @@ void Peer::observe_incarnation(Incarnation incarnation, bool is_retired, TimePoi
   if (handshake_.record_peer_identity({lowest_valid, 0}) || ends_unopened_session) {
     reset_session(is_retired ? ResetReason::peer_retired : ResetReason::peer_restarted, Disposal::close, now);
   }
+  if (settings_.is_client) handshake_.set_peer_start_time({.time = now, .is_upper_bound = true});
   update_dial();
 }
 

@@ -14,7 +14,8 @@ constexpr std::uint16_t kLimits = 2;
 constexpr std::uint16_t kFrameTypes = 3;
 constexpr std::uint16_t kSenderAge = 4;
 constexpr std::uint16_t kReceiverAge = 5;
-constexpr std::uint16_t kKnownTypeCount = 6;
+constexpr std::uint16_t kMinReceiverAge = 6;
+constexpr std::uint16_t kKnownTypeCount = 7;
 // The difference from a TimePoint must not overflow.
 constexpr Duration kMaxAge = std::chrono::years(100);
 
@@ -67,6 +68,7 @@ std::vector<std::byte> encode_parameters(const Parameters& parameters) {
   write_parameter(kFrameTypes, get_bytes(parameters.frame_types));
   if (parameters.sender_age) write_parameter(kSenderAge, get_bytes(*parameters.sender_age));
   if (parameters.receiver_age) write_parameter(kReceiverAge, get_bytes(*parameters.receiver_age));
+  if (parameters.min_receiver_age) write_parameter(kMinReceiverAge, get_bytes(*parameters.min_receiver_age));
   return {writer.get_written_bytes().begin(), writer.get_written_bytes().end()};
 }
 
@@ -94,6 +96,7 @@ Result<Parameters> decode_parameters(Bytes input) {
   SEQLINK_RETURN_IF_ERROR(read_value("frame_types", values[kFrameTypes], parameters.frame_types));
   SEQLINK_RETURN_IF_ERROR(read_age("sender_age", values[kSenderAge], parameters.sender_age));
   SEQLINK_RETURN_IF_ERROR(read_age("receiver_age", values[kReceiverAge], parameters.receiver_age));
+  SEQLINK_RETURN_IF_ERROR(read_age("min_receiver_age", values[kMinReceiverAge], parameters.min_receiver_age));
   if (parameters.connection_timeout <= Duration::zero()) {
     return make_protocol_error("parameter connection_timeout {} ns is not positive",
                                parameters.connection_timeout.count());

@@ -40,6 +40,7 @@ struct Parameters {
   // From a client: the same for the process whose identity it names as the receiver, if that has told its
   // age.
   std::optional<Duration> receiver_age;
+  std::optional<Duration> min_receiver_age;  // Otherwise, since the client learned that incarnation.
 };
 
 [[nodiscard]] std::vector<std::byte> encode_parameters(const Parameters& parameters);

@@ -25,6 +25,7 @@ TEST_F(IdentityTest, NewClientDoesNotKeepAServerFromLearningItsEarlierIncarnatio
 
 using IdentityKnownIssueTest = MessengerTest;
 
+// The client learns the number after the server has started, so it could also be a successor's.
 TEST_F(IdentityKnownIssueTest, ServerThatHasJoinedThroughANewDaemonLocksOutItsEarlierClients) {
   const TestNode server(make_config(1));
   const TestNode new_daemon(make_config(2));
@@ -68,6 +69,39 @@ TEST_P(ReplacedServerTest, ServerThatHasJoinedContinuesAboveThePredecessorThatAC
   ASSERT_LT(server->get_incarnation(), earlier_incarnation);
   establish_session(client, server);
   EXPECT_GT(server->get_incarnation(), earlier_incarnation);
+}
+
+TEST_P(ReplacedServerTest, ServerThatHasJoinedContinuesAboveAnIncarnationThatAClientLearnedBeforeItsStart) {
+  const TestNode client(environment.make_client_config(GetParam()));
+  const TestNode new_daemon(make_config(2));
+  const Incarnation earlier_incarnation{new_daemon->get_incarnation().value + 3'600'000'000};
+  client->update_peer("daemon.1", {.incarnation = earlier_incarnation});
+  wait_for_distinct_age();
+  const TestNode server(make_config(1));
+  establish_session(new_daemon, server);
+  ASSERT_LT(server->get_incarnation(), earlier_incarnation);
+  client->update_peer("daemon.1",
+                      {.incarnation = earlier_incarnation});  // A repetition keeps the first time.
+  establish_session(client, server);
+  EXPECT_GT(server->get_incarnation(), earlier_incarnation);
+}
+
+TEST_P(ReplacedServerTest, ServerThatHasJoinedDoesNotContinueAboveAReplacementThatAClientHasFromUpdatePeer) {
+  const TestNode client(environment.make_client_config(GetParam()));
+  client->update_peer("daemon.1", {.incarnation = {1}});  // Its time must not apply to a later incarnation.
+  wait_for_distinct_age();
+  const TestNode old_server(make_config(1));
+  const TestNode daemon(make_config(2));
+  const Session daemon_session = establish_session(daemon, old_server);
+  const Incarnation incarnation = old_server->get_incarnation();
+  const TestNode replacement(make_replacement_config());
+  client->update_peer("daemon.1", {.incarnation = replacement->get_incarnation()});
+
+  const Session session = client.connect_to(old_server);
+  ASSERT_TRUE(
+      wait_until([&] { return client->get_metrics().failed_handshakes >= 5 || is_connected(session); }));
+  EXPECT_EQ(old_server->get_incarnation(), incarnation);
+  EXPECT_FALSE(daemon_session.is_reset());
 }
 
 TEST_P(ReplacedServerTest, ServerWithOnlyClientsDoesNotContinueAboveItsReplacement) {
