@@ -50,7 +50,8 @@ Result<CertificateAuthority> create_certificate(std::string_view name, Certifica
   const OpenSslPointer<BIO> key_pem(BIO_new(BIO_s_mem()));
   std::uint64_t serial = 0;
   const bool has_succeeded =
-      key && owner && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof(serial)) == 1 &&
+      key && owner && certificate_pem && key_pem &&
+      RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof(serial)) == 1 &&
       X509_set_version(certificate, X509_VERSION_3) == 1 &&
       ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) == 1 &&
       X509_gmtime_adj(X509_getm_notBefore(certificate), validity.not_before.count()) != nullptr &&

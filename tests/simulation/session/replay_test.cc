@@ -105,7 +105,7 @@ TEST_P(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
 INSTANTIATE_TEST_SUITE_P(RuleAndSeed, ReplayLossTest,
                          testing::Combine(testing::Values(DropRule::record_must_fit,
                                                           DropRule::queue_is_overfull),
-                                          testing::Range<std::uint64_t>(1, 4)));
+                                          testing::Range<std::uint64_t>(1, 97)));
 
 TEST(ReplayProgressTest, RandomLossOnAnIdleLinkDoesNotKeepTheBacklogGrowing) {
   Options options = make_options(Direction::uplink);
