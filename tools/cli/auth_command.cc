@@ -1,12 +1,14 @@
 // seqlink auth grant|revoke|revoke-certificate|list|replace-authority
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <openssl/x509v3.h>
 
 #include "cli/client_command.h"
 #include "cli/cluster_command.h"
 #include "cli/deploy/authority_replacement.h"
 #include "common/result.h"
 #include "config/limited_file.h"
+#include "transport/openssl.h"
 
 namespace seqlink::cli {
 namespace {
@@ -48,9 +50,26 @@ Result<Report> run_revoke(MonitorClient& client, const AuthArguments& arguments)
                                     escape_text(arguments.prefix))};
 }
 
+// Only the first certificate is revoked, so each later one must be an authority's.
+Result<void> check_single_chain(std::string_view pem) {
+  const transport::OpenSslScope scope;
+  SEQLINK_RETURN_IF_ERROR(scope);
+  const auto certificates = transport::parse_certificates(pem, nullptr);
+  for (std::size_t index = 1; index < certificates.size(); ++index) {
+    if (X509_check_ca(certificates[index].get()) != 0) continue;
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("certificate {} of the file, that of \"{}\", is no issuer of the first; "
+                    "revoke each with a command of its own",
+                    index + 1, escape_text(transport::describe_certificate(certificates[index].get()).name)));
+  }
+  return {};
+}
+
 Result<RevokedCertificate> identify_certificate(std::string_view pem) {
   const auto certificates = describe_certificates(pem);
   SEQLINK_RETURN_IF_ERROR(certificates);
+  SEQLINK_RETURN_IF_ERROR(check_single_chain(pem));
   const CertificateInfo& leaf = certificates->front();
   return RevokedCertificate{leaf.key_fingerprint, validate_name(leaf.name) ? leaf.name : ""};
 }

@@ -1,5 +1,7 @@
 """A revocation names a process's current certificate, while its connections are older than that."""
 
+import subprocess
+
 import pytest
 import seqlink
 from processes import BINARY_DIRECTORY, SEQLINK, wait_until
@@ -20,6 +22,28 @@ def test_revoked_administrator_cannot_write(process_group, tmp_path, capfd):
         with pytest.raises(seqlink.Error):
             client.put_value("key", "revoked")
     assert run_json(cluster, "kv", "get", "key", "--timeout=100")["value"] == "renewed"
+
+
+def test_file_with_the_old_and_the_new_certificate_is_refused(process_group, tmp_path):
+    cluster = init_cluster(tmp_path / "cluster")
+    start_monitors(process_group, cluster)
+    run_json(cluster, "cluster", "issue", "admin.1")
+    credentials = cluster / "admin.1/credentials"
+    old_certificate = (credentials / "admin.1.crt").read_text()
+    run_json(cluster, "cluster", "renew", "admin.1")
+    path = tmp_path / "leaked.crt"
+    path.write_text(old_certificate + (credentials / "admin.1.crt").read_text())
+    result = subprocess.run(
+        [SEQLINK, "auth", "revoke-certificate", path, "-d", cluster, "--timeout=100"],
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 2
+    assert 'certificate 2 of the file, that of "admin.1"' in result.stderr
+    assert run_json(cluster, "auth", "list", "--timeout=100")["revoked_certificates"] == []
+
+    path.write_text(old_certificate + (credentials / "ca.crt").read_text())
+    assert run_json(cluster, "auth", "revoke-certificate", path, "--timeout=100")["name"] == "admin.1"
 
 
 def test_revoked_leader_is_replaced(process_group, tmp_path):
