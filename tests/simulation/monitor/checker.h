@@ -21,6 +21,7 @@ struct Coverage {
   std::uint64_t sync_count = 0;
   std::uint64_t read_count = 0;
   std::uint64_t failed_write_count = 0;
+  std::uint64_t failed_fdatasync_count = 0;
   std::uint64_t membership_change_count = 0;
   std::uint64_t fenced_count = 0;
   std::uint64_t fork_count = 0;
@@ -35,6 +36,7 @@ struct Coverage {
     sync_count += other.sync_count;
     read_count += other.read_count;
     failed_write_count += other.failed_write_count;
+    failed_fdatasync_count += other.failed_fdatasync_count;
     membership_change_count += other.membership_change_count;
     fenced_count += other.fenced_count;
     fork_count += other.fork_count;

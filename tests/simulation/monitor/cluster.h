@@ -116,6 +116,8 @@ class Cluster {
     work_time = std::max(work_time, end_time);
   }
   void set_disk_full(MonitorId id, bool is_full);
+  // See Process::fail_next_sync.
+  void fail_next_sync(MonitorId id, bool is_data_kept);
   // Returns the image's number. Image 0 is the disk from `cluster init`.
   std::size_t save_disk_image(MonitorId id);
   [[nodiscard]] std::size_t get_image_count(MonitorId id) const { return machines_[id].image_count; }
@@ -140,6 +142,7 @@ class Cluster {
     bool is_paused = false;
     bool was_disk_full = false;  // In the current run.
     bool is_disk_full = false;
+    bool has_sync_fault = false;   // In the current run.
     std::uint32_t run_number = 0;  // Events of another run do nothing.
     std::size_t image_count = 0;
     std::array<Lane, kLaneCount> lanes;

@@ -50,6 +50,7 @@ class CoreProcess final : public Process {
     reads_.clear();
     sync_.reset();
     has_write_failed_ = false;
+    is_failed_write_kept_.reset();
   }
 
   [[nodiscard]] bool has_failed() const override { return !replica_ || has_write_failed_; }
@@ -62,6 +63,7 @@ class CoreProcess final : public Process {
   }
   void copy_disk_from(Process& source) override { disk_ = static_cast<CoreProcess&>(source).disk_; }
   void set_disk_full(bool is_full) override { is_disk_full_ = is_full; }
+  void fail_next_sync(bool is_data_kept) override { is_failed_write_kept_ = is_data_kept; }
 
   void handle_packet(const Packet& packet) override {
     if (packet.kind == kSyncRequestKind) {
@@ -153,8 +155,8 @@ class CoreProcess final : public Process {
     cluster_.run_in_background(
         id_, log_lane,
         [this, write = std::move(write)] {
-          has_write_failed_ = is_disk_full_;
-          if (!is_disk_full_) disk_.log.apply_write(write);
+          has_write_failed_ = is_disk_full_ || is_failed_write_kept_.has_value();
+          if (!is_disk_full_ && is_failed_write_kept_.value_or(true)) disk_.log.apply_write(write);
         },
         [this] {
           if (!has_write_failed_) replica_->handle_write_completed(get_time());
@@ -225,6 +227,7 @@ class CoreProcess final : public Process {
   CoreDisk disk_;
   std::vector<CoreDisk> images_;
   bool is_disk_full_ = false;
+  std::optional<bool> is_failed_write_kept_;  // Set if the fdatasync of the next write fails.
 
   std::unique_ptr<consensus::Replica> replica_;
   bool has_write_failed_ = false;

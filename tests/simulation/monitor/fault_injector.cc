@@ -165,6 +165,10 @@ void FaultInjector::inject_fault(MonitorId id) {
     full_disks_.set(id);
     return cluster_.set_disk_full(id, true);
   }
+  if (choice >= 96) {
+    full_disks_.set(id);  // The restart in end_faults also cancels a failure that is still pending.
+    return cluster_.fail_next_sync(id, /*is_data_kept=*/choice % 2 == 0);
+  }
   if (choice >= 23) return restart_within_budget(id);
   for (MonitorId other = 0; other < machine_count_; ++other) cluster_.kill_monitor(other);
   for (MonitorId offset = 0; offset < machine_count_; ++offset)

@@ -32,6 +32,7 @@ class NodeProcess final : public Process, monitor::Environment {
     disk_ = monitor::MemoryDisk(static_cast<NodeProcess&>(source).disk_.get_durable_image());
   }
   void set_disk_full(bool is_full) override { disk_.set_full(is_full); }
+  void fail_next_sync(bool is_data_kept) override { disk_.fail_next_sync(is_data_kept); }
   void handle_packet(const Packet& packet) override;
   void handle_tick() override { node_->handle_tick(); }
   void handle_disconnect(MonitorId peer) override { node_->handle_monitor_disconnect(names_[peer]); }

@@ -42,6 +42,8 @@ class Process {
   virtual void initialize_disk(const consensus::Membership& membership) = 0;
   virtual void copy_disk_from(Process& source) = 0;
   virtual void set_disk_full(bool is_full) = 0;
+  // Only the next fdatasync of this run fails. If `is_data_kept`, its data reaches the disk nevertheless.
+  virtual void fail_next_sync(bool is_data_kept) = 0;
 
   virtual void handle_packet(const Packet& packet) = 0;
   virtual void handle_tick() = 0;

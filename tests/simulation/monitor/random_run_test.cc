@@ -26,6 +26,7 @@ void run_shard(const std::string& subject, std::uint64_t shard, std::uint64_t se
     EXPECT_GT(count, seed_count);
   }
   EXPECT_GT(total.failed_write_count, 0);
+  EXPECT_GT(total.failed_fdatasync_count, 0);
   EXPECT_GT(total.membership_change_count, 0);
   EXPECT_GT(total.fenced_count, 0);
   EXPECT_GT(total.fork_count, 0);

@@ -91,8 +91,8 @@ class MemoryBulkLoader final : public BulkLoader {
 
 class MemoryDatabase final : public Database, public std::enable_shared_from_this<MemoryDatabase> {
  public:
-  MemoryDatabase(std::shared_ptr<MemoryDisk::DatabaseState> state, std::shared_ptr<const bool> is_full)
-      : state_(std::move(state)), is_full_(std::move(is_full)) {}
+  MemoryDatabase(std::shared_ptr<MemoryDisk::DatabaseState> state, std::shared_ptr<MemoryDisk::Faults> faults)
+      : state_(std::move(state)), faults_(std::move(faults)) {}
 
   std::shared_ptr<const Snapshot> create_snapshot() override {
     return std::make_shared<MemorySnapshot>(state_->current);
@@ -104,7 +104,7 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
   }
 
   Result<void> write_batch(const WriteBatch& batch, Durability durability) override {
-    SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
+    SEQLINK_RETURN_IF_ERROR(check_space(faults_->is_full));
     if (state_->current.use_count() > 1) state_->current = std::make_shared<Contents>(*state_->current);
     apply_batch(*state_->current, batch);
     state_->unsynced.push_back(batch);
@@ -112,9 +112,13 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
   }
 
   Result<void> sync_writes() override {
-    SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
-    for (const WriteBatch& batch : state_->unsynced) apply_batch(state_->durable, batch);
+    SEQLINK_RETURN_IF_ERROR(check_space(faults_->is_full));
+    const std::optional<bool> is_failed_sync_kept = std::exchange(faults_->is_failed_sync_kept, std::nullopt);
+    if (is_failed_sync_kept.value_or(true)) {
+      for (const WriteBatch& batch : state_->unsynced) apply_batch(state_->durable, batch);
+    }
     state_->unsynced.clear();
+    if (is_failed_sync_kept) return make_error(ErrorCode::io_error, "sync memory disk: Input/output error");
     return {};
   }
 
@@ -135,7 +139,7 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
 
  private:
   std::shared_ptr<MemoryDisk::DatabaseState> state_;
-  std::shared_ptr<const bool> is_full_;
+  std::shared_ptr<MemoryDisk::Faults> faults_;
 };
 
 // One record for each entry, keyed by its index.
@@ -206,10 +210,13 @@ void MemoryDisk::set_latent_damage(DatabaseId id, bool has_damage) {
   databases_.at(id)->durable.has_latent_damage = databases_.at(id)->current->has_latent_damage = has_damage;
 }
 
-void MemoryDisk::crash() { load_image(get_durable_image()); }
+void MemoryDisk::crash() {
+  faults_->is_failed_sync_kept.reset();
+  load_image(get_durable_image());
+}
 
 Result<void> MemoryDisk::write_superblock(std::string_view contents) {
-  SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
+  SEQLINK_RETURN_IF_ERROR(check_space(faults_->is_full));
   superblock_ = contents;
   return {};
 }
@@ -229,7 +236,7 @@ Result<std::unique_ptr<LogStorage>> MemoryDisk::open_log(DatabaseId id, OpenMode
 
 Result<std::shared_ptr<Database>> MemoryDisk::open_database(DatabaseId id, OpenMode mode) {
   if (mode == OpenMode::create) {
-    SEQLINK_RETURN_IF_ERROR(check_space(*is_full_));
+    SEQLINK_RETURN_IF_ERROR(check_space(faults_->is_full));
     SEQLINK_ASSERT(!databases_.contains(id), "database {}", id.value);
     databases_[id] = std::make_shared<DatabaseState>();
     databases_[id]->current = std::make_shared<Contents>();
@@ -238,7 +245,7 @@ Result<std::shared_ptr<Database>> MemoryDisk::open_database(DatabaseId id, OpenM
   if (found == databases_.end()) {
     return make_error(ErrorCode::corrupt_data, fmt::format("database {} is missing", id.value));
   }
-  return std::make_shared<MemoryDatabase>(found->second, is_full_);
+  return std::make_shared<MemoryDatabase>(found->second, faults_);
 }
 
 Result<void> MemoryDisk::remove_database(DatabaseId id) {

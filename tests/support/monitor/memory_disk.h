@@ -1,5 +1,5 @@
-// A Disk in memory for tests and simulation. It can lose unsynced writes, fill up, and fail checksums.
-// Not thread-safe.
+// A Disk in memory for tests and simulation. It can lose unsynced writes, fill up, and fail checksums
+// and syncs. Not thread-safe.
 #pragma once
 
 #include <map>
@@ -24,6 +24,10 @@ struct MemoryDiskImage {
 class MemoryDisk final : public Disk {
  public:
   struct DatabaseState;
+  struct Faults {
+    bool is_full = false;
+    std::optional<bool> is_failed_sync_kept;  // Set if the next sync fails.
+  };
 
   explicit MemoryDisk(const MemoryDiskImage& image = {});
 
@@ -31,7 +35,10 @@ class MemoryDisk final : public Disk {
   // Drops unsynced writes. Precondition: no database is open.
   void crash();
   // While the disk is full, every write fails with io_error.
-  void set_full(bool is_full) { *is_full_ = is_full; }
+  void set_full(bool is_full) { faults_->is_full = is_full; }
+  // Only the next sync before a crash fails. Its writes stay readable until the crash, as in the page cache.
+  // Unless `is_data_kept`, no later sync makes them durable.
+  void fail_next_sync(bool is_data_kept) { faults_->is_failed_sync_kept = is_data_kept; }
   // Every later read of a record of this database fails its checksum.
   void corrupt_database(DatabaseId id);
   void set_latent_damage(DatabaseId id, bool has_damage);
@@ -48,7 +55,7 @@ class MemoryDisk final : public Disk {
 
   std::optional<std::string> superblock_;
   std::map<DatabaseId, std::shared_ptr<DatabaseState>> databases_;
-  std::shared_ptr<bool> is_full_ = std::make_shared<bool>(false);
+  std::shared_ptr<Faults> faults_ = std::make_shared<Faults>();
 };
 
 }  // namespace seqlink::monitor
