@@ -26,7 +26,8 @@ same bytes again in place was not tried, because it depends on that same state o
 **Cost.** A start after a power loss usually copies one segment, and needs the space for it.
 
 **What remains.** If 0.3.0 left a gap above the store's last flush, and the machine lost power before the upgrade, the disk lacks entries that
-it needs. It is quarantined, and syncs from a peer.
+it needs. It is quarantined, and syncs from a peer. No fix is possible: the entries never reached the disk, and a store that skipped them would be no prefix of the log.
+`test_gap_in_the_log_above_the_store_costs_only_its_entries` is the expected failure.
 
 **Second attempt.** The tester of the disks, a model, got the same `EIO` in 9 of 42 full pools, with no lost key, from the seal after the truncation and from
 `LAST_BATCH` and `LAST_WRITE`, which a start now reads. That seal is now synced or removed again, and an unreadable one of those files counts as empty and is truncated.

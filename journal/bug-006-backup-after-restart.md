@@ -24,4 +24,10 @@ The test is `test_backup_distrusts_a_last_batch_that_a_lost_page_cache_has_outda
 path, again gave 99 of 100 keys. The record now holds a random writer ID, and is exact only if a marker with that ID confirms it, under any path. A clean stop removes the ID, and each
 process syncs its first record, so that a lost cache cannot restore a record without one. Requiring a marker for every record was rejected on paper, because disks of 0.3.0 and 0.2.0 have none.
 The tests are `MarkedDiskTest.*`. It costs one `fdatasync` for each start. After a kill, a backup without the monitor's `/dev/shm` needs `--uncommitted` if later entries exist.
-A disk whose last process was an earlier release, or had no marker, is still trusted within its boot.
+
+**Disks of earlier releases,** and those of a process without a marker, were still trusted within their boot, because their record had the same key as that of a clean stop. A clean stop now writes the
+writer ID 0, and a record without an ID is only a lower bound. So their backup needs `--uncommitted` if the log holds later changes, as after a reboot. The test is
+`DiskRecoveryTest.BackupDistrustsTheLastBatchOfAnEarlierRelease`.
+
+**What no fix can cover.** Release 0.3.0 can apply an entry before its own log holds it, and a replay then lowers the only record of that. The disk has the bytes of a follower that never received the entry.
+`DiskRecoveryKnownIssueTest` has the expected failure.

@@ -39,3 +39,4 @@ draw the first ID. The test is `test_copy_of_the_only_monitor_from_before_its_fi
 
 **What no fix can cover.** If the only monitor's whole directory is rolled back and the machine reboots, each byte that it can read is as after an ordinary reboot at the time of the
 copy, from which it must start. A client that has seen a lost write still gets `corrupt_data`. Likewise, the marker of a process of 0.3.0 is a random number, which proves no order.
+`test_earlier_copy_of_the_only_monitor_is_quarantined_without_an_ordered_marker` has the expected failure of both.

@@ -22,6 +22,8 @@ One monitor was initialized with a list of itself alone, and its file and a clie
 commits writes there, before and after this change. This is undecidable. Both processes have exactly the files of a correct cluster of one
 monitor, and receive no message from the other cluster. The first such message stops the monitor.
 
+Expected failure: `test_client_of_only_a_second_cluster_is_refused`.
+
 ## A shortened list for disks of 0.1.0
 
 Such a disk stores no list and no count. Its vote, however, is an index in the list of that time. A monitor now refuses to start if that index is
@@ -30,3 +32,4 @@ beyond its configured list. Of the four disks in the fixtures of `monitor.0` and
 The other three are undecidable: a cluster of two monitors writes the same records. The operator's confirmation remains the only guard for them.
 
 Test: `test_released_disk_refuses_a_list_that_omits_its_vote`. Two existing tests needed the shortened list to be accepted, and now use the fixture `clean`.
+Expected failure: `test_released_disks_refuse_a_list_that_omits_a_stopped_monitor`.

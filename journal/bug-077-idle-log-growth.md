@@ -13,4 +13,5 @@ Deleting segments without entries was rejected on paper: one small entry a day w
 
 **Tests.** `IdleLogTest.DiskProbeRepeatsTheLastWrite` and `DiskRecoveryTest.RepeatedWriteTakesNoSpace`.
 
-**What remains.** Each start adds a segment of 256 KiB, which stays until the log is trimmed past it.
+**Starts.** Each start also left a segment with 256 KiB of padding, until the log was trimmed past it. The next process now truncates it to its records, which
+`DiskRecoveryTest.StartFreesThePaddingOfThePreviousSegment` checks. Those records, such as a new generation and a vote, take one block of the file system.

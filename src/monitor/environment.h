@@ -82,6 +82,8 @@ class Environment {
   // 0 if none is stored. Neither call may block. See consensus::Ready::write_marker.
   [[nodiscard]] virtual std::uint64_t load_write_marker() { return 0; }
   [[nodiscard]] virtual Result<void> store_write_marker(std::uint64_t /*marker*/) { return {}; }
+  // The markers that this monitor has stored with its disk at other paths, if it has stored none at this one.
+  [[nodiscard]] virtual std::vector<std::uint64_t> list_other_write_markers() { return {}; }
 
   // The message may be lost, delayed or duplicated.
   virtual void send_to_monitor(const std::string& monitor_name, Message message) = 0;

@@ -90,6 +90,8 @@ Result<void> Node::load_state() {
       membership.has_voter(config_.consensus.id)) {
     SEQLINK_RETURN_IF_ERROR(
         volume_->verify_log_of_only_voter(state->applied.index, environment_.load_write_marker()));
+    for (const std::uint64_t marker : environment_.list_other_write_markers())
+      SEQLINK_RETURN_IF_ERROR(volume_->verify_log_of_only_voter(state->applied.index, marker));
   }
   replica_->handle_store_durable(state->applied.index);
   directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);

@@ -158,8 +158,9 @@ Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& back
   SEQLINK_RETURN_IF_ERROR(suffix);
   const bool is_uncertain = suffix->command_count > 0 && !suffix->is_applied_index_exact;
   if (!limit && (is_uncertain || suffix->lacks_applied_entries() || suffix->may_lack_applied_entries)) {
-    const std::string_view reason =
-        is_uncertain ? "The disk was last used before a reboot, on another machine or by release 0.1.0." : "";
+    const std::string_view reason = is_uncertain ? "The disk was last used before a reboot, on another "
+                                                   "machine, without a write marker or by an earlier release."
+                                                 : "";
     return make_error(
         ErrorCode::outcome_unknown,
         describe_log_suffix(*suffix, reason) +

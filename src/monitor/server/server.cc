@@ -76,6 +76,8 @@ class MessengerServer final : public Server, Environment {
     disk_ = std::move(*disk);
     if (auto file = WriteMarkerFile::open(config_.process.messenger.data_directory)) {
       write_marker_file_.emplace(std::move(*file));
+      other_write_markers_ =
+          write_marker_file_->register_owner(compute_checksum(config_.node.cluster_id + config_.node.name));
     } else {
       SEQLINK_LOG(warning, "every start counts as a reboot, because the write marker is unavailable: {}",
                   file.error().message);
@@ -88,16 +90,7 @@ class MessengerServer final : public Server, Environment {
     node_ = std::move(*node);
     for (std::size_t index = 0; index < kLaneCount; ++index) lanes_[index].emplace(kLaneNames[index]);
     verification_thread_.emplace();
-    SEQLINK_RETURN_IF_ERROR(start_messenger());
-    if (!config_.process.metrics_address) return {};
-    auto metrics_server =
-        metrics::MetricsServer::create(*config_.process.metrics_address, *messenger_, [this] {
-          const std::lock_guard lock(mutex_);
-          return collect_metrics(*node_);
-        });
-    SEQLINK_RETURN_IF_ERROR(metrics_server);
-    metrics_server_ = std::move(*metrics_server);
-    return {};
+    return start_messenger();
   }
 
   Result<void> stop_server() override {
@@ -132,6 +125,10 @@ class MessengerServer final : public Server, Environment {
               messenger_->get_max_message_bytes(channel), channel, client::kMaxChannelMessageBytes[channel],
               client::kMinQueueLimitBytes >> 20));
     }
+    if (Result<void> started = start_metrics_server(); !started) {
+      is_stopping_ = true;
+      return started;
+    }
     messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
     announce_configured_members(config_.process.messenger.peer_addresses);
     const auto announce_addresses = [this](const std::map<std::string, Address>& addresses) {
@@ -153,6 +150,18 @@ class MessengerServer final : public Server, Environment {
     schedule_tick();
     SEQLINK_LOG(info, "{} of cluster {} listens on {}", config_.node.name, config_.node.cluster_id,
                 to_string(messenger_->get_listen_address()));
+    return {};
+  }
+
+  Result<void> start_metrics_server() {
+    if (!config_.process.metrics_address) return {};
+    auto metrics_server =
+        metrics::MetricsServer::create(*config_.process.metrics_address, *messenger_, [this] {
+          const std::lock_guard lock(mutex_);
+          return collect_metrics(*node_);
+        });
+    SEQLINK_RETURN_IF_ERROR(metrics_server);
+    metrics_server_ = std::move(*metrics_server);
     return {};
   }
 
@@ -451,6 +460,7 @@ class MessengerServer final : public Server, Environment {
   std::uint64_t load_write_marker() override {
     return write_marker_file_ ? write_marker_file_->load_marker() : 0;
   }
+  std::vector<std::uint64_t> list_other_write_markers() override { return other_write_markers_; }
   Result<void> store_write_marker(std::uint64_t marker) override {
     return write_marker_file_ ? write_marker_file_->store_marker(marker) : Result<void>{};
   }
@@ -545,6 +555,7 @@ class MessengerServer final : public Server, Environment {
   ServerConfig reloaded_config_ = config_;  // With the credentials and monitor addresses in use.
   std::random_device random_device_{"getentropy"};
   std::optional<WriteMarkerFile> write_marker_file_;
+  std::vector<std::uint64_t> other_write_markers_;
   std::unique_ptr<Node> node_;
   std::unordered_map<std::string, Outbox> monitors_;
   ClientSessions clients_;

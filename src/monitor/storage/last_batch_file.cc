@@ -7,13 +7,14 @@ namespace seqlink::monitor {
 namespace {
 
 constexpr const char* kFileName = "LAST_BATCH";
+constexpr std::uint64_t kCleanStopWriterId = 0;
 
 bool is_exact(const ProgressFile::Record& record) {
   const std::string boot_id(read_boot_id());
   if (boot_id.empty() || !record.key.starts_with(boot_id)) return false;
   std::string_view suffix = std::string_view(record.key).substr(boot_id.size());
-  if (suffix.empty()) return true;
   const auto writer_id = consume_integer<std::uint64_t>(suffix);
+  if (writer_id == kCleanStopWriterId) return true;
   const auto marker_index = writer_id ? AppliedIndexMarker::find_index(*writer_id) : std::nullopt;
   return marker_index && *marker_index <= decode_applied_position(record.value).index.value;
 }
@@ -22,7 +23,8 @@ bool is_exact(const ProgressFile::Record& record) {
 
 LastBatchFile::~LastBatchFile() {
   // No batch follows, so the record needs no marker. After an error it still does.
-  if (last_metadata_) std::ignore = file_.write_record(boot_id_, *last_metadata_);
+  if (last_metadata_)
+    std::ignore = file_.write_record(boot_id_ + encode_integer(kCleanStopWriterId), *last_metadata_);
 }
 
 Result<LastBatch> LastBatchFile::read_batch(const std::filesystem::path& directory) {
@@ -53,7 +55,6 @@ Result<void> LastBatchFile::record_batch(std::string_view metadata) {
     if (applied < replay_end_) return file_.write_record("", metadata);
     replay_end_ = {};
   }
-  if (open_key_.empty()) return file_.write_record(boot_id_, metadata);
   const bool is_first_record = !last_metadata_;
   last_metadata_ = metadata;
   SEQLINK_RETURN_IF_ERROR(file_.write_record(open_key_, metadata));

@@ -3,8 +3,9 @@
 // confirmed, after the last flush. A reboot makes it a lower bound, until the store has passed the log of
 // that time.
 //
-// The record's key is the boot ID if the record is exact for that boot. While the store is open, the ID of
-// its AppliedIndexMarker follows, and the record is exact only if that marker confirms it.
+// A record can be exact only for the boot whose ID starts its key. While the store is open, the ID of its
+// AppliedIndexMarker follows, and that marker must confirm the record. After a clean stop, 0 follows. Earlier
+// releases wrote only the boot ID, and lowered the record during a replay, so theirs is a lower bound.
 #pragma once
 
 #include <filesystem>
@@ -32,7 +33,7 @@ class LastBatchFile {
   AppliedIndexMarker marker_;
   std::string boot_id_;
   std::string open_key_;                      // Empty without a marker.
-  std::optional<std::string> last_metadata_;  // Of the last record with a writer ID.
+  std::optional<std::string> last_metadata_;  // Of the last record after the replay.
   LastBatch initial_batch_;
   consensus::Position replay_end_;  // The highest position that an earlier process may have applied.
 };

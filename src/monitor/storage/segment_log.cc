@@ -434,7 +434,10 @@ class SegmentLog final : public LogStorage {
 
   Result<void> start_segment() {
     if (directory_id_ == 0) directory_id_ = draw_directory_id();
-    if (!file_) SEQLINK_RETURN_IF_ERROR(last_write_file_.open_file(directory_ / kLastWriteFileName));
+    if (!file_) {
+      truncate_last_segment();
+      SEQLINK_RETURN_IF_ERROR(last_write_file_.open_file(directory_ / kLastWriteFileName));
+    }
     end_ = {end_.segment_number + 1, 0};
     const std::optional<fs::path> spare_path = take_spare_above(0);
     if (spare_path && ::rename(spare_path->c_str(), get_path(end_.segment_number).c_str()) != 0) {
@@ -443,6 +446,15 @@ class SegmentLog final : public LogStorage {
     SEQLINK_RETURN_IF_ERROR(open_file(end_.segment_number));
     // Before the first write, which under a spare's old name would look like corruption.
     return sync_directory(directory_);
+  }
+
+  // Frees the space that the previous process had prepared for its next writes. A failure only keeps it.
+  void truncate_last_segment() const {
+    const auto durable_bytes = copy_durable_bytes();
+    if (durable_bytes.empty()) return;
+    const SegmentOffset end{durable_bytes.rbegin()->first, durable_bytes.rbegin()->second};
+    std::error_code error;
+    resize_file(get_path(end.segment_number), end.offset + encode_log_seal(end).size(), error);
   }
 
   // Returns the oldest spare file if there are more than `kept_count`.

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <climits>
+#include <map>
 #include <random>
 
 #include "common/result.h"
@@ -25,6 +26,13 @@ constexpr off_t kPathOffset = sizeof(std::uint64_t);
 // Past the longest trailer: the writer ID of a store, and its applied index.
 constexpr off_t kAppliedIndexOffset = off_t{2} * PATH_MAX;
 using AppliedIndexRecord = std::array<std::uint64_t, 2>;
+constexpr off_t kOwnerIdOffset = kAppliedIndexOffset + sizeof(AppliedIndexRecord);
+
+// Returns 0 beyond the end of the file.
+std::uint64_t read_integer(const FileDescriptor& file, off_t offset) {
+  std::uint64_t value = 0;
+  return ::pread(file.get(), &value, sizeof(value), offset) == sizeof(value) ? value : 0;
+}
 
 std::string get_canonical_path(const std::filesystem::path& directory) {
   std::error_code error;
@@ -76,12 +84,18 @@ void visit_markers(const std::filesystem::path& marker_directory, const Visitor&
 }
 
 void remove_orphaned_markers(const std::filesystem::path& marker_directory) {
-  visit_markers(marker_directory, [](const std::filesystem::path& path, const FileDescriptor& file) {
+  std::multimap<std::filesystem::file_time_type, std::filesystem::path> orphans;
+  visit_markers(marker_directory, [&](const std::filesystem::path& path, const FileDescriptor& file) {
     std::array<char, PATH_MAX + 1> directory{};
     if (::pread(file.get(), directory.data(), PATH_MAX, kPathOffset) <= 0) return;
     if (::access(directory.data(), F_OK) == 0 || errno != ENOENT) return;
-    if (const auto lock = open_locked_file(path, 0)) ::unlink(path.c_str());
+    std::error_code error;
+    orphans.emplace(last_write_time(path, error), path);
   });
+  for (; orphans.size() > WriteMarkerFile::kMaxOrphanedMarkerCount; orphans.erase(orphans.begin())) {
+    const std::filesystem::path& path = orphans.begin()->second;
+    if (const auto lock = open_locked_file(path, 0)) ::unlink(path.c_str());
+  }
 }
 
 }  // namespace
@@ -121,12 +135,20 @@ Result<void> WriteMarkerFile::open_file() {
   if (::pwrite(file->get(), contents.data(), contents.size(), 0) != std::ssize(contents))
     return make_system_error("write " + path_.string());
   file_ = std::move(*file);
+  is_owner_stored_ = false;
   return {};
 }
 
-std::uint64_t WriteMarkerFile::load_marker() const {
-  std::uint64_t marker = 0;
-  return ::pread(file_.get(), &marker, sizeof(marker), 0) == kPathOffset ? marker : 0;
+std::uint64_t WriteMarkerFile::load_marker() const { return read_integer(file_, 0); }
+
+std::vector<std::uint64_t> WriteMarkerFile::register_owner(std::uint64_t owner_id) {
+  owner_id_ = owner_id;
+  std::vector<std::uint64_t> markers;
+  if (read_integer(file_, kOwnerIdOffset) == owner_id) return markers;
+  visit_markers(path_.parent_path(), [&](const std::filesystem::path&, const FileDescriptor& file) {
+    if (read_integer(file, kOwnerIdOffset) == owner_id) markers.push_back(read_integer(file, 0));
+  });
+  return markers;
 }
 
 Result<void> WriteMarkerFile::store_marker(std::uint64_t marker) {
@@ -134,6 +156,8 @@ Result<void> WriteMarkerFile::store_marker(std::uint64_t marker) {
   if (is_deleted(file_)) std::ignore = open_file();
   if (::pwrite(file_.get(), &marker, sizeof(marker), 0) != kPathOffset)
     return make_system_error("store the write marker");
+  if (!is_owner_stored_)
+    is_owner_stored_ = ::pwrite(file_.get(), &owner_id_, sizeof(owner_id_), kOwnerIdOffset) > 0;
   return {};
 }
 
@@ -141,9 +165,8 @@ void WriteMarkerFile::outdate_original_markers(std::uint64_t write_id,
                                                std::uint64_t previous_write_id) const {
   if (write_id == 0) return;
   visit_markers(path_.parent_path(), [&](const std::filesystem::path& path, const FileDescriptor& file) {
-    std::uint64_t marker = 0;
-    if (::pread(file.get(), &marker, sizeof(marker), 0) != kPathOffset || marker == 0) return;
-    if (marker != write_id && marker != previous_write_id) return;
+    std::uint64_t marker = read_integer(file, 0);
+    if (marker == 0 || (marker != write_id && marker != previous_write_id)) return;
     marker = write_id + 1;
     // The lock fails for this directory's own marker.
     if (const auto locked_file = open_locked_file(path, 0))

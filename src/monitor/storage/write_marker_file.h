@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "common/file.h"
 #include "monitor/storage/boot_id.h"
@@ -15,12 +16,15 @@ inline constexpr const char* kWriteMarkerDirectory = "/dev/shm";
 
 class WriteMarkerFile {
  public:
+  // A missing directory may be renamed or unmounted, so this many of their markers stay, the latest ones.
+  static constexpr std::size_t kMaxOrphanedMarkerCount = 64;
+
   [[nodiscard]] static std::filesystem::path get_path(
       const std::filesystem::path& data_directory,
       const std::filesystem::path& marker_directory = kWriteMarkerDirectory);
 
-  // Creates and locks the marker of `data_directory`, and deletes this user's markers of directories that no
-  // longer exist. Fails if another process holds the lock, if another user could have written the file, or if
+  // Creates and locks the marker of `data_directory`, and deletes this user's oldest markers of missing
+  // directories. Fails if another process holds the lock, if another user could have written the file, or if
   // it is not on a tmpfs, where it could be rolled back together with the data directory.
   [[nodiscard]] static Result<WriteMarkerFile> open(
       const std::filesystem::path& data_directory,
@@ -34,6 +38,9 @@ class WriteMarkerFile {
   // If the marker of a stopped monitor's directory at another path is `write_id` or `previous_write_id`, this
   // directory is its copy, and continues it. That marker then shows a later write, as it would at one path.
   void outdate_original_markers(std::uint64_t write_id, std::uint64_t previous_write_id) const;
+  // Returns the markers that monitor `owner_id` has stored at other paths, unless it has stored one here.
+  // From the next store_marker, this file names that monitor.
+  [[nodiscard]] std::vector<std::uint64_t> register_owner(std::uint64_t owner_id);
 
  private:
   WriteMarkerFile(std::filesystem::path path, std::string trailer)
@@ -43,6 +50,8 @@ class WriteMarkerFile {
   std::filesystem::path path_;
   std::string trailer_;  // The path of the data directory, a zero byte, and the boot ID.
   FileDescriptor file_;  // Holds the marker in 8 bytes, and then trailer_.
+  std::uint64_t owner_id_ = 0;
+  bool is_owner_stored_ = false;
 };
 
 // A store's applied index, in the marker file of its data directory. It confirms that LAST_BATCH is current,

@@ -1,13 +1,16 @@
 """What a monitor and the offline commands make of a disk that has lost files or writes, or was mixed up."""
 
+import contextlib
 import ctypes
 import json
 import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import tarfile
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -34,6 +37,11 @@ class Cluster:
     def run_offline(self, *arguments):
         command = [SEQLINK_MONITOR, *arguments, "--data-directory", self.data_directory]
         return subprocess.run(command, capture_output=True, text=True)
+
+    def select_data_directory(self, name):
+        config_path = self.directory / "monitor.0/seqlink.toml"
+        config_path.write_text(config_path.read_text().replace(f'"{self.data_directory.name}"', f'"{name}"'))
+        self.data_directory = self.data_directory.with_name(name)
 
     def start_monitor(self):
         """Returns the standard error of the start."""
@@ -447,17 +455,108 @@ def test_original_is_an_earlier_copy_once_its_copy_has_run_at_another_path(clust
     cluster.assert_serves_keys(["first"])
 
 
-@known_issue
-def test_renamed_original_is_an_earlier_copy(cluster):
+@pytest.mark.parametrize("final_name", ["data", "renamed"])
+def test_renamed_original_is_an_earlier_copy(cluster, final_name):
     cluster.write_in_one_run("first")
     shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("moved"))
     renamed_directory = cluster.data_directory.rename(cluster.data_directory.with_name("renamed"))
+    cluster.select_data_directory("moved")
+    cluster.write_in_one_run("second")
+    cluster.data_directory.rename(cluster.data_directory.with_name("unmounted"))
+    cluster.select_data_directory(final_name)
+    renamed_directory.rename(cluster.data_directory)
+    cluster.assert_quarantines("earlier copy")
+    assert cluster.run_offline("reinstate").returncode == 0
+    cluster.assert_serves_keys(["first"])
+
+
+def test_earlier_copy_of_the_only_monitor_is_quarantined_at_a_new_path(cluster):
+    cluster.write_in_one_run("first")
+    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("copy"))
+    cluster.write_in_one_run("second")
+    cluster.select_data_directory("copy")
+    cluster.assert_quarantines("earlier copy")
+    cluster.select_data_directory("data")
+    cluster.assert_serves_keys(["first", "second"])
+
+
+def test_only_monitor_follows_its_directory_through_renames(cluster):
+    for name in ("a", "b", "data", "a"):
+        cluster.data_directory.rename(cluster.data_directory.with_name(name))
+        cluster.select_data_directory(name)
+        cluster.write_in_one_run(name, signal_number=signal.SIGKILL)
+    cluster.assert_serves_keys(["a", "b", "data"])
+
+
+def test_original_stays_current_if_its_copy_cannot_bind_the_metrics_port(cluster):
+    cluster.write_in_one_run("first")
+    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("moved"))
     config_path = cluster.directory / "monitor.0/seqlink.toml"
     original_config = config_path.read_text()
-    config_path.write_text(original_config.replace('"data"', '"moved"'))
-    cluster.write_in_one_run("second")
-    renamed_directory.rename(cluster.data_directory)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        config = re.sub(r"metrics_address = .*", "", original_config).replace('"data"', '"moved"')
+        config_path.write_text(f'metrics_address = "127.0.0.1:{listener.getsockname()[1]}"\n{config}')
+        cluster.start_monitor()
+        cluster.monitor.assert_exit_status(1)
+    assert "serve metrics" in cluster.monitor.read_errors()
     config_path.write_text(original_config)
+    cluster.assert_serves_keys(["first"])
+
+
+def find_write_marker(pid):
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if (path := link.readlink()).name.startswith("seqlink-write-marker"):
+                return path
+    raise AssertionError(f"process {pid} has no write marker")
+
+
+# A reboot leaves no marker, and that of release 0.3.0 is a random number.
+@known_issue
+@pytest.mark.parametrize("marker", [0, 2**64 - 1])
+def test_earlier_copy_of_the_only_monitor_is_quarantined_without_an_ordered_marker(cluster, tmp_path, marker):
+    cluster.write_in_one_run("first")
+    shutil.copytree(cluster.data_directory, tmp_path / "copy")
+    cluster.start_monitor()
+    cluster.put_value("second")
+    marker_path = find_write_marker(cluster.monitor.child.pid)
+    cluster.stop_monitor()
+    shutil.rmtree(cluster.data_directory)
+    (tmp_path / "copy").rename(cluster.data_directory)
+    with marker_path.open("r+b") as marker_file:
+        marker_file.write(marker.to_bytes(8, "little"))
     errors = cluster.start_monitor()
     assert "listens on" in errors
     check_promise("quarantined" in errors, errors)
+
+
+# The gap is what a failed fdatasync and a later power loss leave on a disk of release 0.3.0.
+@known_issue
+def test_gap_in_the_log_above_the_store_costs_only_its_entries(cluster):
+    cluster.write_in_one_run("first")
+    for key in ("second", "third"):
+        cluster.write_in_one_run(key, signal_number=signal.SIGKILL)
+    truncate_before(cluster.list_segments()[2], b"second")
+    errors = cluster.start_monitor()
+    assert "listens on" in errors
+    check_promise("quarantined" not in errors, errors)
+
+
+@known_issue
+def test_client_of_only_a_second_cluster_is_refused(process_group, tmp_path):
+    directory = tmp_path / "cluster"
+    for monitor in process_group.start_monitors(directory):
+        monitor.child.kill()
+        monitor.assert_exit_status(-signal.SIGKILL)
+    for name in ("admin.0", "monitor.0"):
+        config_path = directory / name / "seqlink.toml"
+        config = re.sub(r'\[\[monitors]]\nname = "monitor.[12]"\naddress = .*\n', "", config_path.read_text())
+        config_path.write_text(config)
+    for path in directory.rglob("cluster-directory"):
+        path.unlink()
+    shutil.rmtree(directory / "monitor.0/data")
+    options = ["--cluster-id", tomllib.loads(config)["cluster_id"], "--name=monitor.0"]
+    run_program(SEQLINK_MONITOR, "init", *options, "--data-directory", directory / "monitor.0/data")
+    process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
+    command = [SEQLINK, "kv", "put", "key", "value", "--timeout=100", "--directory", directory]
+    check_promise(subprocess.run(command).returncode != 0, "a second cluster with the same ID took the write")

@@ -9,6 +9,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
+from known_issues import check_promise, known_issue
 from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
@@ -188,6 +189,23 @@ def test_status_is_unhealthy_when_an_omitted_monitor_starts_late(process_group, 
     result = run_command(cluster_directory, "status")
     assert result.returncode != 0
     assert "[monitor.0, monitor.1] omits monitor.2" in result.stdout
+
+
+# A cluster of two monitors writes the same records as these disks hold.
+@known_issue
+@pytest.mark.parametrize("release", ["0.1.0"])
+def test_released_disks_refuse_a_list_that_omits_a_stopped_monitor(
+    process_group, tmp_path, fixture_directory
+):
+    cluster_directory = tmp_path / "cluster"
+    create_released_cluster(cluster_directory, fixture_directory, "clean")
+    for name in ("admin.0", "monitor.0", "monitor.1"):
+        omit_monitor(cluster_directory / name / "seqlink.toml", "monitor.2")
+    for index in (0, 1):
+        start_monitor(process_group, cluster_directory, index)
+    confirm_member_list(cluster_directory, ["monitor.0", "monitor.1"])
+    result = run_command(cluster_directory, "status", "--wait=100")
+    check_promise(result.returncode != 0, result.stdout)
 
 
 def test_released_backup_restores(process_group, tmp_path, release, fixture_directory):

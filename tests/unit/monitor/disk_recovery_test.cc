@@ -1,4 +1,5 @@
 // What a start and a backup make of lost writes and interrupted replays, on real files.
+#include <gtest/gtest-spi.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -12,6 +13,7 @@
 #include "monitor/offline/backup.h"
 #include "monitor/offline/offline.h"
 #include "monitor/storage/log_record.h"
+#include "monitor/storage/progress_file.h"
 #include "monitor/storage/rocksdb_disk.h"
 #include "monitor/storage/segment_log.h"
 #include "monitor/storage/write_marker_file.h"
@@ -90,6 +92,15 @@ class DiskRecoveryTest : public TemporaryDirectoryTest {
     return paths;
   }
 
+  // As release 0.3.0 leaves the file when its replay has reached `applied_index`.
+  void write_released_last_batch(std::uint64_t applied_index) {
+    volume.reset();
+    ProgressFile file;
+    require_value(file.open_file(directory / "db-2/LAST_BATCH"));
+    require_value(file.write_record(
+        read_boot_id(), encode_store_state({.applied = {{1}, {applied_index}}}).SerializeAsString()));
+  }
+
   // Returns the applied index of the backup.
   Result<std::uint64_t> take_backup(std::optional<ReplayLimit> limit = std::nullopt) {
     volume.reset();
@@ -158,6 +169,27 @@ TEST_F(DiskRecoveryTest, BackupAfterAnInterruptedReplayHoldsEveryAppliedEntry) {
   EXPECT_EQ(require_value(take_backup()), 5);
 }
 
+TEST_F(DiskRecoveryTest, BackupDistrustsTheLastBatchOfAnEarlierRelease) {
+  write_log_through(6);
+  apply_through(5);
+  write_released_last_batch(2);
+  EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
+  EXPECT_EQ(require_value(take_backup(ReplayLimit::whole_log)), 6);
+  restart_volume();
+  apply_through(3);
+  EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
+}
+
+using DiskRecoveryKnownIssueTest = DiskRecoveryTest;
+
+// The disk has the same bytes as that of a follower that has received only three entries.
+TEST_F(DiskRecoveryKnownIssueTest, BackupNoticesEntriesThatAnEarlierReleaseAppliedAheadOfItsLog) {
+  write_log_through(3, 3);
+  apply_through(5);
+  write_released_last_batch(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(take_backup().has_value()), "take_backup");
+}
+
 TEST_F(DiskRecoveryTest, BackupHoldsEverySettledEntry) {
   write_log_through(6, 4);
   apply_through(2);
@@ -167,6 +199,7 @@ TEST_F(DiskRecoveryTest, BackupHoldsEverySettledEntry) {
 TEST_F(DiskRecoveryTest, AppliedIndexStaysUncertainAfterARebootUntilTheReplayEnds) {
   write_log_through(6);
   apply_through(5);
+  volume.reset();
   std::ofstream(directory / "db-2/LAST_BATCH") << "torn";
   for (int start_count = 0; start_count < 2; ++start_count) {
     restart_volume();
@@ -340,6 +373,15 @@ TEST_F(DiskRecoveryTest, RepeatedWriteTakesNoSpace) {
   const std::string segment = require_value(read_file(list_segments().back()));
   for (int count = 0; count < 5; ++count) write_log_through(1);
   EXPECT_TRUE(require_value(read_file(list_segments().back())) == segment);
+}
+
+TEST_F(DiskRecoveryTest, StartFreesThePaddingOfThePreviousSegment) {
+  write_log_through(3, 3);
+  const fs::path path = list_segments().back();
+  restart_volume();
+  write_log_through(3, 3);
+  EXPECT_LT(fs::file_size(path), 4096);
+  EXPECT_EQ(require_value(take_backup()), 3);
 }
 
 TEST_F(DiskRecoveryTest, StoreOpensAlthoughTheTestsForIncrementalWritebackFail) {

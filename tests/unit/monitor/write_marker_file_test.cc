@@ -35,12 +35,22 @@ TEST_F(WriteMarkerFileTest, RefusesAFileThatOtherUsersCanWrite) {
   EXPECT_EQ(WriteMarkerFile::open(path).error().code, ErrorCode::permission_denied);
 }
 
-TEST_F(WriteMarkerFileTest, DeletesTheMarkerOfADeletedDirectory) {
-  fs::create_directory(path / "deleted");
-  ASSERT_TRUE(WriteMarkerFile::open(path / "deleted"));
-  fs::remove(path / "deleted");
-  ASSERT_TRUE(WriteMarkerFile::open(path));
-  EXPECT_FALSE(fs::exists(WriteMarkerFile::get_path(path / "deleted")));
+TEST_F(WriteMarkerFileTest, DeletesOnlyTheOldestMarkersOfMissingDirectories) {
+  const fs::path marker_directory = kWriteMarkerDirectory / path.filename().concat("-markers");
+  fs::create_directory(marker_directory);
+  const auto get_marker_path = [&](std::size_t index) {
+    return WriteMarkerFile::get_path(path / std::to_string(index), marker_directory);
+  };
+  fs::create_directory(path / "0");
+  constexpr std::size_t kMarkerCount = WriteMarkerFile::kMaxOrphanedMarkerCount + 2;
+  for (std::size_t index = 0; index < kMarkerCount; ++index) {
+    EXPECT_TRUE(WriteMarkerFile::open(path / std::to_string(index), marker_directory));
+    fs::last_write_time(get_marker_path(index),
+                        fs::file_time_type::clock::now() - std::chrono::hours(kMarkerCount - index));
+  }
+  for (std::size_t index = 0; index < kMarkerCount; ++index)
+    EXPECT_EQ(fs::exists(get_marker_path(index)), index != 1) << index;
+  fs::remove_all(marker_directory);
 }
 
 TEST_F(WriteMarkerFileTest, DiscardsTheMarkerOfAnotherBoot) {
