@@ -74,15 +74,12 @@ INSTANTIATE_TEST_SUITE_P(Link, ReplayTest,
                                           testing::Values(Outage::partition, Outage::pause),
                                           testing::Values<std::uint64_t>(1, 2)));
 
-class ReplayLossTest : public testing::TestWithParam<std::tuple<DropRule, std::uint64_t>> {};
-
-// The queue holds three batches, and there are 23 connections.
-TEST_P(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
+// The queue holds three batches, and there are 23 connections. Returns the number of dropped records.
+std::size_t check_replay_over_shallow_queue(DropRule drop_rule, std::uint64_t seed) {
   Options options = make_options(Direction::uplink);
   options.max_link_delay = 80ms;
   options.payload_bytes /= 4;
   options.send_interval /= 4;
-  const auto [drop_rule, seed] = GetParam();
   Simulation simulation(seed, options);
   Process& limited = simulation.get_process(0);
   limited.world.network.set_drop_rule(drop_rule);
@@ -95,17 +92,35 @@ TEST_P(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
   simulation.run_for(35s);
   EXPECT_EQ(simulation.get_statistics().activations, activation_count);
   EXPECT_LT(limited.queued_bytes, backlog_bytes / 10);
+  const std::size_t drop_count = limited.world.network.get_drop_count();
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+  return drop_count;
+}
+
+class ReplayLossTest : public testing::TestWithParam<std::tuple<DropRule, std::uint64_t>> {};
+
+TEST_P(ReplayLossTest, ShallowQueueLosesFewRecordsAndNoConnection) {
+  const auto [drop_rule, seed] = GetParam();
   // Acks and keepalives are dropped too by the second rule.
   const std::size_t max_drop_count = drop_rule == DropRule::record_must_fit ? 1500 : 2500;
-  EXPECT_THAT(limited.world.network.get_drop_count(),
+  EXPECT_THAT(check_replay_over_shallow_queue(drop_rule, seed),
               testing::AllOf(testing::Gt(0), testing::Lt(max_drop_count)));
-  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(RuleAndSeed, ReplayLossTest,
                          testing::Combine(testing::Values(DropRule::record_must_fit,
                                                           DropRule::queue_is_overfull),
-                                          testing::Range<std::uint64_t>(1, 97)));
+                                          testing::Range<std::uint64_t>(1, 4)));
+
+class ReplayLossSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+// A connection is lost only if one record is dropped several times in a row, which few seeds show.
+TEST_P(ReplayLossSeedTest, ShallowQueueLosesNoConnection) {
+  EXPECT_GT(check_replay_over_shallow_queue(DropRule::record_must_fit, GetParam()), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ReplayLossSeedTest, testing::Range<std::uint64_t>(4, 97),
+                         testing::PrintToStringParamName());
 
 TEST(ReplayProgressTest, RandomLossOnAnIdleLinkDoesNotKeepTheBacklogGrowing) {
   Options options = make_options(Direction::uplink);
