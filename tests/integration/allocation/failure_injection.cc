@@ -151,6 +151,12 @@ std::set<std::string> fail_once_at_each_call_stack(const std::function<void()>& 
   return std::exchange(thread_names, {});
 }
 
+void fail_first_openssl_allocation(const std::function<void()>& scenario) {
+  failure_duration.exchange_value({});
+  failing_index.exchange_value(0);
+  EXPECT_EQ(run_scenario(Mode::openssl_index, scenario), 1U);
+}
+
 void fail_at_each_index(Allocator allocator, Duration duration, int run_count,
                         const std::function<void()>& scenario) {
   ASSERT_TRUE(has_openssl_allocator);

@@ -74,6 +74,9 @@ enum class Allocator { operator_new, openssl };
 // of the threads that had a failure.
 std::set<std::string> fail_once_at_each_call_stack(const std::function<void()>& scenario);
 
+// Runs `scenario` once. Its first allocation in OpenSSL fails.
+void fail_first_openssl_allocation(const std::function<void()>& scenario);
+
 // Runs `scenario` `run_count` times, or as often as SEQLINK_ALLOCATION_RUN_COUNT says. In each run, call N of
 // `allocator` fails, and so does every call of either allocator for `duration` after it. The values of N are
 // spread evenly over the calls of a run without failures.

@@ -1,4 +1,5 @@
 // The host takes all memory below a real limit, while two of its messengers exchange messages.
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 #include <sys/resource.h>
 
@@ -222,6 +223,37 @@ INSTANTIATE_TEST_SUITE_P(, MemoryLimitTest, testing::Values(RLIMIT_AS, RLIMIT_DA
                          [](const auto& parameter) {
                            return parameter.param == RLIMIT_AS ? "AddressSpace" : "Data";
                          });
+
+using MemoryLimitKnownIssueTest = MemoryLimitTest;
+
+TEST_P(MemoryLimitKnownIssueTest, ResetNoticeThatExceedsTheReserveWaitsForMemory) {
+  run_in_forked_child([&] {
+    constexpr std::size_t kMessageCount = 16 * kMiB / sizeof(UnconfirmedMessage);
+    ::mallopt(M_ARENA_MAX, 1);
+    std::atomic<std::size_t> returned_count = 0;
+    const Handlers handlers{.on_reset = [&](const Session&, ResetNotice& notice) {
+      returned_count = notice.channels[0].unconfirmed.size();
+    }};
+    sender = unwrap_result(Messenger::create(make_limited_config(1, 1024 * kMiB), handlers));
+    session = unwrap_result(sender->open_session("daemon.2"));
+    for (std::size_t count = 0; count < kMessageCount; ++count) ASSERT_TRUE(session.send({}));
+    set_limit();
+    MemoryConsumer consumer;
+    consumer.take_free_memory();
+    const std::uint64_t failure_count = get_allocation_failure_count() + 300;  // The reserve has 64 parts.
+    session.close();
+    const bool has_ended =
+        wait_until([&] { return returned_count > 0 || get_allocation_failure_count() >= failure_count; });
+    const bool has_notice = returned_count > 0;
+    consumer.free_memory();
+
+    ASSERT_TRUE(has_ended);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_notice) << "the notice waits", "the notice waits");
+    EXPECT_TRUE(wait_until([&] { return returned_count == kMessageCount; }));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(AddressSpace, MemoryLimitKnownIssueTest, testing::Values(RLIMIT_AS));
 
 }  // namespace
 }  // namespace seqlink::test
