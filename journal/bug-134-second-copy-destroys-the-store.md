@@ -12,6 +12,6 @@
 
 **Limit.** The files are kept, but no command repairs such a store. If the copy has replaced the log's only segment too, nothing in the directory shows it.
 
-**Test.** `test_unused_disk_copied_over_its_used_state_deletes_no_store_file`. Its first version, with an untrimmed log, failed before the fix; the tester's script shows the deletion.
+**Test.** `test_unused_disk_copied_over_its_used_state_deletes_no_store_file`. It fails in a build without `check_overwritten_store`.
 
 **Cost.** None for other disks.
