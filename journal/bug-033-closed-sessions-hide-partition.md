@@ -34,3 +34,8 @@ Cost: one connection for each such close, and at most one a second for each peer
 | The peer refuses this daemon's certificate, and not the reverse | Such a session counts as a sample of an overdue confirmation |
 
 `ClosedSessionsAreABadPathIfNoProbeIsAnsweredOrACertificateIsRefused` tests the first and the last. Only the tester's script covers the size.
+
+**A hung worker, found by a tester of the core, a model.** The senders' evidence still missed it for 40 s: if the hung daemon also sent messages, if the
+senders used `call` or no `flush`, or if they were clients. The receiver knows its unconfirmed deliveries in all these cases, so `EndedSessionTracker` keeps each closed or
+timed-out session while it has one, and its age counts toward `stall_threshold_s`. Test: `DeliveryOfAClosedSessionStallsItsReceiverUntilItIsConfirmed`.
+Cost: one `get_status` for each close, and one a second for each session that is kept. A delivery of such a session also counts while a deferred send holds it.

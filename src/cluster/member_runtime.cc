@@ -179,6 +179,7 @@ void MemberRuntime::record_closed_session(const Session& session, const ResetNot
   if (notice.reason != ResetReason::local_close && notice.reason != ResetReason::peer_closed &&
       notice.reason != ResetReason::session_timeout)
     return;
+  ended_sessions_.add_session(session);
   std::optional<std::size_t> message_bytes;
   for (const ResetNotice::ChannelNotice& channel : notice.channels) {
     for (const UnconfirmedMessage& unconfirmed : channel.unconfirmed) {
@@ -277,12 +278,21 @@ TimePoint MemberRuntime::run_timers(TimePoint now) {
   prober_.run_probes(agent_->get_address_checker(), *messenger_, now);
   if (now >= agent_->get_next_deadline()) {
     pass_closed_sessions(now);
+    ended_sessions_.update_ages(now);
     agent_->handle_timeout(now);
     awaited_peers_ = agent_->get_awaited_peers();
     prober_.run_probes(agent_->get_address_checker(), *messenger_, now);
   }
   warn_about_slow_boot(now);
   return get_deadline();
+}
+
+// One entry represents all ended sessions. It has no peer_name, because it is no evidence about a path.
+std::vector<SessionStatus> MemberRuntime::list_sessions() const {
+  std::vector<SessionStatus> sessions = messenger_->list_sessions(/*include_round_trip_time=*/false);
+  if (const Duration stall = ended_sessions_.get_delivery_stall(); stall >= config_.stall_threshold)
+    sessions.push_back({.delivery_stall = stall});
+  return sessions;
 }
 
 void MemberRuntime::warn_about_slow_boot(TimePoint now) {

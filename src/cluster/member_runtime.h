@@ -9,6 +9,7 @@
 
 #include "cluster/address_prober.h"
 #include "cluster/agent.h"
+#include "cluster/ended_session_tracker.h"
 #include "cluster/map_runtime.h"
 #include "common/run_queue_delay.h"
 #include "seqlink/metrics.h"
@@ -68,9 +69,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   }
   [[nodiscard]] TimePoint run_timers(TimePoint now) override;
 
-  [[nodiscard]] std::vector<SessionStatus> list_sessions() const override {
-    return messenger_->list_sessions(/*include_round_trip_time=*/false);
-  }
+  [[nodiscard]] std::vector<SessionStatus> list_sessions() const override;
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override {
     return messenger_->get_thread_metrics();
   }
@@ -96,6 +95,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   std::atomic<std::uint64_t> mark_down_count_ = 0;
   std::atomic<std::uint64_t> retirement_count_ = 0;
   std::atomic<AwaitedPeers> awaited_peers_;
+  EndedSessionTracker ended_sessions_;
 
   // Guarded by mutex_.
   MemberState state_ = MemberState::booting;

@@ -56,5 +56,29 @@ TEST_F(ClosedSessionTest, WorkerThatNeverConfirmsShowsAlthoughEachFlushTimesOutE
   });
 }
 
+// The sender requests no confirmation, so only the receiver can report the stall.
+TEST_F(ClosedSessionTest, DeliveryOfAClosedSessionStallsItsReceiverUntilItIsConfirmed) {
+  start_cluster({.monitor_count = 1, .daemon_count = 2});
+  start_member(load_config(0));
+  DeferredConfirmation confirmation;
+  std::atomic<bool> is_delivered = false;
+  const auto hold_message = [&](Delivery& delivery) {
+    confirmation = delivery.defer_confirmation();
+    is_delivered = true;
+  };
+  ClusterConfig config = load_config(1);
+  config.stall_threshold = std::chrono::seconds(3);
+  const auto receiver = unwrap_result(ClusterMember::create(config, {.on_message = hold_message}, {}));
+  wait_until("the map", [&] { return observers[0]->member->find_daemon("daemon.1").has_value(); });
+  const Session session = unwrap_result(get_messenger(0).open_session("daemon.1"));
+  ASSERT_TRUE(session.send({.payload = Payload::copy_from("hello")}));
+  wait_until("the delivery", [&] { return is_delivered.load(); });
+  session.close();
+  wait_until_state(1, "stalled");
+  EXPECT_EQ(get_display_state(get_daemon(0)), "up");
+  confirmation.confirm();
+  wait_until_state(1, "up");
+}
+
 }  // namespace
 }  // namespace seqlink::test
