@@ -20,6 +20,9 @@ constexpr Duration kMaxPolledAge = std::chrono::milliseconds(100);
 // Applies while several peers' kernels have received a query that their processes have not answered. They are
 // then probably waiting for a CPU, and each failure would send them more probes.
 constexpr Duration kOverloadAnswerTimeout = std::chrono::seconds(8);
+// The kernel's smoothed round-trip time follows a sudden increase only gradually.
+constexpr int kRoundTripsPerTimeout = 4;
+constexpr Duration kMaxProbeTimeout = std::chrono::seconds(8);
 
 ProbeResult classify_socket_error(int error_number) {
   if (error_number == ECONNREFUSED) return ProbeResult::refused;
@@ -53,15 +56,31 @@ std::optional<ProbeResult> AddressProber::receive_answer(const RunningProbe& run
                                                                                     : ProbeResult::failed;
 }
 
+const SessionStatus* AddressProber::find_session(const std::string& peer_name) {
+  if (!sessions_) sessions_ = list_sessions_();
+  const auto session = std::ranges::find(*sessions_, peer_name, &SessionStatus::peer_name);
+  return session == sessions_->end() ? nullptr : &*session;
+}
+
+// Failed probes of an observed peer can mark it down, which a slow path must not.
+void AddressProber::extend_timeout(RunningProbe& running) {
+  if (running.probe.purpose != ProbePurpose::observed_peer) return;
+  if (const SessionStatus* session = find_session(running.probe.peer_name)) {
+    running.timeout =
+        std::clamp(kRoundTripsPerTimeout * session->round_trip_time, running.timeout, kMaxProbeTimeout);
+  }
+}
+
 std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, const Messenger& messenger,
                                                         TimePoint now) {
   const int socket = running.socket.get();
   const AddressProbe& probe = running.probe;
   const Duration age = now - running.start_time;
   if (probe.purpose == ProbePurpose::crash) poll_time_ = std::min(poll_time_, now + kMinPollDelay);
+  if (age >= running.timeout && !running.is_answer_overdue) extend_timeout(running);
   if (running.has_sent_query) {
     if (const auto result = receive_answer(running, messenger)) return result;
-    running.is_answer_overdue = age >= kProbeTimeout && transport::count_unacked_bytes(socket) == 0;
+    running.is_answer_overdue = age >= running.timeout && transport::count_unacked_bytes(socket) == 0;
     if (running.is_answer_overdue && probe.purpose != ProbePurpose::observed_peer)
       return ProbeResult::no_answer;
     if (running.is_answer_overdue && age < kOverloadAnswerTimeout) return std::nullopt;
@@ -81,15 +100,13 @@ std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, c
   } else if (age < kMaxPolledAge) {
     poll_time_ = std::min(poll_time_, now + std::max(kMinPollDelay, age * kPollDelayFactor));
   }
-  return age < kProbeTimeout ? std::nullopt : std::optional(ProbeResult::failed);
+  return age < running.timeout ? std::nullopt : std::optional(ProbeResult::failed);
 }
 
-void AddressProber::start_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now) {
-  std::optional<std::vector<SessionStatus>> sessions;
+void AddressProber::start_probes(AddressChecker& checker, TimePoint now) {
   const auto find_source_address = [&](const AddressProbe& probe) -> std::optional<Address> {
-    if (!sessions) sessions = messenger.list_sessions();
-    const auto session = std::ranges::find(*sessions, probe.peer_name, &SessionStatus::peer_name);
-    if (session == sessions->end() || session->remote_ip.empty() || session->remote_ip == probe.address.ip)
+    const SessionStatus* session = find_session(probe.peer_name);
+    if (session == nullptr || session->remote_ip.empty() || session->remote_ip == probe.address.ip)
       return std::nullopt;
     return Address{session->remote_ip, probe.address.port};
   };
@@ -110,7 +127,7 @@ void AddressProber::start_probes(AddressChecker& checker, const Messenger& messe
 }
 
 void AddressProber::run_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now) {
-  start_probes(checker, messenger, now);
+  start_probes(checker, now);
   poll_time_ = TimePoint::max();
   const auto finish_probe = [&](RunningProbe& running, ProbeResult result) {
     checker.handle_probe_result(running.probe, result);
@@ -129,6 +146,7 @@ void AddressProber::run_probes(AddressChecker& checker, const Messenger& messeng
       finish_probe(running, ProbeResult::failed);
   }
   std::erase_if(probes_, [](const RunningProbe& running) { return !running.socket; });
+  sessions_.reset();
 }
 
 }  // namespace seqlink::cluster

@@ -2,6 +2,7 @@
 // no call blocks.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -18,9 +19,12 @@ class AddressProber {
  public:
   // `source_ip` is that of the messenger's dials, so that the same routes and firewall rules apply. The
   // probes of client addresses take the source address of their route.
-  // `revoked_keys` must outlive the prober.
-  AddressProber(std::string source_ip, const std::set<std::string>& revoked_keys)
-      : source_ip_(std::move(source_ip)), revoked_keys_(revoked_keys) {}
+  // `revoked_keys` must outlive the prober. `list_sessions` must set round_trip_time and remote_ip.
+  AddressProber(std::string source_ip, const std::set<std::string>& revoked_keys,
+                std::function<std::vector<SessionStatus>()> list_sessions)
+      : source_ip_(std::move(source_ip)),
+        revoked_keys_(revoked_keys),
+        list_sessions_(std::move(list_sessions)) {}
 
   // Reports the probes that have ended, and starts those that `checker` has scheduled.
   void run_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now);
@@ -34,6 +38,7 @@ class AddressProber {
     AddressProbe probe;
     FileDescriptor socket;
     TimePoint start_time;  // Of the connect, and then of the query.
+    Duration timeout = kProbeTimeout;
     bool has_sent_query = false;
     bool is_answer_overdue = false;  // Although TCP has delivered the query.
   };
@@ -42,10 +47,14 @@ class AddressProber {
                                                          TimePoint now);
   [[nodiscard]] std::optional<ProbeResult> receive_answer(const RunningProbe& running,
                                                           const Messenger& messenger) const;
-  void start_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now);
+  void start_probes(AddressChecker& checker, TimePoint now);
+  void extend_timeout(RunningProbe& running);
+  [[nodiscard]] const SessionStatus* find_session(const std::string& peer_name);
 
   std::string source_ip_;
   const std::set<std::string>& revoked_keys_;
+  std::function<std::vector<SessionStatus>()> list_sessions_;
+  std::optional<std::vector<SessionStatus>> sessions_;  // Cached during one call of run_probes.
   LocalNetworks networks_;
   std::vector<RunningProbe> probes_;
   TimePoint poll_time_ = TimePoint::max();

@@ -49,7 +49,8 @@ MemberRuntime::MemberRuntime(ClusterConfig config, ClusterHandlers cluster_handl
     : MapRuntime(make_process_config(config), std::move(cluster_handlers.on_map_change)),
       config_(std::move(config)),
       cluster_handlers_(std::move(cluster_handlers)),
-      prober_(config_.messenger.listen_address.ip, get_revoked_keys()) {}
+      prober_(config_.messenger.listen_address.ip, get_revoked_keys(),
+              [this] { return messenger_->list_sessions(); }) {}
 
 MemberRuntime::~MemberRuntime() { shutdown(); }
 

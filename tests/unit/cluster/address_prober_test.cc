@@ -45,6 +45,8 @@ class AddressProberTest : public testing::Test {
     return (checker_.get_flags("daemon.0", start_time_ + elapsed) & map::kUnreachable) != 0;
   }
 
+  std::vector<SessionStatus> sessions;
+
  private:
   const TimePoint start_time_ = TimePoint() + 1h;
   const FileDescriptor listener_ = transport::open_listener({"127.0.0.1", 0}).value();
@@ -59,12 +61,28 @@ class AddressProberTest : public testing::Test {
   std::vector<FileDescriptor> sockets_;
   AddressChecker checker_;
   const std::set<std::string> revoked_keys_;
-  AddressProber prober_{"0.0.0.0", revoked_keys_};
+  AddressProber prober_{"0.0.0.0", revoked_keys_, [this] { return sessions; }};
 };
 
 TEST_F(AddressProberTest, OneUnansweredQueryFailsAtTheProbeTimeout) {
   start_probes(1);
   EXPECT_FALSE(is_unreachable_after(kProbeTimeout - 1ms));
+  EXPECT_TRUE(is_unreachable_after(kProbeTimeout));
+}
+
+TEST_F(AddressProberTest, TimeoutFollowsTheRoundTripTimeOfTheSession) {
+  sessions = {{.peer_name = "daemon.0", .round_trip_time = 500ms}};
+  start_probes(1);
+  EXPECT_FALSE(is_unreachable_after(kProbeTimeout));
+  sessions[0].round_trip_time = 1s;
+  EXPECT_FALSE(is_unreachable_after(4s - 1ms));
+  EXPECT_TRUE(is_unreachable_after(4s));
+}
+
+TEST_F(AddressProberTest, SlowPathToAnotherPeerDoesNotExtendTheTimeout) {
+  sessions = {{.peer_name = "daemon.1", .round_trip_time = 2s},
+              {.peer_name = "daemon.0", .round_trip_time = 1ms}};
+  start_probes(1);
   EXPECT_TRUE(is_unreachable_after(kProbeTimeout));
 }
 

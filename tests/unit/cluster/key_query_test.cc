@@ -25,7 +25,7 @@ class KeyQueryTest : public testing::Test {
     const map::MapEntry entry{
         {.name = "daemon.1", .address = listener->get_listen_address(), .version = version}};
     AddressChecker checker;
-    AddressProber prober("0.0.0.0", revoked_keys);
+    AddressProber prober("0.0.0.0", revoked_keys, [] { return std::vector<SessionStatus>(); });
     // The time stands still, so no probe times out.
     const TimePoint now = Clock::now();
     checker.set_neighbors({&entry}, now);
