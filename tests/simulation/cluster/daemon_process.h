@@ -36,6 +36,7 @@ struct DaemonSlot {
   Duration status_delay{};               // Of its messages to the monitors.
   bool is_wrong_address_in_use = false;  // Another name answers there, and dials do not time out.
   bool has_port_proxy = false;           // It accepts and closes each dial while no process listens.
+  bool is_port_proxy_waiting = false;    // The proxy keeps those connections open instead.
   bool is_certificate_refused = false;   // By the monitors and by the probes of its keys.
   bool ignores_crash_queries = false;    // As release 0.3.0 does.
   // Each counts overlapping faults.

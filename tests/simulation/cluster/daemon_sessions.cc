@@ -107,6 +107,7 @@ ProbeResult DaemonProcess::run_probe(const AddressProbe& probe) const {
     return ProbeResult::refused;
   if (!can_connect || !has_power(peer_index) || has_listener(peer_index, probe.address.port))
     return ProbeResult::failed;
+  if (slot.is_port_proxy_waiting) return ProbeResult::no_answer;
   return slot.has_port_proxy ? ProbeResult::closed : ProbeResult::refused;
 }
 
