@@ -13,3 +13,6 @@ failures only make a daemon that the leader hears `stalled`.
 **Test.** `TimeoutFollowsTheRoundTripTimeOfTheSession`.
 
 **Cost.** One listing of the sessions in each poll in which a probe expires. With a round-trip time above 375 ms, a wrong address is down later.
+
+**Still open: congestion.** With the fix, the run with a delay of 2.2 s had no mark-down. In the one run on a saturated link of 1 Mbit/s with a queue of 2 s,
+the daemon was down as `no_progress` instead, with the CPUs 84% busy. That is another rule, which this fix does not change. No fix has been attempted, and no test shows it yet.
