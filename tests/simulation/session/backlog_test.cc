@@ -192,6 +192,44 @@ TEST_F(BacklogTest, KilledClientsThatHoldTheInboxAreEvicted) {
 
 using BacklogKnownIssueTest = BacklogTest;
 
+// Each backlog stays under 2/3 of its bound, so no reply is refused.
+TEST_F(BacklogKnownIssueTest, SeveralSlowReadersStopNoWrite) {
+  options_.limited_downlink_count = 5;
+  options_.downlink_bytes_per_second = kReadBytes / 2;
+  options_.socket_buffer_bytes = 16 << 10;
+  start_cluster();
+  ASSERT_LE(measure_writes(100ms, 100, 0) / 1ms, kMaxWait / 1ms);
+  for (std::size_t index = 0; index < options_.limited_downlink_count; ++index) {
+    for (int count = 0; count < 15; ++count) send_request(index, 0, 0);
+  }
+  const Duration max_wait = measure_writes(10s, 100, 0);
+  for (std::size_t index = 0; index < options_.limited_downlink_count; ++index)
+    EXPECT_GT(get_calls(index).get_reply_count(), 2U) << "reader " << index << " makes no progress";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_wait / 1ms, kMaxWait / 1ms) << "a write waits for slow readers",
+                          "a write waits for slow readers");
+  simulation_->finish_run();
+}
+
+// The message is within its guaranteed share, on the channel of the deferred replies.
+TEST_F(BacklogKnownIssueTest, SmallSendDoesNotWaitForTheBacklogOfASlowReader) {
+  constexpr Channel kReplyChannel = 3;
+  options_.downlink_bytes_per_second = kReadBytes / 2;
+  options_.socket_buffer_bytes = 16 << 10;
+  start_cluster();
+  for (int count = 0; count < 20; ++count) send_request(0, 0, 0);
+  simulation_->run_for(1s);
+  Process& primary = get_process(kPrimaryIndex);
+  ASSERT_GT(primary.send_budget.get_deferred_bytes(), 0U);
+  Link& reader_link = primary.get_link(get_process(0).name);
+  primary.application.send_message(reader_link, kReplyChannel, 100);
+  simulation_->run_for(10s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(primary.application.get_refused_bytes(*reader_link.current_session, kReplyChannel), 0U)
+          << "the send waits for the backlog",
+      "the send waits for the backlog");
+  simulation_->finish_run();
+}
+
 // The windows of all senders take the first daemon's link about 12 s.
 TEST_F(BacklogKnownIssueTest, AdmissionShortensTheQueuesOfManySendersToOneReceiver) {
   constexpr std::size_t kPayloadBytes = kLimitBytes / 1024;

@@ -39,7 +39,9 @@ Duration Network::draw_latency() {
 TimePoint* Network::find_link_idle_time(std::size_t source_index, std::size_t target_index) {
   if (!has_faults_) return nullptr;
   if (source_index == 0) return options_.uplink_bytes_per_second > 0 ? &uplink_idle_at_ : nullptr;
-  return target_index == 0 && options_.downlink_bytes_per_second > 0 ? &downlink_idle_at_ : nullptr;
+  if (target_index >= options_.limited_downlink_count || options_.downlink_bytes_per_second == 0)
+    return nullptr;
+  return &downlink_idle_times_[target_index];
 }
 
 Duration Network::get_transmit_time(std::size_t source_index, std::size_t bytes) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "session/peer.h"
@@ -115,7 +116,7 @@ class Network {
   std::deque<Socket> sockets_;
   std::set<std::pair<std::size_t, std::size_t>> partitions_;
   TimePoint uplink_idle_at_;
-  TimePoint downlink_idle_at_;
+  std::map<std::size_t, TimePoint> downlink_idle_times_;  // By node index.
   Duration max_link_delay_{};
   std::size_t max_record_bytes_ = wire::kMaxRecordFrameBytes;
   std::size_t record_count_ = 0;

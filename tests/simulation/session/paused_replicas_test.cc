@@ -1,4 +1,5 @@
 // Requests that wait for paused replicas hold the inbox of their primary.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/session/simulation.h"
@@ -135,6 +136,54 @@ TEST_F(PausedReplicasTest, IdleReplicasThatPauseTogetherCostOneTimeout) {
   }
   simulation_->run_for(10ms);
   for (int count = 0; count < 5; ++count) EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  simulation_->finish_run();
+}
+
+using PausedReplicasKnownIssueTest = PausedReplicasTest;
+
+// The replica answers probes and takes its messages, but replies to none.
+TEST_F(PausedReplicasKnownIssueTest, ReplicaWhoseWorkersHangDoesNotStopAHealthyWrite) {
+  start_cluster(/*paused_count=*/20, /*send_limit_factor=*/1);
+  CallWorkload& primary_calls = get_primary().application.get_calls();
+  primary_calls.forward_bytes = 0;
+  primary_calls.choose_replica = [this](const SessionRecord& session) -> Link& {
+    const auto& client = static_cast<const Process&>(*session.message_counterpart->link->process);
+    const bool is_healthy = client.get_node_index() == options_.daemon_count;
+    return get_primary().get_link(get_primary().world.daemon_names[is_healthy ? 1 : 2]);
+  };
+  ASSERT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  CallWorkload& replica_calls = simulation_->get_process(2).application.get_calls();
+  replica_calls.hold_requests(options_.client_count - 1);
+  for (std::size_t index = 1; index < options_.client_count; ++index) send_write(index);
+  simulation_->run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms)
+                              << "a write waits for the hung replica",
+                          "a write waits for the hung replica");
+  replica_calls.hold_requests(0);
+  simulation_->finish_run();
+}
+
+// Each daemon pauses while the primary's worker has its request. Another message fills its window, so the
+// reply is deferred, and holds the request in the inbox.
+TEST_F(PausedReplicasKnownIssueTest, DeferredRepliesToPausedDaemonsDoNotStopAHealthyWrite) {
+  start_cluster(/*paused_count=*/24, /*send_limit_factor=*/8);
+  CallWorkload& primary_calls = get_primary().application.get_calls();
+  primary_calls.worker_time = 100ms;
+  primary_calls.choose_reply_bytes = [](std::size_t) { return kPayloadBytes; };
+  ASSERT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  for (std::size_t index = 2; index < options_.daemon_count; ++index) {
+    Process& daemon = simulation_->get_process(index);
+    daemon.application.get_calls().send_request(daemon.get_link(get_primary().name), kPayloadBytes);
+    simulation_->run_for(80ms);
+    simulation_->stop_process(index, StopKind::pause);
+    get_primary().application.send_message(get_primary().get_link(daemon.name), /*channel=*/3, kPayloadBytes);
+    simulation_->run_for(1s);
+  }
+  ASSERT_GT(get_primary().send_budget.get_deferred_bytes(), 0U);
+  ASSERT_LT(get_primary().send_budget.get_used_bytes(), options_.get_send_limit_bytes() / 4 * 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms)
+                              << "a write waits for the paused daemons",
+                          "a write waits for the paused daemons");
   simulation_->finish_run();
 }
 
