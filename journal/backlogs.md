@@ -27,9 +27,9 @@ No charge moves between the two limits, so the [reverted transfer's](isolation-b
 
 - [Bug 67](bug-067-deferred-forward-pauses-source.md), [81](bug-081-evictions-under-congestion.md), [91](bug-091-aligned-payloads.md) and
   [119](bug-119-many-senders-defeat-admission.md).
-- By reading: several slow readers that each hold under 2/3 of the bound are never refused. If handlers reply to them, they hold the gate at the limit. If workers do,
+- [Several slow readers](bug-064-slow-reader-stops-dispatch.md) that each hold under 2/3 of the bound are never refused. By reading, if handlers reply to them, they hold the gate at the limit. If workers do,
   those wait. One slow reader of plain replies does the same. A bound on requests in progress by their expected reply bytes would prevent the backlog after a session's first burst.
-- By reading: a paused daemon's deferred replies hold their requests' inbox memory, up to its window. Confirming those requests early was built and removed, because
+- [A paused daemon's deferred replies](bug-065-paused-replica-fills-inbox.md) hold their requests' inbox memory, up to its window. Confirming those requests early was built and removed, because
   `send_or_defer` promises that they stay unconfirmed.
 - The monitor's peer groups, and a daemon's group for administrators, are not added up at the start. A quarter of a small container carries no consensus message.
   They need limits of their own.

@@ -11,3 +11,7 @@ See [the design](backlogs.md), also for the library's own groups, which it leave
 **Tests.** `SendLimitTest.HoldsForTheHandlersOf*`, `MemoryFitTest.LimitsOfAllPeerGroupsMustFit`. The two scripts peak at 956 and 1,028 MiB.
 
 **Cost.** A full send limit also stops the groups that forward into it. With peer groups in a container, default limits shrink further, and explicit ones can be refused.
+
+**Open: the library's own groups.** A monitor's three groups and a daemon's group for administrators are not added up, so a monitor starts in 4 GiB with limits of 8 GiB.
+`PeerGroupsKnownIssueTest` is the expected failure. Adding them up was considered and not built: a limit that carries the largest value is 224 MiB, so a monitor would no longer
+start in under 1,792 MiB, also after an upgrade. The groups need limits and message maxima of their own.

@@ -13,3 +13,5 @@ Found by the tester of overload, a model: beside a reader on 16 Mbit/s, another 
 **Several slow readers (open).** A backlog under 2/3 of the bound is never refused. In the simulator, five readers with 240 MiB of reads each, at 6.7 MiB/s, delay small writes by over 1 s.
 Refusing replies to calls from a slow backlog of 32 MiB on, while the watermark is full, ended that after the first 500 ms. It was built with the second attempt at
 [bug 67](bug-067-deferred-forward-pauses-source.md), and is not merged. It does not help against readers that are never slow: ten whose backlogs drained in 3 s delayed the writes for about 5 s.
+
+`BacklogKnownIssueTest.SeveralSlowReadersStopNoWrite` is its expected failure.

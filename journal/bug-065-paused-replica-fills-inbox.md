@@ -18,3 +18,5 @@ A peer that runs and takes messages now has 10 s, so one whose workers hang can 
 
 - A replica whose workers hang. The fix gave it 1.5 s, or twice its longest recent stall, whatever its number of calls. For the first second, it looks like the group commit above.
 - Paused daemons whose deferred replies hold their requests in the inbox. The fix released those requests while another sender waited.
+
+`PausedReplicasKnownIssueTest` has an expected failure for each.
