@@ -7,7 +7,7 @@
 //   invalid_argument   A limit below is exceeded.
 //   permission_denied  The certificate lacks the role or the grant, is revoked, or is of another cluster.
 //   would_block        The monitors are overloaded, or pending_limit_bytes is reached. No effect.
-//   corrupt_data       The cluster has lost a write that this client has seen. No effect.
+//   corrupt_data       The cluster has lost a write or a map change that this client has seen. No effect.
 //   unavailable        No leader answered within the timeout. The request had no effect.
 //   outcome_unknown    A write reached a leader, and no result arrived within the timeout.
 //   shutting_down      The client was destroyed. The request had no effect.

@@ -19,6 +19,7 @@ struct MonitorLink {
   TimePoint progress_time;
   std::optional<std::uint64_t> transferred_bytes;
   std::uint64_t probed_index = 0;                // Of the write position in the last probe.
+  std::uint64_t probed_epoch = 0;                // Of its map position.
   std::set<std::uint64_t> expired_read_numbers;  // The reads whose responses are still to come.
   bool is_of_another_cluster = false;
   std::string wait_reason;  // From its latest refusal.

@@ -276,6 +276,13 @@ void RequestRouter::apply_directory() {
 }
 
 void RequestRouter::record_position(const proto::Response& response) {
+  if (response.map_position().epoch() > seen_map_position_.epoch())
+    seen_map_position_ = response.map_position();
+  // Releases before 0.4.0 send only the epoch.
+  if (response.admin().epoch() > seen_map_position_.epoch()) {
+    seen_map_position_.set_epoch(response.admin().epoch());
+    seen_map_position_.clear_digest();
+  }
   if (!response.has_position()) return;
   seen_index_ = std::max(seen_index_, response.index());
   if (response.position().index() > seen_position_.index()) seen_position_ = response.position();
@@ -290,10 +297,11 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   }
   if (response.code() != proto::OK) return handle_refusal(name, response);
   // A probe can wait for its monitor while the client sees later writes, which that monitor may lack.
-  const bool is_verified = link.probed_index == seen_position_.index() ||
-                           (response.position().leadership_id() == seen_position_.leadership_id() &&
-                            response.position().index() >= seen_position_.index());
-  if (is_verified) record_position(response);
+  const bool has_seen_writes = link.probed_index == seen_position_.index() ||
+                               (response.position().leadership_id() == seen_position_.leadership_id() &&
+                                response.position().index() >= seen_position_.index());
+  const bool is_verified = has_seen_writes && link.probed_epoch == seen_map_position_.epoch();
+  if (has_seen_writes) record_position(response);
   if (!is_verified && !(is_target_leader_ && name == selector_.get_target())) {
     selector_.handle_reply(name, /*is_still_waiting=*/false, Clock::now());
     return send_probe(name, Clock::now());
@@ -508,7 +516,9 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
   probe.set_unreachable_leader(std::string(get_unreachable_leader(monitors_, link, now)));
   proto::FindLeader& find_leader = *probe.mutable_find_leader();
   *find_leader.mutable_seen_position() = seen_position_;
+  *find_leader.mutable_seen_map_position() = seen_map_position_;
   link.probed_index = seen_position_.index();
+  link.probed_epoch = seen_map_position_.epoch();
   link.last_probe_time = now;
   link.transferred_bytes.reset();
   link.is_probe_outstanding = link.session.send(encode_message(MessageType::request, probe)).has_value();

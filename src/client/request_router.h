@@ -131,6 +131,7 @@ class RequestRouter {
   TimePoint next_probe_time_;
   SendWindow window_;
   proto::WritePosition seen_position_;
+  proto::MapPosition seen_map_position_;
   std::uint64_t seen_index_ = 0;  // The highest log index in a response.
   std::uint64_t next_request_number_ = 1;
   RequestMap leader_requests_;

@@ -408,6 +408,12 @@ std::string MapService::make_history_command(MapEpoch first_epoch, bool is_epoch
 
 MapEpoch MapService::get_epoch() const { return state_->store_.get_map().get_epoch(); }
 
+std::uint64_t MapService::get_digest() const { return state_->store_.get_digest(get_epoch()); }
+
+bool MapService::contains_epoch(MapEpoch epoch, std::uint64_t digest) const {
+  return state_->store_.contains_epoch(epoch, digest);
+}
+
 std::vector<std::string> MapService::list_unheard_daemons() const {
   std::vector<std::string> names;
   for (const std::string& name : std::span(state_->queries_.names).first(state_->queries_.unheard_count)) {

@@ -63,6 +63,10 @@ class MapService {
   [[nodiscard]] std::string make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const;
 
   [[nodiscard]] MapEpoch get_epoch() const;
+  // Identifies the command that created the current epoch.
+  [[nodiscard]] std::uint64_t get_digest() const;
+  // Whether the applied map is, or follows, the one with `epoch` and `digest`. A `digest` of 0 is unknown.
+  [[nodiscard]] bool contains_epoch(MapEpoch epoch, std::uint64_t digest) const;
   // See DaemonList::unheard_daemons.
   [[nodiscard]] std::vector<std::string> list_unheard_daemons() const;
   [[nodiscard]] MapSummary get_summary() const;

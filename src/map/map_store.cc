@@ -47,6 +47,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   proto::MapUpdate whole_map;
   std::map<MapEpoch, std::string> commands;
   std::map<MapEpoch, MapEpoch> skips;
+  std::map<MapEpoch, std::uint64_t> base_digests;
   std::map<std::uint64_t, MapEpoch> epochs_by_request_id;
   std::optional<std::string> invalid_key;
   SEQLINK_RETURN_IF_ERROR(scan_store([&](std::string_view key, std::string_view value) {
@@ -60,6 +61,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
       index_request_ids(*body, epochs_by_request_id);
     } else if (body && key == make_skip_key({body->update().epoch()})) {
       skips[{body->update().epoch()}] = {body->update().base_epoch()};
+      base_digests[{body->update().base_epoch()}] = body->base_digest();
     } else {
       invalid_key = key;
     }
@@ -79,6 +81,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   map_ = std::move(map);
   commands_ = std::move(commands);
   skips_ = std::move(skips);
+  base_digests_ = std::move(base_digests);
   epochs_by_request_id_ = std::move(epochs_by_request_id);
   digests_.clear();
   for (const auto& [epoch, command] : commands_) digests_[epoch] = compute_digest(command);
@@ -115,6 +118,7 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
   if (!update.cluster_record().empty()) writes.push_back({std::string(kClusterKey), update.cluster_record()});
   if (starts_history) {
     skips_[epoch] = {update.base_epoch()};
+    base_digests_[{update.base_epoch()}] = body->base_digest();
     writes.push_back({make_skip_key(epoch), std::string(command)});
   }
   digests_[epoch] = compute_digest(command);
@@ -168,8 +172,17 @@ bool MapStore::is_skipped_epoch(MapEpoch epoch) const {
   return epoch > skip->second || (epoch == skip->second && !digests_.contains(epoch));
 }
 
+bool MapStore::contains_epoch(MapEpoch epoch, std::uint64_t digest) const {
+  const auto base = base_digests_.find(epoch);
+  const std::uint64_t own_digest =
+      base != base_digests_.end() && base->second != 0 ? base->second : get_digest(epoch);
+  if (own_digest != 0) return digest == 0 || digest == own_digest;
+  return epoch <= map_.get_epoch() && !is_skipped_epoch(epoch);
+}
+
 std::string MapStore::make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const {
   proto::MapMessage body;
+  body.set_base_digest(get_digest(map_.get_epoch()));
   proto::MapUpdate& update = *body.mutable_update();
   update.set_base_epoch(map_.get_epoch().value);
   update.set_epoch(first_epoch.value);

@@ -40,6 +40,8 @@ class MapStore {
 
   // Whether a history that was given up can have had `epoch`, and no digest tells it from a kept one.
   [[nodiscard]] bool is_skipped_epoch(MapEpoch epoch) const;
+  // See MapService::contains_epoch.
+  [[nodiscard]] bool contains_epoch(MapEpoch epoch, std::uint64_t digest) const;
   // See MapService::make_history_command.
   [[nodiscard]] std::string make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const;
 
@@ -50,6 +52,7 @@ class MapStore {
   std::map<MapEpoch, std::string> commands_;
   std::map<MapEpoch, std::uint64_t> digests_;  // Has the keys of commands_.
   std::map<MapEpoch, MapEpoch> skips_;         // From the first epoch of a history to the epoch before it.
+  std::map<MapEpoch, std::uint64_t> base_digests_;          // Of the values of skips_. 0 if unknown.
   std::map<std::uint64_t, MapEpoch> epochs_by_request_id_;  // The latest of commands_ that records each ID.
 };
 

@@ -139,6 +139,11 @@ bool ClientService::refuse_revoked_client(const std::string& client_name, const 
   return true;
 }
 
+bool ClientService::contains_seen_map(const Request& probe) const {
+  const client::proto::MapPosition& seen = probe.find_leader().seen_map_position();
+  return map_service_.contains_epoch({seen.epoch()}, seen.digest());
+}
+
 void ClientService::answer_probe(const std::string& client_name, const ClientKeys& client_keys,
                                  Request request) {
   // The others may be electing a successor, which the client finds only if it leaves this monitor.
@@ -150,7 +155,7 @@ void ClientService::answer_probe(const std::string& client_name, const ClientKey
   const client::proto::WritePosition& seen = request.find_leader().seen_position();
   const bool is_verified = seen.index() == 0 || (seen.leadership_id() == last_write_position_.leadership_id &&
                                                  seen.index() <= last_write_position_.index.value);
-  if (!is_verified || !has_applied_current_term())
+  if (!is_verified || !contains_seen_map(request) || !has_applied_current_term())
     return reads_.add_read(client_name, client_keys, std::move(request));
   send_response(client_name, make_applied_response(request));
 }
@@ -296,9 +301,20 @@ bool ClientService::answer_from_memory(const PendingRead& read) {
   } else if (request.has_admin()) {
     serve_admin_request(read.client_name, request);
   } else if (request.has_get_access()) {
-    Response response = client::make_response(request);
+    Response response = make_applied_response(request);
     *response.mutable_access_policy() = *policy_;
     send_read_response(read.client_name, request, response);
+  } else if (request.has_find_leader() && !contains_seen_map(request)) {
+    Response response = client::make_response(request);
+    response.set_code(client::proto::CLUSTER_BEHIND);
+    response.set_error_message(
+        fmt::format("the cluster has lost confirmed writes: its map, now at epoch {}, lacks the change that "
+                    "the client saw "
+                    "at epoch {}, so a majority of the monitors' disks was rolled back or given up; restart "
+                    "the client to "
+                    "accept the loss",
+                    map_service_.get_epoch().value, request.find_leader().seen_map_position().epoch()));
+    send_response(read.client_name, response);
   } else {
     return false;
   }
@@ -328,6 +344,8 @@ void ClientService::serve_admin_request(const std::string& client_name, const Re
     if (!reply) return send_error(client_name, request, reply.error());
     Response response = client::make_response(request);
     response.set_index(reply->epoch());
+    response.mutable_map_position()->set_epoch(map_service_.get_epoch().value);
+    response.mutable_map_position()->set_digest(map_service_.get_digest());
     *response.mutable_admin() = std::move(*reply);
     if (client::has_side_effect(request)) return send_response(client_name, response);
     send_read_response(client_name, request, response);

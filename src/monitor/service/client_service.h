@@ -104,6 +104,7 @@ class ClientService final : ReadQueueHost {
 
   [[nodiscard]] bool has_applied_current_term() const;
   void set_access_policy(std::shared_ptr<const client::proto::AccessPolicy> policy);
+  [[nodiscard]] bool contains_seen_map(const client::proto::Request& probe) const;
   void answer_probe(const std::string& client_name, const ClientKeys& client_keys,
                     client::proto::Request request);
   // Answers the request and returns true if one of the keys is revoked.

@@ -15,8 +15,9 @@ class HistoryTest : public CommandTest {
  protected:
   // Precondition: two of three monitors run.
   void force_recovery() {
-    wait_until("the recovery starts",
-               [&] { return run_seqlink({"monitor", "recover", "--yes"}).exit_status == 0; });
+    wait_until("the recovery starts", [&] {
+      return run_seqlink({"monitor", "recover", "--yes"}).exit_status == 0;
+    });
     run_json({"status", "--wait", "60", "--allow-down", "monitor.0"});
   }
 
@@ -99,6 +100,28 @@ TEST_F(HistoryTest, ForcedRecoveryReusesNoNumberAndStopsTheMonitorWithGivenUpWri
   wipe_disk("monitor.0");
   start_process("monitor.0");
   run_json({"status", "--wait", "60"});
+}
+
+TEST_F(HistoryTest, OnlyAClientThatSawAGivenUpMapChangeGetsCorruptData) {
+  start_cluster();
+  run_json({"maintenance", "start"});
+  const auto early_client = create_client("admin.0");
+  unwrap_result(early_client->list_daemons());
+  wait_for_convergence();
+  kill_process("monitor.2");
+  run_json({"maintenance", "end", "--timeout", "60"});
+  const auto map_client = create_client("admin.0");
+  ASSERT_FALSE(unwrap_result(map_client->list_daemons()).settings.is_in_maintenance);
+  unwrap_result(early_client->get_value("key"));
+  stop_process("monitor.0");
+  wipe_disk("monitor.1");
+  for (const char* name : {"monitor.1", "monitor.2"}) start_process(name);
+  force_recovery();
+
+  EXPECT_TRUE(unwrap_result(early_client->list_daemons()).settings.is_in_maintenance);
+  const Result<DaemonList> list = map_client->list_daemons();
+  ASSERT_FALSE(list);
+  EXPECT_EQ(list.error().code, ErrorCode::corrupt_data);
 }
 
 TEST_F(HistoryTest, DaemonThatSawNoGivenUpEpochStaysUp) {

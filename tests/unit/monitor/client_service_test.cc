@@ -76,6 +76,14 @@ TEST(ClientServiceTest, RolledBackClusterSaysSoEvenAfterItPassesTheSeenIndex) {
   EXPECT_THAT(cluster.get_log(0), HasSubstr("the cluster has lost confirmed writes"));
 }
 
+TEST(ClientServiceTest, ListOfGrantsHasThePositionOfTheirLastChange) {
+  NodeCluster cluster(1);
+  const Response change = call_leader(cluster, make_grant(1, "client.tenant", "pool/", true));
+  Request get_access;
+  get_access.mutable_get_access();
+  EXPECT_EQ(call_leader(cluster, get_access).position().index(), change.index());
+}
+
 TEST(ClientServiceTest, RetryAfterItsRecordExpiredIsNotAppliedAgain) {
   NodeCluster cluster(3, [](NodeConfig& config) { config.retry_record_lifetime = 20s; });
   Request suspended_write = make_write(1, "key", "old");
