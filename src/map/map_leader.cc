@@ -160,6 +160,12 @@ void MapLeader::start_proposal(TimePoint now) {
   for (const auto& [name, change] : changes) update.add_records(encode_record(change.entry));
   if (proposal.changes.cluster_record)
     update.set_cluster_record(encode_cluster_record(*proposal.changes.cluster_record));
+  // Only an entry that was appended after an administrator's call shows that the map was current during it.
+  // An earlier proposal can have the same update if that creates no epoch, or was withdrawn. Earlier terms'
+  // commands are applied before this leader starts.
+  if ((changes.empty() && !proposal.changes.cluster_record) ||
+      (withdrawn_proposal_ && !proposal.admin_calls.empty()))
+    body.set_proposal_number(++last_proposal_number_);
   proposal.command = encode_map_message(std::move(body)).payload.get_text();
 
   schedule_next_proposal(map_.get_entries().size() + changes.size(), now);

@@ -86,6 +86,7 @@ class MapLeader {
   std::map<std::string, proto::DaemonStatus> requests_;
   std::vector<Verdict> verdicts_;
   std::vector<AdminCall> admin_calls_;
+  std::uint64_t last_proposal_number_ = 0;
   std::optional<Proposal> proposal_;
   std::optional<Proposal> withdrawn_proposal_;  // It is not repeated, and an earlier copy can still commit.
 };

@@ -15,9 +15,8 @@ class HistoryTest : public CommandTest {
  protected:
   // Precondition: two of three monitors run.
   void force_recovery() {
-    wait_until("the recovery starts", [&] {
-      return run_seqlink({"monitor", "recover", "--yes"}).exit_status == 0;
-    });
+    wait_until("the recovery starts",
+               [&] { return run_seqlink({"monitor", "recover", "--yes"}).exit_status == 0; });
     run_json({"status", "--wait", "60", "--allow-down", "monitor.0"});
   }
 

@@ -101,6 +101,46 @@ TEST_F(AdminRetryTest, PreparedRequestThatChangesNothingIsRecordedToo) {
   EXPECT_FALSE(is_in_maintenance());
 }
 
+// The second copy precedes the request in the log, so its commit does not show that the map is still current.
+TEST_F(AdminRetryTest, CopyOfAnEarlierProposalAnswersNoLaterRequest) {
+  int reply_count = 0;
+  const auto propose_request = [&] {
+    service->handle_admin_request("admin.0#1", make_request(false), now,
+                                  [&](const Result<AdminReply>&) { ++reply_count; });
+    service->handle_tick(now += 100ms);
+  };
+  propose_request();
+  service->handle_tick(now += 1s);
+  ASSERT_EQ(proposals.size(), 2);
+  std::ignore = service->apply_command(proposals.at(0), now);
+  propose_request();
+  std::ignore = service->apply_command(proposals.at(1), now);
+  EXPECT_EQ(reply_count, 1);
+  std::ignore = service->apply_command(proposals.at(2), now);
+  EXPECT_EQ(reply_count, 2);
+}
+
+TEST_F(AdminRetryTest, NewHistoryContainsOnlyKeptEpochsAlsoOnceTheyAreNotRetained) {
+  ASSERT_TRUE(execute_request(make_request(true)));
+  const MapEpoch kept_epoch = service->get_epoch();
+  const std::uint64_t kept_digest = service->get_digest();
+  const auto expect_only_kept_epoch = [&] {
+    EXPECT_TRUE(service->contains_epoch({}, 0));
+    EXPECT_TRUE(service->contains_epoch(kept_epoch, kept_digest));
+    EXPECT_FALSE(service->contains_epoch(kept_epoch, kept_digest + 1));
+    EXPECT_FALSE(service->contains_epoch(kept_epoch.get_next(), 0));
+  };
+  expect_only_kept_epoch();
+  proposals.push_back(service->make_history_command({1'000'000}, /*is_epoch_settled=*/true));
+  execute_requests({});
+  expect_only_kept_epoch();
+  for (std::uint64_t count = 0; count < kRetainedEpochCount; ++count)
+    ASSERT_TRUE(execute_request(make_request(count % 2 == 1)));
+  expect_only_kept_epoch();
+  start_leader();
+  expect_only_kept_epoch();
+}
+
 TEST_F(AdminRetryTest, CopyIsRefusedOnceItsEpochIsNotRetained) {
   const AdminRequest start = prepare_start();
   const std::uint64_t epoch = execute_request(start).value().epoch();
