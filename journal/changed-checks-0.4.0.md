@@ -47,3 +47,20 @@ The first reviewer ran the session simulator's 20,000 default seeds, its regress
 | `Simulation::wait_for_connections` | Stricter: the 10 s also hold for an idle session, and a new session or incarnation does not restart them |
 
 The fault matrix is now 40% of the cluster simulator's network faults, down from 50%, because two kinds were added.
+
+## The latency of a closed loop under a sanitizer
+
+`BenchTest.OverloadedClientWritesMeetBackpressureAndSurviveFaults` failed under ThreadSanitizer on a slow machine, with `slow_operation`, a check that 0.3.0 lacks.
+It keeps 1,200 writes in flight, so their latency follows the throughput, and no write is starved:
+
+| Build and cores | Writes completed | Median | Longest healthy wait |
+| --- | ---: | ---: | ---: |
+| Release 0.3.0, two cores | 11,937 | | 1.1 s |
+| Release 0.4.0, two cores | 10,029 | | 1.1 s |
+| ThreadSanitizer, 20 shared cores | 7,437 | 0.43 s | 1.0 s |
+| ThreadSanitizer, two cores | 1,574 | 1.7 s | 3.1 s |
+| ThreadSanitizer, one core | 1,055 | 2.7 s | 4.4 s |
+| ThreadSanitizer, three runs on two cores | 605 | 4.8 s | 6.5 s |
+
+Each row is one run on a busy machine. The limit of 5 s thus asserted the speed of an instrumented build. The release build keeps it. Under a sanitizer, a wait over 5 s now fails only if it also
+exceeds five times the median. With three runs on two cores, the old test failed 9 of 9 times, and the new one passed 9 of 9. On a fifth of one core, both fail with `undrained`.

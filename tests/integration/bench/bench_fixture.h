@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "bench/run/rate_search.h"
 #include "cli/deploy/child_process.h"
 #include "common/file.h"
 #include "support/temporary_directory.h"
@@ -46,13 +47,15 @@ class BenchTest : public testing::Test {
     return {kProgram, "bench", get_path("workload.toml"), "--data-directory", get_path("data")};
   }
 
-  // Expects that every promise held.
-  static nlohmann::json run_for_report(std::vector<std::string> command) {
+  // Expects that every promise held. With `allows_slow_operations`, the caller checks the latency instead.
+  static nlohmann::json run_for_report(std::vector<std::string> command,
+                                       bool allows_slow_operations = false) {
     command.emplace_back("--json");
     const deploy::ProgramResult result = deploy::run_program(command).value();
     nlohmann::json report = nlohmann::json::parse(result.standard_output, nullptr, false);
     if (report.is_object()) report.erase("timeline");
-    EXPECT_EQ(result.exit_status, 0) << result.standard_error << report.dump(1);
+    const bool is_only_slow = allows_slow_operations && bench::has_only_slow_operations(report);
+    EXPECT_EQ(result.exit_status, is_only_slow ? 1 : 0) << result.standard_error << report.dump(1);
     EXPECT_GT(report.at("checked_messages"), 0);
     return report;
   }

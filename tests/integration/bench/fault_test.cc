@@ -124,10 +124,13 @@ TEST_P(DaemonFaultTest, DropConnectionsReplacesConnectionsAndResetsNothing) {
   EXPECT_EQ(report.at("session_resets"), 0);
 }
 
+// The daemons keep 1,200 writes in flight, so their latency is 1,200 divided by the throughput. Under a
+// sanitizer on a slow CPU, every write can take over 5 s. There, a slow write is an error only if it also
+// exceeds five times the median.
 TEST_F(BenchTest, OverloadedClientWritesMeetBackpressureAndSurviveFaults) {
-  const nlohmann::json report = run_for_report(prepare_command(
-      3, 0,
-      R"(
+  const bool allows_slow_operations = !std::string_view(SEQLINK_SANITIZERS).empty();
+  const std::vector<std::string> command = prepare_command(3, 0,
+                                                           R"(
     [[traffic]]
     name = "client_writes"
     pattern = "client_write"
@@ -136,10 +139,18 @@ TEST_F(BenchTest, OverloadedClientWritesMeetBackpressureAndSurviveFaults) {
     [application]
     send_queue_limit_mib = 4
     inbox_limit_mib = 4
-    )" + format_fault("drop_connections", "daemons") +
-          format_fault("mark_down_reset", "daemons", 0, 1) + format_fault("restart", "daemons", 0.2, 2)));
-  EXPECT_GT(report.at("traffic").at("client_writes").at("completed"), 0);
+    )" + format_fault("drop_connections", "daemons") + format_fault("mark_down_reset", "daemons", 0, 1) +
+                                                               format_fault("restart", "daemons", 0.2, 2));
+  const nlohmann::json report = run_for_report(command, allows_slow_operations);
+  const nlohmann::json& client_writes = report.at("traffic").at("client_writes");
+  EXPECT_GT(client_writes.at("completed"), 0);
   EXPECT_GT(report.at("would_block_count"), 0);
+  if (report.at("violations").at("slow_operation") != 0) {
+    const double limit_ms = 5 * client_writes.at("p50_ms").get<double>();
+    EXPECT_LT(client_writes.at("healthy_max_ms"), limit_ms) << report.dump(1);
+    // The maximum of this open-loop stream includes the nominal latency of refused writes.
+    EXPECT_LT(report.at("traffic").at("writes").at("admitted_p99_ms"), limit_ms) << report.dump(1);
+  }
 }
 
 constexpr std::string_view kMonitorTraffic =
