@@ -14,3 +14,7 @@ at the time of the rebind still ended the wish to dial: 8 of 30 workers.
 **Test.** `LearnedAddressTest.NewPortIsLearnedAfterADialOfTheOldOneHasReplacedTheConnection` and `NewPortIsLearnedAfterARebindDuringAHandshake`.
 
 **Cost.** One more handshake in that case.
+
+**A remainder,** which the README listed without a test. The process stopped replacing connections as soon as its dial was active on its own side. The controller's is active one flight before the peer's,
+so a loss of that flight announced nothing. It now waits for the peer's `RESUME` on that connection. `NewPortIsLearnedAfterTheDialThatAnnouncesItIsCutInItsHandshake` cuts the dial
+at every 100th byte, and failed at byte 200 before.

@@ -188,7 +188,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   LinkConnections connections_ ABSL_GUARDED_BY(mutex_);
   session::ConnectionId last_connection_id_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::string> peer_key_fingerprints_ ABSL_GUARDED_BY(mutex_);  // Of the last active connection.
-  // The last connection before a rebind, until a later dialed one is active.
+  // The last connection before a rebind, until a later dialed one is established.
   std::optional<session::ConnectionId> rebound_after_ ABSL_GUARDED_BY(mutex_);
   session::ConnectionId replaced_connection_
       ABSL_GUARDED_BY(mutex_);  // The last for which a rebind has dialed.

@@ -82,9 +82,11 @@ void PeerLink::add_accepted_connection(transport::EstablishedConnection establis
 void PeerLink::exchange_listen_ports(const LinkConnection& connection) {
   if (&connection != active_) return;
   // Only a dial that this side makes after its rebind announces the new port.
-  if (rebound_after_ && connection.id > *rebound_after_ && !connection.is_accepted) rebound_after_.reset();
-  if (rebound_after_ && std::exchange(replaced_connection_, connection.id) != connection.id)
+  if (rebound_after_ && connection.id > *rebound_after_ && !connection.is_accepted) {
+    if (peer_.is_established(connection.id)) rebound_after_.reset();
+  } else if (rebound_after_ && std::exchange(replaced_connection_, connection.id) != connection.id) {
     peer_.replace_connection();
+  }
   // Only the handshake shows that the dialer is not a superseded process of that name.
   if (active_ == nullptr || !active_->dialer_address) return;
   const std::unique_ptr<Address> address = std::move(active_->dialer_address);

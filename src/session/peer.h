@@ -136,6 +136,10 @@ class Peer {
   void update_dial();
   // After a rebind: dials while the active connection keeps carrying traffic.
   void replace_connection();
+  // Whether the peer's Resume has arrived on it, which shows that the peer has activated it too.
+  [[nodiscard]] bool is_established(ConnectionId connection) const {
+    return connection == active_.id && is_streaming();
+  }
   // Records an incarnation that the cluster map reports. A retired incarnation n counts as n + 1.
   void observe_incarnation(Incarnation incarnation, bool is_retired, TimePoint now);
   // Resets the session. Without `identity`, the Peer stays stopped. With the reason incarnation_changed, it

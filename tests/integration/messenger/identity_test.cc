@@ -179,6 +179,34 @@ TEST_P(LearnedAddressTest, NewPortIsLearnedAfterARebindDuringAHandshake) {
   EXPECT_TRUE(wait_until([&] { return session.get_status().peer_address.value_or(Address{}).port == port; }));
 }
 
+TEST_P(LearnedAddressTest, NewPortIsLearnedAfterTheDialThatAnnouncesItIsCutInItsHandshake) {
+  const TestNode server(make_config(GetParam()));
+  const TestNode worker(make_config(1));
+  TcpRelay relay(server->get_listen_address());
+  establish_session(worker.connect_to(server->get_name(), relay.get_address()));
+  const Session session = server.open_session("daemon.1");
+  // The loop ends at the first offset after the handshake.
+  for (std::size_t offset = 100;; offset += 100) {
+    const std::size_t fault_count = relay.get_counters().triggered_faults;
+    relay.queue_connection_fault({FaultKind::cut, Direction::to_target, offset});
+    // The worker's next dials fail, so that the server's dial of the old port succeeds first.
+    for (int index = 0; index < 100; ++index)
+      relay.queue_connection_fault({FaultKind::cut, Direction::to_target, 0});
+    worker->set_published_port(worker->get_listen_address().port);
+    const std::uint16_t port = unwrap_result(worker->rebind()).port;
+    const auto has_new_port = [&] {
+      return session.get_status().peer_address.value_or(Address{}).port == port;
+    };
+    ASSERT_TRUE(
+        wait_until([&] { return relay.get_counters().triggered_faults > fault_count || has_new_port(); }));
+    if (has_new_port()) break;
+    session.abort_connection();
+    establish_session(session);
+    relay.clear_connection_faults();
+    ASSERT_TRUE(wait_until(has_new_port)) << "offset " << offset;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Server, LearnedAddressTest, testing::Values(0, 2),
                          testing::PrintToStringParamName());
 
