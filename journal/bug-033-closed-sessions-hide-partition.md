@@ -38,4 +38,8 @@ Cost: one connection for each such close, and at most one a second for each peer
 **A hung worker, found by a tester of the core, a model.** The senders' evidence still missed it for 40 s: if the hung daemon also sent messages, if the
 senders used `call` or no `flush`, or if they were clients. The receiver knows its unconfirmed deliveries in all these cases, so `EndedSessionTracker` keeps each closed or
 timed-out session while it has one, and its age counts toward `stall_threshold_s`. Test: `DeliveryOfAClosedSessionStallsItsReceiverUntilItIsConfirmed`.
-Cost: one `get_status` for each close, and one a second for each session that is kept. A delivery of such a session also counts while a deferred send holds it.
+Cost: one `get_status` for each close, and one a second for each session that is kept.
+
+**Two false stalls of that fix, found by reading.** The tracker aged a session while it had any `inbox_bytes`. So a delivery that only a deferred send held made its receiver `stalled` for another peer's fault,
+and a new delivery inherited the age of a confirmed one. The end of a session now records the age of its last deliveries, and the tracker reports no more than the session's `delivery_stall`.
+Both cases of `EndedSessionTrackerTest` failed before.

@@ -21,16 +21,20 @@ void EndedSessionTracker::add_session(const Session& session) {
   added_sessions_.push_back({session, status.delivery_stall});
 }
 
-// The messenger records ages only for open sessions, and none for a short one, so they are counted here.
+// An ended session's delivery_stall includes the pauses of this process, so it rises here by at most
+// `elapsed`.
 void EndedSessionTracker::update_ages(TimePoint now) {
   const Duration elapsed = std::min(now - std::exchange(update_time_, now), kMaxUpdateInterval);
-  std::erase_if(sessions_,
-                [](const EndedSession& ended) { return ended.session.get_status().inbox_bytes == 0; });
   delivery_stall_ = {};
+  std::vector<EndedSession> remaining_sessions;
   for (EndedSession& ended : sessions_) {
-    ended.delivery_age += elapsed;
-    delivery_stall_ = std::max(delivery_stall_, ended.delivery_age);
+    const SessionStatus status = ended.session.get_status();
+    if (status.inbox_bytes == 0) continue;
+    ended.max_delivery_age += elapsed;
+    delivery_stall_ = std::max(delivery_stall_, std::min(ended.max_delivery_age, status.delivery_stall));
+    remaining_sessions.push_back(std::move(ended));
   }
+  sessions_ = std::move(remaining_sessions);
   const std::lock_guard lock(mutex_);
   std::ranges::move(added_sessions_, std::back_inserter(sessions_));
   added_sessions_.clear();

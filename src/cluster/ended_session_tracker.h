@@ -16,13 +16,14 @@ class EndedSessionTracker {
 
   // One thread calls these. Call update_ages at least once a status interval.
   void update_ages(TimePoint now);
-  // The age of the oldest unconfirmed delivery at the last update_ages, or 0.
+  // The age of the oldest unconfirmed delivery at the last update_ages, or 0. Like delivery_stall, it omits
+  // a channel that only a deferred message has paused.
   [[nodiscard]] Duration get_delivery_stall() const { return delivery_stall_; }
 
  private:
   struct EndedSession {
     Session session;
-    Duration delivery_age{};
+    Duration max_delivery_age{};
   };
 
   std::mutex mutex_;

@@ -24,6 +24,11 @@ class AgeTracker {
       samples_.push_back({newest, now});
   }
 
+  // In place of the next record_range, if there will be none.
+  void record_last_message(SequenceNumber newest, TimePoint now) {
+    if (samples_.empty() || samples_.back().newest < newest) samples_.push_back({newest, now});
+  }
+
   [[nodiscard]] Duration get_age(SequenceNumber oldest, TimePoint now) const {
     const auto sample = find_sample(oldest);
     return oldest.value == 0 || sample == samples_.end() ? Duration::zero()

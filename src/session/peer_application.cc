@@ -99,6 +99,8 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
     channel.sender.close_channel();
     channel.receiver.close_channel();
     if (reason == ResetReason::shutdown) channel.receiver.discard_undispatched();
+    if (channel.receiver.get_oldest_held().value != 0)
+      channel.receive_ages.record_last_message(channel.receiver.get_received(), now);
   }
   const std::size_t unconfirmed_count = count_unconfirmed_messages(*session);
   counters_.messages_returned += unconfirmed_count;
