@@ -14,5 +14,19 @@ failures only make a daemon that the leader hears `stalled`.
 
 **Cost.** One listing of the sessions in each poll in which a probe expires. With a round-trip time above 375 ms, a wrong address is down later.
 
-**Still open: congestion.** With the fix, the run with a delay of 2.2 s had no mark-down. In the one run on a saturated link of 1 Mbit/s with a queue of 2 s,
-the daemon was down as `no_progress` instead, with the CPUs 84% busy. That is another rule, which this fix does not change. No fix has been attempted, and no test shows it yet.
+## Congestion
+
+**Symptom.** Five daemons replicate 4 KiB writes, and one host's link falls to 1 Mbit/s with a queue of 2 s. In 6 of 24 runs of 70 s, its daemon was down, as `no_progress` or `unreachable_address`.
+
+**Cause.** The full queue drops packets, and each retransmission takes seconds. One session received nothing for 10 s while it heard the daemon, which is also how a small MTU looks. Probes lost packets likewise.
+
+**Fix.** An observer reports a silent path, one without progress and a failed probe as merely slow, until the fault has lasted for 16 round trips, or 60 s. It uses the highest round-trip time of
+the last 30 s, because congestion also ends connections. Another name at an address is still reported at once. None of 18 runs had a mark-down, and the daemon was `stalled` in each.
+
+**Rejected, by reasoning.** Never reporting more than a slow path above some round-trip time would keep a daemon with a small MTU up permanently. Letting one confirming path refute `no_progress`
+would hide a fault that spares the daemon's own rack, and does nothing for probes.
+
+**Test.** `FaultOfASlowPathMarksDownOnlyAfterManyRoundTrips` failed before. `PausedDaemonOnASlowPathIsDownInTime` checks that the bound of 10 s still holds.
+
+**Cost.** Above a round-trip time of 310 ms, a daemon that the leader hears is down later for a real fault of its paths, and `stalled` until then. While any path is impaired, each measurement
+reads every session's round-trip time from the kernel.

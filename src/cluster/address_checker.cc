@@ -125,6 +125,12 @@ bool AddressChecker::is_reachable_at_source(const std::string& peer_name, TimePo
          source->second.first_success_time < failure_time;
 }
 
+bool AddressChecker::has_failed_probe() const {
+  return std::ranges::any_of(targets_, [](const auto& item) {
+    return item.first.second != AddressKind::source && item.second.has_failed();
+  });
+}
+
 map::PathFlags AddressChecker::get_flags(const std::string& peer_name, TimePoint now) const {
   map::PathFlags flags = 0;
   for (auto item = targets_.lower_bound({peer_name, AddressKind::peer});

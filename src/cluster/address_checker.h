@@ -34,6 +34,7 @@ class AddressChecker {
   // interval.
   void set_peers(const std::vector<ObservedPeer>& peers, TimePoint now);
   [[nodiscard]] map::PathFlags get_flags(const std::string& peer_name, TimePoint now) const;
+  [[nodiscard]] bool has_failed_probe() const;
 
   // Call it once a status interval.
   void set_neighbors(const std::vector<const map::MapEntry*>& neighbors, TimePoint now);

@@ -23,7 +23,7 @@ namespace seqlink::cluster {
 class AgentHost : public virtual SubscriberHost {
  public:
   // These are the application's Messenger.
-  [[nodiscard]] virtual std::vector<SessionStatus> list_sessions() const = 0;
+  [[nodiscard]] virtual std::vector<SessionStatus> list_sessions(bool include_round_trip_time) const = 0;
   [[nodiscard]] virtual MessengerMetrics get_thread_metrics() const = 0;
   virtual void set_closely_observed(const std::string& name, bool is_observed) = 0;
   virtual void update_peer(const std::string& name, const PeerInfo& info) = 0;

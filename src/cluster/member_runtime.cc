@@ -289,8 +289,8 @@ TimePoint MemberRuntime::run_timers(TimePoint now) {
 }
 
 // One entry represents all ended sessions. It has no peer_name, because it is no evidence about a path.
-std::vector<SessionStatus> MemberRuntime::list_sessions() const {
-  std::vector<SessionStatus> sessions = messenger_->list_sessions(/*include_round_trip_time=*/false);
+std::vector<SessionStatus> MemberRuntime::list_sessions(bool include_round_trip_time) const {
+  std::vector<SessionStatus> sessions = messenger_->list_sessions(include_round_trip_time);
   if (const Duration stall = ended_sessions_.get_delivery_stall(); stall >= config_.stall_threshold)
     sessions.push_back({.delivery_stall = stall});
   return sessions;

@@ -69,7 +69,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   }
   [[nodiscard]] TimePoint run_timers(TimePoint now) override;
 
-  [[nodiscard]] std::vector<SessionStatus> list_sessions() const override;
+  [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time) const override;
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override {
     return messenger_->get_thread_metrics();
   }

@@ -19,6 +19,13 @@ constexpr Duration kMinDialWait = std::chrono::milliseconds(500);
 // A session that is closed sooner after its handshake may not have waited for the confirmation that it
 // requested.
 constexpr Duration kMinConfirmationWait = std::chrono::milliseconds(100);
+// The maximum round-trip time is kept for this long, because a full queue drains after each loss.
+constexpr Duration kRoundTripTimeLifetime = std::chrono::seconds(30);
+// TCP's retransmission timeout is about two round trips and doubles, so this covers three losses in a row.
+constexpr int kCongestionRoundTripCount = 16;
+constexpr Duration kMaxCongestionTime = std::chrono::seconds(60);
+// A path's first timeout already covers about this much of those round trips.
+constexpr Duration kTimeBeforeFirstTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -40,6 +47,7 @@ void PathHistory::follow_entry(const SessionStatus& session, const map::MapEntry
   if (std::exchange(state_epoch_, entry.state_epoch) != entry.state_epoch) {
     start_time_ = now;
     unconfirmed_age_.reset();
+    first_timeout_at_.reset();
   }
   time_without_session_ = {};
 }
@@ -98,6 +106,22 @@ void PathHistory::record_session(const SessionStatus& session, const map::MapEnt
   if (session.queued_messages == 0 || !is_confirmation_due) return;
   record_overdue_confirmation();
   has_transmit_stall_ |= session.transmit_stall >= map::kKeepaliveInterval;
+}
+
+void PathHistory::record_path_state(Duration round_trip_time, bool has_timeout, TimePoint now) {
+  if (!has_timeout) first_timeout_at_.reset();
+  const bool is_outdated = !first_timeout_at_ && now - max_round_trip_measured_at_ > kRoundTripTimeLifetime;
+  if (round_trip_time >= max_round_trip_time_ || is_outdated) {
+    max_round_trip_time_ = round_trip_time;
+    max_round_trip_measured_at_ = now;
+  }
+  if (has_timeout && !first_timeout_at_) first_timeout_at_ = now;
+}
+
+bool PathHistory::may_be_congested(TimePoint now) const {
+  return first_timeout_at_ &&
+         now - *first_timeout_at_ + kTimeBeforeFirstTimeout <
+             std::min(kCongestionRoundTripCount * max_round_trip_time_, kMaxCongestionTime);
 }
 
 Duration PathHistory::get_unconfirmed_age() const {

@@ -27,6 +27,11 @@ class PathHistory {
   // certificate, which no sample may have seen.
   void record_closed_session(const SessionStatus& session, const map::MapEntry& entry, TimePoint now);
 
+  // Call it after record_session. `has_timeout`: the path misses a timeout of the failure detector.
+  void record_path_state(Duration round_trip_time, bool has_timeout, TimePoint now);
+  // Whether those timeouts have lasted for so few round trips that packet loss on a slow path explains them.
+  [[nodiscard]] bool may_be_congested(TimePoint now) const;
+
   // Each is zero unless a session has been closed or has timed out.
   // For how long no frame has arrived, if the current session has not connected.
   [[nodiscard]] Duration get_silence() const {
@@ -61,6 +66,9 @@ class PathHistory {
   std::optional<Duration> unconfirmed_age_;
   Duration time_without_session_{};
   Duration time_without_message_{};
+  Duration max_round_trip_time_{};  // It outlasts the connection, which congestion can end.
+  TimePoint max_round_trip_measured_at_;
+  std::optional<TimePoint> first_timeout_at_;  // Of the consecutive calls with `has_timeout`.
 };
 
 }  // namespace seqlink::cluster

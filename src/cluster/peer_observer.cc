@@ -209,7 +209,29 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
 
   discount_end_time_ = std::max(discount_end_time_, last_pause_end + kPauseDiscountInterval);
   if (is_missing_most_hosts()) discount_end_time_ = now + map::kWitnessHoldTime;
+  report_congested_paths_as_slow(now);
   return changes;
+}
+
+// A slow path marks no daemon down, and still makes the cluster unhealthy.
+void PeerObserver::report_congested_paths_as_slow(TimePoint now) {
+  for (auto& [name, peer] : peers_) {
+    PathFlags timeout_flags = peer.flags & (map::kSilent | map::kNoProgress);
+    if ((peer.flags & map::kMisaddressed) == 0) timeout_flags |= peer.flags & map::kUnreachable;
+    if ((peer.flags & map::kClientMisaddressed) == 0) timeout_flags |= peer.flags & map::kClientUnreachable;
+    PathHistory& history = histories_.at(name);
+    history.record_path_state(peer.session->round_trip_time,
+                              peer.entry->state == DaemonState::up && timeout_flags != 0, now);
+    if (history.may_be_congested(now)) peer.flags = (peer.flags ^ timeout_flags) | map::kSlow;
+  }
+}
+
+// A path is overdue for at least one measurement before it is silent or without progress.
+bool PeerObserver::needs_round_trip_times() const {
+  return address_checker_.has_failed_probe() || std::ranges::any_of(peers_, [](const auto& item) {
+           return item.second.entry->state == DaemonState::up &&
+                  (item.second.flags & map::kImpairedFlags) != 0;
+         });
 }
 
 // Hosts are counted, not daemons, so that the loss of one large host does not discount all of its peers.

@@ -42,6 +42,8 @@ class PeerObserver {
   void discard_evidence();
   void set_queried_daemons(const map::proto::Heartbeat& heartbeat);
 
+  // Whether the sessions of the next measure_paths must have their round_trip_time, which costs system calls.
+  [[nodiscard]] bool needs_round_trip_times() const;
   // Call once in each status interval. The owner passes the result to Messenger::set_closely_observed.
   [[nodiscard]] std::vector<ObservationChange> measure_paths(const std::vector<SessionStatus>& sessions,
                                                              TimePoint last_pause_end, TimePoint now);
@@ -88,6 +90,7 @@ class PeerObserver {
   [[nodiscard]] Duration get_slow_timeout() const;
   static void record_confirmations(PeerState& peer, TimePoint now);
   [[nodiscard]] bool is_missing_most_hosts() const;
+  void report_congested_paths_as_slow(TimePoint now);
 
   const map::DaemonMap& map_;
   const DaemonInfo self_;

@@ -241,5 +241,28 @@ TEST_P(ClusterScenarioTest, MapChangeReachesAtOnceOnlyTheDaemonsThatMayWaitForIt
   EXPECT_TRUE(std::ranges::all_of(peer_indexes, is_current));
 }
 
+// A full queue drops packets, and TCP's retransmission backoff then stops a connection for many round trips.
+TEST_P(ClusterScenarioTest, FaultOfASlowPathMarksDownOnlyAfterManyRoundTrips) {
+  for (const PathFault kind : {PathFault::large_packets, PathFault::all_packets, PathFault::dropped_dials}) {
+    SCOPED_TRACE(static_cast<int>(kind));
+    start_cluster({.daemons_per_host = 1});
+    world->run_for(map::kWitnessHoldTime);
+    world->get_slot(0).round_trip_time = 2s;
+    world->add_host_fault({0, kind, Direction::incoming}, 2min);
+    world->run_for(25s);
+    EXPECT_EQ(count_mark_downs(), 0);
+    EXPECT_TRUE(world->get_entry(0).is_stalled);
+    EXPECT_TRUE(wait_until_state(0, DaemonState::down, 30s));
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
+TEST_P(ClusterScenarioTest, PausedDaemonOnASlowPathIsDownInTime) {
+  start_cluster();
+  world->get_slot(0).round_trip_time = 2s;
+  world->pause_daemon(0, 30s);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down));
+}
+
 }  // namespace
 }  // namespace seqlink::cluster::simulation

@@ -36,6 +36,7 @@ struct DaemonSlot {
   Duration status_delay{};               // Of its messages to the monitors.
   bool is_wrong_address_in_use = false;  // Another name answers there, and dials do not time out.
   bool has_port_proxy = false;           // It accepts and closes each dial while no process listens.
+  Duration round_trip_time{};            // Of its sessions, as their kernels measure it. It delays no packet.
   bool is_port_proxy_waiting = false;    // The proxy keeps those connections open instead.
   bool is_certificate_refused = false;   // By the monitors and by the probes of its keys.
   bool ignores_crash_queries = false;    // As release 0.3.0 does.
@@ -162,7 +163,7 @@ class DaemonProcess final : public AgentHost {
   void send_to_monitor(const std::string& monitor_name, const Message& message) override;
   void close_monitor_session(const std::string& monitor_name) override;
   Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) override;
-  [[nodiscard]] std::vector<SessionStatus> list_sessions() const override;
+  [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time) const override;
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override;
   void set_closely_observed(const std::string& name, bool is_observed) override;
   void update_peer(const std::string& name, const PeerInfo& info) override;

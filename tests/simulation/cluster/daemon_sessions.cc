@@ -281,7 +281,7 @@ void DaemonProcess::close_or_reopen_session(std::size_t peer_index) {
   if (environment_.get_time() >= peer.reopen_time) open_session(peer_index);
 }
 
-std::vector<SessionStatus> DaemonProcess::list_sessions() const {
+std::vector<SessionStatus> DaemonProcess::list_sessions(bool include_round_trip_time) const {
   std::vector<SessionStatus> sessions;
   sessions.reserve(peers_.size());
   for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
@@ -297,6 +297,8 @@ std::vector<SessionStatus> DaemonProcess::list_sessions() const {
         .is_dial_refused = peer.is_dial_refused};
     if (peer.has_met_other_name) session.last_connection_error_code = ErrorCode::not_found;
     session.is_closely_observed = peer.is_observed;
+    if (peer.remote != nullptr && include_round_trip_time)
+      session.round_trip_time = std::max(slot_.round_trip_time, slots_[peer_index].round_trip_time);
     session.queued_messages = has_traffic(peer_index) ? 1 : 0;
     session.queued_bytes = session.queued_messages * kMessageBytes;
     session.is_confirmation_requested = has_traffic(peer_index);
