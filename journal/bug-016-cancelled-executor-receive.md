@@ -39,3 +39,9 @@ cancelled. `test_cancelled_job_receives_nothing` lost the first message before. 
 
 An event that a function took before the cancellation is the program's, like one that a cancelled task holds. Refusing every `receive` in an awaited job would
 cover that too, and was rejected: it breaks each program that runs its whole loop in `to_thread`.
+
+## A failed run of the script
+
+The tester's script once ended with `SessionResetError` from the client's `send`, after two changes of the event queue. It is a race in the script: the refusal ends its server, usually
+before the client connects at 0.3 s. A server that starts more slowly has accepted the session by then, and its exit rightly resets it. With the server delayed by 0.5 s, 6 of 6 runs ended so,
+both before and after those changes. Without the delay, none of 6 did in either.

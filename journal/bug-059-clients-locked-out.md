@@ -16,13 +16,12 @@ A server now tells its age in each handshake, and a client reports the age of th
 also after its join, and ignores a later one once it has had a session. Test: `ReplacedServerTest`.
 
 **Cost.** A client that lies can reset the sessions of a joined server with a static address 3 times, and those of a server that has only clients at any time.
-It cannot stop either.
-If a replacement ends, and its clients return to
-the old process, they refuse it, as in that release.
+It cannot stop either. If a replacement ends, and its clients return to the old process, they refuse it, as in release 0.3.0.
 
 **A third remainder.** A client had no age for an incarnation from `update_peer`, or for a predecessor of release 0.3.0. But it knows when it learned the number, and a number that was known before
 a server started is no successor's. It now reports that time as `min_receiver_age`. The client still refuses every lower incarnation, so P2 is unchanged.
 Tests: `ServerThatHasJoinedContinuesAboveAnIncarnationThatAClientLearnedBeforeItsStart`, and `ServerThatHasJoinedDoesNotContinueAboveAReplacementThatAClientHasFromUpdatePeer` for the other order.
+The cost is one more optional handshake parameter, which earlier releases ignore.
 
 **What cannot be fixed.** A client that learns the number only after the server's start, or that runs release 0.3.0, has no evidence of the order. Take two histories. In one, the number is that of a
 predecessor whose clock was an hour ahead. In the other, it is that of a live replacement on such a machine, and the client has the old address. The client and the server see the same calls, frames and clocks in both.

@@ -29,9 +29,14 @@ before any of its hooks runs, and the first exception needs libstdc++'s storage,
 ## What cannot be fixed in the library
 
 - A C++ host that loads the library with `dlopen` has glibc's problem in its own code too, at its first exception.
-- OpenSSL's initializers run once whatever their result, and `OSSL_ENCODER_to_bio` does not check an allocation. Only `CRYPTO_set_mem_functions` can make those
+- OpenSSL's initializers run once whatever their result (`OpenSslKnownIssueTest`). Only `CRYPTO_set_mem_functions` can make those
   allocations succeed. It is process-wide, and fails after the first allocation of any user of OpenSSL: it returned 0 after `import asyncio`, `ssl` or `hashlib`.
-- A reset notice must list every unconfirmed message, and has no caller to return an error to. If its list exceeds the reserve, waiting is the only outcome that loses nothing.
+- A reset notice must list every unconfirmed message, and has no caller to return an error to. If its list exceeds the reserve, waiting is the only outcome that loses nothing (`MemoryLimitKnownIssueTest`).
+
+## A crash that was blamed on OpenSSL
+
+The crash in `OSSL_ENCODER_to_bio` was the library's: `create_certificate` did not check two results of `BIO_new`, and passed a null pointer on. It now does
+(`OpenSslAllocationTest.KeyIsCreatedAfterOneFailure`). A key's creation has 2,717 allocations in OpenSSL. None crashed when each failed in turn, either alone or with all that followed within 3 ms.
 
 ## A test that filled its own limit
 
