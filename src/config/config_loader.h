@@ -40,8 +40,9 @@ struct ReloadHandlers {
 // Until `messenger` shuts down, checks config.path and the credential files once a second on a thread of its
 // own. New credentials go to its replace_credentials, and new monitor addresses to its update_peer, and then
 // to the handlers, all on its first dispatch thread. An edit that cannot be loaded is logged, changes nothing
-// and is tried again. The file and the credentials load independently. Credentials that expire within 30 days
-// are logged hourly. Does nothing if config.path is empty.
+// and is tried again. The file and the credentials load independently. Credentials outside their validity
+// period do not replace valid ones. Credentials that expire within 30 days are logged hourly. Does nothing if
+// config.path is empty.
 void start_config_reload(Messenger& messenger, const ProcessConfig& config, ReloadHandlers handlers = {});
 
 }  // namespace seqlink::config

@@ -20,19 +20,35 @@ std::time_t get_expiry_time(const X509* certificate) {
   return std::chrono::system_clock::to_time_t(transport::describe_certificate(certificate).expires_at);
 }
 
-// The earliest expiry in the chain from the process's certificate to its authority. Other trusted authorities
-// do not count.
-std::time_t get_expiry_time(const Credentials& credentials) {
+std::time_t get_start_time(const X509* certificate) {
+  std::tm start{};
+  return ASN1_TIME_to_tm(X509_get0_notBefore(certificate), &start) == 1 ? ::timegm(&start) : 0;
+}
+
+struct ValidityPeriod {
+  std::time_t start_time = 0;
+  std::time_t expiry_time = 0;
+
+  [[nodiscard]] bool contains_time(std::time_t time) const {
+    return start_time <= time && time < expiry_time;
+  }
+};
+
+// The period in which the whole chain from the process's certificate to its authority is valid. Other trusted
+// authorities do not count. Empty if the certificate cannot be parsed.
+ValidityPeriod get_validity_period(const Credentials& credentials) {
   const transport::OpenSslScope scope;
-  if (!scope) return 0;
+  if (!scope) return {};
   auto issuers = transport::parse_certificates(
       credentials.certificate_pem + "\n" + credentials.ca_certificate_pem, nullptr);
-  if (issuers.empty()) return 0;
+  if (issuers.empty()) return {};
   auto subject = std::move(issuers.front());
   issuers.erase(issuers.begin());
-  std::ranges::sort(issuers, std::greater{},
-                    [](const auto& issuer) { return get_expiry_time(issuer.get()); });
-  std::time_t expiry_time = get_expiry_time(subject.get());
+  // Of several certificates of one issuer, a handshake prefers one that is valid.
+  std::ranges::sort(issuers, std::greater{}, [now = std::time(nullptr)](const auto& issuer) {
+    return std::pair(get_start_time(issuer.get()) <= now, get_expiry_time(issuer.get()));
+  });
+  ValidityPeriod period{get_start_time(subject.get()), get_expiry_time(subject.get())};
   while (X509_self_signed(subject.get(), /*verify_signature=*/1) != 1) {
     const auto issuer = std::ranges::find_if(issuers, [&](const auto& candidate) {
       return X509_check_issued(candidate.get(), subject.get()) == X509_V_OK &&
@@ -41,13 +57,28 @@ std::time_t get_expiry_time(const Credentials& credentials) {
     if (issuer == issuers.end()) break;
     subject = std::move(*issuer);
     issuers.erase(issuer);
-    expiry_time = std::min(expiry_time, get_expiry_time(subject.get()));
+    period.start_time = std::max(period.start_time, get_start_time(subject.get()));
+    period.expiry_time = std::min(period.expiry_time, get_expiry_time(subject.get()));
   }
   ERR_clear_error();
-  return expiry_time;
+  return period;
 }
 
 std::string format_utc_time(std::time_t time) { return fmt::format("{:%FT%TZ}", fmt::gmtime(time)); }
+
+// Peers would refuse credentials outside their validity period. If the current ones are outside theirs too,
+// the local clock may be wrong, so the peers decide, as they do after a start.
+Result<void> check_replacement_validity(const Credentials& current, const Credentials& replacement) {
+  const std::time_t now = std::time(nullptr);
+  const ValidityPeriod period = get_validity_period(replacement);
+  // replace_credentials reports a certificate that cannot be parsed.
+  if (period.expiry_time == 0 || period.contains_time(now) ||
+      !get_validity_period(current).contains_time(now))
+    return {};
+  return make_error(ErrorCode::invalid_argument,
+                    fmt::format("its chain is valid only from {} until {}",
+                                format_utc_time(period.start_time), format_utc_time(period.expiry_time)));
+}
 
 // Applies what the watcher has loaded. The task that is scheduled on the messenger owns it.
 struct ConfigReloader {
@@ -56,11 +87,12 @@ struct ConfigReloader {
   ReloadHandlers handlers;
   std::unique_ptr<ConfigWatcher> watcher;
   TimePoint next_expiry_check_time;
+  std::optional<Credentials> pending_credentials;  // The latest loaded ones, until their validity starts.
 
   void warn_before_expiry() {
     if (Clock::now() < next_expiry_check_time) return;
     next_expiry_check_time = Clock::now() + kExpiryWarningInterval;
-    const std::time_t expiry_time = get_expiry_time(config.messenger.credentials);
+    const std::time_t expiry_time = get_validity_period(config.messenger.credentials).expiry_time;
     if (expiry_time - std::time(nullptr) > kExpiryWarningPeriod.count()) return;
     SEQLINK_LOG(warning, "the credentials of {} are valid only until {}; renew them", config.messenger.name,
                 format_utc_time(expiry_time));
@@ -78,7 +110,7 @@ struct ConfigReloader {
     if (handlers.on_credentials_change) handlers.on_credentials_change(credentials);
     // A warning, so that an operator can confirm a renewal at the default log level.
     SEQLINK_LOG(warning, "reloaded the credentials of {}, valid until {}", config.messenger.name,
-                format_utc_time(get_expiry_time(credentials)));
+                format_utc_time(get_validity_period(credentials).expiry_time));
     return {};
   }
 
@@ -99,8 +131,15 @@ struct ConfigReloader {
   void apply_edits() {
     const ConfigWatcher::Edits edits = watcher->take_edits();
     if (edits.monitor_addresses) apply_addresses(*edits.monitor_addresses);
-    if (!edits.credentials) return;
-    if (const auto result = apply_credentials(*edits.credentials); !result) {
+    if (edits.credentials) pending_credentials = edits.credentials;
+    if (!pending_credentials) return;
+    Result<void> result = check_replacement_validity(config.messenger.credentials, *pending_credentials);
+    if (!result && !edits.credentials) return;  // It has been logged.
+    if (result) {
+      result = apply_credentials(*pending_credentials);
+      pending_credentials.reset();
+    }
+    if (!result) {
       SEQLINK_LOG(warning, "the certificate of {} was not reloaded: {}", config.messenger.name,
                   result.error().message);
     }

@@ -3,6 +3,7 @@
 import shutil
 import socket
 import subprocess
+import time
 import urllib.request
 
 import pytest
@@ -84,6 +85,53 @@ def test_invalid_edit_does_not_block_a_renewal(process_group, tmp_path):
     wait_until(lambda: "was not reloaded" in monitor.read_errors())
     run_json(cluster, "cluster", "renew")
     wait_until(lambda: "reloaded the credentials" in monitor.read_errors())
+
+
+def reissue_certificate(cluster, name, start_time, end_time):
+    """Replaces the certificate by one for the same key. The times are seconds since the epoch."""
+    directory = cluster / "authority"
+    (directory / "index").write_text("")
+    (directory / "ca.cnf").write_text(
+        f"[signer]\ndatabase = {directory}/index\nrand_serial = yes\npolicy = policy\n"
+        "[policy]\ncommonName = supplied\n"
+    )
+    stem = cluster / name / "credentials" / name
+    request_path = directory / "request.pem"
+    run_program("openssl", "req", "-new", "-key", f"{stem}.key", "-subj", f"/CN={name}", "-out", request_path)
+    start, end = (time.strftime("%y%m%d%H%M%SZ", time.gmtime(value)) for value in (start_time, end_time))
+    run_program(
+        *("openssl", "ca", "-batch", "-notext", "-md", "sha256", "-in", request_path),
+        *("-config", directory / "ca.cnf", "-name", "signer", "-outdir", directory),
+        *("-cert", directory / "ca.crt", "-keyfile", directory / "ca.key"),
+        *("-startdate", start, "-enddate", end, "-out", directory / "issued.crt"),
+    )
+    (directory / "issued.crt").rename(f"{stem}.crt")
+
+
+@pytest.mark.parametrize("start_offset_days", [-2, 1])
+def test_reload_keeps_a_valid_certificate_instead_of_one_outside_its_validity(
+    process_group, tmp_path, start_offset_days
+):
+    cluster = init_cluster(tmp_path / "cluster")
+    [monitor] = start_monitors(process_group, cluster)
+    start_time = time.time() + start_offset_days * 86400
+    reissue_certificate(cluster, "monitor.0", start_time, start_time + 86400)
+    wait_until(lambda: "reloaded" in monitor.read_errors())
+    run_json(cluster, "kv", "put", "key", "value", "--timeout=100")
+    assert "was not reloaded: its chain is valid only from" in monitor.read_errors()
+    run_json(cluster, "cluster", "renew", "monitor.0")
+    wait_until(lambda: "reloaded the credentials" in monitor.read_errors())
+    assert monitor.read_errors().count("its chain is valid only from") == 1
+
+
+def test_certificate_is_reloaded_when_its_validity_starts(process_group, tmp_path):
+    cluster = init_cluster(tmp_path / "cluster")
+    [monitor] = start_monitors(process_group, cluster)
+    start_time = int(time.time()) + 4
+    reissue_certificate(cluster, "monitor.0", start_time, start_time + 86400)
+    wait_until(lambda: "reloaded the credentials" in monitor.read_errors())
+    assert time.time() >= start_time
+    run_json(cluster, "kv", "put", "key", "value", "--timeout=100")
 
 
 def test_expiry_warning_follows_the_issuing_authority(process_group, tmp_path):
