@@ -1,7 +1,11 @@
 // seqlink auth grant|revoke|revoke-certificate|list|replace-authority
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <span>
 
 #include "cli/client_command.h"
 #include "cli/cluster_command.h"
@@ -50,13 +54,26 @@ Result<Report> run_revoke(MonitorClient& client, const AuthArguments& arguments)
                                     escape_text(arguments.prefix))};
 }
 
-// Only the first certificate is revoked, so each later one must be an authority's.
+// Only the first certificate is revoked, so each later one must be an issuer or a root.
 Result<void> check_single_chain(std::string_view pem) {
   const transport::OpenSslScope scope;
   SEQLINK_RETURN_IF_ERROR(scope);
   const auto certificates = transport::parse_certificates(pem, nullptr);
+  // The parser skips an indented block, and stops at a malformed one. A block has a BEGIN and an END line.
+  const std::vector<std::string> parts = absl::StrSplit(std::string(pem), "CERTIFICATE-----");
+  if (parts.size() - 1 != 2 * certificates.size()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("only {} of the file's certificates can be parsed; check its BEGIN and END lines",
+                    certificates.size()));
+  }
   for (std::size_t index = 1; index < certificates.size(); ++index) {
-    if (X509_check_ca(certificates[index].get()) != 0) continue;
+    const auto is_signed_by_it = [&](const auto& subject) {
+      return X509_verify(subject.get(), X509_get0_pubkey(certificates[index].get())) == 1;
+    };
+    const bool is_issuer = std::ranges::any_of(std::span(certificates).first(index + 1), is_signed_by_it);
+    ERR_clear_error();
+    if (is_issuer) continue;
     return make_error(
         ErrorCode::invalid_argument,
         fmt::format("certificate {} of the file, that of \"{}\", is no issuer of the first; "
