@@ -1,11 +1,16 @@
 """A revocation names a process's current certificate, while its connections are older than that."""
 
+import os
+import re
+import shutil
 import subprocess
+import textwrap
+import tomllib
 
 import pytest
 import seqlink
-from processes import BINARY_DIRECTORY, SEQLINK, wait_until
-from test_deployment import init_cluster, run_json, start_monitors
+from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, wait_until
+from test_deployment import init_cluster, read_usage_error, run_json, start_monitors
 
 
 def test_revoked_administrator_cannot_write(process_group, tmp_path, capfd):
@@ -46,6 +51,26 @@ def test_file_with_the_old_and_the_new_certificate_is_refused(process_group, tmp
     assert run_json(cluster, "auth", "revoke-certificate", path, "--timeout=100")["name"] == "admin.1"
 
 
+@pytest.mark.parametrize("form", ["authority_flag", "missing_newline", "indented"])
+def test_second_certificate_is_refused_in_any_form(tmp_path, form):
+    cluster = init_cluster(tmp_path / "cluster", daemon_count=2)
+    first, second = (path.read_text() for path in cluster.glob("daemon.*/credentials/daemon.*.crt"))
+    authority_path = cluster / "authority/ca.crt"
+    if form == "authority_flag":
+        second = run_program(
+            *("openssl", "req", "-x509", "-key", cluster / "daemon.1/credentials/daemon.1.key"),
+            *("-subj", "/CN=daemon.1", "-config", os.devnull, "-addext", "basicConstraints=CA:TRUE"),
+            *("-CA", authority_path, "-CAkey", authority_path.with_suffix(".key")),
+        )
+    elif form == "missing_newline":
+        first += authority_path.read_text().strip()
+    else:
+        second = textwrap.indent(second, "  ")
+    path = tmp_path / "leaked.crt"
+    path.write_text(first + second)
+    assert "of the file" in read_usage_error(cluster, "auth", "revoke-certificate", path)
+
+
 def test_revoked_leader_is_replaced(process_group, tmp_path):
     cluster = init_cluster(tmp_path / "cluster", monitor_count=3)
     monitors = start_monitors(process_group, cluster)
@@ -79,3 +104,48 @@ def test_revoked_daemon_loses_its_peer(process_group, tmp_path):
     certificate_path = cluster / "daemon.0/credentials/daemon.0.crt"
     run_json(cluster, "auth", "revoke-certificate", certificate_path, "--timeout=100")
     wait_until(lambda: "daemon.0 is revoked" in replica.read_errors())
+
+
+def run_revocation_runbook(cluster, page_name):
+    page = (SOURCE_DIRECTORY / "docs/operating" / page_name).read_text()
+    command = re.findall(r"^.*seqlink auth revoke-certificate[^&\n]*", page, re.MULTILINE)[-1]
+    environment = {"PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}", "SEQLINK_DIRECTORY": str(cluster)}
+    run_program("env", "--chdir", cluster, "sh", "-c", f"{command} --timeout=100", environment=environment)
+
+
+def test_runbook_revokes_a_daemons_certificate_from_before_its_renewals(process_group, tmp_path):
+    cluster = init_cluster(tmp_path / "cluster")
+    start_monitors(process_group, cluster)
+    run_json(cluster, "cluster", "issue", "daemon.7")
+    shutil.copytree(cluster / "daemon.7", tmp_path / "deployed")
+    for _ in range(2):
+        run_json(cluster, "cluster", "renew", "daemon.7")
+    options = ["--config", tmp_path / "deployed/seqlink.toml", "--timeout=100"]
+    command = [SEQLINK, "kv", "put", "daemon.7/key", "value", *options]
+    run_program(*command)
+    run_revocation_runbook(cluster, "renewing-certificates.md")
+    assert "revoked" in subprocess.run(command, capture_output=True, text=True).stderr
+
+
+def test_runbook_revokes_every_certificate_of_a_removed_monitor(process_group, tmp_path):
+    cluster = init_cluster(tmp_path / "cluster")
+    start_monitors(process_group, cluster)
+    address = tomllib.loads((cluster / "admin.0/seqlink.toml").read_text())["monitors"][0]["address"]
+    run_json(cluster, "cluster", "issue", "monitor.2", f"--address={address.split(':')[0]}:7199")
+    run_json(cluster, "cluster", "renew", "monitor.2")
+    for step in ("prepare", "activate"):
+        run_json(cluster, "auth", "replace-authority", step)
+    wait_until(lambda: subprocess.run([SEQLINK, "auth", "list", "-d", cluster]).returncode == 0)
+    run_revocation_runbook(cluster, "replacing-a-monitor.md")
+    revocations = run_json(cluster, "auth", "list", "--timeout=100")["revoked_certificates"]
+    assert [revocation["name"] for revocation in revocations] == ["monitor.2"] * 3
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_renewal_replaces_a_damaged_certificate(tmp_path, is_missing):
+    path = init_cluster(tmp_path) / "admin.0/credentials/admin.0.crt"
+    path.write_text("damaged")
+    if is_missing:
+        path.unlink()
+    run_json(tmp_path, "cluster", "renew")
+    assert "BEGIN CERTIFICATE" in path.read_text()

@@ -3,6 +3,8 @@
 #include <arpa/inet.h>
 #include <fmt/core.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -67,6 +69,28 @@ Result<void> write_credentials(const ClusterLayout& layout, const transport::Cre
   const auto credentials = issuer(name, validity);
   SEQLINK_RETURN_IF_ERROR(credentials);
   return save_credentials(layout.get_credentials_directory(name), name, *credentials);
+}
+
+// A replaced certificate stays valid, and its revocation needs its key fingerprint.
+Result<void> save_previous_certificate(const ClusterLayout& layout, const std::string& name) {
+  const Result<std::string> pem = read_file(layout.get_credentials_directory(name) / (name + ".crt"));
+  if (!pem && pem.error().code == ErrorCode::not_found) return {};
+  SEQLINK_RETURN_IF_ERROR(pem);
+  const auto chain = describe_certificates(*pem);
+  if (!chain && chain.error().code == ErrorCode::invalid_argument)
+    return {};  // The renewal repairs the file.
+  SEQLINK_RETURN_IF_ERROR(chain);
+  const fs::path path =
+      layout.directory / name / "previous-certificates" / (chain->front().key_fingerprint + ".crt");
+  SEQLINK_RETURN_IF_ERROR(write_file_atomically(path, *pem));
+  struct stat owner{};
+  if (::geteuid() != 0 || ::stat((layout.directory / name).c_str(), &owner) != 0 || owner.st_uid == 0)
+    return {};
+  for (const fs::path& created_path : {path.parent_path(), path}) {
+    if (::lchown(created_path.c_str(), owner.st_uid, owner.st_gid) != 0)
+      return make_system_error("chown " + created_path.string());
+  }
+  return {};
 }
 
 Result<void> write_process(const ClusterLayout& layout, const SharedSettings& settings,
@@ -264,7 +288,8 @@ Result<void> renew_certificates(const ClusterLayout& layout, const std::vector<s
   std::vector<std::string> distinct_names = names;
   std::ranges::sort(distinct_names);
   distinct_names.erase(std::ranges::unique(distinct_names).begin(), distinct_names.end());
-  return run_in_parallel(distinct_names.size(), [&](std::size_t index) {
+  return run_in_parallel(distinct_names.size(), [&](std::size_t index) -> Result<void> {
+    SEQLINK_RETURN_IF_ERROR(save_previous_certificate(layout, distinct_names[index]));
     return write_credentials(layout, *issuer, distinct_names[index], validity);
   });
 }

@@ -1,7 +1,7 @@
 // Creates a cluster's files. Each process gets a self-contained directory that can be copied to its machine:
 //
 //   DIRECTORY/authority/{ca.crt,ca.key}
-//   DIRECTORY/NAME/{seqlink.toml,credentials/,data/}
+//   DIRECTORY/NAME/{seqlink.toml,credentials/,data/,previous-certificates/}
 #pragma once
 
 #include <filesystem>
@@ -73,7 +73,8 @@ struct ClusterLayout {
 // list.
 [[nodiscard]] Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process);
 
-// Replaces the certificates of these processes of the layout with new ones from its authority.
+// Replaces the certificates of these processes of the layout with new ones from its authority. Keeps each
+// replaced certificate as NAME/previous-certificates/FINGERPRINT.crt.
 [[nodiscard]] Result<void> renew_certificates(const ClusterLayout& layout,
                                               const std::vector<std::string>& names,
                                               CertificateValidity validity = {});
