@@ -7,7 +7,8 @@ import shutil
 import subprocess
 
 import pytest
-from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program
+from known_issues import check_promise, known_issue
+from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, wait_until
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
 
@@ -135,6 +136,29 @@ def test_commands_of_root_keep_the_owner(process_group, tmp_path):
     assert {(path.stat().st_uid, path.stat().st_gid) for path in process_directory.rglob("*")} == {
         (4321, 4322)
     }
+
+
+@known_issue
+def test_store_survives_a_second_deployment_of_the_unused_directory(process_group, tmp_path):
+    cluster = init_cluster(tmp_path / "cluster")
+    config_path = cluster / "monitor.0/seqlink.toml"
+    config_path.write_text(config_path.read_text() + "\n[monitor]\nretained_log_mib = 1\n")
+    shutil.copytree(cluster / "monitor.0", tmp_path / "unused")
+    [monitor] = start_monitors(process_group, cluster)
+    (tmp_path / "value").write_bytes(bytes(4 << 20))
+
+    def write_large_value():
+        run_json(cluster, "kv", "put", "large", "--file", tmp_path / "value", "--timeout=100")
+        return "trimmed the log" in monitor.read_errors()
+
+    wait_until(write_large_value)
+    monitor.child.terminate()
+    monitor.assert_exit_status(0)
+    shutil.copytree(tmp_path / "unused", cluster / "monitor.0", dirs_exist_ok=True)
+    monitor = process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
+    wait_until(lambda: "listens on" in monitor.read_errors() or monitor.child.poll() is not None)
+    check_promise("copied over another" not in monitor.read_errors(), monitor.read_errors())
+    run_json(cluster, "kv", "get", "large", "--timeout=100")
 
 
 def test_units_restart_after_a_signal_that_systemd_calls_clean():
