@@ -6,6 +6,16 @@
 #include <vector>
 
 namespace seqlink::client {
+namespace {
+
+bool is_link_silent(const MonitorLink& link, TimePoint now) {
+  // The monitors replace a dead or paused leader sooner.
+  constexpr Duration kProbeTimeout = std::chrono::seconds(1);
+  return link.is_probe_outstanding &&
+         now - std::max(link.last_probe_time, link.progress_time) >= kProbeTimeout;
+}
+
+}  // namespace
 
 bool is_client_refused(const MonitorLink& link) {
   const SessionStatus status = link.session.get_status();
@@ -28,24 +38,32 @@ void update_link_progress(MonitorLink& link, TimePoint now) {
   constexpr Duration kMinProbeAge = std::chrono::milliseconds(100);
   // Keepalives do not count: they also pass on a path that drops large packets.
   constexpr std::uint64_t kMinProgressBytes = 1024;
+  constexpr Duration kMaxSampleAge = std::chrono::seconds(1);
   if (!link.is_probe_outstanding || now - link.last_probe_time < kMinProbeAge) return;
   const std::uint64_t byte_count = link.session.get_status().transferred_bytes;
   // A new connection starts at 0.
   if (link.transferred_bytes && byte_count >= *link.transferred_bytes) {
-    if (byte_count - *link.transferred_bytes < kMinProgressBytes) return;
-    link.progress_time = now;
+    if (byte_count - *link.transferred_bytes >= kMinProgressBytes) {
+      link.progress_time = now;
+    } else if (now - link.sample_time < kMaxSampleAge) {
+      return;
+    }
   }
+  link.sample_time = now;
   link.transferred_bytes = byte_count;
 }
 
 std::string_view get_unreachable_leader(const MonitorLinks& links, const MonitorLink& link, TimePoint now) {
-  // The monitors replace a dead or paused leader sooner.
-  constexpr Duration kProbeTimeout = std::chrono::seconds(1);
   const auto leader = links.find(link.leader_name);
-  if (leader == links.end() || !leader->second.is_probe_outstanding ||
-      now - std::max(leader->second.last_probe_time, leader->second.progress_time) < kProbeTimeout)
-    return "";
+  if (leader == links.end() || !is_link_silent(leader->second, now)) return "";
   return link.leader_name;
+}
+
+bool is_forwarding_in_progress(const MonitorLinks& links, TimePoint now) {
+  return std::ranges::any_of(links, [now](const auto& monitor) {
+    const MonitorLink& link = monitor.second;
+    return link.is_probe_outstanding && link.is_probe_forwarded && !is_link_silent(link, now);
+  });
 }
 
 std::string describe_link(const MonitorLink& link) {

@@ -15,8 +15,9 @@ struct MonitorLink {
   Session session;
   bool is_probe_outstanding = false;
   TimePoint last_probe_time;
-  // While the probe is outstanding: when the connection last carried data, and its byte count then.
-  TimePoint progress_time;
+  bool is_probe_forwarded = false;
+  TimePoint progress_time;  // When the connection last carried data while a probe was outstanding.
+  TimePoint sample_time;    // Of transferred_bytes.
   std::optional<std::uint64_t> transferred_bytes;
   std::uint64_t probed_index = 0;                // Of the write position in the last probe.
   std::uint64_t probed_epoch = 0;                // Of its map position.
@@ -39,6 +40,8 @@ void update_link_progress(MonitorLink& link, TimePoint now);
 // data for a second, and otherwise "".
 [[nodiscard]] std::string_view get_unreachable_leader(const MonitorLinks& links, const MonitorLink& link,
                                                       TimePoint now);
+// Whether a probe that a follower is to forward is outstanding, and it is recent or waits behind data.
+[[nodiscard]] bool is_forwarding_in_progress(const MonitorLinks& links, TimePoint now);
 // Why the monitor has not completed a request.
 [[nodiscard]] std::string describe_link(const MonitorLink& link);
 [[nodiscard]] std::string describe_links(const MonitorLinks& links);

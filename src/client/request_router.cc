@@ -434,7 +434,9 @@ bool RequestRouter::has_only_sent_watches() const {
 }
 
 Duration RequestRouter::get_probe_interval() const {
-  return has_only_sent_watches() ? kWatchProbeInterval : kProbeInterval;
+  if (!has_only_sent_watches()) return kProbeInterval;
+  // Only a probe extends the deadline of a watch whose response is arriving.
+  return std::clamp<Duration>(options_.request_timeout / 3, kProbeInterval, kWatchProbeInterval);
 }
 
 void RequestRouter::advance_requests() {
@@ -513,7 +515,10 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
   proto::Request probe;
   probe.set_request_number(kProbeNumber);
   probe.set_cluster_id(directory_.get_cluster_id());
-  probe.set_unreachable_leader(std::string(get_unreachable_leader(monitors_, link, now)));
+  // A second follower's OK would repeat the requests that are still on their way through the first.
+  if ((is_target_leader_ && name == selector_.get_target()) || !is_forwarding_in_progress(monitors_, now))
+    probe.set_unreachable_leader(std::string(get_unreachable_leader(monitors_, link, now)));
+  link.is_probe_forwarded = !probe.unreachable_leader().empty();
   proto::FindLeader& find_leader = *probe.mutable_find_leader();
   *find_leader.mutable_seen_position() = seen_position_;
   *find_leader.mutable_seen_map_position() = seen_map_position_;
@@ -578,6 +583,15 @@ void RequestRouter::record_expired_read(const PendingRequest& pending) {
   }
 }
 
+// On a slow link, the answers to the probes wait behind the watch's own response.
+TimePoint RequestRouter::get_watch_deadline(const PendingRequest& watch) const {
+  TimePoint contact_time = quorum_time_;
+  for (const auto& [name, link] : monitors_) {
+    if (watch.is_outstanding_on(link.session)) contact_time = std::max(contact_time, link.progress_time);
+  }
+  return contact_time + options_.request_timeout;
+}
+
 void RequestRouter::expire_requests(TimePoint now) {
   for (auto entry = direct_requests_.begin(); entry != direct_requests_.end();) {
     const auto& [number, pending] = *entry++;
@@ -595,10 +609,9 @@ void RequestRouter::expire_requests(TimePoint now) {
   while (!deadlines_.empty() && (fails_all || now >= deadlines_.begin()->first)) {
     const std::uint64_t number = deadlines_.begin()->second;
     PendingRequest& pending = leader_requests_.at(number);
-    if (!fails_all && pending.progress && pending.is_accepted &&
-        now < quorum_time_ + options_.request_timeout) {
+    if (!fails_all && pending.progress && pending.is_accepted && now < get_watch_deadline(pending)) {
       deadlines_.erase(deadlines_.begin());
-      pending.deadline = quorum_time_ + options_.request_timeout;
+      pending.deadline = get_watch_deadline(pending);
       deadlines_.emplace(pending.deadline, number);
       continue;
     }

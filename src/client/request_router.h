@@ -3,9 +3,9 @@
 // A request is sent only to a monitor that has just said that it leads or forwards to the leader, so without
 // a quorum a write has no effect. A write's outcome is unknown exactly when some attempt was sent and not
 // refused. Sessions are lossless, so a request is not sent again on the session where it is outstanding.
-// A watch's request stays pending while a quorum answers, because a new one would only queue another copy of
-// the response behind the one that is arriving. Any other read ends at its deadline, and further ones wait
-// until its response has arrived, so that retries cannot build a backlog.
+// A watch's request stays pending while a quorum answers or its connection carries data, because a new one
+// would only queue another copy of the response behind the one that is arriving. Any other read ends at its
+// deadline, and further ones wait until its response has arrived, so that retries cannot build a backlog.
 //
 // Safe from any thread. Completions run with no lock held.
 #pragma once
@@ -112,6 +112,7 @@ class RequestRouter {
   void fail_request(std::uint64_t number, ErrorCode code, const std::string& cause);
   // Whether most monitors refuse this client, and no other can still name their successors.
   [[nodiscard]] bool is_refused_by_cluster(bool is_final) const;
+  [[nodiscard]] TimePoint get_watch_deadline(const PendingRequest& watch) const;
   void expire_requests(TimePoint now);
   void record_expired_read(const PendingRequest& pending);
 

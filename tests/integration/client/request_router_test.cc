@@ -5,6 +5,7 @@
 #include "client/monitor_link.h"
 #include "client/protocol.h"
 #include "support/cluster/command_test.h"
+#include "support/messenger/tcp_relay.h"
 
 namespace seqlink::test {
 namespace {
@@ -40,7 +41,7 @@ class RequestRouterTest : public CommandTest {
     return unwrap_result(Messenger::create({.name = name,
                                             .credentials = load_config(name).messenger.credentials,
                                             .data_directory = get_temporary_directory() / ("mock-" + name),
-                                            .listen_address = {"127.0.0.1", 0}},
+                                            .listen_address = {get_loopback_ip(), 0}},
                                            {.on_message = handle_message}));
   }
 
@@ -72,6 +73,42 @@ TEST_F(RequestRouterTest, WatchAcceptsAResponseThatTakesLongerThanTheTimeout) {
   const Watch watch = unwrap_result(client->watch_prefix(""));
   const std::optional<KeyChange> change = unwrap_result(watch.wait_for_change(kTimeout));
   EXPECT_EQ(change.value_or(KeyChange{}).version, 1);
+}
+
+// The answers to the probes wait behind the response, which takes over 3 s. The timeout is also below the
+// usual interval of a watch's probes.
+TEST_F(RequestRouterTest, WatchAcceptsAResponseThatBlocksASlowLinkForLongerThanTheTimeout) {
+  create_cluster({.monitor_count = 1});
+  const auto mock = start_mock("monitor.0", [](const Session& session, const Request& request) {
+    Response response = client::make_response(request);
+    if (!request.watch().has_after_version()) return send_response(session, response);
+    if (request.watch().after_version() > 0) return;
+    response.set_index(1);
+    response.add_entries()->set_value(std::string(120'000, 'v'));
+    send_response(session, response);
+  });
+  TcpRelay relay(mock->get_listen_address());
+  relay.set_rate_limit(40'000);
+  // A pause of this process can cause a real outage, which needs another attempt.
+  wait_until("a watch returns the change without an outage", [&] {
+    const auto client = connect_client({{"monitor.0", relay.get_address()}}, 1200ms);
+    const auto change =
+        client->watch_prefix("").and_then([](const Watch& watch) { return watch.wait_for_change(kTimeout); });
+    return change && *change;
+  });
+}
+
+TEST_F(RequestRouterTest, WatchReportsAnOutageOfALeaderWhoseConnectionStaysOpen) {
+  create_cluster({.monitor_count = 1});
+  const auto mock = start_mock("monitor.0", [this](const Session& session, const Request& request) {
+    is_first_monitor_silent = request.watch().has_after_version();
+    if (!is_first_monitor_silent) send_response(session, client::make_response(request));
+  });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, 5s);
+  const Watch watch = unwrap_result(client->watch_prefix(""));
+  const Result<std::optional<KeyChange>> change = watch.wait_for_change(kTimeout);
+  ASSERT_FALSE(change);
+  EXPECT_EQ(change.error().code, ErrorCode::unavailable);
 }
 
 TEST_F(RequestRouterTest, WatchStartsAlthoughItsFirstChangeTakesLongerThanTheTimeout) {
@@ -242,6 +279,56 @@ TEST_F(RequestRouterTest, LeaderIsReachableWhileItsConnectionCarriesData) {
   ASSERT_TRUE(link.session.flush(kTimeout));
   EXPECT_EQ(find_unreachable_leader(1500ms), "");
   EXPECT_EQ(find_unreachable_leader(2500ms), "monitor.0");
+  // Small frames, such as keepalives, do not add up to progress.
+  request.mutable_write()->set_value(std::string(200, 'v'));
+  for (Duration probe_age = 4s; probe_age < 14s; probe_age += 1s) {
+    ASSERT_TRUE(link.session.send(client::encode_message(MessageType::request, request)));
+    ASSERT_TRUE(link.session.flush(kTimeout));
+    EXPECT_EQ(find_unreachable_leader(probe_age), "monitor.0");
+  }
+}
+
+// monitor.0 is unreachable. A follower's connection carries data for 2 s after a write, as during its upload,
+// and the answers to the write and to the probes follow that data.
+TEST_F(RequestRouterTest, SlowRequestGoesThroughOnlyOneFollower) {
+  create_cluster();
+  std::atomic<int> write_count = 0;
+  std::vector<std::unique_ptr<Messenger>> followers;
+  const TcpSocket closed_port = TcpSocket::bind_free_port();
+  std::map<std::string, Address> addresses{{"monitor.0", closed_port.get_local_address()}};
+  for (const std::string name : {"monitor.1", "monitor.2"}) {
+    const auto handle_message = [&write_count](Delivery& delivery) {
+      Request request;
+      ASSERT_TRUE(client::decode_message(delivery.message, MessageType::request, request));
+      Response response = client::make_response(request);
+      response.set_leader_name("monitor.0");
+      if (request.unreachable_leader().empty()) response.set_code(client::proto::NOT_LEADER);
+      if (request.has_write()) {
+        ++write_count;
+        client::proto::WatchProgress filler;
+        filler.mutable_request_numbers()->Resize(2000, 0);
+        for (int count = 0; count < 100; ++count) {
+          std::ignore = delivery.session.send(client::encode_message(MessageType::watch_progress, filler));
+          std::this_thread::sleep_for(20ms);
+        }
+      }
+      send_response(delivery.session, response);
+    };
+    followers.push_back(
+        unwrap_result(Messenger::create({.name = name,
+                                         .credentials = load_config(name).messenger.credentials,
+                                         .data_directory = get_temporary_directory() / ("mock-" + name),
+                                         .listen_address = {"127.0.0.1", 0},
+                                         .dispatch_threads = 1},
+                                        {.on_message = handle_message})));
+    addresses[name] = followers.back()->get_listen_address();
+  }
+  const auto client = connect_client(addresses, kTimeout);
+  // A pause of this process can make the follower silent, which needs another attempt.
+  wait_until("a write reaches only one follower", [&] {
+    write_count = 0;
+    return client->put_value("key", "value") && write_count == 1;
+  });
 }
 
 TEST_F(RequestRouterTest, ListLimitAboveThePageLimitIsRefused) {
