@@ -14,6 +14,9 @@ constexpr Duration kDamageRetryInterval = std::chrono::minutes(1);
 }  // namespace
 
 void DiskVerifier::handle_tick() {
+  if (const std::optional<Error> error = volume_.get_store()->get_compaction_damage())
+    handle_failed_read(*error);
+  if (has_failed_read_) return;
   // Only an urgent verification replaces a running one, and only a periodic one.
   const bool may_start =
       running_priority_ != VerificationPriority::urgent && running_priority_ != next_priority_;
@@ -25,7 +28,7 @@ void DiskVerifier::start_verification(VerificationPriority priority) {
   running_priority_ = priority;
   environment_.start_disk_verification(
       priority, [&volume = volume_](const ReadPacer& pacer) { return volume.verify_files(pacer); },
-      [this, priority, number = ++verification_number_, damage_ids = heard_damage_ids_,
+      [this, number = ++verification_number_, damage_ids = heard_damage_ids_,
        start_time = environment_.get_time()](const Result<void>& result) {
         if (number != verification_number_) return;
         running_priority_.reset();
@@ -33,7 +36,9 @@ void DiskVerifier::start_verification(VerificationPriority priority) {
           return record_result(result, damage_ids, environment_.get_time() - start_time);
         environment_.write_log(LogLevel::warning,
                                "the verification of the disk will be retried: " + result.error().message);
-        if (priority == VerificationPriority::urgent) next_priority_ = priority;
+        is_unverified_ = true;
+        verified_damage_ids_.clear();
+        next_priority_ = VerificationPriority::urgent;
         next_start_time_ = environment_.get_time() + kErrorRetryInterval;
       });
 }
@@ -51,13 +56,36 @@ void DiskVerifier::record_result(const Result<void>& result, const DamageIds& da
         LogLevel::info,
         fmt::format("verified the disk in {:.3f} s", std::chrono::duration<double>(elapsed).count()));
   }
+  record_damage(result.error());
+}
+
+void DiskVerifier::record_damage(const Error& error) {
   if (!damage_) damage_id_ = environment_.draw_random() | 1;
-  damage_ = result.error();
+  damage_ = error;
   verified_damage_ids_.clear();
   environment_.write_log(
       LogLevel::error,
       "the disk is damaged, and stays in use until a majority of the voters has intact disks: " +
-          result.error().message);
+          error.message);
+}
+
+void DiskVerifier::handle_failed_read(const Error& error) {
+  if (std::exchange(has_failed_read_, true)) return;
+  ++verification_number_;  // Discards the result of the running verification.
+  running_priority_.reset();
+  is_unverified_ = false;
+  record_damage(error);
+}
+
+void DiskVerifier::handle_replaced_store() {
+  // A running verification may yet report the old store, and the damage may be in the log, which remains.
+  if (!damage_ && !running_priority_) return;
+  if (damage_) is_unverified_ = true;
+  has_failed_read_ = false;
+  damage_.reset();
+  damage_id_ = 0;
+  next_priority_ = VerificationPriority::periodic;
+  start_verification(VerificationPriority::urgent);
 }
 
 void DiskVerifier::handle_announcement(const std::string& monitor_name,

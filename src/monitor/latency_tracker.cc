@@ -52,7 +52,7 @@ void LatencyTracker::finish_operation(Lane lane) {
 }
 
 Duration LatencyTracker::get_stall_age() const {
-  Duration age{};
+  Duration age = is_apply_blocked_ ? kLaneStallTimeout : Duration::zero();
   for (const auto& [lane, start_clock] : operation_start_clocks_) age = std::max(age, clock_ - start_clock);
   return age >= kLaneStallTimeout ? age : Duration::zero();
 }

@@ -56,6 +56,9 @@ class LatencyTracker {
   // Returns false if the lane's previous operation has not finished.
   bool start_operation(Lane lane);
   void finish_operation(Lane lane);
+  // While this is set, the disk counts as stalled.
+  void set_apply_blocked(bool is_blocked) { is_apply_blocked_ = is_blocked; }
+  [[nodiscard]] bool is_apply_blocked() const { return is_apply_blocked_; }
 
   // Ends a probe interval. Returns the voter in
   // whose favor the leader should resign, if there is one. `followers` is empty on other monitors.
@@ -99,6 +102,7 @@ class LatencyTracker {
   double squared_pause_seconds_ = 0;  // Summed over the current interval.
   std::map<consensus::MonitorId, Peer> peers_;
   std::map<Lane, Duration> operation_start_clocks_;
+  bool is_apply_blocked_ = false;
   Samples log_writes_;
   Duration estimate_{};
   Load load_;                                                 // At the end of the last interval.

@@ -251,6 +251,10 @@ void Node::handle_tick() {
   log_wait_reason();
   record_rollback_reports();
   provider_.review_transfers();
+  if (is_waiting_for_repair()) {
+    send_announcements();
+    stop_if_damage_is_repairable();
+  }
   if (is_stopped()) return;
   replica_->handle_tick(environment_.get_time());
   membership_service_->advance_requests(store_state_.applied.index);
@@ -346,6 +350,7 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
 }
 
 void Node::submit_batch(std::vector<CommittedEntry> batch) {
+  if (latency_.is_apply_blocked()) return;
   std::uint64_t batch_bytes = 0;
   for (const CommittedEntry& committed : batch) batch_bytes += get_charged_bytes(committed.entry);
   const CompletionCost cost = batch.size() == 1 ? CompletionCost::low : CompletionCost::high;
@@ -353,7 +358,7 @@ void Node::submit_batch(std::vector<CommittedEntry> batch) {
       Lane::apply,
       [&volume = *volume_, batch = std::move(batch)] { return apply_entries(*volume.get_store(), batch); },
       [this, batch_bytes](const Result<std::vector<AppliedEntry>>& applied) {
-        if (!applied) return handle_storage_error(applied.error());
+        if (!applied) return handle_apply_error(applied.error());
         store_state_ = applied->back().state;
         counters_.applied_entry_count += applied->size();
         counters_.applied_bytes += batch_bytes;
@@ -387,15 +392,33 @@ void Node::stop_serving() {
 }
 
 void Node::handle_storage_error(const Error& error) {
+  if (error.code != ErrorCode::corrupt_data) return stop_with_failure(error);
+  if (failure_ || std::exchange(is_halted_by_damage_, true)) return;
+  disk_verifier_.handle_failed_read(error);
+  environment_.write_log(LogLevel::error, "this monitor stops serving: " + error.message);
+  stop_serving();
+}
+
+void Node::stop_with_failure(Error error) {
   if (failure_) return;
-  failure_ = error;
-  if (error.code == ErrorCode::corrupt_data) {
-    const Result<void> marked = volume_->mark_damaged(error.message);
-    failure_->message += marked ? "; the next start sets this disk aside and copies the store from a peer"
-                                : "; marking the disk as damaged failed: " + marked.error().message;
-  }
+  failure_ = std::move(error);
   environment_.write_log(LogLevel::error, "stopping after a storage error: " + failure_->message);
   stop_serving();
+}
+
+// The log still counts toward commits and elections, as that of a monitor whose store hangs. So one intact
+// store keeps the cluster available.
+void Node::handle_apply_error(const Error& error) {
+  if (latency_.is_apply_blocked()) return;  // Each batch after the failed one fails too.
+  if (error.code != ErrorCode::corrupt_data) return handle_storage_error(error);
+  latency_.set_apply_blocked(true);
+  disk_verifier_.handle_failed_read(error);
+}
+
+void Node::handle_client_read_error(const Error& error) {
+  if (error.code != ErrorCode::corrupt_data) return handle_storage_error(error);
+  has_failed_client_read_ = true;
+  disk_verifier_.handle_failed_read(error);
 }
 
 bool Node::send_map_message(const std::string& peer_name, const Message& message) {

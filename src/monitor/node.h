@@ -4,6 +4,10 @@
 // Sans-I/O: time, randomness, messages and threads come from an Environment, and storage from a Disk. One
 // thread at a time calls it. After a storage error, a conflict of histories or its replacement by another
 // process, it neither votes nor serves.
+//
+// A quarantine gives up every readable record too, so only stop_if_damage_is_repairable starts one while the
+// node runs. Until then, damage costs only what needs the damaged block: one read, all further applying, or,
+// if the replica cannot continue, the node's vote.
 #pragma once
 
 #include <map>
@@ -87,7 +91,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   // The storage error that stopped the node. The host should then exit.
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
   [[nodiscard]] bool is_stopped() const {
-    return failure_ || !divergence_.empty() || handled_status_.is_fenced;
+    return failure_ || is_halted_by_damage_ || !divergence_.empty() || handled_status_.is_fenced;
   }
   [[nodiscard]] bool is_leader() const override;
   [[nodiscard]] client::proto::MonitorStatus get_status() const override;
@@ -137,7 +141,12 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void apply_committed_entries(std::vector<consensus::Entry> entries);
   void submit_batch(std::vector<CommittedEntry> batch);
   void stop_serving();
-  void handle_storage_error(const Error& error) override;
+  // Stops the node. After corrupt_data, the host keeps running until the disk can be replaced.
+  void handle_storage_error(const Error& error);
+  void stop_with_failure(Error error);
+  void handle_apply_error(const Error& error);
+  void handle_client_read_error(const Error& error) override;
+  [[nodiscard]] bool is_disk_damaged() const override { return disk_verifier_.get_damage().has_value(); }
   bool send_map_message(const std::string& peer_name, const Message& message) override;
   void propose_map_command(std::string command) override;
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {
@@ -170,12 +179,16 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void expire_retry_records_if_due();
   void propose_expiry(consensus::LogIndex idle_index, const std::string& after_client_id);
   void run_maintenance(std::function<Result<void>()> task);
+  [[nodiscard]] bool is_waiting_for_repair() const {
+    return is_halted_by_damage_ && !failure_ && divergence_.empty() && !handled_status_.is_fenced;
+  }
   void stop_if_damage_is_repairable();
 
   // Probes of the peers and of the disk (node_peers.cc).
   void probe_peers_if_due();
   void handle_peer_probe(consensus::MonitorId sender, const proto::PeerProbe& probe);
   void resign_if_slow();
+  void resign_if_damage_fails_requests();
 
   // Role changes, status and their log lines (node_status.cc).
   void handle_role_change();
@@ -207,7 +220,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   bool is_catching_up_ = false;  // From the start of a sync until the log has reached the leader's store.
   CrossCheck cross_check_;
   DiskVerifier disk_verifier_{config_.disk_verification_interval, *volume_, environment_};
-  bool has_unreadable_record_ = false;  // A transfer has failed at the damage that disk_verifier_ reports.
+  bool has_unreadable_record_ = false;   // A transfer has failed at the damage that disk_verifier_ reports.
+  bool has_failed_client_read_ = false;  // Since the last probe.
+  bool is_halted_by_damage_ = false;
 
   std::optional<Error> failure_;
   std::string divergence_;  // Empty unless this disk's history conflicts with another.

@@ -45,14 +45,23 @@ void Node::stop_if_damage_is_repairable() {
   const std::optional<Error>& damage = disk_verifier_.get_damage();
   if (!damage) has_unreadable_record_ = false;
   // Without a leader, this disk may hold the only copy of writes that a forced recovery gave up.
-  if (!damage || !handled_status_.leader) return;
+  if (!damage || (!handled_status_.leader && !is_halted_by_damage_)) return;
   const auto has_intact_copy = [this](consensus::MonitorId id) {
     const std::string& name = directory_->get_name(id);
-    return has_recent_announcement(name) && disk_verifier_.has_intact_copy(peers_.at(name).announcement);
+    if (!has_recent_announcement(name)) return false;
+    const proto::Announcement& announcement = peers_.at(name).announcement;
+    // A halted replica learns of no forced recovery.
+    const bool is_same_history = get_history_id(decode_store_state(announcement.state()).applied.term) ==
+                                 get_history_id(handled_status_.term);
+    return disk_verifier_.has_intact_copy(announcement) && (is_same_history || !is_halted_by_damage_);
   };
   if (replica_->get_membership().has_majority(has_intact_copy) &&
       replica_->get_committed_membership().has_majority(has_intact_copy)) {
-    handle_storage_error(*damage);
+    const Result<void> marked = volume_->mark_damaged(damage->message);
+    stop_with_failure(
+        {ErrorCode::corrupt_data,
+         damage->message + (marked ? "; the next start sets this disk aside and copies the store from a peer"
+                                   : "; marking the disk as damaged failed: " + marked.error().message)});
   }
 }
 
@@ -87,6 +96,8 @@ void Node::propose_expiry(consensus::LogIndex idle_index, const std::string& aft
                                  kMaxExpiredClientsPerEntry);
       },
       [this, idle_index](const Result<std::string>& client_ids) {
+        if (!client_ids && client_ids.error().code == ErrorCode::corrupt_data)
+          return disk_verifier_.handle_failed_read(client_ids.error());
         if (!client_ids) return handle_storage_error(client_ids.error());
         if (client_ids->empty() || is_stopped()) return;
         // After a refused proposal, the next sample tries again.

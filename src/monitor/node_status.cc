@@ -92,6 +92,8 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
   if (!divergence_.empty()) return divergence_ + "; delete the data directory of the monitor that is wrong";
   if (status.is_fenced)
     return fmt::format("another process has replaced this one as {}; stop this one", config_.name);
+  if (is_halted_by_damage_)
+    return "it keeps its damaged disk until a majority of the voters has intact disks";
   if (describe_state(status) == "nonmember") return directory_->describe_exclusion();
   const SyncProgress progress = requester_.get_progress();
   const std::string last_error = progress.last_error.empty() ? "" : "; " + progress.last_error;
@@ -102,6 +104,7 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
                        progress.copied.byte_count, digest.byte_count);
   }
   if (status.copy_provider) return "copying the log from " + directory_->get_name(*status.copy_provider);
+  if (latency_.is_apply_blocked()) return "it applies no entry, because the next one needs a damaged record";
   if (latency_.is_disk_stalled()) return "its disk does not respond";
   if (status.leader) return "";
   const std::vector<std::string> awaited = list_awaited_monitors(status);

@@ -16,6 +16,7 @@ std::optional<std::string> Node::get_refusal_reason() const {
 }
 
 void Node::handle_transfer_read_error(const Error& error) {
+  if (error.code == ErrorCode::corrupt_data) disk_verifier_.handle_failed_read(error);
   if (!disk_verifier_.get_damage()) return handle_storage_error(error);
   has_unreadable_record_ = true;
   provider_.review_transfers();
@@ -98,6 +99,8 @@ void Node::adopt_synced_store(const StoreState& state) {
   environment_.write_log(
       LogLevel::info, fmt::format("sync: installed the store at index {} after {:.3f} s",
                                   state.applied.index.value, std::chrono::duration<double>(elapsed).count()));
+  latency_.set_apply_blocked(false);
+  if (!is_halted_by_damage_) disk_verifier_.handle_replaced_store();
   cross_check_.record_local_state(state);
   review_cross_check();
   if (const Result<void> loaded = load_map(); !loaded) handle_storage_error(loaded.error());
@@ -115,7 +118,7 @@ void Node::send_announcements() {
   next_announcement_time_ = environment_.get_time() + config_.announcement_interval;
   update_log_retention();
   proto::Announcement announcement;
-  announcement.set_is_catching_up(is_catching_up_);
+  announcement.set_is_catching_up(is_catching_up_ && !is_stopped());
   *announcement.mutable_state() = encode_store_state(store_state_);
   announcement.set_can_provide(!get_refusal_reason());
   announcement.set_origin(replica_->get_metadata().initial_membership.compute_fingerprint());
@@ -147,7 +150,9 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
   if (directory_->is_member(name) && !(is_foreign && has_history))
     revocations_.handle_digest(name, announcement.revoked_keys_digest());
   // A separately formed cluster must not provide a store.
-  if (is_foreign || is_stopped()) return;
+  if (is_foreign) return;
+  if (is_waiting_for_repair()) peers_[name] = {announcement, environment_.get_time()};
+  if (is_stopped()) return;
   adopt_rollback_report(announcement.rollback_report_time_us());
   peers_[name] = {announcement, environment_.get_time()};
   if (directory_->is_member(name)) disk_verifier_.handle_announcement(name, announcement);

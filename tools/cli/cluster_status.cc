@@ -82,10 +82,6 @@ std::string describe_monitor(const MonitorStatus& monitor, bool is_following) {
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 
-bool is_waiting_for_disks(const MonitorStatus& monitor) {
-  return monitor.state == "recovering" && (!monitor.waiting_for.empty() || monitor.needs_list_confirmation);
-}
-
 // Such a monitor cannot follow the history that a recovery starts.
 bool has_release_without_histories(const MonitorStatus& monitor) {
   return monitor.version.starts_with("0.2.");
@@ -117,8 +113,50 @@ std::vector<std::string> list_voter_names(const std::vector<MonitorStatus>& moni
   return names;
 }
 
+bool has_monitor_waiting_for_disks(const std::vector<MonitorStatus>& monitors) {
+  const std::vector<std::string> voter_names = list_voter_names(monitors);
+  return std::ranges::any_of(monitors, [&](const MonitorStatus& monitor) {
+    if (monitor.state != "recovering") return false;
+    // One of two voters is no majority, so the other waits for its own disk, which it does not list.
+    const bool lacks_own_disk = !monitor.is_disk_initialized && monitor.sync_provider.empty() &&
+                                voter_names.size() == 2 && std::ranges::count(voter_names, monitor.name) > 0;
+    return lacks_own_disk || !monitor.waiting_for.empty() || monitor.needs_list_confirmation;
+  });
+}
+
+// A damaged monitor repairs itself only if the intact voters are a majority.
+void append_damage_advice(Report& report, const ClusterStatus& status) {
+  const std::vector<std::string> voter_names = list_voter_names(status.monitors);
+  std::vector<const MonitorStatus*> damaged_voters;
+  bool is_each_voter_ready = true;
+  for (const std::string& name : voter_names) {
+    const auto monitor = std::ranges::find(status.monitors, name, &MonitorStatus::name);
+    if (monitor == status.monitors.end() || !is_serving(*monitor) || monitor->is_disk_unverified)
+      is_each_voter_ready = false;
+    if (monitor != status.monitors.end() && !monitor->disk_damage.empty())
+      damaged_voters.push_back(&*monitor);
+  }
+  if (damaged_voters.empty() || 2 * damaged_voters.size() < voter_names.size()) return;
+  const MonitorStatus& damaged = *damaged_voters.front();
+  if (damaged_voters.size() == voter_names.size()) {
+    report.text +=
+        "No voter's disk is intact. Wipe none: copy the readable keys with a client, or restore a backup.\n";
+  } else if (!is_each_voter_ready) {
+    report.text += "Wipe no damaged disk while a voter is down, catching up or verifying its disk.\n";
+  } else if (voter_names.size() == 2) {
+    report.text += fmt::format(
+        "To repair {0}, run `seqlink monitor remove {0}`, start it on an empty data directory, and run "
+        "`seqlink monitor add {0} {1}`.\n",
+        damaged.name, to_string(damaged.address));
+  } else {
+    report.text += fmt::format(
+        "To repair {}, start it on an empty data directory. Wipe no other monitor until it follows.\n",
+        damaged.name);
+  }
+}
+
 void append_recovery_advice(Report& report, const ClusterStatus& status) {
-  if (status.members || std::ranges::none_of(status.monitors, is_waiting_for_disks)) return;
+  if (status.members || !has_monitor_waiting_for_disks(status.monitors)) return;
   constexpr std::string_view kCommand = "seqlink monitor recover --yes";
   const Result<RecoveryPlan> plan = plan_recovery(status);
   if (plan) report.json["recovery_command"] = kCommand;
@@ -177,7 +215,7 @@ Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
   if (source == nullptr)
     return make_error(ErrorCode::unavailable,
                       "every monitor that answers has an empty disk; restore a backup");
-  if (std::ranges::none_of(status.monitors, is_waiting_for_disks)) {
+  if (!has_monitor_waiting_for_disks(status.monitors)) {
     return make_error(ErrorCode::unavailable, "no monitor waits for a missing disk");
   }
   plan.source_name = source->name;
@@ -257,6 +295,7 @@ Report make_status_report(const ClusterStatus& status) {
                     describe_monitor(monitor, is_following)});
   }
   report.text += format_table(std::move(rows));
+  append_damage_advice(report, status);
   append_recovery_advice(report, status);
   append_daemon_summary(report, status.daemons);
   return report;

@@ -64,7 +64,6 @@ Result<void> initialize_disk(Disk& disk, const DiskOwner& owner, const consensus
 Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output) {
   Result<CompleteVolume> source = open_complete_volume(disk, std::nullopt, OpenMode::read_only);
   SEQLINK_RETURN_IF_ERROR(source);
-  SEQLINK_RETURN_IF_ERROR(source->volume->get_store()->verify_checksums());
   Result<LogSuffix> suffix = replay_log(*source, ReplayLimit::committed);
   SEQLINK_RETURN_IF_ERROR(suffix);
   const StoreState& state = source->state;
@@ -82,6 +81,8 @@ Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output
         return true;
       }));
   SEQLINK_RETURN_IF_ERROR(verify_digest(digest, state.digest));
+  // The scan has not read the overwritten records.
+  SEQLINK_RETURN_IF_ERROR(source->volume->get_store()->verify_files([] { return Result<void>{}; }));
   if (!(output << "end\n").flush()) return make_system_error("write the dump");
   return suffix;
 }

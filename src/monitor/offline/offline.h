@@ -14,7 +14,7 @@ namespace seqlink::monitor {
 
 enum class DumpDetail { summary, hashed_values, values };
 
-// Verifies every checksum, prints the store with the log's committed entries applied, and verifies its digest
+// Prints the store with the log's committed entries applied, and verifies its digest and every checksum
 // before the last line. See docs/reference/seqlink-monitor.md.
 // Errors: not_found (no complete store), corrupt_data.
 [[nodiscard]] Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output);

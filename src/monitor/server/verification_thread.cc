@@ -12,6 +12,14 @@ constexpr int kUrgentPauseFactor = 1;
 constexpr int kPeriodicPauseFactor = 19;
 constexpr Duration kMaxPauseTime = std::chrono::seconds(1);  // A pause of the process also counts as work.
 
+Result<void> run_verification(const VerificationWork& work, const ReadPacer& pacer) {
+  try {
+    return work(pacer);
+  } catch (const std::bad_alloc&) {
+    return make_error(ErrorCode::unavailable, "out of memory");
+  }
+}
+
 }  // namespace
 
 void VerificationThread::start_verification(VerificationPriority priority, VerificationWork work,
@@ -22,7 +30,7 @@ void VerificationThread::start_verification(VerificationPriority priority, Verif
   thread_.submit_task(
       [pause_factor, stop_token = stop_source_.get_token(), work = std::move(work), done = std::move(done)] {
         TimePoint resume_time = Clock::now();
-        done(work([&]() -> Result<void> {
+        done(run_verification(work, [&]() -> Result<void> {
           if (const Duration work_time = Clock::now() - resume_time; work_time >= kMinWorkTime) {
             std::mutex mutex;
             std::unique_lock lock(mutex);

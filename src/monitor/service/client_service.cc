@@ -234,6 +234,16 @@ void ClientService::propose_write(Change write) {
     return reads_.add_read(client_name, std::move(client_keys),
                            std::move(identity));  // See answer_from_memory.
   }
+  // Applying a write reads the old value, so a committed write of an unreadable key would block this store.
+  // Only a damaged disk is worth a blocking read on the node's thread.
+  if (request.has_write() && host_.is_disk_damaged()) {
+    const Result<void> read = volume_.get_store()->create_snapshot()->visit_value(
+        make_store_key(Family::key_value, request.write().key()), [](std::string_view) {});
+    if (!read && read.error().code == ErrorCode::corrupt_data) {
+      host_.handle_client_read_error(read.error());
+      return send_error(client_name, request, read.error());
+    }
+  }
   if (!write_quota_.try_admit_request(client_name, size_bytes)) {
     return send_error(
         client_name, request,

@@ -29,7 +29,9 @@ class ClientServiceHost {
   // Whether this monitor follows `leader_name`, and that serves forwarded requests.
   [[nodiscard]] virtual bool can_forward_to(const std::string& leader_name) const = 0;
   [[nodiscard]] virtual client::proto::MonitorStatus get_status() const = 0;
-  virtual void handle_storage_error(const Error& error) = 0;
+  // After corrupt_data, the service keeps running.
+  virtual void handle_client_read_error(const Error& error) = 0;
+  [[nodiscard]] virtual bool is_disk_damaged() const = 0;
   // Called in any role. `respond` must run once.
   virtual void handle_membership_request(const std::string& /*client_name*/, std::string_view /*request*/,
                                          std::function<void(Result<std::string>)> respond) {
@@ -131,7 +133,7 @@ class ClientService final : ReadQueueHost {
   void send_response(const std::string& client_name, const client::proto::Response& response) override;
   void send_error(const std::string& client_name, const client::proto::Request& request,
                   const Error& error) override;
-  void handle_storage_error(const Error& error) override { host_.handle_storage_error(error); }
+  void handle_client_read_error(const Error& error) override { host_.handle_client_read_error(error); }
 
   consensus::Replica& replica_;
   map::MapService& map_service_;

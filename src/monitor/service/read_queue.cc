@@ -259,7 +259,7 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
   std::size_t response_bytes = 0;
   for (const PendingRead& read : batch) {
     const Request& request = read.request;
-    auto& [response, message] =
+    auto& [response, message, damage] =
         results.emplace_back(ExecutedRead{.response = client::make_response(request)});
     response.set_index(state->get_version());
     position->copy_to(response);
@@ -273,6 +273,11 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
             : execute_get(*snapshot, state->version_ranges, request.get().key(), response).map(set_message);
     if (!executed && request.has_watch() && executed.error().code == ErrorCode::not_found) {
       response = client::make_error_response(request, executed.error());
+      continue;
+    }
+    if (!executed && executed.error().code == ErrorCode::corrupt_data) {
+      damage = executed.error();
+      response.clear_entries();
       continue;
     }
     SEQLINK_RETURN_IF_ERROR(executed);
@@ -305,13 +310,15 @@ void ReadQueue::start_batch(std::size_t lane_index, std::vector<PendingRead> rea
     for (; batch->size() > served_count; batch->pop_back()) {
       if (!may_wait) {
         fail_read(batch->back());
+      } else if (!results && results.error().code == ErrorCode::corrupt_data) {
+        fail_read(batch->back(), results.error());
       } else if (served_clients.contains(batch->back().client_name)) {
         get_confirmed_queue(batch->back()).push_back(std::move(batch->back()));
       } else {
         get_confirmed_queue(batch->back()).push_front(std::move(batch->back()));
       }
     }
-    if (!results) host_.handle_storage_error(results.error());
+    if (!results) host_.handle_client_read_error(results.error());
   };
   environment_.run_task(
       kReadLanes[lane_index], [batch, &volume = volume_] { return execute_batch(volume, *batch); },
@@ -319,10 +326,12 @@ void ReadQueue::start_batch(std::size_t lane_index, std::vector<PendingRead> rea
 }
 
 void ReadQueue::finish_read(PendingRead read, ExecutedRead result, bool may_wait) {
+  if (result.damage) host_.handle_client_read_error(*result.damage);
   // A follower can apply an entry before it has overwritten another with that index in its durable log.
   // Its store can also be ahead of the access policy that it knows.
   if (!may_wait) return fail_read(read);
   if (read.denial) return fail_read(read, *read.denial);
+  if (result.damage) return fail_read(read, *result.damage);
   const std::size_t size_bytes = result.message ? result.message->payload.size() : 0;
   if (const auto checked = client::check_response_size(read.request, size_bytes, "the value"); !checked)
     return fail_read(read, checked.error());

@@ -34,7 +34,7 @@ class ReadQueueHost {
   virtual void send_response(const std::string& client_name, const client::proto::Response& response) = 0;
   virtual void send_error(const std::string& client_name, const client::proto::Request& request,
                           const Error& error) = 0;
-  virtual void handle_storage_error(const Error& error) = 0;
+  virtual void handle_client_read_error(const Error& error) = 0;
 };
 
 struct WatchConfig {
@@ -74,6 +74,7 @@ class ReadQueue {
   struct ExecutedRead {
     client::proto::Response response;  // Empty if `message` is set.
     std::optional<Message> message;    // The encoded response, if it has entries.
+    std::optional<Error> damage;
   };
 
   // The work of one lane.

@@ -26,8 +26,9 @@ GarbageCollector::~GarbageCollector() {
   if (thread_.joinable()) thread_.join();
 }
 
-Result<void> GarbageCollector::start_thread() {
-  auto thread = create_library_thread("monitor-collect", [this] { run_thread(); });
+Result<void> GarbageCollector::start_thread(std::function<bool()> is_damaged) {
+  auto thread = create_library_thread("monitor-collect",
+                                      [this, is_damaged = std::move(is_damaged)] { run_thread(is_damaged); });
   SEQLINK_RETURN_IF_ERROR(thread);
   thread_ = std::move(*thread);
   return {};
@@ -61,7 +62,7 @@ double GarbageCollector::choose_age_cutoff() const {
   return kRoundFraction;
 }
 
-void GarbageCollector::run_thread() {
+void GarbageCollector::run_thread(const std::function<bool()>& is_damaged) {
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
@@ -79,6 +80,7 @@ void GarbageCollector::run_thread() {
       database_.DisableFileDeletions().PermitUncheckedError();
       database_.EnableFileDeletions(/*force=*/false).PermitUncheckedError();
     }
+    if (is_damaged()) return;
     if (Clock::now() < retry_time && get_file_bytes() < retry_bytes) continue;
     rocksdb::Status status;
     for (; status.ok() && round_count < kMaxRoundCount && get_file_bytes() > limit_bytes_; ++round_count) {

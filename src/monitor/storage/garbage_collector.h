@@ -7,6 +7,7 @@
 #include <rocksdb/db.h>
 
 #include <atomic>
+#include <functional>
 #include <future>
 #include <thread>
 
@@ -26,12 +27,13 @@ class GarbageCollector {
   GarbageCollector(const GarbageCollector&) = delete;
   ~GarbageCollector();
 
-  [[nodiscard]] Result<void> start_thread();
+  // The thread ends once `is_damaged` returns true, because each round would fail at the same block.
+  [[nodiscard]] Result<void> start_thread(std::function<bool()> is_damaged = [] { return false; });
   // Nothing is collected before the first call.
   void set_live_bytes(std::uint64_t byte_count);
 
  private:
-  void run_thread();
+  void run_thread(const std::function<bool()>& is_damaged);
   [[nodiscard]] std::uint64_t get_file_bytes() const;
   [[nodiscard]] double choose_age_cutoff() const;
 

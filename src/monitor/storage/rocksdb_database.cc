@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/perf_level.h>
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/sst_file_writer.h>
@@ -14,6 +15,7 @@
 #include <cstdio>
 #include <deque>
 #include <future>
+#include <mutex>
 
 #include "common/log.h"
 #include "common/result.h"
@@ -147,6 +149,33 @@ Result<void> verify_file(const std::filesystem::path& path, std::uint64_t manife
 }
 
 }  // namespace
+
+// By default, RocksDB refuses every write after a compaction has met a damaged block. That compaction has
+// changed no live file, so the instance continues without compactions instead.
+class RocksDatabase::DamageListener final : public rocksdb::EventListener {
+ public:
+  [[nodiscard]] rocksdb::Status get_status() const {
+    const std::lock_guard lock(mutex_);
+    return status_;
+  }
+
+  void OnCompactionCompleted(rocksdb::DB* database, const rocksdb::CompactionJobInfo& job) override {
+    if (!proves_damage(job.status)) return;
+    // This also ends the write stalls that wait for a compaction. If it fails, the next compaction retries.
+    database->SetOptions({{"disable_auto_compactions", "true"}}).PermitUncheckedError();
+    const std::lock_guard lock(mutex_);
+    status_ = job.status;
+  }
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && proves_damage(*status))
+      *status = rocksdb::Status::OK();
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  rocksdb::Status status_;  // Guarded by mutex_.
+};
 
 class RocksDatabase::RocksSnapshot final : public Snapshot {
  public:
@@ -282,12 +311,16 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(const std::filesystem
   if (mode == OpenMode::read_only) return result;
   SEQLINK_RETURN_IF_ERROR(result->last_batch_file_.open_file(directory));
   SEQLINK_RETURN_IF_ERROR(
-      result->garbage_collector_.emplace(*result->database_, garbage_slack_bytes).start_thread());
+      result->garbage_collector_.emplace(*result->database_, garbage_slack_bytes)
+          .start_thread([listener = result->damage_listener_] { return !listener->get_status().ok(); }));
   return result;
 }
 
 Result<void> RocksDatabase::open_instance(OpenMode mode, const std::shared_ptr<rocksdb::Cache>& block_cache) {
-  const rocksdb::DBOptions options = make_database_options(mode);
+  is_read_only_ = mode == OpenMode::read_only;
+  damage_listener_ = std::make_shared<DamageListener>();
+  rocksdb::DBOptions options = make_database_options(mode);
+  options.listeners = {damage_listener_};
   const rocksdb::ColumnFamilyOptions family_options = make_family_options(block_cache);
   std::vector<std::string> family_names;
   rocksdb::Status status;
@@ -404,11 +437,18 @@ Result<void> RocksDatabase::sync_writes() { return check_status(database_->Flush
 
 Result<void> RocksDatabase::verify_checksums() { return check_status(database_->VerifyChecksum(), "verify"); }
 
+std::optional<Error> RocksDatabase::get_compaction_damage() const {
+  const Result<void> result = check_status(damage_listener_->get_status(), "compact");
+  return result ? std::nullopt : std::optional(result.error());
+}
+
 Result<RocksDatabase::LiveFiles> RocksDatabase::list_live_files() {
   LiveFiles files;
   SEQLINK_RETURN_IF_ERROR(
       check_status(database_->GetLiveFiles(files.names, &files.manifest_bytes, /*flush_memtable=*/false),
                    "list the files of"));
+  // A read-only instance has just parsed its MANIFEST, and counts an incomplete last write in the size.
+  if (is_read_only_) files.manifest_bytes = 0;
   return files;
 }
 

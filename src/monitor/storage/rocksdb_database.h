@@ -35,11 +35,13 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   Result<void> sync_writes() override;
   std::unique_ptr<BulkLoader> create_bulk_loader() override;
   Result<void> verify_checksums() override;
+  std::optional<Error> get_compaction_damage() const override;
   Result<void> verify_files(const ReadPacer& pacer) override;
   Result<LastBatch> read_last_batch() const override { return LastBatchFile::read_batch(directory_); }
   void start_replay(consensus::Position log_end) override { last_batch_file_.start_replay(log_end); }
 
  private:
+  class DamageListener;
   class RocksSnapshot;
   class TableLoader;
 
@@ -56,6 +58,8 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   [[nodiscard]] Result<void> check_status(const rocksdb::Status& status, std::string_view operation) const;
 
   std::filesystem::path directory_;
+  bool is_read_only_ = false;
+  std::shared_ptr<DamageListener> damage_listener_;
   std::unique_ptr<rocksdb::DB> database_;
   std::optional<std::string> unmigrated_metadata_;  // Of a read-only store of format 2 or 3.
   WriteCache write_cache_;

@@ -1,6 +1,7 @@
 #include "monitor/storage/rocksdb_file_checks.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/io/coded_stream.h>
 #include <isa-l/crc.h>
 #include <rocksdb/file_system.h>
 #include <rocksdb/sst_file_reader.h>
@@ -25,6 +26,10 @@ constexpr std::uint64_t kBlobHeaderFieldBytes = 24;
 constexpr std::uint64_t kBlobFileFooterBytes = 32;  // Ends with its CRC.
 constexpr std::uint64_t kCrcBytes = 4;
 
+// The footer of a table starts with one byte for the checksum type, followed by the varints.
+constexpr std::uint64_t kTableFooterBytes = 53;
+constexpr int kTableFooterVarintCount = 4;
+
 // A MANIFEST consists of blocks. A record's header has the CRC of its type and body, a 16-bit size and the
 // type.
 constexpr std::uint64_t kManifestBlockBytes = 32 << 10;
@@ -47,6 +52,20 @@ bool has_crc(std::string_view record, std::size_t crc_offset, std::string_view b
 tl::unexpected<Error> make_damage_error(const fs::path& path, std::uint64_t offset) {
   return make_error(ErrorCode::corrupt_data,
                     fmt::format("{}: checksum mismatch in the record at offset {}", path.string(), offset));
+}
+
+// Checks that the offsets and sizes of the metaindex and index blocks are within the file.
+Result<void> verify_table_footer(const fs::path& path, UncachedFile& file) {
+  const std::uint64_t offset = file.get_file_bytes() - std::min(file.get_file_bytes(), kTableFooterBytes);
+  const Result<std::string> footer = file.read_range(offset + 1, kTableFooterBytes - 1);
+  SEQLINK_RETURN_IF_ERROR(footer);
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const std::uint8_t*>(footer->data()),
+                                               static_cast<int>(footer->size()));
+  for (int index = 0; index < kTableFooterVarintCount; ++index) {
+    std::uint64_t value = 0;
+    if (!input.ReadVarint64(&value) || value > offset) return make_damage_error(path, offset);
+  }
+  return {};
 }
 
 // Serves RocksDB's reads from one UncachedFile, and keeps the first error, some of which RocksDB ignores.
@@ -106,7 +125,10 @@ Result<void> verify_table_file(const fs::path& path, rocksdb::Options options, c
     if (status.ok()) status = reader.VerifyChecksum();
   } catch (const std::bad_alloc&) {
     // The footer has no checksum, and RocksDB allocates the block sizes that it finds there.
-    status = rocksdb::Status::Corruption("the size of a block exceeds the available memory");
+    SEQLINK_RETURN_IF_ERROR(UncachedFile::open(path, pacer).and_then([&](UncachedFile footer_file) {
+      return verify_table_footer(path, footer_file);
+    }));
+    throw;
   }
   SEQLINK_RETURN_IF_ERROR(file_system->get_read_result());
   if (status.ok()) return {};

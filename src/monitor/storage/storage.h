@@ -107,6 +107,8 @@ class Database {
   [[nodiscard]] virtual std::unique_ptr<BulkLoader> create_bulk_loader() = 0;
   // Reads every block, also those that hold only overwritten records.
   [[nodiscard]] virtual Result<void> verify_checksums() { return {}; }
+  // The damage that has ended this database's compactions, if any. Reads and writes continue. Never blocks.
+  [[nodiscard]] virtual std::optional<Error> get_compaction_damage() const { return std::nullopt; }
   // Reads every file that a start or a read needs, past all caches, while the database is in use.
   [[nodiscard]] virtual Result<void> verify_files(const ReadPacer& /*pacer*/) { return {}; }
   [[nodiscard]] virtual Result<LastBatch> read_last_batch() const { return LastBatch{}; }

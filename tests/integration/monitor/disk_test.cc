@@ -91,18 +91,21 @@ TEST_F(MonitorDiskTest, FlippedBitInStoreIsNeverServed) {
   corrupt_file("monitor.0", "db-2", ".blob");
   EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("CRC mismatch"));
   start_process("monitor.0");
-  // A compaction can find the damage before any read does.
-  const auto client = create_client("admin.0", {.request_timeout = std::chrono::seconds(2)});
-  wait_until("the monitor has exited", [&] {
-    for (const auto& [key, value] : confirmed_values) {
-      const Result<GetResult> result = client->get_value(key);
-      if (!result) break;
-      EXPECT_TRUE(result->entry.value().value == value) << key;
+  wait_for_log("monitor.0", "the disk is damaged");
+  const auto client = create_client("admin.0");
+  const auto short_timeout_client = create_client("admin.0", {.request_timeout = std::chrono::seconds(2)});
+  std::size_t damaged_count = 0;
+  for (const auto& [key, value] : confirmed_values) {
+    Result<GetResult> result = short_timeout_client->get_value(key);
+    if (!result && result.error().message.find("CRC mismatch") != std::string::npos) {
+      ++damaged_count;
+      continue;
     }
-    return !get_process("monitor.0").is_running();
-  });
-  EXPECT_EQ(get_process("monitor.0").wait_for_exit(kTimeout), 1);
-  EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("marked as damaged"));
+    if (!result) result = client->get_value(key);
+    EXPECT_TRUE(unwrap_result(result).entry.value().value == value) << key;
+  }
+  EXPECT_EQ(damaged_count, 1);
+  EXPECT_TRUE(get_process("monitor.0").is_running());
 }
 
 }  // namespace

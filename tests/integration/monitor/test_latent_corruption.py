@@ -1,21 +1,28 @@
-"""A corrupt block of a monitor's store that nothing reads."""
+"""Corrupt blocks in the stores of several monitors."""
 
+import json
+import shutil
 import subprocess
 
 import pytest
-from processes import SEQLINK, ProcessGroup, run_program, wait_until
+from processes import BINARY_DIRECTORY, SEQLINK, ProcessGroup, run_program, wait_until
 
+SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
 VALUE = "payload-" * 1250  # Large enough for a blob file, which a start does not read.
 EXIT_DEGRADED = 5
 
 
 class Cluster:
-    """Three monitors, each of which is started again when it exits, as its supervisor would do."""
+    """Monitors, each of which is started again when it exits, as its supervisor would do."""
 
-    def __init__(self, process_group, directory):
+    def __init__(self, process_group, directory, monitor_count=3, settings=""):
         self.process_group = process_group
         self.directory = directory
-        self.monitors = process_group.start_monitors(directory)
+        run_program(SEQLINK, "cluster", "init", "-d", directory, f"--monitors={monitor_count}", "--daemons=0")
+        self.monitors = []
+        for config_path in sorted(directory.glob("monitor.*/seqlink.toml")):
+            config_path.write_text(f"{config_path.read_text()}\n[monitor]\n{settings}\n")
+            self.monitors.append(process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path))
 
     def run_command(self, *arguments):
         for index, monitor in enumerate(self.monitors):
@@ -27,14 +34,26 @@ class Cluster:
     def wait_until_healthy(self):
         wait_until(lambda: self.run_command("status", "--wait=2").returncode == 0)
 
-    def corrupt_value(self, index, text=b"payload-"):
+    def put_value(self, key, value):
+        value_path = self.directory / "value"
+        value_path.write_text(value)
+        result = self.run_command("kv", "put", key, "--file", value_path, "--timeout=30")
+        assert result.returncode == 0, result.stderr
+
+    def get_value(self, key):
+        return self.run_command("kv", "get", key, "--timeout=30").stdout.strip()
+
+    def stop_monitor(self, index):
+        """Returns the data directory."""
         self.monitors[index].child.terminate()
         self.monitors[index].assert_exit_status(0)
-        data_directory = self.directory / f"monitor.{index}/data"
-        (blob_path,) = data_directory.glob("db-*/*.blob")
-        contents = blob_path.read_bytes()
-        blob_path.write_bytes(contents.replace(text, text.capitalize(), 1))
-        assert blob_path.read_bytes() != contents
+        return self.directory / f"monitor.{index}/data"
+
+    def corrupt_value(self, index, text=b"payload-", extension="blob"):
+        (path,) = self.stop_monitor(index).glob(f"db-*/*.{extension}")
+        contents = path.read_bytes()
+        path.write_bytes(contents.replace(text, text.capitalize(), 1))
+        assert path.read_bytes() != contents
 
     def has_empty_majority(self):
         logs = [monitor.read_errors() for monitor in self.monitors]
@@ -93,3 +112,90 @@ def test_monitors_with_different_damaged_blocks_keep_serving_the_other_keys(proc
     assert cluster.run_command("status", "--wait=2").returncode != 0
     assert cluster.run_command("kv", "get", "intact", "--timeout=100").stdout.strip() == "intact-" * 1000
     assert cluster.monitors == monitors
+
+
+def test_majority_with_a_damaged_table_survives_compactions_reads_and_writes(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", settings="retained_log_mib = 1")
+    values = {f"key{index}": f"value{index}-" * 500 for index in range(8)}  # Two for each block of a table.
+    for key, value in values.items():
+        cluster.put_value(key, value)
+    cluster.wait_until_healthy()
+    for index in (0, 1):
+        cluster.corrupt_value(index, b"value4-", "sst")
+    wait_until(lambda: cluster.run_command("status").stdout.count("its disk is damaged") == 2)
+    monitors = list(cluster.monitors)
+
+    def write_until_compactions_fail():
+        cluster.put_value("large", "x" * (1 << 20))  # Causes a flush.
+        return all("compaction error" in monitor.read_errors().lower() for monitor in monitors[:2])
+
+    wait_until(write_until_compactions_fail)
+    cluster.put_value("large", "x" * (1 << 20))
+    assert cluster.get_value("key4") == values["key4"]
+    values["key4"] = "new"
+    cluster.put_value("key4", "new")
+    cluster.put_value("later", "value")
+    assert cluster.monitors == monitors
+
+    shutil.rmtree(cluster.stop_monitor(0))
+    cluster.wait_until_healthy()
+    assert {key: cluster.get_value(key) for key in values} == values
+
+
+def test_dump_reports_a_damaged_overwritten_value(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", 1)
+    cluster.put_value("key", VALUE)
+    data_directory = cluster.stop_monitor(0)
+    cluster.put_value("key", "new")
+    cluster.corrupt_value(0)
+    command = [SEQLINK_MONITOR, "dump", "--summary", "--data-directory", data_directory]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 1
+    assert ".blob: checksum mismatch" in result.stderr
+
+
+def test_dump_accepts_a_manifest_whose_last_write_is_incomplete(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", 1)
+    cluster.put_value("key", VALUE)
+    data_directory = cluster.stop_monitor(0)
+    (manifest_path,) = data_directory.glob("db-*/MANIFEST-*")
+    with manifest_path.open("ab") as manifest:
+        manifest.write(b"\x01\x02\x03\x04\x40\x00\x01torn")  # The header announces 64 bytes.
+    run_program(SEQLINK_MONITOR, "dump", "--summary", "--data-directory", data_directory)
+
+
+def start_pair_with_damage(process_group, directory):
+    cluster = Cluster(process_group, directory, 2)
+    cluster.put_value("key", VALUE)
+    cluster.wait_until_healthy()
+    cluster.corrupt_value(0)
+    wait_until(lambda: "its disk is damaged" in cluster.run_command("status").stdout)
+    return cluster
+
+
+def test_damaged_one_of_two_monitors_is_removed_wiped_and_added(process_group, tmp_path):
+    cluster = start_pair_with_damage(process_group, tmp_path / "cluster")
+    wait_until(lambda: "seqlink monitor remove monitor.0" in cluster.run_command("status").stdout)
+    address = json.loads(cluster.run_command("status", "--json").stdout)["monitors"][0]["address"]
+    assert cluster.run_command("monitor", "remove", "monitor.0", "--timeout=100").returncode == 0
+    shutil.rmtree(cluster.stop_monitor(0))
+    result = cluster.run_command("monitor", "add", "monitor.0", address, "--wait=100", "--timeout=100")
+    assert result.returncode == 0, result.stderr
+    cluster.wait_until_healthy()
+    assert cluster.get_value("key") == VALUE
+
+
+def test_wiped_one_of_two_monitors_is_recovered(process_group, tmp_path):
+    cluster = start_pair_with_damage(process_group, tmp_path / "cluster")
+    cluster.put_value("last", "value")
+    shutil.rmtree(cluster.stop_monitor(0))
+
+    def advises_recovery():
+        output = cluster.run_command("status", "--timeout=1").stdout
+        return "monitor recover --yes" in output and "candidate" in output and "for monitor.1" not in output
+
+    wait_until(advises_recovery)
+    result = cluster.run_command("monitor", "recover", "--yes", "--timeout=100")
+    assert result.returncode == 0, result.stderr
+    cluster.wait_until_healthy()
+    assert [cluster.get_value(key) for key in ("key", "last")] == [VALUE, "value"]

@@ -44,6 +44,7 @@ class MemorySnapshot final : public Snapshot {
 
   Result<std::optional<std::string>> read_value(std::string_view key) const override {
     SEQLINK_RETURN_IF_ERROR(verify_checksums());
+    if (contents_->damaged_keys.contains(key)) return make_checksum_error();
     const auto found = contents_->records.find(key);
     if (found == contents_->records.end()) return std::nullopt;
     return found->second;
@@ -56,9 +57,10 @@ class MemorySnapshot final : public Snapshot {
     SEQLINK_RETURN_IF_ERROR(verify_checksums());
     if (contents_->has_latent_damage && start_key.empty()) return make_checksum_error();
     auto record = contents_->records.lower_bound(start_key);
-    while (record != contents_->records.end() && (end_key.empty() || record->first < end_key) &&
-           visitor(record->first, record->second))
-      ++record;
+    for (; record != contents_->records.end() && (end_key.empty() || record->first < end_key); ++record) {
+      if (contents_->damaged_keys.contains(record->first)) return make_checksum_error();
+      if (!visitor(record->first, record->second)) break;
+    }
     return {};
   }
 
@@ -100,7 +102,8 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
 
   // Half of the keys count as cached.
   void visit_cached_value(std::string_view key, const ValueVisitor& visitor) const override {
-    if (key.back() % 2 == 0) MemorySnapshot(state_->current).visit_value(key, visitor).value();
+    if (key.back() % 2 == 0 && !state_->current->damaged_keys.contains(key))
+      MemorySnapshot(state_->current).visit_value(key, visitor).value();
   }
 
   Result<void> write_batch(const WriteBatch& batch, Durability durability) override {
@@ -123,7 +126,10 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
   }
 
   Result<void> verify_files(const ReadPacer& /*pacer*/) override {
-    if (state_->durable.is_corrupt || state_->durable.has_latent_damage) return make_checksum_error();
+    if (faults_->is_open_denied) return make_error(ErrorCode::io_error, "open: Permission denied");
+    if (state_->durable.is_corrupt || state_->durable.has_latent_damage ||
+        !state_->durable.damaged_keys.empty())
+      return make_checksum_error();
     return {};
   }
 
@@ -208,6 +214,11 @@ void MemoryDisk::corrupt_database(DatabaseId id) {
 
 void MemoryDisk::set_latent_damage(DatabaseId id, bool has_damage) {
   databases_.at(id)->durable.has_latent_damage = databases_.at(id)->current->has_latent_damage = has_damage;
+}
+
+void MemoryDisk::damage_record(DatabaseId id, const std::string& key) {
+  databases_.at(id)->durable.damaged_keys.insert(key);
+  databases_.at(id)->current->damaged_keys.insert(key);
 }
 
 void MemoryDisk::crash() {

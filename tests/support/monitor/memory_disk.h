@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "monitor/storage/storage.h"
 
@@ -15,6 +16,7 @@ struct MemoryDiskImage {
     std::string metadata;
     bool is_corrupt = false;         // Reading a record fails its checksum.
     bool has_latent_damage = false;  // Only a verification, or a scan from the first record, fails.
+    std::set<std::string, std::less<>> damaged_keys;  // Reading one of these records fails its checksum.
   };
 
   std::optional<std::string> superblock;
@@ -26,6 +28,7 @@ class MemoryDisk final : public Disk {
   struct DatabaseState;
   struct Faults {
     bool is_full = false;
+    bool is_open_denied = false;
     std::optional<bool> is_failed_sync_kept;  // Set if the next sync fails.
   };
 
@@ -36,12 +39,15 @@ class MemoryDisk final : public Disk {
   void crash();
   // While the disk is full, every write fails with io_error.
   void set_full(bool is_full) { faults_->is_full = is_full; }
+  // While this is set, each verification fails with io_error.
+  void set_open_denied(bool is_denied) { faults_->is_open_denied = is_denied; }
   // Only the next sync before a crash fails. Its writes stay readable until the crash, as in the page cache.
   // Unless `is_data_kept`, no later sync makes them durable.
   void fail_next_sync(bool is_data_kept) { faults_->is_failed_sync_kept = is_data_kept; }
   // Every later read of a record of this database fails its checksum.
   void corrupt_database(DatabaseId id);
   void set_latent_damage(DatabaseId id, bool has_damage);
+  void damage_record(DatabaseId id, const std::string& key);
 
   Result<std::optional<std::string>> read_superblock() override { return superblock_; }
   Result<void> write_superblock(std::string_view contents) override;

@@ -143,6 +143,50 @@ TEST_F(FileVerificationTest, CancellationAtAnyReadIsNoDamage) {
   }
 }
 
+TEST_F(FileVerificationTest, LackOfMemoryAtAnyReadIsNoDamage) {
+  write_table(3000, 1000);
+  write_table(2, 4096);
+  VerificationThread thread;
+  for (int allowed_count = 0;; ++allowed_count) {
+    std::promise<Result<void>> promise;
+    const auto verify_files = [&](const ReadPacer&) {
+      int read_count = 0;
+      return volume->verify_files([&] {
+        if (++read_count > allowed_count) throw std::bad_alloc();
+        return Result<void>{};
+      });
+    };
+    std::future<Result<void>> future = promise.get_future();
+    thread.start_verification(VerificationPriority::urgent, verify_files,
+                              [shared = std::make_shared<decltype(promise)>(std::move(promise))](
+                                  const Result<void>& result) { shared->set_value(result); });
+    const Result<void> result = future.get();
+    ASSERT_FALSE(is_damage(result)) << result.error().message;
+    if (result) break;
+  }
+}
+
+TEST_F(FileVerificationTest, BlockSizeInTheFooterAboveTheFileSizeIsDamage) {
+  write_table(2, 100);
+  const fs::path path = find_file(".sst");
+  std::string contents = require_value(read_file(path));
+  // The metaindex block is at offset 0, and has 2^56 - 1 bytes.
+  contents.replace(contents.size() - 52, 11, std::string("\0\xff\xff\xff\xff\xff\xff\xff\x7f\0\1", 11));
+  require_value(write_file_atomically(path, contents));
+  EXPECT_TRUE(is_damage(volume->verify_files(skip_pause)));
+}
+
+TEST_F(FileVerificationTest, StoreAcceptsWritesAfterACompactionHasMetDamage) {
+  write_table(100, 1000);
+  const fs::path path = find_file(".sst");
+  flip_bits(path, file_size(path) / 2, 1);
+  // RocksDB stops writes at 36 files in level 0.
+  for (int count = 0; count < 40; ++count) write_table(2, 10);
+  EXPECT_TRUE(is_damage(volume->verify_files(skip_pause)));
+  EXPECT_EQ(require_value(volume->get_store()->create_snapshot()->read_value("key" + encode_integer(99))),
+            std::string(1000, 'v'));
+}
+
 TEST(VerificationThreadTest, NextVerificationAndDestructorCancelTheRunningOne) {
   std::array<std::promise<void>, 2> starts;
   std::atomic<int> cancelled_count = 0;

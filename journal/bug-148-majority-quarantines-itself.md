@@ -1,0 +1,42 @@
+# A majority of the monitors quarantines itself at damaged blocks
+
+**Found by** the tester of [bug 139](bug-139-latent-corruption-of-the-store.md)'s fix, a model, on real processes.
+
+**Symptom.** Two of three monitors have one damaged block in a table file, and report it. Later writes start a compaction on each. Both exit, start with an empty store, and the cluster has no quorum.
+With three damaged monitors, every key is lost. A client's read, a write of a key in that block, and a sync did the same.
+
+**Cause.** Only the verification waited for an intact majority. Every other `corrupt_data` went to `Node::handle_storage_error`, which marked the disk for quarantine. The monitors run the same
+compactions and apply the same writes, so they meet their damage together.
+
+**Fix.** `stop_if_damage_is_repairable` is the only place that marks a disk. Each path reports to the `DiskVerifier`, and gives up only what needs the block:
+
+- Compaction: a listener keeps RocksDB from turning read-only, and disables compactions, which also ends the write stall at 36 files in level 0. It does so in the callback, because the
+  garbage collector's thread can itself be waiting for that stall to end.
+- A client's read: that read gets `STORE_ERROR`, and the leader resigns in favor of a voter without damage.
+- Apply: the store stops, and the monitor behaves as one whose store hangs. Its log still counts, so one intact store keeps the cluster available. A leader that knows of damage reads a key before it
+  proposes a write of it, and refuses if that fails.
+- A sync's read: the provider refuses. A scan of the retry records is skipped.
+- A read of the log by the replica: the monitor is `failed`, but keeps running and announcing, so that it can still be repaired automatically.
+
+**Rejected on paper.**
+
+- Exiting without the mark. The restart replays the same entry before any peer has verified its disk, so a single damaged monitor would never be repaired.
+- `paranoid_checks = false`. It also hides failed flushes.
+- Applying a write without the old value. The digest and the result of a compare-and-set depend on it, so the stores would diverge.
+- Replacing only the store by a sync, which would need one intact peer and no majority. The replica starts a sync only for a trimmed log, and changing that is a change of the protocol.
+
+**Failed attempt.** The garbage collector first took `disable_auto_compactions` as the sign of damage. Two of its tests set that option themselves.
+
+**What remains.**
+
+- If no store can apply a committed write, the cluster serves nothing, although its disks stay as they are. That needs damage on every monitor, and a write that reaches the leader's before anything has found it
+  (`KnownIssueWriteThatFirstMeetsTheDamageLeavesTheOtherKeysAvailable`). Reading each key before its proposal would cost every write a second read.
+- A `failed` monitor counts as down. If a peer is recovering after a reboot at that time, three monitors wait for an operator to wipe the failed one.
+- A start that meets damage still quarantines at once, because the monitor cannot run without its log. The files stay until a majority has provided a copy.
+
+**Tests.** `test_majority_with_a_damaged_table_survives_compactions_reads_and_writes`, `DamagedRecordTest.*`, `DamagedLogTest.*`, `OnlyMonitorDamageTest.*` and
+`FileVerificationTest.StoreAcceptsWritesAfterACompactionHasMetDamage`. `MonitorDiskTest.FlippedBitInStoreIsNeverServed` expected the only monitor to exit and mark its disk. It now expects exactly one
+unreadable key, and the right value for every other.
+
+**Cost.** A single damaged monitor is repaired after its peers' verifications, not at once, and needs an operator while those run release 0.3.0. Until then its store or log can grow. A damaged leader reads each
+written key on the node's thread.
