@@ -30,3 +30,18 @@ would hide a fault that spares the daemon's own rack, and does nothing for probe
 
 **Cost.** Above a round-trip time of 310 ms, a daemon that the leader hears is down later for a real fault of its paths, and `stalled` until then. While any path is impaired, each measurement
 reads every session's round-trip time from the kernel.
+
+## A path that the session does not measure
+
+**Found by** a tester of the core, a model.
+
+**Symptom.** With 2.2 s on one host's client network alone, its daemon stayed down as `unreachable_address`. With nearly idle sessions on one network, 3 of 9 runs had a temporary mark-down.
+
+**Cause.** The session's round-trip time is that of another network, or has too few samples.
+
+**Fix.** The connect of a probe that has timed out continues for up to 8 s. If it succeeds, the address counts as reachable until the next result, and the kernel's round-trip time of that connect sets the next timeouts.
+A timeout of 8 s for every probe was rejected by reasoning, as above. The tester's script passed 3 of 3 runs, and 6 of 6 with idle sessions, with the daemon `stalled`.
+
+**Test.** `ConnectThatSucceedsAfterItsTimeoutWithdrawsTheFailure` failed before. Only the script covers the longer timeouts that follow.
+
+**Cost.** Up to 16 more descriptors while addresses fail.

@@ -117,6 +117,16 @@ void AddressChecker::handle_probe_result(const AddressProbe& probe, ProbeResult 
   }
 }
 
+void AddressChecker::handle_late_connect(const AddressProbe& probe, TimePoint now) {
+  const auto found = targets_.find({probe.peer_name, probe.kind});
+  if (found == targets_.end()) return;
+  Target& target = found->second;
+  if (target.address != probe.address || target.result != ProbeResult::failed) return;
+  target.result = ProbeResult::reached;
+  target.is_failure_outdated = false;
+  target.success_time = target.first_success_time = now;
+}
+
 // A success must precede the failure, or the end of an outage could lie between them.
 bool AddressChecker::is_reachable_at_source(const std::string& peer_name, TimePoint failure_time,
                                             TimePoint now) const {

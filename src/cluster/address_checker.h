@@ -52,6 +52,8 @@ class AddressChecker {
   // The owner runs each probe, and passes its result to handle_probe_result.
   [[nodiscard]] std::vector<AddressProbe> take_probes() { return std::exchange(probes_, {}); }
   void handle_probe_result(const AddressProbe& probe, ProbeResult result);
+  // The connect of a probe that has failed by its timeout has succeeded. That counts until the next result.
+  void handle_late_connect(const AddressProbe& probe, TimePoint now);
   void clear_results() {
     targets_.clear();
     neighbor_checker_.clear_results();

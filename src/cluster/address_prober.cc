@@ -8,6 +8,7 @@
 
 #include "transport/authenticator.h"
 #include "transport/name_query.h"
+#include "transport/send_rate.h"
 #include "transport/socket.h"
 
 namespace seqlink::cluster {
@@ -23,6 +24,9 @@ constexpr Duration kOverloadAnswerTimeout = std::chrono::seconds(8);
 // The kernel's smoothed round-trip time follows a sudden increase only gradually.
 constexpr int kRoundTripsPerTimeout = 4;
 constexpr Duration kMaxProbeTimeout = std::chrono::seconds(8);
+// Each probe of that address renews it.
+constexpr Duration kSlowPathLifetime = std::chrono::seconds(30);
+constexpr std::size_t kMaxOverdueConnectCount = 16;
 
 ProbeResult classify_socket_error(int error_number) {
   if (error_number == ECONNREFUSED) return ProbeResult::refused;
@@ -65,10 +69,46 @@ const SessionStatus* AddressProber::find_session(const std::string& peer_name) {
 // Failed probes of an observed peer can mark it down, which a slow path must not.
 void AddressProber::extend_timeout(RunningProbe& running) {
   if (running.probe.purpose != ProbePurpose::observed_peer) return;
-  if (const SessionStatus* session = find_session(running.probe.peer_name)) {
-    running.timeout =
-        std::clamp(kRoundTripsPerTimeout * session->round_trip_time, running.timeout, kMaxProbeTimeout);
-  }
+  const SessionStatus* session = find_session(running.probe.peer_name);
+  Duration round_trip_time = session != nullptr ? session->round_trip_time : Duration::zero();
+  if (const auto path = slow_paths_.find(running.probe.address.ip); path != slow_paths_.end())
+    round_trip_time = std::max(round_trip_time, path->second.round_trip_time);
+  running.timeout = std::clamp(kRoundTripsPerTimeout * round_trip_time, running.timeout, kMaxProbeTimeout);
+}
+
+// The session's estimate can be of another network, or outdated. Call it when the connect has ended.
+void AddressProber::record_round_trip_time(const RunningProbe& running, TimePoint now) {
+  constexpr Duration kMinRoundTripTime = kProbeTimeout / kRoundTripsPerTimeout;
+  if (running.probe.kind == AddressKind::source || now - running.start_time <= kMinRoundTripTime) return;
+  const Duration round_trip_time = transport::get_send_rate(running.socket.get()).round_trip_time;
+  if (round_trip_time > kMinRoundTripTime) slow_paths_[running.probe.address.ip] = {round_trip_time, now};
+}
+
+// Only a connect that continues can tell a slow path from a wrong address. This may take the socket.
+void AddressProber::keep_overdue_connect(RunningProbe& running) {
+  const AddressProbe& probe = running.probe;
+  if (probe.purpose != ProbePurpose::observed_peer || probe.kind == AddressKind::source ||
+      running.has_sent_query || overdue_connects_.size() >= kMaxOverdueConnectCount)
+    return;
+  const auto has_same_address = [&](const RunningProbe& other) {
+    return other.probe.address == probe.address;
+  };
+  if (std::ranges::none_of(overdue_connects_, has_same_address))
+    overdue_connects_.push_back({probe, std::move(running.socket), running.start_time});
+}
+
+void AddressProber::poll_overdue_connects(AddressChecker& checker, TimePoint now) {
+  std::erase_if(slow_paths_,
+                [&](const auto& item) { return now - item.second.measured_at > kSlowPathLifetime; });
+  std::erase_if(overdue_connects_, [&](const RunningProbe& running) {
+    if (!transport::has_connect_ended(running.socket.get()))
+      return now - running.start_time >= kMaxProbeTimeout;
+    if (transport::is_connected(running.socket.get())) {
+      record_round_trip_time(running, now);
+      checker.handle_late_connect(running.probe, now);
+    }
+    return true;
+  });
 }
 
 std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, const Messenger& messenger,
@@ -85,6 +125,7 @@ std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, c
       return ProbeResult::no_answer;
     if (running.is_answer_overdue && age < kOverloadAnswerTimeout) return std::nullopt;
   } else if (transport::has_connect_ended(socket)) {
+    record_round_trip_time(running, now);
     if (!probe.can_query_name) {
       if (const auto result = transport::get_connect_result(socket); !result)
         return classify_connect_error(result.error());
@@ -127,10 +168,13 @@ void AddressProber::start_probes(AddressChecker& checker, TimePoint now) {
 }
 
 void AddressProber::run_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now) {
+  poll_overdue_connects(checker, now);
   start_probes(checker, now);
   poll_time_ = TimePoint::max();
   const auto finish_probe = [&](RunningProbe& running, ProbeResult result) {
     checker.handle_probe_result(running.probe, result);
+    if (result == ProbeResult::failed && now - running.start_time >= running.timeout)
+      keep_overdue_connect(running);
     running.socket.close();
   };
   std::set<std::string_view> overdue_peers;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -43,12 +44,20 @@ class AddressProber {
     bool is_answer_overdue = false;  // Although TCP has delivered the query.
   };
 
+  struct MeasuredPath {
+    Duration round_trip_time{};
+    TimePoint measured_at;
+  };
+
   [[nodiscard]] std::optional<ProbeResult> advance_probe(RunningProbe& running, const Messenger& messenger,
                                                          TimePoint now);
   [[nodiscard]] std::optional<ProbeResult> receive_answer(const RunningProbe& running,
                                                           const Messenger& messenger) const;
   void start_probes(AddressChecker& checker, TimePoint now);
   void extend_timeout(RunningProbe& running);
+  void record_round_trip_time(const RunningProbe& running, TimePoint now);
+  void keep_overdue_connect(RunningProbe& running);
+  void poll_overdue_connects(AddressChecker& checker, TimePoint now);
   [[nodiscard]] const SessionStatus* find_session(const std::string& peer_name);
 
   std::string source_ip_;
@@ -57,6 +66,8 @@ class AddressProber {
   std::optional<std::vector<SessionStatus>> sessions_;  // Cached during one call of run_probes.
   LocalNetworks networks_;
   std::vector<RunningProbe> probes_;
+  std::vector<RunningProbe> overdue_connects_;      // Their failure has been reported.
+  std::map<std::string, MeasuredPath> slow_paths_;  // By IP address.
   TimePoint poll_time_ = TimePoint::max();
 };
 

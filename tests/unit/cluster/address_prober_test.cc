@@ -40,6 +40,25 @@ class AddressProberTest : public testing::Test {
     std::this_thread::sleep_for(500ms);  // Linux delays an ACK by at most 200 ms.
   }
 
+  // The listener drops the probe's SYN until complete_connect.
+  void start_delayed_probe() {
+    ASSERT_EQ(::listen(listener_.get(), 0), 0);
+    const Address address = transport::get_local_address(listener_.get()).value();
+    sockets_.push_back(transport::start_connect("0.0.0.0", address).value());
+    pollfd request{listener_.get(), POLLIN, 0};
+    ASSERT_EQ(::poll(&request, 1, 60'000), 1);
+    entries_.push_back({{.name = "daemon.0", .address = address}});
+    checker_.set_peers({{.entry = &entries_.back(), .is_heard = true}}, start_time_);
+    prober_.run_probes(checker_, *messenger_, start_time_);
+  }
+
+  // Returns whether the probe's retransmitted SYN has led to a connection.
+  bool complete_connect() {
+    sockets_.emplace_back(::accept(listener_.get(), nullptr, nullptr));
+    pollfd request{listener_.get(), POLLIN, 0};
+    return ::poll(&request, 1, 20'000) == 1;
+  }
+
   bool is_unreachable_after(Duration elapsed) {
     prober_.run_probes(checker_, *messenger_, start_time_ + elapsed);
     return (checker_.get_flags("daemon.0", start_time_ + elapsed) & map::kUnreachable) != 0;
@@ -77,6 +96,13 @@ TEST_F(AddressProberTest, TimeoutFollowsTheRoundTripTimeOfTheSession) {
   sessions[0].round_trip_time = 1s;
   EXPECT_FALSE(is_unreachable_after(4s - 1ms));
   EXPECT_TRUE(is_unreachable_after(4s));
+}
+
+TEST_F(AddressProberTest, ConnectThatSucceedsAfterItsTimeoutWithdrawsTheFailure) {
+  start_delayed_probe();
+  EXPECT_TRUE(is_unreachable_after(kProbeTimeout));
+  ASSERT_TRUE(complete_connect());
+  EXPECT_FALSE(is_unreachable_after(3s));
 }
 
 TEST_F(AddressProberTest, SlowPathToAnotherPeerDoesNotExtendTheTimeout) {
