@@ -19,7 +19,7 @@ had an answer from that network. An answer has only a name, so it is no contact 
 
 **Cost.** On average one more connection a second for each daemon and address, and one pass over the map in each second with a new epoch.
 
-**Not covered.** A cluster on one host. A port that has never worked, if its probers reach nobody else in that network. Daemons of
+**Not covered.** A cluster on one host. A port that has never worked, if its probers reach nobody else in that network. `DetectorKnownIssueTest` has an expected failure for each. Daemons of
 release 0.3.0 probe no neighbors, and those of 0.2.0 are not probed either.
 
 **A regression, found by the tester of the detector, a model.** A restarted process that could not reach the monitors, or one with a revoked

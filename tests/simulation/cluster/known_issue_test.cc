@@ -41,6 +41,22 @@ TEST_P(DetectorKnownIssueTest, ListenersThatNeverAnswerShowInTimeAmongStarvedDae
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unhealthy) << "healthy for 15 s", "healthy for 15 s");
 }
 
+TEST_P(DetectorKnownIssueTest, ListenerOfADaemonWithoutPeersThatNeverAnswersShowsOnASingleHost) {
+  start_cluster({.host_count = 1, .peer_percent = 0});
+  world->mute_listeners(0, 30s);
+  const bool is_unhealthy = world->run_until([&] { return !world->is_healthy(); }, 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unhealthy) << "healthy for 15 s", "healthy for 15 s");
+}
+
+TEST_P(DetectorKnownIssueTest, ClientAddressThatHasNeverWorkedShowsWithoutSessions) {
+  create_world({.peer_percent = 0, .has_client_network = true});
+  world->add_host_fault({0, PathFault::client_dials, Direction::incoming}, 1h);
+  world->start_all_daemons();
+  ASSERT_TRUE(world->run_until([&] { return world->is_healthy(); }, kLivenessBound));
+  const bool is_unhealthy = world->run_until([&] { return !world->is_healthy(); }, 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unhealthy) << "healthy for 15 s", "healthy for 15 s");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DetectorKnownIssueTest, testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace
