@@ -17,6 +17,23 @@ peer's messages fill the limit for a paused one.
 
 **Tests.** `test_servers_in_a_ring_answer_every_request` failed before, for rings of two and three. The run above now takes 8 s on two cores, with no failure.
 
-**What remains.** With `receive_batch`, each program can already hold more requests than its send limit has room to answer. It receives nothing until it has answered them all, so the library
+**Two remainders, each found by a tester of that fix, a model.** One overdraft is too few for several replies to one request. And it was spent on any peer's event, such as a heartbeat, whose `receive` frees
+nothing of the target: 10 to 14 of 800 calls were rejected, and 28 to 45 of 1,200 in a mesh of three.
+
+A peer can wait for memory only if many bytes are queued. So while the queued higher channels hold 1/256 of the send limit, the overdrafts continue, until the target holds two thirds of that limit.
+The tester's script then passed 2 of 2 runs in each form. `test_servers_in_a_ring_send_several_replies_to_each_request` and `test_small_message_of_a_third_peer_does_not_leave_two_servers_waiting` failed before.
+The cost: beside such events, a peer that reads nothing can hold two thirds of the limit, not about half.
+
+| Replies to each request, with a limit of 256 MiB | Failed replies before | After |
+| --- | ---: | ---: |
+| 4 of 4 MiB, two servers | 203 of 480 | 0 |
+| The same in a ring of three | 216 of 480 | 0 |
+| 8 of 4 MiB | 309 of 480 | 197 |
+| 100 of 256 KiB | 2,637 of 6,000 | 1,942 |
+
+So the attempt fails from about a tenth of the limit for each request. The likely reason is that a program then defers more in each round than its peer can receive, because `receive` returns the next request while the backlog remains.
+Only holding requests back would stop that, which was rejected above and not tried. `test_servers_send_more_replies_to_one_request_than_their_send_limit_holds` is the expected failure.
+
+**What also remains.** With `receive_batch`, each program can already hold more requests than its send limit has room to answer. It receives nothing until it has answered them all, so the library
 can only exceed the limit, confirm messages that the program has not seen, or fail a reply. The sizes of the replies are unknown when the batch is formed. It fails the reply, visibly:
 `test_servers_with_batches_answer_every_request` is the expected failure.

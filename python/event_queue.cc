@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <numeric>
 #include <ranges>
 
 namespace seqlink::python {
@@ -26,6 +27,10 @@ bool is_withdrawal(const Event& event) {
 bool returns_messages(const Event& event) {
   const auto* reset = get_event_if<SessionReset>(event);
   return reset != nullptr && reset->count_messages() > 0;
+}
+
+std::size_t count_message_bytes(const Message& message) {
+  return message.payload.size() + message.metadata.size();
 }
 
 // Returns null unless `event` is a delivery from a client instance.
@@ -130,6 +135,7 @@ void EventQueue::insert_event(const Event& event) {
       waiting_notices_.push_back(reset);
   } else if (const QueuedDelivery* delivery = get_delivery(event)) {
     events_.push_value(delivery->session.get_peer_name(), delivery->message.channel, event);
+    message_bytes_[delivery->message.channel] += count_message_bytes(delivery->message);
   } else if (const auto* failure = get_event_if<QueuedCallResult>(event)) {
     events_.push_value(failure->session.get_peer_name(), failure->channel, event);
   } else {
@@ -188,7 +194,18 @@ bool EventQueue::try_grant_overdraft(Channel source_channel, const Session& targ
   if (target.is_reset()) return false;  // Its entry may have been erased already.
   std::uint64_t& min_sequence = overdraft_sequences_[target.get_id()][channel];
   const std::uint64_t sequence = target.get_confirmed_sequence(channel).value;
-  if (sequence < min_sequence || !events_.move_higher_channels_to_front(source_channel, kMaxMovedEventCount))
+  // One overdraft is too few if the program sends several messages before it receives, or if it was granted
+  // for the events of a peer that was not waiting.
+  const auto is_extension_allowed = [&] {
+    if (std::reduce(message_bytes_.begin() + source_channel + 1, message_bytes_.end()) <
+        send_limit_bytes_ / 256)
+      return false;
+    const SessionStatus status = target.get_status();
+    return status.queued_bytes + status.deferred_bytes < send_limit_bytes_ / 3 * 2;
+  };
+  const bool is_extended = is_extension_allowed();
+  if (sequence < min_sequence && !is_extended) return false;
+  if (!events_.move_higher_channels_to_front(source_channel, kMaxMovedEventCount) && !is_extended)
     return false;
   min_sequence = sequence + 1;
   return true;
@@ -219,6 +236,8 @@ bool EventQueue::pop_events(std::vector<Event>& events, std::size_t max_count, c
 }
 
 void EventQueue::record_popped_event(const Event& event) {
+  if (const QueuedDelivery* delivery = get_delivery(event))
+    message_bytes_[delivery->message.channel] -= count_message_bytes(delivery->message);
   if (const auto* delivery = get_event_if<QueuedDelivery>(event)) {
     known_sessions_.try_emplace(delivery->session.get_peer_name(), delivery->session);
   } else if (const auto* reset = get_event_if<SessionReset>(event)) {
@@ -244,6 +263,8 @@ void EventQueue::restore_events(std::vector<Event> events) {
       unreported_sends_.record_send(reset->session, 0, UnreportedSends::kUnknownSequence);
       returned_bytes_ += reset->count_bytes();
     }
+    if (const QueuedDelivery* delivery = get_delivery(event))
+      message_bytes_[delivery->message.channel] += count_message_bytes(delivery->message);
     events_.push_front(std::move(event));
   }
   signal_wakeup_descriptors();

@@ -101,7 +101,8 @@ class EventQueue {
   // For a thread that waits to defer a message on `channel` of `target`, for one of `source_channel`. A peer
   // may be waiting likewise for the program to receive a higher channel. If such events are queued, this
   // moves some to the front and returns true, and the thread defers without waiting. That happens once for
-  // each advance of the target's confirmation, so the backlog does not grow.
+  // each advance of the target's confirmation, so the backlog does not grow. While those events are large
+  // enough to have stopped their senders, it also happens until the target holds 2/3 of the send limit.
   [[nodiscard]] bool try_grant_overdraft(Channel source_channel, const Session& target, Channel channel);
 
   [[nodiscard]] WithdrawalHolds& get_withdrawal_holds() { return withdrawal_holds_; }
@@ -154,7 +155,8 @@ class EventQueue {
   std::condition_variable session_writable_;
   FairQueue<Event> events_;
   const std::size_t send_limit_bytes_;
-  std::size_t returned_bytes_ = 0;                    // Of the notices in events_.
+  std::size_t returned_bytes_ = 0;                          // Of the notices in events_.
+  std::array<std::size_t, kChannelCount> message_bytes_{};  // Of the messages in events_.
   std::vector<const SessionReset*> waiting_notices_;  // Those that return messages, and wait for their turn.
   // By session ID and channel: the lowest confirmed sequence that allows another overdraft.
   std::unordered_map<std::uint64_t, std::array<std::uint64_t, kChannelCount>> overdraft_sequences_;

@@ -7,7 +7,7 @@ from collections import deque
 import pytest
 import seqlink
 from known_issues import check_promise, known_issue
-from processes import TIMEOUT_SECONDS
+from processes import TIMEOUT_SECONDS, wait_until
 from test_python_calls import QUEUE_LIMIT_BYTES, Network, network, receive_event  # noqa: F401
 from test_python_fairness import queue_messages
 
@@ -20,8 +20,10 @@ REPLY = bytes(QUEUE_LIMIT_BYTES // 32)
 class Server:
     """A receive loop that runs one step at a time. It receives nothing while a reply would wait."""
 
-    def __init__(self, messenger: seqlink.Messenger, batch_count: int) -> None:
+    def __init__(self, messenger: seqlink.Messenger, batch_count: int, reply_count: int) -> None:
         self.messenger = messenger
+        self.reply_count = reply_count  # For each request.
+        self.sent_reply_count = 0
         self.batch_count = batch_count
         self.deliveries: deque[seqlink.Delivery] = deque()
         self.received_reply_count = 0
@@ -43,18 +45,22 @@ class Server:
                 return False
             except seqlink.PeerStuckError:
                 self.failed_reply_count += 1
+            self.sent_reply_count += 1
+            if self.sent_reply_count % self.reply_count != 0:
+                return True
         self.deliveries.popleft()
         return True
 
 
-def count_failed_replies(network: Network, server_count: int, batch_count: int) -> int:
+def count_failed_replies(network: Network, server_count: int, batch_count: int, reply_count: int = 1) -> int:
+    request_count = REQUEST_COUNT // reply_count
     names = [f"server{index}" for index in range(server_count)]
     messengers = [network.create_messenger(name, channel_weights={0: 4}) for name in names]
     messengers[-1].open_session(names[0]).send(b"")  # The first has no address of the last.
     receive_event(messengers[0], seqlink.Delivery)
     for index, messenger in enumerate(messengers):
-        queue_messages(messengers[index - 1], messenger.open_session(names[index - 1]), REQUEST_COUNT)
-    servers = [Server(messenger, batch_count) for messenger in messengers]
+        queue_messages(messengers[index - 1], messenger.open_session(names[index - 1]), request_count)
+    servers = [Server(messenger, batch_count, reply_count) for messenger in messengers]
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while sum(server.received_reply_count for server in servers) < server_count * REQUEST_COUNT:
         assert time.monotonic() < deadline
@@ -74,9 +80,55 @@ def test_servers_in_a_ring_answer_every_request(network: Network, server_count: 
     assert count_failed_replies(network, server_count, batch_count=1) == 0
 
 
+@pytest.mark.parametrize("server_count", [2, 3])
+def test_servers_in_a_ring_send_several_replies_to_each_request(network: Network, server_count: int) -> None:
+    assert count_failed_replies(network, server_count, batch_count=1, reply_count=2) == 0
+
+
+@known_issue
+def test_servers_send_more_replies_to_one_request_than_their_send_limit_holds(network: Network) -> None:
+    check_promise(
+        count_failed_replies(network, 2, batch_count=1, reply_count=40) == 0,
+        "a reply to a running peer failed",
+    )
+
+
+def test_small_message_of_a_third_peer_does_not_leave_two_servers_waiting(network: Network) -> None:
+    server = network.create_messenger("server")
+    peer = network.create_messenger("peer")
+    session = peer.open_session("server")
+    queue_messages(server, session, 1)
+    request = receive_event(server, seqlink.Delivery)
+    queue_messages(server, network.create_messenger("other").open_session("server"), 1, channel=7)
+    earliest_stuck_time = time.monotonic() + 0.7
+    try:
+        with pytest.raises(TimeoutError):
+            for _ in range(REQUEST_COUNT):
+                request.reply(REPLY, timeout=0)
+        assert receive_event(server, seqlink.Delivery).channel == 7
+        session.send(REPLY, channel=1)  # The peer may now wait for the server to receive it.
+        wait_until(lambda: server.get_metrics().messages_delivered == 3)
+        assert request.reply(REPLY, timeout=0.3)
+    except (TimeoutError, seqlink.PeerStuckError):
+        if time.monotonic() < earliest_stuck_time:  # Later, the peer can count as stuck.
+            raise
+
+
 @known_issue
 def test_servers_with_batches_answer_every_request(network: Network) -> None:
     check_promise(count_failed_replies(network, 2, batch_count=256) == 0, "a reply to a running peer failed")
+
+
+def test_large_messages_of_a_third_peer_leave_a_third_of_the_send_limit_free(network: Network) -> None:
+    server = network.create_messenger("server")
+    queue_messages(server, network.create_messenger("reader").open_session("server"), 1)
+    request = receive_event(server, seqlink.Delivery)
+    network.create_messenger("other").open_session("server").send(REPLY, channel=1)
+    wait_until(lambda: server.get_metrics().messages_delivered == 2)
+    with pytest.raises((TimeoutError, seqlink.PeerStuckError)):
+        for _ in range(REQUEST_COUNT):
+            request.reply(REPLY, timeout=0)
+    assert server.get_metrics().send_queue_bytes <= QUEUE_LIMIT_BYTES // 3 * 2 + 2 * len(REPLY)
 
 
 def test_higher_channels_do_not_grow_the_backlog_of_a_peer_that_reads_nothing(network: Network) -> None:
