@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <exception>
 #include <iostream>
+#include <system_error>
 
 #include "cli/command.h"
 #include "cli/command_line.h"
@@ -44,6 +46,25 @@ struct Arguments {
   bool is_summary = false;
   bool is_confirmed = false;
 };
+
+// RocksDB and std::thread throw at a limit on threads. RocksDB is not exception-safe, so the process ends
+// without unwinding, which leaves the disk as SIGKILL does.
+void install_thread_limit_handler() {
+  static std::terminate_handler previous_handler = nullptr;
+  previous_handler = std::set_terminate([] {
+    try {
+      if (const std::exception_ptr exception = std::current_exception()) std::rethrow_exception(exception);
+    } catch (const std::system_error& error) {
+      if (error.code() == std::errc::resource_unavailable_try_again) {
+        std::cerr << "seqlink-monitor: create thread: " << error.what() << '\n';
+        std::_Exit(cli::kExitFailure);
+      }
+    } catch (...) {
+      previous_handler();
+    }
+    previous_handler();
+  });
+}
 
 Result<void> run_monitor(const Arguments& arguments) {
   const Result<ServerConfig> config = load_server_config(arguments.config_path);
@@ -248,6 +269,7 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
 
 int main(int argc, char** argv) {
   seqlink::cli::reserve_standard_descriptors();
+  seqlink::monitor::install_thread_limit_handler();
   seqlink::enable_openssl_memory_erasure();
   // A write past RLIMIT_FSIZE then fails with an error that can be reported, as on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);

@@ -161,6 +161,30 @@ def test_store_survives_a_second_deployment_of_the_unused_directory(process_grou
     run_json(cluster, "kv", "get", "large", "--timeout=100")
 
 
+def run_without_threads(*arguments):
+    """RLIMIT_NPROC does not apply to root, and LeakSanitizer needs a thread."""
+    user_options = ["--reuid=4321", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+    command = ["setpriv", *(user_options if os.geteuid() == 0 else []), "prlimit", "--nproc=1", *arguments]
+    environment = os.environ | {"ASAN_OPTIONS": "detect_leaks=0"}
+    return subprocess.run(command, capture_output=True, text=True, env=environment, timeout=120)
+
+
+def test_monitor_exits_with_1_at_a_thread_limit(process_group, tmp_path):
+    cluster = init_cluster(tmp_path / "cluster")
+    if os.geteuid() == 0:
+        run_program("chown", "-R", "4321", cluster)
+    result = run_without_threads(SEQLINK_MONITOR, "run", "--config", cluster / "monitor.0/seqlink.toml")
+    assert result.returncode == 1, result.stderr
+    assert "create thread" in result.stderr
+    start_monitors(process_group, cluster)
+
+
+def test_renewal_needs_no_thread(tmp_path):
+    result = run_without_threads(SEQLINK, "cluster", "renew", "--directory", init_cluster(tmp_path))
+    assert result.returncode == 0, result.stderr
+    assert "renewed 2 certificates" in result.stdout
+
+
 def test_units_restart_after_a_signal_that_systemd_calls_clean():
     units = list((SOURCE_DIRECTORY / "packaging/systemd").iterdir())
     assert [re.findall(r"^Restart=(.*)", unit.read_text(), re.MULTILINE) for unit in units] == [

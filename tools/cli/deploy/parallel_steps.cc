@@ -24,7 +24,8 @@ Result<void> run_in_parallel(std::size_t count, const std::function<Result<void>
   };
   std::vector<std::future<Result<void>>> workers;
   while (workers.size() + 1 < std::min(count, kMaxThreadCount)) {
-    workers.push_back(std::async(std::launch::async, run_steps, never_cancel));
+    // At a limit on threads, the calling thread runs the remaining steps.
+    workers.push_back(std::async(std::launch::async | std::launch::deferred, run_steps, never_cancel));
   }
   SEQLINK_RETURN_IF_ERROR(run_steps(check_not_cancelled));
   for (auto& worker : workers) SEQLINK_RETURN_IF_ERROR(worker.get());
