@@ -44,4 +44,7 @@ Each election adds 1,024 empty entries, which count as 256 KiB of the retained l
 At most 1,024 writes share a commit.
 
 A monitor that is down or cut off while another goes back to release 0.3.0 keeps its proof. If that other one then leads, and a recovery keeps only this disk, an unconfirmed write at the end of
-its log can have the version of a lost one.
+its log can have the version of a lost one. `HistoryKnownIssueTest.NoVersionIsReusedAfterADowngradeThatTheSurvivorHasMissed` shows it.
+
+No recovery can repair that. The survivor's disk is the same whether the others confirmed its last writes, which must then keep their versions, or a downgraded leader replaced them, when they must not.
+Only the others could prevent it, by refusing a member of an earlier release until every member has dropped its proof. That would forbid going back while any monitor is down, which is when it is needed, so it was not built.

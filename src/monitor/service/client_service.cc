@@ -349,6 +349,9 @@ void ClientService::serve_membership_request(const std::string& client_name, con
 }
 
 void ClientService::serve_admin_request(const std::string& client_name, const Request& request) {
+  // Until the next commit, the map has an epoch that the given-up history may have used or passed.
+  if (map_service_.get_epoch().value < store_state_.first_version)
+    return send_error(client_name, request, {ErrorCode::unavailable, "it is starting the map's new history"});
   const auto send_reply = [this, client_name, request](Result<map::proto::AdminReply> reply) {
     --service_call_count_;
     if (!reply) return send_error(client_name, request, reply.error());
