@@ -32,5 +32,7 @@ The pause remains, as on [slow links](bug-051-large-value-on-slow-links.md). Onl
 
 ## Test
 
-`RequestRouterTest.WatchAcceptsAResponseThatTakesLongerThanTheTimeout`, and the audit. With unchanged programs of 0.4.0, seed 2 passed 3 of 3 runs, and seed 1 passed 3 of 6, on cores that other work shared.
+`CpuShortageKnownIssueTest.SmallWriteWaitsUntilALargeValueIsApplied` is the expected failure for the pause. The simulator has no CPU time, so it delays the large value's application by 3 s.
+
+For the wrong error: `RequestRouterTest.WatchAcceptsAResponseThatTakesLongerThanTheTimeout`, and the audit. With unchanged programs of 0.4.0, seed 2 passed 3 of 3 runs, and seed 1 passed 3 of 6, on cores that other work shared.
 Two of the failures were one `late_on_writable` of just over 5 s, for the same send of the same daemon, which is not diagnosed. The third was `isolation_gap`, of up to 1.5 s.

@@ -138,6 +138,25 @@ TEST_F(SlowLinkKnownIssueTest, SmallWriteWaitsForALargeValue) {
                           "the small write waits");
 }
 
+using CpuShortageKnownIssueTest = SlowLeaderScenarioTest;
+
+// The delay of the apply lane stands for the CPU time of the large value on saturated cores. It ends before
+// the small write arrives.
+TEST_F(CpuShortageKnownIssueTest, SmallWriteWaitsUntilALargeValueIsApplied) {
+  start_cluster();
+  for (const MonitorId id : ids) delay_lane(id, monitor::Lane::apply, 3s);
+  workload->submit_put(*cluster, "large", std::string(3 << 20, 'v'));
+  const consensus::LogIndex commit_index = cluster->checker.get_commit_index();
+  wait_until([&] { return cluster->get_status(ids[0]).commit_index > commit_index; });
+  cluster->scheduler.run_for(50ms);
+  for (const MonitorId id : ids) delay_lane(id, monitor::Lane::apply, 0s);
+  workload->submit_put(*cluster, "small", "value");
+  cluster->scheduler.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(dump_records(ids[0]).contains("ksmall")) << "the small write waits",
+                          "the small write waits");
+  wait_until([&] { return dump_records(ids[0]).contains("ksmall"); }, 5s);
+}
+
 TEST_F(SlowLeaderScenarioTest, FollowerWithAHungStoreCountsOnlyTowardACommit) {
   start_cluster();
   delay_lane(ids[1], monitor::Lane::apply, 1h);
