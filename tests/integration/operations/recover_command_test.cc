@@ -47,6 +47,8 @@ TEST_F(RecoverCommandTest, ClientThatSavedAGivenUpMemberListLearnsLaterLists) {
     });
   };
   start_cluster();
+  // Otherwise the monitors can converge at index 0, and the recovery of an empty log starts another log.
+  run_json({"kv", "put", "key", "kept", "--timeout", "60"});
   wait_for_convergence();
   kill_process("monitor.0");
   std::unique_ptr<MonitorClient> client = create_client("admin.1");
