@@ -16,11 +16,12 @@ nothing. A monitor cannot tell whether its file or its store is the newer, but e
 
 The first version marked every member without a report as unconfirmed. The tester of the quorum's fixes, a model, showed that clients
 then never learned the new address of a monitor of 0.3.0, which reports none. Such a member, and a learner, now count as confirmed at
-this monitor's address for them while they send probes. So an outdated file can still spread the address of a monitor that is not
-upgraded yet.
+this monitor's address for them while they send probes. That let an outdated file spread the address of a monitor of 0.3.0, whose
+probes arrive on its own connection. So that address is now confirmed only while a new connection, every 10 s, reaches the member there.
+A monitor of 0.3.0 still publishes its own outdated file.
 
 **Tests.** `NodeTest.ConfirmsTheAddressOfAMemberOfAnEarlierReleaseWhileItAnswers` and
 `MonitorAddressTest.OutdatedFileOfAMonitorReplacesNoCorrectAddressOfAClient`.
 
 **Cost.** One more directory for each subscriber when a voter fails or returns. A monitor still dials the address of its file, and
-relies on the other's dial if that is outdated.
+relies on the other's dial if that is outdated. During an upgrade, one handshake with each monitor of an earlier release every 10 s.

@@ -149,7 +149,11 @@ Result<bool> ClusterDirectory::apply_message(const std::string& monitor_name, co
   conflicts_.erase(monitor_name);
   if (update.cluster_id() != cluster_id_) return apply_update(update);
   if (!is_separate_cluster(update)) {
-    if (!log_id_ || !update.has_log_id() || update.log_id() == log_id_) return apply_update(update);
+    if (!log_id_ || !update.has_log_id() || update.log_id() == log_id_) {
+      Result<bool> has_changed = apply_update(update);
+      if (has_changed) record_monitor_list(monitor_name, update);
+      return has_changed;
+    }
     conflicts_[monitor_name] = fmt::format(
         "it has log ID {:016x}, and this process has seen {:016x}, so the cluster was initialized again and "
         "has lost confirmed writes; to accept the loss, discard saved versions and restart this process{}",
@@ -166,6 +170,26 @@ Result<bool> ClusterDirectory::apply_message(const std::string& monitor_name, co
   return make_error(ErrorCode::permission_denied, conflicts_[monitor_name]);
 }
 
+void ClusterDirectory::record_monitor_list(const std::string& monitor_name, const proto::Directory& update) {
+  monitor_lists_.erase(monitor_name);
+  // Releases before 0.4.0 send no log ID, and their versions can decrease at a forced recovery.
+  if (update.has_log_id()) {
+    MonitorList& list = monitor_lists_[monitor_name] = {.version = update.member_list_version()};
+    for (const auto& [name, address] : update.addresses()) list.names.insert(name);
+  }
+  const std::vector<std::string> known_names = list_monitor_names();
+  for (auto& [name, list] : monitor_lists_) {
+    list.conflict.clear();
+    if (list.version >= member_list_version_ || std::ranges::includes(list.names, known_names)) continue;
+    list.conflict = fmt::format(
+        "its member list [{}] precedes the known one [{}], so it lags or its disk is an earlier copy; to "
+        "accept "
+        "that copy and its loss of writes, restart this process{}",
+        fmt::join(list.names, ", "), fmt::join(known_names, ", "),
+        path_.empty() ? "" : " without " + path_.string());
+  }
+}
+
 bool ClusterDirectory::is_separate_cluster(const proto::Directory& update) const {
   if (origin_ != 0 && update.origin() != 0) return update.origin() != origin_;
   // Any later list may have replaced the known monitors.
@@ -176,7 +200,9 @@ bool ClusterDirectory::is_separate_cluster(const proto::Directory& update) const
 
 const std::string* ClusterDirectory::find_conflict(const std::string& monitor_name) const {
   const auto found = conflicts_.find(monitor_name);
-  return found != conflicts_.end() ? &found->second : nullptr;
+  if (found != conflicts_.end()) return &found->second;
+  const auto list = monitor_lists_.find(monitor_name);
+  return list != monitor_lists_.end() && !list->second.conflict.empty() ? &list->second.conflict : nullptr;
 }
 
 Result<bool> ClusterDirectory::apply_update(const proto::Directory& update) {

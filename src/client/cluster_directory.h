@@ -10,6 +10,9 @@
 // So is a monitor with another log ID, until the file is deleted: its versions and epochs repeat earlier
 // ones.
 //
+// A monitor is also not used while its list precedes the known one and omits a known member. It either lags,
+// or runs on a stale disk and has a majority of its own.
+//
 // The owner serializes all calls. Only the constructor and the destructor wait for the disk, the latter for
 // at most 5 s.
 #pragma once
@@ -42,7 +45,8 @@ class ClusterDirectory {
   // Applies an edit of the [[monitors]] tables: each added or changed entry overrides what was learned.
   void apply_configured_monitors(const std::map<std::string, Address>& addresses);
 
-  // Why the last directory of `monitor_name` was refused, or nullptr. Such a monitor must serve nothing.
+  // Why the last directory of `monitor_name` was refused or is outdated, or nullptr. Such a monitor must
+  // serve nothing.
   [[nodiscard]] const std::string* find_conflict(const std::string& monitor_name) const;
 
   // Installs the addresses and the revocations.
@@ -57,6 +61,13 @@ class ClusterDirectory {
  private:
   class FileWriter;
 
+  struct MonitorList {
+    std::uint64_t version = 0;
+    std::set<std::string> names;
+    std::string conflict;  // Empty unless the list is outdated.
+  };
+
+  void record_monitor_list(const std::string& monitor_name, const proto::Directory& update);
   [[nodiscard]] bool is_separate_cluster(const proto::Directory& update) const;
   [[nodiscard]] Result<bool> merge_update(const proto::Directory& update);
   [[nodiscard]] Result<void> load_file(const std::filesystem::path& path);
@@ -67,8 +78,9 @@ class ClusterDirectory {
   std::uint64_t member_list_version_ = 0;
   std::uint64_t origin_ = 0;
   std::optional<std::uint64_t> log_id_;
-  std::filesystem::path path_;                    // Empty if nothing is saved.
-  std::map<std::string, std::string> conflicts_;  // By monitor name.
+  std::filesystem::path path_;                        // Empty if nothing is saved.
+  std::map<std::string, std::string> conflicts_;      // By monitor name.
+  std::map<std::string, MonitorList> monitor_lists_;  // The last of each monitor.
   std::set<std::string> revoked_keys_;
   std::unique_ptr<FileWriter> file_writer_;  // Null if nothing is saved.
 };

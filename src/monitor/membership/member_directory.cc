@@ -11,6 +11,7 @@ namespace {
 using consensus::Membership;
 
 constexpr auto kPeerListLifetime = std::chrono::seconds(5);
+constexpr auto kAddressCheckInterval = std::chrono::seconds(10);
 constexpr auto kAddressUpdateInterval = std::chrono::milliseconds(100);
 
 std::string format_names(const Membership& membership) {
@@ -48,7 +49,7 @@ bool MemberDirectory::update_reported_addresses() {
   std::set<std::string> heard_names;
   for (const auto& [name, peer] : peer_lists_) {
     if (!is_recent(peer) || !is_member(name)) continue;
-    heard_names.insert(name);
+    if (!peer.address.empty() || verify_address(name)) heard_names.insert(name);
     // A learner's address is the one of `seqlink monitor add`, which the leader has yet to verify.
     if (peer.address.empty() ||
         !replica_.get_committed_membership().has_voter(consensus::get_monitor_id(name)))
@@ -64,6 +65,19 @@ bool MemberDirectory::update_reported_addresses() {
   }
   const bool has_other_names = std::exchange(heard_names_, heard_names) != heard_names;
   return std::exchange(reported_addresses_, reported) != reported || has_other_names;
+}
+
+bool MemberDirectory::verify_address(const std::string& name) {
+  if (!addresses_.contains(name)) return false;
+  const std::string& address = addresses_.at(name);
+  AddressCheck& check = address_checks_[name];
+  if (environment_.get_time() >= check.next_time) {
+    check.next_time = TimePoint::max();
+    environment_.check_monitor_address(name, address, [this, name, address](const Result<void>& result) {
+      address_checks_[name] = {result ? address : "", environment_.get_time() + kAddressCheckInterval};
+    });
+  }
+  return check.reached_address == address;
 }
 
 bool MemberDirectory::is_member(const std::string& name) const {
@@ -255,6 +269,18 @@ std::string MemberDirectory::describe_second_cluster() const {
   if (membership.has_majority(
           [&](consensus::MonitorId id) { return has_other_log(membership.members.at(id).name); }))
     return describe_log_conflict();
+  // Only this monitor can have committed the next list, so its disk is an earlier copy. It needs no majority,
+  // and so would lead permanently.
+  if (replica_.get_status().role == consensus::Role::leader && membership.count_voters() == 1) {
+    for (const auto& [name, peer] : peer_lists_) {
+      if (!peer.has_entries || !peer.is_stored || !is_recent(peer) || is_conflicting(peer) ||
+          has_other_log(name) || compute_list_version(peer.committed) <= compute_list_version(membership))
+        continue;
+      return fmt::format(
+          "this disk is an earlier copy, on which {} is the only voter: {} has the later member list {}",
+          own_name_, name, format_names(peer.committed));
+    }
+  }
   // The other cluster's monitors ignore this one, so only the side with the shorter list stops.
   for (const auto& [name, peer] : peer_lists_) {
     if (!peer.is_stored || !peer.has_entries || !is_conflicting(peer) || !peer.committed.has_voter(own_id_) ||

@@ -40,6 +40,22 @@ TEST_F(ClusterDirectoryTest, KeepsTheLatestMembersAndAllRevocationsAcrossRestart
   EXPECT_THAT(directory.get_revoked_keys(), ElementsAre("a", "b"));
 }
 
+TEST_F(ClusterDirectoryTest, RefusesAMonitorWhileItsEarlierListOmitsAKnownMember) {
+  ClusterDirectory directory(config);
+  const auto apply_list = [&](const std::string& sender, std::uint64_t version, bool has_log_id = true) {
+    proto::Directory update = make_update(version, "monitor.0", "a");
+    if (version > 5) (*update.mutable_addresses())["monitor.1"] = "192.0.2.2:7000";
+    if (has_log_id) update.set_log_id(7);
+    EXPECT_TRUE(directory.apply_message(sender, encode_message(MessageType::directory, update)));
+    return directory.find_conflict("monitor.0") != nullptr;
+  };
+  EXPECT_FALSE(apply_list("monitor.0", 5));
+  EXPECT_TRUE(apply_list("monitor.1", 9));
+  EXPECT_TRUE(apply_list("monitor.0", 5));
+  EXPECT_FALSE(apply_list("monitor.0", 8));
+  EXPECT_FALSE(apply_list("monitor.0", 5, /*has_log_id=*/false));
+}
+
 TEST_F(ClusterDirectoryTest, ConcurrentWritersAllSucceedAndLeaveOneWholeFile) {
   const std::filesystem::path path = temporary_directory.get_path() / ClusterDirectory::kFileName;
   std::vector<std::jthread> writers;

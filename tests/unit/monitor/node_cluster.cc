@@ -12,9 +12,12 @@ class NodeCluster::Machine final : public Environment {
 
   TimePoint get_time() override { return cluster_.now_; }
   std::uint64_t draw_random() override { return cluster_.generator_(); }
-  void check_monitor_address(const std::string& /*monitor_name*/, const std::string& /*address*/,
+  void check_monitor_address(const std::string& /*monitor_name*/, const std::string& address,
                              std::function<void(Result<void>)> done) override {
-    run_task(Lane::address_check, [] { return Result<void>{}; }, std::move(done));
+    Result<void> result;
+    if (cluster_.refusing_addresses.contains(address))
+      result = make_error(ErrorCode::connection_refused, address);
+    run_task(Lane::address_check, [result] { return result; }, std::move(done));
   }
   void announce_members(const MemberAddresses& members) override {
     cluster_.announced_members[id_] = members;

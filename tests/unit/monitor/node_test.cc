@@ -180,6 +180,11 @@ TEST(NodeTest, ConfirmsTheAddressOfAMemberOfAnEarlierReleaseWhileItAnswers) {
   cluster.stop_monitor(2);
   cluster.run_for(7s);
   EXPECT_THAT(cluster.announced_members.at(0).unconfirmed_names, testing::ElementsAre("monitor.2"));
+  // monitor.1 has moved, and still reaches monitor.0.
+  cluster.refusing_addresses = {cluster.announced_members.at(0).addresses.at("monitor.1")};
+  cluster.run_for(11s);
+  EXPECT_THAT(cluster.announced_members.at(0).unconfirmed_names,
+              testing::ElementsAre("monitor.1", "monitor.2"));
 }
 
 TEST(NodeTest, KeepsNoNameOfADisconnectedClient) {

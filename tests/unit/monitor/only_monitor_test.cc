@@ -1,4 +1,7 @@
 // The only monitor of a cluster, whose disk no peer can repair.
+#include <gtest/gtest-spi.h>
+
+#include "client/membership.pb.h"
 #include "monitor/offline/offline.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -19,6 +22,60 @@ TEST(OnlyMonitorTest, MarkerOfARunInvalidatesACopyOfADiskWithoutAWriteId) {
   cluster.write_keys(1);
   const std::uint64_t marker = cluster.get_node(0).get_replica().get_metadata().write_id;
   EXPECT_EQ(get_error_code(copy->verify_log_of_only_voter({}, marker)), ErrorCode::corrupt_data);
+}
+
+// The cluster has shrunk to one monitor and grown to three again. That monitor then starts alone, on a copy
+// of its disk from in between.
+class FormerOnlyMonitorTest : public testing::Test {
+ protected:
+  using MembershipRequest = client::proto::MembershipRequest;
+
+  FormerOnlyMonitorTest() {
+    change_other_members(MembershipRequest::REMOVE);
+    cluster.execute_request(stale_id, make_write(1, "key", "old"));
+    const MemoryDiskImage image = cluster.get_disk(stale_id).get_durable_image();
+    change_other_members(MembershipRequest::ADD);
+    cluster.run_until([&] {
+      return cluster.get_node(stale_id).get_replica().get_committed_membership().count_voters() == 3;
+    });
+    cluster.execute_request(stale_id, make_write(2, "key", "new"));
+    cluster.wait_for_convergence();
+    for (const std::size_t id : other_ids) cluster.stop_monitor(id);
+    cluster.start_monitor(stale_id, image);
+    cluster.run_for(std::chrono::seconds(2));
+  }
+
+  void change_other_members(MembershipRequest::Operation operation) {
+    for (const std::size_t id : other_ids) {
+      MembershipRequest change;
+      change.set_operation(operation);
+      change.set_name(NodeCluster::get_name(id));
+      change.set_address("192.0.2.1:710" + std::to_string(id));
+      client::proto::Request request;
+      request.set_membership(change.SerializeAsString());
+      EXPECT_EQ(cluster.execute_request(stale_id, request).error_message(), "");
+      cluster.run_for(std::chrono::seconds(2));
+    }
+  }
+
+  NodeCluster cluster;
+  const std::size_t stale_id = cluster.wait_for_leader();
+  const std::array<std::size_t, 2> other_ids{(stale_id + 1) % 3, (stale_id + 2) % 3};
+};
+
+TEST_F(FormerOnlyMonitorTest, StopsAtTheFirstProbeWithALaterMemberList) {
+  cluster.start_monitor(other_ids[0]);
+  cluster.run_for(std::chrono::seconds(2));
+  EXPECT_EQ(cluster.get_node(stale_id).get_status().state(), "failed");
+  EXPECT_THAT(cluster.get_node(stale_id).get_status().wait_reason(), HasSubstr("later member list"));
+}
+
+using FormerOnlyMonitorKnownIssueTest = FormerOnlyMonitorTest;
+
+TEST_F(FormerOnlyMonitorKnownIssueTest, ServesNoOverwrittenValueBeforeItMeetsAMember) {
+  const client::proto::Response response = cluster.execute_request(stale_id, make_get(3, "key"));
+  const bool is_stale = !response.entries().empty() && response.entries(0).value() == "old";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale) << "an overwritten value", "an overwritten value");
 }
 
 }  // namespace

@@ -1,0 +1,19 @@
+# A stale disk of a former only voter led permanently
+
+**Found by** the tester of the operator's tools, a model.
+
+**Symptom.** A cluster grew from one voter to three. The first monitor was reverted to a copy from before, rebooted, and started before its peers. It elected itself. A client that knew
+the later list read an overwritten value, and got writes confirmed that the quorum lacked. Both leaders remained after all three were connected.
+
+**Cause.** An only voter needs no reply to recover, and it ignored the monitors that were no members. A client ignored its lower list version, but still used it as the leader.
+
+**Fix.** A leader that is the only voter stops as `failed` at the first probe with a later committed member list, which only it can have created. Clients and daemons use no monitor of
+0.4.0 whose list precedes the known one and omits a known member. That also skips a follower until it has caught up. The tester's script then passed 2 of 2 runs.
+
+**Open.** Until a member reaches it, that monitor still serves a client that has never seen a later list. If its configuration file is reverted too, as by a snapshot of the machine, its state
+is exactly that of a legitimate only voter after a reboot, which must serve. Waiting for the configured monitors was rejected on paper: it covers only a current file, and an only voter whose file
+still lists a removed monitor would never start.
+
+**Tests.** `FormerOnlyMonitorTest.StopsAtTheFirstProbeWithALaterMemberList` and `ClusterDirectoryTest.RefusesAMonitorWhileItsEarlierListOmitsAKnownMember`. The expected failure is `FormerOnlyMonitorKnownIssueTest`.
+
+**Cost.** After a deliberate return to such a copy, each process must restart without its file `cluster-directory`. The error says so.
