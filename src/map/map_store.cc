@@ -13,6 +13,9 @@ constexpr std::string_view kDaemonKeyPrefix = "daemon/";
 constexpr std::string_view kClusterKey = "cluster";
 // Incarnations follow the wall clock in microseconds, so this covers clocks that are up to 8 years ahead.
 constexpr std::uint64_t kIncarnationMargin = std::uint64_t{1} << 48;
+// Covers the boots that were given up, if the clock has hardly advanced since the last history started.
+constexpr std::uint64_t kMinIncarnationGap = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMaxCountedIncarnationRange = std::uint64_t{1} << 40;  // Over 16 million boots.
 
 // FNV-1a, which is the same in every release and on every platform. Never 0.
 std::uint64_t compute_digest(std::string_view command) {
@@ -36,7 +39,12 @@ ClusterRecord make_first_cluster_record(const DaemonMap& map, MapEpoch epoch, In
   ClusterRecord cluster = map.get_cluster_record();
   Incarnation highest = std::max(min_incarnation, cluster.incarnation_floor);
   for (const auto& [name, entry] : map.get_entries()) highest = std::max(highest, entry.incarnation);
-  cluster.incarnation_floor = {highest.value + kIncarnationMargin};
+  // An incarnation far above the last floor comes from a daemon's clock, and so can those that were given up.
+  const bool is_from_clock = highest.value - cluster.incarnation_floor.value > kMaxCountedIncarnationRange;
+  const std::uint64_t gap = is_from_clock ? kIncarnationMargin / 2 : kMinIncarnationGap;
+  // min_incarnation follows the clock. So must the floor, to exceed those of histories that `map` lacks.
+  const std::uint64_t margin_count = 1 + (highest.value + gap - min_incarnation.value) / kIncarnationMargin;
+  cluster.incarnation_floor = {min_incarnation.value + margin_count * kIncarnationMargin};
   cluster.changed_epoch = epoch;
   return cluster;
 }

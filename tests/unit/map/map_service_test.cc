@@ -352,5 +352,36 @@ TEST_F(MapServiceTest, EpochsThatAHistorySkippedStayRefusedAfterARestart) {
   EXPECT_GT(loaded.get_map().get_boot_floor("daemon.1").value, std::uint64_t{1} << 48);
 }
 
+TEST(MapStoreTest, IncarnationFloorFollowsTheClockThroughEarlierHistories) {
+  using Records = std::map<std::string, std::string>;
+  const auto make_scanner = [](const Records& records) {
+    return [&records](const StoreVisitor& visit) -> Result<void> {
+      for (const auto& [key, value] : records) visit(key, value);
+      return {};
+    };
+  };
+  const auto restore_map = [&](const Records& records, std::uint64_t time_us) {
+    const std::vector<StoreWrite> writes =
+        make_restored_map(make_scanner(records), time_us, {time_us}).value();
+    Records restored;
+    for (const auto& [key, value] : writes) restored[key] = value.value();
+    return restored;
+  };
+  const auto get_floor = [&](const Records& records) {
+    MapStore store;
+    EXPECT_TRUE(store.load_map(make_scanner(records)));
+    return store.get_map().get_cluster_record().incarnation_floor.value;
+  };
+  constexpr std::uint64_t kMinuteUs = 60'000'000;
+  constexpr std::uint64_t kStartUs = std::uint64_t{1} << 51;
+  const Records first = restore_map({}, kStartUs);
+  const Records second = restore_map(first, kStartUs + kMinuteUs);
+  EXPECT_GT(get_floor(second), get_floor(first));
+  for (const Records& backup : {Records{}, first})
+    EXPECT_GT(get_floor(restore_map(backup, kStartUs + 2 * kMinuteUs)), get_floor(second));
+  for (const std::uint64_t earlier_time_us : {std::uint64_t{1}, kStartUs, kStartUs + kMinuteUs})
+    EXPECT_GT(get_floor(restore_map(second, earlier_time_us)), get_floor(second) + 1'000'000);
+}
+
 }  // namespace
 }  // namespace seqlink::map
