@@ -82,7 +82,7 @@ class Environment {
   // 0 if none is stored. Neither call may block. See consensus::Ready::write_marker.
   [[nodiscard]] virtual std::uint64_t load_write_marker() { return 0; }
   [[nodiscard]] virtual Result<void> store_write_marker(std::uint64_t /*marker*/) { return {}; }
-  // The markers that this monitor has stored with its disk at other paths, if it has stored none at this one.
+  // The markers that this monitor has stored with its disk at other paths.
   [[nodiscard]] virtual std::vector<std::uint64_t> list_other_write_markers() { return {}; }
 
   // The message may be lost, delayed or duplicated.
@@ -137,7 +137,8 @@ class Environment {
 
   // Drops a reference on `lane`, because closing a database can block.
   void release_in_background(Lane lane, std::shared_ptr<const void> resource) {
-    run_in_background(lane, [resource = std::move(resource)]() mutable { resource.reset(); }, [] {});
+    run_in_background(
+        lane, [resource = std::move(resource)]() mutable { resource.reset(); }, [] {});
   }
 };
 

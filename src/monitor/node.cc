@@ -52,8 +52,11 @@ Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Enviro
                                     "reinstate` can bring it back: {}",
                                     node.error().message));
   auto volume = Volume::create(disk, owner);
-  // The marker is that of the quarantined log, which only the operator can bring back.
-  if (volume) SEQLINK_RETURN_IF_ERROR(environment.store_write_marker(0));
+  // The markers stay, because the operator may yet replace this directory by an earlier copy.
+  std::vector<std::uint64_t> markers = environment.list_other_write_markers();
+  markers.push_back(environment.load_write_marker());
+  std::erase(markers, 0);
+  if (volume && !markers.empty()) SEQLINK_RETURN_IF_ERROR((*volume)->store_quarantine_markers(markers));
   return start_node(config, std::move(volume), environment);
 }
 
@@ -80,18 +83,21 @@ Result<void> Node::load_state() {
   config_.consensus.may_promote_learner = [this](const consensus::Member& learner) {
     return address_verifier_.is_address_reached(learner);
   };
+  const auto filter_marker = [superblock = volume_->get_superblock()](std::uint64_t marker) {
+    return std::ranges::count(superblock.quarantine_write_markers(), marker) > 0 ? 0 : marker;
+  };
+  const std::uint64_t write_marker = filter_marker(environment_.load_write_marker());
   auto replica = consensus::Replica::create(
-      config_.consensus, *metadata, *applied, environment_.load_write_marker(), volume_->get_log(),
+      config_.consensus, *metadata, *applied, write_marker, volume_->get_log(),
       [this] { return environment_.draw_random(); }, environment_.get_time());
   SEQLINK_RETURN_IF_ERROR(replica);
   replica_ = std::move(*replica);
   if (const consensus::Membership& membership = replica_->get_membership();
       metadata->is_initialized && membership.count_voters() == 1 &&
       membership.has_voter(config_.consensus.id)) {
-    SEQLINK_RETURN_IF_ERROR(
-        volume_->verify_log_of_only_voter(state->applied.index, environment_.load_write_marker()));
+    SEQLINK_RETURN_IF_ERROR(volume_->verify_log_of_only_voter(state->applied.index, write_marker));
     for (const std::uint64_t marker : environment_.list_other_write_markers())
-      SEQLINK_RETURN_IF_ERROR(volume_->verify_log_of_only_voter(state->applied.index, marker));
+      SEQLINK_RETURN_IF_ERROR(volume_->verify_log_of_only_voter(state->applied.index, filter_marker(marker)));
   }
   replica_->handle_store_durable(state->applied.index);
   directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);
@@ -281,7 +287,9 @@ void Node::flush() {
     has_new_proposal_ = false;
     Result<consensus::Ready> ready = replica_->take_ready(environment_.get_time());
     if (!ready) return handle_storage_error(ready.error());
-    if (ready->write_marker) {
+    // The only voter acknowledges nothing on an empty disk, so the marker of its last disk still holds.
+    if (ready->write_marker &&
+        (replica_->get_metadata().is_initialized || replica_->get_membership().count_voters() > 1)) {
       const Result<void> stored = environment_.store_write_marker(*ready->write_marker);
       if (!stored) return handle_storage_error(stored.error());
     }

@@ -320,6 +320,12 @@ Result<void> Volume::mark_damaged(const std::string& reason) {
   return update_superblock([&](proto::Superblock& superblock) { superblock.set_damage(reason); });
 }
 
+Result<void> Volume::store_quarantine_markers(const std::vector<std::uint64_t>& write_markers) {
+  return update_superblock([&](proto::Superblock& superblock) {
+    superblock.mutable_quarantine_write_markers()->Assign(write_markers.begin(), write_markers.end());
+  });
+}
+
 Result<void> Volume::store_rollback_report_time(std::int64_t time_us) {
   return update_superblock(
       [&](proto::Superblock& superblock) { superblock.set_rollback_report_time_us(time_us); });

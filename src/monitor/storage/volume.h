@@ -67,6 +67,7 @@ class Volume {
   [[nodiscard]] Result<void> mark_damaged(const std::string& reason);
   // An empty `reason` clears the mark.
   [[nodiscard]] Result<void> mark_diverged(const std::string& reason);
+  [[nodiscard]] Result<void> store_quarantine_markers(const std::vector<std::uint64_t>& write_markers);
   [[nodiscard]] Result<void> store_rollback_report_time(std::int64_t time_us);
 
  private:

@@ -38,7 +38,7 @@ class WriteMarkerFile {
   // If the marker of a stopped monitor's directory at another path is `write_id` or `previous_write_id`, this
   // directory is its copy, and continues it. That marker then shows a later write, as it would at one path.
   void outdate_original_markers(std::uint64_t write_id, std::uint64_t previous_write_id) const;
-  // Returns the markers that monitor `owner_id` has stored at other paths, unless it has stored one here.
+  // Returns the markers that monitor `owner_id` has stored at other paths.
   // From the next store_marker, this file names that monitor.
   [[nodiscard]] std::vector<std::uint64_t> register_owner(std::uint64_t owner_id);
 

@@ -480,6 +480,42 @@ def test_earlier_copy_of_the_only_monitor_is_quarantined_at_a_new_path(cluster):
     cluster.assert_serves_keys(["first", "second"])
 
 
+def test_earlier_copy_of_the_only_monitor_is_quarantined_at_a_former_path(cluster):
+    former_directory = cluster.data_directory
+    cluster.write_in_one_run("first")
+    former_directory.rename(former_directory.with_name("moved"))
+    cluster.select_data_directory("moved")
+    cluster.write_in_one_run("second")
+    shutil.copytree(cluster.data_directory, former_directory)
+    cluster.write_in_one_run("third")
+    cluster.select_data_directory(former_directory.name)
+    cluster.assert_quarantines("earlier copy")
+    assert cluster.run_offline("reinstate").returncode == 0
+    for _ in range(2):
+        cluster.assert_serves_keys(["first", "second"])
+
+
+def test_write_marker_outlasts_an_empty_directory_and_a_quarantine(cluster, tmp_path):
+    cluster.write_in_one_run("first")
+    shutil.copytree(cluster.data_directory, tmp_path / "copy")
+    cluster.write_in_one_run("second")
+    shutil.rmtree(cluster.data_directory)
+    assert "the disk is empty" in cluster.start_monitor()
+    wait_until(lambda: "not serving" in cluster.monitor.read_errors())
+    cluster.stop_monitor()
+    for _ in range(2):
+        shutil.rmtree(cluster.data_directory)
+        shutil.copytree(tmp_path / "copy", cluster.data_directory)
+        cluster.assert_quarantines("earlier copy")
+
+    # The operator accepts this loss, and no later one.
+    assert cluster.run_offline("reinstate").returncode == 0
+    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("reinstated"))
+    cluster.write_in_one_run("third")
+    cluster.select_data_directory("reinstated")
+    cluster.assert_quarantines("earlier copy")
+
+
 def test_only_monitor_follows_its_directory_through_renames(cluster):
     for name in ("a", "b", "data", "a"):
         cluster.data_directory.rename(cluster.data_directory.with_name(name))

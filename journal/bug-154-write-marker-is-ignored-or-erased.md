@@ -1,0 +1,20 @@
+# An earlier copy serves at a former path, or after an empty start
+
+**Found by** the tester of the operator's tools, a model, against the fix of [bug 135](bug-135-earlier-copy-at-another-path.md).
+
+**Symptom.** With no reboot, the only monitor served 10 of 20 confirmed keys from an earlier copy: if the copy was put at a path that the monitor had used before a move, and if one start had found an
+empty directory or had quarantined the copy.
+
+**Cause.** Both were how `reinstate` got past the markers. A path with a marker of its own was not compared with the others, and a quarantine set that marker to 0, although the operator had accepted no loss yet.
+
+**Fix.** The only voter compares its disk with its markers at every path, and a quarantine changes none. It stores their values in the new superblock instead. `reinstate` keeps that superblock, so exactly those
+values no longer count. A copy brings its own superblock.
+
+**Failed attempt.** The first version passed its test and failed the tester's script: the replica's first `Ready` also sets the marker to 0, and the test stopped the monitor before that. The only voter now
+stores no marker while its disk is empty.
+
+**Rejected on paper.** `reinstate` could clear the markers, but it may run in a container without the monitor's `/dev/shm`. A flag in the superblock would also pass each later copy of the reinstated directory.
+
+**Tests.** `test_earlier_copy_of_the_only_monitor_is_quarantined_at_a_former_path` and `test_write_marker_outlasts_an_empty_directory_and_a_quarantine`.
+
+**Cost.** One field in the superblock. A copy of the only monitor's directory cannot run on the same machine while the original takes writes; `dump` and `backup` still read it.
