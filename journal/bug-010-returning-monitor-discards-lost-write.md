@@ -42,3 +42,4 @@ A monitor that returns with unconfirmed writes beyond the fork now needs its dir
 
 The monitors that take part in the recovery still adopt the most recent log, as the command says, because they are needed for the majority. So does a less recent one that
 returns before the fork has committed.
+`HistoryKnownIssueTest.LessRecentLogThatReturnsBeforeTheForkCommitsKeepsItsWrite` is the expected failure.

@@ -7,3 +7,4 @@ monitor and any restart. A monitor whose clock is 5 minutes ahead of the reporti
 rejected on paper: each exchange would extend it by the link's delay.
 
 Test: `ForcedRecoveryScenarioTest.ReportOfALostWriteOutlastsItsMonitorAndEveryRestartForFiveMinutes`. While reports arrive, each monitor rewrites its superblock once a second.
+The expected failure for the clock is `NodeKnownIssueTest.ReportOfALostWriteReachesAMonitorWhoseClockIsAhead`.

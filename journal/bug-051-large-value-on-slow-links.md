@@ -10,7 +10,8 @@ commits continue still resigns. Counting every sent byte was rejected on paper, 
 
 That alone left 13 new terms. So a follower now counts 24 KiB of TCP progress within 300 ms, on its connection to the leader, as contact, and tells the leader with a
 `confirm` reply of round 0, which counts toward no quorum. A paused leader's kernel transfers data too, so this ends 3.6 s after the last round. With both changes, the value
-committed in 29 s with no new term (one run, at a load average above 100). Below 80 KiB/s for each follower, the rule does not apply.
+committed in 29 s with no new term (one run, at a load average above 100). Below 80 KiB/s for each follower, the rule does not apply:
+at 2 Mbit/s, a value of 2 MiB had not committed after 120 s and 9 new terms (one run, at a load average of several hundred). No simulator has the byte counts that the rule reads, so no test shows that.
 
 Tests: `ElectionTest.BulkTransferCountsAsContactForAFewSecondsAfterTheLastRound`, and `SlowLeaderScenarioTest.LeaderStaysWhileItsLinkSendsALargeValue`. With the line removed that makes a transfer
 count as contact, the first failed: the follower had no leader after 3 s, and had sent 7 of 31 replies. It calls the replica directly, so it does not cover

@@ -77,7 +77,7 @@ class HistoryScenarioTest : public ScenarioTest {
   }
 
   // ids[1] has a write of term 1 that ids[0] confirms in term 3. The kept log is that of ids[2], of term 2.
-  void give_up_write_of_less_recent_log() {
+  void prepare_write_of_less_recent_log() {
     start_cluster();
     cluster->scheduler.run_for(300ms);
     cluster->network.partition_monitors(make_group({ids[0], ids[1]}));
@@ -95,6 +95,10 @@ class HistoryScenarioTest : public ScenarioTest {
     cluster->restart_monitor(ids[0]);
     ASSERT_EQ(call_leader('a', make_write("key", "value")).index(), 2);
     cluster->kill_monitor(ids[0]);
+  }
+
+  void give_up_write_of_less_recent_log() {
+    prepare_write_of_less_recent_log();
     force_recovery({ids[2]}, {ids[3], ids[4]});
   }
 
@@ -287,6 +291,21 @@ TEST_F(HistoryKnownIssueTest, NoVersionIsReusedAfterADowngradeThatTheSurvivorHas
   EXPECT_EQ(kept.value(), "kept");
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(kept.version(), given_up_version) << "a reused version",
                           "a reused version");
+}
+
+TEST_F(HistoryKnownIssueTest, LessRecentLogThatReturnsBeforeTheForkCommitsKeepsItsWrite) {
+  prepare_write_of_less_recent_log();
+  cluster->checker.allow_loss();
+  const std::vector<MonitorId> reachable{ids[2], ids[3], ids[4]};
+  for (const MonitorId id : reachable)
+    cluster->restart_monitor(id, id == ids[2] ? Damage::none : Damage::empty);
+  cluster->network.drop_held_packets();
+  for (const MonitorId id : reachable) workload->get_process(id).force_recovery(reachable);
+  wait_until([&] { return cluster->find_leader().has_value(); });
+  cluster->restart_monitor(ids[1]);
+  cluster->scheduler.run_for(10s);
+  ASSERT_EQ(cluster->scheduler.get_violation(), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_node(ids[1]).is_stopped()) << "it has rejoined", "it has rejoined");
 }
 
 TEST_F(HistoryScenarioTest, LeaderListsNoMapOfTheGivenUpHistory) {

@@ -11,6 +11,7 @@ class NodeCluster::Machine final : public Environment {
   Machine(NodeCluster& cluster, std::size_t id) : cluster_(cluster), id_(id) {}
 
   TimePoint get_time() override { return cluster_.now_; }
+  consensus::WallTime get_wall_time() override { return cluster_.wall_times[id_]; }
   std::uint64_t draw_random() override { return cluster_.generator_(); }
   void check_monitor_address(const std::string& /*monitor_name*/, const std::string& address,
                              std::function<void(Result<void>)> done) override {

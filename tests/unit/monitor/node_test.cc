@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "monitor/offline/offline.h"
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
@@ -185,6 +187,20 @@ TEST(NodeTest, ConfirmsTheAddressOfAMemberOfAnEarlierReleaseWhileItAnswers) {
   cluster.run_for(11s);
   EXPECT_THAT(cluster.announced_members.at(0).unconfirmed_names,
               testing::ElementsAre("monitor.1", "monitor.2"));
+}
+
+TEST(NodeKnownIssueTest, ReportOfALostWriteReachesAMonitorWhoseClockIsAhead) {
+  NodeCluster cluster;
+  const std::size_t leader = cluster.wait_for_leader();
+  for (std::size_t id = 0; id < 3; ++id) cluster.wall_times[id] = consensus::kEarliestWallTime;
+  cluster.wall_times[(leader + 1) % 3] += 6min;
+  client::proto::Request probe;
+  probe.mutable_find_leader()->mutable_seen_position()->set_index(1000);
+  ASSERT_EQ(cluster.execute_request(leader, probe).code(), client::proto::CLUSTER_BEHIND);
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.get_node((leader + 2) % 3).get_status().is_rollback_reported());
+  const bool is_reported = cluster.get_node((leader + 1) % 3).get_status().is_rollback_reported();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported) << "the report has expired", "the report has expired");
 }
 
 TEST(NodeTest, KeepsNoNameOfADisconnectedClient) {
