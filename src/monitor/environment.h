@@ -137,8 +137,7 @@ class Environment {
 
   // Drops a reference on `lane`, because closing a database can block.
   void release_in_background(Lane lane, std::shared_ptr<const void> resource) {
-    run_in_background(
-        lane, [resource = std::move(resource)]() mutable { resource.reset(); }, [] {});
+    run_in_background(lane, [resource = std::move(resource)]() mutable { resource.reset(); }, [] {});
   }
 };
 

@@ -41,7 +41,7 @@ std::string get_canonical_path(const std::filesystem::path& directory) {
 
 Result<FileDescriptor> open_private_file(const std::filesystem::path& path, int flags) {
   FileDescriptor file(::open(path.c_str(), flags | O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
-  struct stat status {};
+  struct stat status{};
   if (!file || ::fstat(file.get(), &status) != 0) return make_system_error("open " + path.string());
   const bool is_own = status.st_uid == ::geteuid() || status.st_uid == ::getuid();
   if (!is_own || status.st_nlink != 1 || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
@@ -61,12 +61,12 @@ Result<FileDescriptor> open_locked_file(const std::filesystem::path& path, int f
 }
 
 bool is_on_tmpfs(const FileDescriptor& file) {
-  struct statfs status {};
+  struct statfs status{};
   return ::fstatfs(file.get(), &status) == 0 && status.f_type == TMPFS_MAGIC;
 }
 
 bool is_deleted(const FileDescriptor& file) {
-  struct stat status {};
+  struct stat status{};
   return ::fstat(file.get(), &status) == 0 && status.st_nlink == 0;
 }
 
