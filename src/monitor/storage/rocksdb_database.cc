@@ -117,6 +117,14 @@ rocksdb::WriteOptions make_write_options() {
   return options;
 }
 
+rocksdb::ReadOptions make_read_options() {
+  rocksdb::ReadOptions options;
+  // The store has no range tombstones. While it looks for them, an iterator of RocksDB 7.8 drops the error of
+  // a table's first block, and omits the rest of that level.
+  options.ignore_range_deletions = true;
+  return options;
+}
+
 bool proves_damage(const rocksdb::Status& status) {
   if (status.IsCorruption()) {
     // RocksDB also reports a table whose stat failed as corruption, with the system's error only in the text.
@@ -218,7 +226,7 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
 
  private:
   std::shared_ptr<RocksDatabase> owner_;
-  rocksdb::ReadOptions options_;
+  rocksdb::ReadOptions options_ = make_read_options();
 };
 
 // Writes table files directly, which bypasses the memtable and all compaction.
@@ -386,7 +394,7 @@ Result<void> RocksDatabase::verify_blob_files() {
 
 // Otherwise the log would be replayed from its start onto the records.
 Result<void> RocksDatabase::verify_metadata_exists() {
-  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator({}));
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(make_read_options()));
   iterator->SeekToFirst();
   if (unmigrated_metadata_ || !iterator->Valid() || iterator->key() == kMetadataKey)
     return check_status(iterator->status(), "read");

@@ -9,6 +9,7 @@
 #include "monitor/storage/rocksdb_disk.h"
 #include "monitor/storage/segment_log.h"
 #include "monitor/storage/volume.h"
+#include "support/messenger/wait_until.h"
 #include "unit/monitor/test_helpers.h"
 
 namespace seqlink::monitor {
@@ -185,6 +186,27 @@ TEST_F(FileVerificationTest, StoreAcceptsWritesAfterACompactionHasMetDamage) {
   EXPECT_TRUE(is_damage(volume->verify_files(skip_pause)));
   EXPECT_EQ(require_value(volume->get_store()->create_snapshot()->read_value("key" + encode_integer(99))),
             std::string(1000, 'v'));
+}
+
+TEST_F(FileVerificationTest, ScanAndCompactionFailAtTheDamagedFirstBlockOfALaterTable) {
+  const std::shared_ptr<Database> store = volume->get_store();
+  // Tables that do not overlap share the last level.
+  for (const std::string prefix : {"a", "b", "c"}) {
+    const std::unique_ptr<BulkLoader> loader = store->create_bulk_loader();
+    for (std::uint64_t index = 0; index < 20; ++index)
+      require_value(loader->add_record(prefix + encode_integer(index), std::string(1000, prefix.front())));
+    require_value(loader->finish_loading());
+  }
+  for (const auto& entry : fs::directory_iterator(directory / "db-2")) {
+    if (entry.path().extension() == ".sst" && require_value(read_file(entry.path())).at(500) == 'b')
+      flip_bits(entry.path(), 500, 1);
+  }
+  write_table(1, 10);
+  EXPECT_TRUE(is_damage(store->create_snapshot()->scan_records("", [](auto, auto) { return true; })));
+
+  for (int count = 0; count < 8; ++count) write_table(1, 10);
+  EXPECT_TRUE(test::wait_until([&] { return store->get_compaction_damage().has_value(); }));
+  EXPECT_TRUE(require_value(store->create_snapshot()->read_value("c" + encode_integer(0))));
 }
 
 TEST(VerificationThreadTest, NextVerificationAndDestructorCancelTheRunningOne) {
