@@ -42,3 +42,12 @@ On real monitors with an `fdatasync` of 1.5 s, a write committed 4.5 s after the
 
 If the first candidate's own disk is slow, the others have voted for it, and start the next term after 120 to 240 ms instead of 30 ms
 (from the timers; not measured).
+
+## A slow leader resigned before its first commit
+
+The lead engineer, a model, found this in a sweep of `node` seeds: 10 of the first 38,847 had no commit for 45 s. In the three that were traced, every majority needed a disk with writes of about 4 s.
+A slow monitor won the election, and resigned after 4 s in favor of a fast one, just before its first commit. Its late pre-vote grants then split the next vote, and a slow monitor often won again.
+The limit on a stalled write already waited for the first commit, but the comparison with faster voters did not.
+
+That comparison now starts after the leader's first commit. Then none of 60,000 seeds had `slow_election`. `SlowLeaderCommitsBeforeItResigns` failed before, and `MonitorRegressionTest.SlowLeadersCommit` keeps
+three of the seeds. It was not shown on real processes. The cost: a slow monitor that wins an election leads for one commit longer.

@@ -20,3 +20,9 @@ The cause, from the trace and the code:
 4. After a restart, monitor 1 is unproven. With monitor 0 empty and monitor 4 down, restart rule 4 cannot be met.
 
 The run violated no safety property. [History identity](history-identity.md#seed-137456) has the fix.
+
+## Two conflicts after a forced recovery (open in the simulator)
+
+`node` seed 44085, the only violation in 60,000 seeds of release 0.4.0, and `core` seed 70784 report `no_progress`. In both, two monitors stop for a conflict with a forced recovery's history at the same time.
+The simulated operator wipes both, which leaves a majority of empty disks, and does not run `monitor recover` again. The monitors then wait, as the fault budget says. No safety check fails.
+Whether both stops were necessary was not analyzed, and the simulator is unchanged.

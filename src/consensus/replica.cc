@@ -268,6 +268,7 @@ class RaftReplica final : public Replica {
                 recovery != nullptr ? recovery->get_reinitialized_voters() : std::vector<MonitorId>(),
             .is_syncing = state_.is_syncing(),
             .is_isolated = leader != nullptr && leader->is_isolated(),
+            .has_committed_in_term = leader != nullptr && leader->has_committed_entry(),
             .copy_provider = get_copy_provider(),
             .base = state_.log.get_base(),
             .last_position = state_.log.get_last_position(),

@@ -104,7 +104,8 @@ struct ReplicaStatus {
   bool needs_list_confirmation = false;  // Recovery waits for force_recovery, because no disk stores a list.
   std::vector<MonitorId> reinitialized_voters;  // If there are any, recovery waits for force_recovery.
   bool is_syncing = false;
-  bool is_isolated = false;  // It leads, but no majority has answered within the isolation timeout.
+  bool is_isolated = false;            // It leads, but no majority has answered within the isolation timeout.
+  bool has_committed_in_term = false;  // It leads, and has committed an entry of its term.
   std::optional<MonitorId> copy_provider;  // The peer whose log a recovering monitor is copying.
   Position base;
   Position last_position;

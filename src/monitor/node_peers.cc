@@ -71,10 +71,14 @@ void Node::handle_peer_probe(consensus::MonitorId sender, const proto::PeerProbe
 }
 
 void Node::resign_if_slow() {
-  const std::optional<consensus::MonitorId> successor = latency_.finish_interval(
-      config_.consensus.id, replica_->get_membership(), replica_->get_followers(environment_.get_time()),
-      {counters_.applied_bytes + provider_.get_sent_bytes(), handled_status_.commit_index,
-       handled_status_.uncommitted_bytes});
+  // Before the first commit, every majority may need a slow disk. A successor would then be no faster, and
+  // the same monitor could be elected and resign again without any commit.
+  std::vector<consensus::FollowerStatus> followers;
+  if (handled_status_.has_committed_in_term) followers = replica_->get_followers(environment_.get_time());
+  const std::optional<consensus::MonitorId> successor =
+      latency_.finish_interval(config_.consensus.id, replica_->get_membership(), followers,
+                               {counters_.applied_bytes + provider_.get_sent_bytes(),
+                                handled_status_.commit_index, handled_status_.uncommitted_bytes});
   if (!successor) return;
   environment_.write_log(LogLevel::warning,
                          fmt::format("resigning in favor of {}: this monitor needs {:.3f} s for a commit",

@@ -47,6 +47,11 @@ TEST(MonitorRegressionTest, StopForAnEditedListIsExpectedUntilTheRestart) {
   EXPECT_EQ(run_seed("node", 93419).violation, "");
 }
 
+// Slow leaders resigned in turn, each before its first commit.
+TEST(MonitorRegressionTest, SlowLeadersCommit) {
+  for (const std::uint64_t seed : {3032, 3096, 4502}) EXPECT_EQ(run_seed("node", seed).violation, "") << seed;
+}
+
 TEST(MonitorReplayTest, OneSeedReproducesEveryPacket) {
   for (const std::string subject : {"core", "node"}) {
     for (std::uint64_t seed = 1; seed <= 20; ++seed) {

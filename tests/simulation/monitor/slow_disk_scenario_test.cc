@@ -41,6 +41,25 @@ TEST_F(SlowDiskScenarioTest, SlowLeaderThatEveryQuorumNeedsGetsASuccessor) {
   wait_for_commit(15s);
 }
 
+// Every commit needs both slow disks. Each of them would resign in favor of the fast one after 4 s.
+TEST_F(SlowDiskScenarioTest, SlowLeaderCommitsBeforeItResigns) {
+  int slow_leader_count = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    start_cluster(seed);
+    for (const MonitorId id : {ids[1], ids[2]}) delay_log(id, 4500ms);
+    cluster->scheduler.run_for(40s);
+    for (const MonitorId id : {ids[4], ids[0]}) cluster->kill_monitor(id);
+    wait_until([&] { return cluster->find_leader().has_value(); });
+    const MonitorId leader = cluster->find_leader().value();
+    const consensus::LogIndex index = cluster->get_status(leader).last_position.index;
+    slow_leader_count += leader == ids[3] ? 0 : 1;
+    wait_until(
+        [&] { return cluster->checker.get_commit_index() >= index || get_role(leader) != Role::leader; });
+    ASSERT_GE(cluster->checker.get_commit_index(), index) << "seed " << seed;
+  }
+  EXPECT_GT(slow_leader_count, 0);
+}
+
 TEST_F(SlowDiskScenarioTest, DisksThatAreAllSlowerThanTheStallTimeoutCommit) {
   start_cluster();
   for (const MonitorId id : ids) delay_log(id, settings.consensus.disk_stall_timeout + 2s);
