@@ -104,7 +104,7 @@ struct MessengerConfig {
   // Busy channels share a connection and a dispatch thread in these proportions, from 1 to kMaxChannelWeight.
   std::array<std::uint32_t, kChannelCount> channel_weights{1, 1, 1, 1, 1, 1, 1, 1};
   // Each received payload of at least this size starts at a multiple of it: 512 or 4096 for O_DIRECT. A power
-  // of two of at most kMaxPayloadAlignmentBytes.
+  // of two of at most kMaxPayloadAlignmentBytes. The padding counts against inbox_limit_bytes.
   std::size_t payload_alignment_bytes = 1;
 
   // At least 10 ms each. A timeout above one year counts as one year.

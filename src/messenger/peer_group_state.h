@@ -13,7 +13,8 @@ struct PeerGroupState {
         first_loop_index(group_index * config.dispatch_threads),
         send_budget(config.send_queue_limit_bytes, config.max_message_bytes, config.channel_max_message_bytes,
                     session::BudgetKind::send),
-        inbox_budget(config.inbox_limit_bytes, config.max_message_bytes, config.channel_max_message_bytes),
+        inbox_budget(config.inbox_limit_bytes, config.max_message_bytes, config.channel_max_message_bytes,
+                     session::BudgetKind::inbox, config.payload_alignment_bytes),
         peer_settings{config.name,
                       config.is_client,
                       config.handshake_timeout,
@@ -21,7 +22,6 @@ struct PeerGroupState {
                       clamp_timeout(group.session_timeout.value_or(config.session_timeout)),
                       &send_budget,
                       &inbox_budget,
-                      config.payload_alignment_bytes,
                       config.channel_weights,
                       config.max_requests_in_progress} {}
 

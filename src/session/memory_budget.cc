@@ -32,9 +32,11 @@ Watermarks derive_watermarks(std::size_t limit_bytes, const wire::MessageLimits&
 }  // namespace
 
 MemoryBudget::MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes,
-                           std::span<const std::size_t> channel_max_bytes, BudgetKind kind)
+                           std::span<const std::size_t> channel_max_bytes, BudgetKind kind,
+                           std::size_t alignment_bytes)
     : limit_bytes_(limit_bytes),
       stuck_limit_bytes_(kind == BudgetKind::send ? limit_bytes - limit_bytes / 4 : 0),
+      alignment_bytes_(alignment_bytes),
       limits_(derive_message_limits(limit_bytes, max_message_bytes, channel_max_bytes)),
       watermarks_(derive_watermarks(limit_bytes, limits_)),
       gate_(std::make_shared<DeferralGate>(limit_bytes, stuck_limit_bytes_, limits_, watermarks_)),

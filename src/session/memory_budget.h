@@ -39,9 +39,11 @@ enum class BudgetKind : std::uint8_t { send, inbox };
 // Thread-safe. Its mutex is held during WakeupHandler::schedule_wakeup.
 class MemoryBudget {
  public:
-  // Precondition: get_sufficient_limit returns `limit_bytes`.
+  // Precondition: get_sufficient_limit returns `limit_bytes`. `alignment_bytes` is that of an inbox's
+  // payloads.
   MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes,
-               std::span<const std::size_t> channel_max_bytes = {}, BudgetKind kind = BudgetKind::inbox);
+               std::span<const std::size_t> channel_max_bytes = {}, BudgetKind kind = BudgetKind::inbox,
+               std::size_t alignment_bytes = 1);
 
   void add_session() { session_count_.fetch_add(1, std::memory_order_relaxed); }
   void remove_session() { session_count_.fetch_sub(1, std::memory_order_relaxed); }
@@ -49,6 +51,13 @@ class MemoryBudget {
   [[nodiscard]] std::size_t get_standing_bytes(Channel channel) const;
   // The part of that which is guaranteed.
   [[nodiscard]] std::size_t get_share_bytes(Channel channel) const;
+  [[nodiscard]] std::size_t get_alignment_bytes() const { return alignment_bytes_; }
+  // The most memory that one byte of credit can take. An aligned payload is larger than its padding.
+  [[nodiscard]] std::size_t get_credit_factor() const { return alignment_bytes_ > 1 ? 2 : 1; }
+  // The unused credit on channel 0 that the standing bytes cover.
+  [[nodiscard]] std::size_t get_standing_credit() const {
+    return get_standing_bytes(0) / get_credit_factor();
+  }
   [[nodiscard]] std::size_t get_limit_bytes() const { return limit_bytes_; }
   [[nodiscard]] const wire::MessageLimits& get_limits() const { return limits_; }
   [[nodiscard]] DeferralGate& get_deferral_gate() { return *gate_; }
@@ -180,6 +189,7 @@ class MemoryBudget {
   std::atomic<bool> is_overloaded_ = false;
   const std::size_t limit_bytes_;
   const std::size_t stuck_limit_bytes_;  // Three quarters of a send limit, or 0.
+  const std::size_t alignment_bytes_;
   const wire::MessageLimits limits_;
   const Watermarks watermarks_;
   const std::shared_ptr<DeferralGate> gate_;  // The gate of another messenger can outlive this budget.

@@ -25,7 +25,6 @@ struct PeerSettings {
   Duration session_timeout;
   MemoryBudget* send_budget = nullptr;
   MemoryBudget* inbox_budget = nullptr;
-  std::size_t payload_alignment_bytes = 1;
   std::array<std::uint32_t, kChannelCount> channel_weights = MessengerConfig().channel_weights;
   std::uint32_t max_requests_in_progress = MessengerConfig().max_requests_in_progress;
 

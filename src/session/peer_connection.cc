@@ -151,7 +151,7 @@ void Peer::write_resume(wire::FrameWriter& writer, bool is_early, TimePoint now)
   if (handshake_.is_controller())
     writer.write_frame(handshake_.make_accept(encode_parameters(settings_, host_, handshake_, now)));
   wire::Resume resume{static_cast<std::uint8_t>(is_early), record_token_,
-                      settings_.inbox_budget->get_standing_bytes(0), current_->received_fragment_count,
+                      settings_.inbox_budget->get_standing_credit(), current_->received_fragment_count,
                       wire::to_clock_ns(now)};
   for (ChannelState& channel : current_->channels)
     resume.channels[channel.index] = channel.receiver.take_position();

@@ -153,7 +153,7 @@ void Peer::write_keepalive_frames(wire::FrameWriter& writer, TimePoint now) {
     writer.write_frame(wire::Observe{static_cast<std::uint8_t>(is_observing)});
   if (std::exchange(active_.keepalive, Keepalive::none) == Keepalive::none) return;
   const wire::Keepalive keepalive{static_cast<std::uint32_t>(dispatch_stall_ / std::chrono::milliseconds(1)),
-                                  settings_.inbox_budget->get_standing_bytes(0),
+                                  settings_.inbox_budget->get_standing_credit(),
                                   current_->received_fragment_count};
   if (std::exchange(active_.sent_keepalive, keepalive) == keepalive) {
     writer.write_frame(wire::Idle{});

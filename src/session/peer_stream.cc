@@ -86,8 +86,7 @@ Result<void> Peer::handle_session_frame(const wire::Frame& frame, TimePoint now)
       return {};
     }
     active_.is_skipping_early_message = false;
-    SEQLINK_RETURN_IF_ERROR(
-        receiver.handle_data(*data, settings_.payload_alignment_bytes, get_deadline(frame, now)));
+    SEQLINK_RETURN_IF_ERROR(receiver.handle_data(*data, get_deadline(frame, now)));
     ++current_->received_fragment_count;  // Not after a failure: the count shows progress.
     return {};
   }

@@ -9,6 +9,10 @@ std::size_t get_data_cost(const wire::Data& data) {
   return get_message_cost(std::size_t{data.metadata_size} + data.payload_size);
 }
 
+std::size_t get_padding_bytes(std::size_t payload_size, std::size_t alignment_bytes) {
+  return payload_size > alignment_bytes ? -payload_size & (alignment_bytes - 1) : 0;
+}
+
 // Returns false if memory is short. The peer chooses the sizes, so they neither use the reserve nor wait.
 bool try_allocate_buffers(const wire::Data& data, std::size_t alignment_bytes, PayloadBuffer& metadata,
                           PayloadBuffer& payload) try {
@@ -22,6 +26,31 @@ bool try_allocate_buffers(const wire::Data& data, std::size_t alignment_bytes, P
 
 }  // namespace
 
+std::size_t ReceiveChannel::get_padded_cost(std::size_t cost, std::size_t padding_bytes) const {
+  const std::size_t max_cost =
+      get_max_message_cost(account_.get_budget().get_limits(), account_.get_channel());
+  return cost + std::min(padding_bytes, subtract_saturating(max_cost, cost));
+}
+
+std::size_t ReceiveChannel::get_max_padded_cost(std::size_t cost) const {
+  const std::size_t alignment_bytes = account_.get_budget().get_alignment_bytes();
+  return cost > get_message_cost(alignment_bytes) ? get_padded_cost(cost, alignment_bytes - 1) : cost;
+}
+
+std::size_t ReceiveChannel::get_reserved_bytes() const {
+  if (granted_bytes_ < announced_cost_) return granted_bytes_;  // The sender cannot use it yet.
+  return get_max_padded_cost(announced_cost_) + get_credit_factor() * (granted_bytes_ - announced_cost_);
+}
+
+std::size_t ReceiveChannel::get_grantable_bytes() const {
+  const std::size_t free_bytes = account_.get_capacity() - account_.get_used_bytes();
+  const std::size_t announced_bytes = get_max_padded_cost(announced_cost_);
+  const std::size_t credit_bytes =
+      free_bytes < announced_bytes ? std::min<std::size_t>(free_bytes, announced_cost_ - 1)
+                                   : announced_cost_ + (free_bytes - announced_bytes) / get_credit_factor();
+  return subtract_saturating(credit_bytes, granted_bytes_);
+}
+
 wire::ChannelPosition ReceiveChannel::take_position() {
   account_.grow_partially(0);
   acked_ = held_.get_delivered();
@@ -31,6 +60,7 @@ wire::ChannelPosition ReceiveChannel::take_position() {
 
 void ReceiveChannel::revoke_credit() {
   granted_bytes_ = needed_bytes_ = 0;
+  announced_cost_ = 0;
   prompt_ack_end_ = {};
   account_.cancel_wait();
   return_surplus();
@@ -45,8 +75,7 @@ bool ReceiveChannel::try_grant_early_credit(const wire::Data& data) {
   return true;
 }
 
-Result<void> ReceiveChannel::handle_data(const wire::Data& data, std::size_t alignment_bytes,
-                                         TimePoint deadline) {
+Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadline) {
   const SequenceNumber expected = get_received().get_next();
   if (partial_ || data.sequence != expected) {
     return wire::make_protocol_error("sequence {} on channel {}, expected {}{}", data.sequence.value,
@@ -57,12 +86,20 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, std::size_t ali
     return wire::make_protocol_error("a message of cost {} on channel {} exceeds the credit {}", cost,
                                      data.channel, granted_bytes_);
   }
+  const std::size_t alignment_bytes = account_.get_budget().get_alignment_bytes();
+  const std::size_t padded_cost =
+      get_padded_cost(cost, get_padding_bytes(data.payload_size, alignment_bytes));
+  if (account_.get_used_bytes() + padded_cost + get_credit_factor() * (granted_bytes_ - cost) >
+      account_.get_capacity()) {
+    return wire::make_protocol_error("a message of cost {} on channel {} uses the credit for one of cost {}",
+                                     cost, data.channel, announced_cost_);
+  }
   const std::size_t part_size = data.metadata_size > 0 ? data.metadata_size : data.payload_size;
   if (data.fragment.size() > part_size || data.fragment.empty() != (part_size == 0)) {
     return wire::make_protocol_error("a first fragment of {} bytes on channel {} starts a part of {} bytes",
                                      data.fragment.size(), data.channel, part_size);
   }
-  Entry entry{.cost = static_cast<std::uint32_t>(cost)};
+  Entry entry{.cost = static_cast<std::uint32_t>(padded_cost)};
   entry.message.header = MessageHeader(data.header);
   entry.message.channel = data.channel;
   entry.message.call_tag = {data.call_tag, deadline};
@@ -79,7 +116,9 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, std::size_t ali
     entries_.push_back(std::move(entry));
   }
   granted_bytes_ -= cost;
-  account_.add_used_bytes(cost);
+  account_.add_used_bytes(padded_cost);
+  // Padding that was reserved and not used would keep other senders waiting if it counted as active.
+  if (get_max_padded_cost(std::exchange(announced_cost_, 0)) > padded_cost) account_.clear_needed_bytes();
   account_.record_progress();
   return partial_ ? handle_continuation(data.fragment) : Result<void>();
 }
@@ -99,7 +138,7 @@ Result<void> ReceiveChannel::handle_continuation(wire::Bytes fragment) {
   std::copy(fragment.begin(), fragment.end(), rest.begin());
   offset += fragment.size();
   account_.record_progress();
-  if (get_message_cost(offset) < entry.cost) return {};
+  if (offset < metadata_size + payload.get_bytes().size()) return {};
   entry.message.metadata = std::move(metadata).to_payload();
   entry.message.payload = std::move(payload).to_payload();
   entries_.push_back(std::move(entry));
@@ -109,15 +148,16 @@ Result<void> ReceiveChannel::handle_continuation(wire::Bytes fragment) {
 
 void ReceiveChannel::handle_credit_request(const wire::CreditRequest& request, const PeerLiveness& peer) {
   // Frames are ordered, so granted_bytes_ is the sender's credit plus the grants still on their way to it.
-  needed_bytes_ =
-      request.needed_bytes > granted_bytes_ ? static_cast<std::uint32_t>(request.needed_bytes) : 0;
+  announced_cost_ = static_cast<std::uint32_t>(request.needed_bytes);
+  needed_bytes_ = announced_cost_ > granted_bytes_ ? announced_cost_ : 0;
   if (account_.get_used_bytes() == 0) account_.record_progress();
   serve_credit_request(peer);
   // Credit that is too small for the message would only keep memory from other senders.
-  if (account_.get_capacity() < account_.get_used_bytes() + needed_bytes_) return;
+  if (account_.get_capacity() < account_.get_used_bytes() + get_max_padded_cost(needed_bytes_)) return;
   // Twice the backlog lets the next burst of this size start without a round trip.
   constexpr std::size_t kMaxBacklogBytes = std::size_t{8} << 20;
-  account_.grow_partially(account_.get_used_bytes() + 2 * std::min(request.backlog_bytes, kMaxBacklogBytes));
+  account_.grow_partially(account_.get_used_bytes() +
+                          2 * get_credit_factor() * std::min(request.backlog_bytes, kMaxBacklogBytes));
 }
 
 Result<void> ReceiveChannel::handle_credit_return(std::size_t returned_bytes) {
@@ -136,16 +176,17 @@ Result<void> ReceiveChannel::handle_credit_return(std::size_t returned_bytes) {
 void ReceiveChannel::serve_credit_request(const PeerLiveness& peer) {
   if (needed_bytes_ == 0) return account_.cancel_wait();
   const bool is_ready = !is_paused_ && peer.is_responsive();
-  if (account_.try_grow_by(needed_bytes_, is_ready)) return account_.cancel_wait();
-  if (!account_.should_queue(needed_bytes_)) return;
-  const auto result = account_.wait_for_capacity(needed_bytes_, needed_bytes_, is_ready,
-                                                 peer.get_wakeup_handler(), peer.get_last_answer());
+  const std::size_t bytes = get_max_padded_cost(needed_bytes_);
+  if (account_.try_grow_by(bytes, is_ready)) return account_.cancel_wait();
+  if (!account_.should_queue(bytes)) return;
+  const auto result =
+      account_.wait_for_capacity(bytes, bytes, is_ready, peer.get_wakeup_handler(), peer.get_last_answer());
   SEQLINK_ASSERT(result != MemoryAccount::WaitResult::dismissed);
 }
 
 void ReceiveChannel::return_borrowed_surplus() {
   const bool keeps_standing = !account_.is_closed() && !account_.get_budget().is_above_lowest_watermark();
-  account_.shrink_to(std::max(granted_bytes_ + account_.get_used_bytes(),
+  account_.shrink_to(std::max(get_reserved_bytes() + account_.get_used_bytes(),
                               keeps_standing ? account_.get_standing_bytes() : 0));
 }
 
@@ -179,14 +220,16 @@ void ReceiveChannel::handle_tick(const PeerLiveness& peer, Duration elapsed, Tim
   if (!peer.is_connected()) {
     if (needed_bytes_ == 0) return_surplus();
   } else {
-    // The standing credit follows the number of sessions.
-    if (needed_bytes_ == 0 && !account_.is_borrowing()) return_borrowed_surplus();
+    // The standing credit follows the number of sessions. An aligned inbox can have a rest that covers no
+    // credit.
+    if (needed_bytes_ == 0 && (!account_.is_borrowing() || get_grantable_bytes() == 0))
+      return_borrowed_surplus();
     account_.grow_partially(0);
   }
   // A sender that waits in the budget's queue has nothing to do but to answer probes.
   if (needed_bytes_ > 0 && account_.get_used_bytes() == 0 && peer.is_responsive()) account_.record_progress();
   account_.handle_tick(peer, needed_bytes_ > 0, entries_.empty() && !partial_ && !is_paused_, elapsed, now);
-  account_.update_blocked(!is_paused_ && peer.is_responsive() ? needed_bytes_ : 0);
+  account_.update_blocked(!is_paused_ && peer.is_responsive() ? get_max_padded_cost(needed_bytes_) : 0);
 }
 
 SequenceNumber ReceiveChannel::take_message(Message& message) {

@@ -3,7 +3,11 @@
 // Credit belongs to a connection. A partly received message outlives it, so that a large message makes
 // progress however often connections fail.
 //
-// Invariants: delivered <= dispatched <= received; granted credit + used bytes <= the account's capacity.
+// A sender spends credit by a message's cost, but the account also pays for the padding of an aligned
+// payload. So credit reserves the most memory that it can take: one padding for a message that a
+// CreditRequest has announced, and the budget's credit factor for the rest.
+//
+// Invariants: delivered <= dispatched <= received; reserved bytes + used bytes <= the account's capacity.
 #pragma once
 
 #include "common/ring_queue.h"
@@ -27,8 +31,7 @@ class ReceiveChannel {
   // Grants the credit for a message of the dialer's first flight, if it is the next one and fits in the
   // standing credit.
   [[nodiscard]] bool try_grant_early_credit(const wire::Data& data);
-  [[nodiscard]] Result<void> handle_data(const wire::Data& data, std::size_t alignment_bytes,
-                                         TimePoint deadline = TimePoint::max());
+  [[nodiscard]] Result<void> handle_data(const wire::Data& data, TimePoint deadline = TimePoint::max());
   [[nodiscard]] Result<void> handle_continuation(wire::Bytes fragment);
   void handle_ack_request(SequenceNumber sequence) { prompt_ack_end_ = sequence; }
   void handle_credit_request(const wire::CreditRequest& request, const PeerLiveness& peer);
@@ -40,7 +43,7 @@ class ReceiveChannel {
   [[nodiscard]] bool is_ack_urgent() const {
     if (acked_ < std::min(held_.get_delivered(), prompt_ack_end_)) return true;
     if (needed_bytes_ > 0) return granted_bytes_ + get_grantable_bytes() >= needed_bytes_;
-    return get_grantable_bytes() > account_.get_capacity() / 4;
+    return get_credit_factor() * get_grantable_bytes() > account_.get_capacity() / 4;
   }
   void write_ack(wire::FrameWriter& writer);
   [[nodiscard]] bool is_selective_ack_urgent() const {
@@ -52,7 +55,7 @@ class ReceiveChannel {
   void handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now);
   // Whether borrowed memory waits for bytes of the sender, as credit or as a partial message.
   [[nodiscard]] bool has_revocable_memory() const {
-    return account_.is_borrowing() && (partial_ || granted_bytes_ > account_.get_standing_bytes());
+    return account_.is_borrowing() && (partial_ || get_reserved_bytes() > account_.get_standing_bytes());
   }
   [[nodiscard]] bool has_partial_message() const { return partial_ != nullptr; }
   // The sender replays it. Precondition: no connection is active.
@@ -97,7 +100,7 @@ class ReceiveChannel {
  private:
   struct Entry {
     Message message;
-    std::uint32_t cost = 0;
+    std::uint32_t cost = 0;  // With the padding.
   };
 
   struct PartialMessage {
@@ -115,20 +118,26 @@ class ReceiveChannel {
     const CallTag tag = entries_[0].message.call_tag;
     return held_.is_request(tag) && !(account_.is_closed() && is_plain_tag(tag));
   }
-  [[nodiscard]] std::size_t get_grantable_bytes() const {
-    return account_.get_capacity() - granted_bytes_ - account_.get_used_bytes();
-  }
+  [[nodiscard]] std::size_t get_credit_factor() const { return account_.get_budget().get_credit_factor(); }
+  // At most the cost of a maximum-size message, which is the room that the watermarks keep.
+  [[nodiscard]] std::size_t get_padded_cost(std::size_t cost, std::size_t padding_bytes) const;
+  // The most memory that a message of `cost` can take.
+  [[nodiscard]] std::size_t get_max_padded_cost(std::size_t cost) const;
+  // The most memory that the granted credit can take.
+  [[nodiscard]] std::size_t get_reserved_bytes() const;
+  [[nodiscard]] std::size_t get_grantable_bytes() const;
   [[nodiscard]] std::size_t take_grant();
-  void return_surplus() { account_.shrink_to(granted_bytes_ + account_.get_used_bytes()); }
+  void return_surplus() { account_.shrink_to(get_reserved_bytes() + account_.get_used_bytes()); }
   // Keeps the standing credit, unless higher channels need that memory.
   void return_borrowed_surplus();
 
   RingQueue<Entry> entries_;  // Received and not dispatched.
   HeldMessages held_;
-  SequenceNumber acked_;            // The last delivered sequence number that was sent to the peer.
-  SequenceNumber prompt_ack_end_;   // The peer's last AckRequest.
-  std::size_t granted_bytes_ = 0;   // Granted and not yet used or returned.
-  std::uint32_t needed_bytes_ = 0;  // What the sender waits for, or 0.
+  SequenceNumber acked_;              // The last delivered sequence number that was sent to the peer.
+  SequenceNumber prompt_ack_end_;     // The peer's last AckRequest.
+  std::size_t granted_bytes_ = 0;     // Granted and not yet used or returned.
+  std::uint32_t needed_bytes_ = 0;    // What the sender waits for, or 0.
+  std::uint32_t announced_cost_ = 0;  // Of the sender's next message, or 0 if that is unknown.
   bool is_paused_ = false;
   std::unique_ptr<PartialMessage> partial_;
   MemoryAccount account_;

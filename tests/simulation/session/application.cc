@@ -160,6 +160,14 @@ void Application::pause_all_deliveries() {
   }
 }
 
+void Application::block_handler(Duration duration) {
+  handler_blocked_at_ = process_.world.scheduler.get_time();
+  defer_action(duration, [this] {
+    handler_blocked_at_.reset();
+    schedule_dispatch();
+  });
+}
+
 void Application::pause_channel(SessionRecord& session, Channel channel, Duration duration) {
   change_pause_count(session, channel, 1);
   defer_action(duration, [this, &session, channel] { change_pause_count(session, channel, -1); });

@@ -26,6 +26,7 @@ class Application {
   void pause_all_deliveries();
   void pause_delivery(Link& link, Duration duration);  // Of a random channel.
   void pause_delivery(Link& link, Channel channel, Duration duration);
+  void block_handler(Duration duration);
   // Returns from the blocked handler, releases the held tokens and ends the injected pauses.
   void stop_faults();
 

@@ -280,18 +280,36 @@ TEST(CongestionKnownIssueTest, SaturatedLinkEvictsNoClient) {
                           "a healthy client is evicted");
 }
 
-TEST(AlignmentKnownIssueTest, InboxCountsThePaddingOfAnAlignedPayload) {
-  constexpr std::size_t kAlignmentBytes = 4096;
-  const std::vector<std::byte> payload(kAlignmentBytes + 4);
-  MemoryBudget inbox(MessengerConfig().inbox_limit_bytes, MessengerConfig().max_message_bytes);
-  ReceiveChannel receiver(inbox, 0);
-  std::ignore = receiver.take_position();
-  const wire::Data data{0, {1}, 0, 0, static_cast<std::uint32_t>(payload.size()), {}, payload};
-  ASSERT_TRUE(receiver.handle_data(data, kAlignmentBytes));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(inbox.get_used_bytes(), 2 * kAlignmentBytes)
-                              << "the padding is not counted",
-                          "the padding is not counted");
+// The parameter is the alignment. The first daemon dispatches nothing, so it keeps every received payload.
+class AlignmentTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(AlignmentTest, PaddedPayloadsStayWithinTheInboxLimit) {
+  constexpr std::size_t kSenderCount = 100;
+  const std::size_t alignment_bytes = GetParam();
+  const Options options{.daemon_count = 1 + kSenderCount,
+                        .limit_bytes = 4096 * alignment_bytes,
+                        .max_message_bytes = 2 * alignment_bytes,
+                        .payload_alignment_bytes = alignment_bytes,
+                        .send_interval = 1'000'000h};
+  Simulation simulation(1, options);
+  Process& receiver = simulation.get_process(0);
+  receiver.application.block_handler(1h);
+  for (std::size_t index = 1; index <= kSenderCount; ++index) {
+    Process& sender = simulation.get_process(index);
+    for (int count = 0; count < 100; ++count)
+      sender.application.send_message(sender.get_link(receiver.name), 0, alignment_bytes + 4);
+    simulation.run_for(1s);
+  }
+  std::size_t message_count = 0;
+  for (const Link* link : receiver.list_links())
+    message_count += link->current_session->channels.find_channel(0)->receiver.get_received().value;
+  const std::size_t allocated_bytes = message_count * get_message_cost(2 * alignment_bytes);
+  EXPECT_LE(allocated_bytes, options.limit_bytes);
+  EXPECT_GT(allocated_bytes, options.limit_bytes / 2);
+  simulation.finish_run();
 }
+
+INSTANTIATE_TEST_SUITE_P(Alignments, AlignmentTest, testing::Values(512U, 4096U));
 
 INSTANTIATE_TEST_SUITE_P(ReplicaCounts, ReadBacklogTest, testing::Values(0U, 1U));
 

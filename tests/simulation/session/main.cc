@@ -10,13 +10,17 @@ int main(int argc, char** argv) {
   CLI::App app(
       "Runs the session core on virtual time and network, with one random fault schedule for each seed.");
   seqlink::test::add_sweep_options(app, options);
+  std::size_t alignment_bytes = 1;
+  app.add_option("--alignment", alignment_bytes, "payload_alignment_bytes of every process")
+      ->check(CLI::IsMember({1, 64, 512, 4096}));
   CLI11_PARSE(app, argc, argv);
 
   std::mutex mutex;
   simulation::Statistics total;
   const int exit_status = seqlink::test::run_sweep(options, [&](std::uint64_t seed) -> std::string {
     try {
-      const simulation::Statistics statistics = simulation::run_seed(seed, options.is_traced);
+      const simulation::Statistics statistics =
+          simulation::run_seed(seed, options.is_traced, alignment_bytes);
       const std::lock_guard lock(mutex);
       total.add_statistics(statistics);
       return {};

@@ -67,7 +67,8 @@ struct Options {
   std::size_t send_limit_factor = 1;  // Multiplies the send queues' limit_bytes.
   std::size_t max_message_bytes = 1 << 17;
   std::vector<std::size_t> channel_max_message_bytes;  // Each is at most max_message_bytes.
-  bool has_smaller_receiver = false;                   // The first daemon has half of max_message_bytes.
+  std::size_t payload_alignment_bytes = 1;
+  bool has_smaller_receiver = false;  // The first daemon has half of max_message_bytes.
 
   bool has_old_daemon = false;    // The first daemon has only the frames of release 0.2.0.
   unsigned observed_percent = 0;  // Peers that a process observes closely.

@@ -31,6 +31,18 @@ INSTANTIATE_TEST_SUITE_P(From, SessionSeedTest,
                          testing::Range<std::uint64_t>(1, 8 * kSeedsPerCase, kSeedsPerCase),
                          testing::PrintToStringParamName());
 
+TEST(AlignedSeedTest, KeepsEveryPromise) {
+  for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
+    const std::size_t alignment_bytes = seed % 2 == 0 ? 512 : 4096;
+    ASSERT_NO_THROW(run_seed(seed, /*is_tracing=*/false, alignment_bytes))
+        << "replay: session_simulator --trace --seed-count 1 --first-seed " << seed << " --alignment "
+        << alignment_bytes;
+  }
+}
+
+// One borrowed byte covered no credit, and was never returned.
+TEST(AlignedSeedTest, IdleInboxBorrowsNothing) { EXPECT_NO_THROW(run_seed(8534, /*is_tracing=*/false, 512)); }
+
 // A follower dialed although it had a spare connection, after a Restart arrived on that connection.
 TEST(SessionRegressionTest, SeedKeepsEveryPromise) { EXPECT_NO_THROW(run_seed(168964)); }
 

@@ -382,8 +382,9 @@ Statistics Simulation::finish_run() {
   return statistics;
 }
 
-Statistics run_seed(std::uint64_t seed, bool is_tracing) {
-  const Options options = draw_options(seed);
+Statistics run_seed(std::uint64_t seed, bool is_tracing, std::size_t payload_alignment_bytes) {
+  Options options = draw_options(seed);
+  options.payload_alignment_bytes = payload_alignment_bytes;
   Simulation simulation(seed, options, is_tracing);
   simulation.run_for(options.fault_phase);
   if (options.primary_trouble != PrimaryTrouble::none) {

@@ -54,6 +54,6 @@ class Simulation {
 };
 
 // Runs the options that `seed` draws.
-Statistics run_seed(std::uint64_t seed, bool is_tracing = false);
+Statistics run_seed(std::uint64_t seed, bool is_tracing = false, std::size_t payload_alignment_bytes = 1);
 
 }  // namespace seqlink::session::simulation

@@ -12,7 +12,9 @@ constexpr std::size_t kAlignmentBytes = 4096;
 
 class ChannelTest : public testing::Test {
  protected:
-  ChannelTest() { replace_connection(); }
+  explicit ChannelTest(std::size_t payload_alignment_bytes = 1) : alignment_bytes(payload_alignment_bytes) {
+    replace_connection();
+  }
 
   void replace_connection() {
     receiver.revoke_credit();
@@ -40,7 +42,7 @@ class ChannelTest : public testing::Test {
       const wire::Frame frame = write_fragment();
       const auto* data = std::get_if<wire::Data>(&frame);
       EXPECT_TRUE(data != nullptr
-                      ? receiver.handle_data(*data, kAlignmentBytes)
+                      ? receiver.handle_data(*data)
                       : receiver.handle_continuation(std::get<wire::Continuation>(frame).fragment));
     }
     return count;
@@ -52,9 +54,10 @@ class ChannelTest : public testing::Test {
     }
   }
 
+  const std::size_t alignment_bytes;
   FakePeer peer;
   MemoryBudget send_budget{64 * kMiB, kMiB};
-  MemoryBudget inbox_budget{64 * kMiB, kMiB};
+  MemoryBudget inbox_budget{64 * kMiB, kMiB, {}, BudgetKind::inbox, alignment_bytes};
   SendChannel sender{send_budget, 0};
   ReceiveChannel receiver{inbox_budget, 0};
   std::array<std::byte, 1000 + wire::kMaxDataOverheadBytes> buffer{};
@@ -63,6 +66,11 @@ class ChannelTest : public testing::Test {
 
 using SendChannelTest = ChannelTest;
 using ReceiveChannelTest = ChannelTest;
+
+class AlignedChannelTest : public ChannelTest {
+ protected:
+  AlignedChannelTest() : ChannelTest(kAlignmentBytes) {}
+};
 
 TEST_F(SendChannelTest, MessageAboveTheCreditIsRequestedOnceAndUnusedCreditIsReturned) {
   queue_message(std::string(100'000, 'p'));
@@ -106,10 +114,12 @@ TEST_F(SendChannelTest, NoticeSeparatesWrittenFromUnwrittenMessages) {
   EXPECT_EQ(sender.get_account().get_capacity(), 0U);
 }
 
-TEST_F(ReceiveChannelTest, MessageContinuesOnEachNewConnectionAndArrivesAligned) {
+TEST_F(AlignedChannelTest, MessageContinuesOnEachNewConnectionAndArrivesAligned) {
   const std::string payload(5000, 'p');
   const std::string metadata(2000, 'm');
   queue_message(payload, metadata);
+  receiver.handle_credit_request({0, get_message_cost(payload.size() + metadata.size()), 0}, peer.liveness);
+  transfer_ack();
   for (int count = 0; count < 7; ++count) {
     EXPECT_FALSE(receiver.can_dispatch());
     EXPECT_EQ(transfer_fragments(1), 1U);
@@ -121,6 +131,29 @@ TEST_F(ReceiveChannelTest, MessageContinuesOnEachNewConnectionAndArrivesAligned)
   EXPECT_EQ(message.metadata.get_text(), metadata);
   EXPECT_EQ(message.call_tag.value, 42U);
   EXPECT_EQ(reinterpret_cast<std::uintptr_t>(message.payload.data()) % kAlignmentBytes, 0U);
+}
+
+TEST_F(AlignedChannelTest, InboxCountsThePaddingUntilTheRelease) {
+  for (const auto& [payload_bytes, padded_bytes] :
+       {std::pair(4095U, 4095U), {4096U, 4096U}, {4097U, 8192U}, {4100U, 8192U}}) {
+    queue_message(std::string(payload_bytes, 'p'));
+    transfer_fragments();
+    EXPECT_EQ(inbox_budget.get_used_bytes(), get_message_cost(padded_bytes));
+    receiver.release_message(receiver.take_message(message));
+    EXPECT_EQ(inbox_budget.get_used_bytes(), 0U);
+    transfer_ack();
+  }
+}
+
+TEST_F(AlignedChannelTest, CreditForAnAnnouncedMessageReservesOnePaddingAndServesNoOther) {
+  const std::size_t cost = get_message_cost(kMiB - 1);
+  receiver.handle_credit_request({0, cost, 0}, peer.liveness);
+  transfer_ack();
+  EXPECT_EQ(sender.get_credit_bytes(), cost);
+  EXPECT_LT(receiver.get_account().get_capacity(), cost + kAlignmentBytes);
+  const wire::Bytes fragment = wire::Bytes(buffer).first(10);
+  EXPECT_FALSE(receiver.handle_data({.sequence = {1}, .payload_size = 4097, .fragment = fragment}));
+  EXPECT_TRUE(receiver.handle_data({.sequence = {1}, .payload_size = kMiB - 1, .fragment = fragment}));
 }
 
 TEST_F(ReceiveChannelTest, DiscardedPartialMessageIsReplayed) {
@@ -135,10 +168,10 @@ TEST_F(ReceiveChannelTest, DiscardedPartialMessageIsReplayed) {
 
 TEST_F(ReceiveChannelTest, InvalidDataIsRefusedAndHoldsNoMemory) {
   const wire::Bytes fragment = wire::Bytes(buffer).first(10);
-  EXPECT_FALSE(receiver.handle_data({.sequence = {2}}, 1));
-  EXPECT_FALSE(receiver.handle_data({.sequence = {1}, .payload_size = kMiB, .fragment = fragment}, 1));
-  EXPECT_FALSE(receiver.handle_data(
-      {.sequence = {1}, .metadata_size = 9, .payload_size = 9, .fragment = fragment}, 1));
+  EXPECT_FALSE(receiver.handle_data({.sequence = {2}}));
+  EXPECT_FALSE(receiver.handle_data({.sequence = {1}, .payload_size = kMiB, .fragment = fragment}));
+  EXPECT_FALSE(
+      receiver.handle_data({.sequence = {1}, .metadata_size = 9, .payload_size = 9, .fragment = fragment}));
   EXPECT_FALSE(receiver.handle_continuation(fragment));
   EXPECT_FALSE(receiver.handle_credit_return(kMiB));
   EXPECT_EQ(inbox_budget.get_used_bytes(), 0U);
