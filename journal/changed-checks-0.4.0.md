@@ -64,3 +64,19 @@ It keeps 1,200 writes in flight, so their latency follows the throughput, and no
 
 Each row is one run on a busy machine. The limit of 5 s thus asserted the speed of an instrumented build. The release build keeps it. Under a sanitizer, a wait over 5 s now fails only if it also
 exceeds five times the median. With three runs on two cores, the old test failed 9 of 9 times, and the new one passed 9 of 9. On a fifth of one core, both fail with `undrained`.
+
+## Older checks that were tightened
+
+These were already loose in 0.3.0. The entries are by the author of the changes, a model.
+
+| Check | Now | What remains wider than the promise |
+| --- | --- | --- |
+| Session simulator, `unavailable` | A send or a reply needs short memory. A withdrawn call needs that, a backlog of over 1/32 of the limit or a blocked inbox. It had needed no cause | The shortage is read from the product's counters, which include credit. For a call, it may have held at any time since its start, and its peer's stall is not checked |
+| The same, `evicted` | It needs short memory and more than the standing bytes, or requests in a blocked inbox. A client that answers must have confirmed nothing for 700 ms, and another session or a worker must wait. Any eviction had passed after 250 ms | The shortage may lack one message. A worker counts for 750 ms after its last refusal. A stuck client counts as gone after 250 ms of silence, not 500 ms. Early evictions are not checked for a preceding one |
+| `PrimaryScenario`, a healthy client's wait | 1 s and one turn of each other client: at most 1.19 s, where it was up to 5.7 s. Under overload, where there was no bound, 2 s and two turns | Clients that also write to stuck replicas keep the old bound, up to 1.87 s: [bug 147](bug-147-second-gap-after-a-rejection.md). The queueing delay keeps its bound of 2 s, because seeds reach 1.7 s |
+| At most three stuck replicas | `StuckReplicaSeedTest` gives each troubled client its own, up to 22 | |
+| The deleted test of a silent sender's partial message | `PartialMessageTest` requires that exactly those are discarded that make memory short, and that all arrive | |
+| The audit's `unavailable` | Unchanged | It needs a stall of 0.5 s, not 0.75 s, and no short memory. Its records show neither the transit of an ack nor credit |
+
+Each new condition has a mutation. The first form of these checks failed 100 of a million seeds. Five were in the workload of bug 147, and one waited for other clients' turns. The others were errors of the checks, which
+missed a state that exists only inside a step, or a worker whose reply got `unavailable`. Among the default seeds, 900 showed such an error: a call that is deferred and withdrawn in one step.

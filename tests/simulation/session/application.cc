@@ -189,6 +189,8 @@ bool Application::try_send(const Send& send) {
   get_link(*send.session).update_peer([&](Peer& peer) {
     result = peer.send_message(*send.session, message);
     world.checker.record_send(*send.session, message, result, process_.send_budget);
+    check_that(result || result.error() != ErrorCode::unavailable || process_.is_memory_short(),
+               "P4: session {} is unavailable although memory is not short", send.session->id);
   });
   if (!result && is_refusal(result.error())) return false;
   if (send.cause && result && world.scheduler.draw_percent(world.options.await_forward_percent)) {

@@ -60,6 +60,37 @@ TEST_P(BadPathTest, RecordsThatTakeLongerThanTheTimeoutArriveAtTheRateOfTheLink)
   EXPECT_THAT(simulation->finish_run().notices, IsEmpty());
 }
 
+// Each sender pauses in the middle of a message for the first daemon.
+TEST(PartialMessageTest, IsDiscardedOnlyWhileMemoryIsShortAndThenReplayed) {
+  constexpr std::size_t kPayloadBytes = 64 << 10;
+  constexpr std::size_t kMaxKeptCount = 6;  // Memory is short from 6.1 messages on.
+  constexpr std::size_t kSenderCount = 20;
+  Simulation simulation(1, {.daemon_count = 1 + kSenderCount,
+                            .limit_bytes = 16 * kPayloadBytes,
+                            .max_message_bytes = kPayloadBytes,
+                            .socket_buffer_bytes = 4 << 10,
+                            .send_interval = 1'000'000h});
+  Process& receiver = simulation.get_process(0);
+  for (std::size_t index = 1; index <= kSenderCount; ++index) {
+    Process& sender = simulation.get_process(index);
+    const std::size_t used_bytes = receiver.inbox_budget.get_used_bytes();
+    sender.application.send_message(sender.get_link(receiver.name), 0, kPayloadBytes);
+    for (Duration time{}; receiver.inbox_budget.get_used_bytes() <= used_bytes; time += 1ms) {
+      ASSERT_LT(time, 1s) << "the message of sender " << index << " gets no credit";
+      simulation.run_for(1ms);
+    }
+    sender.pause_process();
+    simulation.run_for(1s);
+    const std::size_t kept_count = receiver.inbox_budget.get_used_bytes() / get_message_cost(kPayloadBytes);
+    EXPECT_EQ(kept_count, std::min(index, kMaxKeptCount)) << "sender " << index;
+  }
+  EXPECT_EQ(simulation.get_statistics().deliveries, 0U);
+  for (std::size_t index = 1; index <= kSenderCount; ++index) simulation.get_process(index).resume_process();
+  simulation.run_for(10s);
+  EXPECT_EQ(simulation.get_statistics().deliveries, kSenderCount);
+  EXPECT_THAT(simulation.finish_run().notices, IsEmpty());
+}
+
 TEST_P(BadPathTest, AckBehindThePeersOwnBacklogIsNoTransmitStall) {
   connect_daemons(20'000, {.socket_buffer_bytes = 1 << 20});
   for (int count = 0; count < 4; ++count) send_message(*receiver, *sender, 128'000);

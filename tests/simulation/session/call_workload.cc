@@ -59,6 +59,13 @@ void CallWorkload::start_call(SessionRecord& session, std::size_t payload_bytes,
                          Overdraft::unlimited);
     if (!id) return;
     world.checker.record_submission(session, request);
+    // This step may have withdrawn calls, which the stream still lists. A negative exclusion adds their cost.
+    const std::size_t deferred_bytes = session.streams[request.channel].get_deferred_bytes();
+    const MemoryAccount& account = session.channels.find_channel(request.channel)->sender.get_account();
+    if (process_.send_budget.is_short(account.get_deferred_bytes() - deferred_bytes))
+      process_.memory_short_at = world.scheduler.get_time();
+    if (deferred_bytes > process_.send_budget.get_limit_bytes() / 32)
+      get_link(session).large_backlog_at[request.channel] = world.scheduler.get_time();
     if (source) session.calls.set_source(*id, request.channel, source->source);
     if (source && source->session->reset_reason) peer.withdraw_call(session, *id, ErrorCode::cancelled);
   });
@@ -140,8 +147,12 @@ void CallWorkload::handle_failure(SessionRecord& session, const FailedCall& fail
     has_cause |= failure.error == ErrorCode::session_reset && session.has_notice;
     has_cause |= failure.error == ErrorCode::outcome_unknown && call.source && !failure.is_never_sent &&
                  get_link(session).blocked_inbox_at[kReplication] >= call.started_at;
-    has_cause |= failure.is_never_sent &&
-                 (failure.error == ErrorCode::unavailable || failure.error == ErrorCode::message_too_large);
+    const TimePoint shortage_at =
+        std::max({process_.memory_short_at, get_link(session).large_backlog_at[kReplication],
+                  get_link(session).blocked_inbox_at[kReplication]});
+    has_cause |=
+        failure.error == ErrorCode::unavailable && failure.is_never_sent && shortage_at >= call.started_at;
+    has_cause |= failure.error == ErrorCode::message_too_large && failure.is_never_sent;
   }
   check_that(has_cause, "cause: call {} of session {} fails with {} without that cause", failure.id.value,
              session.id, to_string(failure.error));
@@ -246,9 +257,19 @@ void CallWorkload::schedule_worker() {
 
 void CallWorkload::run_worker() {
   is_worker_scheduled_ = false;
-  if (!try_reply(worker_queue_.front(), Overdraft::none)) return;  // Until a writable event.
+  if (is_worker_waiting_)
+    worker_wait_ends_[worker_queue_.front()->session->id] = process_.world.scheduler.get_time();
+  is_worker_waiting_ = !try_reply(worker_queue_.front(), Overdraft::none);
+  if (is_worker_waiting_) return;  // Until a writable event.
   worker_queue_.pop_front();
   schedule_worker();
+}
+
+TimePoint CallWorkload::get_worker_wait_time(const SessionRecord& session) const {
+  if (is_worker_waiting_ && worker_queue_.front()->session == &session)
+    return process_.world.scheduler.get_time();
+  const auto entry = worker_wait_ends_.find(session.id);
+  return entry != worker_wait_ends_.end() ? entry->second : TimePoint::min();
 }
 
 bool CallWorkload::try_reply(const RequestPointer& request, Overdraft overdraft) {
@@ -260,6 +281,8 @@ bool CallWorkload::try_reply(const RequestPointer& request, Overdraft overdraft)
                    0);
   reply.call_tag = make_reply_tag(request->call_id);
   const auto result = send_answer(request, reply, overdraft);
+  if (!result && is_refusal(result.error()) && overdraft == Overdraft::none)
+    worker_wait_ends_[request->session->id] = process_.world.scheduler.get_time();
   if (!result && result.error() == ErrorCode::would_block) {
     check_that(overdraft == Overdraft::none, "calls: a handler's reply fails with would_block");
     ++process_.world.checker.statistics.worker_waits;
@@ -296,6 +319,8 @@ Expected<void, ErrorCode> CallWorkload::send_answer(const RequestPointer& reques
   get_link(session).update_peer([&](Peer& peer) {
     result = peer.send_or_defer(session, message, holds, overdraft);
     if (result) process_.world.checker.record_submission(session, message);
+    check_that(result || result.error() != ErrorCode::unavailable || process_.is_memory_short(),
+               "P4: an answer in session {} is unavailable although memory is not short", session.id);
   });
   end_unused_holds(holds);
   return result;

@@ -27,6 +27,8 @@ class CallWorkload {
   void handle_event(SessionRecord& session, Event& event);
 
   [[nodiscard]] bool has_work() const { return open_call_count_ + held_request_count_ > 0; }
+  // The last time at which the worker waited to reply in `session`, or was refused.
+  [[nodiscard]] TimePoint get_worker_wait_time(const SessionRecord& session) const;
   [[nodiscard]] std::size_t get_open_call_count() const { return open_call_count_; }
   [[nodiscard]] std::size_t get_peak_worker_queue_length() const { return peak_worker_queue_length_; }
   [[nodiscard]] std::size_t get_reply_count() const { return reply_count_; }
@@ -117,6 +119,8 @@ class CallWorkload {
   std::deque<RequestPointer> worker_queue_;
   std::size_t peak_worker_queue_length_ = 0;
   bool is_worker_scheduled_ = false;
+  bool is_worker_waiting_ = false;                       // Its last reply got would_block.
+  std::map<std::uint32_t, TimePoint> worker_wait_ends_;  // By session id.
   std::size_t scripted_hold_count_ = 0;
 };
 

@@ -63,6 +63,13 @@ struct SessionRecord : SessionState {
     TimePoint confirmed_at;         // The last step at which the sender learned of a confirmation.
     bool has_new_write = false;     // In this step.
     TimePoint written_at;           // Of the last fragment.
+
+    [[nodiscard]] std::size_t get_deferred_bytes() const {
+      std::size_t bytes = 0;
+      for (const SentMessage& sent : deferred)
+        bytes += sent.is_withdrawn ? 0 : get_message_cost(sent.payload_bytes + sent.metadata_bytes);
+      return bytes;
+    }
   };
   // What the peer's Resume frames have reported of one channel, in the handshakes that this side finished.
   struct ResumeHistory {

@@ -10,6 +10,7 @@ constexpr Duration kKillInterval = 100ms;
 // The limit on the delay needs this long to drain the queue that precedes its first late message.
 constexpr Duration kOverloadDuration = 10s;
 constexpr Duration kMaxExtraWait = 1s;
+constexpr Duration kMaxQueueingDelay = 2s;
 
 }  // namespace
 
@@ -83,12 +84,25 @@ Duration PrimaryScenario::get_longest_wait() {
   return longest_wait;
 }
 
+// Even without trouble, a request waits for a turn of each other client, which takes two round trips.
+Duration PrimaryScenario::get_max_wait() const {
+  const auto client_count = static_cast<int>(options_.client_count);
+  const Duration round_time = 4 * options_.latency * client_count;
+  // A turn then takes the worker's time. New sessions queue apart, so they can take a second one.
+  if (options_.primary_trouble == PrimaryTrouble::overload)
+    return kMaxQueueingDelay + 2 * options_.worker_time * client_count;
+  // Wider than P3: see RejectedClientKnownIssueTest.
+  if (options_.primary_trouble == PrimaryTrouble::mixed_writes)
+    return kMaxExtraWait + 2 * kStepInterval + round_time * static_cast<int>(options_.burst_count);
+  return kMaxExtraWait + round_time;
+}
+
 void PrimaryScenario::check_queueing_delay() const {
   const std::size_t request_count =
       primary_.inbox_budget.get_used_bytes() / get_message_cost(options_.payload_bytes);
   const Duration delay = options_.worker_time * static_cast<int>(request_count);
-  check_that(delay <= 2s, "P4: {} admits {} requests, which its worker needs {} ms for", primary_.label,
-             request_count, delay / 1ms);
+  check_that(delay <= kMaxQueueingDelay, "P4: {} admits {} requests, which its worker needs {} ms for",
+             primary_.label, request_count, delay / 1ms);
 }
 
 Duration PrimaryScenario::run_scenario() {
@@ -98,18 +112,14 @@ Duration PrimaryScenario::run_scenario() {
   const bool is_overload = options_.primary_trouble == PrimaryTrouble::overload;
   next_trouble_at_ = scheduler_.get_time() + kWarmupDuration;
   const TimePoint end_time = next_trouble_at_ + (is_overload ? kOverloadDuration : kTroubleDuration);
-  // Without trouble, a request waits for one round trip of each other request, at most. A reply is seen, and
-  // the next request sent, only at the following step.
-  const auto request_count = static_cast<int>(options_.client_count * options_.burst_count);
-  const Duration max_wait = kMaxExtraWait + 2 * kStepInterval + 4 * options_.latency * request_count;
+  const Duration max_wait = get_max_wait();
   Duration longest_wait{};
   while (scheduler_.get_time() < end_time) {
     for (std::size_t index = 0; index < options_.client_count; ++index) send_requests(index);
     cause_trouble();
     simulation_.run_for(kStepInterval);
     longest_wait = std::max(longest_wait, get_longest_wait());
-    check_that(is_overload || longest_wait <= max_wait, "P3: a healthy client gets no reply for {} ms",
-               longest_wait / 1ms);
+    check_that(longest_wait <= max_wait, "P3: a healthy client gets no reply for {} ms", longest_wait / 1ms);
   }
   if (is_overload) check_queueing_delay();
   primary_.application.get_calls().choose_replica = nullptr;

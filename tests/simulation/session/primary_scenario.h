@@ -30,6 +30,7 @@ class PrimaryScenario {
   void cause_trouble();
   void kill_client();
   [[nodiscard]] Duration get_longest_wait();
+  [[nodiscard]] Duration get_max_wait() const;
   void check_queueing_delay() const;
 
   Simulation& simulation_;

@@ -59,8 +59,62 @@ Link::Link(Process& host_process, const std::string& name)
       peer(owner.settings, *this, name, owner.identity, owner.world.scheduler.draw_number()),
       max_share_bytes_(MemoryBudget(owner.world.options.limit_bytes, 0).get_standing_bytes(0)) {}
 
+void Link::begin_step() {
+  if (owner.is_memory_short()) owner.memory_short_at = get_time();
+  eviction_state_ = {};
+  if (current_session == nullptr || get_certificate_name(peer_name) == peer_name) return;
+  eviction_state_.is_disconnected =
+      current_session->connection.state == ConnectionState::disconnected || is_resuming();
+  update_eviction_state();
+}
+
+void Link::update_eviction_state() {
+  const auto holds_requests = [](const ChannelState& channel) {
+    const MemoryAccount& account = channel.receiver.get_account();
+    return account.get_used_bytes() > account.get_standing_bytes();
+  };
+  eviction_state_.is_send_memory_short |= owner.send_budget.is_short();
+  // The library learns that a thread has stopped waiting only when the deferral gate opens.
+  eviction_state_.has_send_waiter |=
+      owner.application.get_calls().get_worker_wait_time(*current_session) >= get_time() - 750ms ||
+      owner.send_budget.has_other_waiter(*this);
+  eviction_state_.is_blocking_inbox |= owner.inbox_budget.get_pressure()->blocked_count > 0 &&
+                                       current_session->channels.has_channel(holds_requests);
+}
+
+// P3's conditions. The times allow for the rounding of one tick.
+void Link::check_eviction() {
+  if (current_session == nullptr || current_session->reset_reason != ResetReason::evicted) return;
+  update_eviction_state();
+  // The reset has returned what this step granted to the client. A negative exclusion adds that again.
+  eviction_state_.is_send_memory_short |=
+      owner.send_budget.is_short(-get_message_cost(owner.max_message_bytes));
+  const EvictionState& state = eviction_state_;
+  const TimePoint now = get_time();
+  const bool is_gone = state.is_disconnected || now - last_record_at >= 450ms;
+  // The same step may have closed a connection for its stall, after one missed probe.
+  const bool may_be_gone = is_gone || now - last_record_at >= 250ms;
+  bool has_cause = false;
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    const SessionRecord::Stream& stream = current_session->streams[channel];
+    const bool is_stuck = now - std::max(current_session->created_at, stream.confirmed_at) >= 700ms;
+    const bool holds_memory =
+        stream.queued_bytes + stream.get_deferred_bytes() > owner.send_budget.get_standing_bytes(channel);
+    has_cause |= state.is_blocking_inbox && is_stuck && !stream.deferred.empty();
+    has_cause |= state.is_send_memory_short && holds_memory &&
+                 (state.has_send_waiter ? is_stuck || is_gone : is_stuck && may_be_gone);
+  }
+  check_that(has_cause,
+             "cause: {} evicts {} with is_send_memory_short {}, has_send_waiter {}, is_blocking_inbox {} and "
+             "is_gone {}",
+             owner.label, peer_name, state.is_send_memory_short, state.has_send_waiter,
+             state.is_blocking_inbox, is_gone);
+}
+
 void Link::finish_step() {
   World& world = owner.world;
+  check_eviction();
+  if (owner.is_memory_short()) owner.memory_short_at = get_time();
   world.checker.check_link(*this);
   world.checker.check_committed(peer_name, peer.get_known_incarnation());
   check_urgency();
@@ -388,7 +442,7 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
       send_budget(world.options.get_send_limit_bytes(), max_message_bytes,
                   world.options.channel_max_message_bytes, BudgetKind::send),
       inbox_budget(world.options.limit_bytes, max_message_bytes, world.options.channel_max_message_bytes,
- BudgetKind::inbox, world.options.payload_alignment_bytes),
+                   BudgetKind::inbox, world.options.payload_alignment_bytes),
       settings{.local_name = name,
                .is_client = is_client,
                .handshake_timeout = MessengerConfig().handshake_timeout,
@@ -489,6 +543,9 @@ void Process::record_stall(Link& link) {
           (has_stopped ? kMinStuckDuration : 9s))
         link.blocked_inbox_at[channel] = now;
     }
+    if (state != nullptr &&
+        state->sender.get_account().get_deferred_bytes() > send_budget.get_limit_bytes() / 32)
+      link.large_backlog_at[channel] = now;
     TimePoint& waiting_since = link.waiting_since[channel];
     if (state == nullptr || (state->sender.get_queued_count() == 0 && !state->sender.has_refusal())) {
       waiting_since = {};
@@ -661,6 +718,8 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
     if (std::holds_alternative<wire::Pong>(wire::decode_frame(rest).value()))
       entry->second->current_session->pong_at = world.scheduler.get_time();
   }
+  if (socket.id == entry->second->peer.get_active_connection())
+    entry->second->last_record_at = world.scheduler.get_time();
   Checker::record_read_frames(*entry->second, frames);
   entry->second->update_peer(
       [&](Peer& peer) { peer.handle_frames(socket.id, frames, world.scheduler.get_time()); });

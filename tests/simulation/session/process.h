@@ -38,6 +38,7 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   // Runs one step of the Peer, then checks it and schedules its output and events.
   template <typename Action>
   void update_peer(Action action) {
+    begin_step();
     action(peer);
     finish_step();
   }
@@ -76,9 +77,24 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   std::array<TimePoint, kChannelCount> waiting_since{};
   // The last step at which each channel was stuck while a sender waited for the inbox.
   std::array<TimePoint, kChannelCount> blocked_inbox_at{};
+  // The last step at which each channel had deferred over 1/32 of the send limit.
+  std::array<TimePoint, kChannelCount> large_backlog_at{};
   std::uint8_t ready_channels = 0xff;  // Of the last Pong.
+  TimePoint last_record_at;            // On the active connection.
 
  private:
+  // What can justify the eviction of this link's client.
+  struct EvictionState {
+    bool is_send_memory_short = false;
+    bool has_send_waiter = false;  // Of another session, or a worker.
+    bool is_blocking_inbox = false;
+    bool is_disconnected = false;
+  };
+
+  void begin_step();
+  // Adds what holds now to eviction_state_.
+  void update_eviction_state();
+  void check_eviction();
   void finish_step();
   void request_batch();
   void check_urgency();
@@ -94,6 +110,7 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   void schedule_dial_step(Duration delay, std::function<void()> action);
 
   const std::size_t max_share_bytes_;  // What a process with few peers grants permanently.
+  EvictionState eviction_state_;       // Of the current step.
   ConnectionId active_connection_;
   std::set<ConnectionId> spare_connections_;  // Deactivated, and without a request of this side.
   std::map<ConnectionId, const SessionRecord*> first_sessions_;
@@ -124,6 +141,7 @@ class Process final : public SocketOwner, public ProcessRecord {
   [[nodiscard]] std::vector<Link*> list_links() const;
   void remove_link(const Link& link);
   void record_stall(Link& link);
+  [[nodiscard]] bool is_memory_short() const { return send_budget.is_short() || inbox_budget.is_short(); }
   void check_budgets();
   // Brings the next tick forward if the tick interval has become shorter.
   void schedule_tick();
@@ -153,6 +171,7 @@ class Process final : public SocketOwner, public ProcessRecord {
   std::map<ConnectionId, Link*> socket_links;
   Incarnation stored_incarnation;
   TimePoint identity_changed_at{};
+  TimePoint memory_short_at = TimePoint::min();  // The last step at which either limit was short.
   bool has_joined = false;
   bool is_stopped = false;
   bool may_connect = true;

@@ -1,6 +1,8 @@
 // Fixed seeds with random options and faults.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "simulation/session/primary_scenario.h"
 #include "simulation/session/simulation.h"
 
 namespace seqlink::session::simulation {
@@ -42,6 +44,34 @@ TEST(AlignedSeedTest, KeepsEveryPromise) {
 
 // One borrowed byte covered no credit, and was never returned.
 TEST(AlignedSeedTest, IdleInboxBorrowsNothing) { EXPECT_NO_THROW(run_seed(8534, /*is_tracing=*/false, 512)); }
+
+// The random seeds stop at most three replicas. Here, each troubled client has a replica of its own.
+TEST(StuckReplicaSeedTest, ManyStuckReplicasDelayNoHealthyClient) {
+  for (std::uint64_t seed = 1; seed <= 2500; ++seed) {
+    Options options = draw_options(seed);
+    if (options.primary_trouble != PrimaryTrouble::stuck_replicas) continue;
+    options.stuck_daemon_count = options.client_count - 2;
+    options.daemon_count = 2 + options.stuck_daemon_count;
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Simulation simulation(seed, options);
+    ASSERT_NO_THROW(PrimaryScenario(simulation).run_scenario());
+    ASSERT_NO_THROW(simulation.finish_run());
+  }
+}
+
+// Every second write of the client is for a stuck replica. After the first rejection, its next write waits
+// for the inbox among the retries of 22 other clients.
+TEST(RejectedClientKnownIssueTest, WritesToAHealthyReplicaHaveOneGapOfAtMostOneSecond) {
+  constexpr std::uint64_t kSeed = 80458;
+  const Options options = draw_options(kSeed);
+  ASSERT_EQ(options.primary_trouble, PrimaryTrouble::mixed_writes);
+  Simulation simulation(kSeed, options);
+  simulation.run_for(options.fault_phase);
+  const Duration longest_wait = PrimaryScenario(simulation).run_scenario();
+  const Duration round_time = 4 * options.latency * static_cast<int>(options.client_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait / 1ms, (1s + round_time) / 1ms) << "the gap exceeds 1 s",
+                          "the gap exceeds 1 s");
+}
 
 // A follower dialed although it had a spare connection, after a Restart arrived on that connection.
 TEST(SessionRegressionTest, SeedKeepsEveryPromise) { EXPECT_NO_THROW(run_seed(168964)); }
