@@ -25,10 +25,10 @@ No charge moves between the two limits, so the [reverted transfer's](isolation-b
 
 ## What remains
 
-- [Bug 67](bug-067-deferred-forward-pauses-source.md), [81](bug-081-evictions-under-congestion.md), [91](bug-091-aligned-payloads.md) and
+- [Bug 67](bug-067-deferred-forward-pauses-source.md), [81](bug-081-evictions-under-congestion.md) and
   [119](bug-119-many-senders-defeat-admission.md).
-- [Several slow readers](bug-064-slow-reader-stops-dispatch.md) that each hold under 2/3 of the bound are never refused. By reading, if handlers reply to them, they hold the gate at the limit. If workers do,
-  those wait. One slow reader of plain replies does the same. A bound on requests in progress by their expected reply bytes would prevent the backlog after a session's first burst.
+- [Many readers](bug-064-slow-reader-stops-dispatch.md) whose backlogs are not slow, or each under 32 MiB, are never refused. By reading, if handlers reply to them, they hold the gate
+  at the limit. If workers do, those wait. One slow reader of plain replies does the same, and so do three [streamed replies](bug-116-streamed-reply-starves-gate.md).
 - [A paused daemon's deferred replies](bug-065-paused-replica-fills-inbox.md) hold their requests' inbox memory, up to its window. Confirming those requests early was built and removed, because
   `send_or_defer` promises that they stay unconfirmed.
 - The monitor's peer groups, and a daemon's group for administrators, are not added up at the start. A quarter of a small container carries no consensus message.

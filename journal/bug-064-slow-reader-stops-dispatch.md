@@ -10,8 +10,12 @@ Found by the tester of overload, a model: beside a reader on 16 Mbit/s, another 
 
 **Cost.** A caller that asks for over 392 MiB beyond its window at once, and reads under about 49 MiB/s, has some calls rejected.
 
-**Several slow readers (open).** A backlog under 2/3 of the bound is never refused. In the simulator, five readers with 240 MiB of reads each, at 6.7 MiB/s, delay small writes by over 1 s.
-Refusing replies to calls from a slow backlog of 32 MiB on, while the watermark is full, ended that after the first 500 ms. It was built with the second attempt at
-[bug 67](bug-067-deferred-forward-pauses-source.md), and is not merged. It does not help against readers that are never slow: ten whose backlogs drained in 3 s delayed the writes for about 5 s.
+**Several slow readers.** A backlog under 2/3 of the bound was never refused, so five readers with 240 MiB of reads each, at 8 MiB/s, delayed small writes by over 1 s.
+Now a slow backlog of over 32 MiB also refuses replies to calls while the watermark is full. `ReadBacklogTest.SeveralSlowReadersStopNoWrite` failed without that, and
+`SlowReadersBelowTheWatermarkGetEveryReply` guards against needless failures. The cost: 19 of those 75 reads are rejected, where none was.
 
-`BacklogKnownIssueTest.SeveralSlowReadersStopNoWrite` is its expected failure.
+In a grid of 72 simulations, with 4 to 10 readers, 8 to 30 reads each and 4 to 16 MiB/s, a write waited over 1 s after the first 2 s in 49 runs before, and in 7 now.
+All of those 7 have 7 or 10 readers.
+
+**Open: many readers.** Backlogs that drain within 8 s are never slow, and those under 32 MiB are never refused, but enough of them fill the watermark. So do replies that are not those of calls.
+`BacklogKnownIssueTest.ManyReadersThatKeepUpStopNoWrite` is the expected failure. A bound on requests in progress by their expected reply bytes would prevent it after a session's first burst.

@@ -19,4 +19,5 @@ A peer that runs and takes messages now has 10 s, so one whose workers hang can 
 - A replica whose workers hang. The fix gave it 1.5 s, or twice its longest recent stall, whatever its number of calls. For the first second, it looks like the group commit above.
 - Paused daemons whose deferred replies hold their requests in the inbox. The fix released those requests while another sender waited.
 
+Neither was built again. The first still misses P3's 1 s, and ends calls to a replica that stalls for 2 s. The second breaks the promise of `reply` that the request stays unconfirmed meanwhile.
 `PausedReplicasKnownIssueTest` has an expected failure for each.

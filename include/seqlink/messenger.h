@@ -146,8 +146,9 @@ class Session {
 // - Any other thread waits, and gets timed_out after `max_wait`. It should hold no lock that a handler needs.
 //
 // Such a thread also waits while its target has deferred 3/8 of the limit on that channel. If that peer is
-// too slow to take those in 8 s, the reply to its call can get unavailable; reject the call then. So does
-// every deferral once stuck peers hold 15/16 of the limit.
+// too slow to take those in 8 s, the reply to its call can get unavailable; reject the call then. That starts
+// at 1/32 of the limit while about 3/4 of it is in use. Every deferral gets unavailable once stuck peers hold
+// 15/16 of the limit.
 class DeliveryContext {
  public:
   // Sends `message` now, or keeps it until `target` has space. Meanwhile, the received message stays

@@ -52,8 +52,12 @@ bool is_backlog_excessive(const SessionState& session, const Message& message, O
   if (backlog.state == Backlog::State::stuck) return true;
   // A call can be rejected instead. The sender of any other message relies on being slowed.
   if (!is_reply_tag(message.call_tag)) return false;
-  // Under overload, many backlogs are slow, and none is the cause.
-  if (backlog.bytes <= settings.send_budget->get_max_backlog_bytes() / 3 * 2) return false;
+  // Under overload, many short backlogs are slow, and none is the cause. A few long ones can fill the
+  // watermark.
+  const MemoryBudget& budget = *settings.send_budget;
+  const bool is_long = backlog.bytes > budget.get_max_backlog_bytes() / 3 * 2 ||
+                       (budget.is_full() && backlog.bytes > budget.get_limit_bytes() / 32);
+  if (!is_long) return false;
   if (overdraft != Overdraft::none) return true;
   // A thread that waits delays only the requests that its application has yet to answer.
   std::size_t inbox_bytes = 0;

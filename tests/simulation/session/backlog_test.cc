@@ -45,6 +45,18 @@ class BacklogTest : public testing::Test {
     for (int count = 0; count < 64; ++count) send_request(index, 0, replica_count);
     simulation_->run_for(2ms);
   }
+  // Each reader has a link of its own.
+  void start_limited_readers(std::size_t reader_count, std::size_t bytes_per_second, int read_count,
+                             std::uint32_t replica_count) {
+    options_.limited_downlink_count = reader_count;
+    options_.downlink_bytes_per_second = bytes_per_second;
+    options_.socket_buffer_bytes = 16 << 10;
+    start_cluster();
+    ASSERT_LE(measure_writes(100ms, 100, replica_count) / 1ms, kMaxWait / 1ms);
+    for (std::size_t index = 0; index < reader_count; ++index) {
+      for (int count = 0; count < read_count; ++count) send_request(index, 0, replica_count);
+    }
+  }
   // Sends one write after another, and returns the longest wait for a reply.
   Duration measure_writes(Duration duration, std::size_t payload_bytes, std::uint32_t replica_count) {
     CallWorkload& calls = get_calls(kWriterIndex);
@@ -104,6 +116,22 @@ TEST_P(ReadBacklogTest, OneSlowReaderStopsNoWrite) {
   EXPECT_GT(get_calls(0).get_reply_count(), 5U);
   simulation_->run_for(120s);
   EXPECT_TRUE(simulation_->finish_run().notices.empty());
+}
+
+// Each backlog stays under 2/3 of its bound, but together they fill the watermark.
+TEST_P(ReadBacklogTest, SeveralSlowReadersStopNoWrite) {
+  constexpr std::size_t kSlowReaderCount = 5;
+  start_limited_readers(kSlowReaderCount, kReadBytes / 2, /*read_count=*/15, GetParam());
+  EXPECT_LE(measure_writes(20s, 100, GetParam()) / 1ms, kMaxWait / 1ms);
+  for (std::size_t index = 0; index < kSlowReaderCount; ++index)
+    EXPECT_GT(get_calls(index).get_reply_count(), 5U) << "reader " << index;
+  EXPECT_TRUE(simulation_->finish_run().notices.empty());
+}
+
+TEST_P(ReadBacklogTest, SlowReadersBelowTheWatermarkGetEveryReply) {
+  start_limited_readers(/*reader_count=*/3, kReadBytes / 2, /*read_count=*/15, GetParam());
+  EXPECT_LE(measure_writes(40s, 100, GetParam()) / 1ms, kMaxWait / 1ms);
+  EXPECT_EQ(simulation_->finish_run().rejected_calls, 0U);
 }
 
 // Its link carries the whole send limit in 8 s.
@@ -192,22 +220,13 @@ TEST_F(BacklogTest, KilledClientsThatHoldTheInboxAreEvicted) {
 
 using BacklogKnownIssueTest = BacklogTest;
 
-// Each backlog stays under 2/3 of its bound, so no reply is refused.
-TEST_F(BacklogKnownIssueTest, SeveralSlowReadersStopNoWrite) {
-  options_.limited_downlink_count = 5;
-  options_.downlink_bytes_per_second = kReadBytes / 2;
-  options_.socket_buffer_bytes = 16 << 10;
-  start_cluster();
-  ASSERT_LE(measure_writes(100ms, 100, 0) / 1ms, kMaxWait / 1ms);
-  for (std::size_t index = 0; index < options_.limited_downlink_count; ++index) {
-    for (int count = 0; count < 15; ++count) send_request(index, 0, 0);
-  }
+// Each backlog drains in 3 s, so none is slow, and no reply is refused.
+TEST_F(BacklogKnownIssueTest, ManyReadersThatKeepUpStopNoWrite) {
+  start_limited_readers(kReaderCount, /*bytes_per_second=*/10 * kReadBytes / 3, /*read_count=*/10, 0);
   const Duration max_wait = measure_writes(10s, 100, 0);
-  for (std::size_t index = 0; index < options_.limited_downlink_count; ++index)
-    EXPECT_GT(get_calls(index).get_reply_count(), 2U) << "reader " << index << " makes no progress";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_wait / 1ms, kMaxWait / 1ms) << "a write waits for slow readers",
-                          "a write waits for slow readers");
-  simulation_->finish_run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_wait / 1ms, kMaxWait / 1ms) << "a write waits for the readers",
+                          "a write waits for the readers");
+  EXPECT_EQ(simulation_->finish_run().rejected_calls, 0U);
 }
 
 // The message is within its guaranteed share, on the channel of the deferred replies.
