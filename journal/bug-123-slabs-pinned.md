@@ -17,7 +17,7 @@ then keeps only the pages that it touches.
 
 ## What remains
 
-A block far below a page still keeps its page, as it would on the heap.
+A block far below a page still keeps its page, as it would on the heap. `SlabPoolKnownIssueTest` is the expected failure.
 
 ## Test
 

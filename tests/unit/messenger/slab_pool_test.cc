@@ -1,11 +1,15 @@
 #include "common/slab_pool.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <random>
+#include <set>
+
+#include "seqlink/message.h"
 
 namespace seqlink {
 namespace {
@@ -66,6 +70,36 @@ TEST(SlabPoolTest, LongLivedBlocksKeepOnlyTheirOwnPagesResident) {
   for (std::size_t index = 0; index < blocks.size(); index += kKeptInterval)
     EXPECT_EQ(std::count(blocks[index], blocks[index] + 2 * page_bytes + 100, std::byte{1}),
               2 * page_bytes + 100);
+}
+
+// One block in 40 stays, like the messages for one paused peer among 40.
+TEST(SlabPoolKnownIssueTest, SmallLongLivedBlocksKeepAtMostTwiceTheirCostResident) {
+  constexpr std::size_t kBlockBytes = 100;
+  constexpr std::size_t kKeptInterval = 40;
+  const auto page_bytes = static_cast<std::size_t>(::getpagesize());
+  ExtentPool extents;
+  SlabPool slabs(extents);
+  std::vector<std::byte*> blocks(1000 * kKeptInterval);
+  std::set<std::byte*> pages;
+  for (std::byte*& block : blocks) {
+    block = slabs.allocate_block(kBlockBytes, 1);
+    std::fill_n(block, kBlockBytes, std::byte{1});
+    pages.insert(block - reinterpret_cast<std::uintptr_t>(block) % page_bytes);
+  }
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    if (index % kKeptInterval != 0) slabs.free_block(blocks[index]);
+  }
+  for (int interval = 0; interval < 3; ++interval) {
+    slabs.start_interval();
+    ASSERT_FALSE(slabs.discard_idle_pages(SIZE_MAX));
+  }
+  const auto resident_count = static_cast<std::size_t>(std::ranges::count_if(pages, [&](std::byte* page) {
+    unsigned char state = 0;
+    return ::mincore(page, page_bytes, &state) == 0 && (state & 1) != 0;
+  }));
+  const std::size_t cost_bytes = blocks.size() / kKeptInterval * (kBlockBytes + kMessageOverheadBytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(resident_count * page_bytes, 2 * cost_bytes) << "each block keeps its page",
+                          "each block keeps its page");
 }
 
 }  // namespace
