@@ -98,7 +98,8 @@ TEST(SlabPoolKnownIssueTest, SmallLongLivedBlocksKeepAtMostTwiceTheirCostResiden
     return ::mincore(page, page_bytes, &state) == 0 && (state & 1) != 0;
   }));
   const std::size_t cost_bytes = blocks.size() / kKeptInterval * (kBlockBytes + kMessageOverheadBytes);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(resident_count * page_bytes, 2 * cost_bytes) << "each block keeps its page",
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(resident_count * page_bytes, 2 * cost_bytes)
+                              << "each block keeps its page",
                           "each block keeps its page");
 }
 
