@@ -74,7 +74,8 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .needs_list_confirmation = status.needs_list_confirmation(),
           .voter_names = {status.voter_names().begin(), status.voter_names().end()},
           .is_disk_unverified = status.is_disk_unverified(),
-          .disk_damage = status.disk_damage()};
+          .disk_damage = status.disk_damage(),
+          .has_intact_peer = status.has_intact_peer()};
 }
 
 template <typename T, typename Converter>

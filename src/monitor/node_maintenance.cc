@@ -39,6 +39,16 @@ void Node::flush_store_if_due() {
       });
 }
 
+bool Node::has_intact_copy(consensus::MonitorId id) const {
+  const std::string& name = directory_->get_name(id);
+  if (!has_recent_announcement(name)) return false;
+  const proto::Announcement& announcement = peers_.at(name).announcement;
+  // A halted replica learns of no forced recovery.
+  const bool is_same_history = get_history_id(decode_store_state(announcement.state()).applied.term) ==
+                               get_history_id(handled_status_.term);
+  return disk_verifier_.has_intact_copy(announcement) && (is_same_history || !is_halted_by_damage_);
+}
+
 // A quarantine also gives up every readable record, so it waits until the other voters can commit without
 // this disk and can replace it.
 void Node::stop_if_damage_is_repairable() {
@@ -46,17 +56,9 @@ void Node::stop_if_damage_is_repairable() {
   if (!damage) has_unreadable_record_ = false;
   // Without a leader, this disk may hold the only copy of writes that a forced recovery gave up.
   if (!damage || (!handled_status_.leader && !is_halted_by_damage_)) return;
-  const auto has_intact_copy = [this](consensus::MonitorId id) {
-    const std::string& name = directory_->get_name(id);
-    if (!has_recent_announcement(name)) return false;
-    const proto::Announcement& announcement = peers_.at(name).announcement;
-    // A halted replica learns of no forced recovery.
-    const bool is_same_history = get_history_id(decode_store_state(announcement.state()).applied.term) ==
-                                 get_history_id(handled_status_.term);
-    return disk_verifier_.has_intact_copy(announcement) && (is_same_history || !is_halted_by_damage_);
-  };
-  if (replica_->get_membership().has_majority(has_intact_copy) &&
-      replica_->get_committed_membership().has_majority(has_intact_copy)) {
+  const auto is_intact = [this](consensus::MonitorId id) { return has_intact_copy(id); };
+  if (replica_->get_membership().has_majority(is_intact) &&
+      replica_->get_committed_membership().has_majority(is_intact)) {
     const Result<void> marked = volume_->mark_damaged(damage->message);
     stop_with_failure(
         {ErrorCode::corrupt_data,

@@ -1,6 +1,8 @@
 // How the node follows role changes, and what it says about them in its status and its log.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "monitor/node.h"
 #include "seqlink/version.h"
 
@@ -200,8 +202,12 @@ client::proto::MonitorStatus Node::get_status() const {
                                  std::ranges::count(replica.reinitialized_voters, config_.consensus.id) == 0);
   status.set_is_rollback_reported(environment_.get_time() < rollback_expiry_time_);
   status.set_is_disk_unverified(disk_verifier_.is_unverified());
-  if (const std::optional<Error>& damage = disk_verifier_.get_damage())
+  if (const std::optional<Error>& damage = disk_verifier_.get_damage()) {
     status.set_disk_damage(damage->message);
+    status.set_has_intact_peer(std::ranges::any_of(
+        replica_->get_membership().members,
+        [this](const auto& item) { return item.second.is_voter && has_intact_copy(item.first); }));
+  }
   status.set_last_log_term(replica.last_position.term.value);
   status.set_last_log_index(replica.last_position.index.value);
   if (replica.leader && !is_stopped()) status.set_leader_name(directory_->get_name(*replica.leader));

@@ -30,6 +30,7 @@ Json to_json(const MonitorStatus& monitor) {
                {"is_rollback_reported", monitor.is_rollback_reported},
                {"is_disk_unverified", monitor.is_disk_unverified},
                {"disk_damage", monitor.disk_damage},
+               {"has_intact_peer", monitor.has_intact_peer},
                {"member_names", monitor.member_names},
                {"member_list_mismatch", monitor.member_list_mismatch},
                {"cluster_id", monitor.cluster_id},
@@ -141,8 +142,8 @@ void append_damage_advice(Report& report, const ClusterStatus& status) {
   if (damaged_voters.size() == voter_names.size()) {
     report.text +=
         "No voter's disk is intact. Wipe none: copy the readable keys with a client, or restore a backup.\n";
-  } else if (!is_each_voter_ready) {
-    report.text += "Wipe no damaged disk while a voter is down, catching up or verifying its disk.\n";
+  } else if (!is_each_voter_ready || !damaged.has_intact_peer) {
+    report.text += "Wipe no damaged disk until every voter follows, and one has verified its disk again.\n";
   } else if (voter_names.size() == 2) {
     report.text += fmt::format(
         "To repair {0}, run `seqlink monitor remove {0}`, start it on an empty data directory, and run "

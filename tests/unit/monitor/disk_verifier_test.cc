@@ -121,6 +121,19 @@ TEST(DiskVerifierTest, DamageEndsWhenASyncReplacesTheStore) {
   EXPECT_FALSE(cluster.get_node(0).get_status().is_disk_unverified());
 }
 
+TEST(DiskVerifierTest, PeerCountsAsIntactOnlyAfterAVerificationThatFollowsTheDamage) {
+  NodeCluster cluster(2);
+  cluster.run_for(1s);
+  cluster.stalled_lanes = {{1, Lane::address_check}};
+  restart_with_damage(cluster, 0);
+  cluster.run_for(5s);
+  ASSERT_TRUE(reports_damage(cluster, 0));
+  EXPECT_FALSE(cluster.get_node(0).get_status().has_intact_peer());
+  cluster.stalled_lanes.clear();
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.get_node(0).get_status().has_intact_peer());
+}
+
 TEST(DiskVerifierTest, DiskIsUnverifiedWhileItsVerificationsFail) {
   NodeCluster cluster(1, [](NodeConfig& config) { config.disk_verification_interval = 5s; });
   cluster.run_for(1s);
