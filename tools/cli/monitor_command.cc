@@ -71,8 +71,11 @@ Result<Report> run_add(const ClientContext& context, const MonitorArguments& arg
   for (const TimePoint deadline = Clock::now() + to_duration(arguments.wait_s);
        !is_voter() && Clock::now() < deadline;) {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    list = admin.list_members();
-    SEQLINK_RETURN_IF_ERROR(list);
+    Result<MonitorMemberList> current_list = admin.list_members();
+    // The addition has committed, and `unavailable` would say that it had no effect.
+    if (!current_list && current_list.error().code == ErrorCode::unavailable) continue;
+    SEQLINK_RETURN_IF_ERROR(current_list);
+    list = std::move(current_list);
   }
   Report report = make_member_report(*list);
   if (is_voter()) return report;

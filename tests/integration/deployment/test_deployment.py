@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import tomllib
 
 import pytest
 from known_issues import check_promise, known_issue
@@ -159,6 +160,37 @@ def test_store_survives_a_second_deployment_of_the_unused_directory(process_grou
     wait_until(lambda: "listens on" in monitor.read_errors() or monitor.child.poll() is not None)
     check_promise("copied over another" not in monitor.read_errors(), monitor.read_errors())
     run_json(cluster, "kv", "get", "large", "--timeout=100")
+
+
+def test_wait_of_an_addition_outlasts_an_outage(process_group, tmp_path):
+    cluster = init_cluster(tmp_path / "cluster")
+    [monitor] = start_monitors(process_group, cluster)
+    admin_path = cluster / "admin.0/seqlink.toml"
+    address = tomllib.loads(admin_path.read_text())["monitors"][0]["address"].split(":")[0] + ":7199"
+    run_json(cluster, "cluster", "issue", "monitor.1", "--address", address)
+    command = process_group.start_program(
+        SEQLINK, "monitor", "add", "monitor.1", address, "--wait=100", "--timeout=10", "--directory", cluster
+    )
+    wait_until(lambda: "monitor.1" in admin_path.read_text())
+    monitor.kill_process()
+    with pytest.raises(subprocess.TimeoutExpired):
+        command.child.wait(12)
+    start_monitors(process_group, cluster)
+    command.assert_exit_status(0)
+
+
+def test_down_in_a_copied_directory_stops_no_process_of_the_original(tmp_path):
+    cluster = init_cluster(tmp_path / "cluster")
+    try:
+        run_json(cluster, "cluster", "up", "--timeout=100")
+        shutil.copytree(cluster, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
+        run_json(tmp_path / "copy", "cluster", "down")
+        pid = int((cluster / "monitor.0/pid").read_text().split()[0])
+        run_json(cluster, "kv", "put", "key", "value", "--timeout=60")
+        cluster = cluster.rename(tmp_path / "moved")
+    finally:
+        output = run_program(SEQLINK, "cluster", "down", "--json", "--directory", cluster)
+    assert "monitor.0" in output, f"process {pid} still runs"
 
 
 def run_without_threads(*arguments):
