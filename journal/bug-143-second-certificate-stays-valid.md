@@ -12,4 +12,5 @@
 
 **Three holes,** from the tester of the operator's tools, a model. The second certificate still passed if it had `CA:TRUE`, which Debian's `openssl req -x509 -CA` sets, if it followed a
 line without a newline, or if it was indented. Each later certificate must now have signed an earlier one or itself, and the number of `BEGIN` and `END` lines must match the parsed
-certificates. The three cases of `test_second_certificate_is_refused_in_any_form` failed before.
+certificates. The three cases of `test_second_certificate_is_refused_in_any_form` failed before. So did a fourth, from another tester: a DER certificate after a PEM one.
+A file with binary data is now refused.

@@ -59,6 +59,10 @@ Result<void> check_single_chain(std::string_view pem) {
   const transport::OpenSslScope scope;
   SEQLINK_RETURN_IF_ERROR(scope);
   const auto certificates = transport::parse_certificates(pem, nullptr);
+  if (std::ranges::any_of(pem, [](unsigned char byte) { return byte < '\t'; })) {
+    return make_error(ErrorCode::invalid_argument,
+                      "a part of the file is binary, such as a DER certificate; expected only PEM");
+  }
   // The parser skips an indented block, and stops at a malformed one. A block has a BEGIN and an END line.
   const std::vector<std::string> parts = absl::StrSplit(std::string(pem), "CERTIFICATE-----");
   if (parts.size() - 1 != 2 * certificates.size()) {

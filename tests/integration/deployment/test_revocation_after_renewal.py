@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import ssl
 import subprocess
 import textwrap
 import tomllib
@@ -52,7 +53,7 @@ def test_file_with_the_old_and_the_new_certificate_is_refused(process_group, tmp
     assert run_json(cluster, "auth", "revoke-certificate", path, "--timeout=100")["name"] == "admin.1"
 
 
-@pytest.mark.parametrize("form", ["authority_flag", "missing_newline", "indented"])
+@pytest.mark.parametrize("form", ["authority_flag", "missing_newline", "indented", "der"])
 def test_second_certificate_is_refused_in_any_form(tmp_path, form):
     cluster = init_cluster(tmp_path / "cluster", daemon_count=2)
     first, second = (path.read_text() for path in cluster.glob("daemon.*/credentials/daemon.*.crt"))
@@ -65,10 +66,12 @@ def test_second_certificate_is_refused_in_any_form(tmp_path, form):
         )
     elif form == "missing_newline":
         first += authority_path.read_text().strip()
-    else:
+    elif form == "indented":
         second = textwrap.indent(second, "  ")
     path = tmp_path / "leaked.crt"
-    path.write_text(first + second)
+    path.write_bytes(
+        first.encode() + (ssl.PEM_cert_to_DER_cert(second) if form == "der" else second.encode())
+    )
     assert "of the file" in read_usage_error(cluster, "auth", "revoke-certificate", path)
 
 
