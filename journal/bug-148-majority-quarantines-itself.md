@@ -27,16 +27,22 @@ compactions and apply the same writes, so they meet their damage together.
 
 **Failed attempt.** The garbage collector first took `disable_auto_compactions` as the sign of damage. Two of its tests set that option themselves.
 
+**Holes in the first fix,** from its tester, a model:
+
+- The only monitor blocked itself after ten idle minutes, because the expiry of retry records needed a damaged page. And the check of a write read only its key. Both commands are now applied to an overlay
+  before they are proposed (`DamagedRetryRecordsBlockNeitherTheirExpiryNorOtherClients`). An expiry thus reads its records twice, on the maintenance lane.
+- A `failed` leader and a follower that had rebooted waited for each other: one for a serving majority, and the other for a reply from every voter. A failed monitor now also gives up its disk if every other voter
+  is initialized and has verified its own, with or without a leader (`FailedMonitorGivesUpItsDiskIfAllOthersAreIntactAndWaitForIt`).
+
 **What remains.**
 
 - If no store can apply a committed write, the cluster serves nothing, although its disks stay as they are. That needs damage on every monitor, and a write that reaches the leader's before anything has found it
   (`KnownIssueWriteThatFirstMeetsTheDamageLeavesTheOtherKeysAvailable`). Reading each key before its proposal would cost every write a second read.
-- A `failed` monitor counts as down. If a peer is recovering after a reboot at that time, three monitors wait for an operator to wipe the failed one.
 - A start that meets damage still quarantines at once, because the monitor cannot run without its log. The files stay until a majority has provided a copy.
 
 **Tests.** `test_majority_with_a_damaged_table_survives_compactions_reads_and_writes`, `DamagedRecordTest.*`, `DamagedLogTest.*`, `OnlyMonitorDamageTest.*` and
 `FileVerificationTest.StoreAcceptsWritesAfterACompactionHasMetDamage`. `MonitorDiskTest.FlippedBitInStoreIsNeverServed` expected the only monitor to exit and mark its disk. It now expects exactly one
 unreadable key, and the right value for every other.
 
-**Cost.** A single damaged monitor is repaired after its peers' verifications, not at once, and needs an operator while those run release 0.3.0. Until then its store or log can grow. A damaged leader reads each
-written key on the node's thread.
+**Cost.** A single damaged monitor is repaired after its peers' verifications, not at once, and needs an operator while those run release 0.3.0. Until then its store or log can grow. A damaged leader applies each
+write to an overlay on the node's thread.

@@ -96,9 +96,9 @@ void DiskVerifier::handle_announcement(const std::string& monitor_name,
   next_start_time_ = {};
 }
 
-void DiskVerifier::fill_announcement(proto::Announcement& announcement, bool is_serving) const {
+void DiskVerifier::fill_announcement(proto::Announcement& announcement, bool can_provide) const {
   announcement.set_damage_id(damage_id_);
-  if (!is_serving) return;
+  if (!can_provide) return;
   for (const auto& [name, id] : verified_damage_ids_) announcement.add_verified_damage_ids(id);
 }
 

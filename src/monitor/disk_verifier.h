@@ -24,8 +24,8 @@ class DiskVerifier {
   // reads.
   void handle_failed_read(const Error& error);
   void handle_replaced_store();
-  // Only a monitor that `is_serving` announces its files as intact.
-  void fill_announcement(proto::Announcement& announcement, bool is_serving) const;
+  // Only a monitor that `can_provide` announces its files as intact.
+  void fill_announcement(proto::Announcement& announcement, bool can_provide) const;
 
   // Whether no verification has had a result since the start, or the last one could not read the files.
   [[nodiscard]] bool is_unverified() const { return is_unverified_; }

@@ -182,7 +182,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] bool is_waiting_for_repair() const {
     return is_halted_by_damage_ && !failure_ && divergence_.empty() && !handled_status_.is_fenced;
   }
-  // Whether that peer serves, and has verified its disk since this monitor found damage.
+  // Whether that peer can provide its store, and has verified its disk since this monitor found damage.
   [[nodiscard]] bool has_intact_copy(consensus::MonitorId id) const;
   void stop_if_damage_is_repairable();
 

@@ -1,8 +1,11 @@
 // The node's periodic work: flushing the store so that the log can be trimmed, expiring retry records, and
 // giving up a damaged disk.
+#include <algorithm>
+
 #include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/node.h"
+#include "monitor/offline/overlay_database.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
@@ -10,6 +13,10 @@ namespace {
 
 constexpr int kSamplesPerLifetime = 10;
 constexpr std::size_t kMaxExpiredClientsPerEntry = 1024;
+
+Payload encode_expiry(consensus::LogIndex idle_index, const std::string& client_ids) {
+  return encode_command(CommandKind::expire, encode_integer(idle_index.value) + client_ids);
+}
 
 }  // namespace
 
@@ -56,9 +63,19 @@ void Node::stop_if_damage_is_repairable() {
   if (!damage) has_unreadable_record_ = false;
   // Without a leader, this disk may hold the only copy of writes that a forced recovery gave up.
   if (!damage || (!handled_status_.leader && !is_halted_by_damage_)) return;
-  const auto is_intact = [this](consensus::MonitorId id) { return has_intact_copy(id); };
-  if (replica_->get_membership().has_majority(is_intact) &&
-      replica_->get_committed_membership().has_majority(is_intact)) {
+  const auto can_replace_disk = [this](const consensus::Membership& membership) {
+    // Recovering peers can need a reply from every voter, which a halted monitor gives only on an empty disk.
+    const bool may_lack_leader =
+        is_halted_by_damage_ && std::ranges::all_of(membership.members, [this](const auto& item) {
+          return !item.second.is_voter || item.first == config_.consensus.id || has_intact_copy(item.first);
+        });
+    return membership.has_majority([&](consensus::MonitorId id) {
+      return has_intact_copy(id) &&
+             (may_lack_leader || peers_.at(directory_->get_name(id)).announcement.has_leader());
+    });
+  };
+  if (can_replace_disk(replica_->get_membership()) &&
+      can_replace_disk(replica_->get_committed_membership())) {
     const Result<void> marked = volume_->mark_damaged(damage->message);
     stop_with_failure(
         {ErrorCode::corrupt_data,
@@ -93,9 +110,14 @@ void Node::expire_retry_records_if_due() {
 void Node::propose_expiry(consensus::LogIndex idle_index, const std::string& after_client_id) {
   environment_.run_task(
       Lane::maintenance,
-      [&volume = *volume_, idle_index, after_client_id] {
-        return list_idle_clients(*volume.get_store()->create_snapshot(), idle_index, after_client_id,
-                                 kMaxExpiredClientsPerEntry);
+      [&volume = *volume_, idle_index, after_client_id]() -> Result<std::string> {
+        const std::shared_ptr<const Snapshot> snapshot = volume.get_store()->create_snapshot();
+        Result<std::string> client_ids =
+            list_idle_clients(*snapshot, idle_index, after_client_id, kMaxExpiredClientsPerEntry);
+        if (!client_ids || client_ids->empty()) return client_ids;
+        return apply_command_to_overlay(snapshot, encode_expiry(idle_index, *client_ids)).map([&] {
+          return *client_ids;
+        });
       },
       [this, idle_index](const Result<std::string>& client_ids) {
         if (!client_ids && client_ids.error().code == ErrorCode::corrupt_data)
@@ -103,9 +125,7 @@ void Node::propose_expiry(consensus::LogIndex idle_index, const std::string& aft
         if (!client_ids) return handle_storage_error(client_ids.error());
         if (client_ids->empty() || is_stopped()) return;
         // After a refused proposal, the next sample tries again.
-        const Payload command =
-            encode_command(CommandKind::expire, encode_integer(idle_index.value) + *client_ids);
-        if (!replica_->propose_entry(command)) return;
+        if (!replica_->propose_entry(encode_expiry(idle_index, *client_ids))) return;
         propose_expiry(idle_index, client_ids->substr(client_ids->size() - client::kClientIdBytes));
       });
 }

@@ -95,7 +95,8 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
   if (status.is_fenced)
     return fmt::format("another process has replaced this one as {}; stop this one", config_.name);
   if (is_halted_by_damage_)
-    return "it keeps its damaged disk until a majority of the voters has intact disks";
+    return "it keeps its damaged disk until a majority of the voters has intact disks; after a forced "
+           "recovery, wipe it";
   if (describe_state(status) == "nonmember") return directory_->describe_exclusion();
   const SyncProgress progress = requester_.get_progress();
   const std::string last_error = progress.last_error.empty() ? "" : "; " + progress.last_error;

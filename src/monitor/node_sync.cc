@@ -126,8 +126,8 @@ void Node::send_announcements() {
   announcement.set_serves_forwarded_requests(true);
   announcement.set_rollback_report_time_us(rollback_report_time_us_);
   announcement.set_revoked_keys_digest(revocations_.get_digest());
-  disk_verifier_.fill_announcement(
-      announcement, announcement.can_provide() && handled_status_.leader && !latency_.is_disk_stalled());
+  announcement.set_has_leader(handled_status_.leader.has_value());
+  disk_verifier_.fill_announcement(announcement, announcement.can_provide() && !latency_.is_disk_stalled());
   const Message message = make_peer_message(config_.cluster_id, PeerMessageKind::announcement, announcement);
   for (const std::string& name : directory_->list_contacts()) environment_.send_to_monitor(name, message);
 }

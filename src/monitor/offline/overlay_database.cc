@@ -3,6 +3,7 @@
 #include <map>
 
 #include "common/result.h"
+#include "monitor/state/state_machine.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -73,6 +74,13 @@ class OverlayDatabase final : public Database {
 
 std::shared_ptr<Database> create_overlay_database(std::shared_ptr<const Snapshot> base) {
   return std::make_shared<OverlayDatabase>(std::move(base));
+}
+
+Result<void> apply_command_to_overlay(const std::shared_ptr<const Snapshot>& base, Payload command) {
+  const Result<StoreState> state = read_store_state(*base);
+  SEQLINK_RETURN_IF_ERROR(state);
+  const consensus::Entry entry{state->applied.term, state->applied.index.get_next(), std::move(command)};
+  return apply_entries(*create_overlay_database(base), {{.entry = entry}}).map([](const auto&) {});
 }
 
 }  // namespace seqlink::monitor

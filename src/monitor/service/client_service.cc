@@ -7,6 +7,7 @@
 #include "client/membership.pb.h"
 #include "client/protocol.h"
 #include "common/result.h"
+#include "monitor/offline/overlay_database.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
@@ -234,16 +235,6 @@ void ClientService::propose_write(Change write) {
     return reads_.add_read(client_name, std::move(client_keys),
                            std::move(identity));  // See answer_from_memory.
   }
-  // Applying a write reads the old value, so a committed write of an unreadable key would block this store.
-  // Only a damaged disk is worth a blocking read on the node's thread.
-  if (request.has_write() && host_.is_disk_damaged()) {
-    const Result<void> read = volume_.get_store()->create_snapshot()->visit_value(
-        make_store_key(Family::key_value, request.write().key()), [](std::string_view) {});
-    if (!read && read.error().code == ErrorCode::corrupt_data) {
-      host_.handle_client_read_error(read.error());
-      return send_error(client_name, request, read.error());
-    }
-  }
   if (!write_quota_.try_admit_request(client_name, size_bytes)) {
     return send_error(
         client_name, request,
@@ -253,7 +244,17 @@ void ClientService::propose_write(Change write) {
   client::proto::Proposal& proposal = *request.mutable_proposal();
   proposal.set_leadership_id(*leadership_id_);
   proposal.set_needs_upgrade_grant(last_write_position_.index.value == 0 && !policy_->grants().empty());
-  const auto position = replica_.propose_entry(encode_command(CommandKind::write, request));
+  Payload command = encode_command(CommandKind::write, request);
+  // Only a damaged disk is worth blocking reads on the node's thread.
+  if (host_.is_disk_damaged()) {
+    const Result<void> applied = apply_command_to_overlay(volume_.get_store()->create_snapshot(), command);
+    if (!applied && applied.error().code == ErrorCode::corrupt_data) {
+      write_quota_.release_request(client_name, size_bytes);
+      host_.handle_client_read_error(applied.error());
+      return send_error(client_name, request, applied.error());
+    }
+  }
+  const auto position = replica_.propose_entry(std::move(command));
   if (!position) {
     write_quota_.release_request(client_name, size_bytes);
     return send_error(client_name, request, position.error());

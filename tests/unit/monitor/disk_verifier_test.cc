@@ -279,6 +279,20 @@ TEST_F(OnlyMonitorDamageTest, WriteOfAnUnreadableKeyIsRefused) {
   EXPECT_TRUE(execute_at_leader(make_write(2, "key2", "new")).is_applied());
 }
 
+TEST_F(OnlyMonitorDamageTest, DamagedRetryRecordsBlockNeitherTheirExpiryNorOtherClients) {
+  // The scan for idle clients ends at this client's page, before the damaged ones.
+  ASSERT_TRUE(execute_at_leader(make_write(1, "key3", "new", 'b')).is_applied());
+  const MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
+  for (const auto& [key, value] : image.databases.at(kStoreId).records) {
+    if (key.starts_with(make_store_key(Family::retry, "p"))) cluster.get_disk(0).damage_record(kStoreId, key);
+  }
+  cluster.run_for(2 * client::kRetryRecordLifetime);
+  ASSERT_EQ(cluster.get_node(0).get_status().wait_reason(), "");
+  EXPECT_TRUE(reports_damage(cluster, 0));
+  EXPECT_EQ(execute_at_leader(make_write(301, "key2", "new", 'w')).code(), client::proto::STORE_ERROR);
+  EXPECT_TRUE(execute_at_leader(make_write(1, "key2", "new")).is_applied());
+}
+
 TEST_F(OnlyMonitorDamageTest, KnownIssueWriteThatFirstMeetsTheDamageLeavesTheOtherKeysAvailable) {
   damage_key(0);
   cluster.submit_request(0, make_write(1, "key1", "new"));
@@ -308,6 +322,29 @@ TEST(DamagedLogTest, FailedMonitorGivesUpItsDiskOnceAMajorityIsIntact) {
   cluster.run_until([&] { return has_stopped(cluster, leader); });
   cluster.start_monitor(leader);
   cluster.wait_for_convergence();
+}
+
+TEST(DamagedLogTest, FailedMonitorGivesUpItsDiskIfAllOthersAreIntactAndWaitForIt) {
+  NodeCluster cluster(3, [](NodeConfig& config) { config.consensus.cache_bytes = 0; });
+  const std::size_t leader = cluster.wait_for_leader();
+  cluster.stop_monitor((leader + 1) % 3);
+  cluster.write_keys(5);
+  cluster.get_disk(leader).corrupt_database(kLogId);
+  cluster.start_monitor((leader + 1) % 3);  // Unproven, so it needs a reply from every monitor.
+  cluster.run_until([&] { return has_stopped(cluster, leader); });
+  cluster.start_monitor(leader);
+  cluster.wait_for_convergence();
+  EXPECT_EQ(cluster.execute_request(cluster.wait_for_leader(), make_get(1, "key5")).entries_size(), 1);
+}
+
+TEST(DamagedLogTest, FailedMonitorKeepsItsDiskWhileAnotherIsEmpty) {
+  NodeCluster cluster(3, [](NodeConfig& config) { config.consensus.cache_bytes = 0; });
+  cluster.write_keys(5);
+  for (const std::size_t id : {0, 1}) cluster.get_disk(id).corrupt_database(kLogId);
+  cluster.start_monitor(2, MemoryDiskImage{});
+  cluster.run_for(60s);
+  EXPECT_TRUE(cluster.get_node(0).is_stopped() || cluster.get_node(1).is_stopped());
+  for (const std::size_t id : {0, 1}) EXPECT_FALSE(has_stopped(cluster, id));
 }
 
 TEST(DamagedLogTest, FailedMonitorKeepsItsDiskWithoutAnIntactMajority) {
