@@ -113,6 +113,11 @@ struct SessionStatus {
   // Its code. permission_denied: either side refused the other's certificate. not_found: another name
   // answered.
   std::optional<ErrorCode> last_connection_error_code;
+  // Bit c: pause_delivery holds a message of channel c, or held one that the session's end has discarded.
+  std::uint8_t blocked_channels = 0;
+  // Bit c: channel c has delivered two messages, or one that is confirmed and not followed by a pause.
+  std::uint8_t progressed_channels = 0;
+  Duration blocked_age{};  // Of the oldest message of blocked_channels. It is up to 2 s too low.
 };
 
 // A channel whose oldest received message has been unconfirmed for 5 s or more.

@@ -15,6 +15,19 @@ std::size_t count_unconfirmed_messages(const SessionState& session) {
   return count;
 }
 
+void add_pause_status(const ChannelState& channel, TimePoint now, SessionStatus& status) {
+  const ReceiveChannel& receiver = channel.receiver;
+  const auto bit = static_cast<std::uint8_t>(1U << channel.index);
+  const bool is_paused = receiver.is_paused() && !channel.is_paused_for_deferral;
+  const SequenceNumber dispatched = receiver.get_last_dispatched();
+  // A handler can pause a new session only once it has the first message.
+  if (dispatched.value > 1 || (dispatched.value == 1 && !is_paused && receiver.get_oldest_held().value == 0))
+    status.progressed_channels |= bit;
+  if (!is_paused || dispatched == receiver.get_received()) return;
+  status.blocked_channels |= bit;
+  status.blocked_age = std::max(status.blocked_age, channel.receive_ages.get_age(dispatched.get_next(), now));
+}
+
 }  // namespace
 
 Peer::Peer(const PeerSettings& settings, PeerHost& host, std::string peer_name, Identity identity,
@@ -245,6 +258,7 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
     status.unconfirmed_age = std::max(status.unconfirmed_age, channel.get_unconfirmed_age(now));
     if (!channel.is_paused_for_deferral)
       status.delivery_stall = std::max(status.delivery_stall, channel.get_delivery_age(now));
+    add_pause_status(channel, now, status);
     if (!session.reset_reason && is_streaming())
       status.send_credit_bytes += channel.sender.get_credit_bytes();
   }

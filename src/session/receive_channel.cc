@@ -246,6 +246,7 @@ void ReceiveChannel::release_message(SequenceNumber sequence, ReleasedBy release
 }
 
 void ReceiveChannel::discard_undispatched() {
+  discarded_count_ += entries_.size();
   while (!entries_.empty()) {
     Message message;
     release_message(take_message(message));

@@ -94,6 +94,10 @@ class ReceiveChannel {
   [[nodiscard]] SequenceNumber get_received() const {
     return {held_.get_dispatched().value + entries_.size()};
   }
+  // The last message that the application has been given, or 0.
+  [[nodiscard]] SequenceNumber get_last_dispatched() const {
+    return {held_.get_dispatched().value - discarded_count_};
+  }
   [[nodiscard]] MemoryAccount& get_account() { return account_; }
   [[nodiscard]] const MemoryAccount& get_account() const { return account_; }
 
@@ -139,6 +143,7 @@ class ReceiveChannel {
   std::uint32_t needed_bytes_ = 0;    // What the sender waits for, or 0.
   std::uint32_t announced_cost_ = 0;  // Of the sender's next message, or 0 if that is unknown.
   bool is_paused_ = false;
+  std::size_t discarded_count_ = 0;  // By discard_undispatched.
   std::unique_ptr<PartialMessage> partial_;
   MemoryAccount account_;
 };

@@ -80,5 +80,30 @@ TEST_F(ClosedSessionTest, DeliveryOfAClosedSessionStallsItsReceiverUntilItIsConf
   wait_until_state(1, "up");
 }
 
+// Each delivery is confirmed, and each close discards the message behind the pause.
+TEST_F(ClosedSessionTest, PausedChannelStallsItsReceiverAlthoughEachSessionIsClosed) {
+  start_cluster({.monitor_count = 1, .daemon_count = 2});
+  start_member(load_config(0));
+  std::atomic<bool> is_worker_hung = true;
+  const auto handle_message = [&](Delivery& delivery) {
+    if (is_worker_hung) delivery.session.pause_delivery(0);
+  };
+  ClusterConfig config = load_config(1);
+  config.stall_threshold = std::chrono::seconds(3);
+  const auto receiver = unwrap_result(ClusterMember::create(config, {.on_message = handle_message}, {}));
+  wait_until("the map", [&] { return observers[0]->member->find_daemon("daemon.1").has_value(); });
+  const auto send_until_state = [&](const std::string& state) {
+    wait_until("daemon.1 to be " + state, [&] {
+      const Session session = unwrap_result(get_messenger(0).open_session("daemon.1"));
+      for (int index = 0; index < 2; ++index) std::ignore = session.send({});
+      if (!session.flush(std::chrono::milliseconds(500))) session.close();
+      return get_display_state(get_daemon(1)) == state;
+    });
+  };
+  send_until_state("stalled");
+  is_worker_hung = false;
+  send_until_state("up");
+}
+
 }  // namespace
 }  // namespace seqlink::test

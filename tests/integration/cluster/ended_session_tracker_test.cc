@@ -1,6 +1,7 @@
 // Which deliveries of a closed session count as a stall of their receiver.
 #include "cluster/ended_session_tracker.h"
 
+#include "cluster/paused_channel_tracker.h"
 #include "integration/messenger/fixture.h"
 
 namespace seqlink::test {
@@ -58,6 +59,85 @@ TEST_F(EndedSessionTrackerTest, DeliveryDoesNotInheritTheAgeOfAConfirmedOne) {
   const Duration stall = update_stall();
   EXPECT_LT(stall, Clock::now() - send_time + 250ms);
   EXPECT_TRUE(wait_until([&] { return update_stall() > stall; }));
+}
+
+class PausedChannelTrackerTest : public MessengerTest {
+ protected:
+  // Returns the server's session, which has delivered `delivery_count` messages and holds one behind a pause.
+  Session open_blocked_session(std::size_t delivery_count) {
+    remaining_count = delivery_count;
+    source = client.connect_to(server);
+    send_messages(source, 0, delivery_count + 1);
+    EXPECT_TRUE(wait_until([&] { return remaining_count == 0; }));
+    Session session = server.open_session("daemon.1");
+    EXPECT_TRUE(wait_until([&] { return session.get_status().blocked_channels == 1; }));
+    return session;
+  }
+
+  Session close_blocked_session(std::size_t delivery_count) {
+    Session session = open_blocked_session(delivery_count);
+    source.close();
+    ++close_count;
+    EXPECT_TRUE(wait_until([&] {
+      return server.get_resets().size() == close_count && client.get_resets().size() == close_count;
+    }));
+    tracker.add_session(session, ResetReason::peer_closed);
+    return session;
+  }
+
+  // Returns the stall after that time, in whole seconds.
+  std::int64_t advance_time(int second_count) {
+    for (int index = 0; index < second_count; ++index) tracker.update_waits(*server.operator->(), now += 1s);
+    return tracker.get_delivery_stall() / 1s;
+  }
+
+  std::atomic<std::size_t> remaining_count = 0;
+  std::size_t close_count = 0;
+  const TestNode client{make_config(1)};
+  const TestNode server{make_config(2), {.on_message = [this](Delivery& delivery) {
+                          if (remaining_count == 1) delivery.session.pause_delivery(0);
+                          --remaining_count;
+                        }}};
+  Session source = client.connect_to(server);
+  cluster::PausedChannelTracker tracker;
+  TimePoint now;
+};
+
+TEST_F(PausedChannelTrackerTest, WaitContinuesOverSessionsAndExpiresWithoutOne) {
+  close_blocked_session(8);
+  EXPECT_EQ(advance_time(3), 0);
+  close_blocked_session(1);
+  EXPECT_GE(advance_time(3), 3);
+  close_blocked_session(1);
+  EXPECT_GE(advance_time(1), 6);
+  EXPECT_EQ(advance_time(10), 0);
+}
+
+TEST_F(PausedChannelTrackerTest, WaitContinuesInAnOpenSessionUntilItIsResumed) {
+  close_blocked_session(1);
+  const Session session = open_blocked_session(1);
+  EXPECT_GE(advance_time(20), 20);
+  session.resume_delivery(0);
+  ASSERT_TRUE(source.flush(10s));
+  EXPECT_EQ(advance_time(1), 0);
+}
+
+TEST_F(PausedChannelTrackerTest, SessionsThatProgressBeforeTheirPauseAreNoStall) {
+  for (int index = 0; index < 3; ++index) {
+    close_blocked_session(2);
+    EXPECT_EQ(advance_time(3), 0);
+  }
+}
+
+TEST_F(PausedChannelTrackerTest, ResumeOfTheFirstOrTheLastEndedSessionEndsTheWait) {
+  for (const bool is_first_resumed : {true, false}) {
+    const Session first = close_blocked_session(1);
+    advance_time(3);
+    const Session last = close_blocked_session(1);
+    EXPECT_GE(advance_time(1), 3);
+    (is_first_resumed ? first : last).resume_delivery(0);
+    EXPECT_EQ(advance_time(1), 0);
+  }
 }
 
 }  // namespace

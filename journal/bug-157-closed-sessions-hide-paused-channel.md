@@ -1,0 +1,26 @@
+# Bug 157: closed sessions hid a worker that hung behind `pause_delivery`
+
+**Found by** the tester of the core, a model. It combines bugs [33](bug-033-closed-sessions-hide-partition.md) and 35.
+
+**Symptom.** A daemon copies messages to a hung worker's queue, and pauses a session once 8 wait. Its client closes each session after a flush timeout of 5 s.
+The cluster stayed healthy for all 40 s.
+
+**Cause.** The dispatched messages are confirmed, and a reset discards the others. So each session's `delivery_stall` ended at 5 s, and `EndedSessionTracker` saw an empty inbox.
+
+**Fix.** `PausedChannelTracker` continues the wait of a peer's channel over its sessions, while each new one is blocked by its first message. `SessionStatus` has
+`blocked_channels`, `progressed_channels` and `blocked_age` for it. A session that delivers more, a `resume_delivery` on the first or the last ended session,
+or 10 s without a blocked session end the wait.
+
+Rejected on paper, as false stalls:
+
+| Option | Healthy daemon that it stalls |
+| --- | --- |
+| Age an ended session until its `resume_delivery` | One that forgets its sessions in `on_reset` |
+| Add up the waits of all paused sessions | One whose worker drains its queue between a client's bursts |
+
+**Tests.** `PausedChannelStallsItsReceiverAlthoughEachSessionIsClosed` failed before. `PausedChannelTrackerTest` covers what ends a wait.
+
+**Cost.** One more `get_status` for each close, and one more `list_sessions` a second while a wait exists. A daemon can stay `stalled` for 10 s after the last blocked session.
+A daemon that pauses every session at its first message looks hung to this rule, if a peer keeps closing before the resume and the daemon never resumes an ended session.
+
+**Limits.** A peer that retries less often than every 10 s begins a new wait each time. A session that delivers two messages before its pause counts as progress.
