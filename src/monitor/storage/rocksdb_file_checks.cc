@@ -96,9 +96,14 @@ class UncachedFileSystem final : public rocksdb::FileSystemWrapper {
     rocksdb::IOStatus Read(std::uint64_t offset, std::size_t byte_count,
                            const rocksdb::IOOptions& /*options*/, rocksdb::Slice* result, char* buffer,
                            rocksdb::IODebugContext* /*context*/) const override {
-      owner_.read_result_ =
-          owner_.read_result_.and_then([&] { return owner_.file_.read_range(offset, byte_count); })
-              .map([&](const std::string& bytes) { *result = {buffer, bytes.copy(buffer, byte_count)}; });
+      // RocksDB is not exception-safe.
+      try {
+        owner_.read_result_ =
+            owner_.read_result_.and_then([&] { return owner_.file_.read_range(offset, byte_count); })
+                .map([&](const std::string& bytes) { *result = {buffer, bytes.copy(buffer, byte_count)}; });
+      } catch (const std::bad_alloc&) {
+        owner_.read_result_ = make_error(ErrorCode::unavailable, "out of memory");
+      }
       return owner_.read_result_ ? rocksdb::IOStatus::OK() : rocksdb::IOStatus::IOError();
     }
 
@@ -115,21 +120,14 @@ class UncachedFileSystem final : public rocksdb::FileSystemWrapper {
 Result<void> verify_table_file(const fs::path& path, rocksdb::Options options, const ReadPacer& pacer) {
   Result<UncachedFile> file = UncachedFile::open(path, pacer);
   SEQLINK_RETURN_IF_ERROR(file);
+  // The footer has no checksum, and RocksDB allocates the block sizes that it finds there.
+  SEQLINK_RETURN_IF_ERROR(verify_table_footer(path, *file));
   const auto file_system = std::make_shared<UncachedFileSystem>(std::move(*file));
   const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(file_system);
   options.env = environment.get();
   rocksdb::SstFileReader reader(options);
-  rocksdb::Status status;
-  try {
-    status = reader.Open(path);
-    if (status.ok()) status = reader.VerifyChecksum();
-  } catch (const std::bad_alloc&) {
-    // The footer has no checksum, and RocksDB allocates the block sizes that it finds there.
-    SEQLINK_RETURN_IF_ERROR(UncachedFile::open(path, pacer).and_then([&](UncachedFile footer_file) {
-      return verify_table_footer(path, footer_file);
-    }));
-    throw;
-  }
+  rocksdb::Status status = reader.Open(path);
+  if (status.ok()) status = reader.VerifyChecksum();
   SEQLINK_RETURN_IF_ERROR(file_system->get_read_result());
   if (status.ok()) return {};
   return make_error(ErrorCode::corrupt_data, fmt::format("{}: {}", path.string(), status.ToString()));
