@@ -17,3 +17,14 @@ still lists a removed monitor would never start.
 **Tests.** `FormerOnlyMonitorTest.StopsAtTheFirstProbeWithALaterMemberList` and `ClusterDirectoryTest.RefusesAMonitorWhileItsEarlierListOmitsAKnownMember`. The expected failure is `FormerOnlyMonitorKnownIssueTest`.
 
 **Cost.** After a deliberate return to such a copy, each process must restart without its file `cluster-directory`. The error says so.
+
+## A copy with a learner
+
+The tester of this fix, a model, took the copy during `monitor add`. The intact monitor followed the stale leader and acknowledged its own commit index, so the leader proposed its promotion. The latest
+list then had two voters, the check was skipped, and nothing served for 20 s.
+
+**Fix.** Once the leader has committed an entry of its term, the check uses its committed list. Before that, its commit index may lag behind a peer's without any fault.
+`StaleOnlyVoterTest` failed before, and the tester's script passed 24 of 24 attempts.
+
+**Open.** That test showed another order. If the stale leader's announcement arrives before a probe has stopped it, and names an index that the intact monitor has just applied, the intact one fails its
+cross-check and keeps its disk. It was seen only with dropped probes in simulated time, and no fix was attempted. `StaleOnlyVoterKnownIssueTest` is the expected failure.

@@ -213,6 +213,15 @@ Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
         fmt::format("only {} of {} monitors answer; start a majority, on empty disks where theirs are lost",
                     reachable_count, voter_names.size()));
   }
+  // The log can lack additions and promotions, after which each monitor that does not answer may vote.
+  const auto unreachable_count = std::ssize(status.monitors) - std::ssize(plan.reachable_names);
+  if (unreachable_count > reachable_count) {
+    return make_error(
+        ErrorCode::unavailable,
+        fmt::format("only {} of {} monitors answer, and the others could form a quorum; start more, on "
+                    "empty disks where theirs are lost",
+                    plan.reachable_names.size(), status.monitors.size()));
+  }
   if (source == nullptr)
     return make_error(ErrorCode::unavailable,
                       "every monitor that answers has an empty disk; restore a backup");

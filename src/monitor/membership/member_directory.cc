@@ -271,10 +271,15 @@ std::string MemberDirectory::describe_second_cluster() const {
     return describe_log_conflict();
   // Only this monitor can have committed the next list, so its disk is an earlier copy. It needs no majority,
   // and so would lead permanently.
-  if (replica_.get_status().role == consensus::Role::leader && membership.count_voters() == 1) {
+  // A promotion that it has only proposed does not count, once its commit index is current.
+  const consensus::ReplicaStatus status = replica_.get_status();
+  const Membership& decided = status.has_committed_in_term && membership.count_voters() > 1
+                                  ? replica_.get_committed_membership()
+                                  : membership;
+  if (status.role == consensus::Role::leader && decided.count_voters() == 1) {
     for (const auto& [name, peer] : peer_lists_) {
       if (!peer.has_entries || !peer.is_stored || !is_recent(peer) || is_conflicting(peer) ||
-          has_other_log(name) || compute_list_version(peer.committed) <= compute_list_version(membership))
+          has_other_log(name) || compute_list_version(peer.committed) <= compute_list_version(decided))
         continue;
       return fmt::format(
           "this disk is an earlier copy, on which {} is the only voter: {} has the later member list {}",

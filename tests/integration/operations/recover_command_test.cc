@@ -1,9 +1,12 @@
 // The exit status of `seqlink monitor recover`, and the monitors that it counts.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <future>
 #include <regex>
 #include <thread>
 
+#include "client/cluster_directory.h"
 #include "client/monitor_admin.h"
 #include "common/address.h"
 #include "common/file.h"
@@ -34,6 +37,50 @@ TEST_F(RecoverCommandTest, CountsOnlyVoters) {
   wait_for_recovery_plan();
   run_json({"monitor", "recover", "--yes"});
   EXPECT_EQ(run_json({"kv", "get", "key"}).at("value"), "value");
+}
+
+// The cluster grows to five while monitor.2 is down. Only it and an empty monitor.0 run afterwards.
+class MissedAdditionsTest : public RecoverCommandTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    run_json({"kv", "put", "key", "value", "--timeout", "60"});
+    wait_for_convergence();
+    kill_process("monitor.2");
+    const auto addresses = unwrap_result(deploy::find_free_loopback_addresses(2));
+    for (std::size_t index = 0; index < addresses.size(); ++index) {
+      const std::string name = "monitor." + std::to_string(3 + index);
+      run_json({"cluster", "issue", name, "--address", to_string(addresses[index])});
+      start_process(name);
+      run_json({"monitor", "add", name, to_string(addresses[index]), "--wait", "60", "--timeout", "60"});
+    }
+    for (const char* name : {"monitor.1", "monitor.3", "monitor.4"}) kill_process(name);
+    wipe_disk("monitor.0");
+    for (const char* name : {"monitor.0", "monitor.2"}) start_process(name);
+  }
+
+  // Returns whether the command offers a recovery, once both monitors answer it.
+  bool is_recovery_offered() {
+    std::string errors;
+    wait_until("the command decides", [&] {
+      errors = run_seqlink({"monitor", "recover"}).standard_error;
+      return std::regex_search(errors, std::regex("repeat with --yes|could form a quorum"));
+    });
+    return testing::Value(errors, HasSubstr("repeat with --yes"));
+  }
+};
+
+TEST_F(MissedAdditionsTest, RecoveryIsRefusedWhileTheMissingMonitorsCouldFormAQuorum) {
+  EXPECT_FALSE(is_recovery_offered());
+}
+
+using MissedAdditionsKnownIssueTest = MissedAdditionsTest;
+
+TEST_F(MissedAdditionsKnownIssueTest, RecoveryIsRefusedAlthoughTheCommandHasNotSeenTheAdditions) {
+  ASSERT_TRUE(
+      std::filesystem::remove(get_layout().directory / "admin.0" / client::ClusterDirectory::kFileName));
+  const bool is_offered = is_recovery_offered();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_offered) << "2 of 5 voters", "2 of 5 voters");
 }
 
 TEST_F(RecoverCommandTest, ClientThatSavedAGivenUpMemberListLearnsLaterLists) {
@@ -76,8 +123,9 @@ TEST_F(RecoverCommandTest, ExitStatus3MeansThatNoMonitorRecoversLater) {
   wipe_disk("monitor.0");
   for (const char* name : {"monitor.0", "monitor.1"}) start_process(name);
   wait_for_recovery_plan();
-  auto command = std::async(
-      std::launch::async, [this] { return run_seqlink({"monitor", "recover", "--yes", "--timeout", "2"}); });
+  auto command = std::async(std::launch::async, [this] {
+    return run_seqlink({"monitor", "recover", "--yes", "--timeout", "2"});
+  });
   std::this_thread::sleep_for(std::chrono::seconds(1));
   pause_process("monitor.1");
   const int exit_status = command.get().exit_status;

@@ -24,6 +24,18 @@ TEST(OnlyMonitorTest, MarkerOfARunInvalidatesACopyOfADiskWithoutAWriteId) {
   EXPECT_EQ(get_error_code(copy->verify_log_of_only_voter({}, marker)), ErrorCode::corrupt_data);
 }
 
+void change_member(NodeCluster& cluster, std::size_t leader_id,
+                   client::proto::MembershipRequest::Operation operation, std::size_t id) {
+  client::proto::MembershipRequest change;
+  change.set_operation(operation);
+  change.set_name(NodeCluster::get_name(id));
+  change.set_address("192.0.2.1:710" + std::to_string(id));
+  client::proto::Request request;
+  request.set_membership(change.SerializeAsString());
+  EXPECT_EQ(cluster.execute_request(leader_id, request).error_message(), "");
+  cluster.run_for(std::chrono::seconds(2));
+}
+
 // The cluster has shrunk to one monitor and grown to three again. That monitor then starts alone, on a copy
 // of its disk from in between.
 class FormerOnlyMonitorTest : public testing::Test {
@@ -46,16 +58,7 @@ class FormerOnlyMonitorTest : public testing::Test {
   }
 
   void change_other_members(MembershipRequest::Operation operation) {
-    for (const std::size_t id : other_ids) {
-      MembershipRequest change;
-      change.set_operation(operation);
-      change.set_name(NodeCluster::get_name(id));
-      change.set_address("192.0.2.1:710" + std::to_string(id));
-      client::proto::Request request;
-      request.set_membership(change.SerializeAsString());
-      EXPECT_EQ(cluster.execute_request(stale_id, request).error_message(), "");
-      cluster.run_for(std::chrono::seconds(2));
-    }
+    for (const std::size_t id : other_ids) change_member(cluster, stale_id, operation, id);
   }
 
   NodeCluster cluster;
@@ -68,6 +71,72 @@ TEST_F(FormerOnlyMonitorTest, StopsAtTheFirstProbeWithALaterMemberList) {
   cluster.run_for(std::chrono::seconds(2));
   EXPECT_EQ(cluster.get_node(stale_id).get_status().state(), "failed");
   EXPECT_THAT(cluster.get_node(stale_id).get_status().wait_reason(), HasSubstr("later member list"));
+}
+
+// A copy of the only voter's disk has a learner, which is a voter by now. The copy leads, and has proposed
+// the learner's promotion before any probe or announcement has passed.
+class StaleOnlyVoterTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    using client::proto::MembershipRequest;
+    const auto get_voter_count = [&] {
+      return cluster.get_node(stale_id).get_replica().get_membership().count_voters();
+    };
+    for (const std::size_t id : {learner_id, third_id})
+      change_member(cluster, stale_id, MembershipRequest::REMOVE, id);
+    cluster.stop_monitor(learner_id);
+    change_member(cluster, stale_id, MembershipRequest::ADD, learner_id);
+    const MemoryDiskImage image = cluster.get_disk(stale_id).get_durable_image();
+    cluster.start_monitor(learner_id);
+    change_member(cluster, stale_id, MembershipRequest::ADD, third_id);
+    cluster.run_until([&] { return get_voter_count() == 3; });
+    cluster.execute_request(stale_id, make_write(1, "key", "new"));
+    cluster.wait_for_convergence();
+
+    cluster.filter_packet = [](NodeCluster::Packet&) { return false; };
+    cluster.start_monitor(stale_id, image);
+    cluster.run_for(std::chrono::seconds(2));
+    // The learner acknowledges its own commit index, which must look like the end of the leader's log.
+    const auto get_status = [&](std::size_t id) { return cluster.get_node(id).get_replica().get_status(); };
+    while (get_status(stale_id).last_position.index < get_status(learner_id).commit_index)
+      cluster.write_keys(1);
+    ASSERT_EQ(get_status(stale_id).last_position.index, get_status(learner_id).commit_index);
+    cluster.filter_packet = [](NodeCluster::Packet& packet) {
+      return !packet.has_kind(PeerMessageKind::peer_probe) && !packet.has_kind(PeerMessageKind::announcement);
+    };
+    cluster.run_until([&] { return get_voter_count() == 2; });
+  }
+
+  NodeCluster cluster;
+  const std::size_t stale_id = cluster.wait_for_leader();
+  const std::size_t learner_id = (stale_id + 1) % 3;
+  const std::size_t third_id = (stale_id + 2) % 3;
+};
+
+TEST_F(StaleOnlyVoterTest, StopsAlthoughItHasProposedThePromotionOfItsLearner) {
+  // An announcement of the stale leader would fail the learner's cross-check first.
+  cluster.filter_packet = [](NodeCluster::Packet& packet) {
+    return !packet.has_kind(PeerMessageKind::announcement);
+  };
+  cluster.run_for(std::chrono::seconds(2));
+  cluster.filter_packet = [](NodeCluster::Packet&) { return true; };
+  EXPECT_EQ(cluster.get_node(stale_id).get_status().state(), "failed");
+  cluster.run_for(std::chrono::seconds(5));
+  const client::proto::Response response = cluster.execute_request(third_id, make_get(2, "key"));
+  ASSERT_EQ(response.entries_size(), 1) << response.error_message();
+  EXPECT_EQ(response.entries(0).value(), "new");
+}
+
+using StaleOnlyVoterKnownIssueTest = StaleOnlyVoterTest;
+
+TEST_F(StaleOnlyVoterKnownIssueTest, IntactMonitorServesAlthoughTheAnnouncementPrecedesTheProbe) {
+  cluster.filter_packet = [](NodeCluster::Packet& packet) {
+    return !packet.has_kind(PeerMessageKind::peer_probe);
+  };
+  cluster.run_for(std::chrono::seconds(2));
+  const std::string wait_reason = cluster.get_node(learner_id).get_status().wait_reason();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(wait_reason, testing::Not(HasSubstr("cross-check"))),
+                          "the cross-check failed");
 }
 
 using FormerOnlyMonitorKnownIssueTest = FormerOnlyMonitorTest;
