@@ -38,7 +38,8 @@ compactions and apply the same writes, so they meet their damage together.
 
 - If no store can apply a committed write, the cluster serves nothing, although its disks stay as they are. That needs damage on every monitor, and a write that reaches the leader's before anything has found it
   (`KnownIssueWriteThatFirstMeetsTheDamageLeavesTheOtherKeysAvailable`). Reading each key before its proposal would cost every write a second read.
-- A start that meets damage still quarantines at once, because the monitor cannot run without its log. The files stay until a majority has provided a copy.
+- A start that meets damage still quarantines at once, because the monitor cannot run without its log. The files stay until a majority has provided a copy
+  (`KnownIssueMajorityThatRestartsOnDamagedLogsKeepsItsStores`).
 
 **Tests.** `test_majority_with_a_damaged_table_survives_compactions_reads_and_writes`, `DamagedRecordTest.*`, `DamagedLogTest.*`, `OnlyMonitorDamageTest.*` and
 `FileVerificationTest.StoreAcceptsWritesAfterACompactionHasMetDamage`. `MonitorDiskTest.FlippedBitInStoreIsNeverServed` expected the only monitor to exit and mark its disk. It now expects exactly one

@@ -89,8 +89,8 @@ def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
-def extract_released_disks(directory):
-    with tarfile.open(SOURCE_DIRECTORY / "tests/integration/upgrade/fixtures/0.3.0.tar.xz") as archive:
+def extract_released_disks(directory, release="0.3.0"):
+    with tarfile.open(SOURCE_DIRECTORY / f"tests/integration/upgrade/fixtures/{release}.tar.xz") as archive:
         archive.extractall(directory)
     return directory
 
@@ -381,6 +381,17 @@ def test_used_released_disk_copied_over_another_is_refused(cluster, tmp_path):
     assert cluster.run_offline("dump").returncode == 0
     shutil.copytree(fixtures / "clean/monitor.1", cluster.data_directory, dirs_exist_ok=True)
     assert "copied over another" in cluster.run_offline("dump").stderr
+
+
+# The log of format 2 has no write IDs.
+@known_issue
+def test_disk_of_release_0_1_copied_over_another_is_refused(cluster, tmp_path):
+    fixtures = extract_released_disks(tmp_path / "fixtures", "0.1.0")
+    shutil.rmtree(cluster.data_directory)
+    shutil.copytree(fixtures / "killed/monitor.0", cluster.data_directory)
+    assert cluster.run_offline("dump").returncode == 0
+    shutil.copytree(fixtures / "clean/monitor.1", cluster.data_directory, dirs_exist_ok=True)
+    check_promise(cluster.run_offline("dump").returncode != 0, "dump accepts the files of two disks")
 
 
 def test_released_disk_copied_over_an_upgraded_one_is_refused(cluster, tmp_path):

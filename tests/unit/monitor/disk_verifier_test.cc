@@ -337,6 +337,17 @@ TEST(DamagedLogTest, FailedMonitorGivesUpItsDiskIfAllOthersAreIntactAndWaitForIt
   EXPECT_EQ(cluster.execute_request(cluster.wait_for_leader(), make_get(1, "key5")).entries_size(), 1);
 }
 
+TEST(DamagedLogTest, KnownIssueMajorityThatRestartsOnDamagedLogsKeepsItsStores) {
+  NodeCluster cluster;
+  cluster.write_keys(5);
+  for (const std::size_t id : {0, 1}) {
+    cluster.get_disk(id).corrupt_database(kLogId);
+    cluster.start_monitor(id);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_node(1).get_status().is_disk_initialized()),
+                          "is_disk_initialized");
+}
+
 TEST(DamagedLogTest, FailedMonitorKeepsItsDiskWhileAnotherIsEmpty) {
   NodeCluster cluster(3, [](NodeConfig& config) { config.consensus.cache_bytes = 0; });
   cluster.write_keys(5);
