@@ -140,7 +140,7 @@ void Cluster::finish_step(MonitorId id) {
   Process& process = get_process(id);
   if (!process.has_failed()) process.flush_output();
   if (!process.has_failed()) return observe_step(id);
-  if (!machines_[id].was_disk_full && !machines_[id].has_sync_fault) {
+  if (!machines_[id].was_disk_full && !process.has_sync_failed()) {
     scheduler.report_violation(fmt::format("unexpected_stop: monitor {} stopped on a working disk", id));
   }
   ++(machines_[id].was_disk_full ? checker.coverage.failed_write_count
@@ -277,7 +277,6 @@ void Cluster::start_monitor(MonitorId id, Damage damage) {
   machine.is_in_use = machine.is_running = true;
   machine.runs_earlier_release = settings.earlier_release_machines[id];
   machine.was_disk_full = machine.is_disk_full;
-  machine.has_sync_fault = false;
   machine.process->set_disk_full(machine.is_disk_full);
   // A new disk refuses a configured list of which it omits a majority.
   const bool omits_spares =
@@ -311,7 +310,6 @@ void Cluster::set_disk_full(MonitorId id, bool is_full) {
 
 void Cluster::fail_next_sync(MonitorId id, bool is_data_kept) {
   if (scheduler.trace) scheduler.trace(fmt::format("the next fdatasync of monitor {} fails", id));
-  machines_[id].has_sync_fault = true;
   get_process(id).fail_next_sync(is_data_kept);
 }
 

@@ -142,7 +142,6 @@ class Cluster {
     bool is_paused = false;
     bool was_disk_full = false;  // In the current run.
     bool is_disk_full = false;
-    bool has_sync_fault = false;   // In the current run.
     std::uint32_t run_number = 0;  // Events of another run do nothing.
     std::size_t image_count = 0;
     std::array<Lane, kLaneCount> lanes;

@@ -64,6 +64,9 @@ class CoreProcess final : public Process {
   void copy_disk_from(Process& source) override { disk_ = static_cast<CoreProcess&>(source).disk_; }
   void set_disk_full(bool is_full) override { is_disk_full_ = is_full; }
   void fail_next_sync(bool is_data_kept) override { is_failed_write_kept_ = is_data_kept; }
+  [[nodiscard]] bool has_sync_failed() const override {
+    return has_write_failed_ && is_failed_write_kept_.has_value();
+  }
 
   void handle_packet(const Packet& packet) override {
     if (packet.kind == kSyncRequestKind) {

@@ -33,6 +33,7 @@ class NodeProcess final : public Process, monitor::Environment {
   }
   void set_disk_full(bool is_full) override { disk_.set_full(is_full); }
   void fail_next_sync(bool is_data_kept) override { disk_.fail_next_sync(is_data_kept); }
+  [[nodiscard]] bool has_sync_failed() const override { return disk_.has_sync_failed(); }
   void handle_packet(const Packet& packet) override;
   void handle_tick() override { node_->handle_tick(); }
   void handle_disconnect(MonitorId peer) override { node_->handle_monitor_disconnect(names_[peer]); }

@@ -121,6 +121,7 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
       for (const WriteBatch& batch : state_->unsynced) apply_batch(state_->durable, batch);
     }
     state_->unsynced.clear();
+    faults_->has_sync_failed |= is_failed_sync_kept.has_value();
     if (is_failed_sync_kept) return make_error(ErrorCode::io_error, "sync memory disk: Input/output error");
     return {};
   }
@@ -223,6 +224,7 @@ void MemoryDisk::damage_record(DatabaseId id, const std::string& key) {
 
 void MemoryDisk::crash() {
   faults_->is_failed_sync_kept.reset();
+  faults_->has_sync_failed = false;
   load_image(get_durable_image());
 }
 

@@ -30,6 +30,7 @@ class MemoryDisk final : public Disk {
     bool is_full = false;
     bool is_open_denied = false;
     std::optional<bool> is_failed_sync_kept;  // Set if the next sync fails.
+    bool has_sync_failed = false;             // Since the last crash.
   };
 
   explicit MemoryDisk(const MemoryDiskImage& image = {});
@@ -44,6 +45,7 @@ class MemoryDisk final : public Disk {
   // Only the next sync before a crash fails. Its writes stay readable until the crash, as in the page cache.
   // Unless `is_data_kept`, no later sync makes them durable.
   void fail_next_sync(bool is_data_kept) { faults_->is_failed_sync_kept = is_data_kept; }
+  [[nodiscard]] bool has_sync_failed() const { return faults_->has_sync_failed; }
   // Every later read of a record of this database fails its checksum.
   void corrupt_database(DatabaseId id);
   void set_latent_damage(DatabaseId id, bool has_damage);
